@@ -18,6 +18,7 @@ class Cluster:
     directory: Path
     config: Path
     process_ids: list[int]
+    smb_addresses: list[str]
 
     def get_resident_size(self) -> int:
         """Returns the bytes of anonymous memory that all nodes have resident."""
@@ -38,6 +39,7 @@ def run_cluster() -> Iterator[Cluster]:
                         "--no-restart")
             config = Path(directory, "client.toml")
             status = json.loads(run_program("godwit", "--config", config, "status", "--json"))
-            yield Cluster(Path(directory), config, [node["pid"] for node in status["nodes"]])
+            yield Cluster(Path(directory), config, [node["pid"] for node in status["nodes"]],
+                          [node["smb_address"] for node in status["nodes"]])
         finally:
             run_program("godwit", "cluster", "stop", "--dir", directory)

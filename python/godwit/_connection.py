@@ -28,9 +28,13 @@ class Connection:
     TLS runs over memory buffers, so that one system call transfers any number of TLS records.
     """
 
-    def __init__(self, config: Config, address: Address, timeout: float) -> None:
-        """Connects and completes the TLS handshake within `timeout` seconds."""
-        deadline = time.monotonic() + timeout
+    def __init__(self, config: Config, address: Address, timeout: float,
+                 handshake_timeout: float | None = None) -> None:
+        """Connects within `timeout` seconds, and completes TLS within `handshake_timeout`.
+
+        Both count from the call, and are equal by default.
+        """
+        deadline = time.monotonic() + (handshake_timeout or timeout)
         self.address = address
         self._decoder = ResponseDecoder()
         self.responses = self._decoder.responses

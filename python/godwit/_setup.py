@@ -18,6 +18,7 @@ from godwit._errors import (
 from godwit._kerberos import add_kerberos_token
 
 _ATTEMPT_TIMEOUT = 2.0
+_MAX_SLOW_ATTEMPT_TIMEOUT = 16.0
 _ATTEMPT_INTERVAL = 0.1
 _OTHER_ADDRESS_DELAY = 0.25
 _LOGON_TIMEOUT = 15.0  # Password checks queue when many clients reconnect at once.
@@ -100,13 +101,14 @@ def _is_transient(error: Exception) -> bool:
 
 
 def _attach(
-    config: Config, address: Address, request: messages.Request, timeout: float
+    config: Config, address: Address, request: messages.Request, timeout: float,
+    handshake_timeout: float | None = None,
 ) -> Attachment:
     """Sends the session_setup or session_resume `request` on a new connection."""
     if config.kerberos_host and request.HasField("session_setup"):
         request = add_kerberos_token(request, config.kerberos_host)
     with contextlib.ExitStack() as cleanup:
-        connection = Connection(config, address, _ATTEMPT_TIMEOUT)
+        connection = Connection(config, address, _ATTEMPT_TIMEOUT, handshake_timeout)
         cleanup.callback(connection.close)
         negotiation = messages.Request(id=_NEGOTIATE_REQUEST_ID, negotiate={
             "versions": [messages.PROTOCOL_VERSION_1], "probe_port": connection.open_probe_port()
@@ -185,15 +187,19 @@ class Reconnection:
         self, addresses: Iterator[Address], request: messages.Request, delay: float
     ) -> None:
         self._first_failure.wait(delay)
+        timeout = _ATTEMPT_TIMEOUT
         for address in addresses:
             if self._stop.is_set():
                 return
             try:
-                return self._report(self, _attach(self._config, address, request, _ATTEMPT_TIMEOUT))
+                return self._report(self, _attach(self._config, address, request, timeout, timeout))
             except SessionLost as error:
                 self.loss_reporter = address
                 return self._report(self, error)
             except (OSError, Error) as error:
+                if isinstance(error, TimeoutError) and delay == 0:
+                    # The session's node can be overloaded. The other thread learns of its death.
+                    timeout = min(2 * timeout, _MAX_SLOW_ATTEMPT_TIMEOUT)
                 if isinstance(error, _Redirect):
                     self._session_address = error.address
                 elif address == self._session_address:

@@ -36,6 +36,7 @@ class Channel final : private platform::Connection::Handler {
   void SendRequest(const proto::Request& request, std::string_view data = {});
   // Resets the connection, which leaves its session resumable.
   void Abort() { connection_->Abort(); }
+  void SetResetAtExit(bool should_reset) { connection_->SetResetAtExit(should_reset); }
 
  private:
   void HandleTcpConnected() override { has_reached_host_ = true; }

@@ -46,6 +46,11 @@ Session::Session(platform::EventLoop& loop, const Configuration& configuration,
       silence_timer_(loop),
       retry_timer_(loop) {}
 
+void Session::SetResetAtExit(bool should_reset) {
+  is_reset_at_exit_ = should_reset;
+  if (channel_) channel_->SetResetAtExit(should_reset);
+}
+
 Task<Result<void, Error>> Session::Connect() {
   proto::Request request;
   request.mutable_echo();
@@ -315,6 +320,7 @@ void Session::HandleConnected(std::unique_ptr<Channel> channel,
   }
   channel_ = std::move(channel);
   channel_->SetReceiver(*this);
+  channel_->SetResetAtExit(is_reset_at_exit_);
   address_ = channel_->GetAddress();
   resume_token_ = session.resume_token();
   node_id_ = static_cast<NodeId>(session.node_id());

@@ -49,6 +49,9 @@ class Session final : private Channel::Receiver, private Connector::Handler {
     event_handler_ = std::move(handler);
   }
 
+  // While it is set, the session outlasts the end of this process by the node's resume timeout.
+  void SetResetAtExit(bool should_reset);
+
   // Optional: reports a wrong password or an unreachable cluster before the first real call.
   Task<Result<void, Error>> Connect();
   // Returns when everything is released. Unfinished calls fail with kSessionLost. Fails if written
@@ -139,6 +142,7 @@ class Session final : private Channel::Receiver, private Connector::Handler {
   UnsavedWrites unsaved_writes_;
   std::vector<Tree> trees_;  // Indexed by tree ID - 1.
 
+  bool is_reset_at_exit_ = false;
   bool is_awaiting_echo_ = false;  // Nothing has arrived since the last echo was sent.
   Time silence_start_time_;
   Duration silence_timeout_;

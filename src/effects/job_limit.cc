@@ -4,6 +4,8 @@
 
 #include <boost/container_hash/hash.hpp>
 
+#include "effects/scheduler.h"
+
 namespace godwit {
 namespace {
 
@@ -18,11 +20,17 @@ std::uint64_t GetVolumeKey(std::uint32_t file_system_id) {
   return std::uint64_t{file_system_id} + 1;
 }
 
+void ResumeTask(std::coroutine_handle<> task, Scheduler* scheduler) {
+  scheduler != nullptr ? scheduler->Post(task) : task.resume();
+}
+
 }  // namespace
 
 JobKey MakeVolumeJobKey(std::uint32_t file_system_id) {
   return {.volume = GetVolumeKey(file_system_id)};
 }
+
+JobKey MakeClusterDirectoryJobKey() { return {.volume = UINT64_MAX}; }
 
 JobKey MakeFileJobKey(std::uint32_t file_system_id, std::uint64_t inode) {
   return {.file = HashOnVolume(file_system_id, inode), .volume = GetVolumeKey(file_system_id)};
@@ -43,17 +51,18 @@ void JobLimit::Awaiter::await_suspend(std::coroutine_handle<> caller) {
   limit.queues_[key].push_back(*this);
 }
 
-void JobLimit::Release(std::uint64_t key) {
+void JobLimit::Release(std::uint64_t key, Scheduler* scheduler) {
   if (key == 0) return;
   const auto entry = task_counts_.find(key);
   const std::size_t remaining_count = --entry->second;
   if (remaining_count == 0) task_counts_.erase(entry);
   if (remaining_count < max_count_) return;
   const auto queue = queues_.find(key);
+  if (queue == queues_.end() || queue->second.empty()) return;  // Its tasks were destroyed.
   const std::coroutine_handle<> task = queue->second.front().task;
   queue->second.pop_front();
   if (queue->second.empty()) queues_.erase(queue);
-  task.resume();
+  ResumeTask(task, scheduler);
 }
 
 bool VolumeJobLimit::Awaiter::await_ready() {
@@ -67,7 +76,7 @@ void VolumeJobLimit::Awaiter::await_suspend(std::coroutine_handle<> caller) {
   limit.volumes_.at(key).queue.push_back(*this);
 }
 
-void VolumeJobLimit::Release(std::uint64_t key) {
+void VolumeJobLimit::Release(std::uint64_t key, Scheduler* scheduler) {
   if (key == 0) return;
   --volumes_.at(key).job_count;
   --job_count_;
@@ -75,7 +84,7 @@ void VolumeJobLimit::Release(std::uint64_t key) {
     while (!volume.queue.empty() && TryAdmit(volume)) {
       const std::coroutine_handle<> task = volume.queue.front().task;
       volume.queue.pop_front();
-      task.resume();
+      ResumeTask(task, scheduler);
     }
   }
 }

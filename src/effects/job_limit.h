@@ -11,6 +11,8 @@
 
 namespace godwit {
 
+class Scheduler;
+
 // Identifies what the storage can block a job on. Each member is a hash, or zero for none. Keys
 // that collide only share a limit.
 struct JobKey {
@@ -21,6 +23,8 @@ struct JobKey {
 
 // For a job of which clients cannot cause many at once.
 JobKey MakeVolumeJobKey(std::uint32_t file_system_id);
+// For a job on the cluster directory of which clients can cause many at once.
+JobKey MakeClusterDirectoryJobKey();
 // For a job on one open file or directory.
 JobKey MakeFileJobKey(std::uint32_t file_system_id, std::uint64_t inode);
 // For a job on several entries of one directory.
@@ -47,8 +51,8 @@ class JobLimit {
   explicit JobLimit(std::size_t max_count) : max_count_(max_count) {}
 
   [[nodiscard]] Awaiter Acquire(std::uint64_t key) { return {*this, key}; }
-  // Resumes the next task of `key` inside this call.
-  void Release(std::uint64_t key);
+  // Resumes the next task of `key`: through `scheduler`, or else inside this call.
+  void Release(std::uint64_t key, Scheduler* scheduler = nullptr);
 
  private:
   using Queue = boost::intrusive::list<Awaiter, boost::intrusive::constant_time_size<false>>;
@@ -79,8 +83,8 @@ class VolumeJobLimit {
   explicit VolumeJobLimit(std::size_t thread_count) : thread_count_(thread_count) {}
 
   [[nodiscard]] Awaiter Acquire(std::uint64_t key) { return {*this, key}; }
-  // Resumes the tasks that this admits inside this call.
-  void Release(std::uint64_t key);
+  // Resumes the tasks that this admits: through `scheduler`, or else inside this call.
+  void Release(std::uint64_t key, Scheduler* scheduler = nullptr);
 
  private:
   struct Volume {

@@ -8,7 +8,8 @@
 
 namespace godwit {
 
-inline constexpr std::size_t kMaxPeerMessageSize = std::size_t{256} << 20;
+// The most that protobuf encodes, less the headers. The senders' limits keep messages far smaller.
+inline constexpr std::size_t kMaxPeerMessageSize = std::size_t{2047} << 20;
 
 // Receives one message from an authenticated peer. `payload` is valid during the call.
 using PeerReceiver = Function<void(Member sender, std::string_view payload)>;

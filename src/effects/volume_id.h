@@ -44,6 +44,8 @@ struct VolumeUseQuery {
 struct VolumeUse {
   std::set<std::uint32_t> ids_on_device;
   std::map<std::uint32_t, std::string> ids_on_other_devices;  // With the path of one root.
+  // Those of `ids_on_other_devices` that are not in use on another mount of the same storage.
+  std::set<std::uint32_t> copied_ids;
 };
 
 // Like FileSystem::OpenRoot, but fails if the normalized `path` has a symbolic link.

@@ -8,6 +8,7 @@ godwit_add_library(files
     client_attributes.cc
     close.cc
     coherence_probe.cc
+    copy_detector.cc
     creation_jobs.cc
     deletion.cc
     deletion_request.cc

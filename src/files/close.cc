@@ -46,7 +46,7 @@ Task<> RememberCreationTime(Context& context, const Handle& handle, FileTime cre
 // handle's link can then be that of a new file.
 Task<Status> VerifyFile(Context& context, const Handle& handle) {
   if (handle.cached_descriptor) co_return Status::kSuccess;
-  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
+  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount, GetJobKey(handle));
   co_await permit.Acquire();
   const auto location = co_await context.locator.FindLink(handle, std::nullopt);
   co_return location ? Status::kSuccess : location.error();
@@ -93,7 +93,7 @@ Task<bool> IsBeingDeleted(Context& context, Handle& handle) {
 
 // Syncs what the handles that closed during a deletion have written; see IsBeingDeleted.
 Task<Status> SyncUndeletedFile(Context& context, Handle& handle) {
-  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
+  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount, GetJobKey(handle));
   co_await permit.Acquire();
   auto location = co_await context.locator.LocateLink(handle, OpenMode::kRead);
   if (!location) co_return location.error();

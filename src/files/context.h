@@ -61,9 +61,11 @@ struct Context {
                                   }};
   ActivityProfiler profiler{environment.scheduler, locks};
   DescriptorBudget budget{environment,
-                          options.max_idle_descriptor_count + options.operation_descriptor_count};
+                          options.max_idle_descriptor_count + options.operation_descriptor_count,
+                          options.operation_descriptor_count};
   DescriptorCloser closer{environment.scheduler, storage, budget};
-  ShareRoots roots{environment, storage, closer, poll, options.admit_mount, options.volumes};
+  ShareRoots roots{environment,         storage,        closer, poll, handles,
+                   options.admit_mount, options.volumes};
   HandleTable handles{environment.scheduler, locks};
   AbandonedHandles abandoned{environment.scheduler};
   AppendQueues appends{environment.scheduler};

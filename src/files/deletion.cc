@@ -90,7 +90,7 @@ Task<Result<bool>> UnlinkEntry(Context& context, const Handle& handle, Location&
 
 Task<Result<Location>> FindEntry(Context& context, const Handle& handle,
                                  std::vector<std::string> paths) {
-  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
+  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount, GetJobKey(handle));
   co_await permit.Acquire();
   co_return co_await context.locator.SearchPaths(handle, std::move(paths), std::nullopt);
 }
@@ -198,7 +198,8 @@ proto::RemovalTarget DescribeRemovalTarget(const Handle& handle) {
 
 Task<Result<TreePointer>> ConnectRemovalTree(Context& context, std::uint32_t file_system_id,
                                              const proto::RemovalTarget& target) {
-  DescriptorBudget::Permit permit(context.budget, 1);
+  DescriptorBudget::Permit permit(context.budget, 1,
+                                  MakePathJobKey(file_system_id, target.root_path()));
   co_await permit.Acquire();
   ShareAddress address{
       target.root_path(), file_system_id, {target.volume_id(), target.colocated_path()}};
@@ -220,9 +221,10 @@ Task<Status> RemoveNames(Context& context, const Handle& handle, const locking::
     co_await context.closer.WaitForEarlierCloses();
   std::vector<std::string> paths = GetCandidatePaths(handle, &link);
   if (link.FindHiddenName() != nullptr) {
-    const SystemResult<> removed = co_await context.storage.Run([&](FileSystem& file_system) {
-      return RemoveHiddenLink(file_system, paths.back(), handle.identity);
-    });
+    const SystemResult<> removed =
+        co_await context.storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+          return RemoveHiddenLink(file_system, paths.back(), handle.identity);
+        });
     // No client knows this name, and the HiddenLinkSweeper tries again.
     if (!removed) {
       context.environment.logger.warn("cannot remove the hidden link path={:?}: {}", paths.back(),

@@ -44,7 +44,7 @@ Task<Result<locking::LinkName>> FindDeletedName(Context& context, const Handle& 
       co_await context.locks.LockName(GetNameKey(handle, name), locking::RangeMode::kShared);
   // The intent of an interrupted rename blocks its old path.
   if (context.gate.IsBlocked(name.path)) co_return Fail(Status::kRetry);
-  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
+  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount, GetJobKey(handle));
   co_await permit.Acquire();
   const auto location = co_await context.locator.LocateLink(handle, std::nullopt);
   if (!location) co_return Fail(location.error());
@@ -54,9 +54,10 @@ Task<Result<locking::LinkName>> FindDeletedName(Context& context, const Handle& 
 }
 
 Task<Status> WriteDeletionIntent(Context& context, const proto::Intent& intent) {
-  const SystemResult<> written = co_await context.storage.Run([&](FileSystem& file_system) {
-    return WriteIntent(file_system, context.options.cluster_directory, intent);
-  });
+  const SystemResult<> written =
+      co_await context.storage.Run(MakeClusterDirectoryJobKey(), [&](FileSystem& file_system) {
+        return WriteIntent(file_system, context.options.cluster_directory, intent);
+      });
   if (written) co_return Status::kSuccess;
   context.environment.logger.warn("cannot store the deletion of path={:?}: {}",
                                   intent.file().opened_path(),
@@ -66,9 +67,10 @@ Task<Status> WriteDeletionIntent(Context& context, const proto::Intent& intent) 
 }
 
 Task<Status> RemoveDeletionIntent(Context& context, proto::Intent intent) {
-  const SystemResult<> removed = co_await context.storage.Run([&](FileSystem& file_system) {
-    return RemoveIntent(file_system, context.options.cluster_directory, intent);
-  });
+  const SystemResult<> removed =
+      co_await context.storage.Run(MakeClusterDirectoryJobKey(), [&](FileSystem& file_system) {
+        return RemoveIntent(file_system, context.options.cluster_directory, intent);
+      });
   co_return removed ? Status::kSuccess : Status::kUnexpectedIoError;
 }
 
@@ -280,9 +282,10 @@ Task<Status> RestoreDeletion(Context& context, const proto::Intent& intent) {
   Status status = Status::kSuccess;
   {
     const records::ScopedLock lock = co_await LockIntents(context, key);
-    const auto stored = co_await context.storage.Run([&](FileSystem& file_system) {
-      return ReadIntent(file_system, context.options.cluster_directory, intent);
-    });
+    const auto stored =
+        co_await context.storage.Run(MakeClusterDirectoryJobKey(), [&](FileSystem& file_system) {
+          return ReadIntent(file_system, context.options.cluster_directory, intent);
+        });
     status = ToStatus(stored);
     if (stored && *stored) {
       context.environment.counters.Increment("files.restored_deletions");

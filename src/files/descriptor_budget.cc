@@ -14,27 +14,42 @@ void DescriptorBudget::Permit::AllowRevocation() {
   budget_.revocable_permits_.push_back(*this);
 }
 
-bool DescriptorBudget::Permit::TryAcquire() {
+Task<> DescriptorBudget::Permit::Acquire() {
   unlink();
-  return is_held_ || (!budget_.HasWaiters() && budget_.TryGrant(*this));
-}
-
-void DescriptorBudget::Permit::Enqueue(std::coroutine_handle<> task) {
-  task_ = task;
-  budget_.waiting_permits_.push_back(*this);
-  if (budget_.revocation_timer_.IsPending()) return;
-  budget_.revocation_timer_.Start(kRevocationInterval,
-                                  [&budget = budget_] { budget.RevokeOverduePermits(); });
+  if (is_held_) co_return;
+  ++budget_.acquiring_count_;
+  if (!budget_.revocation_timer_.IsPending()) {
+    budget_.revocation_timer_.Start(kRevocationInterval,
+                                    [&budget = budget_] { budget.RevokeOverduePermits(); });
+  }
+  key_ = get_key_();
+  co_await budget_.file_limit_.Acquire(key_.file);
+  co_await budget_.directory_limit_.Acquire(key_.directory);
+  co_await budget_.volume_limit_.Acquire(key_.volume);
+  if (!budget_.waiting_permits_.empty() || !budget_.TryGrant(*this)) co_await Awaiter{{}, *this};
+  --budget_.acquiring_count_;
 }
 
 void DescriptorBudget::Permit::Release() {
   unlink();
-  if (std::exchange(is_held_, false)) budget_.RemoveUsage(descriptor_count_);
+  if (!std::exchange(is_held_, false)) return;
+  Scheduler& scheduler = budget_.environment_.scheduler;
+  budget_.volume_limit_.Release(key_.volume, &scheduler);
+  budget_.directory_limit_.Release(key_.directory, &scheduler);
+  budget_.file_limit_.Release(key_.file, &scheduler);
+  budget_.permitted_count_ -= descriptor_count_;
+  budget_.RemoveUsage(descriptor_count_);
+}
+
+bool DescriptorBudget::IsOperationShareReduced() const {
+  constexpr std::size_t kUsualPendingCloseCount = 64;
+  return used_count_ - permitted_count_ + operation_count_ >
+         capacity_ + operation_count_ / 16 + kUsualPendingCloseCount;
 }
 
 void DescriptorBudget::RemoveUsage(std::size_t descriptor_count) {
   used_count_ -= descriptor_count;
-  while (HasWaiters() && TryGrant(waiting_permits_.front())) {
+  while (!waiting_permits_.empty() && TryGrant(waiting_permits_.front())) {
     environment_.scheduler.Post(waiting_permits_.front().task_);
     waiting_permits_.pop_front();
   }
@@ -43,6 +58,7 @@ void DescriptorBudget::RemoveUsage(std::size_t descriptor_count) {
 bool DescriptorBudget::TryGrant(Permit& permit) {
   if (used_count_ + permit.descriptor_count_ > capacity_) return false;
   used_count_ += permit.descriptor_count_;
+  permitted_count_ += permit.descriptor_count_;
   permit.is_held_ = true;
   return true;
 }

@@ -107,7 +107,7 @@ Task<Result<DescriptorCache::Pin>> DescriptorCache::AcquireDescriptor(Handle& ha
     co_await SyncAndEvict(handle);
   if (handle.cached_descriptor) co_return PinDescriptor(*handle.cached_descriptor);
   environment_.counters.Increment("files.descriptor_reopens");
-  DescriptorBudget::Permit permit(budget_, Location::kDescriptorCount);
+  DescriptorBudget::Permit permit(budget_, Location::kDescriptorCount, GetJobKey(handle));
   if (!has_permit) co_await permit.Acquire();
   auto location =
       co_await locator_.LocateLink(handle, GetOpenMode(GetAccessClasses(handle.access)));
@@ -210,7 +210,12 @@ DescriptorCache::Pin DescriptorCache::PinDescriptor(CachedDescriptor& entry) {
 }
 
 void DescriptorCache::EvictIdleDescriptors() {
-  while (idle_entries_.size() > max_idle_count_) {
+  // Not all at once, because an evicted descriptor counts until its close has returned.
+  constexpr std::size_t kMaxExtraEvictionCount = 32;
+  const std::size_t extra_count = budget_.IsOperationShareReduced() ? kMaxExtraEvictionCount : 0;
+  const std::size_t max_count =
+      std::min(max_idle_count_, idle_entries_.size() - std::min(idle_entries_.size(), extra_count));
+  while (idle_entries_.size() > max_count) {
     environment_.counters.Increment("files.descriptor_evictions");
     if (const CachedDescriptor& entry = idle_entries_.front(); entry.IsDirty()) {
       tasks_.Spawn(EvictDirtyDescriptor(entry.handle));

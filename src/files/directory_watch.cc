@@ -95,7 +95,8 @@ Task<Result<std::string>> DirectoryWatch::LocateDirectory() {
     co_return EscapeName(GetStoredPath(context_, directory_));
   }
   const HandleTable::Call call(context_.handles, directory_);
-  DescriptorBudget::Permit permit(context_.budget, Location::kDescriptorCount);
+  DescriptorBudget::Permit permit(context_.budget, Location::kDescriptorCount,
+                                  GetJobKey(directory_));
   co_await permit.Acquire();
   const auto location = co_await context_.locator.LocateLink(directory_, std::nullopt);
   co_return location.map([](const Location& found) { return EscapeName(found.path); });

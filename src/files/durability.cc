@@ -19,7 +19,7 @@ Task<Status> SyncName(Context& context, Handle& handle) {
   // synced yet.
   if ((!synced && IsRemovalError(synced.error())) ||
       (synced && names != GetCandidateNames(handle, context.locks.FindLinkState(*handle.claim)))) {
-    DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
+    DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount, GetJobKey(handle));
     co_await permit.Acquire();
     const auto location = co_await context.locator.LocateLink(handle, std::nullopt);
     if (!location) co_return location.error();
@@ -63,7 +63,7 @@ Task<Status> SyncAllWrites(Context& context, Handle& handle, OwnedDescriptor fil
 }
 
 Task<Status> SyncThroughNewDescriptor(Context& context, Handle& handle) {
-  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
+  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount, GetJobKey(handle));
   co_await permit.Acquire();
   auto location = co_await context.locator.LocateLink(handle, OpenMode::kRead);
   if (!location) co_return location.error();

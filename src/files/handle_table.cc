@@ -108,14 +108,13 @@ void HandleTable::VisitUsesBelow(
       if (has_opened_path && !visitor(*handle.claim, PathUse::kOpen)) return;
     }
   }
-  bool is_visiting = true;
+  const auto is_below = [&](const locking::LinkName& name) {
+    return IsBelow(name.path, directory);
+  };
   locks_.VisitRenamedLinks(
-      [&](records::HandleClaim& claim, const locking::LinkState& link, bool is_open) {
-        const auto is_below = [&](const locking::LinkName& name) {
-          return IsBelow(name.path, directory);
-        };
-        if (is_visiting && std::ranges::any_of(link.names, is_below))
-          is_visiting = visitor(claim, is_open ? PathUse::kOpen : PathUse::kClosing);
+      [&](const locking::LinkState& link) { return std::ranges::any_of(link.names, is_below); },
+      [&](records::HandleClaim& claim, const locking::LinkState& /*link*/, bool is_open) {
+        return visitor(claim, is_open ? PathUse::kOpen : PathUse::kClosing);
       });
 }
 

@@ -71,7 +71,7 @@ Task<Result<Location>> LinkLocator::ReadLink(const Handle& handle, bool uses_cac
   if (uses_cache) {
     if (auto location = co_await LookUpLink(handle)) co_return *std::move(location);
   }
-  DescriptorBudget::Permit permit(budget_, Location::kDescriptorCount);
+  DescriptorBudget::Permit permit(budget_, Location::kDescriptorCount, GetJobKey(handle));
   co_await permit.Acquire();
   auto location = co_await LocateLink(handle, OpenMode::kPath);
   if (!location) co_return location;

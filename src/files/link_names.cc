@@ -24,7 +24,7 @@ Task<std::vector<records::ScopedLock>> LockNames(Context& context, const Ambiguo
 }
 
 Task<Result<std::string>> FindStoredPath(Context& context, const Handle& handle) {
-  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
+  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount, GetJobKey(handle));
   co_await permit.Acquire();
   const auto location = co_await context.locator.FindLink(handle, std::nullopt);
   co_return location.map([](const Location& found) { return found.path; });
@@ -68,8 +68,10 @@ locking::LinkName GetLinkName(const Location& location) {
 std::vector<AmbiguousLink> ListAmbiguousLinks(const Context& context) {
   std::set<const locking::LinkState*> states;
   context.locks.VisitRenamedLinks(
+      [](const locking::LinkState& link) { return link.names.size() > 1; },
       [&](records::HandleClaim& /*claim*/, const locking::LinkState& link, bool /*is_open*/) {
-        if (link.names.size() > 1) states.insert(&link);
+        states.insert(&link);
+        return true;
       });
   std::vector<AmbiguousLink> links;
   if (states.empty()) return links;

@@ -85,9 +85,10 @@ Task<> NameRecovery::CompleteIntents(std::uint64_t pass_id) {
 Task<> NameRecovery::NarrowBlock(proto::Intent intent, std::weak_ptr<Blocks> blocks) {
   co_await SleepFor(context_.environment.scheduler, kPathReadDelay);
   if (blocks.expired()) co_return;
-  const auto stored = co_await context_.storage.Run([&](FileSystem& file_system) {
-    return ReadIntent(file_system, context_.options.cluster_directory, intent);
-  });
+  const auto stored =
+      co_await context_.storage.Run(MakeClusterDirectoryJobKey(), [&](FileSystem& file_system) {
+        return ReadIntent(file_system, context_.options.cluster_directory, intent);
+      });
   const std::shared_ptr<Blocks> held_blocks = blocks.lock();
   if (!stored || !held_blocks) co_return;
   held_blocks->back() = *stored ? context_.gate.BlockAncestors((*stored)->file().opened_path())

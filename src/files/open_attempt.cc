@@ -4,6 +4,12 @@
 
 namespace godwit::files {
 
+JobKey OpenAttempt::GetJobKey() const {
+  const std::uint32_t file_system_id = tree.options.file_system_id;
+  return location.metadata ? MakeFileJobKey(file_system_id, location.metadata->inode)
+                           : MakeDirectoryJobKey(file_system_id, location.parent.metadata.inode);
+}
+
 records::OpenRequest OpenAttempt::MakeRecordRequest(locking::Access access) const {
   return {.mode = {access, options.share},
           .name = location.GetLinkHash(*location.metadata),

@@ -16,12 +16,15 @@ struct OpenAttempt {
         tree(caller),
         options(open_options),
         start_time(context.environment.scheduler.GetTime()),
-        permit(context.budget, Location::kDescriptorCount,
-               [this] { location.CloseDescriptors(); }) {}
+        permit(
+            context.budget, Location::kDescriptorCount, [this] { return GetJobKey(); },
+            [this] { location.CloseDescriptors(); }) {}
 
   // Returns false if `location` comes from a directory's record, and so can miss a direct change.
   bool HasReadStorage() const { return location.read_time >= start_time; }
 
+  // Returns the key of the file at `location`, or of its directory if it is absent.
+  JobKey GetJobKey() const;
   records::OpenRequest MakeRecordRequest(locking::Access access) const;
   // Acquires `permit`, and opens the parent of `location`.
   Task<Status> OpenParent();

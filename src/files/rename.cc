@@ -107,7 +107,8 @@ class NamingAttempt {
       if (!IsSourceReachable()) co_return Status::kAccessDenied;
       co_return context_.lost_writes.GetStatus(GetFileKey(handle_));
     }
-    DescriptorBudget::Permit permit(context_.budget, Location::kDescriptorCount);
+    DescriptorBudget::Permit permit(context_.budget, Location::kDescriptorCount,
+                                    GetJobKey(handle_));
     co_await permit.Acquire();
     auto source = co_await context_.locator.LocateLink(
         handle_, needs_sync ? std::optional(OpenMode::kRead) : std::nullopt);

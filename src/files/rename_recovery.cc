@@ -153,6 +153,7 @@ Task<Status> RecoverRename(Context& context, const proto::Intent& intent) {
     name_locks.push_back(co_await context.locks.LockName(key));
   const std::string& cluster_directory = context.options.cluster_directory;
   const SystemResult<bool> is_interrupted = co_await context.storage.Run(
+      MakeClusterDirectoryJobKey(),
       [&](FileSystem& file_system) { return HasIntent(file_system, cluster_directory, intent); });
   if (is_interrupted != true) co_return ToStatus(is_interrupted);
 

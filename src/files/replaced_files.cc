@@ -10,7 +10,7 @@ Task<Status> CheckFileIsNamed(Context& context, Handle& handle) {
   if (link == nullptr || link->FindHiddenName() == nullptr) co_return Status::kSuccess;
   // The replacement may be in progress, or have failed, and the file can have other hard links.
   const HandleTable::Call call(context.handles, handle);
-  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
+  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount, GetJobKey(handle));
   co_await permit.Acquire();
   auto location = co_await context.locator.LocateLink(handle, std::nullopt);
   if (!location) co_return location.error();
@@ -19,9 +19,10 @@ Task<Status> CheckFileIsNamed(Context& context, Handle& handle) {
   location->CloseDescriptors();
   const std::set<std::string> root_paths = context.roots.GetProtectedPaths().ListOverlappingRoots(
       GetParentPath(GetParentPath(location->path)));
-  const SystemResult<bool> is_unnamed = co_await context.storage.Run([&](FileSystem& file_system) {
-    return HasOnlyHiddenLinks(file_system, root_paths, handle.identity);
-  });
+  const SystemResult<bool> is_unnamed =
+      co_await context.storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+        return HasOnlyHiddenLinks(file_system, root_paths, handle.identity);
+      });
   if (!is_unnamed) co_return Status::kUnexpectedIoError;
   co_return *is_unnamed ? Status::kDeletePending : Status::kSuccess;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "files/copy_detector.h"
 #include "files/names.h"
 
 namespace godwit::files {
@@ -83,13 +84,14 @@ Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(Entry& ent
   auto mount = co_await AdmitMount(address, *directory, VolumeVerifier::Purpose::kService);
   if (!mount) co_return Fail(mount.error());
   std::shared_ptr<ShareRoot> root = entry.root.lock();
+  if (root && root->device != metadata.device &&
+      co_await IsOnCopiedVolume(storage_, handles_, *root, *directory)) {
+    co_return Fail(ShareError{
+        "the directory is on another volume than the one that its clients use, and needs "
+        "`godwit share set NAME --adopt-directory`"});
+  }
+  root = entry.root.lock();  // Another refresh can have replaced it meanwhile.
   if (root && root->device != metadata.device) {
-    // A local file system keeps its device number while a descriptor of it is open.
-    if (root->mount.info.is_local || root->inode != metadata.inode) {
-      co_return Fail(ShareError{
-          "the directory is on another volume than the one that its clients use, and needs "
-          "`godwit share set NAME --adopt-directory`"});
-    }
     SetMount(*root, *mount);
     const auto moved = co_await MoveRoot(*root, *directory);
     if (!moved) co_return Fail(ToShareError(moved.error()));

@@ -66,11 +66,12 @@ struct ShareRoot {
 class ShareRoots {
  public:
   ShareRoots(Environment environment, Storage& storage, DescriptorCloser& closer, MemberPoll& poll,
-             MountGuard admit_mount, const VolumeCallbacks& callbacks)
+             const HandleTable& handles, MountGuard admit_mount, const VolumeCallbacks& callbacks)
       : environment_(environment),
         storage_(storage),
         closer_(closer),
         poll_(poll),
+        handles_(handles),
         admit_mount_(std::move(admit_mount)),
         callbacks_(callbacks),
         protected_paths_(callbacks),
@@ -132,11 +133,12 @@ class ShareRoots {
   Storage& storage_;
   DescriptorCloser& closer_;
   MemberPoll& poll_;
+  const HandleTable& handles_;
   MountGuard admit_mount_;
   const VolumeCallbacks& callbacks_;
   ProtectedPaths protected_paths_;
   VolumeVerifier verifier_;
-  VolumeUsers users_{storage_, closer_, poll_};
+  VolumeUsers users_{storage_, closer_, poll_, handles_};
   std::map<EntryKey, Entry> entries_;  // Never erased: one exists per configured share.
   std::pair<std::string, std::string> registration_error_;  // The latest, with its path.
   Timer registration_error_timer_{environment_.scheduler};

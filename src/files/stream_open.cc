@@ -241,7 +241,7 @@ Task<Status> SetStreamDeletePending(Context& context, Handle& handle, bool is_de
 Task<Status> RemoveOrphanedStream(Context& context, const Handle& file,
                                   const proto::RemovalTarget& target) {
   const records::ScopedLock lock = co_await LockAttributes(context, file);
-  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount);
+  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount, GetJobKey(file));
   co_await permit.Acquire();
   auto location = co_await context.locator.SearchPaths(file, std::vector(1, target.opened_path()),
                                                        OpenMode::kRead);

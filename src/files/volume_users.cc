@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "files/copy_detector.h"
 #include "files/share_roots.h"
 
 namespace godwit::files {
@@ -37,6 +38,7 @@ Task<Result<VolumeUse, std::string>> VolumeUsers::FindVolumeUse(VolumeUseQuery q
     if (query.needs_all_nodes && !answer.error().empty())
       co_return Fail(fmt::format("node {}: {}", node, answer.error()));
     use.ids_on_device.insert(answer.ids_on_device().begin(), answer.ids_on_device().end());
+    use.copied_ids.insert(answer.copied_ids().begin(), answer.copied_ids().end());
     use.ids_on_other_devices.insert(answer.ids_on_other_devices().begin(),
                                     answer.ids_on_other_devices().end());
   }
@@ -61,7 +63,7 @@ Task<> VolumeUsers::AnswerQuery(Member sender, proto::FilesMessage request) {
     const auto directory = co_await OpenShareDirectory(storage_, closer_, address);
     if (!directory && directory.error().status != Status::kBadNetworkName)
       answer.set_error(directory.error().message);
-    for (const auto& entry : roots_) {
+    for (const auto& entry : std::vector(roots_)) {
       // A host without the directory cannot tell.
       if (!is_relevant(entry) || !directory || directory->metadata.inode != query.inode()) continue;
       const std::shared_ptr<const ShareRoot> root = entry.first.lock();
@@ -69,12 +71,22 @@ Task<> VolumeUsers::AnswerQuery(Member sender, proto::FilesMessage request) {
         answer.add_ids_on_device(entry.second);
       } else {
         (*answer.mutable_ids_on_other_devices())[entry.second] = root->path;
+        if (co_await IsCopyOfRoot(root, directory->metadata.device))
+          answer.add_copied_ids(entry.second);
       }
     }
   }
   // A later incarnation of the sender uses the same request IDs.
   if (poll_.IsLive(sender))
     poll_.SendResponse(sender.id, request.request_id(), std::move(response));
+}
+
+Task<bool> VolumeUsers::IsCopyOfRoot(std::shared_ptr<const ShareRoot> root, std::uint64_t device) {
+  if (root->mount.info.is_local) co_return true;
+  const ShareAddress address{.path = root->path};
+  const auto directory = co_await OpenShareDirectory(storage_, closer_, address);
+  if (!directory || directory->metadata.device != device) co_return false;
+  co_return co_await IsOnCopiedVolume(storage_, handles_, *root, *directory);
 }
 
 }  // namespace godwit::files

@@ -9,14 +9,16 @@
 
 namespace godwit::files {
 
+class HandleTable;
 struct ShareRoot;
 
 // Finds the file system IDs under which the nodes' clients use a volume. Trees and handles keep
 // theirs when their share is removed or restored.
 class VolumeUsers {
  public:
-  VolumeUsers(Storage& storage, DescriptorCloser& closer, MemberPoll& poll)
-      : storage_(storage), closer_(closer), poll_(poll) {}
+  VolumeUsers(Storage& storage, DescriptorCloser& closer, MemberPoll& poll,
+              const HandleTable& handles)
+      : storage_(storage), closer_(closer), poll_(poll), handles_(handles) {}
 
   void AddRoot(const std::shared_ptr<const ShareRoot>& root, std::uint32_t file_system_id);
 
@@ -27,10 +29,13 @@ class VolumeUsers {
 
  private:
   Task<> AnswerQuery(Member sender, proto::FilesMessage request);
+  // Returns true if `device` has a copy of the volume of `root`, which is on another device.
+  Task<bool> IsCopyOfRoot(std::shared_ptr<const ShareRoot> root, std::uint64_t device);
 
   Storage& storage_;
   DescriptorCloser& closer_;
   MemberPoll& poll_;
+  const HandleTable& handles_;
   std::vector<std::pair<std::weak_ptr<const ShareRoot>, std::uint32_t>> roots_;
   TaskScope tasks_;
 };

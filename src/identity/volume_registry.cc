@@ -160,8 +160,6 @@ Task<RequestResult<>> VolumeRegistry::VerifyRoot(VolumeRoot root, std::uint64_t 
   co_return co_await CheckOtherNodes(root, device);
 }
 
-// Network storage gets another device number whenever it is mounted again, so only that of a local
-// file system proves a replacement.
 Task<RequestResult<>> VolumeRegistry::CheckOtherNodes(const VolumeRoot& root,
                                                       std::uint64_t device) {
   const auto confirmed = confirmed_devices_.find(root.file_system_id);
@@ -169,24 +167,19 @@ Task<RequestResult<>> VolumeRegistry::CheckOtherNodes(const VolumeRoot& root,
       (confirmed != confirmed_devices_.end() && confirmed->second == device)) {
     co_return {};
   }
-  const auto is_local = co_await dependencies_.storage.Run(
-      [&](FileSystem& file_system) { return IsOnLocalMount(file_system, root.path); });
-  if (!is_local) co_return DescribeFailedCall(root.path, is_local.error());
-  if (*is_local) {
-    const auto directory = co_await LocateRoot(root);
-    if (!directory) co_return Fail(directory.error());
-    VolumeUseQuery query{root.path,
-                         root.volume,
-                         directory->inode,
-                         {root.file_system_id},
-                         /*needs_all_nodes=*/false};
-    const auto use = co_await dependencies_.find_volume_use(std::move(query));
-    if (use && !use->ids_on_other_devices.empty()) {
-      co_return FailRequest(Status::kInvalidParameter,
-                            "clients use file_system_id={} on another volume than that of "
-                            "path={:?}; run `godwit share set NAME --adopt-directory`",
-                            root.file_system_id, root.path);
-    }
+  const auto directory = co_await LocateRoot(root);
+  if (!directory) co_return Fail(directory.error());
+  VolumeUseQuery query{root.path,
+                       root.volume,
+                       directory->inode,
+                       {root.file_system_id},
+                       /*needs_all_nodes=*/false};
+  const auto use = co_await dependencies_.find_volume_use(std::move(query));
+  if (use && !use->copied_ids.empty()) {
+    co_return FailRequest(Status::kInvalidParameter,
+                          "clients use file_system_id={} on another volume than that of "
+                          "path={:?}; run `godwit share set NAME --adopt-directory`",
+                          root.file_system_id, root.path);
   }
   confirmed_devices_[root.file_system_id] = device;
   co_return {};

@@ -176,7 +176,8 @@ std::vector<VolumeRoot> IdSelection::ListSecondMountCandidates() const {
     return root.is_registered;
   });
   for (const auto& [id, path] : use.ids_on_other_devices) {
-    if (!HasOtherRoot(*this, id)) candidates.push_back({.path = path, .file_system_id = id});
+    if (!HasOtherRoot(*this, id) && !use.copied_ids.contains(id))
+      candidates.push_back({.path = path, .file_system_id = id});
   }
   return candidates;
 }

@@ -9,4 +9,4 @@ godwit_add_library(locking
     scope.cc
     session_lock_index.cc
     waiter_queue.cc
-  DEPENDS godwit::base absl::btree)
+  DEPENDS godwit::base absl::btree absl::function_ref)

@@ -9,10 +9,14 @@ namespace {
 
 constexpr std::array kAccessClasses = {Access::kRead, Access::kWrite, Access::kDelete};
 
+constexpr std::size_t kMinIndexedOpenCount = 64;
+
 bool HasName(const LinkState& link, NameHash name) {
   if (link.names.empty()) return link.original_name == name;
   return std::ranges::find(link.names, name, &LinkName::hash) != link.names.end();
 }
+
+bool IsActive(const OpenProperties& open) { return open.state != OpenState::kClosing; }
 
 }  // namespace
 
@@ -23,6 +27,10 @@ Status OpenTable::CheckOpen(NameHash name, ShareMode mode, OpenState state) cons
     // A closed link's active entry is kUnlinking. An open beside it would not be the last to close.
     if (IsClosed(link_id) && (link->NeedsUnlink() || HasActiveOpen(link_id))) return Status::kRetry;
     if (link->is_delete_pending && state == OpenState::kOpen) return Status::kDeletePending;
+  }
+  if (index_ && !index_->HasLink(link_id) &&
+      index_->GetLinkCount() - index_->HasLink(kCachingLink) >= kMaxLinkCount) {
+    return Status::kInsufficientResources;
   }
   if (!HasShareConflict(mode)) return Status::kSuccess;
   if (!FindConflictingOpen(name, mode)) return Status::kOtherLinkConflict;
@@ -46,21 +54,24 @@ Result<LinkId> OpenTable::Open(EntryId id, NameHash name, ShareMode mode, OpenSt
 
 void OpenTable::ReduceAccess(EntryId id, Access access) {
   Handle& handle = GetHandle(id);
-  AddToCounts(handle, -1);
+  AddToCounts(id, handle, -1);
   handle.mode.access = handle.mode.access & access;
-  AddToCounts(handle, 1);
+  AddToCounts(id, handle, 1);
 }
 
 bool OpenTable::ReassignOpen(EntryId id, EntryId new_id) {
   const auto node = opens_.extract(id);
-  if (node) opens_.emplace(new_id, node.mapped());
-  return !node.empty();
+  if (!node) return false;
+  AddToCounts(id, node.mapped(), -1);
+  opens_.emplace(new_id, node.mapped());
+  AddToCounts(new_id, node.mapped(), 1);
+  return true;
 }
 
 std::optional<OpenState> OpenTable::Close(EntryId id) {
   if (!Contains(id)) return std::nullopt;
   Handle& handle = GetHandle(id);
-  AddToCounts(handle, -1);
+  AddToCounts(id, handle, -1);
   const LinkState* link = FindLink(handle.link);
   if (link == nullptr) {
     opens_.erase(id);
@@ -68,15 +79,16 @@ std::optional<OpenState> OpenTable::Close(EntryId id) {
   }
   handle = {.link = handle.link, .state = OpenState::kClosing};
   if (link->NeedsUnlink() && !HasActiveOpen(handle.link)) handle.state = OpenState::kUnlinking;
+  AddToCounts(id, handle, 1);
   return handle.state;
 }
 
 void OpenTable::Remove(EntryId id) {
   const auto node = opens_.extract(id);
   if (!node) return;
-  AddToCounts(node.mapped(), -1);
+  AddToCounts(id, node.mapped(), -1);
   const LinkId link = node.mapped().link;
-  if (std::ranges::none_of(opens_, [&](const auto& open) { return open.second.link == link; })) {
+  if (!FindOpen(link, [](const Handle& /*open*/) { return true; })) {
     links_.remove_if([&](const LinkState& state) { return state.id == link; });
   }
 }
@@ -133,14 +145,18 @@ void OpenTable::ReduceCaching(EntryId id, Caching retained) {
   entry->caching = entry->caching & retained;
   if (entry->caching != Caching::kNone) return;
   caching_entries_.remove_if([id](const CachingEntry& other) { return other.id == id; });
-  opens_.erase(id);
+  if (const auto node = opens_.extract(id)) AddToCounts(id, node.mapped(), -1);
 }
 
 void OpenTable::Restore(const OpenEntry& entry) {
   GODWIT_CHECK(!HasShareConflict(entry.mode), "the share mode of open id={} conflicts", entry.id);
   const auto [open, is_new] = opens_.emplace(entry.id, Handle{entry.link, entry.mode, entry.state});
   GODWIT_CHECK(is_new, "open id={} exists", entry.id);
-  AddToCounts(open->second, 1);
+  AddToCounts(entry.id, open->second, 1);
+  if (!index_ && opens_.size() >= kMinIndexedOpenCount) {
+    index_ = std::make_unique<OpenIndex>();
+    for (const auto& [id, handle] : opens_) index_->InsertOpen(id, handle);
+  }
   if (entry.caching != Caching::kNone) caching_entries_.push_front({entry.id, entry.caching});
 }
 
@@ -166,18 +182,13 @@ std::vector<OpenEntry> OpenTable::GetEntries() const {
 }
 
 bool OpenTable::HasOtherHandle(EntryId id) const {
-  return std::ranges::any_of(opens_, [id](const auto& open) {
-    return open.first != id && open.second.state == OpenState::kOpen &&
-           open.second.link != kCachingLink;
-  });
+  const auto is_handle = [](const Handle& open) {
+    return open.state == OpenState::kOpen && open.link != kCachingLink;
+  };
+  return FindOpen(std::nullopt, is_handle, id).has_value();
 }
 
-bool OpenTable::IsOnlyOpen(EntryId id) const {
-  const LinkId link = opens_.at(id).link;
-  return std::ranges::none_of(opens_, [&](const auto& open) {
-    return open.first != id && open.second.link == link && open.second.state != OpenState::kClosing;
-  });
-}
+bool OpenTable::IsOnlyOpen(EntryId id) const { return !FindOpen(opens_.at(id).link, IsActive, id); }
 
 const LinkState* OpenTable::FindLinkState(EntryId id) const {
   if (links_.empty()) return nullptr;
@@ -202,14 +213,23 @@ bool OpenTable::HasShareConflict(ShareMode mode) const {
 std::optional<EntryId> OpenTable::FindConflictingOpen(std::optional<NameHash> name,
                                                       ShareMode mode) const {
   const auto link = name ? std::optional(ResolveLink(*name)) : std::nullopt;
-  for (const auto& [id, held] : opens_) {
-    if (held.state == OpenState::kClosing || (link && held.link != link)) continue;
-    if (HasModeConflict(mode, held.mode)) return id;
+  return FindOpen(link, [mode](const Handle& held) {
+    return IsActive(held) && HasModeConflict(mode, held.mode);
+  });
+}
+
+std::optional<EntryId> OpenTable::FindOpen(std::optional<LinkId> link,
+                                           OpenIndex::Predicate predicate,
+                                           std::optional<EntryId> excluded_id) const {
+  if (index_) return index_->FindOpen(link, predicate, excluded_id);
+  for (const auto& [id, open] : opens_) {
+    if (id != excluded_id && (!link || open.link == link) && predicate(open)) return id;
   }
   return std::nullopt;
 }
 
-void OpenTable::AddToCounts(const Handle& handle, int amount) {
+void OpenTable::AddToCounts(EntryId id, const Handle& handle, int amount) {
+  if (index_) amount > 0 ? index_->InsertOpen(id, handle) : index_->EraseOpen(id, handle);
   if (handle.state == OpenState::kReplacing) replacing_count_ += amount;
   if (handle.mode.access == Access::kNone) return;
   for (std::size_t index = 0; index < kAccessClasses.size(); ++index) {
@@ -239,16 +259,10 @@ LinkId OpenTable::ResolveLink(NameHash name) const {
   return LinkId{id};
 }
 
-bool OpenTable::HasActiveOpen(LinkId link) const {
-  return std::ranges::any_of(opens_, [&](const auto& open) {
-    return open.second.link == link && open.second.state != OpenState::kClosing;
-  });
-}
+bool OpenTable::HasActiveOpen(LinkId link) const { return FindOpen(link, IsActive).has_value(); }
 
 bool OpenTable::IsClosed(LinkId link) const {
-  return std::ranges::none_of(opens_, [&](const auto& open) {
-    return open.second.link == link && open.second.state == OpenState::kOpen;
-  });
+  return !FindOpen(link, [](const Handle& open) { return open.state == OpenState::kOpen; });
 }
 
 }  // namespace godwit::locking

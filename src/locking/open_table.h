@@ -2,6 +2,7 @@
 
 #include <array>
 #include <forward_list>
+#include <memory>
 
 #include <absl/container/btree_map.h>
 
@@ -9,16 +10,10 @@
 #include "locking/caching.h"
 #include "locking/entry_id.h"
 #include "locking/link.h"
+#include "locking/open_index.h"
 #include "locking/share_mode.h"
 
 namespace godwit::locking {
-
-enum class OpenState : std::uint8_t {
-  kOpen,
-  kReplacing,  // A rename is about to replace the file; later opens get kRetry.
-  kClosing,    // No longer open, but its holder still has a copy of the link state.
-  kUnlinking,  // Closed last on a link that NeedsUnlink; its holder must remove the name.
-};
 
 struct OpenEntry {
   EntryId id{};
@@ -41,13 +36,18 @@ inline constexpr LinkId kCachingLink{ToInteger(kHiddenNameHash)};
 // One file's opens and the state of its links. The conflict check takes constant time.
 class OpenTable {
  public:
+  // The most links through which a file is open at once, as many as a file has on NTFS. An
+  // operation takes time linear in their states, and one peer message carries all of those.
+  static constexpr std::size_t kMaxLinkCount = 1024;
+
   // Returns the status that an open through `name` gets. `state` is kOpen or kReplacing.
   // The status is kRetry while the file is being replaced or the link is being removed: either can
   // fail, so a refusal might have no lasting cause. A kReplacing open ignores delete-pending, and
-  // gets kAccessDenied for a share conflict.
+  // gets kAccessDenied for a share conflict. A link beyond kMaxLinkCount gets
+  // kInsufficientResources.
   Status CheckOpen(NameHash name, ShareMode mode, OpenState state) const;
 
-  // Returns an open that excludes a new one; with `name`, one through that link. Takes linear time.
+  // Returns an open that excludes a new one; with `name`, one through that link.
   std::optional<EntryId> FindConflictingOpen(std::optional<NameHash> name, ShareMode mode) const;
 
   // `version` is that of the record after this change. After a kReplacing open, the link has a
@@ -101,11 +101,7 @@ class OpenTable {
   std::optional<EntryId> FindNextOpen(EntryId id) const;
 
  private:
-  struct Handle {
-    LinkId link{};
-    ShareMode mode;
-    OpenState state = OpenState::kOpen;
-  };
+  using Handle = OpenProperties;
 
   // The numbers of opens that have one access class, and that do not share it.
   struct ClassCounts {
@@ -113,7 +109,10 @@ class OpenTable {
     std::int32_t deny_count = 0;
   };
 
-  void AddToCounts(const Handle& handle, int amount);
+  // Updates the counts and the index. `amount` is 1 or -1.
+  void AddToCounts(EntryId id, const Handle& handle, int amount);
+  std::optional<EntryId> FindOpen(std::optional<LinkId> link, OpenIndex::Predicate predicate,
+                                  std::optional<EntryId> excluded_id = std::nullopt) const;
   Handle& GetHandle(EntryId id);
   const LinkState* FindLink(LinkId link) const;
   LinkId ResolveLink(NameHash name) const;
@@ -123,6 +122,7 @@ class OpenTable {
   bool IsClosed(LinkId link) const;
 
   absl::btree_map<EntryId, Handle> opens_;
+  std::unique_ptr<OpenIndex> index_;  // Null while the opens are few.
   std::forward_list<LinkState> links_;
   std::forward_list<CachingEntry> caching_entries_;
   std::array<ClassCounts, 3> counts_;

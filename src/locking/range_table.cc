@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/progress.h"
 
 namespace godwit::locking {
 namespace {
@@ -17,6 +18,7 @@ bool AcceptWaiter(const WaiterQueue::Waiter& /*waiter*/) { return true; }
 }  // namespace
 
 RangeOutcome RangeTable::Acquire(RangeRequest request) {
+  CountBulkStep();  // A batch can have a thousand requests, each with thousands of ranges.
   const Decision decision = DecideRequest(request, WaiterQueue::kEndRank);
   uncharged_step_count_ += decision.skipped_count;
   if (decision.outcome == RangeOutcome::kGranted) {
@@ -67,6 +69,7 @@ void RangeTable::CompleteHandOff(EntryId id, Version version,
 }
 
 bool RangeTable::ReassignRange(const RangeEntry& entry, EntryId new_id, EntryId new_owner) {
+  CountBulkStep();
   std::optional<RangeEntry> stored = granted_.Erase(entry);
   if (!stored) return false;
   session_locks_.Erase(*stored);

@@ -1,6 +1,7 @@
 godwit_add_library(membership
   SOURCES
     admission.cc
+    client_lease_marker.cc
     cluster_status.cc
     coherence_proof.cc
     death_monitor.cc

@@ -14,6 +14,7 @@ constexpr Duration kFastPollDuration = 250ms;
 struct Probe {
   bool has_lease_ended = false;
   LogResult<DeathEvidence> evidence;
+  bool has_client_lease = false;
 };
 
 LogResult<DeathEvidence> RunProbe(const Directory& directory, Member target, bool has_lease_ended,
@@ -70,6 +71,9 @@ Task<> DeathMonitor::FindProofs(const Registration& registration) {
     for (auto& [target, probe] : probes) {
       probe.evidence =
           RunProbe(directory, target, probe.has_lease_ended, registration, has_survivor);
+      // After the proof, because until then `target` can create this file.
+      probe.has_client_lease = probe.evidence == DeathEvidence::kProof &&
+                               HasClientLeaseUse(directory, target).value_or(true);
     }
     return LogResult<>();
   });
@@ -78,9 +82,11 @@ Task<> DeathMonitor::FindProofs(const Registration& registration) {
   for (const auto& [member, probe] : probes) {
     if (!observations_.contains(member)) continue;
     if (!probe.evidence) warning_.Log(context_, probe.evidence.error().message);
-    if (probe.evidence == DeathEvidence::kReboot) leases_.HandleFence(member);
+    if (probe.evidence == DeathEvidence::kReboot || probe.has_client_lease)
+      leases_.HandleFence(member);
     if (probe.evidence != DeathEvidence::kProof) continue;
     context_.counters.Increment("membership.proof_of_death");
+    observations_.at(member).has_client_lease = probe.has_client_lease;
     has_new_proof = observations_.at(member).is_dead = true;
   }
   if (has_new_proof) handle_death_();

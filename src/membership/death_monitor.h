@@ -25,10 +25,13 @@ class DeathMonitor {
 
   // Requires: the view lists `member`.
   bool IsProvenDead(Member member) const { return observations_.at(member).is_dead; }
+  // Returns true if a client may have relied on its lease when it died. Requires: IsProvenDead.
+  bool HasClientLease(Member member) const { return observations_.at(member).has_client_lease; }
 
  private:
   struct Observation {
     bool is_dead = false;
+    bool has_client_lease = false;
     Time fast_poll_deadline = Time::min();
   };
 

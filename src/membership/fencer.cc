@@ -45,7 +45,9 @@ void Fencer::HandleView() {
 void Fencer::HandleTick() {
   const Time now = context_.GetTime();
   for (auto& [member, target] : targets_) {
-    if (!target.eviction_time || !IsResponsibleFor(member) || CanDeclareDead(member)) continue;
+    if (!target.eviction_time || !IsResponsibleFor(member) || deaths_.IsProvenDead(member) ||
+        CanDeclareDead(member))
+      continue;
     if (now >= target.next_warning_time) {
       target.next_warning_time = now + kWarningInterval;
       context_.logger.warn(
@@ -78,6 +80,8 @@ bool Fencer::IsFenced(Member member) const {
 }
 
 bool Fencer::CanDeclareDead(Member member) const {
+  if (deaths_.IsProvenDead(member) && deaths_.HasClientLease(member))
+    return leases_.HasLeaseEnded(member);
   if (deaths_.IsProvenDead(member)) return true;
   return IsFenced(member) && leases_.HasLeaseEnded(member);
 }

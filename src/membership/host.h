@@ -23,6 +23,7 @@ struct ProcessIdentity {
 struct ThreadActivity {
   bool is_runnable = false;  // Running or waiting for a processor.
   Duration cpu_time{};
+  std::uint64_t step_count = 0;  // Advances while the record loop completes work.
 };
 
 // What membership needs from the operating system. Called on the control loop; nothing blocks.

@@ -24,6 +24,10 @@ std::string GetRemoteStorageFileName(Member member) {
   return GetIncarnationFileName(member) + ".remote";
 }
 
+std::string GetClientLeaseFileName(Member member) {
+  return GetIncarnationFileName(member) + ".client-lease";
+}
+
 LogResult<> WriteHostFile(const Directory& directory, Member self,
                           const ProcessIdentity& identity) {
   proto::HostFile file;
@@ -170,6 +174,16 @@ LogResult<> PublishRemoteStorageUse(const Directory& directory, Member self) {
   return CreateMarkerFile(directory, GetRemoteStorageFileName(self)).and_then([&] {
     return directory.SyncNames();
   });
+}
+
+LogResult<> SetClientLeaseUse(const Directory& directory, Member self, bool is_used) {
+  if (is_used) return CreateMarkerFile(directory, GetClientLeaseFileName(self));
+  directory.DiscardFile(GetClientLeaseFileName(self));
+  return {};
+}
+
+LogResult<bool> HasClientLeaseUse(const Directory& directory, Member member) {
+  return directory.HasFile(GetClientLeaseFileName(member));
 }
 
 LogResult<DeathEvidence> FindDeathEvidence(const Directory& directory, Member target,

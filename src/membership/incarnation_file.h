@@ -46,6 +46,11 @@ LogResult<Registration> RegisterIncarnation(const Directory& directory, Member s
 // Requires: it has not yet written through a mount for which AreWritesCompleteAtExit is false.
 LogResult<> PublishRemoteStorageUse(const Directory& directory, Member self);
 
+// States whether a client relies on the lease of `self`; see ClientLeaseMarker. It needs no sync,
+// because no lease outlasts a reboot.
+LogResult<> SetClientLeaseUse(const Directory& directory, Member self, bool is_used);
+LogResult<bool> HasClientLeaseUse(const Directory& directory, Member member);
+
 enum class DeathEvidence : std::uint8_t {
   kNone,
   // Its lock is free, and its host seems to have rebooted. So does a clone of a host whose locks

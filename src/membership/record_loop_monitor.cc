@@ -13,23 +13,27 @@ void RecordLoopMonitor::HandleTick() {
 }
 
 bool RecordLoopMonitor::IsStuck() const {
-  return pending_probe_ && (pending_probe_->unresponsive_time > kRecordLoopTimeout ||
-                            context_.running_clock.GetElapsed() - probe_time_ > kStarvationTimeout);
+  return pending_probe_ &&
+         (pending_probe_->unresponsive_time > kRecordLoopTimeout ||
+          context_.running_clock.GetElapsed() - pending_probe_->progress_time > kStarvationTimeout);
 }
 
 void RecordLoopMonitor::SendProbe(Duration now) {
   probe_time_ = now;
-  pending_probe_ = Probe{.sample_time = now};
+  pending_probe_ = Probe{.sample_time = now, .progress_time = now};
   record_scheduler_.Post([this] { context_.scheduler.Post([this] { pending_probe_.reset(); }); });
 }
 
 void RecordLoopMonitor::SampleThread(Duration now) {
   Probe& probe = *pending_probe_;
-  const auto [is_runnable, cpu_time] = context_.host.GetRecordThreadActivity();
+  const auto [is_runnable, cpu_time, step_count] = context_.host.GetRecordThreadActivity();
   const Duration interval = now - std::exchange(probe.sample_time, now);
   // The difference is arbitrary if the loop has moved to another thread.
   const Duration run_time = cpu_time - std::exchange(probe.cpu_time, cpu_time).value_or(cpu_time);
   probe.unresponsive_time += is_runnable ? std::clamp(run_time, {}, interval) : interval;
+  if (std::exchange(probe.step_count, step_count).value_or(step_count) == step_count) return;
+  probe.unresponsive_time = {};
+  probe.progress_time = now;
 }
 
 }  // namespace godwit::membership

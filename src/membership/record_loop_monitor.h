@@ -15,8 +15,9 @@ class RecordLoopMonitor {
 
   void HandleTick();
 
-  // The loop has been blocked or running for kRecordLoopTimeout without answering the probe. Time
-  // in the processor's run queue counts only toward kStarvationTimeout.
+  // The loop has been blocked or running for kRecordLoopTimeout without answering the probe or
+  // completing another callback. Time in the processor's run queue counts only toward
+  // kStarvationTimeout.
   bool IsStuck() const;
   // A recent probe was answered late, or the current one is overdue.
   bool IsOverloaded() const { return context_.running_clock.GetElapsed() < overload_end_time_; }
@@ -24,6 +25,8 @@ class RecordLoopMonitor {
  private:
   struct Probe {
     Duration sample_time{};
+    Duration progress_time{};
+    std::optional<std::uint64_t> step_count;
     std::optional<Duration> cpu_time;  // Of the loop's thread at `sample_time`.
     Duration unresponsive_time{};
   };

@@ -57,6 +57,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
                   control_loop_.transport, control_loop_.host, environment_.scheduler,
                   CreateMembershipListener(record_loop.transport)),
       lease_(environment_.scheduler),
+      client_lease_marker_(environment_, record_loop.storage, options.membership.cluster_directory),
       dispatcher_(environment_, record_loop.transport),
       records_(
           environment_,
@@ -99,13 +100,14 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
                  options.audit),
       access_control_(identities_, audit_log_, database_administration_, administration_, settings_,
                       &inspector_),
-      sessions_({environment_, lease_, files_, access_control_, options.sessions},
-                {.generate_random_bytes = std::bind_front(
-                     &identity::Cryptography::GenerateRandomBytes, &record_loop.cryptography),
-                 .is_frozen = [this] { return recovery_.IsRecovering(); },
-                 .redirect_resolver = &handover_,
-                 .send = dispatcher_.ConnectModule<proto::SessionsMessage>(PeerEnvelope::SESSIONS,
-                                                                           &sessions_)}),
+      sessions_(
+          {environment_, lease_, files_, access_control_, options.sessions, &client_lease_marker_},
+          {.generate_random_bytes = std::bind_front(&identity::Cryptography::GenerateRandomBytes,
+                                                    &record_loop.cryptography),
+           .is_frozen = [this] { return recovery_.IsRecovering(); },
+           .redirect_resolver = &handover_,
+           .send = dispatcher_.ConnectModule<proto::SessionsMessage>(PeerEnvelope::SESSIONS,
+                                                                     &sessions_)}),
       inspector_(
           {environment_, record_loop.storage, records_, recovery_, addresses_, identities_, files_,
            sessions_},

@@ -121,6 +121,7 @@ class Node {
   Generation thawed_generation_{};
   membership::Membership membership_;
   membership::NodeLease lease_;
+  membership::ClientLeaseMarker client_lease_marker_;
   PeerDispatcher dispatcher_;
   records::RecordManager records_;
   recovery::Recovery recovery_;

@@ -23,20 +23,28 @@ const locking::LinkState* LockService::FindLinkState(const HandleClaim& handle) 
   return link == nullptr ? nullptr : &link->state;
 }
 
-void LockService::VisitRenamedLinks(RenamedLinkVisitor visitor) const {
+void LockService::VisitRenamedLinks(absl::FunctionRef<bool(const locking::LinkState&)> is_selected,
+                                    RenamedLinkVisitor visitor) const {
   for (const RecordKey& key : claims_.GetRenamedFiles()) {
-    for (HandleClaim& handle : claims_.Find(key)->handles) {
-      const locking::LinkState* link = handle.is_open_granted ? FindLinkState(handle) : nullptr;
-      if (link == nullptr || link->names.empty()) continue;
-      visitor(handle, *link, handle.open.state == locking::OpenState::kOpen);
+    FileClaims& file = *claims_.Find(key);
+    boost::unordered_flat_map<locking::LinkId, const locking::LinkState*> links;
+    for (const LinkClaim& link : file.links) {
+      if (!link.state.names.empty() && is_selected(link.state))
+        links.emplace(link.state.id, &link.state);
+    }
+    if (links.empty()) continue;
+    for (HandleClaim& handle : file.handles) {
+      const auto link = links.find(handle.open.link);
+      if (!handle.is_open_granted || link == links.end()) continue;
+      if (!visitor(handle, *link->second, handle.open.state == locking::OpenState::kOpen)) return;
     }
   }
 }
 
 const HandleClaim& LockService::AdoptDeletion(const PendingDeletion& deletion) {
   HandleClaim& handle = claims_.AddHandle(deletion.key);
-  handle.is_open_granted = true;
   handle.open.link = deletion.link.id;
+  handle.SetOpenGranted(true);
   handle.open.state = locking::OpenState::kClosing;
   claims_.StoreLink(*handle.file, deletion.link);
   backups_.UpdateBackups(deletion.key);

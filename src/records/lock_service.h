@@ -3,6 +3,8 @@
 #include <span>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "base/function.h"
 #include "base/ids.h"
 #include "base/status.h"
@@ -194,10 +196,11 @@ class LockService {
   // The pointer is valid until the caller suspends.
   const locking::LinkState* FindLinkState(const HandleClaim& handle) const;
 
-  // Visits this node's handles whose link state lists names, closing ones included. Takes no time
-  // for the others. `visitor` must not change the claims.
-  using RenamedLinkVisitor = Function<void(HandleClaim&, const locking::LinkState&, bool is_open)>;
-  void VisitRenamedLinks(RenamedLinkVisitor visitor) const;
+  // Visits this node's handles whose link state lists names and is selected, closing ones included,
+  // until `visitor` returns false. Takes no time for other handles. It must not change the claims.
+  using RenamedLinkVisitor = Function<bool(HandleClaim&, const locking::LinkState&, bool is_open)>;
+  void VisitRenamedLinks(absl::FunctionRef<bool(const locking::LinkState&)> is_selected,
+                         RenamedLinkVisitor visitor) const;
 
   // Requires: the handle has no call in progress other than a blocking Lock.
   void ExportClaim(const HandleClaim& handle, proto::handover::Claim& state) const;

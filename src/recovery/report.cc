@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "base/progress.h"
 #include "records/protocol/operation_scope.h"
 
 namespace godwit::recovery {
@@ -81,6 +82,7 @@ void ReportWriter::SendClaims(records::Epoch epoch) {
   const records::BucketMap& buckets = records_.GetBuckets();
   if (buckets.GetLastMoveEpoch() <= epoch) return;
   records_.GetClaims().VisitFiles([&](const RecordKey& key, const records::FileClaims& file) {
+    CountBulkStep();
     if (buckets.IsCurrent(key, epoch)) return;
     const NodeId master = buckets.GetMaster(key);
     if (file.HasTransfer()) AddMovingHandles(master, file);

@@ -269,6 +269,15 @@ const std::string& Session::GetShareName(HandleId handle_id) const {
   return tree == trees_.end() ? no_name : tree->second.share;
 }
 
+Task<bool> Session::PublishLeaseUse() {
+  // The file must not be removed while ConfirmLease waits for a renewal.
+  do {
+    co_await context_.lease.WaitUntilValid();
+    if (!co_await context_.client_lease_marker->Publish()) co_return false;
+  } while (!context_.lease.IsValid());
+  co_return true;
+}
+
 Task<Duration> Session::ConfirmLease() {
   co_await context_.lease.WaitUntilValid();
   co_return context_.lease.GetRemainingTime();

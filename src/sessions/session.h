@@ -20,6 +20,7 @@
 #include "effects/operation_tracker.h"
 #include "effects/wait_queue.h"
 #include "files/file_service.h"
+#include "membership/client_lease_marker.h"
 #include "membership/node_lease.h"
 #include "sessions/access_policy.h"
 #include "sessions/attachment.h"
@@ -55,6 +56,7 @@ struct Context {
   files::FileService& files;
   AccessPolicy& policy;
   Limits limits;
+  membership::ClientLeaseMarker* client_lease_marker = nullptr;  // For PublishLeaseUse.
   std::shared_ptr<NodeBudget> budget = std::make_shared<NodeBudget>(environment, limits);
   std::shared_ptr<SlowRequestMonitor> slow_request_monitor =
       std::make_shared<SlowRequestMonitor>(environment.scheduler);
@@ -284,6 +286,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
     co_return names;
   }
 
+  // Returns true if the result of an immediate ConfirmLease will hold even if this process exits.
+  Task<bool> PublishLeaseUse();
   // Returns the time for which the lease remains valid.
   Task<Duration> ConfirmLease();
 

@@ -5,7 +5,6 @@
 #include "files/share_roots.h"
 #include "godwit/proto/session.pb.h"
 #include "identity/constant_time.h"
-#include "membership/timing.h"
 #include "sessions/durable/durable_service.h"
 #include "sessions/durable/retained_handles.h"
 
@@ -13,6 +12,8 @@ namespace godwit::sessions {
 namespace {
 
 constexpr Duration kServingClockInterval = 100ms;
+// Extends the resume timeout to the 60 s for which clients try.
+constexpr int kLagTimeoutFactor = 6;
 constexpr Duration kAnswerDeliveryTime = 1s;
 // Short, because clients that log off in turn would otherwise keep an address from moving.
 constexpr Duration kLogoffDeliveryTime = 100ms;
@@ -55,15 +56,6 @@ void SessionManager::HandleMessage(NodeId sender, const SessionMessenger::Messag
 }
 
 void SessionManager::HandleView(const cluster_log::View& view) {
-  const auto has_departed = [&](Member member) {
-    return !view.HasMember(member) && std::ranges::find(view.evicted, member) == view.evicted.end();
-  };
-  // A node that joins does not know who has left just before.
-  if (!IsMember() || std::ranges::any_of(view_.members, has_departed) ||
-      std::ranges::any_of(view_.evicted, has_departed)) {
-    departed_lease_end_time_ =
-        context_.environment.scheduler.GetTime() + membership::kLeaseDuration;
-  }
   view_ = view;
   messenger_.HandleView(view);
   durable_service_->HandleView(view);
@@ -462,7 +454,8 @@ void SessionManager::SendLeaseBreak(std::span<const records::LeaseHandle> handle
 
 // Counting intervals, instead of reading the clock, also excludes a pause of the process.
 void SessionManager::AdvanceServingClock() {
-  if (IsServing() && !dependencies_.is_frozen()) serving_time_ += kServingClockInterval;
+  if (IsServing() && !dependencies_.is_frozen())
+    serving_time_ += kServingClockInterval / (is_lagging_ && is_lagging_() ? kLagTimeoutFactor : 1);
   while (!expiry_queue_.empty() && expiry_queue_.begin()->first <= serving_time_) {
     const auto entry = sessions_.find(expiry_queue_.begin()->second);
     expiry_queue_.erase(expiry_queue_.begin());

@@ -38,6 +38,8 @@ class SessionManager {
 
   // Required by a front end that sets Attachment::probe_port.
   void SetClientProbe(ClientProbe probe) { client_probe_ = std::move(probe); }
+  // While `is_lagging` returns true, a resume waits long for its turn, so its timeout is longer.
+  void SetLagCheck(Function<bool()> is_lagging) { is_lagging_ = std::move(is_lagging); }
 
   const Environment& GetEnvironment() const { return context_.environment; }
   AccessPolicy& GetPolicy() const { return context_.policy; }
@@ -132,9 +134,6 @@ class SessionManager {
 
   // Whether this node is in the latest view that it knows.
   bool IsMember() const;
-  // Until then, a client can rely on the lease of a node that has left the cluster. A proof of
-  // death releases that node's locks earlier.
-  Time GetDepartedLeaseEndTime() const { return departed_lease_end_time_; }
 
  private:
   friend class RetainedHandles;
@@ -172,7 +171,6 @@ class SessionManager {
   Context context_;
   Dependencies dependencies_;
   cluster_log::View view_;
-  Time departed_lease_end_time_ = Time::min();
   boost::unordered_flat_map<SessionId, SessionPointer> sessions_;
   std::map<std::string, Logoffs> logoffs_;  // By this node's address.
   std::set<SessionId> revoked_ids_;
@@ -182,6 +180,7 @@ class SessionManager {
   std::multimap<Duration, SessionId> expiry_queue_;
   Timer serving_clock_timer_;
   ClientProbe client_probe_;
+  Function<bool()> is_lagging_;
   std::set<SessionMessenger::MovedClient> probed_clients_;
   WaitQueue thaw_{context_.environment.scheduler};
   SessionMessenger messenger_{*this, std::move(dependencies_.send)};

@@ -5,6 +5,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "base/progress.h"
 #include "records/codec.h"
 #include "sessions/durable/retained_handles.h"
 
@@ -168,6 +169,7 @@ std::vector<wire::Session> SessionTransfer::ExportSession(const Session& session
 
   std::vector<wire::Session> parts;
   for (const auto& [id, entry] : session.handles_) {
+    CountBulkStep();
     if (state.handles_size() == kMaxHandlesPerPart) {
       parts.emplace_back().mutable_handles()->Swap(state.mutable_handles());
     }
@@ -191,6 +193,8 @@ std::vector<wire::Session> SessionTransfer::ExportSession(const Session& session
   EncodeUser(session.user_, state);
   state.set_client_address(session.attachment_.client_address);
   state.set_forced_close_status(ToInteger(session.GetForcedCloseStatus()));
+  const membership::ClientLeaseMarker* marker = manager_.context_.client_lease_marker;
+  state.set_may_rely_on_lease(marker != nullptr && marker->IsPublished());
   state.set_probe_port(session.attachment_.probe_port);
   state.set_resume_timeout(manager_.GetResumeTimeoutAfterMove(session).count());
   state.set_home_node_id(ToInteger(session.home_node_));
@@ -233,8 +237,10 @@ void SessionTransfer::YieldSession(Session& session, NodeId destination) {
 }
 
 void SessionTransfer::DiscardSession(Session& session, const std::string& new_server_address) {
-  for (const HandleId id : session.ListHandleIds())
+  for (const HandleId id : session.ListHandleIds()) {
+    CountBulkStep();
     handles_.DiscardHandle(session.RemoveHandle(id));
+  }
   session.trees_.clear();
   session.has_ended_ = true;
   // Without a link, the waiters that the discard ends send no response.
@@ -255,6 +261,9 @@ Task<std::optional<SessionCopy>> SessionTransfer::PrepareImport(wire::Session st
   // A node that has just joined can lack the user. The listing waits for the latest records.
   if (const User user = DecodeUser(copy.state); !manager_.context_.policy.IsUserActive(user)) {
     std::ignore = co_await manager_.context_.policy.ListShares(user);
+  }
+  if (copy.state.may_rely_on_lease()) {
+    if (!co_await manager_.context_.client_lease_marker->Publish()) co_return std::nullopt;
   }
   for (const wire::TreeOptions& options : copy.state.tree_options()) {
     auto tree = co_await manager_.context_.files.ConnectTree(
@@ -295,6 +304,7 @@ SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
   }
   session->handles_.reserve(state.handles_size());
   for (const wire::Handle& handle : state.handles()) {
+    CountBulkStep();
     const HandleId id{handle.id()};
     session->AddHandle(id, handles_.ImportHandle(*copy.trees.at(handle.options_index()), handle),
                        TreeId{handle.tree_id()}, handle.opened_path().size());
@@ -325,6 +335,7 @@ Task<bool> SessionTransfer::AdoptSession(SessionPointer session) {
   };
   TaskScope adoptions;
   for (const HandleId id : session->ListHandleIds()) {
+    CountBulkStep();
     adoptions.Spawn(adopt_handle(handles_.AdoptHandle(*session->handles_.at(id).handle), progress));
   }
   while (progress.pending_count > 0) co_await progress.completion.Wait();

@@ -27,6 +27,8 @@ class FakeConnection final : public platform::Connection {
   }
   std::size_t GetUnsentByteCount() const override { return 0; }
   std::size_t GetBufferedByteCount() const override { return 0; }
+  bool HasInputBacklog() const override { return false; }
+  void SetResetAtExit(bool /*should_reset*/) override {}
   void PauseReading() override {}
   void ResumeReading() override {}
   void SetMaxFrameSize(std::size_t /*max_frame_size*/) override {}

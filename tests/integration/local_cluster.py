@@ -2,6 +2,7 @@
 
 import json
 import os
+import resource
 import signal
 import subprocess
 import time
@@ -66,6 +67,12 @@ class LocalCluster:
     def stop(self):
         self._run_cluster_command("stop")
 
+    def restart_with_descriptor_limit(self, limit):
+        self.stop()
+        self._run_cluster_command(
+            "start", "--nodes", self.node_count, *self._start_arguments,
+            preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit)))
+
     def connect(self, node=None, **options):
         """Returns a session of the administrator, which the caller closes."""
         import godwit  # conftest.py, which imports this module, adds the package to sys.path.
@@ -125,5 +132,5 @@ class LocalCluster:
         assert node["pid"], f"node has no process: {node}"
         return node["pid"]
 
-    def _run_cluster_command(self, *arguments):
-        run_program("godwit", "cluster", *arguments, "--dir", self.directory)
+    def _run_cluster_command(self, *arguments, **options):
+        run_program("godwit", "cluster", *arguments, "--dir", self.directory, **options)

@@ -9,7 +9,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 import pytest
 
 import godwit
-from local_cluster import LocalCluster, run_program
+from local_cluster import LocalCluster
 from protocol.raw_client import RawClient, get_node_address
 
 CLIENT_COUNT = 1250
@@ -19,10 +19,7 @@ CLIENT_COUNT = 1250
 def small_cluster(start_cluster):
     """One node with a limit of 1,024 descriptors."""
     cluster = start_cluster(1)
-    cluster.stop()
-    run_program("godwit", "cluster", "start", "--nodes=1", "--no-restart",
-                "--dir", cluster.directory,
-                preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024)))
+    cluster.restart_with_descriptor_limit(1024)
     return cluster
 
 

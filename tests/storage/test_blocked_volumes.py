@@ -8,10 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from local_cluster import wait_until
-from smb.raw_client import Command, RawClient, Status, encode_read, encode_text
+from smb.raw_client import (Command, RawClient, Status, encode_close, encode_create, encode_read,
+                            encode_text)
 from smb.samba_programs import get_credentials, get_smb_address
 
 REQUEST_COUNT = 1100  # Above a node's storage threads.
+OPEN_COUNT = 800  # Above the descriptors of `small_network_share`.
+CLOSE_COUNT = 300
 TIMEOUT = 20
 
 
@@ -74,6 +77,48 @@ def test_blocked_reads_delay_no_other_volume(network_share, connect, connect_smb
         executor.submit(session.commit, "settings", put={b"key": b"value"}).result(TIMEOUT)
         if file_count == 1:
             executor.submit(save_file, session, "cad").result(TIMEOUT)
+
+
+@pytest.fixture
+def small_network_share(network_share):
+    """The same, but a node has about 100 descriptors for operations and 650 for its cache."""
+    cluster, _ = network_share
+    cluster.restart_with_descriptor_limit(2048)
+    return network_share
+
+
+@pytest.mark.parametrize("file_count", [1, OPEN_COUNT])
+def test_blocked_opens_delay_no_other_volume(small_network_share, connect, connect_smb, executor,
+                                             file_count):
+    cluster, storage = small_network_share
+    for index in range(file_count):
+        (storage.backing_directory / f"cad/part{index}").write_bytes(b"x")
+    session, client = connect(cluster, 0), connect_smb(cluster, "cad")
+    for index in range(file_count):
+        session.stat("cad", f"part{index}")  # So that no open is still in its lookup.
+    with storage.add_rule("open", path="cad/part*", block=True):
+        send_requests(client, Command.CREATE, [encode_create(f"part{index % file_count}", "r")
+                                               for index in range(OPEN_COUNT)])
+        executor.submit(save_file, session, "data").result(TIMEOUT)
+        if file_count == 1:
+            executor.submit(save_file, session, "cad").result(TIMEOUT)
+
+
+def test_blocked_closes_delay_no_other_volume(small_network_share, connect, connect_smb, executor):
+    cluster, storage = small_network_share
+    for index in range(CLOSE_COUNT):
+        (storage.backing_directory / f"cad/part{index}").write_bytes(b"x")
+    session, client = connect(cluster, 0), connect_smb(cluster, "cad")
+    file_ids = [client.open_file(f"part{index}", "r") for index in range(CLOSE_COUNT)]
+
+    def open_files():
+        return [session.open("data", str(index), disposition="create")
+                for index in range(OPEN_COUNT)]
+
+    with storage.add_rule("flush", path="cad/part*", block=True):
+        for file_id in file_ids:
+            assert client.execute_request(Command.CLOSE, encode_close(file_id)).status == 0
+        executor.submit(open_files).result(TIMEOUT)
 
 
 def test_connections_to_a_blocked_volume_delay_no_other(network_share, connect, connect_smb,

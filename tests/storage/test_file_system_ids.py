@@ -358,18 +358,26 @@ def test_doctor_answers_for_a_thousand_shares(create_volume, start_cluster, conn
     assert cluster.run_cli("doctor", check=False).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a node cannot tell a copy on network storage from a remount")
+@pytest.mark.parametrize("has_same_root_inode", [False, True])
 def test_a_copy_on_network_storage_does_not_get_the_id_of_open_files(
-        fuse_support, start_cluster, connect, exit_stack, tmp_path):
+        fuse_support, start_cluster, connect, exit_stack, tmp_path, has_same_root_inode):
     cluster = start_cluster(2)
     old = exit_stack.enter_context(SlowStorage(tmp_path / "old", tmp_path / "mount"))
     (old.mount_point / "file").touch()
     add_share(cluster, "cad", old.mount_point)
     with open_exclusively(connect(cluster, 0), "cad"):
-        subprocess.run(["cp", "--archive", tmp_path / "old", tmp_path / "new"], check=True)
-        exit_stack.enter_context(SlowStorage(tmp_path / "new", tmp_path / "mount"))
-        assert get_outcome(connect(cluster, 1).listdir, "cad") == "BAD_NETWORK_NAME"
+        if has_same_root_inode:
+            subprocess.run(["cp", "--archive", tmp_path / "old/file", tmp_path], check=True)
+            (tmp_path / "old/file").rename(tmp_path / "original")
+            (tmp_path / "file").rename(tmp_path / "old/file")
+        else:
+            subprocess.run(["cp", "--archive", tmp_path / "old", tmp_path / "new"], check=True)
+        copy = tmp_path / ("old" if has_same_root_inode else "new")
+        exit_stack.enter_context(SlowStorage(copy, tmp_path / "mount"))
+        session = connect(cluster, 1)
+        assert get_outcome(session.listdir, "cad") == "BAD_NETWORK_NAME"
+        cluster.run_cli("share", "set", "cad", "--adopt-directory")
+        assert get_outcome(open_exclusively, session, "cad") == "SUCCESS"
 
 
 def test_a_node_that_gets_a_peer_adopts_no_mount(

@@ -1,5 +1,6 @@
 #include "apps/godwit/guard_process.h"
 
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -10,7 +11,10 @@
 namespace godwit::cli {
 namespace {
 
-[[noreturn]] void RunLauncher(pid_t guard, bool has_terminal) {
+// The wait for a signal does not count the time for which this process is stopped.
+constexpr Duration kLeaseCheckInterval = 100ms;
+
+[[noreturn]] void RunLauncher(pid_t guard, bool has_terminal, GuardState& state) {
   closefrom(STDERR_FILENO + 1);  // The session's sockets must close when the guard closes them.
   const auto take_terminal = [&] {
     if (has_terminal) tcsetpgrp(STDIN_FILENO, getpgrp());
@@ -18,8 +22,12 @@ namespace {
   bool has_command_ended = false;
   int wait_status = 0;
   while (waitpid(guard, &wait_status, WNOHANG) == 0) {
-    const int signal_number =
-        platform::WaitForSignal({SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, GetGuardSignal()});
+    if (!has_command_ended && platform::ReadBootClock() >= state.lease_end_time.load()) {
+      state.has_launcher_killed = true;
+      SignalDescendants(SIGKILL, /*excluded_group=*/guard);
+    }
+    const int signal_number = platform::WaitForSignal(
+        {SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, GetGuardSignal()}, kLeaseCheckInterval);
     if (signal_number == GetGuardSignal()) {
       has_command_ended = true;
       take_terminal();
@@ -35,20 +43,24 @@ namespace {
 
 }  // namespace
 
-Result<pid_t, Error> ForkGuard(bool has_terminal) {
-  const pid_t launcher = getpid();
+Result<GuardState*, Error> ForkGuard(bool has_terminal, Time lease_end_time) {
+  void* const memory =
+      mmap(nullptr, sizeof(GuardState), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) return FailSystemCall("start", "lock-guard");
+  auto* const state = new (memory) GuardState{getpid(), lease_end_time};
   AdoptOrphans();
   const pid_t guard = fork();
   if (guard < 0) return FailSystemCall("start", "lock-guard");
-  if (guard > 0) RunLauncher(guard, has_terminal);
+  // A kill of the launcher by its process group or its name must not reach the guard. In both
+  // processes, so that the group exists whichever runs first.
+  setpgid(guard, guard);
+  if (guard > 0) RunLauncher(guard, has_terminal, *state);
 
-  // A kill of the launcher by its process group or its name must not reach the guard.
-  setpgid(0, 0);
   prctl(PR_SET_NAME, "lock-guard");
   AdoptOrphans();
   prctl(PR_SET_PDEATHSIG, GetGuardSignal());
-  if (getppid() != launcher) _exit(EXIT_FAILURE);
-  return launcher;
+  if (getppid() != state->launcher) _exit(EXIT_FAILURE);
+  return state;
 }
 
 }  // namespace godwit::cli

@@ -4,7 +4,6 @@
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
-#include "apps/godwit/guard_process.h"
 #include "apps/godwit/process.h"
 #include "apps/godwit/process_tree.h"
 #include "platform/runtime/signals.h"
@@ -41,14 +40,19 @@ GuardedProcess::~GuardedProcess() {
 }
 
 Task<Result<int, Error>> GuardedProcess::RunCommand(std::vector<std::string> command) {
-  const auto lease_end_time = co_await WaitForExclusiveLease();
+  const auto lease_end_time = co_await WaitForLease();
   if (!lease_end_time) co_return Fail(lease_end_time.error());
-  if (auto started = StartGroup(command); !started) co_return Fail(started.error());
+  if (auto started = StartGroup(command, *lease_end_time); !started)
+    co_return Fail(started.error());
   SetDeadline(*lease_end_time);
   tasks_.Spawn(RenewDeadline());
 
   while (is_running_) co_await state_change_.Wait();
-  if (IsLauncherAlive()) kill(launcher_, GetGuardSignal());
+  file_.GetSession().SetResetAtExit(false);
+  // The processes that the command has left in the background continue.
+  state_->lease_end_time = Time::max();
+  is_terminated_ |= state_->has_launcher_killed && WIFSIGNALED(wait_status_);
+  if (IsLauncherAlive()) kill(state_->launcher, GetGuardSignal());
   while (IsLauncherAlive() && !has_launcher_answered_) co_await state_change_.Wait();
   if (!IsLauncherAlive()) _exit(EXIT_FAILURE);  // The end of the connection releases the lock.
   setpgid(0, launcher_group_);
@@ -59,14 +63,7 @@ Task<Result<int, Error>> GuardedProcess::RunCommand(std::vector<std::string> com
       fmt::format("terminated {:?} because the lock could not be confirmed", command.front())});
 }
 
-Task<Result<Time, Error>> GuardedProcess::WaitForExclusiveLease() {
-  proto::Request request;
-  request.mutable_echo();
-  const proto::Response response =
-      co_await client::Call(file_.GetSession(), std::move(request), {.handle = file_.GetHandle()});
-  if (auto checked = client::CheckResponse(response); !checked) co_return Fail(checked.error());
-  co_await SleepFor(loop_, response.echo().departed_lease_remaining_ms() * 1ms);
-
+Task<Result<Time, Error>> GuardedProcess::WaitForLease() {
   auto lease_end_time = co_await file_.ConfirmLease();
   while (lease_end_time && *lease_end_time < loop_.GetTime() + 2 * kTerminationTime) {
     co_await SleepFor(loop_, kRenewalInterval);
@@ -75,16 +72,18 @@ Task<Result<Time, Error>> GuardedProcess::WaitForExclusiveLease() {
   co_return lease_end_time;
 }
 
-CommandResult GuardedProcess::StartGroup(std::vector<std::string> command) {
+CommandResult GuardedProcess::StartGroup(std::vector<std::string> command, Time lease_end_time) {
   // Job control must not stop this process while the group runs on.
   platform::BlockSignals({SIGTSTP, SIGTTIN, SIGTTOU});
   const sigset_t handled_signals =
       platform::MakeSignalSet({SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, GetGuardSignal()});
   sigprocmask(SIG_BLOCK, &handled_signals, nullptr);
   signal(SIGCHLD, SIG_DFL);
-  const auto launcher = ForkGuard(has_terminal_);
-  if (!launcher) return Fail(launcher.error());
-  launcher_ = *launcher;
+  const auto state = ForkGuard(has_terminal_, lease_end_time);
+  if (!state) return Fail(state.error());
+  state_ = *state;
+  // If the guard is killed, the lock must last until the launcher has killed the command.
+  file_.GetSession().SetResetAtExit(true);
   signals_ = platform::UniqueDescriptor(signalfd(-1, &handled_signals, SFD_CLOEXEC | SFD_NONBLOCK));
   if (!signals_.IsOpen()) return FailSystemCall("start", command.front());
   loop_.WatchDescriptor(*signals_, EPOLLIN, *this);
@@ -109,6 +108,7 @@ Task<> GuardedProcess::RenewDeadline() {
 
 void GuardedProcess::SetDeadline(Time lease_end_time) {
   lease_end_time_ = std::max(lease_end_time_, lease_end_time);
+  state_->lease_end_time = lease_end_time_;
   deadline_timer_.Start(lease_end_time_ - kTerminationTime - loop_.GetTime(), [this] {
     TerminateProcesses(SIGTERM);
     deadline_timer_.Start(lease_end_time_ - loop_.GetTime(),
@@ -185,7 +185,6 @@ void GuardedProcess::SignalProcesses(int signal_number) {
 
 void GuardedProcess::StopProcesses() {
   if (!is_running_ || std::exchange(is_stopped_, true)) return;
-  if (group_) killpg(*group_, SIGSTOP);
   already_stopped_ids_ = StopDescendants(group_);
 }
 

@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include "apps/godwit/errors.h"
+#include "apps/godwit/guard_process.h"
 #include "client/file.h"
 #include "effects/wait_queue.h"
 
@@ -16,11 +17,9 @@ namespace godwit::cli {
 // A command that runs, with all of its descendants, only while a handle's locks are known to be
 // held.
 //
-// A silent node keeps its locks until its lease ends, so the processes get SIGTERM shortly before
-// that and SIGKILL at it. A node that exits loses them within milliseconds, so the end of the
-// connection stops the processes at once; they continue if the session resumes, and are otherwise
-// killed. A client that is cut off does not see that end, so no command starts before such a lease
-// has ended.
+// A node that is silent or has crashed keeps these locks until its lease ends, so the processes get
+// SIGTERM shortly before that and SIGKILL at it. The end of the connection, as by an administrator,
+// stops them at once; they continue if the session resumes, and are otherwise killed.
 class GuardedProcess final : private platform::EventLoop::Watcher {
  public:
   explicit GuardedProcess(const client::File& file);
@@ -33,8 +32,8 @@ class GuardedProcess final : private platform::EventLoop::Watcher {
 
  private:
   // Returns the end of the lease under which the command can start.
-  Task<Result<Time, Error>> WaitForExclusiveLease();
-  CommandResult StartGroup(std::vector<std::string> command);
+  Task<Result<Time, Error>> WaitForLease();
+  CommandResult StartGroup(std::vector<std::string> command, Time lease_end_time);
   Task<> RenewDeadline();
   void SetDeadline(Time lease_end_time);
   void HandleSessionEvent(client::SessionEvent event);
@@ -46,14 +45,14 @@ class GuardedProcess final : private platform::EventLoop::Watcher {
   void ContinueProcesses();
   void ContinueSignaledProcesses();
   void TerminateProcesses(int signal_number);
-  bool IsLauncherAlive() const { return getppid() == launcher_; }
+  bool IsLauncherAlive() const { return getppid() == state_->launcher; }
 
   const client::File& file_;
   platform::EventLoop& loop_;
   platform::UniqueDescriptor signals_;
   const bool has_terminal_;
   const pid_t launcher_group_ = getpgrp();
-  pid_t launcher_ = 0;
+  GuardState* state_ = nullptr;
   std::optional<pid_t> group_;  // Until its leader is reaped, so the ID is never a reused one.
   int wait_status_ = 0;
   std::optional<int> forwarded_signal_;  // The latest.

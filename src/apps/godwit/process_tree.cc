@@ -107,17 +107,26 @@ void SignalDescendants(int signal_number, std::optional<pid_t> excluded_group) {
   });
 }
 
-std::set<pid_t> StopDescendants(std::optional<pid_t> stopped_group) {
+std::set<pid_t> StopDescendants(std::optional<pid_t> group) {
+  // The leader is first, because listing the others takes milliseconds. That listing precedes their
+  // stop: a process that the signal reaches in setsid() stops outside the group.
+  if (group) kill(*group, SIGSTOP);
   std::set<pid_t> already_stopped_ids;
+  for (const Descendant& descendant : ListDescendants()) {
+    if (ReadStatus(descendant.directory_id).state == 'T' && descendant.id != group &&
+        getpgid(descendant.id) != group) {
+      already_stopped_ids.insert(descendant.id);
+    }
+  }
+  if (group) killpg(*group, SIGSTOP);
   std::chrono::microseconds wait_time{0};
-  VisitDescendants(stopped_group, [&](const Descendant& descendant) {
+  VisitDescendants(group, [&](const Descendant& descendant) {
     constexpr std::chrono::microseconds kPollInterval{200};
     while (descendant.parent_directory_id && wait_time < kParentStopTimeout &&
            ReadStatus(*descendant.parent_directory_id).state == 'R') {
       std::this_thread::sleep_for(kPollInterval);
       wait_time += kPollInterval;
     }
-    if (ReadStatus(descendant.directory_id).state == 'T') already_stopped_ids.insert(descendant.id);
     return kill(descendant.id, SIGSTOP) == 0;
   });
   return already_stopped_ids;

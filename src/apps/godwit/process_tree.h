@@ -17,8 +17,8 @@ void SignalDescendants(int signal_number, std::optional<pid_t> excluded_group = 
 // These two keep the stop hidden from a parent that waits for its child's, as su and shells with
 // job control do: a parent stops before its children, and continues after them.
 //
-// Returns the descendants outside `stopped_group` that were already stopped.
-std::set<pid_t> StopDescendants(std::optional<pid_t> stopped_group);
+// Returns the descendants outside `group` that were already stopped. `group` stops as a whole.
+std::set<pid_t> StopDescendants(std::optional<pid_t> group);
 void ContinueDescendants(const std::set<pid_t>& excluded_ids = {});
 
 // Returns when every descendant has ended. Requires: AdoptOrphans was called.

@@ -95,8 +95,9 @@ class Daemon {
          DescriptorBudget budget)
       : self_{configuration.node_id, Incarnation{platform::GenerateRandomInteger() | 1}},
         log_(self_.id, configuration.log_level, configuration.log_format),
-        call_limiter_(platform::CreateCallLimiter(configuration.node.membership.cluster_directory,
-                                                  budget.job_count)),
+        call_limiter_(platform::CreateCallLimiter(
+            ResolveSymbolicLinks(configuration.node.membership.cluster_directory),
+            budget.job_count)),
         control_(self_, log_.GetControlLogger(), nullptr),
         record_(self_, log_.GetLogger(), &lease_guard_, budget.job_count, call_limiter_.get()),
         io_threads_(

@@ -139,11 +139,6 @@ Task<> ClientConnection::ServeSessionRequest(RequestPointer decoded) {
   if (status == Status::kSuccess) {
     status = co_await RunInWindow(*session, exchange, decoded->payload_size);
   }
-  if (const Time end_time = server_.sessions.GetDepartedLeaseEndTime();
-      exchange.GetResponse().has_echo() && end_time > server_.loop.GetTime()) {
-    exchange.GetResponse().mutable_echo()->set_departed_lease_remaining_ms(
-        static_cast<std::uint32_t>((end_time - server_.loop.GetTime()) / 1ms + 1));
-  }
   if (status == Status::kInsufficientResources && exchange.GetResponse().error_message().empty()) {
     exchange.GetResponse().set_error_message(session->DescribeLimits());
   }

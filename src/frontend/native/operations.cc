@@ -252,6 +252,10 @@ Task<Status> AddName(Session& session, const proto::RenameRequest& request, bool
 }
 
 Task<Status> AnswerEcho(Session& session, Exchange& exchange) {
+  if (exchange.GetRequest().echo().relies_on_lease() && !co_await session.PublishLeaseUse()) {
+    exchange.GetResponse().set_error_message("the node cannot write to its cluster directory");
+    co_return Status::kUnexpectedIoError;
+  }
   const Duration remaining_time = co_await session.ConfirmLease();
   exchange.GetResponse().mutable_echo()->set_lease_remaining_ms(
       static_cast<std::uint32_t>(remaining_time / 1ms));

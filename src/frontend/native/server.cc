@@ -17,6 +17,7 @@ Server::Server(platform::EventLoop& loop, platform::IoThreadPool& io_threads,
                .registry = registry,
                .limits = limits} {
   sessions.SetClientProbe(std::bind_front(ProbeClient, std::ref(loop)));
+  sessions.SetLagCheck([&io_threads] { return io_threads.IsLagging(); });
 }
 
 Result<void, std::string> Server::Listen(const platform::Endpoint& endpoint) {

@@ -1,8 +1,9 @@
 #include "frontend/smb/extended_attribute_list.h"
 
 #include <algorithm>
+#include <map>
 
-#include <boost/algorithm/string/predicate.hpp>
+#include <absl/strings/ascii.h>
 
 namespace godwit::frontend::smb {
 namespace {
@@ -81,12 +82,13 @@ Result<Attributes> SelectAttributes(const Attributes& stored, std::string_view e
                                     std::size_t max_size) {
   auto selected = ParseEntries<NameEntry>(encoded_names);
   if (!selected) return selected;
+  std::map<std::string, const ClientAttribute*> by_folded_name;
+  for (const ClientAttribute& attribute : stored)
+    by_folded_name.emplace(absl::AsciiStrToUpper(attribute.name), &attribute);
   std::size_t size = 0;
   for (ClientAttribute& attribute : *selected) {
-    const auto match = std::ranges::find_if(stored, [&](const ClientAttribute& other) {
-      return boost::iequals(other.name, attribute.name);
-    });
-    if (match != stored.end()) attribute = *match;
+    const auto match = by_folded_name.find(absl::AsciiStrToUpper(attribute.name));
+    if (match != by_folded_name.end()) attribute = *match->second;
     size += GetEntrySize(attribute);
     if (size > max_size) break;  // Neither this entry nor a later one is sent.
   }

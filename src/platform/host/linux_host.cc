@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include "base/check.h"
+#include "base/progress.h"
 #include "platform/host/first_line.h"
 #include "platform/host/link_state.h"
 #include "platform/host/open_files.h"
@@ -78,7 +79,10 @@ void LinuxHost::ArmKillTimer(Time deadline) {
 }
 
 membership::ThreadActivity LinuxHost::GetRecordThreadActivity() const {
-  return ReadThreadActivity(record_loop_.thread_id);
+  membership::ThreadActivity activity = ReadThreadActivity(record_loop_.thread_id);
+  activity.step_count =
+      record_loop_.events.GetStepCount() + bulk_step_count.load(std::memory_order_relaxed);
+  return activity;
 }
 
 bool LinuxHost::IsLinkUp() const { return HasCarrier(options_.control_endpoint); }

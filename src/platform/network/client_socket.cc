@@ -197,6 +197,7 @@ class SplitSocket final : public ClientSocket {
 
   void DeliverEvent(Event event) {
     event.deliver();
+    loop_.GetOwnerLoop().CountStep();
     free_credit_count_ += event.credit_count;
     if (!is_paused_) ReturnCredits();
   }

@@ -46,6 +46,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
 
   ~TcpConnection() override {
     if (is_destroyed_ != nullptr) *is_destroyed_ = true;
+    SetResetAtExit(false);
     if (state_ == State::kEstablished) SendFinalOutput();
     CloseSocket();
   }
@@ -100,6 +101,8 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     return input_.GetCapacity() + GetUnsentByteCount();
   }
 
+  bool HasInputBacklog() const override { return is_delivery_pending_; }
+
   // The event mask changes only if input arrives during the pause, which saves two epoll_ctl calls.
   void PauseReading() override { is_paused_ = true; }
 
@@ -109,8 +112,13 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
 
   void SetMaxFrameSize(std::size_t max_frame_size) override { max_frame_size_ = max_frame_size; }
 
+  void SetResetAtExit(bool should_reset) override {
+    if (std::exchange(is_reset_at_exit_, should_reset) != should_reset && socket_.IsOpen())
+      SetSocketOption(*socket_, SOL_SOCKET, SO_LINGER, linger{.l_onoff = should_reset});
+  }
+
   void Abort() override {
-    if (socket_.IsOpen()) SetSocketOption(*socket_, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1});
+    SetResetAtExit(true);
     CloseSocket();
   }
 
@@ -245,6 +253,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
 
   bool DeliverInput() {
     if (state_ != State::kEstablished) return true;
+    const Time deadline = loop_.GetTime() + EventLoop::kBacklogTimeLimit;
     while (!is_paused_ && input_.GetSize() >= kFrameHeaderSize) {
       const std::string_view bytes = input_.GetBytes();
       const std::size_t payload_size = boost::endian::load_big_u32(ToUnsigned(bytes));
@@ -270,6 +279,10 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
       const std::string_view payload = bytes.substr(kFrameHeaderSize, payload_size);
       if (!CallHandler([&] { handler_.HandleFrame(payload); })) return false;
       input_.ConsumeBytes(frame_size);
+      if (!input_.IsEmpty() && loop_.GetTime() >= deadline) {
+        ScheduleDelivery();
+        return true;
+      }
     }
     if (is_paused_ || !is_input_finished_) return true;
     ReportClose(Kind::kOrderly, "closed by the peer");
@@ -355,7 +368,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
 
   void ReportSocketError(int error) {
     const bool is_reset = error == ECONNRESET || error == EPIPE;
-    if (!is_reset) SetSocketOption(*socket_, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1});
+    if (!is_reset) SetResetAtExit(true);
     ReportClose(is_reset ? Kind::kReset : Kind::kTimedOut, DescribeErrno(error));
   }
 
@@ -371,6 +384,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   bool is_delivery_pending_ = false;
   bool is_drain_pending_ = false;
   bool is_send_blocked_ = false;
+  bool is_reset_at_exit_ = false;
   std::uint32_t event_mask_ = 0;
   std::uint32_t handshake_step_count_ = 0;
   int connect_error_ = 0;

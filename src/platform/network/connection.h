@@ -84,12 +84,17 @@ class Connection {
   virtual std::size_t GetUnsentByteCount() const = 0;
   // Returns the memory of the input and the unsent output.
   virtual std::size_t GetBufferedByteCount() const = 0;
+  // Returns true if received input waits for a later iteration of the loop.
+  virtual bool HasInputBacklog() const = 0;
 
   // While paused, no frame and no orderly close is delivered. A reset is.
   virtual void PauseReading() = 0;
   virtual void ResumeReading() = 0;
   virtual void SetMaxFrameSize(std::size_t max_frame_size) = 0;
 
+  // Makes the exit of the process reset the connection, instead of closing it in an orderly way.
+  // The destructor is not affected.
+  virtual void SetResetAtExit(bool should_reset) = 0;
   // Resets the connection and discards its unsent output. The handler gets no further call.
   virtual void Abort() = 0;
 

@@ -42,13 +42,7 @@ void TcpReliableTransport::Send(Member recipient, std::string_view payload) {
   Stream& stream = streams_[recipient];
   if (stream.has_overflowed) return;
   stream.unacknowledged_byte_count += payload.size();
-  if (stream.unacknowledged_byte_count > limits_.max_queued_byte_count) {
-    environment_.logger.warn("node={} has not acknowledged more than {} bytes, and gets no more",
-                             recipient.id, limits_.max_queued_byte_count);
-    environment_.counters.Increment("transport.queue_overflow");
-    stream.has_overflowed = true;
-    return Disconnect(recipient);
-  }
+  if (stream.unacknowledged_messages.empty()) stream.idle_check_count = 0;
   stream.unacknowledged_messages.emplace_back(payload);
   ++stream.last_sent_number;
   if (Connection* const connection = mesh_.FindConnection(recipient)) {
@@ -122,8 +116,24 @@ void TcpReliableTransport::CheckLinks() {
     if (++link.failed_check_count % kReconnectCheckCount == 0) mesh_.ResetConnection(id);
     if (link.failed_check_count == kStallCheckCount) SetStalled(id, true);
   }
+  DiscardOverflowedQueues();
   check_timer_.Start(limits_.check_interval * (is_overloaded_ ? kOverloadTimeoutFactor : 1),
                      [this] { CheckLinks(); });
+}
+
+// A recovery queues all of its reports at once, so the size alone is no sign of a failure.
+void TcpReliableTransport::DiscardOverflowedQueues() {
+  for (auto& [peer, stream] : streams_) {
+    if (stream.unacknowledged_messages.empty() || ++stream.idle_check_count <= kStallCheckCount ||
+        stream.unacknowledged_byte_count <= limits_.max_queued_byte_count) {
+      continue;
+    }
+    environment_.logger.warn("node={} has not acknowledged more than {} bytes, and gets no more",
+                             peer.id, limits_.max_queued_byte_count);
+    environment_.counters.Increment("transport.queue_overflow");
+    stream.has_overflowed = true;
+    Disconnect(peer);
+  }
 }
 
 bool TcpReliableTransport::CheckProgress(LinkHealth& link) {
@@ -133,8 +143,13 @@ bool TcpReliableTransport::CheckProgress(LinkHealth& link) {
   // A large message on a slow network is acknowledged only at its end.
   const bool is_draining = connection->GetUnsentByteCount() < link.unsent_byte_count;
   link.unsent_byte_count = connection->GetUnsentByteCount();
-  return !stream.has_overflowed && (std::exchange(stream.has_progressed, false) || is_draining ||
-                                    stream.unacknowledged_messages.empty());
+  // The acknowledgements can be behind messages that this node has yet to handle.
+  const bool has_progressed =
+      !stream.has_overflowed &&
+      (std::exchange(stream.has_progressed, false) || is_draining ||
+       connection->HasInputBacklog() || stream.unacknowledged_messages.empty());
+  if (has_progressed) stream.idle_check_count = 0;
+  return has_progressed;
 }
 
 void TcpReliableTransport::SetStalled(NodeId peer, bool is_stalled) {

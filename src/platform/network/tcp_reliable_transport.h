@@ -13,8 +13,9 @@ struct LinkLimits {
   // A link is checked this often. After 6 checks without progress its connection is replaced, and
   // after 12 it is stalled.
   Duration check_interval = 500ms;
-  // Beyond this, the incarnation gets no further message, and its link stays stalled.
-  std::size_t max_queued_byte_count = 2 * kMaxPeerMessageSize;
+  // An incarnation that has more, and has made no progress for 12 checks, gets no further message.
+  // Its link stays stalled.
+  std::size_t max_queued_byte_count = std::size_t{512} << 20;
 };
 
 // Numbers the messages for each incarnation, keeps them until they are acknowledged, and sends the
@@ -47,6 +48,7 @@ class TcpReliableTransport final : public ReliableTransport, private PeerMesh::H
     std::uint64_t last_sent_number = 0;
     std::uint64_t last_received_number = 0;
     std::size_t unacknowledged_byte_count = 0;
+    int idle_check_count = 0;  // Since its latest progress.
     bool is_acknowledgement_due = false;
     bool has_progressed = false;  // Since the latest check.
     bool has_overflowed = false;
@@ -63,6 +65,7 @@ class TcpReliableTransport final : public ReliableTransport, private PeerMesh::H
   bool HandleFrame(Member peer, std::string_view frame) override;
 
   void CheckLinks();
+  void DiscardOverflowedQueues();
   bool CheckProgress(LinkHealth& link);
   void SetStalled(NodeId peer, bool is_stalled);
   void SendDueAcknowledgements();

@@ -92,7 +92,8 @@ void EventLoop::RunNestedIteration(bool is_descriptor_readable) {
 }
 
 Time EventLoop::GetNextWorkTime() const {
-  if (!posted_callbacks_.empty() || !flush_queue_.empty() || !background_queue_.empty()) {
+  if (!posted_callbacks_.empty() || !running_callbacks_.empty() || !flush_queue_.empty() ||
+      !background_queue_.empty()) {
     return Time::min();
   }
   return timers_.empty() ? Time::max() : timers_.begin()->first.deadline;
@@ -206,6 +207,7 @@ void EventLoop::DispatchEvents() {
     const epoll_event event = pending_events_.front();
     pending_events_ = pending_events_.subspan(1);
     if (event.data.fd != kNoDescriptor) watchers_[event.data.fd]->HandleEvents(event.events);
+    CountStep();
   }
 }
 
@@ -214,6 +216,7 @@ void EventLoop::RunExpiredTimers() {
   const Time now = GetTime();
   while (!timers_.empty() && timers_.begin()->first.deadline <= now) {
     timers_.extract(timers_.begin()).mapped()();
+    CountStep();
   }
 }
 
@@ -225,14 +228,21 @@ void EventLoop::TakeRemoteCallbacks() {
 
 void EventLoop::RunPostedCallbacks() {
   TakeRemoteCallbacks();
-  if (posted_callbacks_.empty()) return;
+  if (posted_callbacks_.empty() && running_callbacks_.empty()) return;
   const CurrentLoopScope scope(*this);
-  const Time deadline = GetTime() + kPostedCallbackTimeLimit;
+  const Time start_time = GetTime();
+  Duration elapsed_time{};
   do {
-    running_callbacks_.swap(posted_callbacks_);
-    for (Callback& callback : running_callbacks_) std::exchange(callback, nullptr)();
+    if (running_callbacks_.empty()) running_callbacks_.swap(posted_callbacks_);
+    while (running_index_ < running_callbacks_.size()) {
+      if (elapsed_time >= kBacklogTimeLimit) return;
+      std::exchange(running_callbacks_[running_index_++], nullptr)();
+      CountStep();
+      elapsed_time = GetTime() - start_time;
+    }
     running_callbacks_.clear();
-  } while (!posted_callbacks_.empty() && GetTime() < deadline);
+    running_index_ = 0;
+  } while (!posted_callbacks_.empty() && elapsed_time < kPostedCallbackTimeLimit);
 }
 
 void EventLoop::RunFlushes() {
@@ -241,6 +251,7 @@ void EventLoop::RunFlushes() {
     Watcher& watcher = queue.front();
     queue.pop_front();
     watcher.HandleFlush();
+    CountStep();
   }
 }
 
@@ -252,6 +263,7 @@ void EventLoop::RunBackgroundWork() {
     Watcher& watcher = background_queue_.front();
     background_queue_.pop_front();
     watcher.HandleBackgroundWork();
+    CountStep();
   } while (!background_queue_.empty() && GetTime() < deadline);
 }
 

@@ -20,9 +20,10 @@ namespace godwit::platform {
 // the expired timers, the posted callbacks and then the flushes, so that all output that an
 // iteration produces for one connection leaves in one system call.
 //
-// Post, Stop and GetBusyTime are thread-safe, and neither side waits for the other. Every
-// other call, also on the objects that use the loop, is made on the loop's thread or while the loop
-// is not running. The loop outlives those objects and every call that another thread makes.
+// Post, Stop, GetBusyTime and GetStepCount are thread-safe, and neither side waits for the other.
+// Every other call, also on the objects that use the loop, is made on the loop's thread or while
+// the loop is not running. The loop outlives those objects and every call that another thread
+// makes.
 class EventLoop final : public Scheduler {
   using Hook = boost::intrusive::list_member_hook<
       boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
@@ -44,6 +45,10 @@ class EventLoop final : public Scheduler {
     Hook flush_hook_;
     Hook background_hook_;
   };
+
+  // A backlog of posted callbacks, or of one connection's frames, yields to the loop's other work
+  // after this time.
+  static constexpr Duration kBacklogTimeLimit = 20ms;
 
   enum class QueueEnd : std::uint8_t { kFront, kBack };
 
@@ -71,6 +76,10 @@ class EventLoop final : public Scheduler {
   void EnableBusyPolling() { next_busy_poll_time_ = Time::min(); }
   // Returns the total duration of the finished iterations, except nested ones, without their waits.
   Duration GetBusyTime() const { return busy_time_.load(std::memory_order_relaxed); }
+  // Each event, timer, posted callback and flush counts as a step. A callback that handles several
+  // requests counts each with CountStep.
+  std::uint64_t GetStepCount() const { return step_count_.load(std::memory_order_relaxed); }
+  void CountStep() { step_count_.store(GetStepCount() + 1, std::memory_order_relaxed); }
 
   Time GetTime() const override;
   WallTime GetWallTime() const override;
@@ -122,7 +131,8 @@ class EventLoop final : public Scheduler {
   absl::btree_map<TimerId, Callback> timers_;
   std::uint64_t timer_count_ = 0;
   std::vector<Callback> posted_callbacks_;
-  std::vector<Callback> running_callbacks_;
+  std::vector<Callback> running_callbacks_;  // They precede `posted_callbacks_`.
+  std::size_t running_index_ = 0;            // Of the next one.
   Time iteration_start_;
   bool is_stopping_ = false;
   bool was_wait_short_ = false;
@@ -132,6 +142,7 @@ class EventLoop final : public Scheduler {
   AtomicStack<RemoteCallback> remote_callbacks_;  // Owns its nodes.
   std::atomic<bool> is_sleeping_ = false;
   std::atomic<Duration> busy_time_{};
+  std::atomic<std::uint64_t> step_count_ = 0;
 };
 
 }  // namespace godwit::platform

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstddef>
+#include <list>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "platform/runtime/event_loop.h"
@@ -30,7 +32,22 @@ class IoThreadPool {
   // Starts or stops the threads, until the load decides otherwise.
   void SetThreadsRunning(bool are_running);
 
+  // Returns true if a new connection's handshake and first frame would wait long for their turn.
+  // It measures that from one call to the next, so the caller repeats it.
+  bool IsLagging();
+
  private:
+  // Takes the path of a handshake and a frame through one loop.
+  struct LagProbe final : EventLoop::Watcher {
+    explicit LagProbe(IoLoop& io_loop) : loop(io_loop) {}
+    void HandleBackgroundWork() override;
+
+    IoLoop& loop;
+    // These two belong to the owner loop.
+    std::optional<Time> start_time;
+    Time lag_end_time;
+  };
+
   // Returns the fraction of one thread's time that the loops have used since the previous call.
   double TakeLoad();
   void CheckForOverload();
@@ -38,6 +55,7 @@ class IoThreadPool {
   EventLoop& owner_;
   Function<void(bool)> observer_;
   LocalIoLoop local_loop_{owner_};
+  std::list<LagProbe> probes_;  // They outlive the threads.
   std::vector<std::unique_ptr<ThreadedIoLoop>> loops_;
   bool are_threads_running_ = false;
   Time sample_time_;

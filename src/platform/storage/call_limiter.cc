@@ -4,6 +4,12 @@
 
 namespace godwit::platform {
 
+// The storage can withhold the audit segment that a failed host was writing, as any share's file.
+CallLimiter::FileKind CallLimiter::GetFileKind(std::string_view path) const {
+  const bool is_cluster = !cluster_directory_.empty() && path.starts_with(cluster_directory_ + '/');
+  return is_cluster && !path.ends_with("/audit") ? FileKind::kCluster : FileKind::kShare;
+}
+
 void CallLimiter::RunClose(FileId id, Callback close) {
   std::unique_lock lock(mutex_);
   const auto entry = files_.find(id);

@@ -5,6 +5,8 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/function.h"
@@ -23,6 +25,10 @@ class CallLimiter {
   static constexpr std::size_t kMaxCallCount = 256;
   static constexpr std::size_t kMaxFileCallCount = 5;
 
+  // The files of the cluster log and the intents have one further permit, so that blocked files of
+  // shares delay no commit.
+  enum class FileKind : std::uint8_t { kShare, kCluster };
+
   struct FileId {
     std::uint64_t device = 0;
     std::uint64_t inode = 0;
@@ -36,18 +42,24 @@ class CallLimiter {
   };
 
   // Limits the calls on `device`.
-  CallLimiter(std::uint64_t device, std::size_t max_deferred_close_count)
-      : device_(device), max_deferred_close_count_(max_deferred_close_count) {}
+  CallLimiter(std::uint64_t device, std::size_t max_deferred_close_count,
+              std::string cluster_directory = "")
+      : device_(device),
+        max_deferred_close_count_(max_deferred_close_count),
+        cluster_directory_(std::move(cluster_directory)) {}
 
   std::uint64_t GetDevice() const { return device_; }
+  // Returns the kind of the files in the directory at `path`.
+  FileKind GetFileKind(std::string_view path) const;
 
   auto RunCall(auto call) { return calls_.RunWithPermit(std::move(call)); }
 
   // For a call that blocks while the storage withholds the file. Those of one file run one at a
   // time, so a blocked file occupies one worker thread.
-  auto RunFileCall(FileId id, auto call) {
+  auto RunFileCall(FileId id, auto call, FileKind kind = FileKind::kShare) {
     BeginFileCall(id, std::unique_lock(mutex_));
-    auto result = file_calls_.RunWithPermit([&] { return RunCall(call); });
+    const auto run_call = [&] { return file_calls_.RunWithPermit([&] { return RunCall(call); }); };
+    auto result = kind == FileKind::kShare ? share_file_calls_.RunWithPermit(run_call) : run_call();
     EndFileCall(id);
     return result;
   }
@@ -86,8 +98,10 @@ class CallLimiter {
 
   const std::uint64_t device_;
   const std::size_t max_deferred_close_count_;
+  const std::string cluster_directory_;
   ThreadSemaphore calls_{kMaxCallCount};
-  ThreadSemaphore file_calls_{kMaxFileCallCount};
+  ThreadSemaphore file_calls_{kMaxFileCallCount + 1};
+  ThreadSemaphore share_file_calls_{kMaxFileCallCount};
 
   std::mutex mutex_;  // Guards the members below.
   std::map<FileId, File> files_;

@@ -1,6 +1,7 @@
 #include "platform/storage/limited_file_system.h"
 
 #include <atomic>
+#include <set>
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -41,20 +42,23 @@ class LimitedFileSystem final : public FileSystem {
     if (!IsLimited(directory)) return base_->OpenFile(directory, path, mode, io_mode);
     const auto found =
         limiter_.RunCall([&] { return base_->OpenFile(directory, path, OpenMode::kPath); });
-    if (!found || mode == OpenMode::kPath) return found;
-    return RunOrDeferOpen(ScopedDescriptor(*base_, *found), mode, io_mode);
+    if (!found || mode == OpenMode::kPath) return RecordKind(found, GetKind(directory));
+    return RecordKind(RunOrDeferOpen(ScopedDescriptor(*base_, *found), mode, io_mode),
+                      GetKind(directory));
   }
 
   SystemResult<> CloseFile(Descriptor file) override {
+    const FileKind kind = GetKind(file);
+    cluster_descriptors_.erase(file);
     limiter_.ExtractDeferredOpen(file);
     const bool has_unsynced_writes = limiter_.RemoveUnsyncedDescriptor(file);
     const SystemResult<> earlier_closes = limiter_.ExtractCloseError(file);
     if (!IsLimited(file)) return base_->CloseFile(file);
     const CallLimiter::FileId id = GetFileId(file);
     if (has_unsynced_writes) {
-      return limiter_.RunFileCall(id, [&] { return base_->CloseFile(file); }).and_then([&] {
-        return earlier_closes;
-      });
+      return limiter_.RunFileCall(
+                         id, [&] { return base_->CloseFile(file); }, kind)
+          .and_then([&] { return earlier_closes; });
     }
     // Not through `base_`, whose thread can exit before a deferred close.
     const auto error = std::make_shared<std::atomic<std::errc>>();
@@ -135,11 +139,13 @@ class LimitedFileSystem final : public FileSystem {
     });
   }
   SystemResult<Descriptor> OpenRoot(const std::string& absolute_path) override {
-    return base_->OpenRoot(absolute_path);
+    return RecordKind(base_->OpenRoot(absolute_path), limiter_.GetFileKind(absolute_path));
   }
   SystemResult<Descriptor> CreateFile(Descriptor directory, const std::string& name,
                                       std::uint32_t mode, IoMode io_mode) override {
-    return RunCall(directory, [&] { return base_->CreateFile(directory, name, mode, io_mode); });
+    return RecordKind(
+        RunCall(directory, [&] { return base_->CreateFile(directory, name, mode, io_mode); }),
+        GetKind(directory));
   }
   SystemResult<FileMetadata> GetMetadata(Descriptor file, Coherence coherence) override {
     if (coherence == Coherence::kSkipped) return base_->GetMetadata(file, coherence);
@@ -203,6 +209,18 @@ class LimitedFileSystem final : public FileSystem {
   }
 
  private:
+  using FileKind = CallLimiter::FileKind;
+
+  FileKind GetKind(Descriptor file) const {
+    return cluster_descriptors_.contains(file) ? FileKind::kCluster : FileKind::kShare;
+  }
+
+  SystemResult<Descriptor> RecordKind(SystemResult<Descriptor> file, FileKind kind) {
+    if (file) cluster_descriptors_.erase(*file);
+    if (file && kind == FileKind::kCluster) cluster_descriptors_.insert(*file);
+    return file;
+  }
+
   bool IsLimited(Descriptor file) const { return GetFileId(file).device == limiter_.GetDevice(); }
 
   template <typename Call, typename Value = std::invoke_result_t<Call>>
@@ -239,13 +257,15 @@ class LimitedFileSystem final : public FileSystem {
   Value RunFileCall(Descriptor file, Call call) {
     const CallLimiter::FileId id = GetFileId(file);
     const auto open_and_call = [&] { return FinishDeferredOpen(file).and_then(call); };
-    return id.device == limiter_.GetDevice() ? limiter_.RunFileCall(id, open_and_call)
-                                             : open_and_call();
+    return id.device == limiter_.GetDevice()
+               ? limiter_.RunFileCall(id, open_and_call, GetKind(file))
+               : open_and_call();
   }
 
   const std::unique_ptr<FileSystem> base_;
   CallLimiter& limiter_;
   std::optional<Credentials> credentials_;
+  std::set<Descriptor> cluster_descriptors_;  // A job closes those that it has opened.
 };
 
 }  // namespace
@@ -259,7 +279,8 @@ std::unique_ptr<CallLimiter> CreateCallLimiter(const std::string& cluster_direct
   const std::string type = file_system->GetMountInfo(*directory).value_or(MountInfo()).type;
   // ceph-fuse starts a thread for each request; see docs/storage.md.
   if (!type.starts_with("fuse") || type == "fuse.ceph-fuse") return nullptr;
-  return std::make_unique<CallLimiter>(GetFileId(*directory).device, max_deferred_close_count);
+  return std::make_unique<CallLimiter>(GetFileId(*directory).device, max_deferred_close_count,
+                                       cluster_directory);
 }
 
 std::unique_ptr<FileSystem> CreateLimitedFileSystem(LeaseGuard* lease_guard, CallLimiter* limiter) {

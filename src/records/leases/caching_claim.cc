@@ -32,7 +32,7 @@ void CachingClaim::SubmitRequest(Caching caching, std::optional<locking::ShareMo
                    const auto granted = static_cast<Caching>(result.caching());
                    is_request_pending_ = false;
                    claim_->open.caching = claim_->open.caching | granted;
-                   claim_->is_open_granted = claim_->open.caching != Caching::kNone;
+                   claim_->SetOpenGranted(claim_->open.caching != Caching::kNone);
                    available_ = available_ | (granted & acceptable_);
                    RemoveUnusedClaim();
                    handler(result);

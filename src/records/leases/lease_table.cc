@@ -10,6 +10,8 @@ using enum Caching;
 constexpr std::array kCachingKinds = {kRead, kHandle, kWrite};
 constexpr Duration kRefusedRequestInterval = 1s;
 constexpr Duration kReconnectionPollInterval = 10ms;
+// A request on one handle of a lease takes time linear in them. A further open gets no lease.
+constexpr std::size_t kMaxHandleCountPerLease = 1024;
 // A client can delay its acknowledgement until its own write completes, which may wait in turn.
 constexpr Duration kMaxReadBreakDelay = 1s;
 
@@ -85,7 +87,8 @@ std::optional<LeaseState> LeaseTable::Grant(LeaseHandle handle, const LeaseReque
   const auto known = request.key ? leases_by_key_.find(*request.key) : leases_by_key_.end();
   LeaseEntry* entry = known == leases_by_key_.end() ? nullptr : known->second;
   // The key can belong to a replaced file, or a concurrent open can have used it for another.
-  if (entry != nullptr && (&entry->file != &file || entry->is_provisional)) {
+  if (entry != nullptr && (&entry->file != &file || entry->is_provisional ||
+                           entry->handles.size() >= kMaxHandleCountPerLease)) {
     UpdateFile(file);
     return std::nullopt;
   }

@@ -11,6 +11,9 @@ using locking::EntryId;
 
 // SummarizeRecord reads this many ranges in about 0.1 ms.
 constexpr std::size_t kMaxSummarizedRangeCount = 1024;
+// Of one file, from all nodes together. Each node limits only its own clients, and one master holds
+// all of a file's locks.
+constexpr std::size_t kMaxLockCount = std::size_t{1} << 22;
 
 std::optional<NodeId> FindNextOpener(const Record& record, unsigned first_node) {
   const auto id =
@@ -79,6 +82,8 @@ Status ApplyAcquire(Record& record, Version version, const wire::RangeRequest& m
                     wire::OperationResult& result) {
   locking::RangeTable& ranges = record.table.GetRanges();
   locking::RangeRequest request = Decode(message);
+  if (!request.IsReservation() && ranges.GetSize() + request.locks.size() > kMaxLockCount)
+    return Status::kInsufficientResources;
   request.version = version;
   const locking::RangeOutcome outcome = ranges.Acquire(std::move(request));
   if (outcome == locking::RangeOutcome::kGranted) return Status::kSuccess;

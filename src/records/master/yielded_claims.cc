@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/progress.h"
 #include "records/protocol/entry_origin.h"
 
 namespace godwit::records {
@@ -12,7 +13,10 @@ using locking::EntryId;
 locking::Scope SummarizeContents(const locking::TableContents& contents) {
   locking::Scope scope{.has_link_state = !contents.links.empty()};
   for (const locking::OpenEntry& open : contents.opens) scope.AddEntry(open);
-  for (const locking::RangeEntry& range : contents.ranges) scope.AddRange(range.lock);
+  for (const locking::RangeEntry& range : contents.ranges) {
+    CountBulkStep();
+    scope.AddRange(range.lock);
+  }
   for (const locking::RangeRequest& waiter : contents.waiters) scope.AddRange(waiter.locks.front());
   return scope;
 }

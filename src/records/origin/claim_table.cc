@@ -2,13 +2,15 @@
 
 #include <algorithm>
 
+#include "base/progress.h"
 #include "records/protocol/entry_origin.h"
 
 namespace godwit::records {
 
 void HandleClaim::StoreOpen(locking::LinkId link_id, bool has_link_state, Version version) {
-  is_open_granted = true;
+  SetOpenGranted(false);
   open.link = link_id;
+  SetOpenGranted(true);
   if (has_link_state) return;
   // An older copy belongs to an earlier use of the link ID. A newer one overtook this grant.
   file->links.remove_if([&](const LinkClaim& link) {
@@ -16,7 +18,17 @@ void HandleClaim::StoreOpen(locking::LinkId link_id, bool has_link_state, Versio
   });
 }
 
+void HandleClaim::SetOpenGranted(bool is_granted) {
+  if (std::exchange(is_open_granted, is_granted) == is_granted) return;
+  file->ungranted_count += is_granted ? -1 : 1;
+  if (!file->granted_counts) return;
+  std::uint32_t& count = (*file->granted_counts)[open.link];
+  count += is_granted ? 1 : -1;
+  if (count == 0) file->granted_counts->erase(open.link);
+}
+
 void HandleClaim::AddRange(const locking::RangeEntry& entry) {
+  CountBulkStep();  // An adoption adds all of a handle's ranges at once.
   if (!ranges) ranges = std::make_unique<locking::RangeSet>();
   ranges->Insert(entry);
 }
@@ -32,6 +44,16 @@ LinkClaim* FileClaims::FindLink(locking::LinkId id) {
   return link == links.end() ? nullptr : &*link;
 }
 
+bool FileClaims::HasGrantedOpen(locking::LinkId id) const {
+  if (!granted_counts) {
+    granted_counts = std::make_unique<GrantedCounts>();
+    for (const HandleClaim& handle : handles) {
+      if (handle.is_open_granted) ++(*granted_counts)[handle.open.link];
+    }
+  }
+  return granted_counts->contains(id);
+}
+
 void FileClaims::ExportContents(locking::TableContents& contents) const {
   contents.opens.clear();
   contents.links.clear();
@@ -41,10 +63,7 @@ void FileClaims::ExportContents(locking::TableContents& contents) const {
     if (handle.ranges) handle.ranges->AppendEntries(contents.ranges);
   }
   for (const LinkClaim& link : links) {
-    if (std::ranges::find(contents.opens, link.state.id, &locking::OpenEntry::link) !=
-        contents.opens.end()) {
-      contents.links.push_back(link.state);
-    }
+    if (HasGrantedOpen(link.state.id)) contents.links.push_back(link.state);
   }
 }
 
@@ -84,6 +103,7 @@ HandleClaim& ClaimTable::AddHandle(const RecordKey& key) {
   if (!file) file = std::make_unique<FileClaims>(key);
   auto handle = std::make_unique<HandleClaim>();
   handle->file = file.get();
+  ++file->ungranted_count;
   handle->open.id = AllocateIds(1);
   file->handles.push_back(*handle.release());
   return file->handles.back();
@@ -91,6 +111,8 @@ HandleClaim& ClaimTable::AddHandle(const RecordKey& key) {
 
 void ClaimTable::RemoveHandle(HandleClaim& handle) {
   FileClaims& file = *handle.file;
+  handle.SetOpenGranted(false);
+  --file.ungranted_count;
   file.handles.erase_and_dispose(file.handles.iterator_to(handle),
                                  std::default_delete<HandleClaim>());
   if (file.handles.empty()) {
@@ -99,11 +121,8 @@ void ClaimTable::RemoveHandle(HandleClaim& handle) {
     return;
   }
   // A pending open may turn out to use any link, whose update can overtake the grant.
-  file.links.remove_if([&](const LinkClaim& link) {
-    return std::ranges::all_of(file.handles, [&](const HandleClaim& other) {
-      return other.is_open_granted && other.open.link != link.state.id;
-    });
-  });
+  if (file.ungranted_count > 0) return;
+  file.links.remove_if([&](const LinkClaim& link) { return !file.HasGrantedOpen(link.state.id); });
 }
 
 LinkClaim& ClaimTable::StoreLink(FileClaims& file, const locking::LinkState& state) {

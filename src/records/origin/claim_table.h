@@ -45,6 +45,9 @@ struct HandleClaim : boost::intrusive::list_base_hook<> {
   bool HasLocks() const { return pending_request_count > 0 || (ranges && ranges->HasLocks()); }
   // Marks the open as granted in `version`.
   void StoreOpen(locking::LinkId link_id, bool has_link_state, Version version);
+  // The only way to change `is_open_granted`. `open.link` must not change while the open is
+  // granted.
+  void SetOpenGranted(bool is_granted);
   void AddRange(const locking::RangeEntry& entry);
   void RemoveRange(const locking::RangeEntry& entry);
 };
@@ -60,6 +63,8 @@ struct FileClaims {
   ~FileClaims() { handles.clear_and_dispose(std::default_delete<HandleClaim>()); }
 
   LinkClaim* FindLink(locking::LinkId id);
+  // Returns true if a handle is open through the link. Only the first call takes linear time.
+  bool HasGrantedOpen(locking::LinkId id) const;
   // Replaces `contents` with the granted claims.
   void ExportContents(locking::TableContents& contents) const;
   // Covers the granted claims.
@@ -70,7 +75,10 @@ struct FileClaims {
   // Owns its elements.
   boost::intrusive::list<HandleClaim, boost::intrusive::constant_time_size<false>> handles;
   std::forward_list<LinkClaim> links;
-  std::uint32_t change_count = 0;  // Of the writes and size changes in progress.
+  std::uint32_t change_count = 0;     // Of the writes and size changes in progress.
+  std::uint32_t ungranted_count = 0;  // Of the handles without `is_open_granted`.
+  using GrantedCounts = boost::unordered_flat_map<locking::LinkId, std::uint32_t>;
+  mutable std::unique_ptr<GrantedCounts> granted_counts;  // Null until HasGrantedOpen needs it.
 };
 
 // The authority for what this node's sessions hold. A grant is stored here before its client is

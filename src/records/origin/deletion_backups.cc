@@ -7,14 +7,17 @@ namespace godwit::records {
 using locking::LinkId;
 
 void DeletionBackups::UpdateBackups(const RecordKey& key) {
-  std::vector<LinkId> ids;
-  for (const auto& [link, backups] : FindBackups(key)) ids.push_back(link.second);
-  if (const FileClaims* file = claims_.Find(key)) {
+  std::map<LinkId, const locking::LinkState*> links;
+  for (const auto& [link, backups] : FindBackups(key)) links.emplace(link.second, nullptr);
+  if (FileClaims* file = claims_.Find(key)) {
     for (const LinkClaim& link : file->links) {
-      if (link.state.is_delete_pending) ids.push_back(link.state.id);
+      if (link.state.is_delete_pending && file->HasGrantedOpen(link.state.id))
+        links[link.state.id] = &link.state;
     }
   }
-  for (const LinkId id : ids) UpdateBackups(key, id);
+  if (links.empty()) return;
+  const auto nodes = buckets_.ListSuccessors(key, environment_.self.id, kBackupNodeCount);
+  for (const auto& [id, link] : links) UpdateBackups(key, id, link, nodes);
 }
 
 Task<> DeletionBackups::WaitUntilAcknowledged(RecordKey key, bool includes_absent_nodes) {
@@ -29,7 +32,7 @@ void DeletionBackups::HandleMessage(NodeId sender, const wire::RecordMessage& me
     if (entry == backups_.end()) continue;
     const auto backup = std::ranges::find(entry->second, sender, &Backup::node);
     if (backup == entry->second.end() || --backup->unacknowledged_count > 0) continue;
-    RemoveCompletedWithdrawals(key, id);
+    RemoveCompletedWithdrawals(key, id, FindPendingLink(key, id) != nullptr);
     acknowledgement_.NotifyAll();
   }
 }
@@ -41,7 +44,8 @@ void DeletionBackups::HandleChange(std::span<const NodeId> dead_nodes) {
     std::erase_if(backups_.at({key, id}), [&](const Backup& backup) {
       return !buckets_.IsMember(backup.node) || std::ranges::count(dead_nodes, backup.node) > 0;
     });
-    UpdateBackups(key, id);
+    UpdateBackups(key, id, FindPendingLink(key, id),
+                  buckets_.ListSuccessors(key, environment_.self.id, kBackupNodeCount));
   }
   acknowledgement_.NotifyAll();
 }
@@ -60,17 +64,14 @@ const locking::LinkState* DeletionBackups::FindPendingLink(const RecordKey& key,
   FileClaims* file = claims_.Find(key);
   const LinkClaim* link = file != nullptr ? file->FindLink(id) : nullptr;
   if (link == nullptr || !link->state.is_delete_pending) return nullptr;
-  const bool is_open = std::ranges::any_of(file->handles, [id](const HandleClaim& handle) {
-    return handle.is_open_granted && handle.open.link == id;
-  });
-  return is_open ? &link->state : nullptr;
+  return file->HasGrantedOpen(id) ? &link->state : nullptr;
 }
 
-void DeletionBackups::UpdateBackups(const RecordKey& key, LinkId id) {
-  const locking::LinkState* link = FindPendingLink(key, id);
+void DeletionBackups::UpdateBackups(const RecordKey& key, LinkId id, const locking::LinkState* link,
+                                    std::span<const NodeId> nodes) {
   std::vector<Backup>& backups = backups_[{key, id}];
   if (link != nullptr) {
-    for (const NodeId node : buckets_.ListSuccessors(key, environment_.self.id, kBackupNodeCount)) {
+    for (const NodeId node : nodes) {
       if (std::ranges::count(backups, node, &Backup::node) == 0) backups.push_back({node});
     }
   }
@@ -83,15 +84,15 @@ void DeletionBackups::UpdateBackups(const RecordKey& key, LinkId id) {
     ++backup.unacknowledged_count;
     environment_.counters.Increment("records.deletion_backups");
   }
-  RemoveCompletedWithdrawals(key, id);
+  RemoveCompletedWithdrawals(key, id, link != nullptr);
 }
 
-void DeletionBackups::RemoveCompletedWithdrawals(const RecordKey& key, LinkId id) {
+void DeletionBackups::RemoveCompletedWithdrawals(const RecordKey& key, LinkId id, bool is_pending) {
   const auto entry = backups_.find({key, id});
   std::erase_if(entry->second, [](const Backup& backup) {
     return !backup.version && backup.unacknowledged_count == 0;
   });
-  if (entry->second.empty() && FindPendingLink(key, id) == nullptr) backups_.erase(entry);
+  if (entry->second.empty() && !is_pending) backups_.erase(entry);
 }
 
 }  // namespace godwit::records

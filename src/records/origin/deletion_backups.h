@@ -54,8 +54,10 @@ class DeletionBackups {
   bool IsAcknowledged(const RecordKey& key, bool includes_absent_nodes) const;
   // Returns null unless the link is delete-pending, and a handle of this node is open through it.
   const locking::LinkState* FindPendingLink(const RecordKey& key, locking::LinkId id) const;
-  void UpdateBackups(const RecordKey& key, locking::LinkId id);
-  void RemoveCompletedWithdrawals(const RecordKey& key, locking::LinkId id);
+  // `link` is the result of FindPendingLink. `nodes` count only unless that is null.
+  void UpdateBackups(const RecordKey& key, locking::LinkId id, const locking::LinkState* link,
+                     std::span<const NodeId> nodes);
+  void RemoveCompletedWithdrawals(const RecordKey& key, locking::LinkId id, bool is_pending);
 
   Environment environment_;
   const ClaimTable& claims_;

@@ -226,6 +226,8 @@ void RangeRequests::HandleResult(EntryId id, const wire::OperationResult& result
   const Version version = GetVersion(result);
   if (status == Status::kCancelled) {
     CompleteUndecided(id);
+  } else if (status == Status::kInsufficientResources) {
+    if (Request* refused = FindRequest(id)) Complete(*refused, Fail(status));
   } else if (status != Status::kPending) {
     HandleResolution({id, status == Status::kSuccess, DecodeBlocker(result)}, version);
   } else if (Request* request = FindRequest(id)) {

@@ -5,6 +5,7 @@ import os
 import pty
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -23,6 +24,14 @@ def get_process_state(pid):
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
         return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
     return "Z"
+
+
+def get_parent_pid(pid):
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
+
+
+def list_lease_markers(cluster, node_id):
+    return list(cluster.directory.glob(f"storage/cluster/incarnations/{node_id}.*.client-lease"))
 
 
 def has_ended(pid):
@@ -100,13 +109,60 @@ def test_next_command_waits_for_holder_that_misses_the_crash(fresh_cluster,
     assert result.stdout.rpartition(")")[2].split()[:1] in ([], ["Z"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a proof of death releases locks before the node's lease has ended")
 def test_other_client_waits_for_holder_that_misses_the_crash(fresh_cluster, connect, request):
     handle = connect(fresh_cluster, 1).open("data", "lock", "rw", "rw", "open_if")
     worker_pid = request.getfixturevalue("disconnected_worker_pid")
     handle.lock(0, 1, timeout=30)
     assert get_process_state(worker_pid) in "TZX"
+
+
+def test_moved_session_keeps_the_lease_of_its_previous_node(fresh_cluster, start_worker):
+    _, worker_pid = start_worker(fresh_cluster.config_path, "data/lock")
+    guard_pid = get_parent_pid(worker_pid)
+    fresh_cluster.run_cli("node", "drain", 2)
+    os.kill(guard_pid, signal.SIGSTOP)  # So it confirms no lease at the new node.
+    try:
+        fresh_cluster.run_cli("node", "drain", 0)
+        assert list_lease_markers(fresh_cluster, 1)
+    finally:
+        os.kill(guard_pid, signal.SIGCONT)
+
+
+def test_node_withdraws_its_lease_marker_after_the_command(fresh_cluster, start_worker):
+    process, _ = start_worker(fresh_cluster.config_path, "data/lock")
+    assert list_lease_markers(fresh_cluster, 0)
+    process.terminate()
+    wait_until(lambda: not list_lease_markers(fresh_cluster, 0))
+
+
+def test_command_ends_with_the_node_while_the_guard_is_paused(fresh_cluster, connect, start_worker):
+    handle = connect(fresh_cluster, 1).open("data", "lock", "rw", "rw", "open_if")
+    process, worker_pid = start_worker(fresh_cluster.config_path, "data/lock")
+    guard_pid = get_parent_pid(worker_pid)
+    os.kill(guard_pid, signal.SIGSTOP)
+    try:
+        fresh_cluster.kill_node(0)
+        handle.lock(0, 1, timeout=30)
+        assert has_ended(worker_pid)
+    finally:
+        os.kill(guard_pid, signal.SIGCONT)
+    assert process.wait() == 7
+
+
+def test_lock_outlasts_the_command_if_the_guard_is_killed(cluster, shared_session, test_directory,
+                                                          start_worker):
+    path = f"{test_directory}/lock"
+    process, worker_pid = start_worker(cluster.config_path, f"data/{path}", *SHELL)
+    process.send_signal(signal.SIGSTOP)  # It kills the descendants only after the lock request.
+    os.kill(get_parent_pid(get_parent_pid(worker_pid)), signal.SIGKILL)
+    with shared_session.open("data", path, "rw", "rw") as handle:
+        try:
+            with pytest.raises(godwit.LockNotGranted):
+                handle.lock(0, 1, timeout=1)
+        finally:
+            process.send_signal(signal.SIGCONT)
+        handle.lock(0, 1, timeout=30)
+        assert has_ended(worker_pid)
 
 
 def test_command_that_ends_during_a_pause_keeps_its_exit_code(cluster, remote_directory, start_cli):
@@ -200,6 +256,16 @@ def test_resume_continues_no_process_that_another_has_stopped(start_proxied_comm
     wait_until(lambda: get_process_state(worker_pid) == "T")
     reset_and_await_resume(proxy)
     assert get_process_state(worker_pid) == "T"
+
+
+def test_resume_continues_a_process_that_was_changing_its_group(start_proxied_command):
+    program = ("import os\ngroup = os.getpgrp()\nprint(os.getpid(), flush=True)\n"
+               "while True: os.setpgid(0, 0); os.setpgid(0, group)")
+    process, proxy = start_proxied_command(*SHELL, sys.executable, "-c", program)
+    worker_pid = int(process.stdout.readline())
+    for _ in range(12):
+        reset_and_await_resume(proxy)
+        wait_until(lambda: get_process_state(worker_pid) != "T", 10)
 
 
 @pytest.mark.parametrize("prefix", [[], SHELL, [*SHELL, "setsid"]])

@@ -15,6 +15,7 @@ class TcpProxy:
         self._listener = socket.create_server(listen_address)
         self.port = self._listener.getsockname()[1]
         self.relays = []
+        self.start_delay = 0  # In seconds, before a new connection forwards anything.
         threading.Thread(target=self._accept_connections, daemon=True).start()
 
     def close(self):
@@ -35,22 +36,24 @@ class TcpProxy:
         with contextlib.suppress(OSError):
             while True:
                 client, _ = self._listener.accept()
-                self.relays.append(Relay(client, socket.create_connection(self._target_address)))
+                server = socket.create_connection(self._target_address)
+                self.relays.append(Relay(client, server, self.start_delay))
 
 
 class Relay:
     """One proxied connection. It forwards an orderly close as such."""
 
-    def __init__(self, client, server):
+    def __init__(self, client, server, start_delay):
         self.is_reset = False
         self.is_suspended = False  # It then forwards nothing, not even a close.
         self.drops_responses = False
         self.has_dropped_response = False
         self._server = server
         self._peers = {client: server, server: client}
-        threading.Thread(target=self._run, daemon=True).start()
+        threading.Thread(target=self._run, args=(start_delay,), daemon=True).start()
 
-    def _run(self):
+    def _run(self, start_delay):
+        time.sleep(start_delay)
         try:
             while not self.is_reset and self._forward_data():
                 pass

@@ -42,6 +42,14 @@ def test_idle_session_resumes_by_itself(proxy, connect_through_proxy, path):
     handle.write(0, b"the session outlived the resume timeout")
 
 
+def test_resume_outlasts_slow_handshakes(proxy, connect_through_proxy, path):
+    handle = connect_through_proxy(timeout=10).open("data", path, "rw", "", "create")
+    proxy.start_delay = 2.2
+    proxy.reset_connections()
+    wait_until(lambda: len(proxy.relays) > 1)
+    handle.write(0, b"the session was resumed")
+
+
 def test_silent_connection_is_replaced(proxy, connect_through_proxy, path):
     client = connect_through_proxy()
     client.connect_tree("data")

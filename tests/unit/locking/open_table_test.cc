@@ -33,6 +33,41 @@ class OpenTableTest : public testing::Test {
   std::uint64_t change_count = 0;
 };
 
+TEST_F(OpenTableTest, RefusesALinkBeyondTheMaximum) {
+  table.AddCaching(EntryId{UINT32_MAX}, Caching::kRead);
+  const EntryId first = Open(NameHash{0});
+  for (std::uint64_t name = 1; name < OpenTable::kMaxLinkCount; ++name) Open(NameHash{name});
+  const NameHash further_name{OpenTable::kMaxLinkCount};
+  EXPECT_EQ(Check(further_name), Status::kInsufficientResources);
+  EXPECT_EQ(Check(NameHash{0}), Status::kSuccess);
+  table.Close(first);
+  EXPECT_EQ(Check(further_name), Status::kSuccess);
+}
+
+TEST_F(OpenTableTest, FindsTheLastOpenOfALinkAmongMany) {
+  std::vector<EntryId> ids(200);
+  for (EntryId& id : ids) id = Open(kName, {});
+  const EntryId reader = Open(kOtherName, {Access::kAll, Access::kRead});
+  table.ReduceAccess(reader, Access::kRead);
+  const EntryId moved_reader{UINT32_MAX};
+  ASSERT_TRUE(table.ReassignOpen(reader, moved_reader));
+  EXPECT_EQ(table.FindConflictingOpen(std::nullopt, kShareAll), moved_reader);
+  EXPECT_EQ(table.FindConflictingOpen(kName, kShareAll), std::nullopt);
+  EXPECT_TRUE(table.IsOnlyOpen(moved_reader));
+
+  ASSERT_EQ(SetDeletePending(ids.front()), Status::kSuccess);
+  for (const EntryId id : ids) {
+    EXPECT_EQ(table.IsOnlyOpen(id), id == ids.back());
+    EXPECT_EQ(table.Close(id), id == ids.back() ? OpenState::kUnlinking : OpenState::kClosing);
+  }
+  EXPECT_FALSE(table.HasOtherHandle(moved_reader));
+  for (const EntryId id : ids) {
+    EXPECT_FALSE(table.GetLinkStates().empty());
+    table.Remove(id);
+  }
+  EXPECT_TRUE(table.GetLinkStates().empty());
+}
+
 TEST_F(OpenTableTest, ChecksEveryPairOfShareModes) {
   for (unsigned held = 0; held < 64; ++held) {
     const EntryId id = Open(kName, {static_cast<Access>(held / 8), static_cast<Access>(held % 8)});

@@ -286,6 +286,20 @@ TEST_P(ElectionTest, EvictsNodeWhoseRecordLoopSpins) {
   ExpectSurvivors(ListAllExcept(23), 5s);
 }
 
+TEST_P(ElectionTest, KeepsNodeWhoseRecordLoopWorksThroughABacklog) {
+  cluster_.nodes[23].is_supervised = false;
+  TestDaemon& daemon = cluster_.GetDaemon(23);
+  daemon.process.GetEventLoop(simulation::Loop::kRecord).Pause();
+  for (Duration cpu_time{}; cpu_time < kStarvationTimeout + 5s; cpu_time += 100ms) {
+    daemon.record_thread = {.is_runnable = true,
+                            .cpu_time = cpu_time,
+                            .step_count = static_cast<std::uint64_t>(cpu_time / 1s)};
+    cluster_.RunFor(100ms);
+  }
+  daemon.process.GetEventLoop(simulation::Loop::kRecord).Resume();
+  ExpectSurvivors(all_, 0s);
+}
+
 TEST_P(ElectionTest, KeepsNodeWhoseRecordLoopIsStarvedUntilTheStarvationTimeout) {
   cluster_.nodes[23].is_supervised = false;
   cluster_.GetDaemon(23).record_thread.is_runnable = true;

@@ -26,6 +26,24 @@ struct CallbackWatcher final : EventLoop::Watcher {
   Callback callback;
 };
 
+TEST(EventLoopTest, ABacklogOfCallbacksYieldsToTimersAndKeepsItsOrder) {
+  EventLoop loop;
+  std::vector<std::string> events;
+  Timer timer(loop);
+  loop.Post([&] {
+    timer.Start(0s, [&] { events.emplace_back("timer"); });
+    loop.Post([&] {
+      events.emplace_back("third");
+      loop.Stop();
+    });
+    std::this_thread::sleep_for(EventLoop::kBacklogTimeLimit);
+  });
+  loop.Post([&] { events.emplace_back("second"); });
+  loop.Run();
+  EXPECT_THAT(events, ElementsAre("timer", "second", "third"));
+  EXPECT_GE(loop.GetStepCount(), 4);
+}
+
 TEST(EventLoopTest, FlushesOnceAfterThePostedCallbacks) {
   EventLoop loop;
   std::vector<std::string> events;

@@ -38,6 +38,20 @@ class IoThreadPoolTest : public testing::Test {
   IoLoop& io_loop = pool.SelectLoop();
 };
 
+TEST_F(IoThreadPoolTest, LagsWhileABacklogDelaysNewInput) {
+  EXPECT_FALSE(pool.IsLagging());
+  bool has_ended = false;
+  io_loop.Post([&] {
+    for (int index = 0; index < 1000; ++index)
+      io_loop.PostToOwner([] { std::this_thread::sleep_for(1ms); });
+    io_loop.PostToOwner([&] { has_ended = true; });
+  });
+  bool has_lagged = false;
+  ASSERT_TRUE(RunUntil(owner, [&] { return (has_lagged |= pool.IsLagging()) || has_ended; }));
+  EXPECT_TRUE(has_lagged);
+  ASSERT_TRUE(RunUntil(owner, [&] { return has_ended; }));
+}
+
 TEST_F(IoThreadPoolTest, UsesItsThreadsOnlyUnderLoad) {
   EXPECT_TRUE(IsNested());
   const int descriptor = *watcher.readable_descriptor;

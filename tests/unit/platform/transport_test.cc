@@ -1,4 +1,5 @@
 #include <random>
+#include <thread>
 
 #include <gmock/gmock.h>
 #include <spdlog/sinks/ostream_sink.h>
@@ -233,17 +234,52 @@ TEST_F(TransportTest, OverloadPostponesAStall) {
   EXPECT_GT(loop.GetTime() - start_time, 1s);
 }
 
-TEST_F(TransportTest, AnOverflowFreesTheQueueAndStallsTheLink) {
+TEST_F(TransportTest, ABurstAboveTheQueueLimitIsDelivered) {
+  ReliablePeer first(loop, kFirst, GetOptions(kFirst), {.max_queued_byte_count = 10});
+  ReliablePeer second(loop, kSecond, GetOptions(kSecond));
+  for (const char* message : {"queued", "above", "later"})
+    first.transport.Send(second.self, message);
+  ASSERT_TRUE(RunUntil(loop, [&] { return second.messages.size() == 3; }));
+}
+
+TEST_F(TransportTest, AMessageAbove256MibIsQueued) {
+  ReliablePeer first(loop, kFirst, GetOptions(kFirst));
+  first.transport.Send({kSecond, Incarnation{1}}, std::string(std::size_t{257} << 20, 'x'));
+  EXPECT_EQ(first.transport.GetUnacknowledgedMessageCount(), 1);
+}
+
+TEST_F(TransportTest, AnOverflowWithoutProgressFreesTheQueueAndStallsTheLink) {
   ReliablePeer first(loop, kFirst, GetOptions(kFirst),
                      {.check_interval = 20ms, .max_queued_byte_count = 10});
-  ReliablePeer second(loop, kSecond, GetOptions(kSecond));
-  for (const char* message : {"queued", "overflow", "later"})
-    first.transport.Send(second.self, message);
+  EventLoop second_loop;  // It does not run before the overflow.
+  ReliablePeer second(second_loop, kSecond, GetOptions(kSecond));
+  for (const char* message : {"queued", "overflow"}) first.transport.Send(second.self, message);
+  ASSERT_TRUE(RunUntil(loop, [&] { return first.transport.GetUnacknowledgedMessageCount() == 0; }));
+  first.transport.Send(second.self, "later");
   EXPECT_EQ(first.transport.GetUnacknowledgedMessageCount(), 0);
-  ASSERT_TRUE(RunUntil(
-      loop, [&] { return first.counters.GetCount("transport.connection_established") >= 3; }));
+  ASSERT_TRUE(RunUntil(loop, [&] {
+    second_loop.RunNestedIteration(/*is_descriptor_readable=*/true);
+    return first.counters.GetCount("transport.connection_established") >= 3;
+  }));
   EXPECT_TRUE(first.is_stalled);
   EXPECT_THAT(second.messages, ElementsAre());
+}
+
+TEST_F(TransportTest, ABacklogOfMessagesYieldsToTimers) {
+  constexpr std::size_t kMessageCount = 8;
+  ReliablePeer first(loop, kFirst, GetOptions(kFirst));
+  ReliablePeer second(loop, kSecond, GetOptions(kSecond));
+  std::size_t message_count = 0;
+  std::size_t count_at_timer = 0;
+  Timer timer(loop);
+  second.transport.SetReceiver([&](Member /*sender*/, std::string_view /*payload*/) {
+    if (++message_count == 1) timer.Start(0s, [&] { count_at_timer = message_count; });
+    std::this_thread::sleep_for(EventLoop::kBacklogTimeLimit);
+  });
+  for (std::size_t index = 0; index < kMessageCount; ++index)
+    first.transport.Send(second.self, "x");
+  ASSERT_TRUE(RunUntil(loop, [&] { return message_count == kMessageCount && !timer.IsPending(); }));
+  EXPECT_LT(count_at_timer, kMessageCount);
 }
 
 }  // namespace

@@ -53,6 +53,16 @@ TEST_F(SessionManagerTest, StopsTimeoutWhileFrozen) {
   ExpectReleaseAfter(6s);
 }
 
+TEST_F(SessionManagerTest, ExtendsTimeoutWhileNewConnectionsLag) {
+  lease.ExtendTo(Time::max());
+  bool is_lagging = true;
+  manager.SetLagCheck([&] { return is_lagging; });
+  manager.DetachSession(*session);
+  simulation.RunFor(48s);
+  is_lagging = false;
+  ExpectReleaseAfter(2s);
+}
+
 TEST_F(SessionManagerTest, StopsTimeoutWhileQuiesced) {
   manager.DetachSession(*session);
   simulation.RunFor(4s);

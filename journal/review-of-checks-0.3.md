@@ -1,6 +1,6 @@
 # Review of the checks, before release 0.3
 
-A developer (a model) that had written none of the fixes read every change of an existing test since 0b22942, through 1411958, and
+A developer (a model) that had written none of the fixes read every change of an existing test since 0b22942, through 8d5129f, and
 then removed the allowances of the fault tests.
 
 ## Changed tests
@@ -17,6 +17,7 @@ then removed the allowances of the fault tests.
 | `DELETE_PENDING` in the simulator, `test_share_refresh.py`, `test_unfenced_node.py` | Weaker. Their author has restored all three |
 | `test_leases.py` | Stricter: it checks each break, and the limit of 16 |
 | Replaced files, syncs of renames and deletions, reboots, two fence agents, ownership by a group, `delete` in a POSIX directory, file IDs, renames past an unfenced node, deletions without an intent, deleted streams, retained locks | Each demands the more correct behavior of its fix |
+| A retained handle's reconnection under another path | Its assertion is dropped with the check, which refused Linux's client after a rename |
 | `CachedEntriesTest`, `OpenForWritingTakesThreeJobsAndCloseNone` | They allow more storage calls, which the fixes of stale paths and times need |
 | Descriptor counts, stalled calls, error texts, the model of fencing | As strict |
 
@@ -46,6 +47,12 @@ scenario `share-unmounted` found [a bug](bug-save-refused-after-remount.md).
 These remain: storage outages and failing fence agents extend the deadlines, as the guarantees say; `blocked_files`; a stat's fields
 are checked one by one; nothing bounds the scans of a listing that exceeds the cache; and the gaps of the Spin models, of the
 benchmark's checker and of smbtorture.
+
+## Mistakes of the fault tests' checker
+
+- It ended a session 15 s after an unanswered forced close, although the session still answered.
+- It demanded that a deleted name be gone once its last close had reported a failed unlink, which one simulator seed showed. The name
+  may now stay delete-pending for 15 s more, and still can never be opened.
 
 ## Mistakes of the independent check
 

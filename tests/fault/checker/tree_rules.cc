@@ -15,6 +15,9 @@ using enum OperationKind;
 // Each failed change can double the states, and no later answer need tell them apart.
 constexpr std::size_t kMaxExactStateCount = 64;
 
+// A last close reports a failed unlink. The name stays delete-pending while its node repeats that.
+constexpr Duration kUnlinkRetryTimeout = 15s;
+
 bool IsObservation(const Operation& operation) {
   return operation.kind == kStat || operation.kind == kList;
 }
@@ -90,7 +93,8 @@ class TreeChecker {
       const bool is_answered =
           operation.status != Status::kSessionLost && operation.status != Status::kPending;
       const Handle ended{is_answered ? operation.receive_time : faults_.get_release_time(operation),
-                         HasKnownOutcome(operation) || operation.status == Status::kRetry};
+                         HasKnownOutcome(operation) || operation.status == Status::kRetry,
+                         operation.HasStorageError()};
       if (operation.kind == kClose) {
         handles_[operation.open_index] = ended;
       } else if (operation.kind == kOpen && operation.IsSuccessful()) {
@@ -148,8 +152,9 @@ class TreeChecker {
 
  private:
   struct Handle {
-    Time end_time;   // The latest possible.
-    bool is_closed;  // Its close succeeded.
+    Time end_time;                   // The latest possible.
+    bool is_closed;                  // Its close succeeded.
+    bool has_storage_error = false;  // In its close.
   };
 
   // The states in which the tree can be from the transmission of a change until the next step.
@@ -183,6 +188,8 @@ class TreeChecker {
     if (operation.kind != kDelete || !operation.IsSuccessful()) return change;
     const auto last = all_handles_.FindGreater(handle.end_time, Time::min(), kNoOperation);
     change.removal_deadline = handles_.at(*last).end_time;
+    if (handle.has_storage_error || handles_.at(*last).has_storage_error)
+      change.removal_deadline += std::min(kUnlinkRetryTimeout, kNever - change.removal_deadline);
     return change;
   }
 

@@ -200,6 +200,16 @@ TEST_F(TreeRulesTest, DeletionSurvivesTheLossOfItsLastHandle) {
   EXPECT_THAT(GetViolatedRules(), ElementsAre("stale_name"));
 }
 
+TEST_F(TreeRulesTest, FailedUnlinkDelaysADeletionButDoesNotUndoIt) {
+  AddOpen(kFirst);
+  AddRequest({.kind = kDelete, .tree = {.entry = kFirst}});
+  AddRequest({.kind = kClose}, Status::kUnexpectedIoError);
+  Operation& stat = AddStat(kFirst);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  stat.send_time = stat.receive_time = Time(16s);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("stale_name"));
+}
+
 TEST_F(TreeRulesTest, UnansweredRenameDoesNotLeaveBothNames) {
   AddChange({.kind = kRename, .tree = {.entry = kFirst, .new_entry = kSecond}},
             Status::kSessionLost);

@@ -5,7 +5,8 @@
 
 **Cause.** `modify` lacks `delete-child`, so each team's directory became sticky, and stayed so. Samba renames as the user.
 
-**Fix.** A `delete` that files inherit counts as `delete-child` for the mode, unless some entry denies `delete`. A change that no longer needs the bit clears it.
+**Fix.** A `delete` that files inherit counts as `delete-child` for the mode, also that of an inherit-only entry, which the first
+fix missed, unless files inherit a denial of it. A change that no longer needs the bit clears it.
 
 **Cost.** A colleague with `modify` and direct access to the storage can remove a private file in that directory, as on a tree that Samba has written.
 

@@ -17,8 +17,7 @@ install(CODE "set(source_directory ${PROJECT_SOURCE_DIR})
   set(manual_directory ${CMAKE_INSTALL_DOCDIR})")
 install(SCRIPT install_manual.cmake)
 install(FILES ../LICENSE TYPE DOC RENAME copyright)
-install(FILES godwitd.toml ../examples/restrict_traversal.py
-  DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
+install(FILES godwitd.toml DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 install(DIRECTORY ../examples/grafana ../examples/prometheus
   DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 

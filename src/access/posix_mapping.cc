@@ -232,14 +232,8 @@ PosixPermissions ProjectDescriptor(const SecurityDescriptor& descriptor,
                                    const IdentityMap* identities, PosixPermissions current) {
   const Acl dacl = GetEffectiveDacl(descriptor);
   DaclProjection projection(identities, current.is_directory);
-  const bool denies_deletion = std::ranges::any_of(
-      dacl, [](const Ace& ace) { return ace.IsDenying() && HasAny(ace.access, kDelete); });
-  for (Ace ace : dacl) {
+  for (const Ace& ace : dacl) {
     if (ace.HasAnyFlag(Ace::kInheritOnly)) continue;
-    // Samba cannot rename another user's file in a sticky directory, so an entry that lets its user
-    // delete each new file needs one without that bit.
-    if (!denies_deletion && ace.HasAnyFlag(Ace::kObjectInherit) && HasAny(ace.access, kDelete))
-      ace.access |= kDeleteChild;
     projection.AddEntry(ace,
                         ace.sid == kOwnerRightsSid ? descriptor.owner.value_or(ace.sid) : ace.sid);
   }
@@ -254,6 +248,19 @@ PosixPermissions ProjectDescriptor(const SecurityDescriptor& descriptor,
   if (!current.is_directory) return current;
   current.default_acl = ProjectInheritableEntries(dacl, identities);
   current.special_bits &= ~PosixPermissions::kStickyBit;
+  // Samba cannot rename another user's file in a sticky directory, so the right to delete each new
+  // file counts as that to delete any.
+  const auto concerns_deletion_of_files = [](const Ace& ace) {
+    return ace.HasAnyFlag(Ace::kObjectInherit) && HasAny(ace.access, kDelete);
+  };
+  if (std::ranges::none_of(dacl, [&](const Ace& ace) {
+        return ace.IsDenying() && concerns_deletion_of_files(ace);
+      })) {
+    for (const Ace& ace : dacl) {
+      if (concerns_deletion_of_files(ace))
+        projection.AddEntry({.type = ace.type, .access = kDeleteChild}, ace.sid);
+    }
+  }
   if (projection.HasWriterWithoutDeletion(user))
     current.special_bits |= PosixPermissions::kStickyBit;
   return current;

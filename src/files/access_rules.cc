@@ -94,7 +94,8 @@ bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions&
 }
 
 // Returns permissions for `source` that allow others no more than it does now, and no more than
-// `target` does, or nullopt if it has such permissions.
+// `target` does, or nullopt if it has such permissions. An owner can read, so unless both files
+// have the same one, the user becomes that.
 std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermissions source,
                                                     const FilePermissions& target) {
   if (!source.is_stored && !target.is_stored) {
@@ -106,6 +107,8 @@ std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermis
       return std::nullopt;
     }
     source.posix.acl = PosixAcl::FromMode(source.posix.acl.GetConservativeMode() & (limit | 0711));
+    if (source.enforces_posix && source.posix.uid != target.posix.uid)
+      source.posix.uid = tree.token->GetOptions().uid;
     return source;
   }
   const access::Acl own_dacl = access::GetEffectiveDacl(*source.descriptor);
@@ -120,7 +123,8 @@ std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermis
   if (!HasAll(access::GetGrantedAccess(*tree.token, descriptor), own_access)) {
     descriptor.dacl->push_back({.access = own_access, .sid = GetOwnerSid(tree)});
   }
-  descriptor.owner = descriptor.owner.value_or(GetOwnerSid(tree));
+  if (!descriptor.owner || descriptor.owner != target.descriptor->owner)
+    descriptor.owner = GetOwnerSid(tree);
   descriptor.group =
       descriptor.group.value_or(access::MakeUnixSid({UnixIdType::kGroup, source.posix.gid}));
   return AssignDescriptor(tree, std::move(source), std::move(descriptor));

@@ -1,6 +1,7 @@
 // The operations of FileService that read and set security descriptors.
 
 #include "access/inheritance.h"
+#include "access/traversal.h"
 #include "files/access_rules.h"
 #include "files/context.h"
 
@@ -39,23 +40,6 @@ Task<Result<Location>> ReadPathPermissions(Context& context, const Tree& tree,
   co_return location;
 }
 
-// On a file the right to traverse is the right to execute, with which an SMB client can read. So an
-// entry that grants it without the right to read, and has the default flags, keeps it from files.
-void KeepTraversalFromFiles(access::Acl& dacl, bool is_directory) {
-  using access::Ace;
-  access::Acl result;
-  for (Ace ace : dacl) {
-    if (ace.type == access::AceType::kAllow && ace.flags == Ace::kInheritable &&
-        (ace.access & (AccessMask::kExecute | AccessMask::kReadData)) == AccessMask::kExecute) {
-      if (is_directory) result.push_back({ace.type, Ace::kContainerInherit, ace.access, ace.sid});
-      ace.access &= ~AccessMask::kExecute;
-      if (HasAll(AccessMask::kFileExecute, ace.access)) continue;
-    }
-    result.push_back(std::move(ace));
-  }
-  dacl = std::move(result);
-}
-
 // Adapts the DACL of `update` to `file`, and adds what it inherits from `parent`, which can be
 // null.
 void CompleteDacl(const Tree& tree, const FilePermissions& file,
@@ -63,7 +47,8 @@ void CompleteDacl(const Tree& tree, const FilePermissions& file,
   using access::Ace;
   const access::DescriptorPointer current = GetVisibleDescriptor(tree, file);
   access::Acl& dacl = update.values.dacl.value();
-  KeepTraversalFromFiles(dacl, file.posix.is_directory);
+  dacl = KeepTraversalFromFiles(dacl, file.posix.is_directory,
+                                [](const Ace& ace) { return ace.flags == Ace::kInheritable; });
   if (!file.posix.is_directory) {
     for (Ace& ace : dacl) ace.flags &= Ace::kInheritOnly | Ace::kInherited;
   }

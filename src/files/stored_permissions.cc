@@ -3,6 +3,7 @@
 #include "access/descriptor_table.h"
 #include "access/ntacl_attribute.h"
 #include "access/posix_mapping.h"
+#include "access/traversal.h"
 #include "files/metadata.h"
 
 namespace godwit::files {
@@ -200,6 +201,22 @@ SystemResult<> WriteUnprivilegedNtacl(const ExtendedAttributes& file, FilePermis
       .and_then([&] { return CompleteDescriptor(file, kUnprivilegedNtaclKey, permissions); });
 }
 
+struct StoredDescriptor {
+  access::NtaclHeader header;
+  SecurityDescriptor descriptor;
+};
+
+// Whether or not it is trusted. Returns nullopt if it is absent or cannot be decoded.
+SystemResult<std::optional<StoredDescriptor>> ReadStoredDescriptor(const ExtendedAttributes& file) {
+  const auto value = ReadNtacl(file);
+  if (!value) return Fail(value.error());
+  const auto header = *value ? access::DecodeNtaclHeader(**value) : std::nullopt;
+  auto decoded =
+      header ? access::DecodeDescriptor(**value, header->descriptor_offset) : std::nullopt;
+  if (!decoded) return std::nullopt;
+  return StoredDescriptor{*header, std::move(decoded->values)};
+}
+
 }  // namespace
 
 // WritePermissions replaces the attribute before and after it changes the POSIX permissions. A read
@@ -295,21 +312,52 @@ bool HasSameDescriptor(FileSystem& file_system, Descriptor file, const FileMetad
 SystemResult<bool> AdoptDescriptor(const ExtendedAttributes& file) {
   if (file.HasKey(kNtaclKey)) return false;
   auto posix = ReadPosixPermissions(file);
-  const auto value = ReadNtacl(file);
-  if (!posix || !value) return Fail(posix ? value.error() : posix.error());
-  const auto header = *value ? access::DecodeNtaclHeader(**value) : std::nullopt;
-  if (!header) return false;
-  auto decoded = access::DecodeDescriptor(**value, header->descriptor_offset);
-  if (!decoded || IsSuperseded(*header, decoded->values, *posix)) return false;
+  auto stored = ReadStoredDescriptor(file);
+  if (!posix || !stored) return Fail(posix ? stored.error() : posix.error());
+  if (!*stored || IsSuperseded((*stored)->header, (*stored)->descriptor, *posix)) return false;
   const SystemResult<> written = WritePermissions(
       file, {.posix = *std::move(posix),
-             .descriptor = std::make_shared<SecurityDescriptor>(std::move(decoded->values)),
+             .descriptor = std::make_shared<SecurityDescriptor>(std::move((*stored)->descriptor)),
              .is_stored = true});
   return written.and_then([&] { return file.ListAgain(); })
       .and_then([](const ExtendedAttributes& adopted) {
         return adopted.HasKey(kNtaclKey) ? adopted.RemoveValue(kUnprivilegedNtaclKey)
                                          : SystemResult<>();
       })
+      .map([] { return true; });
+}
+
+SystemResult<bool> RestrictStoredTraversal(const ExtendedAttributes& file,
+                                           const ExtendedAttributes* parent) {
+  using access::Ace;
+  auto stored = ReadStoredDescriptor(file);
+  if (!stored) return Fail(stored.error());
+  // Only Samba writes versions 2 and 3.
+  if (!*stored || (*stored)->header.has_unverifiable_digest) return false;
+  SecurityDescriptor& descriptor = (*stored)->descriptor;
+  const auto stored_parent = parent != nullptr ? ReadStoredDescriptor(*parent) : std::nullopt;
+  if (!stored_parent) return Fail(stored_parent.error());
+  const access::Acl parent_dacl =
+      *stored_parent ? access::GetEffectiveDacl((*stored_parent)->descriptor) : access::Acl();
+  // The flag is absent below a directory without automatic inheritance.
+  const auto is_inherited = [&](const Ace& ace) {
+    return ace.HasAnyFlag(Ace::kInherited) ||
+           std::ranges::any_of(parent_dacl, [&](const Ace& other) {
+             return other.sid == ace.sid && other.HasAnyFlag(Ace::kObjectInherit) &&
+                    access::AllowsExecutionWithoutReading(other);
+           });
+  };
+  const bool is_directory = IsDirectory(file.GetMetadata());
+  const access::Acl previous_dacl = access::GetEffectiveDacl(descriptor);
+  descriptor.dacl =
+      access::KeepTraversalFromFiles(previous_dacl, is_directory, [&](const Ace& ace) {
+        return is_directory ? ace.HasAnyFlag(Ace::kObjectInherit) : is_inherited(ace);
+      });
+  if (descriptor.dacl == previous_dacl) return false;
+  if (!access::CanEncode(descriptor)) return Fail(errc::no_space_on_device);
+  return file
+      .WriteValue(file.HasKey(kNtaclKey) ? kNtaclKey : kUnprivilegedNtaclKey,
+                  access::EncodeNtacl(descriptor, (*stored)->header.digest))
       .map([] { return true; });
 }
 

@@ -47,4 +47,10 @@ bool HasSameDescriptor(FileSystem& file_system, Descriptor file, const FileMetad
 // file has no such attribute that could apply. Requires: the caller runs as root.
 SystemResult<bool> AdoptDescriptor(const ExtendedAttributes& file);
 
+// On a file, the right to traverse lets an SMB client read. This takes it from each stored entry
+// that lacks the right to read, and that a file has inherited or would inherit. `parent` can be
+// null, and has not been changed yet. Returns true if it has changed the descriptor.
+SystemResult<bool> RestrictStoredTraversal(const ExtendedAttributes& file,
+                                           const ExtendedAttributes* parent);
+
 }  // namespace godwit::files

@@ -106,8 +106,11 @@ Task<proto::NodeDiagnosis> Doctor::DiagnoseNode() {
         MakeProblem(Problem::STORAGE, context_.environment.self.id,
                     "cannot serve a volume inside a share: " + error, "repair or unmount it");
   }
-  for (const identity::VolumeRoot& root :
-       co_await context_.identities.GetVolumes().ListServedRoots()) {
+  identity::VolumeRegistry& volumes = context_.identities.GetVolumes();
+  for (identity::VolumeRoot& root : co_await volumes.ListServedRoots()) {
+    // A registration, as after a restore, can change its ID. DiagnoseShare reports a failed one.
+    if (!root.is_registered)
+      root = (co_await volumes.ResolveRoot(root.share_name, root.path)).value_or(root);
     const auto inode = co_await context_.files.DiagnoseShare(GetRootTreeOptions(root), false);
     if (inode) {
       (*diagnosis.mutable_share_inodes())[GetRootName(root)] = fmt::to_string(*inode);

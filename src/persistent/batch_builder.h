@@ -17,8 +17,8 @@ class BatchBuilder {
 
   // Returns kSuccess, kCompareFailed, or kInsufficientResources if the data would grow past
   // `max_data_size`. An ID that was decided before gets that outcome again, and has no effect.
-  // A restore only gets its outcome here.
-  Status AddTransaction(const Transaction& transaction);
+  // A restore only gets its outcome here. A new ID gets kNotSupported if it `is_refused`.
+  Status AddTransaction(const Transaction& transaction, bool is_refused);
 
   // The batch has no outcome if every transaction was a repetition.
   Batch BuildBatch() &&;

@@ -126,17 +126,20 @@ Coordinator::Group Coordinator::BuildGroup() const {
   BatchBuilder builder(store, context_.options.max_data_size);
   Group group{.generation = context_.view.generation};
   const Transaction& first = queue_.front().transaction;
+  // The shares' volumes would have to be registered again, for which every node must answer.
+  const bool is_refused = first.has_restore() && IsReservedKey(first.restore().erase_from()) &&
+                          !context_.view.evicted.empty();
   std::size_t size = 0;
   for (const auto& [origin, transaction] : queue_) {
     const bool has_restore = first.has_restore() || transaction.has_restore();
     if (size >= kGroupSize || (has_restore && group.submission_count > 0)) break;
-    *group.acknowledgements[origin].mutable_acknowledge()->add_outcomes() =
-        BuildOutcome(GetTransactionId(transaction), builder.AddTransaction(transaction));
+    *group.acknowledgements[origin].mutable_acknowledge()->add_outcomes() = BuildOutcome(
+        GetTransactionId(transaction), builder.AddTransaction(transaction, is_refused));
     size += transaction.ByteSizeLong();
     ++group.submission_count;
   }
   group.batch = std::move(builder).BuildBatch();
-  if (first.has_restore() && !group.batch.outcomes().empty()) {
+  if (first.has_restore() && !is_refused && !group.batch.outcomes().empty()) {
     group.batch.set_erase_from(first.restore().erase_from());
     if (IsReservedKey(group.batch.erase_from())) AddRetainedEntries(store, group.batch);
   }

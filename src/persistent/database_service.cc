@@ -66,13 +66,6 @@ Task<std::string> DatabaseService::CreateBackup() {
 Task<RequestResult<>> DatabaseService::RestoreBackup(std::string transaction_id, std::string backup,
                                                      RestoreScope scope) {
   if (auto validated = ValidateTransactionId(transaction_id); !validated) co_return validated;
-  // Each share's volume would have to be registered again, for which every node must answer.
-  if (scope == RestoreScope::kAllDatabases && !context_.view.evicted.empty()) {
-    co_return FailRequest(Status::kNotSupported,
-                          "node {} has failed and is not fenced; nothing was restored. Repeat the "
-                          "restore when it is dead",
-                          context_.view.evicted.front().id);
-  }
   const std::string first_key(scope == RestoreScope::kAllDatabases ? "" : kFirstOrdinaryKey);
   auto mutations = co_await context_.storage.Run([&](FileSystem& /*file_system*/) {
     return ExtractMutations(std::exchange(backup, {}), first_key);
@@ -98,6 +91,10 @@ Task<RequestResult<>> DatabaseService::SubmitTransaction(Transaction transaction
     case Status::kInsufficientResources:
       co_return FailRequest(status, "the databases would exceed {} bytes; nothing was changed",
                             context_.options.max_data_size);
+    case Status::kNotSupported:
+      co_return FailRequest(status,
+                            "a node has failed and is not fenced; nothing was restored. "
+                            "Repeat the restore when `godwit status` shows it as dead");
     case Status::kDiskFull:
       co_return FailRequest(status, "the storage of the cluster log is full; nothing was changed");
     default:

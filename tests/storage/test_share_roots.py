@@ -113,3 +113,14 @@ def test_removed_shares_leave_few_volume_ids(
         session.administer("share_remove", name="nightly")
     assert len(os.listxattr(volume)) <= 17
     assert session.listdir("cad") == []
+
+
+def test_doctor_finds_no_conflict_after_a_restore(start_cluster, exit_stack, tmp_path):
+    cluster = start_cluster(3)
+    for index in range(4):
+        add_share(cluster, f"share{index}", mount_tmpfs(exit_stack, tmp_path / f"volume{index}"))
+    cluster.run_cli("db", "backup", tmp_path / "backup")
+    for _ in range(10):
+        add_share(cluster, "later", tmp_path / "later")
+        cluster.run_cli("db", "restore", tmp_path / "backup", "--with-identities")
+        assert "is on the same file system" not in cluster.run_cli("doctor", check=False).stdout

@@ -1,7 +1,7 @@
 godwit_add_executable(godwit
   SOURCES
-    acl_adopt_command.cc
     acl_commands.cc
+    acl_storage_commands.cc
     acl_text.cc
     audit_command.cc
     backup_commands.cc

@@ -180,7 +180,7 @@ void AddAclCommands(Command root) {
   set.AddFlag("-r,--recursive", arguments.is_recursive,
               "Replace the entries of everything below with the inherited ones, and the owner too");
 
-  AddAclAdoptCommand(acl);
+  AddAclStorageCommands(acl);
 }
 
 }  // namespace godwit::cli

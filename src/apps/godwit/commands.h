@@ -8,7 +8,7 @@ namespace godwit::cli {
 void AddFileCommands(Command root);
 void AddTransferCommands(Command root);
 void AddAclCommands(Command root);
-void AddAclAdoptCommand(Command acl);
+void AddAclStorageCommands(Command acl);
 void AddAuditCommand(Command root);
 void AddLockCommands(Command root);
 void AddNodeCommands(Command root);

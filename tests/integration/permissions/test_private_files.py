@@ -69,6 +69,26 @@ def test_save_stays_private_if_its_source_has_another_link(root_site):
     assert site.list_readers("team/plan") == ["hanna"]
 
 
+@pytest.mark.parametrize("has_descriptor", [True, False])
+def test_owner_of_a_colleagues_draft_does_not_get_the_document(root_site, has_descriptor):
+    site = root_site
+    site.administrator.mkdir(site.share, "team")
+    if has_descriptor:
+        set_acl(site, "team", "allow:admin:full", "allow:hanna:modify", "allow:erik:modify")
+    site.create_file("hanna", "team/plan")
+    site.create_file("erik", "team/plan.tmp")
+    if has_descriptor:
+        set_acl(site, "team/plan", "allow:hanna:full")
+        set_acl(site, "team", *TEAM_ENTRIES)
+    else:
+        (site.directory / "team/plan").chmod(0o600)
+        (site.directory / "team/plan.tmp").chmod(0o640)
+        site.cluster.run_cli("share", "refresh", site.share)
+    save_document(site)
+    assert site.list_readers("team/plan") == ["hanna"]
+    assert site.sessions["hanna"].get_acl(site.share, "team/plan").owner == "hanna"
+
+
 def test_link_to_another_users_file_cannot_change_its_permissions(root_site):
     site = root_site
     create_private_document(site, has_descriptor=False)

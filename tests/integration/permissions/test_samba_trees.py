@@ -89,13 +89,16 @@ def test_both_servers_give_the_same_answers(root_site, monkeypatch, writer, igno
     assert root_site.sessions["erik"].stat(root_site.share, "eng/read_only").is_read_only
 
 
-def test_samba_renames_a_colleagues_file_with_the_right_to_modify(root_site):
+@pytest.mark.parametrize("entries", [
+    ["allow:{}:modify"], ["allow:{}:read,write:none", "allow:{}:modify:files,inherit-only"],
+    ["deny:{}:delete:none", "allow:{}:modify"]])
+def test_samba_renames_a_colleagues_file_with_the_right_to_modify(root_site, entries):
     site = root_site
     site.administrator.mkdir(site.share, "team")
-    for rights in ("read,write", "modify"):
+    for templates in (["allow:{}:read,write"], entries):
         site.cluster.run_cli("acl", "set", f"{site.share}/team", "allow:admin:full",
                              f"allow:{get_sid('hanna')}:modify",
-                             f"allow:{get_sid('erik')}:{rights}")
+                             *(template.format(get_sid("erik")) for template in templates))
     site.create_file("hanna", "team/plan")
     state_directory = site.cluster.directory.parent / f"samba-{site.share}"
     with run_samba(state_directory, site.directory, ignores_system_acls=False) as address:

@@ -23,6 +23,7 @@ struct Dependencies {
   DomainBackend* domain_backend = nullptr;  // Without one, the node cannot join a domain.
   // Fails with the cause if a node gives no answer. Empty if the nodes serve no files.
   std::function<Task<Result<VolumeUse, std::string>>(VolumeUseQuery)> find_volume_use;
+  std::string snapshot_directory;  // Relative to each share's directory. Can be empty.
 };
 
 // For a job on a share's directory, of which clients can cause any number.

@@ -354,10 +354,18 @@ Task<SystemResult<std::set<std::string>>> VolumeRegistry::FindAliases(std::strin
       [&](FileSystem& file_system) { return ListAliases(file_system, path, roots); });
 }
 
+// A snapshot does not count: its mount is removed when it expires, and no client can write below
+// it.
 bool VolumeRegistry::IsInsideShare(const std::string& path) {
-  return std::ranges::any_of(GetRootPaths().shares, [&](const std::string& share_path) {
-    return path != share_path && IsPathAtOrBelow(path, share_path);
-  });
+  const std::string& snapshot_directory = dependencies_.snapshot_directory;
+  bool is_inside = false;
+  for (const std::string& share_path : GetRootPaths().shares) {
+    if (!snapshot_directory.empty() &&
+        IsPathAtOrBelow(path, fmt::format("{}/{}", share_path, snapshot_directory)))
+      return false;
+    is_inside |= path != share_path && IsPathAtOrBelow(path, share_path);
+  }
+  return is_inside;
 }
 
 Task<std::vector<VolumeRoot>> VolumeRegistry::ListServedRoots() {

@@ -76,6 +76,7 @@ class Node {
 
   sessions::SessionManager& GetSessionManager() { return sessions_; }
   audit::AuditLog& GetAuditLog() { return audit_log_; }
+  void FlushReplica(Callback completion) { databases_.FlushReplica(std::move(completion)); }
   identity::IdentityService& GetIdentityService() { return identities_; }
 
   // Makes a new node known, as `options` describes it, so that it can join.

@@ -50,6 +50,11 @@ class DatabaseService {
     participant_.SetReservedChangeHandler(std::move(handler));
   }
 
+  // See ReplicaCache::FlushBatches.
+  void FlushReplica(Callback completion) {
+    participant_.GetReplica().FlushBatches(std::move(completion));
+  }
+
   // Returns a consistent copy of all databases, as the contents of a file.
   Task<std::string> CreateBackup();
   // Replaces the databases in `scope` in one transaction.

@@ -35,6 +35,7 @@ class Participant {
   // Runs `serialize` off the event loop. The store does not change meanwhile, so commits wait.
   Task<cluster_log::Snapshot> SerializeStore(std::string (*serialize)(const Store&));
 
+  ReplicaCache& GetReplica() { return replica_; }
   const Store& GetStore() const { return store_; }
   cluster_log::LogIndex GetAppliedIndex() const { return applied_index_; }
   std::uint64_t GetReservedVersion() const { return reserved_version_; }

@@ -94,6 +94,7 @@ void ReplicaCache::AddBatch(BatchPointer batch, std::uint64_t checksum) {
   if (is_disabled_) return;
   const std::uint64_t log_size = batch->position().log_size();
   unwritten_batches_.push_back(std::move(batch));
+  ++added_count_;
   checksum_ = checksum;
   if (log_size - unwritten_batches_.front()->position().log_size() > kMaxBacklogSize) {
     return DisableWrites(fmt::format("its backlog exceeds {} bytes", kMaxBacklogSize));
@@ -107,6 +108,23 @@ void ReplicaCache::AddSnapshot(BatchPointer snapshot, std::uint64_t checksum) {
   AddBatch(std::move(snapshot), checksum);
 }
 
+void ReplicaCache::FlushBatches(Callback completion) {
+  constexpr Duration kFlushTimeout = 400ms;
+  PollFlush(added_count_, context_.environment.scheduler.GetTime() + kFlushTimeout,
+            std::move(completion));
+}
+
+void ReplicaCache::PollFlush(std::uint64_t batch_count, Time deadline, Callback completion) {
+  constexpr Duration kPollInterval = 10ms;
+  if (is_disabled_ || written_count_ >= batch_count ||
+      context_.environment.scheduler.GetTime() >= deadline) {
+    return completion();
+  }
+  flush_timer_.Start(kPollInterval, [=, this, completion = std::move(completion)]() mutable {
+    PollFlush(batch_count, deadline, std::move(completion));
+  });
+}
+
 Task<> ReplicaCache::WriteChanges() {
   while (!unwritten_batches_.empty() || written_view_ != last_view_) {
     co_await SleepFor(context_.environment.scheduler, context_.options.replica_write_delay);
@@ -115,6 +133,7 @@ Task<> ReplicaCache::WriteChanges() {
     const bool should_discard = std::exchange(should_discard_, false);
     const bool is_view_new = std::exchange(written_view_, last_view_) != last_view_;
     const std::uint64_t checksum = checksum_;
+    const std::uint64_t added_count = added_count_;
     const auto written = co_await context_.storage.Run([&](FileSystem& /*file_system*/) {
       Replica& replica = context_.replica;
       Result<void, std::string> result;
@@ -125,6 +144,7 @@ Task<> ReplicaCache::WriteChanges() {
       return result;
     });
     if (!written) co_return DisableWrites(written.error());
+    written_count_ = added_count;
   }
 }
 

@@ -16,7 +16,9 @@ namespace godwit::persistent {
 class ReplicaCache {
  public:
   explicit ReplicaCache(Context& context)
-      : context_(context), load_completion_(context.environment.scheduler) {}
+      : context_(context),
+        load_completion_(context.environment.scheduler),
+        flush_timer_(context.environment.scheduler) {}
 
   // Returns an empty store unless the replica loads in time, is intact, and its position is in the
   // cluster log. If it proves a rollback of the log, the node refuses to serve.
@@ -28,12 +30,17 @@ class ReplicaCache {
   void AddBatch(BatchPointer batch, std::uint64_t checksum);
   void AddSnapshot(BatchPointer snapshot, std::uint64_t checksum);
 
+  // Calls `completion` when the batches that were added so far are written, or after a timeout.
+  // A second call replaces the first.
+  void FlushBatches(Callback completion);
+
  private:
   Task<VerifiedReplica> LoadReplica();
   Task<> RunLoadJob();
   // If that fails, the replica is left as it is.
   Task<> BackUpReplica(const Store& store);
   void RejectReplica(std::string_view reason);
+  void PollFlush(std::uint64_t batch_count, Time deadline, Callback completion);
   Task<> WriteChanges();
   void DisableWrites(std::string_view reason);
 
@@ -41,6 +48,9 @@ class ReplicaCache {
   std::optional<Result<VerifiedReplica, std::string>> loaded_replica_;
   WaitQueue load_completion_;
   std::vector<BatchPointer> unwritten_batches_;
+  std::uint64_t added_count_ = 0;    // Of batches.
+  std::uint64_t written_count_ = 0;  // Or replaced by a snapshot.
+  Timer flush_timer_;
   std::uint64_t checksum_ = 0;
   LastView last_view_;
   LastView written_view_;

@@ -1,8 +1,10 @@
 """A cluster directory that has lost entries, was rolled back or was replaced loses no commit."""
 
 import contextlib
+import os
 import re
 import shutil
+import signal
 import sqlite3
 from pathlib import Path
 
@@ -287,3 +289,12 @@ def test_recovery_does_not_repeat_a_cancelled_deletion(start_cluster):
     run_daemon(cluster, 0, "--recover-from-rollback")
     cluster.start()
     assert cluster.run_cli("get", "data/plan", "-", check=False).stdout == "saved"
+
+
+def test_replica_of_a_stopped_node_has_the_last_commit(start_cluster, connect):
+    cluster = start_cluster(1)
+    session, pid = connect(cluster), cluster.get_node_status(0)["pid"]
+    session.commit("test", put={b"key": b"last value"})
+    os.kill(pid, signal.SIGINT)
+    cluster.stop()
+    assert find_files_with(get_state_directory(cluster, 0), b"last value")

@@ -124,3 +124,12 @@ def test_doctor_finds_no_conflict_after_a_restore(start_cluster, exit_stack, tmp
         add_share(cluster, "later", tmp_path / "later")
         cluster.run_cli("db", "restore", tmp_path / "backup", "--with-identities")
         assert "is on the same file system" not in cluster.run_cli("doctor", check=False).stdout
+
+
+def test_an_expired_snapshot_is_no_missing_volume(start_cluster, exit_stack):
+    cluster = start_cluster(1, arguments=["--set=smb.snapshot_directory=.snapshots"])
+    path = mount_tmpfs(exit_stack, cluster.share_directory / ".snapshots/@GMT-2027.01.01-12.00.00")
+    cluster.run_cli("doctor")
+    subprocess.run(["umount", path], check=True)
+    path.rmdir()
+    cluster.run_cli("doctor")

@@ -211,7 +211,9 @@ class Daemon {
   }
 
   void StopRecordLoop() {
-    node_.GetAuditLog().EndSegment([this] { record_.events.Stop(); });
+    // After a rollback of the storage, only replicas have the latest commits.
+    node_.FlushReplica(
+        [this] { node_.GetAuditLog().EndSegment([this] { record_.events.Stop(); }); });
   }
 
   void HandleSignals() {

@@ -88,6 +88,7 @@ class [[nodiscard]] Call {
   CallOptions options_;
   proto::Response response_;
   Time start_time_;
+  std::optional<Time> first_retry_time_;  // SessionOptions::retry_timeout counts from it.
   std::uint32_t lock_timeout_ms_;
   std::uint32_t epoch_ = 0;
   State state_ = State::kUnsent;

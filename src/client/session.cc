@@ -184,8 +184,10 @@ void Session::HandleResponse(proto::Response& response) {
       return call->FinishWithError(
           {Status::kLockNotGranted, "the timeout expired while the cluster could not decide"});
     }
+    if (!call->first_retry_time_) call->first_retry_time_ = now;
     // The request that needs a tree repeats the tree_connect.
-    if (elapsed_time < options_.retry_timeout && !call->request_.has_tree_connect()) {
+    if (now - *call->first_retry_time_ < options_.retry_timeout &&
+        !call->request_.has_tree_connect()) {
       return ScheduleRetry(*call, elapsed_time);
     }
   }

@@ -136,6 +136,15 @@ def test_drain_repeats_a_request_that_a_cached_handle_would_refuse(
     request.result()
 
 
+def test_command_repeats_a_request_that_has_waited_beyond_its_timeout(fresh_cluster, holder, pool):
+    command = pool.submit(fresh_cluster.run_cli, "--node", 0, "--timeout", 5, "rm", "data/leased")
+    holder.receive_break()
+    time.sleep(5)
+    fresh_cluster.run_cli("--node", 2, "node", "drain", 0)
+    holder.close_file(holder.handle.file_id)
+    command.result()
+
+
 def test_busy_session_stays_quiesced_while_another_moves(start_slow_cluster, connect, pool):
     """Otherwise it could start one slow request after another, until a stop's timeout."""
     cluster, storage = start_slow_cluster()

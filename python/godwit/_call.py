@@ -8,8 +8,6 @@ from godwit._errors import Error, Status, make_error
 
 WAIT_FOREVER_MS = 0xFFFFFFFF
 
-# For how long after its timeout a lock request is repeated while the cluster cannot decide it.
-_LOCK_DECISION_TIMEOUT = 1.0
 _REPEATABLE_DISPOSITIONS = (messages.OpenRequest.OPEN, messages.OpenRequest.OPEN_IF)
 # These failures of a repeated change do not show the outcome of its earlier copy.
 _INCONCLUSIVE_STATUSES = (
@@ -34,7 +32,6 @@ class Call:
     response_epoch = 0
     retry_count = 0
     first_retry_time = 0.0
-    lock_deadline: float | None = None  # Of a lock request with a timeout, once it is repeated.
     is_transmitted = False
     is_queued = False
     is_cancelled = False
@@ -112,18 +109,8 @@ class Call:
         """Shortens a lock timeout, so that a retry does not extend it."""
         now = time.monotonic()
         if 0 < (timeout_ms := self.request.lock.timeout_ms) < WAIT_FOREVER_MS:
-            if self.lock_deadline is None:
-                self.lock_deadline = self.start_time + timeout_ms / 1000
             self.request.lock.timeout_ms = max(1, timeout_ms - int((now - self.start_time) * 1000))
         self.start_time = now
-
-    def has_lock_timed_out(self) -> bool:
-        """Returns True once a repeated lock request should not be repeated again."""
-        return (
-            self.lock_deadline is not None
-            and not self.is_cancelled
-            and time.monotonic() >= self.lock_deadline + _LOCK_DECISION_TIMEOUT
-        )
 
     def make_undo_request(self) -> "messages.Request | None":
         """Returns the request that releases what this call acquired, if anything."""

@@ -334,9 +334,6 @@ class Channel:
             return self._lose_session(make_error(status, "the server ended the session"))
         if self._silence_timeout > _SILENCE_TIMEOUT and not call.request.HasField("echo"):
             self._silence_timeout = _SILENCE_TIMEOUT
-        if status == Status.FILE_NOT_AVAILABLE and self._retry and call.has_lock_timed_out():
-            status = response.status = Status.LOCK_NOT_GRANTED
-            response.error_message = "the timeout expired while the cluster could not decide"
         if status != Status.FILE_NOT_AVAILABLE or not self._schedule_retry(call):
             self._state.record_response(call, response, self._last_request_id)
             call.response_epoch = self.epoch

@@ -12,8 +12,6 @@ namespace godwit::client {
 namespace {
 
 constexpr std::uint32_t kMinLockTimeoutMs = 1;
-// For how long after its timeout a lock request is repeated while the cluster cannot decide it.
-constexpr Duration kLockDecisionTimeout = 1s;
 constexpr Duration kEchoInterval = 1s;
 constexpr Duration kInitialSilenceTimeout = 2s;
 // With kInitialSilenceTimeout, this is about the time after which a silent node is declared dead.
@@ -179,11 +177,6 @@ void Session::HandleResponse(proto::Response& response) {
   if (HasStatus(response, Status::kRetry)) {
     const Duration elapsed_time = now - call->start_time_;
     if (call->is_cancelled_) return call->FinishWithError({Status::kCancelled});
-    if (call->request_.lock().timeout_ms() == kMinLockTimeoutMs && options_.retry_timeout > 0s &&
-        elapsed_time >= call->lock_timeout_ms_ * 1ms + kLockDecisionTimeout) {
-      return call->FinishWithError(
-          {Status::kLockNotGranted, "the timeout expired while the cluster could not decide"});
-    }
     if (!call->first_retry_time_) call->first_retry_time_ = now;
     // The request that needs a tree repeats the tree_connect.
     if (now - *call->first_retry_time_ < options_.retry_timeout &&

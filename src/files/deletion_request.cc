@@ -160,7 +160,10 @@ Task<Status> RequestDeletion(Context& context, Handle& handle,
   if (handle.has_unconfirmed_rename) co_return Status::kUnexpectedIoError;
   if (acknowledgement == DeletionAcknowledgement::kAfterClose) {
     Result<records::ScopedLock> name_lock;
-    if (handle.is_bound_to_name) name_lock = co_await LockOpenedName(context, handle);
+    // A directory's deleter holds its addition lock, which a rename takes after its name locks. It
+    // is empty, so following a rename destroys no data.
+    if (handle.is_bound_to_name && !handle.is_directory)
+      name_lock = co_await LockOpenedName(context, handle);
     if (!name_lock) co_return name_lock.error();
     const locking::LinkState* link = context.locks.FindLinkState(*handle.claim);
     const bool was_pending = link != nullptr && link->is_delete_pending;

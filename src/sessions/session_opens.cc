@@ -59,8 +59,10 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
   if (!opened) {
     if (opened.error() != Status::kCancelled) co_return Fail(opened.error());
     if (!is_connected) co_return Fail(Status::kNetworkNameDeleted);
-    // Without an interruption, a handover has withdrawn the open of a session that continues.
-    co_return Fail(pending.interruption.value_or(has_ended_ ? Status::kCancelled : Status::kRetry));
+    // Otherwise a handover has withdrawn the open of a session that continues.
+    const bool is_cancelled = has_ended_ || pending.break_wait->IsCancelled();
+    co_return Fail(
+        pending.interruption.value_or(is_cancelled ? Status::kCancelled : Status::kRetry));
   }
   if (!is_connected) {
     context_.environment.counters.Increment("sessions.opens_after_disconnect");

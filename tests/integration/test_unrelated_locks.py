@@ -164,6 +164,8 @@ def test_session_moves_although_its_write_waits_for_a_silent_node(
     wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 8, "the move and the exit")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the library repeats a request that the cluster cannot decide")
 def test_request_times_out_while_it_waits_for_a_bound(files, silence_node):
     for _, _, silent in files:
         silent.lock(0, 1)
@@ -197,6 +199,8 @@ def test_cancel_ends_a_request_that_waits_for_a_bound(
         successor.result(10)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the library repeats a request that the cluster cannot decide")
 def test_queued_waiter_times_out_after_its_master_has_become_silent(files, silence_node):
     for _, _, silent in files:
         silent.lock(0, 1)

@@ -248,5 +248,12 @@ def test_fenced_mount_does_not_confirm_a_discarded_size(ceph, tmp_path, exit_sta
     file.flush()
     file.truncate(BLOCK_SIZE)
     ceph.evict_client(client)
-    wait_until(lambda: "storage_error" in cluster.get_node_status(0))
-    assert get_status_name(file.close) == "UNEXPECTED_IO_ERROR"
+    with ThreadPoolExecutor() as executor:
+        try:
+            wait_until(lambda: "storage_error" in cluster.get_node_status(0))
+            close = executor.submit(get_status_name, file.close)
+            wait([close], timeout=10)
+        finally:
+            # A fenced ceph-fuse can block calls until it ends, instead of failing them.
+            os.kill(ceph.get_client_pid(client), signal.SIGKILL)
+    assert close.result() == "UNEXPECTED_IO_ERROR"

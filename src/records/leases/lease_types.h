@@ -71,6 +71,7 @@ class BreakWait {
   bool IsPending() const { return round_ != nullptr; }
   // Ends the current wait, and makes an attempt that would start another fail with kCancelled.
   void Cancel();
+  bool IsCancelled() const { return is_cancelled_; }
 
  private:
   friend class LeaseBreaker;

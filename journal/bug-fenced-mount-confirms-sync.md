@@ -10,3 +10,5 @@
 - **Failed attempts:** `fstat` fails too, but with `ENOENT`, which callers take for a removed directory.
 - **Cost:** One FUSE request per sync.
 - **Test:** `tests/storage/test_confirmed_saves.py`: `test_fenced_mount_does_not_confirm_a_discarded_size`.
+
+The test once hung, because a fenced ceph-fuse blocked the close instead of failing it. It now ends that client after 10 s, and demands the same status.

@@ -250,3 +250,71 @@ def test_locks_that_pass_many_waiters_do_not_block_their_node(start_cluster, con
         request.result(120)
     for bystander in bystanders:
         bystander.unlock(0, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a session's end waits for its open that waits for a silent node")
+def test_logoff_releases_locks_although_an_open_waits_for_a_silent_node(
+        unfenceable_cluster, connect, executor, silence_node):
+    open_file(connect(unfenceable_cluster, 2), "held", share_mode="")
+    session, observer = connect(unfenceable_cluster, 1), connect(unfenceable_cluster, 0)
+    handle, other = open_file(session, "unrelated"), open_file(observer, "unrelated")
+    handle.lock(0, 1)
+    silence_node()
+    wait([executor.submit(open_file, session, "held")], timeout=1)
+    executor.submit(session.close)
+    wait_until(other.lock_async(0, 1).done, 3, "the grant")
+
+
+@pytest.mark.xfail(raises=AssertionError,  # It depends on which nodes are the files' masters.
+                   reason="the waiters that a takeover holds keep the scope of a cancelled one")
+def test_cancelled_waiter_does_not_block_a_free_range(files, silence_node):
+    for _, _, silent in files:
+        silent.lock(0, 1)
+    waiters = [other.lock_async(0, 2) for _, other, _ in files]
+    for waiter in waiters:
+        waiter.wait_until_queued(10)
+    successors = [other.lock_async(1, 1) for other, _, _ in files]
+    for successor in successors:
+        successor.wait_until_queued(10)
+    silence_node()
+    for waiter in waiters:
+        waiter.cancel()
+    wait_until(lambda: all(successor.done() for successor in successors), 3, "the grants")
+
+
+@pytest.mark.xfail(raises=AssertionError,  # It depends on which nodes are the files' masters.
+                   reason="creations queue behind an ACL change, which queues behind a rename")
+def test_acl_change_delays_no_creation_beside_a_silent_node(
+        unfenceable_cluster, connect, executor, silence_node):
+    sessions = [connect(unfenceable_cluster, node_id) for node_id in range(3)]
+    paths = [f"directory{index}" for index in range(8)]
+    for path in paths:
+        sessions[0].mkdir("data", path)
+        for name in ("draft", "document"):
+            open_file(sessions[0], f"{path}/{name}").close()
+    documents = [open_file(sessions[2], f"{path}/document", share_mode="r") for path in paths]
+    silence_node()
+    wait([executor.submit(sessions[0].rename, "data", f"{path}/draft", f"{path}/document", True)
+          for path in paths], timeout=1)
+    entries = [godwit.AclEntry("Everyone", godwit.Rights.FULL)]
+    wait([executor.submit(sessions[0].set_acl, "data", path, entries) for path in paths], timeout=1)
+    creations = [executor.submit(open_file, sessions[1], f"{path}/new") for path in paths]
+    assert len(wait(creations, timeout=3).done) == len(documents)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a rename by path refuses a replaced source")
+def test_rename_by_path_that_overlaps_a_save_succeeds(fresh_cluster, connect):
+    sessions = [connect(fresh_cluster, node_id) for node_id in range(2)]
+    with ThreadPoolExecutor(1) as executor:
+        for index in range(100):
+            for name in ("draft", "document"):
+                open_file(sessions[0], f"{name}{index}").close()
+            save = executor.submit(
+                sessions[0].rename, "data", f"draft{index}", f"document{index}", True)
+            time.sleep(index % 10 * 0.0003)
+            try:
+                sessions[1].rename("data", f"document{index}", f"backup{index}")
+            except godwit.AccessDenied as error:
+                raise AssertionError(f"the rename failed in round index={index}") from error
+            save.result()

@@ -1,0 +1,10 @@
+# A directory's deletion deadlocked with two renames
+
+**Found by** an independent tester (a model) of the fixes of failover. It took no fault.
+
+**Cause.** The deletion held the directory's addition lock and waited for its name lock. Renames take them in the other order.
+
+**Fix.** A directory's deletion takes no name lock. It can then follow a concurrent rename, as in 0.2.0, but the directory is empty. The tester's script
+passed 1,679 rounds. `FindDeletedName` can take a name lock in the same order during a rename of that directory; that was not tried.
+
+**Test.** `test_directory_deletion_does_not_deadlock_with_renames`, which repeats the race.

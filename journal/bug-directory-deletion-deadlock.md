@@ -5,6 +5,10 @@
 **Cause.** The deletion held the directory's addition lock and waited for its name lock. Renames take them in the other order.
 
 **Fix.** A directory's deletion takes no name lock. It can then follow a concurrent rename, as in 0.2.0, but the directory is empty. The tester's script
-passed 1,679 rounds. `FindDeletedName` can take a name lock in the same order during a rename of that directory; that was not tried.
+passed 1,679 rounds.
 
-**Test.** `test_directory_deletion_does_not_deadlock_with_renames`, which repeats the race.
+During a rename of that directory, `FindDeletedName` took a name lock in the same order, and deadlocked too. The deletion now locks its intents
+before the addition lock, and releases that before it stores its intent.
+
+**Test.** `test_directory_deletion_does_not_deadlock_with_renames`, which repeats the race, and
+`DeletionDuringADirectorysRenameDoesNotDeadlock`, which forces the second order.

@@ -2,6 +2,7 @@ godwit_add_library(files
   SOURCES
     access_rules.cc
     activity_profiler.cc
+    addition_locks.cc
     attempt_sequence.cc
     attributes.cc
     change_reports.cc

@@ -17,7 +17,7 @@ struct Handle;
 
 // Whether a descriptor on network storage uses this host's page cache.
 enum class CacheUse : std::uint8_t {
-  kForbidden,  // The share mode lets another node write, or read what this handle writes.
+  kForbidden,  // Its handle can write, or lets another one write.
   kPermitted,  // It is still direct; see PageCachePolicy.
   kStarting,
   kActive,

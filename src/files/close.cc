@@ -1,6 +1,7 @@
 // FileService::Close, AbandonHandle and SetDeletePending.
 
 #include "effects/concurrent_tasks.h"
+#include "files/addition_locks.h"
 #include "files/context.h"
 #include "files/deletion.h"
 #include "files/deletion_request.h"
@@ -22,16 +23,17 @@ Task<Status> CheckEmptiness(Context& context, Handle& directory) {
   co_return is_empty == false ? Status::kDirectoryNotEmpty : ToStatus(is_empty);
 }
 
-// Returns a lock that keeps the directory empty. It waits for the requests that are adding an
+// Returns locks that keep the directory empty. It waits for the requests that are adding an
 // entry, and delays later ones until they can see the deletion.
-Task<Result<records::ScopedLock>> LockEmptyDirectory(Context& context, Handle& handle) {
+Task<Result<DeletionLocks>> LockEmptyDirectory(Context& context, Handle& handle) {
   Status status = co_await CheckEmptiness(context, handle);
   if (status != Status::kSuccess) co_return Fail(status);
-  records::ScopedLock lock =
-      co_await context.locks.LockName(GetAdditionLockKey(GetFileKey(handle)));
+  DeletionLocks locks;
+  locks.intent_lock = co_await LockIntents(context, GetFileKey(handle));
+  locks.addition_lock = co_await ExcludeAdditions(context.locks, GetFileKey(handle));
   status = co_await CheckEmptiness(context, handle);
   if (status != Status::kSuccess) co_return Fail(status);
-  co_return lock;
+  co_return locks;
 }
 
 Task<> RememberCreationTime(Context& context, const Handle& handle, FileTime creation_time) {
@@ -62,7 +64,8 @@ Task<Status> DeleteOnClose(FileService& service, Context& context, Handle& handl
     const auto info = co_await service.QueryInfo(handle);
     if (info) co_await RememberCreationTime(context, handle, info->creation_time);
   }
-  co_return co_await RequestDeletion(context, handle, DeletionAcknowledgement::kAfterClose);
+  co_return co_await RequestDeletion(context, handle, DeletionAcknowledgement::kAfterClose,
+                                     DeletionLocks());
 }
 
 Task<Result<FileMetadata>> ReadMetadata(Context& context, Handle& handle) {
@@ -138,12 +141,13 @@ Task<Status> DeleteLink(FileService& service, Context& context, Handle& handle,
   const auto info = co_await service.QueryInfo(handle);
   if (!info) co_return info.error();
   if (info->is_read_only) co_return Status::kCannotDelete;
-  Result<records::ScopedLock> addition_lock;
-  if (handle.is_directory) addition_lock = co_await LockEmptyDirectory(context, handle);
-  if (!addition_lock) co_return addition_lock.error();
+  Result<DeletionLocks> locks;
+  if (handle.is_directory) locks = co_await LockEmptyDirectory(context, handle);
+  if (!locks) co_return locks.error();
   co_await RememberCreationTime(context, handle, info->creation_time);
   if (!handle.is_closing) handle.has_set_delete_pending = true;
-  const Status status = co_await RequestDeletion(context, handle, acknowledgement);
+  const Status status =
+      co_await RequestDeletion(context, handle, acknowledgement, *std::move(locks));
   if (status == Status::kObjectNameNotFound) co_return status;
   ReportDeletePending(context, handle);
   // A handle that another client only caches would keep the name after this one's close.

@@ -10,12 +10,6 @@
 namespace godwit::files {
 namespace {
 
-// Makes a change of delete-pending and that of its intent one step.
-Task<records::ScopedLock> LockIntents(Context& context, records::RecordKey key) {
-  const locking::NameHash hash{HashName("/intents")};  // No entry has this name.
-  return context.locks.LockName(records::MakeNameKey(key.file_system_id, key.inode, hash));
-}
-
 proto::Intent MakeIntent(records::RecordKey key, locking::NameHash name) {
   proto::Intent intent;
   intent.set_file_system_id(key.file_system_id);
@@ -148,6 +142,11 @@ Task<Status> StoreStreamDeletion(Context& context, Handle& handle, std::string p
 
 }  // namespace
 
+Task<records::ScopedLock> LockIntents(Context& context, records::RecordKey key) {
+  const locking::NameHash hash{HashName("/intents")};  // No entry has this name.
+  return context.locks.LockName(records::MakeNameKey(key.file_system_id, key.inode, hash));
+}
+
 records::RecordKey GetNameKey(const Handle& handle, const locking::LinkName& name) {
   const Directory parent{.file_system_id = handle.tree->options.file_system_id,
                          .metadata = {.inode = name.parent_inode}};
@@ -155,7 +154,7 @@ records::RecordKey GetNameKey(const Handle& handle, const locking::LinkName& nam
 }
 
 Task<Status> RequestDeletion(Context& context, Handle& handle,
-                             DeletionAcknowledgement acknowledgement) {
+                             DeletionAcknowledgement acknowledgement, DeletionLocks locks) {
   // The client takes the file for its temporary one, but it may have replaced a document.
   if (handle.has_unconfirmed_rename) co_return Status::kUnexpectedIoError;
   if (acknowledgement == DeletionAcknowledgement::kAfterClose) {
@@ -174,10 +173,11 @@ Task<Status> RequestDeletion(Context& context, Handle& handle,
     handle.is_only_deleter = is_only_open && !was_pending;
     if (status != Status::kSuccess || handle.is_only_deleter) co_return status;
   }
-  records::ScopedLock lock = co_await LockIntents(context, GetFileKey(handle));
+  if (!locks.intent_lock) locks.intent_lock = co_await LockIntents(context, GetFileKey(handle));
   const Status status = co_await UpdateDeletion(context, handle, MakeDeletion(handle));
   if (status != Status::kSuccess) co_return status;
-  co_return co_await StoreDeletion(context, handle, std::move(lock));
+  locks.addition_lock = {};  // Additions now fail, and StoreDeletion can wait for a name lock.
+  co_return co_await StoreDeletion(context, handle, *std::move(locks.intent_lock));
 }
 
 Task<Status> CancelDeletion(Context& context, Handle& handle) {

@@ -20,6 +20,15 @@ enum class DeletionAcknowledgement : std::uint8_t {
   kAfterClose,  // The link's only handle then needs no intent.
 };
 
+// Makes a change of delete-pending and that of its intent one step. It precedes name locks.
+Task<records::ScopedLock> LockIntents(Context& context, records::RecordKey key);
+
+// What the deleter of a directory holds, in the order of acquisition.
+struct DeletionLocks {
+  std::optional<records::ScopedLock> intent_lock;
+  records::ScopedLock addition_lock;
+};
+
 // FileService::SetDeletePending(handle, true) for a handle without a stream. It is in close.cc.
 Task<Status> DeleteLink(FileService& service, Context& context, Handle& handle,
                         DeletionAcknowledgement acknowledgement);
@@ -27,7 +36,7 @@ Task<Status> DeleteLink(FileService& service, Context& context, Handle& handle,
 // The caller has checked that the handle may delete its file. After kUnexpectedIoError, the link
 // can be delete-pending.
 Task<Status> RequestDeletion(Context& context, Handle& handle,
-                             DeletionAcknowledgement acknowledgement);
+                             DeletionAcknowledgement acknowledgement, DeletionLocks locks);
 Task<Status> CancelDeletion(Context& context, Handle& handle);
 
 // Removes the intents of all candidate names of `link`.

@@ -27,8 +27,7 @@ DescriptorCache::Pin DescriptorCache::AddDescriptor(Handle& handle, Location& lo
     handle.cached_descriptor = std::make_unique<CachedDescriptor>(
         handle, std::move(location.descriptor), location.metadata->device, GetFileKey(handle));
     if (!handle.tree->root->mount.info.is_local) entries_by_file_.insert(*handle.cached_descriptor);
-    const bool is_new = HasCreationMarker(*location.metadata) && location.metadata->size == 0;
-    page_cache_.AddDescriptor(*handle.cached_descriptor, is_new);
+    page_cache_.AddDescriptor(*handle.cached_descriptor);
     handle.cached_descriptor->has_set_id_bit = HasSetIdBit(*location.metadata);
     idle_entries_.push_back(*handle.cached_descriptor);
     budget_.AddUsage(1);
@@ -60,9 +59,9 @@ Task<> DescriptorCache::CloseDescriptor(Handle& handle) {
   if (handle.sync_status != Status::kSuccess) co_await DiscardLostData(handle);
   if (handle.cached_descriptor && handle.cached_descriptor->write_count > 0 &&
       !handle.tree->root->mount.info.is_local) {
-    // Another node may open the file as soon as the share mode is released.
-    if (handle.cached_descriptor->cache_use == CacheUse::kActive)
-      std::ignore = co_await SyncWrites(handle);
+    // Another node may open the file as soon as the share mode is released, and this host can have
+    // cached a size; see ChangeSize.
+    if (!HasAny(handle.share, locking::kDataAccess)) std::ignore = co_await SyncWrites(handle);
     const Pin entry = PinDescriptor(*handle.cached_descriptor);
     if (!entry->IsDirty()) {
       const records::ScopedLock call = lost_writes_.TrackCall(entry->file);
@@ -118,10 +117,7 @@ Task<Result<DescriptorCache::Pin>> DescriptorCache::AcquireDescriptor(Handle& ha
 Task<> DescriptorCache::BeginWrite(CachedDescriptor& entry) {
   if (entry.unsynced_writes && entry.unsynced_writes->IsFull())
     std::ignore = co_await SyncWrites(entry.handle);
-  while (entry.is_syncing || entry.cache_use == CacheUse::kStarting) {
-    if (entry.is_syncing) co_await sync_completion_.Wait();
-    if (entry.cache_use == CacheUse::kStarting) co_await PrepareTransfer(entry, 0, true);
-  }
+  while (entry.is_syncing) co_await sync_completion_.Wait();
   ++entry.running_write_count;
 }
 

@@ -52,7 +52,8 @@ class DescriptorCache {
   // Requires: the handle's descriptor, if any, is not pinned.
   void RemoveDescriptor(Handle& handle);
   // The same for a handle that is being closed and has no call. On network storage it first syncs
-  // cached writes, and waits for the close of a written descriptor, whose error fails the handle.
+  // a handle that shares nothing, and waits for the close of a written descriptor, whose error
+  // fails the handle.
   Task<> CloseDescriptor(Handle& handle);
   // Closes a descriptor of the handle's file in the background. On network storage, the close can
   // receive the only report of another handle's lost writes, and then fails that handle.
@@ -76,8 +77,8 @@ class DescriptorCache {
   Task<Result<Pin>> AcquireDescriptor(Handle& handle, bool has_permit = false);
 
   // See PageCachePolicy.
-  Task<> PrepareTransfer(CachedDescriptor& entry, std::uint64_t length, bool is_write) {
-    return page_cache_.PrepareTransfer(entry, length, is_write);
+  Task<> PrepareTransfer(CachedDescriptor& entry, std::uint64_t length) {
+    return page_cache_.PrepareTransfer(entry, length);
   }
 
   // On network storage these enclose a write's job. A write can receive the only report of a loss,

@@ -2,6 +2,7 @@
 
 #include "effects/concurrent_tasks.h"
 #include "files/access_rules.h"
+#include "files/addition_locks.h"
 #include "files/creation_jobs.h"
 #include "files/deletion.h"
 #include "files/entry_jobs.h"
@@ -76,8 +77,7 @@ class FileCreator {
   }
 
   Task<Status> LockParent() {
-    addition_lock_ = co_await context_.locks.LockName(GetAdditionLockKey(location_.parent.GetKey()),
-                                                      locking::RangeMode::kShared);
+    addition_lock_ = co_await LockForNewFile(context_.locks, location_.parent);
     const records::RecordKey key = location_.parent.GetKey();
     const Status status = co_await context_.locks.ProbeOpen(key, {.name = kDirectoryLinkHash});
     co_return status == Status::kSuccess ? attempt_.attempts.CheckRecovery({key}) : status;

@@ -29,13 +29,15 @@ access::TokenPointer SelectToken(const TreeOptions& options) {
 // Opens `path`, awaits `apply`, if any, and closes the handle. Returns the first failure.
 Task<Status> ApplyToPath(FileService& service, const Tree& tree, std::string_view path,
                          OpenOptions options, Function<Task<Status>(Handle&)> apply) {
-  const auto opened = co_await service.Open(tree, path, options);
-  if (!opened) co_return opened.error();
-  opened->handle->is_bound_to_name = true;
-  Status status = Status::kSuccess;
-  if (apply) status = co_await apply(*opened->handle);
-  const Status close_status = co_await service.Close(*opened->handle);
-  co_return status == Status::kSuccess ? close_status : status;
+  while (true) {
+    const auto opened = co_await service.Open(tree, path, options);
+    if (!opened) co_return opened.error();
+    opened->handle->is_bound_to_name = true;
+    Status status = Status::kSuccess;
+    if (apply) status = co_await apply(*opened->handle);
+    const Status close_status = co_await service.Close(*opened->handle);
+    if (status != Status::kFileClosed) co_return status == Status::kSuccess ? close_status : status;
+  }
 }
 
 }  // namespace

@@ -62,7 +62,8 @@ struct Handle : boost::intrusive::list_base_hook<> {
   bool is_only_deleter : 1 = false;
   // Its latest rename has failed, but may have taken effect.
   bool has_unconfirmed_rename : 1 = false;
-  // It serves one request by path, which must not follow another request's rename.
+  // It serves one request by path, which must not follow another request's rename. That request
+  // gets kFileClosed if its path may have another file, and must be opened again.
   bool is_bound_to_name : 1 = false;
   // Its client has changed data since its last flush or rename. The daemon may have synced that.
   bool has_unflushed_changes : 1 = false;

@@ -18,7 +18,6 @@ using locking::RangeMode;
 constexpr std::uint64_t kMaxOffset = std::numeric_limits<std::int64_t>::max();
 constexpr std::uint64_t kMaxFileSize = 0xFFF'FFFF'0000;  // That of NTFS: 16 TiB less 64 KiB.
 constexpr std::uint64_t kMaxShortTransferSize = 64 << 10;
-constexpr int kMaxRepublicationCount = 4;
 
 // What a job needs in order to access a file's data. It is created on the event loop.
 struct DataAccess {
@@ -115,16 +114,6 @@ Task<SystemResult<>> VerifyUnsyncedWrites(Context& context, CachedDescriptor& en
   co_return {};
 }
 
-// Returns the first attempt's result. A failure can leave the pages dirty, and the kernel would
-// write them later, over the data of the file's next holder.
-SystemResult<> PublishRepeatedly(FileSystem& file_system, Descriptor file) {
-  const SystemResult<> published = file_system.PublishWrites(file);
-  for (int count = 0; !published && count < kMaxRepublicationCount; ++count) {
-    if (file_system.PublishWrites(file)) break;
-  }
-  return published;
-}
-
 // On network storage, publishes the write. The client can repeat a write that fails, but not the
 // earlier ones that its error may concern, so their loss fails the handle.
 template <typename Write>
@@ -144,14 +133,13 @@ Task<SystemResult<>> WriteAndPublish(Context& context, CachedDescriptor& entry,
         if (needs_checksum) checksum = WriteChecksums::ComputeChecksum(data);
         access.SelectCredentials(file_system);
         const SystemResult<> written = write(file_system, access.file);
-        published = PublishRepeatedly(file_system, access.file);
+        published = file_system.PublishWrites(access.file);
         return written;
       });
 
   // Publishing reports any unsynced write. NFS also fails a buffered write for one that it overlaps
   // in time.
-  const bool is_buffered =
-      entry.cache_use == CacheUse::kActive || access.tree.root->io_mode == IoMode::kBuffered;
+  const bool is_buffered = access.tree.root->io_mode == IoMode::kBuffered;
   if (!published || (!result && is_buffered))
     entry.concurrent_write_error = published ? result.error() : published.error();
   SystemResult<> earlier_writes;
@@ -268,7 +256,7 @@ Task<Result<std::size_t>> TransferData(Context& context, Handle& handle,
     const TransferMonitor::Transfer monitored(context.transfers, file,
                                               is_first_attempt && !is_write ? &*reserved : nullptr);
     if ((*pin)->cache_use != CacheUse::kForbidden)
-      co_await context.descriptors.PrepareTransfer(**pin, range.length, is_write);
+      co_await context.descriptors.PrepareTransfer(**pin, range.length);
     SystemResult<std::size_t> byte_count = co_await transfer(**pin);
     if (!byte_count && co_await TryDisableDirectIo(context, **pin, byte_count.error()))
       byte_count = co_await transfer(**pin);
@@ -344,7 +332,6 @@ Task<Result<std::size_t>> AppendData(Context& context, Handle& handle, std::stri
   if (!end) co_return Fail(end.error());
   if (end->offset + data.size() > kMaxFileSize) co_return Fail(Status::kInvalidParameter);
   const TransferMonitor::Transfer monitored(context.transfers, file, nullptr);
-  co_await context.descriptors.PrepareTransfer(**pin, data.size(), /*is_write=*/true);
   SystemResult<std::size_t> byte_count = co_await WriteData(context, **pin, end->offset, data);
   if (!byte_count && co_await TryDisableDirectIo(context, **pin, byte_count.error()))
     byte_count = co_await WriteData(context, **pin, end->offset, data);

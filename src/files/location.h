@@ -49,13 +49,6 @@ struct Directory {
   std::string path;  // Absolute and as stored.
 };
 
-// An addition of an entry shares this lock, from before it checks the state and the permissions of
-// `directory`. A change of either takes it exclusively.
-inline records::RecordKey GetAdditionLockKey(records::RecordKey directory) {
-  const locking::NameHash hash{HashName("/additions")};  // No entry has this name.
-  return records::MakeNameKey(directory.file_system_id, directory.inode, hash);
-}
-
 // A directory has one link. A constant hash lets a node address it without knowing its parent.
 inline constexpr locking::NameHash kDirectoryLinkHash{};
 

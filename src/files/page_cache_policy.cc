@@ -13,7 +13,7 @@ constexpr std::uint64_t kMaxComparedSize = 16 << 20;
 
 // True if a buffered read could miss a direct write that this host has ever made to the file.
 bool ReadsOutdatedCache(const Handle& handle) {
-  return HasAccess(handle, Access::kRead) && !handle.tree->root->mount.sees_direct_writes;
+  return !handle.tree->root->mount.sees_direct_writes;
 }
 
 // Returns true if buffered reads of `direct_file` return what direct ones do. `directory` is any.
@@ -45,15 +45,13 @@ SystemResult<bool> CompareCache(FileSystem& file_system, Descriptor directory,
 
 }  // namespace
 
-void PageCachePolicy::AddDescriptor(CachedDescriptor& entry, bool is_new) {
+void PageCachePolicy::AddDescriptor(CachedDescriptor& entry) {
   const Handle& handle = entry.handle;
-  const Access data_access = Access::kRead | Access::kWrite;
-  const Access excluded = HasAccess(handle, Access::kWrite) ? data_access : Access::kWrite;
   if (handle.tree->root->io_mode == IoMode::kBuffered || handle.is_directory ||
-      !HasAccess(handle, data_access) || HasAny(handle.share, excluded)) {
+      !HasAccess(handle, Access::kRead) || HasAccess(handle, Access::kWrite) ||
+      HasAny(handle.share, Access::kWrite)) {
     return;
   }
-  if (ReadsOutdatedCache(handle) && HasAccess(handle, Access::kWrite) && !is_new) return;
   entry.cache_use = CacheUse::kPermitted;
   ++files_[entry.file].descriptor_count;
 }
@@ -64,14 +62,12 @@ void PageCachePolicy::RemoveDescriptor(CachedDescriptor& entry) {
   if (--file->second.descriptor_count == 0) files_.erase(file);
 }
 
-Task<> PageCachePolicy::PrepareTransfer(CachedDescriptor& entry, std::uint64_t length,
-                                        bool is_write) {
+Task<> PageCachePolicy::PrepareTransfer(CachedDescriptor& entry, std::uint64_t length) {
   while (entry.cache_use == CacheUse::kStarting) co_await completion_.Wait();
   if (entry.cache_use != CacheUse::kPermitted) co_return;
   const Handle& handle = entry.handle;
   File& file = files_.at(entry.file);
-  const bool can_write = HasAccess(handle, Access::kWrite);
-  if (ReadsOutdatedCache(handle) && !can_write && !file.is_cache_valid) {
+  if (ReadsOutdatedCache(handle) && !file.is_cache_valid) {
     // The comparison reads the file twice, which only several readers repay.
     if (file.descriptor_count < 2 || std::exchange(file.was_compared, true)) co_return;
     const SystemResult<bool> is_equal =
@@ -81,27 +77,20 @@ Task<> PageCachePolicy::PrepareTransfer(CachedDescriptor& entry, std::uint64_t l
     file.is_cache_valid = is_equal.value_or(false);
     co_return;
   }
-  const bool is_last_chance = is_write || (ReadsOutdatedCache(handle) && can_write);
-  if (entry.is_syncing) {
-    if (is_last_chance) RemoveDescriptor(entry);
-    co_return;
-  }
+  if (entry.is_syncing) co_return;
   const bool is_first_transfer = !std::exchange(entry.has_transferred, true);
-  if (!is_last_chance && is_first_transfer && file.descriptor_count == 1 &&
-      length <= kMaxSingleTransferSize)
+  if (is_first_transfer && file.descriptor_count == 1 && length <= kMaxSingleTransferSize)
     co_return;
 
   entry.cache_use = CacheUse::kStarting;
   const bool is_cache_valid = file.is_cache_valid;
-  const OpenMode mode = GetOpenMode(GetAccessClasses(handle.access));
   const SystemResult<> reopened =
       co_await storage_.Run(GetJobKey(handle), [&](FileSystem& file_system) {
         const auto discarded =
             is_cache_valid ? SystemResult<>() : file_system.DiscardCachedData(*entry.descriptor);
-        // An NFS server applies the quota of the user who opened the file.
-        file_system.SetCredentials(handle.tree->options.credentials);
-        return discarded.and_then(
-            [&] { return file_system.ReopenFile(*entry.descriptor, mode, IoMode::kBuffered); });
+        return discarded.and_then([&] {
+          return file_system.ReopenFile(*entry.descriptor, OpenMode::kRead, IoMode::kBuffered);
+        });
       });
   if (reopened) {
     environment_.counters.Increment("files.buffered_reopens");

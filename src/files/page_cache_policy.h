@@ -8,27 +8,25 @@
 
 namespace godwit::files {
 
-// Lets a direct descriptor use this host's page cache while its handle's share mode keeps that
-// cache valid: the handle only reads and denies writing, or it shares no data access. The storage's
-// own invalidation depends on timestamps, so the first such handle of a file discards the cached
-// data.
+// Lets a direct descriptor use this host's page cache if its handle only reads and denies writing.
+// The storage's own invalidation depends on timestamps, so the first such handle of a file discards
+// the cached data. Writes stay direct: a page whose writeback fails can stay dirty, no call
+// discards it, and it would land over the data of the file's next holder.
 //
-// Where that is not enough (see Mount::sees_direct_writes), the cache is compared with the storage.
+// Where a discard has no effect (see Mount::sees_direct_writes), the cache is compared with the
+// storage.
 class PageCachePolicy {
  public:
   PageCachePolicy(Environment environment, Storage& storage)
       : environment_(environment), storage_(storage), completion_(environment.scheduler) {}
 
-  // Both require that the handle holds its share mode. `is_new` states that it has just created the
-  // file.
-  void AddDescriptor(CachedDescriptor& entry, bool is_new);
+  // Both require that the handle holds its share mode.
+  void AddDescriptor(CachedDescriptor& entry);
   void RemoveDescriptor(CachedDescriptor& entry);
 
-  // Precedes each transfer. Opens the descriptor again, buffered, if that is permitted and likely
-  // to repay its calls. After a failure it stays direct. So it does after a direct write, because
-  // the reopen discards the result of a close, which can report that write's loss.
-  // Requires: `entry` is pinned.
-  Task<> PrepareTransfer(CachedDescriptor& entry, std::uint64_t length, bool is_write);
+  // Precedes each read. Opens the descriptor again, buffered, if that is permitted and likely to
+  // repay its calls. After a failure it stays direct. Requires: `entry` is pinned.
+  Task<> PrepareTransfer(CachedDescriptor& entry, std::uint64_t length);
 
  private:
   // Exists while a descriptor of the file permits caching, during which no other host writes it.

@@ -3,6 +3,7 @@
 #include "access/inheritance.h"
 #include "access/traversal.h"
 #include "files/access_rules.h"
+#include "files/addition_locks.h"
 #include "files/context.h"
 
 namespace godwit::files {
@@ -202,8 +203,11 @@ Task<Status> FileService::SetDescriptor(Handle& handle, access::DescriptorUpdate
     co_await context_->lost_writes.ReportLoss(GetFileKey(handle), sync_result.error());
   tracked_call = {};
   // The entries that inherit the previous permissions must exist when the caller lists them.
-  if (handle.is_directory)
-    std::ignore = co_await context_->locks.LockName(GetAdditionLockKey(GetFileKey(handle)));
+  if (handle.is_directory) {
+    const auto stored = co_await ReadHandlePermissions(*context_, handle);
+    co_await WaitForOutdatedCreations(context_->locks, GetFileKey(handle),
+                                      stored ? &*stored : nullptr);
+  }
   co_await ReportModification(*context_, handle, notification::Filter::kSecurity);
   co_return ToStatus(written);
 }

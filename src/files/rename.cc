@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "files/addition_locks.h"
 #include "files/attempt_sequence.h"
 #include "files/attribute_jobs.h"
 #include "files/context.h"
@@ -104,7 +105,7 @@ class NamingAttempt {
       source_ = {.path = names.front().path,
                  .parent = {.file_system_id = tree_.options.file_system_id,
                             .metadata = {.inode = names.front().parent_inode}}};
-      if (!IsSourceReachable()) co_return Status::kAccessDenied;
+      if (!IsSourceReachable()) co_return GetUnreachableStatus();
       co_return context_.lost_writes.GetStatus(GetFileKey(handle_));
     }
     DescriptorBudget::Permit permit(context_.budget, Location::kDescriptorCount,
@@ -120,7 +121,7 @@ class NamingAttempt {
     }
     if (!source) co_return source.error();
     source_ = {.path = source->path, .parent = source->parent.CopyAddress()};
-    if (!IsSourceReachable()) co_return Status::kAccessDenied;
+    if (!IsSourceReachable()) co_return GetUnreachableStatus();
     if (!needs_sync) co_return context_.lost_writes.GetStatus(GetFileKey(handle_));
     co_return co_await SyncAllWrites(context_, handle_, std::move(source->descriptor));
   }
@@ -157,8 +158,8 @@ class NamingAttempt {
         source_.GetNameKey() != GetNameKey(handle_, GetCandidateNames(handle_, nullptr).front())) {
       co_return Status::kObjectNameNotFound;
     }
-    const records::ScopedLock addition_lock = co_await context_.locks.LockName(
-        GetAdditionLockKey(target_.parent.GetKey()), locking::RangeMode::kShared);
+    const records::ScopedLock addition_lock =
+        co_await LockForNewName(context_.locks, target_.parent);
     status = co_await CheckTarget();
     if (status == Status::kSuccess && !request_.is_hard_link)
       status = attempts_.HandleRecordStatus(co_await CheckNoStreamIsDeleted(context_, handle_));
@@ -391,6 +392,10 @@ class NamingAttempt {
   bool IsSourceReachable() const {
     return IsBelow(source_.path, tree_.root->path) &&
            !IsInternalName(GetLastName(GetParentPath(source_.path)));
+  }
+
+  Status GetUnreachableStatus() const {
+    return handle_.is_bound_to_name ? Status::kFileClosed : Status::kAccessDenied;
   }
 
   bool IsDeletePending() const {

@@ -14,8 +14,6 @@ namespace {
 using locking::Access;
 using locking::OpenState;
 
-constexpr locking::RangeLock kNameLock{{0, 1}, locking::RangeMode::kExclusive};
-
 void EncodeOpen(const OpenRequest& request, wire::Operation::Open& message) {
   message.set_name(ToInteger(request.name));
   EncodeShareMode(request.mode, message);
@@ -255,10 +253,11 @@ Task<Result<ScopedLock>> LockService::AcquireReservation(HandleClaim& handle,
   });
 }
 
-Task<ScopedLock> LockService::LockName(RecordKey key, locking::RangeMode mode) {
+Task<ScopedLock> LockService::LockName(RecordKey key, locking::RangeMode mode,
+                                       locking::ByteRange range) {
   HandleClaim& handle = claims_.AddHandle(key);
   LockWait wait(/*timeout=*/std::nullopt, /*on_queued=*/nullptr);
-  const locking::RangeLock lock{kNameLock.range, mode};
+  const locking::RangeLock lock{range, mode};
   std::ignore = co_await ranges_.Acquire(handle, {&lock, 1}, &wait);
   co_return ReleaseOnExit(handle);
 }

@@ -45,6 +45,8 @@ class Router;
 struct PendingDeletion;
 struct Revocation;
 
+inline constexpr locking::RangeLock kNameLock{{0, 1}, locking::RangeMode::kExclusive};
+
 struct OpenRequest {
   locking::ShareMode mode;
   locking::NameHash name{};  // The directory entry through which the file is opened.
@@ -161,9 +163,9 @@ class LockService {
   LeaseBreaker& GetLeaseBreaker() { return breaker_; }
 
   // Waits for the name lock `key`, from MakeNameKey.
-  // A shared one only excludes changes of the name.
-  Task<ScopedLock> LockName(RecordKey key,
-                            locking::RangeMode mode = locking::RangeMode::kExclusive);
+  // A shared one only excludes changes of the name. Those of disjoint ranges are independent.
+  Task<ScopedLock> LockName(RecordKey key, locking::RangeMode mode = locking::RangeMode::kExclusive,
+                            locking::ByteRange range = kNameLock.range);
   // Locks exclusively, or fails instead of waiting.
   Task<Result<ScopedLock>> TryLockName(RecordKey key);
 

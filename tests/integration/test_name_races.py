@@ -10,7 +10,7 @@ def run_after_delay(delay, function, *arguments):
 
 
 def test_directory_deletion_does_not_deadlock_with_renames(fresh_cluster, connect, exit_stack):
-    sessions = [connect(fresh_cluster, node_id) for node_id in range(3)]
+    sessions = [connect(fresh_cluster, node_id, timeout=20) for node_id in range(3)]
     executor = ThreadPoolExecutor(3)
     exit_stack.callback(executor.shutdown, wait=False)
     for index in range(1000):
@@ -23,4 +23,7 @@ def test_directory_deletion_does_not_deadlock_with_renames(fresh_cluster, connec
         # Each decimal digit of `index` selects one request's delay.
         futures = [executor.submit(run_after_delay, index // 10**digit % 10 * 1e-4, *request)
                    for digit, request in enumerate(requests)]
-        assert not wait(futures, timeout=30).not_done
+        unanswered = wait(futures, timeout=30).not_done
+        if unanswered:  # They would block the sessions' close, and the executor's threads.
+            fresh_cluster.kill_node(0, 1, 2)
+        assert not unanswered, f"requests of round index={index} got no answer"

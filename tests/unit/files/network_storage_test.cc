@@ -50,17 +50,18 @@ TEST_F(NetworkStorageTest, WritesToOnePageKeepEachOthersBytes) {
   EXPECT_EQ(volume.ReadFile("/share/file"), "AlB");
 }
 
-TEST_F(NetworkStorageTest, FailedCachedWriteDoesNotLandOverALaterSave) {
+TEST_F(NetworkStorageTest, FailedWriteDoesNotLandOverALaterSave) {
   Client first = Connect(0);
   OpenFile failed = first.Open("file", "rw", "");
-  // The publication of the write fails, and so does the next attempt.
-  volume.SetFaultInjector([count = 0](const FileCall& call) mutable {
-    const bool should_fail = call.operation == FileOperation::kClose && count++ < 2;
-    return should_fail ? std::optional(simulation::FileFault{}) : std::nullopt;
+  volume.SetFaultInjector([](const FileCall& call) {
+    const bool is_writeback =
+        call.operation == FileOperation::kClose || call.operation == FileOperation::kSync;
+    return is_writeback ? std::optional(simulation::FileFault{}) : std::nullopt;
   });
   ASSERT_EQ(failed.Write("A"), kUnexpectedIoError);
   std::ignore = failed.Close();
   RunUntilIdle();
+  volume.SetFaultInjector(nullptr);
 
   OpenFile saved = Connect(1).Open("file", "rw");
   ASSERT_EQ(saved.Write("B", 1), kSuccess);
@@ -74,7 +75,7 @@ TEST_F(NetworkStorageTest, FailedCachedWriteDoesNotLandOverALaterSave) {
 TEST_F(NetworkStorageTest, OnlyAShareModePermitsCaching) {
   Client client = Connect(0);
   for (const auto& [access, share, expected_count] :
-       {std::tuple("r", "rw", 0), {"rw", "r", 0}, {"rw", "w", 0}, {"r", "r", 1}, {"rw", "d", 1}}) {
+       {std::tuple("r", "rw", 0), {"rw", "r", 0}, {"rw", "w", 0}, {"r", "r", 1}, {"rw", "d", 0}}) {
     const std::uint64_t initial_count = client.GetCount("files.buffered_reopens");
     OpenFile file = client.Open("file", access, share);
     for (int index = 0; index < 3; ++index) EXPECT_EQ(file.Read(), "old");
@@ -84,7 +85,7 @@ TEST_F(NetworkStorageTest, OnlyAShareModePermitsCaching) {
   }
 }
 
-TEST_F(NetworkStorageTest, OnCephFuseOnlyCreatorsAndSeveralReadersReadTheCache) {
+TEST_F(NetworkStorageTest, OnCephFuseOnlySeveralReadersReadTheCache) {
   volume.SetMountInfo({.type = "fuse.ceph-fuse"});
   Client client = Connect(0);
   const auto count_reopens = [&](std::string_view path, const OpenOptions& options) {
@@ -95,7 +96,7 @@ TEST_F(NetworkStorageTest, OnCephFuseOnlyCreatorsAndSeveralReadersReadTheCache) 
   };
   volume.WriteFile("/share/other", "old");
   EXPECT_EQ(count_reopens("other", MakeOptions("rw", "")), 0);
-  EXPECT_EQ(count_reopens("new", MakeOptions("rw", "", Disposition::kCreate)), 1);
+  EXPECT_EQ(count_reopens("new", MakeOptions("rw", "", Disposition::kCreate)), 0);
   EXPECT_EQ(count_reopens("file", MakeOptions("r", "r")), 0);
   EXPECT_EQ(count_reopens("file", MakeOptions("r", "r")), 1);
 }

@@ -1,9 +1,74 @@
+#include "files/location.h"
 #include "unit/files/file_cluster.h"
 
 namespace godwit::files {
 namespace {
 
 using enum Status;
+
+// The save runs while the request's node is stalled, after each number of the request's events.
+TEST_F(FileClusterTest, RenameOrLinkByPathThatOverlapsASaveSucceeds) {
+  for (const auto method : {&FileService::RenamePath, &FileService::LinkPath}) {
+    const bool is_link = method == &FileService::LinkPath;
+    bool is_complete = false;
+    for (int event_count = 0; !is_complete; ++event_count) {
+      const std::string path = fmt::format("document-{}-{}", is_link, event_count);
+      const std::string draft_path = path + ".tmp";
+      const std::string backup_path = path + ".bak";
+      SCOPED_TRACE(path);
+      ASSERT_EQ(second.Create(path), kSuccess);
+      ASSERT_EQ(second.Create(draft_path), kSuccess);
+      RunUntilIdle();
+      Future request((first.service.*method)(*first.tree, path, backup_path, false, std::nullopt));
+      int remaining_count = event_count;
+      ASSERT_TRUE(simulation.RunUntil([&] { return request.IsReady() || remaining_count-- == 0; }));
+      is_complete = request.IsReady();
+      const auto stall = simulation.StallStorage(NodeId{0});
+      Future save(second.StartRename(draft_path, path, /*can_replace=*/true));
+      RunUntilIdle();
+      simulation.EndStall(stall);
+      ASSERT_TRUE(simulation.RunUntil([&] { return request.IsReady() && save.IsReady(); }));
+      EXPECT_EQ(request.GetResult(), kSuccess);
+      EXPECT_EQ(save.GetResult(), kSuccess);
+      EXPECT_EQ(second.Stat(backup_path), kSuccess);
+    }
+  }
+}
+
+// The rename that holds the directory's name lock waits, through another, for its addition lock.
+TEST_F(FileClusterTest, DeletionDuringADirectorysRenameDoesNotDeadlock) {
+  Client third = Connect(2);
+  OpenFile directory = first.Open("directory", "d");
+  const auto stall = StallCalls(1, FileOperation::kRename);
+  Future rename(second.StartRename("directory", "DIRECTORY"));
+  RunUntilIdle();
+  const auto deleter_stall = simulation.StallStorage([count = 0](const FileCall& call) mutable {
+    return ToInteger(call.caller.id) == 0 && call.operation == FileOperation::kList && count++ > 0;
+  });
+  Future deletion(first.service.SetDeletePending(directory.handle, true));
+  RunUntilIdle();
+  std::deque<std::string> paths;
+  std::deque<Future<Status>> renames;
+  const Directory root{.metadata = volume.FindInode("/share")->metadata};
+  for (int index = 0; renames.size() < 32; ++index) {
+    const std::string& path = paths.emplace_back(fmt::format("file{}", index));
+    if (root.GetNameKey(path) < root.GetNameKey("directory")) continue;  // It is locked first.
+    ASSERT_EQ(third.Create(path), kSuccess);
+    renames.emplace_back(third.StartRename(path, paths.emplace_back("directory/" + path)));
+    RunUntilIdle();
+    renames.emplace_back(third.StartRename(path, "directory"));
+    RunUntilIdle();
+  }
+  simulation.EndStall(deleter_stall);
+  RunUntilIdle();
+  ASSERT_FALSE(deletion.IsReady());
+  simulation.EndStall(stall);
+  simulation.RunFor(5s);
+  ASSERT_TRUE(deletion.IsReady());
+  EXPECT_EQ(deletion.GetResult(), kSuccess);
+  EXPECT_EQ(rename.GetResult(), kSuccess);
+  for (const auto& each : renames) EXPECT_TRUE(each.IsReady());
+}
 
 TEST_P(SemanticsTest, StateStaysWithARenamedFile) {
   OpenFile reader = second.Open("file", "r", "rd");

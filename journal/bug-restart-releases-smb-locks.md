@@ -15,11 +15,29 @@ that lease wait 14 s for its reconnection, also on a node that restores or adopt
 repeated, since no request has proceeded beside write caching. A handle with a request in progress is
 [retained too](bug-request-in-progress-loses-locks.md).
 
-**Still open.** A handle that is not durable cannot reconnect, so keeping its lock would only delay the loss. That needs
-a migration of SMB connections, which was not attempted. A lease that a refused open has reduced to RW is not durable either: no
-break would tell a conflicting open that its client is gone.
+A lease that a refused open has reduced to RW is not durable, and neither is a handle with a pending deletion. The drain now breaks
+such write caching first, and then retains the handle. If the client of an RW lease does not answer, that lease is awaited as above, but ends
+after the 14 s, because no break would close it for an open that its share mode refuses. A lease whose handle break has timed out
+has no cached writes, and is retained too.
+
+**A handle that is not durable** now gets what needs no migration:
+
+- Its write caching is broken before the disconnection, so its cached writes are saved.
+- The drain waits up to 5 s for its unlocks, and starts no new transaction meanwhile, so a short one is never cut.
+- Its locks and leases end only after its client has closed the connection, or has had 1 s to see its end.
+
+**Still open.** A lock that such a handle holds for longer is released. The handle's ID is valid only in its session, that session
+only on its TCP connection, and the connection ends with the process. The protocol's only way back to a handle is a reconnect context, which
+this client never sends. So each remaining choice fails:
+
+| Choice | Result |
+|---|---|
+| Keep the lock without its handle | Nobody can use or release it. It refuses its own client's new open, and still ends |
+| Give it to the same client's next open | That client takes its locks for lost, so it would conflict with this one, and never release it |
+| Wait for the unlock | That is `drain` without `--force`. SIGTERM must exit within 30 s |
+| Move the connection, with its keys and requests | It would work, and is a new feature |
 
 **Cost.** If the client does not reconnect, such a handle's locks and share mode last 14 s longer, also against its own
-user's next open. With write caching, every other open of the file waits that long.
+user's next open. With write caching, every other open of the file waits that long. A forced drain takes up to 6 s longer.
 
-**Tests.** `tests/integration/smb/test_retained_locks.py`, with an expected failure for each open case.
+**Tests.** `tests/integration/smb/test_retained_locks.py`, with an expected failure for the open case, and `test_forced_drain.py`.

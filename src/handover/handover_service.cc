@@ -175,7 +175,8 @@ void HandoverService::PrepareToStop(Callback completion) {
 
 bool HandoverService::IsPinned(const std::string& address) const {
   const bool is_leaving = placement_.IsLeaving(address);
-  bool is_pinned = !IsForced() && dependencies_.sessions.HasPendingLogoff(address);
+  bool is_pinned = (!IsForced() && dependencies_.sessions.HasPendingLogoff(address)) ||
+                   dependencies_.sessions.GetDrainer().HasClosingConnection(address);
   dependencies_.sessions.VisitSessions([&](const Session& session) {
     const sessions::Attachment& attachment = session.GetAttachment();
     is_pinned = is_pinned || ((is_leaving || !attachment.is_transferable) &&
@@ -245,11 +246,15 @@ Task<> HandoverService::RunMoves() {
     // The failures of a refused failback would put its session behind every busy one.
     if (std::exchange(was_serving, placement_.IsServing()) != placement_.IsServing())
       source_.ClearFailures();
+    sessions::SessionDrainer& drainer = dependencies_.sessions.GetDrainer();
     if (!IsForced()) {
       force_start_time_.reset();
+      drainer.CancelPreparation();
     } else {
       force_start_time_ = force_start_time_.value_or(context_.scheduler.GetTime());
-      for (const SessionPointer& session : dependencies_.sessions.DisconnectSessionsForDrain()) {
+    }
+    if (IsForced() && drainer.PrepareDisconnections()) {
+      for (const SessionPointer& session : drainer.DisconnectSessions()) {
         tasks_.Spawn(CloseSession(session));
       }
       if (is_stopping_ && close_count_ == 0 && !std::exchange(has_handed_over_handles, true))
@@ -412,6 +417,7 @@ bool HandoverService::ReportProgress(bool has_sessions_to_move) {
   const bool is_idle = !has_sessions_to_move && !placement_.HasLeavingAddress(refused_addresses) &&
                        dependencies_.addresses.IsIdle();
   const bool is_vacant = dependencies_.sessions.GetSessionCount() + close_count_ == 0 &&
+                         !dependencies_.sessions.GetDrainer().HasClosingConnection() &&
                          dependencies_.addresses.ListAddresses(context_.self.id).empty();
   dependencies_.set_move_progress({is_idle ? context_.view.generation : Generation{}, is_vacant});
 

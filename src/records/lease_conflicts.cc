@@ -79,7 +79,8 @@ Task<> LockService::BreakPlaceholders(RecordKey key, OpenRequest request,
   // A reconnection has this intent too, and must not discard its own placeholder.
   if (request.lease.intent == OpenIntent::kAttributes) co_return;
   BreakWait wait;
-  breaker_.StartBreak(key, {.revoked = kHandle, .cause = kHandle, .mode = request.mode}, nodes,
+  const Caching caching = kHandle | kWrite;  // Each placeholder has one of these.
+  breaker_.StartBreak(key, {.revoked = caching, .cause = caching, .mode = request.mode}, nodes,
                       &wait);
   std::ignore = co_await breaker_.WaitForBreak(wait);
 }

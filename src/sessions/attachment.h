@@ -24,6 +24,13 @@ class ClientLink {
   // Closes the connection, which the session no longer refers to.
   virtual void HandleDetached() = 0;
 
+  // The same in a forced drain. The connection first gets a limited time to deliver the responses
+  // of completed requests, and to see its client close it. `on_closed` runs after that.
+  virtual void HandleDrained(Callback on_closed) {
+    HandleDetached();
+    on_closed();
+  }
+
   // The session has released everything, and no longer refers to this link.
   virtual void HandleEnded() {}
 

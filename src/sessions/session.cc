@@ -345,7 +345,9 @@ Task<Status> Session::CloseOrphanedHandles(std::vector<HandleId> handle_ids, Clo
     if (quota.Consume()) co_await quota.Yield();
     GetDurableTable().Settle(handle);
   }
-  // A deletion at a close is such a change too.
+  // The client relies on its locks and leases until it has seen the end of its connection.
+  while (has_closing_connection_ && !handles.empty()) co_await state_change_.Wait();
+  // A deletion at a close is a change that a lock can protect.
   const auto others = std::ranges::partition(handles, [&](const ClosingHandle& closing) {
     return has_locks && DeletesAtClose(context_, *closing.handle);
   });

@@ -295,6 +295,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
 
  private:
   friend class RetainedHandles;
+  friend class SessionDrainer;
   friend class SessionManager;
   friend class SessionTransfer;
 
@@ -421,6 +422,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Status forced_close_status_ = Status::kSuccess;
   bool has_ended_ = false;
   bool is_quiesced_ = false;
+  bool has_closing_connection_ = false;  // See ClientLink::HandleDrained.
   std::size_t request_count_ = 0;
   std::uint32_t admin_request_count_ = 0;
   ReplayLog replay_log_;
@@ -438,7 +440,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   boost::intrusive::list<PendingOpen, boost::intrusive::constant_time_size<false>> pending_opens_;
   std::size_t charged_tree_count_ = 0;  // The most that `trees_` has had.
   std::uint64_t last_handle_id_;
-  WaitQueue state_change_;  // Of a waiter, or of `is_quiesced_`.
+  WaitQueue state_change_;  // Of a waiter, `is_quiesced_` or `has_closing_connection_`.
   WaitQueue tree_connect_completion_{context_.environment.scheduler};
   OperationTracker closes_;
   OperationTracker path_changes_;  // Also every open.

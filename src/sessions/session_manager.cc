@@ -367,22 +367,6 @@ Task<Status> SessionManager::ForceCloseSession(SessionId id, DurableHandles dura
   co_return co_await EndSession(std::move(session), CloseMode::kDurable, durable_handles);
 }
 
-std::vector<SessionPointer> SessionManager::DisconnectSessionsForDrain() {
-  std::vector<SessionPointer> sessions = ListSessions();
-  std::erase_if(sessions,
-                [](const SessionPointer& session) { return session->attachment_.is_transferable; });
-  retained_handles_->RetainHandles(sessions);
-  // A connection that is closed abandons every session that still refers to it, without a sync.
-  std::vector<ClientLink*> links;
-  std::set<ClientLink*> known_links{nullptr};
-  for (const SessionPointer& session : sessions) {
-    ClientLink* const link = std::exchange(session->attachment_.link, nullptr);
-    if (known_links.insert(link).second) links.push_back(link);
-  }
-  for (ClientLink* const link : links) link->HandleDetached();
-  return sessions;
-}
-
 Task<> SessionManager::HandOverDurableHandles(std::vector<NodeId> peers) {
   return durable_service_->HandOverHandles(std::move(peers));
 }

@@ -12,6 +12,7 @@
 
 #include "cluster_log/view.h"
 #include "records/leases/lease_table.h"
+#include "sessions/durable/session_drainer.h"
 #include "sessions/redirect_resolver.h"
 #include "sessions/session.h"
 #include "sessions/session_messenger.h"
@@ -110,10 +111,7 @@ class SessionManager {
   Task<Status> ForceCloseSession(SessionId id,
                                  DurableHandles durable_handles = DurableHandles::kClose);
 
-  // For a forced drain: closes the connections of the sessions that cannot move, and keeps the
-  // locks that their clients can reconnect. The caller passes each returned session to
-  // ForceCloseSession before it suspends.
-  std::vector<SessionPointer> DisconnectSessionsForDrain();
+  SessionDrainer& GetDrainer() { return drainer_; }
   // See DurableService::HandOverHandles.
   Task<> HandOverDurableHandles(std::vector<NodeId> peers);
 
@@ -137,6 +135,7 @@ class SessionManager {
 
  private:
   friend class RetainedHandles;
+  friend class SessionDrainer;
   friend class SessionMessenger;
   friend class SessionTransfer;
 
@@ -184,6 +183,7 @@ class SessionManager {
   std::set<SessionMessenger::MovedClient> probed_clients_;
   WaitQueue thaw_{context_.environment.scheduler};
   SessionMessenger messenger_{*this, std::move(dependencies_.send)};
+  SessionDrainer drainer_{*this};
   std::unique_ptr<RetainedHandles> retained_handles_;
   std::unique_ptr<DurableService> durable_service_;
   TaskScope tasks_;

@@ -28,6 +28,7 @@ class FakeConnection final : public platform::Connection {
   std::size_t GetUnsentByteCount() const override { return 0; }
   std::size_t GetBufferedByteCount() const override { return 0; }
   bool HasInputBacklog() const override { return false; }
+  void FinishOutput() override {}
   void SetResetAtExit(bool /*should_reset*/) override {}
   void PauseReading() override {}
   void ResumeReading() override {}

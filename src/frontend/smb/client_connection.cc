@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kMaxFrameSize = std::size_t{2} * kMaxPayloadSize;
 // Enough to overlap storage with the network. More buffers only cost cache misses and page faults.
 constexpr std::size_t kMaxRequestBytes = std::size_t{3} * kMaxPayloadSize;
+// For a drained connection. Its address cannot move meanwhile.
+constexpr Duration kCloseTimeout = 1s;
 
 }  // namespace
 
@@ -68,7 +70,7 @@ void ClientConnection::AddKeys(SmbSession& session, SessionKeys keys) {
 }
 
 void ClientConnection::MarkAuthenticated(const sessions::User& user) {
-  if (!transport_ || has_overflowed_) return;
+  if (!IsOpen() || has_overflowed_) return;
   has_authenticated_ = true;
   server_.unauthenticated_ids.erase(id_);
   reset_timer_.Cancel();
@@ -106,7 +108,7 @@ void ClientConnection::SendResponses(std::span<char> messages,
 }
 
 void ClientConnection::SendResponses(Buffer&& messages, std::uint64_t encrypting_session_id) {
-  if (transport_) transport_->SendResponses(std::move(messages), encrypting_session_id);
+  if (IsOpen()) transport_->SendResponses(std::move(messages), encrypting_session_id);
 }
 
 // A lease belongs to no session, so its notification has no key to be signed or encrypted with.
@@ -123,7 +125,7 @@ void ClientConnection::SendLeaseBreak(SessionId session_id, sessions::HandleId h
 }
 
 void ClientConnection::UpdateFlowControl() {
-  if (!transport_) return;
+  if (!IsOpen()) return;
   platform::ClientSocket& socket = transport_->GetSocket();
   // The reset is deferred, because a caller may be inside the lock service.
   if (!request_window_.SetBufferedBytes(socket.GetBufferedByteCount())) {
@@ -159,6 +161,19 @@ void ClientConnection::Reset() {
       server_.sessions.AbandonSession(*session->core);
     }
   }
+  if (on_closed_) std::exchange(on_closed_, nullptr)();
+}
+
+// A reset would discard queued responses, and a reconnected handle would then hold a lock whose
+// grant its client has not received.
+void ClientConnection::HandleDrained(Callback on_closed) {
+  if (!IsOpen()) return on_closed();
+  for (UnsentGrant& grant : unsent_grants_) grant.send_responses_();
+  on_closed_ = std::move(on_closed);
+  platform::ClientSocket& socket = transport_->GetSocket();
+  socket.PostWriter(0, [](platform::Connection& connection) { connection.FinishOutput(); });
+  socket.ResumeReading();
+  reset_timer_.Start(kCloseTimeout, [this] { Reset(); });
 }
 
 void ClientConnection::ResetAfterProtocolError(std::string_view cause) {
@@ -169,6 +184,7 @@ void ClientConnection::ResetAfterProtocolError(std::string_view cause) {
 }
 
 void ClientConnection::HandleRequests(std::unique_ptr<RequestFrame> frame) {
+  if (!IsOpen()) return;
   if (frame->encrypting_session_id != 0 && !sessions_.contains(frame->encrypting_session_id)) {
     return ResetAfterProtocolError("a frame is encrypted for a session that has been removed");
   }

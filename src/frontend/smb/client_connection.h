@@ -43,7 +43,7 @@ class ClientConnection final
   };
 
   // While it exists, a break notification first calls `send_responses`, because a client cannot
-  // handle the break of a lease that it does not know.
+  // handle the break of a lease that it does not know. So does a forced drain, which keeps locks.
   class UnsentGrant : public boost::intrusive::list_base_hook<
                           boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
    public:
@@ -66,7 +66,7 @@ class ClientConnection final
   sessions::RequestWindow& GetRequestWindow() { return request_window_; }
   const sessions::Attachment& GetAttachment() const { return attachment_; }
   bool HasAuthenticated() const { return has_authenticated_; }
-  bool IsOpen() const { return transport_ != nullptr; }
+  bool IsOpen() const { return transport_ != nullptr && !on_closed_; }
 
   // Returns null at the limit.
   SmbSessionPointer AddSession();
@@ -109,6 +109,7 @@ class ClientConnection final
   void SendLeaseBreak(SessionId session_id, sessions::HandleId handle_id,
                       const records::LeaseBreak& notification) override;
   void HandleDetached() override { Reset(); }
+  void HandleDrained(Callback on_closed) override;
   void HandleEnded() override;
 
   void AwaitAuthentication();
@@ -117,9 +118,10 @@ class ClientConnection final
   ServerContext& server_;
   ConnectionId id_;
   std::unique_ptr<Transport> transport_;  // Null after Reset.
+  Callback on_closed_;                    // Set from HandleDrained to Reset.
   sessions::Attachment attachment_;
   bool has_authenticated_ = false;
-  Timer reset_timer_;  // Pending while there is no authenticated session, or after an overflow.
+  Timer reset_timer_;  // Pending without an authenticated session, or after an overflow or a drain.
   bool has_overflowed_ = false;
   Negotiation negotiation_;
   CreditWindow credit_window_;

@@ -259,7 +259,7 @@ class Compound {
         writer_.FinishResponse(header, /*is_last=*/index_ + 1 == frame_.requests.size());
     if (exchange.preauth_hash != nullptr) exchange.preauth_hash->AddMessage(response);
     if (async_requests_[index_]) writer_.SendFinishedResponses();
-    if (exchange.has_granted_caching && index_ + 1 < frame_.requests.size() && !unsent_grant_) {
+    if (exchange.has_grant && index_ + 1 < frame_.requests.size() && !unsent_grant_) {
       unsent_grant_.emplace(connection_, [this] { writer_.SendFinishedResponses(); });
     }
   }

@@ -7,6 +7,8 @@
 namespace godwit::frontend::smb {
 namespace {
 
+constexpr Duration kDrainPollInterval = 50ms;
+
 // MS-SMB2 3.3.5.14.
 sessions::LockSequence ParseLockSequence(const Exchange& exchange, const LockRequest& request) {
   constexpr std::uint32_t kMaxIndex = 64;
@@ -63,6 +65,11 @@ Task<Status> ExecuteLock(Exchange& exchange, LockRequest request) {
     if (!element) co_return Status::kInvalidParameter;
     elements.push_back({{element->offset, element->length}, element->flags});
   }
+  ServerContext& server = exchange.connection.GetServer();
+  while (server.sessions.GetDrainer().ShouldDelayLock(exchange.GetCoreSession(),
+                                                      *exchange.chain.handle_id)) {
+    co_await SleepFor(server.environment.scheduler, kDrainPollInterval);
+  }
   constexpr std::uint32_t kNonBlockingFlags =
       files::LockElement::kUnlock | files::LockElement::kFailImmediately;
   std::optional<sessions::WaitOptions> wait_options;
@@ -81,6 +88,7 @@ Task<Status> ExecuteLock(Exchange& exchange, LockRequest request) {
       ParseLockSequence(exchange, request));
   if (is_cancelled && version == Fail(Status::kLockNotGranted)) co_return Status::kCancelled;
   if (!version) co_return version.error();
+  exchange.has_grant = true;
   AppendStructure(exchange.output, EmptyBody{});
   co_return Status::kSuccess;
 }

@@ -85,7 +85,7 @@ struct Exchange {
   // CLOSE.
   bool is_attribute_query = false;
   bool is_encrypted = false;
-  bool has_granted_caching = false;  // Set by the handler of a CREATE.
+  bool has_grant = false;  // Set by the handler that has granted a lease or a lock.
   // If the handler sets it, the response is added to it.
   PreauthHash* preauth_hash = nullptr;
 };

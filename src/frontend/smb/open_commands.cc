@@ -127,6 +127,11 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
     co_return file;
   }
   LimitCachingOfLinux(exchange, extras);
+  // A forced drain is about to close this handle, which would lose its cached writes.
+  if (extras.lease && !std::holds_alternative<sessions::DurableRequest>(extras.durability) &&
+      exchange.connection.GetServer().sessions.GetDrainer().IsPreparing()) {
+    extras.lease->caching = extras.lease->caching - records::Caching::kWrite;
+  }
   auto options = ParseOptions(request);
   if (!options) co_return Fail(options.error());
   if (status != Status::kSuccess) co_return Fail(status);
@@ -194,7 +199,7 @@ Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
   if (!opened) co_return opened.error();
   const auto* const durable = std::get_if<sessions::DurableRequest>(&extras.durability);
   if (durable != nullptr && durable->is_replay) LimitReplayedGrant(extras.lease, *opened);
-  exchange.has_granted_caching = opened->lease.has_value();
+  exchange.has_grant = opened->lease.has_value();
   CreateResponse response{.oplock_level = ToInteger(ToOplockLevel(opened->lease)),
                           .action = ToInteger(opened->action),
                           .summary = SummarizeFile(opened->info),

@@ -16,7 +16,7 @@ Task<Result<sessions::SessionPointer>> CreateCoreSession(ClientConnection& conne
   ServerContext& server = connection.GetServer();
   Scheduler& scheduler = server.environment.scheduler;
   const Time deadline = scheduler.GetTime() + kTimeout;
-  while (connection.FindSession(session_id)) {
+  while (connection.IsOpen() && connection.FindSession(session_id)) {
     auto core = server.sessions.CreateSession(user, connection.GetAttachment(),
                                               sessions::SessionId{session_id});
     if (core != Fail(Status::kRetry)) co_return core;

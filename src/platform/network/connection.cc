@@ -112,6 +112,11 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
 
   void SetMaxFrameSize(std::size_t max_frame_size) override { max_frame_size_ = max_frame_size; }
 
+  void FinishOutput() override {
+    is_shutdown_pending_ = true;
+    loop_.ScheduleFlush(*this);
+  }
+
   void SetResetAtExit(bool should_reset) override {
     if (std::exchange(is_reset_at_exit_, should_reset) != should_reset && socket_.IsOpen())
       SetSocketOption(*socket_, SOL_SOCKET, SO_LINGER, linger{.l_onoff = should_reset});
@@ -173,6 +178,8 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     }
     SendOutput();
     if (send_error_ != 0) return ReportSocketError(send_error_);
+    if (GetUnsentByteCount() == 0 && std::exchange(is_shutdown_pending_, false))
+      shutdown(*socket_, SHUT_WR);
     if (output_monitor_) output_monitor_->HandleOutput();
     if (CanEncryptOutput()) loop_.ScheduleFlush(*this);
     UpdateEventMask();
@@ -383,6 +390,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   bool is_input_finished_ = false;
   bool is_delivery_pending_ = false;
   bool is_drain_pending_ = false;
+  bool is_shutdown_pending_ = false;
   bool is_send_blocked_ = false;
   bool is_reset_at_exit_ = false;
   std::uint32_t event_mask_ = 0;

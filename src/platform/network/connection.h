@@ -92,6 +92,9 @@ class Connection {
   virtual void ResumeReading() = 0;
   virtual void SetMaxFrameSize(std::size_t max_frame_size) = 0;
 
+  // Ends the output after the queued frames. Input is still delivered.
+  // Requires: the connection has no TLS, and no frame is queued afterwards.
+  virtual void FinishOutput() = 0;
   // Makes the exit of the process reset the connection, instead of closing it in an orderly way.
   // The destructor is not affected.
   virtual void SetResetAtExit(bool should_reset) = 0;

@@ -45,6 +45,8 @@ class FileLease {
   void Expire();
   // For an acknowledgement that follows Expire. Returns the notification to send.
   std::optional<LeaseBreak> AcknowledgeExpiry();
+  bool HasExpired() const { return expired_ != Caching::kNone; }
+  bool MayHaveCachedWrites() const { return HasAny(state_.caching | expired_, Caching::kWrite); }
   // Returns true if the client may still send writes that it cached before another's change.
   bool HasOutdatedWrites() const { return is_outdated_ && HasAny(expired_, Caching::kWrite); }
 

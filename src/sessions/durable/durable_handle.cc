@@ -11,10 +11,10 @@ using records::Caching;
 
 bool DurableHandle::IsRestorable() const {
   const std::optional<records::LeaseState> lease = GetLease();
-  if (is_discarded || state.timeout() == 0 || !lease || lease->is_breaking ||
-      !HasAny(lease->caching, Caching::kHandle)) {
-    return false;
-  }
+  if (is_discarded || !lease || lease->is_breaking) return false;
+  const bool is_awaited =
+      state.is_reconnection_awaited() && HasAny(lease->caching, Caching::kWrite);
+  if (!HasDurableLease() && !is_awaited) return false;
   if (handle == nullptr) return true;
   const records::LinkClaim* link = claim->file->FindLink(claim->open.link);
   const bool has_locks = claim->ranges && claim->ranges->HasLocks();

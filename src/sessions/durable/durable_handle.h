@@ -30,8 +30,17 @@ struct DurableHandle {
   std::optional<records::LeaseState> GetLease() const {
     return records::LeaseTable::GetState(*claim);
   }
+  // Returns true if its client attempts a reconnection. Requires: it is open on this node.
+  bool WillReconnect() const {
+    return (state.timeout() != 0 || state.is_always_reconnected()) && !is_discarded &&
+           !handle->stream;
+  }
   // Returns true if it would be kept, were its connection lost now.
   bool IsRestorable() const;
+  // Returns false if only a forced drain keeps it. Requires: it has a lease.
+  bool HasDurableLease() const {
+    return state.timeout() != 0 && HasAny(GetLease()->caching, records::Caching::kHandle);
+  }
   bool HasRequests() const {
     return handle != nullptr && (handle->call_count > 0 || claim->pending_request_count > 0 ||
                                  running_lock_request_count > 0);

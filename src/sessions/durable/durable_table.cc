@@ -269,8 +269,10 @@ Task<> DurableTable::SettleHandle(DurableHandlePointer handle) {
   handle->phase = Phase::kDisconnected;
   if (!handle->timeout) {
     handle->timeout = std::make_unique<Timer>(environment_.scheduler);
-    handle->timeout->Start(Duration(handle->state.timeout()),
-                           [this, id = handle->GetId()] { Discard(id); });
+    // Without handle caching, its share mode refuses other opens without a break.
+    const Duration timeout =
+        handle->HasDurableLease() ? Duration(handle->state.timeout()) : kRetentionTimeout;
+    handle->timeout->Start(timeout, [this, id = handle->GetId()] { Discard(id); });
   }
   backups_.Relocate(*handle);
 }

@@ -11,13 +11,9 @@ namespace {
 
 constexpr Duration kRequestPollInterval = 1ms;
 
-// Also after a break's timeout. Other clients must not overtake such writes.
+// Other clients must not overtake such writes.
 bool MayHaveCachedWrites(const records::HandleClaim& claim) {
-  if (claim.lease == nullptr) return false;
-  const records::FileLease& lease = claim.lease->lease;
-  const records::Caching caching = lease.GetState().caching;
-  const bool has_expired = !HasAll(caching, lease.GetEnforcedCaching());
-  return HasAny(caching, records::Caching::kWrite) || has_expired || lease.HasOutdatedWrites();
+  return claim.lease != nullptr && claim.lease->lease.MayHaveCachedWrites();
 }
 
 // The handles of one lease are kept together. One that kept its caching could not reconnect beside
@@ -32,9 +28,7 @@ bool IsLeaseLocked(const records::HandleClaim& claim) {
 
 bool ShouldRetain(const DurableHandle& durable) {
   const records::HandleClaim& claim = *durable.claim;
-  return (durable.state.timeout() != 0 || durable.state.is_always_reconnected()) &&
-         !durable.is_discarded && !durable.handle->stream && !MayHaveCachedWrites(claim) &&
-         IsLeaseLocked(claim);
+  return durable.WillReconnect() && !MayHaveCachedWrites(claim) && IsLeaseLocked(claim);
 }
 
 // Its reconnection tells the client that its caching has ended.
@@ -44,7 +38,9 @@ void RecordEndedLease(DurableHandle& durable) {
   proto::durable::Lease& ended = *durable.state.mutable_ended_lease();
   EncodeLease(durable, ended);
   ended.clear_caching();
-  if (lease->epoch && lease->caching != records::Caching::kNone) {
+  // After a break's timeout, the client can still have the caching that the lease has lost.
+  const bool has_expired = durable.claim->lease->lease.HasExpired();
+  if (lease->epoch && (lease->caching != records::Caching::kNone || has_expired)) {
     ended.set_epoch(static_cast<std::uint16_t>(*lease->epoch + 1));
   }
 }
@@ -63,10 +59,9 @@ void RetainedHandles::RetainHandles(std::span<const SessionPointer> sessions) {
       if (!entry.durable || !session->trees_.contains(entry.tree_id)) continue;
       if (ShouldRetain(*entry.durable)) {
         selection.push_back(id);
-      } else if (IsLeaseLocked(*entry.durable->claim)) {
+      } else if (entry.durable->WillReconnect() && IsLeaseLocked(*entry.durable->claim)) {
         session->GetLeases().WithdrawBreak(*entry.durable->claim);
-        if (entry.durable->IsRestorable())
-          session->GetDurableTable().AwaitReconnection(*entry.durable);
+        session->GetDurableTable().AwaitReconnection(*entry.durable);
       }
     }
   }

@@ -9,11 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import godwit
+from smb.drain_helpers import RANGE, drain_node, open_and_lock, stop_node
 from smb.leasing_client import LeasingClient
 from smb.raw_client import EMPTY_BODY, EXCLUSIVE, HEADER, UNLOCK, Command, Status, encode_lock
 from smb.samba_programs import get_credentials
-
-RANGE = (0, 10)
 
 
 class LinuxClient(LeasingClient):
@@ -31,24 +30,6 @@ class MultiSessionClient(LeasingClient):
     @functools.cache
     def negotiate_dialect(self):
         return super().negotiate_dialect()
-
-
-def stop_node(cluster):
-    cluster.terminate_node(1)
-
-
-def drain_node(cluster):
-    cluster.run_cli("node", "drain", 1, "--force")
-
-
-def open_and_lock(client, native_session, **contexts):
-    """Returns a handle with a lock but without caching, and a native request that awaits it."""
-    other_handle = native_session.open("data", "file", "rw", "rwd", "open_if")
-    handle = client.open_leased("file", **contexts)
-    assert client.lock_range(handle.file_id, *RANGE) == Status.SUCCESS
-    waiter = other_handle.lock_async(*RANGE, timeout=60)
-    assert waiter.wait_until_queued(timeout=30)
-    return handle, waiter
 
 
 def is_waiting(waiter):
@@ -298,7 +279,7 @@ def test_lock_with_write_caching_ends_without_a_reconnection(
     drain_node(fresh_cluster)
     start_time = time.monotonic()
     connect(fresh_cluster, 0).open("data", "file", "rw", "rwd").lock(*RANGE)
-    assert time.monotonic() - start_time < 30  # The handle's own timeout is 60 s.
+    assert time.monotonic() - start_time < 17  # The handle's own timeout is 60 s.
 
 
 def test_logon_at_a_drained_node_ends_its_connection(fresh_cluster, connect_socket):
@@ -327,16 +308,22 @@ def test_stop_keeps_lock_of_handle_that_is_not_durable(fresh_cluster, connect, c
     assert is_waiting(waiter)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a lease with write caching but no handle caching is not durable")
-def test_drain_keeps_lock_of_handle_that_has_lost_handle_caching(fresh_cluster, connect_leasing):
-    with run_set_up():
-        old_client, opener = connect_leasing(fresh_cluster, 1), connect_leasing(fresh_cluster, 0)
-        handle = old_client.open_durable("file", share="r")
-        assert old_client.lock_range(handle.file_id, *RANGE) == Status.SUCCESS
-        opener.send_open("file", "")
-        old_client.acknowledge_break(old_client.receive_break())
-        assert opener.receive_open().status == Status.SHARING_VIOLATION
-        drain_node(fresh_cluster)
-    status = connect_leasing(fresh_cluster, 2).reconnect_handle("file", handle).status
-    assert status == Status.SUCCESS
+@pytest.mark.parametrize("vacate_node", [stop_node, drain_node])
+def test_drain_keeps_lock_of_handle_that_has_lost_handle_caching(
+        fresh_cluster, connect_leasing, vacate_node):
+    """Its client does not acknowledge the drain's break."""
+    old_client, opener = connect_leasing(fresh_cluster, 1), connect_leasing(fresh_cluster, 0)
+    handle = old_client.open_durable("file", share="r")
+    assert old_client.lock_range(handle.file_id, *RANGE) == Status.SUCCESS
+    opener.send_open("file", "")
+    old_client.acknowledge_break(old_client.receive_break())
+    assert opener.receive_open().status == Status.SHARING_VIOLATION
+    vacate_node(fresh_cluster)
+    opener.send_open("file", "", access="r")
+    assert opener.receive_response().status == Status.PENDING
+
+    client = connect_leasing(fresh_cluster, 2)
+    reconnected = client.reconnect_handle("file", handle)
+    assert (reconnected.status, reconnected.caching) == (Status.SUCCESS, "RW")
+    client.acknowledge_break(client.receive_break())
+    assert opener.lock_range(opener.receive_open().file_id, *RANGE) == Status.LOCK_NOT_GRANTED

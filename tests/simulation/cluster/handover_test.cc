@@ -190,7 +190,7 @@ TEST_F(HandoverTest, RetainedHandleCanRepeatALockRequestThatAwaitedABreak) {
     const records::HandleClaim& claim = *holder.session->FindHandle(holder.handle_id)->claim;
     ASSERT_TRUE(claim.ranges && claim.ranges->HasLocks() && holder.statuses.empty());
   }
-  for (const sessions::SessionPointer& session : source.DisconnectSessionsForDrain())
+  for (const sessions::SessionPointer& session : source.GetDrainer().DisconnectSessions())
     tasks_.Spawn(close_session(session->GetId()));
   for (LeaseHolder& holder : holders) tasks_.Spawn(repeat_request(holder));
   simulation_.RunFor(500ms);

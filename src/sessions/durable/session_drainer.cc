@@ -1,0 +1,94 @@
+#include "sessions/durable/session_drainer.h"
+
+#include <map>
+
+#include "files/handle.h"
+#include "records/leases/lease_breaker.h"
+#include "sessions/durable/durable_handle.h"
+#include "sessions/durable/retained_handles.h"
+#include "sessions/session_manager.h"
+
+namespace godwit::sessions {
+namespace {
+
+using records::Caching;
+
+constexpr Duration kPreparationTimeout = 5s;
+
+bool HasWriteCaching(const files::Handle& handle) {
+  const std::optional<records::LeaseState> lease = records::LeaseTable::GetState(*handle.claim);
+  return lease && HasAny(lease->caching, Caching::kWrite);
+}
+
+bool HasLocks(const files::Handle& handle) {
+  const records::HandleClaim& claim = handle.stream ? *handle.stream->claim : *handle.claim;
+  return claim.ranges && claim.ranges->HasLocks();
+}
+
+}  // namespace
+
+bool SessionDrainer::PrepareDisconnections() {
+  const Time now = manager_.context_.environment.scheduler.GetTime();
+  deadline_ = deadline_.value_or(now + kPreparationTimeout);
+  if (now >= *deadline_) return true;
+  bool is_complete = true;
+  std::set<records::RecordKey> cached_files;
+  manager_.VisitSessions([&](const Session& session) {
+    if (session.attachment_.is_transferable) return;
+    for (const auto& [id, entry] : session.handles_) {
+      const files::Handle& handle = *entry.handle;
+      if (!HasWriteCaching(handle)) {
+        is_complete &= !HasLocks(handle) || (entry.durable && entry.durable->WillReconnect());
+      } else if (!entry.durable || !entry.durable->IsRestorable()) {
+        is_complete = false;
+        if (!records::LeaseTable::GetState(*handle.claim)->is_breaking)
+          cached_files.insert(handle.claim->file->key);
+      }
+    }
+  });
+  records::LeaseBreaker& breaker = manager_.context_.files.GetLockService().GetLeaseBreaker();
+  for (const records::RecordKey& key : cached_files)
+    breaker.StartBreak(key, {.revoked = Caching::kWrite, .cause = Caching::kWrite}, {}, nullptr);
+  return is_complete;
+}
+
+// A client with write caching sends the locks that it has granted itself, and acknowledges the
+// break only afterwards.
+bool SessionDrainer::ShouldDelayLock(const Session& session, HandleId handle_id) const {
+  if (!IsPreparing() || session.GetLockCount() > 0) return false;
+  const auto entry = session.handles_.find(handle_id);
+  return entry != session.handles_.end() && !HasWriteCaching(*entry->second.handle) &&
+         !(entry->second.durable && entry->second.durable->WillReconnect());
+}
+
+std::vector<SessionPointer> SessionDrainer::DisconnectSessions() {
+  std::vector<SessionPointer> sessions = manager_.ListSessions();
+  std::erase_if(sessions,
+                [](const SessionPointer& session) { return session->attachment_.is_transferable; });
+  manager_.retained_handles_->RetainHandles(sessions);
+  // A connection that is closed abandons every session that still refers to it, without a sync.
+  std::vector<ClientLink*> links;
+  std::map<ClientLink*, std::vector<SessionPointer>> sessions_by_link;
+  for (const SessionPointer& session : sessions) {
+    ClientLink* const link = std::exchange(session->attachment_.link, nullptr);
+    if (link == nullptr) continue;
+    if (!sessions_by_link.contains(link)) links.push_back(link);
+    sessions_by_link[link].push_back(session);
+    session->has_closing_connection_ = true;
+  }
+  for (ClientLink* const link : links) {
+    std::vector<SessionPointer>& attached = sessions_by_link[link];
+    const auto address =
+        closing_addresses_.insert(GetHost(attached.front()->attachment_.server_address));
+    link->HandleDrained([this, address, attached = std::move(attached)] {
+      closing_addresses_.erase(address);
+      for (const SessionPointer& session : attached) {
+        session->has_closing_connection_ = false;
+        session->state_change_.NotifyAll();
+      }
+    });
+  }
+  return sessions;
+}
+
+}  // namespace godwit::sessions

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "sessions/session.h"
+
+namespace godwit::sessions {
+
+class SessionManager;
+
+// Disconnects the sessions that cannot move, in a forced drain.
+//
+// A *preparation* comes first, for the handles that the disconnection will close. It breaks their
+// write caching, and gives their clients a limited time to send cached writes and to unlock.
+class SessionDrainer {
+ public:
+  explicit SessionDrainer(SessionManager& manager) : manager_(manager) {}
+
+  // Starts or continues the preparation. Returns true once it is complete or has timed out.
+  bool PrepareDisconnections();
+  void CancelPreparation() { deadline_.reset(); }
+  bool IsPreparing() const { return deadline_.has_value(); }
+  // Returns true if a lock request would be the first of its session that the preparation awaits.
+  bool ShouldDelayLock(const Session& session, HandleId handle_id) const;
+
+  // Starts to close the connections, and keeps the locks that their clients can reconnect. The
+  // caller passes each returned session to SessionManager::ForceCloseSession before it suspends.
+  std::vector<SessionPointer> DisconnectSessions();
+  // Such a connection is still delivering responses.
+  bool HasClosingConnection() const { return !closing_addresses_.empty(); }
+  bool HasClosingConnection(const std::string& address) const {
+    return closing_addresses_.contains(address);
+  }
+
+ private:
+  SessionManager& manager_;
+  std::optional<Time> deadline_;                  // Of the preparation.
+  std::multiset<std::string> closing_addresses_;  // This node's, once for each connection.
+};
+
+}  // namespace godwit::sessions

@@ -112,6 +112,7 @@ std::optional<NtaclHeader> DecodeNtaclHeader(std::string_view bytes) {
       fields->digest != PosixDigest{}) {
     header.digest = fields->digest;
   }
+  header.has_unverifiable_digest = !header.digest;
   return header;
 }
 

@@ -22,7 +22,7 @@ PosixDigest ComputePosixDigest(const PosixPermissions& permissions);
 struct NtaclHeader {
   std::size_t descriptor_offset = 0;  // For DecodeDescriptor.
   std::optional<PosixDigest> digest;  // Only version 4 has it.
-  // Versions 2 and 3 have only a digest that depends on Samba's settings.
+  // Versions 2 and 3, and 4 without `digest`, have only one that depends on Samba's settings.
   bool has_unverifiable_digest = false;
 };
 

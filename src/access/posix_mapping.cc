@@ -5,6 +5,8 @@
 #include <limits>
 #include <map>
 
+#include "access/traversal.h"
+
 namespace godwit::access {
 namespace {
 
@@ -57,6 +59,10 @@ class DaclBuilder {
 
   void AppendDenial(const Sid& sid, AccessMask access) {
     AppendEntry(AceType::kDeny, sid, access & ~kBasicRights);
+    // A class that can only traverse must not execute files through the entry of a later one.
+    if (flags_ != 0 && (access & (kReadData | kExecute)) == kReadData) {
+      dacl_.push_back({AceType::kDeny, Ace::kObjectInherit | Ace::kInheritOnly, kExecute, sid});
+    }
   }
 
   void AppendEntry(AceType type, const Sid& sid, AccessMask access) {
@@ -219,6 +225,14 @@ SecurityDescriptor DeriveDescriptor(const PosixPermissions& permissions) {
         PosixAcl::FromMode(permissions.acl.GetConservativeMode() | 0700));
     DaclBuilder(dacl, true, false, Ace::kInheritable | Ace::kInheritOnly)
         .AppendAcl(inherited_acl, kCreatorOwnerSid, group);
+    // Once this is stored, new files have descriptors, and their owners need the right to delete.
+    if (is_sticky) {
+      dacl.push_back(
+          {AceType::kAllow, Ace::kInheritable | Ace::kInheritOnly, kDelete, kCreatorOwnerSid});
+    }
+    dacl = KeepTraversalFromFiles(dacl, /*is_directory=*/true, [](const Ace& ace) {
+      return ace.HasAnyFlag(Ace::kObjectInherit);
+    });
   }
   return {.owner = owner, .group = group, .dacl = std::move(dacl)};
 }

@@ -5,7 +5,8 @@ namespace godwit::access {
 using enum AccessMask;
 
 bool AllowsExecutionWithoutReading(const Ace& ace) {
-  return ace.type == AceType::kAllow && (ace.access & (kExecute | kReadData)) == kExecute;
+  return ace.type == AceType::kAllow &&
+         (MapGenericRights(ace.access) & (kExecute | kReadData)) == kExecute;
 }
 
 Acl KeepTraversalFromFiles(const Acl& dacl, bool is_directory,
@@ -17,7 +18,7 @@ Acl KeepTraversalFromFiles(const Acl& dacl, bool is_directory,
         result.push_back(ace);
         result.back().flags &= ~Ace::kObjectInherit;
       }
-      ace.access &= ~kExecute;
+      ace.access = MapGenericRights(ace.access) & ~kExecute;
       if (HasAll(kFileExecute, ace.access)) continue;
     }
     result.push_back(std::move(ace));

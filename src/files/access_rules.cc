@@ -78,6 +78,29 @@ access::Sid GetOwnerSid(const Tree& tree) {
   return access::MakeUnixSid({UnixIdType::kUser, tree.token->GetOptions().uid});
 }
 
+// Returns a DACL that allows everything except the accesses to data that the kernel refuses.
+access::Acl DerivePosixLimit(const access::PosixPermissions& posix) {
+  constexpr AccessMask kDataRights = kReadData | kWriteData | kAppendData | kExecute;
+  access::Acl limit{{.access = kFileAll & ~kDataRights, .sid = access::kEveryoneSid},
+                    {.access = kFileAll, .sid = access::kCreatorOwnerSid}};
+  const SecurityDescriptor derived = access::DeriveDescriptor(posix);
+  if ((posix.acl.owner & access::kPosixWrite) == 0) {
+    limit.push_back({access::AceType::kDeny, 0, kWriteData | kAppendData, derived.owner.value()});
+  }
+  for (access::Ace entry : derived.dacl.value()) {
+    entry.access &= kDataRights;
+    if (entry.access != kNone) limit.push_back(std::move(entry));
+  }
+  return limit;
+}
+
+// Returns permissions that keep the limit of `file` when they are written with a digest.
+FilePermissions ApplyPosixLimit(const Tree& tree, FilePermissions file) {
+  file.descriptor = GetLimitedDescriptor(tree, file);
+  file.is_limited_by_posix = false;
+  return file;
+}
+
 bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions& parent) {
   if (file.is_stored != parent.is_stored) return false;
   if (file.is_stored) {
@@ -93,16 +116,23 @@ bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions&
          (default_acl ? default_acl->ApplyCreationMode(mode) : PosixAcl::FromMode(mode));
 }
 
+// Returns true if a save would give `target` to an owner who is neither its own nor the user.
+bool HasThirdOwner(const Tree& tree, const FilePermissions& source, const FilePermissions& target) {
+  return (source.is_stored || source.enforces_posix) && !IsDescriptorOwner(tree, source) &&
+         source.descriptor->owner != target.descriptor->owner;
+}
+
 // Returns permissions for `source` that allow others no more than it does now, and no more than
 // `target` does, or nullopt if it has such permissions. An owner can read, so unless both files
 // have the same one, the user becomes that.
 std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermissions source,
                                                     const FilePermissions& target) {
+  const bool has_third_owner = HasThirdOwner(tree, source, target);
   if (!source.is_stored && !target.is_stored) {
     std::uint32_t limit = target.posix.acl.GetConservativeMode();
     // A member of either group can be in the other file's group, or among its others.
     if (source.posix.gid != target.posix.gid) limit = (limit & (limit >> 3) & 07) * 011;
-    if ((source.posix.acl.GetMode() & ~limit & 066) == 0 &&
+    if (!has_third_owner && (source.posix.acl.GetMode() & ~limit & 066) == 0 &&
         (!source.posix.acl.mask || (source.posix.acl.GetMode() & 060) == 0)) {
       return std::nullopt;
     }
@@ -114,7 +144,8 @@ std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermis
   const access::Acl own_dacl = access::GetEffectiveDacl(*source.descriptor);
   const access::Acl target_dacl = access::GetEffectiveDacl(*target.descriptor);
   const access::IdentityMap* identities = tree.options.identities;
-  if (RestrictDacl(own_dacl, target_dacl, *tree.token, identities) == own_dacl) return std::nullopt;
+  if (!has_third_owner && RestrictDacl(own_dacl, target_dacl, *tree.token, identities) == own_dacl)
+    return std::nullopt;
   SecurityDescriptor descriptor = *GetVisibleDescriptor(tree, source);
   descriptor.control |= SecurityDescriptor::kDaclProtected;
   descriptor.dacl = RestrictDacl(target_dacl, own_dacl, *tree.token, identities);
@@ -134,14 +165,21 @@ std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermis
 
 bool OwnsFilesOfRoot(const Tree& tree) { return IsOwner(tree, 0); }
 
-AccessMask GetOwnAccess(const Tree& tree, const FilePermissions& file) {
-  AccessMask access = access::GetGrantedAccess(*tree.token, *file.descriptor);
+AccessMask GetOwnAccess(const access::Token& token, const FilePermissions& file) {
+  AccessMask access = access::GetGrantedAccess(token, *file.descriptor);
+  if (file.is_limited_by_posix) {
+    access &= access::GetGrantedAccess(token, {.dacl = DerivePosixLimit(file.posix)});
+  }
   if (!file.is_stored) {
     // POSIX shows a file's attributes and permissions to whoever reaches it, and exempts UID 0.
-    access |= tree.token->GetOptions().uid == 0 ? kFileAll
-                                                : kReadAttributes | kReadPermissions | kSynchronize;
+    access |=
+        token.GetOptions().uid == 0 ? kFileAll : kReadAttributes | kReadPermissions | kSynchronize;
   }
-  return access & GetShareAccess(tree);
+  return access;
+}
+
+AccessMask GetOwnAccess(const Tree& tree, const FilePermissions& file) {
+  return GetOwnAccess(*tree.token, file) & GetShareAccess(tree);
 }
 
 AccessMask GetMaximalAccess(const Tree& tree, const Location& location) {
@@ -167,6 +205,11 @@ Result<AccessMask> GrantAccess(const Tree& tree, const Location& location,
     maximal_access &= ~(kWriteData | kAppendData);
     // MS-FSA 2.1.5.1.2.1
     if (!HasAny(desired_access, kDeleteChild)) maximal_access &= ~kDeleteChild;
+  }
+  // An SMB client can read with this right, and nobody can correct a snapshot's inherited entry.
+  if (!IsDirectory(file) && !HasAny(maximal_access, kReadData) &&
+      (tree.root->protected_paths == nullptr || tree.root->IsInSnapshots(location.path))) {
+    maximal_access &= ~kExecute;
   }
   AccessMask available = maximal_access;
   if (tree.token->GetOptions().is_administrator) {
@@ -201,6 +244,20 @@ access::DescriptorPointer GetVisibleDescriptor(const Tree& tree, const FilePermi
   descriptor->control &= ~SecurityDescriptor::kDaclDefaulted;
   if (shows_own_owner) descriptor->owner = GetOwnerSid(tree);
   return descriptor;
+}
+
+access::DescriptorPointer GetLimitedDescriptor(const Tree& tree, const FilePermissions& file) {
+  if (!file.is_limited_by_posix) return file.descriptor;
+  const auto descriptor = std::make_shared<SecurityDescriptor>(*file.descriptor);
+  descriptor->dacl =
+      RestrictDacl(access::GetEffectiveDacl(*descriptor), DerivePosixLimit(file.posix), *tree.token,
+                   tree.options.identities);
+  if (!CanEncode(*descriptor)) descriptor->dacl = access::Acl();
+  return descriptor;
+}
+
+bool MayAllowMore(const Tree& tree, const FilePermissions& file, const FilePermissions& other) {
+  return IntersectPermissions(tree, file, ApplyPosixLimit(tree, other)).has_value();
 }
 
 bool CanTraverse(const Tree& tree, const FilePermissions& directory) {
@@ -254,7 +311,8 @@ Result<std::optional<FilePermissions>> PlanNewPermissions(
 
 Result<FilePermissions> PlanPermissionUpdate(const Tree& tree, const FilePermissions& current,
                                              const access::DescriptorUpdate& update) {
-  const access::DescriptorPointer previous = GetVisibleDescriptor(tree, current);
+  const access::DescriptorPointer previous =
+      GetVisibleDescriptor(tree, ApplyPosixLimit(tree, current));
   auto descriptor = ApplyUpdate(*tree.token, *previous, update);
   if (!descriptor) return Fail(descriptor.error());
   if (*descriptor == *previous && !current.is_stored) return current;
@@ -271,10 +329,12 @@ Result<FilePermissions> PlanPermissionUpdate(const Tree& tree, const FilePermiss
 std::optional<FilePermissions> PlanReplacement(const Tree& tree, const Location& source_location,
                                                FilePermissions permissions,
                                                const FilePermissions& parent) {
-  const FilePermissions& source = source_location.permissions.value();
+  const FilePermissions source = ApplyPosixLimit(tree, source_location.permissions.value());
+  permissions = ApplyPosixLimit(tree, std::move(permissions));
   // Otherwise the right to delete another user's file would suffice to read it, after a rename over
   // a file of one's own.
-  if (!HasAny(GetOwnAccess(tree, source), kReadData) && !IsDescriptorOwner(tree, source)) {
+  if (!HasAny(GetOwnAccess(tree, source_location.permissions.value()), kReadData) &&
+      !IsDescriptorOwner(tree, source)) {
     return std::nullopt;
   }
   const bool has_other_names = source_location.metadata.value().link_count > 1;
@@ -285,7 +345,14 @@ std::optional<FilePermissions> PlanReplacement(const Tree& tree, const Location&
       (source.is_stored ? source.descriptor->dacl == permissions.descriptor->dacl
                         : source.posix.acl == permissions.posix.acl &&
                               source.posix.gid == permissions.posix.gid);
-  if (is_equivalent) return std::nullopt;
+  const bool has_rights_as_owner =
+      permissions.is_stored ? std::ranges::count(access::GetEffectiveDacl(*permissions.descriptor),
+                                                 access::kOwnerRightsSid, &access::Ace::sid) > 0
+                            : permissions.posix.acl.mask.has_value();
+  const bool needs_owner =
+      has_rights_as_owner && source.descriptor->owner != permissions.descriptor->owner;
+  if (is_equivalent && !needs_owner && !HasThirdOwner(tree, source, permissions))
+    return std::nullopt;
   if (has_other_names || !HasInheritedPermissions(source, parent)) {
     // It can be a new version whose directory has changed since, or an older file that was moved
     // or linked here. Without a stored descriptor, nothing records a user's choice either.
@@ -295,9 +362,9 @@ std::optional<FilePermissions> PlanReplacement(const Tree& tree, const Location&
   }
   // A user who could not have overwritten the file must not publish content in its owner's name.
   if (!HasAny(GetOwnAccess(tree, permissions), kWriteData)) {
-    permissions.posix.uid = source.posix.uid;
+    permissions.posix.uid = source.enforces_posix ? tree.token->GetOptions().uid : source.posix.uid;
     SecurityDescriptor descriptor = *permissions.descriptor;
-    descriptor.owner = source.descriptor->owner;
+    descriptor.owner = GetOwnerSid(tree);
     permissions.descriptor = std::make_shared<SecurityDescriptor>(std::move(descriptor));
   }
   return permissions;

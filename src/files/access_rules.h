@@ -14,7 +14,9 @@ namespace godwit::files {
 // Returns true if the user has the owner's rights to root's files, which the kernel does not know.
 bool OwnsFilesOfRoot(const Tree& tree);
 
-// Returns the rights that `file` itself grants, within those that the share does.
+// Returns the rights that `file` itself grants.
+AccessMask GetOwnAccess(const access::Token& token, const FilePermissions& file);
+// The same, within those that the share does.
 AccessMask GetOwnAccess(const Tree& tree, const FilePermissions& file);
 
 // Adds the rights that the parent grants, if `location` has its permissions.
@@ -32,6 +34,12 @@ Result<FileInfo> GetVisibleInfo(const Tree& tree, const Location& location);
 // Each user of an unprivileged daemon acts as that daemon, and so as the owner of a file without a
 // stored descriptor.
 access::DescriptorPointer GetVisibleDescriptor(const Tree& tree, const FilePermissions& file);
+
+// Returns a descriptor that by itself grants other users no more than `file` does.
+access::DescriptorPointer GetLimitedDescriptor(const Tree& tree, const FilePermissions& file);
+
+// Returns true if `file` may give other users access that `other` does not.
+bool MayAllowMore(const Tree& tree, const FilePermissions& file, const FilePermissions& other);
 
 // As in Samba, the owner in a stored descriptor needs no entry for it.
 bool CanTraverse(const Tree& tree, const FilePermissions& directory);

@@ -1,5 +1,6 @@
 #include "files/change_reports.h"
 
+#include "files/access_rules.h"
 #include "files/context.h"
 
 namespace godwit::files {
@@ -16,7 +17,7 @@ Task<notification::Descriptors> ReadAncestors(Context& context, const Tree& tree
     path = GetParentPath(path);
     const auto directory = co_await context.resolver.FindDirectory(tree, std::string(path));
     if (!directory || !directory->permissions) break;
-    descriptors.push_back(directory->permissions->descriptor);
+    descriptors.push_back(GetLimitedDescriptor(tree, *directory->permissions));
   }
   co_return descriptors;
 }

@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "access/access_check.h"
 #include "files/access_rules.h"
 #include "files/change_reports.h"
 #include "files/context.h"
@@ -13,7 +12,7 @@ namespace {
 Task<bool> CanListDirectory(Context& context, Handle& directory, const access::Token& token) {
   const HandleTable::Call call(context.handles, directory);
   const auto location = co_await context.locator.ReadLink(directory, /*uses_cache=*/true);
-  co_return location&& HasAny(GetGrantedAccess(token, *location->permissions.value().descriptor),
+  co_return location&& HasAny(GetOwnAccess(token, location->permissions.value()),
                               AccessMask::kReadData);
 }
 

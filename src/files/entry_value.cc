@@ -52,6 +52,7 @@ std::string EncodePermissions(const FilePermissions& permissions) {
       access::EncodeDescriptor(*permissions.descriptor, access::DescriptorParts::kAll));
   message.set_is_stored(permissions.is_stored);
   message.set_enforces_posix(permissions.enforces_posix);
+  message.set_is_limited_by_posix(permissions.is_limited_by_posix);
   return message.SerializeAsString();
 }
 
@@ -69,7 +70,8 @@ FilePermissions DecodePermissions(const std::string& encoding) {
           .descriptor = std::make_shared<access::SecurityDescriptor>(
               access::DecodeDescriptor(message.descriptor_bytes()).value().values),
           .is_stored = message.is_stored(),
-          .enforces_posix = message.enforces_posix()};
+          .enforces_posix = message.enforces_posix(),
+          .is_limited_by_posix = message.is_limited_by_posix()};
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "files/naming_change.h"
 
 #include "effects/concurrent_tasks.h"
+#include "files/access_rules.h"
 #include "files/entry_jobs.h"
 
 namespace godwit::files {
@@ -22,6 +23,20 @@ std::optional<FileTime> PlanCreationTime(TunnelCache& tunnels, const NamingJob& 
   if (!job.target.metadata) time = tunnels.FindCreationTime(job.target.parent, job.new_name);
   if (job.is_replacing && IsRegularFile(job.target)) time = GetCreationTime(job.target);
   return time == GetCreationTime(job.source) ? std::nullopt : time;
+}
+
+// An editor that keeps a backup renames the document first, and then gives its name to the source.
+std::optional<FilePermissions> PlanTunnelledPermissions(TunnelCache& tunnels,
+                                                        const NamingJob& job) {
+  if (job.is_hard_link || !IsRegularFile(job.source) ||
+      job.source.parent.GetKey() != job.target.parent.GetKey()) {
+    return std::nullopt;
+  }
+  const auto document =
+      tunnels.FindPermissions(job.target.parent, job.new_name, job.tree.token->GetOptions().uid);
+  if (!document || !MayAllowMore(job.tree, job.source.permissions.value(), *document))
+    return std::nullopt;
+  return PlanReplacement(job.tree, job.source, *document, job.target.parent.permissions.value());
 }
 
 // Returns the claims of the source, of the new name, and of the target if that has another case.
@@ -60,6 +75,7 @@ std::optional<EntryValue> GetMovedValue(const EntryClaim& source_claim, const Na
 
 Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
   job.creation_time = PlanCreationTime(context.tunnels, job);
+  if (!job.target.metadata) job.source_permissions = PlanTunnelledPermissions(context.tunnels, job);
   job.unlinks_target_first = job.is_replacing && job.target.metadata->link_count > 1 &&
                              HidesOtherLinksOfReplacedFiles(job.tree.root->mount.info);
   records::ScopedLock attribute_lock;
@@ -96,8 +112,10 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
     handle.is_name_durable = was_name_durable;
     if (value) claims[1].SetValue(*value);
     if (!job.is_hard_link) claims[0].SetAbsent();
-    if (!job.is_hard_link && IsRegularFile(job.source))
-      context.tunnels.AddName(job.source.parent, job.source.GetName(), GetCreationTime(job.source));
+    if (!job.is_hard_link && IsRegularFile(job.source)) {
+      context.tunnels.AddName(job.source.parent, job.source.GetName(), GetCreationTime(job.source),
+                              job.source.permissions, job.tree.token->GetOptions().uid);
+    }
   } else if (IsRemovalError(changed.error())) {
     context.directory_descriptors.DiscardDescriptor(job.source.parent.path);
     context.directory_descriptors.DiscardDescriptor(job.target.parent.path);

@@ -40,12 +40,8 @@ SystemResult<> ReplaceWithLink(FileSystem& file_system, const NamingJob& job) {
   return renamed;
 }
 
-SystemResult<> ReplaceTarget(FileSystem& file_system, NamingJob& job) {
-  if (job.is_hard_link) return ReplaceWithLink(file_system, job);
-  const auto rename_source = [&] {
-    return RenameEntry(file_system, GetEntryName(job.source), GetEntryName(job.target),
-                       GetIdentity(*job.source.metadata), RenameMode::kReplace);
-  };
+SystemResult<> RenameWithPermissions(FileSystem& file_system, NamingJob& job,
+                                     absl::FunctionRef<SystemResult<>()> rename_source) {
   if (!job.source_permissions) return rename_source();
 
   const auto previous = AccessSource(file_system, job, ReadPermissions);
@@ -59,9 +55,20 @@ SystemResult<> ReplaceTarget(FileSystem& file_system, NamingJob& job) {
   };
   const SystemResult<> result =
       AccessSource(file_system, job, apply_permissions).and_then(rename_source);
-  // Any error but io_error tells the client that nothing has changed.
-  return result || AccessSource(file_system, job, restore_permissions) ? result
-                                                                       : Fail(errc::io_error);
+  // Any error but io_error tells the client that nothing has changed. After that one, the source
+  // can have the document's name.
+  return result || result.error() == errc::io_error ||
+                 AccessSource(file_system, job, restore_permissions)
+             ? result
+             : Fail(errc::io_error);
+}
+
+SystemResult<> ReplaceTarget(FileSystem& file_system, NamingJob& job) {
+  if (job.is_hard_link) return ReplaceWithLink(file_system, job);
+  return RenameWithPermissions(file_system, job, [&] {
+    return RenameEntry(file_system, GetEntryName(job.source), GetEntryName(job.target),
+                       GetIdentity(*job.source.metadata), RenameMode::kReplace);
+  });
 }
 
 // A hidden link lets a failed replacement restore the target.
@@ -128,9 +135,11 @@ SystemResult<> ChangeEntries(FileSystem& file_system, NamingJob& job) {
     // RenameEntry recognizes a change of case by one descriptor of the directory.
     if (job.source.parent.GetKey() == job.target.parent.GetKey())
       old_entry.directory = new_entry.directory;
-    return RenameEntry(file_system, old_entry, new_entry, file,
-                       job.can_replace ? RenameMode::kReplace : RenameMode::kNoReplace,
-                       [&] { return StoreIntent(file_system, job); });
+    return RenameWithPermissions(file_system, job, [&] {
+      return RenameEntry(file_system, old_entry, new_entry, file,
+                         job.can_replace ? RenameMode::kReplace : RenameMode::kNoReplace,
+                         [&] { return StoreIntent(file_system, job); });
+    });
   }
 
   const EntryName old_entry = GetEntryName(job.target);

@@ -15,8 +15,16 @@ constexpr int kMaxUnlockedRaceCount = 2;
 // kernel cannot tell the users of an unprivileged daemon apart, nor a guest from another user.
 bool IsTraversable(const Tree& tree, const FilePermissions& directory) {
   if (CanTraverse(tree, directory)) return true;
-  return directory.is_stored && directory.enforces_posix && !tree.token->GetOptions().is_guest &&
-         HasAny(access::GetGrantedAccess(*tree.token, access::DeriveDescriptor(directory.posix)),
+  const access::TokenOptions& user = tree.token->GetOptions();
+  if (!directory.is_stored || !directory.enforces_posix || user.is_guest) return false;
+  access::PosixPermissions posix = directory.posix;
+  // Every user has the share's GID, but its bits can stand for an entry of that group's members.
+  if (std::ranges::count(user.supplementary_gids, user.gid) == 0) {
+    if (posix.gid == user.gid) posix.acl.group &= posix.acl.other;
+    const auto entry = posix.acl.named_entries.find({access::UnixIdType::kGroup, user.gid});
+    if (entry != posix.acl.named_entries.end()) entry->second &= posix.acl.other;
+  }
+  return HasAny(access::GetGrantedAccess(*tree.token, access::DeriveDescriptor(posix)),
                 AccessMask::kExecute);
 }
 

@@ -63,13 +63,45 @@ bool ContradictsPrivateMode(const SecurityDescriptor& descriptor, const PosixPer
   });
 }
 
+// A copy that keeps the descriptor but not the POSIX ACL turns the ACL's mask into rights of the
+// owning group, which nobody has granted. Requires: header.digest.
+bool HasLostPosixAcl(const access::NtaclHeader& header, const SecurityDescriptor& descriptor,
+                     PosixPermissions posix) {
+  if (posix.acl.mask || (posix.acl.group & ~posix.acl.other) == 0 ||
+      header.digest == access::ComputePosixDigest(posix))
+    return false;
+  const auto needs_named_entry = [&](const access::Ace& entry) {
+    return !entry.HasAnyFlag(access::Ace::kInheritOnly) && entry.sid != descriptor.owner &&
+           entry.sid != descriptor.group && entry.sid != access::kEveryoneSid &&
+           entry.sid != access::kSystemSid;
+  };
+  if (std::ranges::none_of(access::GetEffectiveDacl(descriptor), needs_named_entry)) return false;
+  for (std::uint32_t mode = 0; mode <= 0777; ++mode) {
+    posix.acl = PosixAcl::FromMode(mode);
+    if (header.digest == access::ComputePosixDigest(posix)) return false;
+  }
+  return true;
+}
+
+// Samba accesses the storage as the user, so the kernel applies a chmod that Samba cannot detect.
+bool IsLimitedByPosix(std::string_view value, const FilePermissions& permissions) {
+  const PosixPermissions& posix = permissions.posix;
+  const auto header = access::DecodeNtaclHeader(value);
+  if (!header) return false;
+  if (header->digest) return HasLostPosixAcl(*header, *permissions.descriptor, posix);
+  const std::uint32_t full_mode = posix.is_directory ? 0777 : 0666;
+  return header->has_unverifiable_digest &&
+         (posix.acl.GetConservativeMode() & full_mode) != full_mode;
+}
+
 // After a chmod, chown or setfacl on the storage, Samba uses the POSIX permissions, unless it is
 // configured to ignore them. Such a tree gives everybody access in its modes, which must not count.
 bool IsSuperseded(const access::NtaclHeader& header, const SecurityDescriptor& descriptor,
                   const PosixPermissions& posix) {
   if (header.has_unverifiable_digest) return ContradictsPrivateMode(descriptor, posix);
   const bool is_unrestricted = (posix.acl.GetMode() & 0666) == 0666 && !posix.acl.mask;
-  if (!header.digest || is_unrestricted || *header.digest == access::ComputePosixDigest(posix)) {
+  if (!header.digest || is_unrestricted || *header.digest == access::ComputePosixDigest(posix) ||
+      HasLostPosixAcl(header, descriptor, posix)) {
     return false;
   }
   // A write to a regular file clears its set-ID bits.
@@ -233,6 +265,8 @@ SystemResult<FilePermissions> ReadPermissions(const ExtendedAttributes& file) {
     if (!posix || !value) return Fail(posix ? value.error() : posix.error());
     permissions.posix = *std::move(posix);
     if (*value) permissions.descriptor = DecodeNtacl(listed, **value, permissions);
+    permissions.is_limited_by_posix = permissions.descriptor && permissions.enforces_posix &&
+                                      IsLimitedByPosix(value->value(), permissions);
     if (!*value || permissions.descriptor || *value == previous_value) break;
     previous_value = *std::move(value);
     auto current = file.ListAgain();
@@ -327,32 +361,18 @@ SystemResult<bool> AdoptDescriptor(const ExtendedAttributes& file) {
       .map([] { return true; });
 }
 
-SystemResult<bool> RestrictStoredTraversal(const ExtendedAttributes& file,
-                                           const ExtendedAttributes* parent) {
+SystemResult<bool> RestrictStoredTraversal(const ExtendedAttributes& file) {
   using access::Ace;
   auto stored = ReadStoredDescriptor(file);
   if (!stored) return Fail(stored.error());
   // Only Samba writes versions 2 and 3.
   if (!*stored || (*stored)->header.has_unverifiable_digest) return false;
   SecurityDescriptor& descriptor = (*stored)->descriptor;
-  const auto stored_parent = parent != nullptr ? ReadStoredDescriptor(*parent) : std::nullopt;
-  if (!stored_parent) return Fail(stored_parent.error());
-  const access::Acl parent_dacl =
-      *stored_parent ? access::GetEffectiveDacl((*stored_parent)->descriptor) : access::Acl();
-  // The flag is absent below a directory without automatic inheritance.
-  const auto is_inherited = [&](const Ace& ace) {
-    return ace.HasAnyFlag(Ace::kInherited) ||
-           std::ranges::any_of(parent_dacl, [&](const Ace& other) {
-             return other.sid == ace.sid && other.HasAnyFlag(Ace::kObjectInherit) &&
-                    access::AllowsExecutionWithoutReading(other);
-           });
-  };
   const bool is_directory = IsDirectory(file.GetMetadata());
   const access::Acl previous_dacl = access::GetEffectiveDacl(descriptor);
-  descriptor.dacl =
-      access::KeepTraversalFromFiles(previous_dacl, is_directory, [&](const Ace& ace) {
-        return is_directory ? ace.HasAnyFlag(Ace::kObjectInherit) : is_inherited(ace);
-      });
+  descriptor.dacl = access::KeepTraversalFromFiles(
+      previous_dacl, is_directory,
+      [&](const Ace& ace) { return !is_directory || ace.HasAnyFlag(Ace::kObjectInherit); });
   if (descriptor.dacl == previous_dacl) return false;
   if (!access::CanEncode(descriptor)) return Fail(errc::no_space_on_device);
   return file

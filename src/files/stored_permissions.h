@@ -17,6 +17,8 @@ struct FilePermissions {
   // The daemon runs as root. In any other, all users have the daemon's POSIX identity, so a file
   // without a stored descriptor allows everything.
   bool enforces_posix = true;
+  // `posix` restricts the stored descriptor, which has no digest that could show a chmod.
+  bool is_limited_by_posix = false;
 };
 
 SystemResult<FilePermissions> ReadPermissions(const ExtendedAttributes& file);
@@ -48,9 +50,8 @@ bool HasSameDescriptor(FileSystem& file_system, Descriptor file, const FileMetad
 SystemResult<bool> AdoptDescriptor(const ExtendedAttributes& file);
 
 // On a file, the right to traverse lets an SMB client read. This takes it from each stored entry
-// that lacks the right to read, and that a file has inherited or would inherit. `parent` can be
-// null, and has not been changed yet. Returns true if it has changed the descriptor.
-SystemResult<bool> RestrictStoredTraversal(const ExtendedAttributes& file,
-                                           const ExtendedAttributes* parent);
+// that lacks the right to read, and that a file has or would inherit: an inherited entry need not
+// have that flag. Returns true if it has changed the descriptor.
+SystemResult<bool> RestrictStoredTraversal(const ExtendedAttributes& file);
 
 }  // namespace godwit::files

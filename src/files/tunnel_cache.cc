@@ -15,12 +15,12 @@ bool IsTemporaryName(std::string_view name) {
 
 }  // namespace
 
-void TunnelCache::AddName(const Directory& directory, std::string_view name,
-                          FileTime creation_time) {
+void TunnelCache::AddName(const Directory& directory, std::string_view name, FileTime creation_time,
+                          std::optional<FilePermissions> permissions, std::uint32_t uid) {
   if (IsTemporaryName(name)) return;
   const Key key = MakeKey(directory, name);
   Entry& entry = entries_[key];
-  entry = {creation_time, entry.addition_count + 1};
+  entry = {creation_time, std::move(permissions), uid, entry.addition_count + 1};
   expiries_.emplace_back(scheduler_.GetTime() + kLifetime, key);
   RemoveExpiredNames();
 }
@@ -30,6 +30,15 @@ std::optional<FileTime> TunnelCache::FindCreationTime(const Directory& directory
   RemoveExpiredNames();
   const auto entry = entries_.find(MakeKey(directory, name));
   return entry == entries_.end() ? std::nullopt : std::optional(entry->second.creation_time);
+}
+
+std::optional<FilePermissions> TunnelCache::FindPermissions(const Directory& directory,
+                                                            std::string_view name,
+                                                            std::uint32_t uid) {
+  RemoveExpiredNames();
+  const auto entry = entries_.find(MakeKey(directory, name));
+  if (entry == entries_.end() || entry->second.uid != uid) return std::nullopt;
+  return entry->second.permissions;
 }
 
 // Another directory can get the inode number. Without birth times, only its path differs.

@@ -16,6 +16,9 @@ struct Options {
   std::uint32_t min_consecutive_batch_count = 8;
   // A larger record does not migrate, and returns from its user at four times this size.
   std::size_t max_migration_size = 1024;
+  // While a data master's records have this many locks, only files with few locks get further ones,
+  // and at twice as many none does. Each node limits only its own clients, to half as many.
+  std::size_t master_lock_limit = std::size_t{1} << 23;
   // Whether a shared record lets other nodes grant opens and ranges. See DelegationPolicy.
   bool has_delegations = true;
   std::int32_t delegation_threshold = 8;

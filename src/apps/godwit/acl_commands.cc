@@ -117,7 +117,7 @@ class TreeUpdater {
   // Fails if the cluster is lost, and every further entry would fail too.
   CommandResult ReportError(const Error& error) {
     if (GetExitCode(error.status) == GetExitCode(Status::kSessionLost)) return Fail(error);
-    fmt::print(stderr, "godwit: {}\n", DescribeError(error));
+    PrintDiagnostic("godwit: {}\n", DescribeError(error));
     first_error_ = first_error_.value_or(error.status);
     ++error_count_;
     return {};

@@ -12,43 +12,74 @@ namespace {
 
 using files::ExtendedAttributes;
 
-// Returns true if it has changed `file`. `parent` is null for the root of the walk.
-using FileUpdate = SystemResult<bool> (*)(const ExtendedAttributes& file,
-                                          const ExtendedAttributes* parent);
+// Returns true if it has changed `file`.
+using FileUpdate = SystemResult<bool> (*)(const ExtendedAttributes& file);
 
 tl::unexpected<Error> FailUpdate(const std::string& path, std::errc error) {
   errno = static_cast<int>(error);
   return FailSystemCall("change the descriptor of", path);
 }
 
-// Returns the number of changed files in and below `file`, which it updates last. Each entry is
-// opened relative to its parent, so a user who replaces one by a symbolic link cannot redirect the
-// walk.
-Result<std::size_t, Error> UpdateTree(FileSystem& file_system, Descriptor file,
-                                      const std::string& path, const ExtendedAttributes* parent,
-                                      FileUpdate update) {
-  const auto attributes = ExtendedAttributes::List(file_system, file);
-  if (!attributes) return FailUpdate(path, attributes.error());
-  SystemResult<std::vector<DirectoryEntry>> entries;
-  if (files::IsDirectory(attributes->GetMetadata())) entries = file_system.ListDirectory(file);
-  if (!entries) return FailUpdate(path, entries.error());
-  std::size_t changed_count = 0;
-  for (const DirectoryEntry& entry : *entries) {
-    const std::string child_path = path + '/' + entry.name;
-    const auto metadata = file_system.GetMetadataAt(file, entry.name);
-    if (!metadata) return FailUpdate(child_path, metadata.error());
-    if (metadata->type != FileType::kRegular && !files::IsDirectory(*metadata)) continue;
-    const auto opened = file_system.OpenFile(file, entry.name, OpenMode::kRead);
-    if (!opened) return FailUpdate(child_path, opened.error());
-    const ScopedDescriptor child(file_system, *opened);
-    const auto child_count = UpdateTree(file_system, *child, child_path, &*attributes, update);
-    if (!child_count) return child_count;
-    changed_count += *child_count;
+class TreeUpdater {
+ public:
+  TreeUpdater(FileSystem& file_system, FileUpdate update)
+      : file_system_(file_system), update_(update) {}
+
+  // Updates `file` after everything below it, and continues after a failure. Each entry is opened
+  // relative to its parent, so a user who replaces one by a symbolic link cannot redirect the walk.
+  void UpdateTree(Descriptor file, const std::string& path) {
+    const auto attributes = ExtendedAttributes::List(file_system_, file);
+    if (!attributes) return ReportFailure(path, attributes.error());
+    if (files::IsDirectory(attributes->GetMetadata())) {
+      const auto entries = file_system_.ListDirectory(file);
+      if (!entries) return ReportFailure(path, entries.error());
+      for (const DirectoryEntry& entry : *entries) {
+        UpdateEntry(*attributes, entry.name, path + '/' + entry.name);
+      }
+    }
+    const auto is_changed = update_(*attributes);
+    if (!is_changed) return ReportFailure(path, is_changed.error());
+    if (!*is_changed) return;
+    ++changed_count_;
+    const auto synced =
+        file_system_.OpenFile(file, "", OpenMode::kRead).and_then([&](Descriptor opened) {
+          return file_system_.SyncFile(*ScopedDescriptor(file_system_, opened));
+        });
+    if (!synced) ReportFailure(path, synced.error());
   }
-  const auto is_changed = update(*attributes, parent);
-  if (!is_changed) return FailUpdate(path, is_changed.error());
-  return changed_count + (*is_changed ? 1 : 0);
-}
+
+  CommandResult PrintSummary(std::string_view prefix) const {
+    fmt::print("{} {} descriptors\n", prefix, changed_count_);
+    if (failure_count_ == 0) return {};
+    return FailLocally(
+        fmt::format("failure_count={}, of which read_only_count={} are on read-only volumes",
+                    failure_count_, read_only_count_));
+  }
+
+ private:
+  void UpdateEntry(const ExtendedAttributes& parent, const std::string& name,
+                   const std::string& path) {
+    const auto metadata = file_system_.GetMetadataAt(parent.GetFile(), name);
+    if (!metadata) return ReportFailure(path, metadata.error());
+    if (metadata->type != FileType::kRegular && !files::IsDirectory(*metadata)) return;
+    const auto opened = file_system_.OpenFile(parent.GetFile(), name, OpenMode::kRead);
+    if (!opened) return ReportFailure(path, opened.error());
+    const ScopedDescriptor child(file_system_, *opened);
+    UpdateTree(*child, path);
+  }
+
+  void ReportFailure(const std::string& path, std::errc error) {
+    ++failure_count_;
+    if (error == std::errc::read_only_file_system) ++read_only_count_;
+    PrintDiagnostic("godwit: {}\n", DescribeError(FailUpdate(path, error).value()));
+  }
+
+  FileSystem& file_system_;
+  FileUpdate update_;
+  std::size_t changed_count_ = 0;
+  std::size_t failure_count_ = 0;
+  std::size_t read_only_count_ = 0;
+};
 
 CommandResult UpdateDescriptors(const std::string& directory, FileUpdate update,
                                 std::string_view report_prefix) {
@@ -57,16 +88,13 @@ CommandResult UpdateDescriptors(const std::string& directory, FileUpdate update,
   const auto opened = file_system->OpenRoot(std::filesystem::absolute(directory));
   if (!opened) return FailUpdate(directory, opened.error());
   const ScopedDescriptor root(*file_system, *opened);
-  return UpdateTree(*file_system, *root, directory, nullptr, update).map([&](std::size_t count) {
-    fmt::print("{} {} descriptors\n", report_prefix, count);
-  });
+  TreeUpdater updater(*file_system, update);
+  updater.UpdateTree(*root, directory);
+  return updater.PrintSummary(report_prefix);
 }
 
 CommandResult AdoptDescriptors(const std::string& directory) {
-  const auto adopt = [](const ExtendedAttributes& file, const ExtendedAttributes* /*parent*/) {
-    return files::AdoptDescriptor(file);
-  };
-  return UpdateDescriptors(directory, adopt, "Adopted");
+  return UpdateDescriptors(directory, files::AdoptDescriptor, "Adopted");
 }
 
 CommandResult RestrictTraversal(const std::string& directory) {

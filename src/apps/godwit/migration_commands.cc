@@ -8,6 +8,7 @@
 #include "apps/godwit/migration/parameter_table.h"
 #include "apps/godwit/migration/plan.h"
 #include "apps/godwit/output.h"
+#include "identity/id_map.h"
 #include "identity/names.h"
 
 namespace godwit::cli {
@@ -156,6 +157,8 @@ class Applier {
     if (existing == share_paths_.end()) {
       fields.set_create(true);
       fields.set_path(share.path);
+      // By default every user would get the directory's group, which Samba gives only its members.
+      fields.set_gid(identity::kAnonymousId);
     } else if (std::filesystem::path(existing->second) / "" !=
                (std::filesystem::path(share.path) / "").lexically_normal()) {
       Omit(header, fmt::format("a share with this name has path={:?}", existing->second));

@@ -10,6 +10,11 @@ namespace {
 constexpr std::size_t kImmediateStepCount = 16;
 // One iteration of the event loop does this much of the rest, in about 1 ms.
 constexpr std::size_t kScheduledStepCount = 1024;
+// From all nodes together. Each node limits only its own clients, and one master holds all of a
+// file's locks.
+constexpr std::size_t kMaxFileLockCount = std::size_t{1} << 22;
+// A file can have this many locks while others have filled its master.
+constexpr std::size_t kReservedFileLockCount = 64;
 
 // Keeps a record near Options::max_migration_size from moving back and forth.
 constexpr std::size_t kReturnSizeFactor = 4;
@@ -35,7 +40,8 @@ wire::OperationResult DataMaster::ExecuteOperation(const RecordKey& key, Record&
   std::vector<locking::Resolution> resolutions;
   record.IncrementSequenceNumber();
   wire::OperationResult result =
-      ApplyOperation(record, buckets_.MakeVersion(record.sequence_number), operation, resolutions);
+      ApplyOperation(record, buckets_.MakeVersion(record.sequence_number), operation,
+                     GetMaxFileLockCount(), resolutions);
   ContinueWork(key, record, kImmediateStepCount, std::move(resolutions));
   ScheduleVacuum();
   // A later recall would occupy both nodes for as long as the record takes to copy.
@@ -84,6 +90,11 @@ void DataMaster::ReturnRecord(const RecordKey& key) {
   environment_.counters.Increment("records.returned");
 }
 
+std::size_t DataMaster::GetMaxFileLockCount() const {
+  if (lock_count_ < options_.master_lock_limit) return kMaxFileLockCount;
+  return lock_count_ < 2 * options_.master_lock_limit ? kReservedFileLockCount : 0;
+}
+
 void DataMaster::ContinueWork(const RecordKey& key, Record& record, std::size_t step_count,
                               std::vector<locking::Resolution> resolutions) {
   if (record.table.HasWork()) {
@@ -91,6 +102,8 @@ void DataMaster::ContinueWork(const RecordKey& key, Record& record, std::size_t 
                                           resolutions);
     if (record.table.HasWork()) ScheduleWork(key);
   }
+  record.lock_count.SetCount(lock_count_,
+                             record.table.GetSize() - record.table.GetOpens().GetSize());
   for (const locking::Resolution& resolution : resolutions) {
     record.IncrementSequenceNumber();
     SendResolution(resolution, buckets_.MakeVersion(record.sequence_number));

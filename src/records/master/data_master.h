@@ -50,6 +50,7 @@ class DataMaster {
   bool IsLocationMaster(const RecordKey& key) const {
     return buckets_.GetMaster(key) == environment_.self.id;
   }
+  std::size_t GetMaxFileLockCount() const;
   // Sends `resolutions` with those of the work.
   void ContinueWork(const RecordKey& key, Record& record, std::size_t step_count,
                     std::vector<locking::Resolution> resolutions = {});
@@ -65,6 +66,7 @@ class DataMaster {
   Outbox& outbox_;
   Handlers handlers_;
 
+  std::size_t lock_count_ = 0;  // Of all records in `store_`.
   RecordStore store_;
   Timer vacuum_timer_;
   IdleTimer idle_timer_;

@@ -11,9 +11,6 @@ using locking::EntryId;
 
 // SummarizeRecord reads this many ranges in about 0.1 ms.
 constexpr std::size_t kMaxSummarizedRangeCount = 1024;
-// Of one file, from all nodes together. Each node limits only its own clients, and one master holds
-// all of a file's locks.
-constexpr std::size_t kMaxLockCount = std::size_t{1} << 22;
 
 std::optional<NodeId> FindNextOpener(const Record& record, unsigned first_node) {
   const auto id =
@@ -79,10 +76,10 @@ Status ApplyUpdateLink(Record& record, Version version, const wire::Operation::U
 }
 
 Status ApplyAcquire(Record& record, Version version, const wire::RangeRequest& message,
-                    wire::OperationResult& result) {
+                    std::size_t max_lock_count, wire::OperationResult& result) {
   locking::RangeTable& ranges = record.table.GetRanges();
   locking::RangeRequest request = Decode(message);
-  if (!request.IsReservation() && ranges.GetSize() + request.locks.size() > kMaxLockCount)
+  if (!request.IsReservation() && ranges.GetSize() + request.locks.size() > max_lock_count)
     return Status::kInsufficientResources;
   request.version = version;
   const locking::RangeOutcome outcome = ranges.Acquire(std::move(request));
@@ -134,7 +131,7 @@ void Record::EraseDelegation(EntryId id) {
 }
 
 wire::OperationResult ApplyOperation(Record& record, Version version,
-                                     const wire::Operation& operation,
+                                     const wire::Operation& operation, std::size_t max_lock_count,
                                      std::vector<locking::Resolution>& resolutions) {
   locking::OpenTable& opens = record.table.GetOpens();
   wire::OperationResult result;
@@ -166,7 +163,7 @@ wire::OperationResult ApplyOperation(Record& record, Version version,
       opens.Remove(EntryId{operation.remove()});
       break;
     case wire::Operation::kAcquire:
-      status = ApplyAcquire(record, version, operation.acquire(), result);
+      status = ApplyAcquire(record, version, operation.acquire(), max_lock_count, result);
       break;
     case wire::Operation::kRelease:
       record.table.GetRanges().Release(Decode(operation.release()));

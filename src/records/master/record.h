@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include <boost/unordered/unordered_flat_set.hpp>
@@ -23,9 +24,30 @@ struct RecordUsage {
   std::int32_t delegation_credit = 0;
 };
 
+// A record's part of its data master's count of locks, which must outlive it.
+class LockCount {
+ public:
+  LockCount() = default;
+  LockCount(const LockCount&) = delete;
+  LockCount& operator=(const LockCount&) = delete;
+  ~LockCount() {
+    if (total_ != nullptr) *total_ -= count_;
+  }
+
+  void SetCount(std::size_t& total, std::size_t count) {
+    total = total - std::exchange(count_, count) + count;
+    total_ = &total;
+  }
+
+ private:
+  std::size_t* total_ = nullptr;
+  std::size_t count_ = 0;
+};
+
 // A file's lock state on its data master.
 struct Record {
   locking::LockTable table;
+  LockCount lock_count;
   SequenceNumber sequence_number{};
   // The latest that made a link delete-pending here, or zero. It is the cause of such refusals.
   locking::EntryId deletion_request{};
@@ -43,9 +65,9 @@ struct Record {
 };
 
 // Appends the waiters that `operation` resolves to `resolutions`. It can leave work for the table.
-// `version` is that of the record after this operation.
+// `version` is that of the record after this operation. It refuses locks beyond `max_lock_count`.
 wire::OperationResult ApplyOperation(Record& record, Version version,
-                                     const wire::Operation& operation,
+                                     const wire::Operation& operation, std::size_t max_lock_count,
                                      std::vector<locking::Resolution>& resolutions);
 
 // Erases the entries and delegations of a node that is declared dead.

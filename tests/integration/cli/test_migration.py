@@ -1,7 +1,9 @@
 """`godwit migrate`, which reads Samba's configuration."""
 
 import json
+import os
 import re
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -9,11 +11,17 @@ import pytest
 from local_cluster import run_program
 
 SAMPLE = (Path(__file__).parents[1] / "samples/smb.conf").read_text()
+IGNORE_SHARESEC = "--ignore=sharesec"  # Only root can read the database of this host's Samba.
 DOMAIN_SID = "S-1-5-21-7-8-9"
 
 
-def run_plan(text, *arguments, **options):
-    return run_program("godwit", "migrate", "plan", "-", *arguments, input=text, **options)
+def run_plan(text, *arguments, path="-", **options):
+    return run_program("godwit", "migrate", "plan", path, IGNORE_SHARESEC, *arguments, input=text,
+                       **options)
+
+
+def run_apply(cluster, *arguments, **options):
+    return cluster.run_cli("migrate", "apply", "-", IGNORE_SHARESEC, *arguments, **options)
 
 
 def parse_shares(output):
@@ -64,7 +72,7 @@ def test_defaults_copies_includes_and_repeated_sections_apply_in_order(tmp_path)
         path = "/copied"
         [Late]
         path = /late""")
-    shares = parse_shares(run_program("godwit", "migrate", "plan", tmp_path / "smb.conf").stdout)
+    shares = parse_shares(run_plan("", path=tmp_path / "smb.conf").stdout)
     assert {name: (share["PATH"], share["WRITE"]) for name, share in shares.items()} == {
         "early": ("/early", ""),
         "late": ("/late", r"CORP\Domain Users"),
@@ -95,6 +103,7 @@ def test_copy_keeps_the_lines_that_precede_it():
 
 @pytest.mark.parametrize("text", [
     "[s]|path = /s|-valid = no",
+    "[s]|path = /s|vfs objects = acl_tdb",
     "[s]|path = /s|vfs objects = worm:archive",
     "[s]|path = /s|vfs objects = /usr/lib/vfs/readonly.so",
     "config file = other.conf|[s]|path = /s",
@@ -108,12 +117,32 @@ def test_share_cannot_lift_a_restriction_of_the_server(text):
     assert parse_shares(run_plan(text.replace("|", "\n")).stdout) == {}
 
 
+def test_share_with_stored_permissions_needs_consent(tmp_path):
+    text = f"[global]\nstate directory = {tmp_path}\n[HR]\npath = /hr\n[h]\npath = /h\n"
+    (tmp_path / "smb.conf").write_text(text)
+    subprocess.run(["sharesec", "-s", tmp_path / "smb.conf", "HR", "--replace",
+                    "S-1-22-1-1000:ALLOWED/0/FULL"], check=True)
+    output = run_program("godwit", "migrate", "plan", tmp_path / "smb.conf").stdout
+    assert list(parse_shares(output)) == ["h"]
+    assert list(parse_shares(run_plan(text).stdout)) == ["HR", "h"]
+
+
+def test_apply_gives_no_user_the_group_of_the_directory(start_cluster):
+    cluster = start_cluster(1)
+    directory = cluster.directory / "storage/hr"
+    directory.mkdir(0o770)
+    os.chown(directory, -1, os.getegid() or 4000)
+    run_apply(cluster, input=f"[hr]\npath = {directory}")
+    shares = json.loads(cluster.run_cli("share", "list", "--json").stdout)
+    assert [share["gid"] for share in shares if share["name"] == "hr"] == [65534]
+
+
 def test_apply_tells_users_from_groups(start_cluster):
     cluster = start_cluster(1)
     (cluster.directory / "storage/s").mkdir()
     cluster.run_cli("user", "import", "-", input="name,groups\nalice,staff\nbob,payroll")
     text = f"[s]\npath = {cluster.directory}/storage/s\nvalid users = payroll @bob alice @staff"
-    result = cluster.run_cli("migrate", "apply", "-", input=text, check=False)
+    result = run_apply(cluster, input=text, check=False)
     shares = json.loads(cluster.run_cli("share", "list", "--json").stdout)
     assert [sorted(share["read_list"]) for share in shares if share["name"] == "s"] == [
         ["alice", "staff"]]
@@ -143,7 +172,7 @@ def test_invalid_file_is_refused_with_its_line(text, message):
 
 def test_file_that_includes_itself_is_refused(tmp_path):
     (tmp_path / "smb.conf").write_text("include = smb.conf\ninclude = smb.conf")
-    result = run_program("godwit", "migrate", "plan", tmp_path / "smb.conf", check=False)
+    result = run_plan("", path=tmp_path / "smb.conf", check=False)
     assert result.returncode == 2 and "nested too deeply" in result.stderr
 
 
@@ -157,8 +186,8 @@ def test_apply_creates_what_it_can_and_can_be_repeated(start_cluster, connect):
     cluster.run_cli("user", "import", "-", input="name\nalice\nbob")
 
     def apply_sample(*arguments):
-        result = cluster.run_cli("migrate", "apply", "-", "--json", *arguments, check=False,
-                                 input=SAMPLE.replace("/srv", str(storage)))
+        result = run_apply(cluster, "--json", *arguments, check=False,
+                           input=SAMPLE.replace("/srv", str(storage)))
         assert result.returncode == 9, result.stderr
         return [(omission["section"], omission["reason"])
                 for omission in json.loads(result.stdout)["omissions"] if omission["needs_action"]]
@@ -188,8 +217,7 @@ def test_apply_creates_what_it_can_and_can_be_repeated(start_cluster, connect):
 
 
 def test_apply_leaves_another_share_with_the_same_name(cluster):
-    result = cluster.run_cli("migrate", "apply", "-", check=False,
-                             input="[DATA]\npath = /other\nguest ok = yes")
+    result = run_apply(cluster, check=False, input="[DATA]\npath = /other\nguest ok = yes")
     assert result.returncode == 9 and "a share with this name has path=" in result.stdout
     shares = json.loads(cluster.run_cli("share", "list", "--json").stdout)
     assert not next(share for share in shares if share["name"] == "data")["allows_guests"]

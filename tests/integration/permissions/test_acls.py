@@ -87,6 +87,15 @@ def test_root_daemon_grants_nothing_from_an_attribute_that_a_writer_can_set(root
     assert root_site.list_readers("file") == list(UIDS)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="version 1 has no digest from which a node could detect a chmod")
+def test_chmod_supersedes_a_descriptor_of_version_1(root_site):
+    root_site.create_file("hanna", "file")
+    os.setxattr(root_site.directory / "file", "security.NTACL", encode_public_ntacl())
+    (root_site.directory / "file").chmod(0o600)
+    assert root_site.list_readers("file") == ["hanna"]
+
+
 def test_command_adopts_the_descriptors_of_an_unprivileged_daemon(
         root_cluster, unprivileged_cluster, exit_stack):
     old_site = Site(unprivileged_cluster, exit_stack, UNPRIVILEGED_ID, UNPRIVILEGED_ID)

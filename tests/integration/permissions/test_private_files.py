@@ -89,6 +89,90 @@ def test_owner_of_a_colleagues_draft_does_not_get_the_document(root_site, has_de
     assert site.sessions["hanna"].get_acl(site.share, "team/plan").owner == "hanna"
 
 
+def test_submitter_of_a_draft_with_the_same_entries_does_not_get_the_document(root_site):
+    site, hanna = root_site, root_site.sessions["hanna"]
+    site.administrator.mkdir(site.share, "inbox")
+    set_acl(site, "inbox", "allow:hanna:full", "allow:erik:write,traverse:none")
+    site.create_file("hanna", "plan")
+    set_acl(site, "plan", "allow:hanna:full")
+    site.create_file("erik", "inbox/draft")
+    hanna.rename(site.share, "inbox/draft", "draft")
+    hanna.rename(site.share, "draft", "plan", replace=True)
+    assert hanna.get_acl(site.share, "plan").owner == "hanna"
+    assert site.list_readers("plan") == ["hanna"]
+
+
+def test_save_that_keeps_a_backup_keeps_the_document_private(site):
+    hanna = site.sessions["hanna"]
+    create_private_document(site)
+    site.create_file("hanna", "team/new")
+    hanna.rename(site.share, "team/plan", "team/plan.bak")
+    hanna.rename(site.share, "team/new", "team/plan")
+    assert site.list_readers("team/plan") == site.list_readers("team/plan.bak") == ["hanna"]
+
+
+def test_name_of_a_renamed_public_file_publishes_no_other(root_site):
+    site, hanna = root_site, root_site.sessions["hanna"]
+    create_private_document(site)
+    set_acl(site, "team/plan", "allow:Everyone:full")
+    site.create_file("hanna", "team/new")
+    expected_acl = hanna.get_acl(site.share, "team/new")
+    hanna.rename(site.share, "team/plan", "team/plan.bak")
+    hanna.rename(site.share, "team/new", "team/plan")
+    assert hanna.get_acl(site.share, "team/plan") == expected_acl
+
+
+def test_colleagues_save_leaves_the_owner_its_rights(root_site):
+    site = root_site
+    site.administrator.mkdir(site.share, "team")
+    set_acl(site, "team", "allow:OWNER RIGHTS:modify", "allow:lena:modify",
+            "allow:hanna:read,write:none")
+    site.create_file("hanna", "team/plan")
+    site.create_file("lena", "team/plan.tmp")
+    site.sessions["lena"].rename(site.share, "team/plan.tmp", "team/plan", replace=True)
+    assert site.list_readers("team/plan") == ["hanna", "lena"]
+
+
+def test_copy_without_posix_acl_stays_private(root_site):
+    site, path = root_site, root_site.directory / "plan"
+    site.create_file("hanna", "plan")
+    set_acl(site, "plan", "allow:hanna:full", "allow:lena:modify")
+    os.removexattr(path, "system.posix_acl_access")
+    assert (path.stat().st_mode & 0o777, path.stat().st_gid) == (0o660, GID)
+    site.cluster.run_cli("share", "refresh", site.share)
+    assert site.list_readers("plan") == ["hanna", "lena"]
+
+
+def test_group_with_the_shares_gid_admits_only_its_members(root_site):
+    site, hanna, group = root_site, root_site.sessions["hanna"], f"group-{root_site.share}"
+    gid = GID + 77
+    site.cluster.run_cli("group", "add", group, "--gid", gid)
+    site.cluster.run_cli("group", "add-member", group, "hanna")
+    site.cluster.run_cli("share", "set", site.share, "--gid", gid)
+    os.chown(site.directory, 0, gid)
+    site.directory.chmod(0o770)
+    site.cluster.run_cli("share", "refresh", site.share)
+    hanna.mkdir(site.share, "team")
+    for path in ("plan", "team/old"):
+        site.create_file("hanna", path)
+    set_acl(site, "team", f"allow:{group}:modify")
+    site.create_file("hanna", "team/secret")
+    hanna.rename(site.share, "team/secret", "secret")
+    hanna.rename(site.share, "secret", "plan", replace=True)
+    assert [site.list_readers(path) for path in ("team/old", "plan")] == [["hanna"]] * 2
+
+
+def test_new_owner_of_a_sticky_directory_leaves_users_their_files(root_site):
+    site = root_site
+    (site.directory / "scratch").mkdir()
+    (site.directory / "scratch").chmod(0o1777)
+    set_acl(site, "scratch", "--owner", "lena")
+    site.create_file("hanna", "scratch/file")
+    with pytest.raises(godwit.AccessDenied):
+        site.sessions["erik"].delete(site.share, "scratch/file")
+    site.sessions["hanna"].delete(site.share, "scratch/file")
+
+
 def test_link_to_another_users_file_cannot_change_its_permissions(root_site):
     site = root_site
     create_private_document(site, has_descriptor=False)
@@ -153,6 +237,19 @@ def test_right_to_traverse_reads_no_file(site, exit_stack, rights):
     assert site.can_read("erik", "hr/inner/handbook")
     client = connect_smb(site, exit_stack, "erik")
     assert client.create_file("hr/inner/salaries", FILE_EXECUTE, 7)[0] == Status.ACCESS_DENIED
+
+
+@pytest.mark.parametrize("mode", [0o711, 0o715])
+def test_execute_bit_of_a_directory_reads_no_file(root_site, exit_stack, mode):
+    site, directory = root_site, root_site.directory / "home"
+    directory.mkdir()
+    os.chown(directory, UIDS["hanna"], GID)
+    directory.chmod(mode)
+    site.create_file("hanna", "home/plan")
+    set_acl(site, "home/plan", "deny:lena:write", "--inherit")
+    client = connect_smb(site, exit_stack, "erik")
+    assert client.create_file("home/plan", FILE_EXECUTE, 7)[0] == Status.ACCESS_DENIED
+    assert site.list_readers("home/plan") == ["hanna"]
 
 
 @pytest.mark.parametrize("mode", [0o2770, 0o4770, 0o6770])

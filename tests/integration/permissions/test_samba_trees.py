@@ -119,12 +119,26 @@ def test_chmod_supersedes_sambas_descriptor(root_site, ignores_system_acls):
     assert root_site.list_readers("eng/document") == ["lena"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="this descriptor has no digest from which a node could detect a chmod")
 def test_chmod_takes_write_access_from_a_descriptor_without_digest(root_site):
     write_samba_tree(root_site, ignores_system_acls=True)
     (root_site.directory / "eng/document").chmod(0o444)
     assert "NT_STATUS" in root_site.run_smbclient("lena", f"put {SOURCE} eng/document")
+    assert root_site.list_readers("eng/document") == ["erik", "lena"]
+
+
+@pytest.mark.parametrize("change", ["save", "owner"])
+def test_chmod_of_a_file_without_digest_outlasts_a_change(root_site, change):
+    site, lena = root_site, root_site.sessions["lena"]
+    write_samba_tree(site, ignores_system_acls=True)
+    os.chown(site.directory / "eng/document", -1, 0)
+    (site.directory / "eng/document").chmod(0o660)
+    assert site.list_readers("eng/document") == ["lena"]
+    if change == "save":
+        site.create_file("lena", "eng/new")
+        lena.rename(site.share, "eng/new", "eng/document", replace=True)
+    else:
+        lena.set_owner(site.share, "eng/document", "lena")
+    assert site.list_readers("eng/document") == ["lena"]
 
 
 def test_write_sets_the_archive_attribute_that_samba_cleared(root_site):

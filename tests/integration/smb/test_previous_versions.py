@@ -58,6 +58,16 @@ def test_version_is_read_only_and_ignores_the_live_locks(snapshot_cluster, conne
     )
 
 
+def test_right_to_execute_reads_no_version(snapshot_cluster, connect_smb):
+    client, execute_access = connect_smb(snapshot_cluster, 0), 0x20
+    snapshot_cluster.run_cli("acl", "set", "data/plan", "allow:Everyone:traverse:none")
+    assert client.create_file("plan", execute_access, 7)[0] == Status.SUCCESS
+    assert open_version(client, "plan", LABELS[0], execute_access)[0] == Status.ACCESS_DENIED
+    assert client.create_file(f".snapshots/{LABELS[0]}/plan", execute_access, 7)[0] == (
+        Status.ACCESS_DENIED)
+    assert open_version(client, "plan", LABELS[1], execute_access)[0] == Status.SUCCESS
+
+
 def test_withdrawn_snapshot_is_not_served(snapshot_cluster, connect_smb):
     client = connect_smb(snapshot_cluster, 0)
     assert open_version(client, "plan", LABELS[1], share=0)[0] == Status.SUCCESS

@@ -87,6 +87,31 @@ TEST_F(LongWorkTest, RecoveryIndexesALargeRecordAfterTheThawAndGrantsNothingBefo
   EXPECT_EQ(waiter.GetStatus(), Status::kSuccess);
 }
 
+using MasterCapacityTest = RecordCluster;
+
+TEST_F(MasterCapacityTest, FilesOfOneMasterHaveALimitedNumberOfLocksTogether) {
+  StartCluster({.master_lock_limit = 200});
+  const auto lock_new_file = [this](std::uint64_t count) -> Result<Handle> {
+    SelectKeyOf(kLocationMaster);
+    Open(kLocationMaster);
+    const Handle handle = Open(1);
+    std::vector<RangeLock> locks(count, kLock);
+    for (std::uint64_t index = 0; index < count; ++index) locks[index].range = {index, 1};
+    return simulation.RunTask(handle.service.Lock(handle.claim, locks)).map([&](Version) {
+      return handle;
+    });
+  };
+  const Handle first = lock_new_file(200).value();
+  EXPECT_EQ(lock_new_file(65), Fail(Status::kInsufficientResources));
+  for (int index = 0; index < 4; ++index) ASSERT_TRUE(lock_new_file(45));
+  const Handle last = lock_new_file(20).value();
+  EXPECT_EQ(lock_new_file(1), Fail(Status::kInsufficientResources));
+  Close(first);
+  Close(last);
+  RunUntilIdle();
+  EXPECT_TRUE(lock_new_file(65));
+}
+
 class RequestOrderTest : public LongWorkTest {};
 
 TEST_F(RequestOrderTest, WaitersThatWereSentDuringAPauseOfTheDataMasterKeepTheirOrder) {

@@ -18,7 +18,7 @@ bool HasKey(KeyList keys, std::string_view key) {
 
 // A module is a name or a path, and can have an instance's name after a colon.
 bool IsRestrictingModule(const std::string& module) {
-  return HasKey("worm readonly",
+  return HasKey("worm readonly acl_tdb xattr_tdb nfs4acl_xattr",
                 std::filesystem::path(module.substr(0, module.find(':'))).stem().native());
 }
 

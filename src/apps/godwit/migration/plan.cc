@@ -1,6 +1,7 @@
 #include "apps/godwit/migration/plan.h"
 
 #include <deque>
+#include <fstream>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
@@ -91,6 +92,7 @@ class Planner {
   }
 
   Result<Plan, Error> BuildPlan() && {
+    if (const auto read = ReadShareAcls(); !read) return Fail(read.error());
     const NameRules rules = GetNameRules();
     for (const Share& share : shares_) PlanShare(share, rules);
     for (const auto& [domain, parameters] : id_maps_) {
@@ -135,6 +137,25 @@ class Planner {
     return rules;
   }
 
+  CommandResult ReadShareAcls() {
+    if (options_.ignored_keys.contains("sharesec")) return {};
+    const std::string directory = GetValue(globals_, "statedirectory");
+    const std::string path = (directory.empty() ? "/var/lib/samba" : directory) + "/share_info.tdb";
+    std::ifstream file(path, std::ios::binary);
+    if (!file)
+      return errno == ENOENT
+                 ? CommandResult()
+                 : FailSystemCall("read the share permissions (see --ignore sharesec) in", path);
+    const std::string bytes(std::istreambuf_iterator<char>(file), {});
+    // The database stores its keys as they are. One of a deleted record errs on the safe side.
+    constexpr std::string_view kKeyPrefix = "SECDESC/";
+    for (std::size_t offset = bytes.find(kKeyPrefix); offset != std::string::npos;
+         offset = bytes.find(kKeyPrefix, offset + 1)) {
+      names_with_share_acl_.insert(identity::FoldName(bytes.c_str() + offset + kKeyPrefix.size()));
+    }
+    return {};
+  }
+
   const Parameter* FindRestriction(const ShareParameters& parameters) const {
     for (const auto& [key, parameter] : parameters) {
       if (RestrictsAccess(*parameter)) return parameter;
@@ -168,6 +189,12 @@ class Planner {
                   fmt::format("without `{0}` it would allow more than Samba does; replace that "
                               "restriction, then add --ignore {0:?}",
                               parameter->name),
+                  /*needs_action=*/true);
+    }
+    if (names_with_share_acl_.contains(name)) {
+      return Omit(*header,
+                  "Samba has stored share permissions for it, which `sharesec --view` shows; "
+                  "replace them, then add --ignore sharesec",
                   /*needs_action=*/true);
     }
 
@@ -231,7 +258,8 @@ class Planner {
 
   const Options& options_;
   ShareParameters defaults_;
-  ShareParameters globals_;  // Those that are not carried over.
+  ShareParameters globals_;                     // Those that are not carried over.
+  std::set<std::string> names_with_share_acl_;  // Folded.
   std::deque<Share> shares_;
   std::map<std::string, std::size_t> share_indexes_;  // By folded name.
   std::map<std::string, ShareParameters> id_maps_;    // By domain.

@@ -8,12 +8,9 @@ The scripts of eight earlier testers were lost. Their finds remain as the projec
 
 ## Checks that became looser
 
-A reviewer (a model) found these beside the stricter ones. None has been corrected yet.
+A reviewer (a model) found these beside the stricter ones. Those of the two history checkers are [corrected](second-review-of-checks-0.3.md).
 
 | Check | Now accepts |
 |---|---|
-| `tests/promises/promise_checker.py` | Any early `LOCK_NOT_GRANTED` with a cause at any instant, not only one that prevents a deadlock. Runs on streams skip the required counters |
-| `tests/fault/checker` | `BAD_NETWORK_NAME` during an unmount; a later end of a session after a forced close; late answers for blocked files and failed nodes; `late_release` in Ceph's deadlock. Also, without a review, a name that stays delete-pending for 15 s after a failed unlink |
-| The simulator | An open after a deletion, if any unanswered open can have created the file |
 | `SourceIsNotEvictedWhileTheDestinationsStorageStalls` | Lost sessions |
 | The tests with two links | They no longer use the default ARP setting |

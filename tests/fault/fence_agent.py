@@ -12,6 +12,8 @@ import sys
 import time
 from pathlib import Path
 
+SLOW_FENCE_DELAY = 8
+
 
 def kill_node(node_directory):
     with contextlib.suppress(ProcessLookupError, FileNotFoundError):
@@ -27,7 +29,7 @@ def main():
     behavior, directory = sys.argv[1:]
     parameters = dict(line.rstrip("\n").split("=", 1) for line in sys.stdin)
     if behavior == "slow":
-        time.sleep(8)
+        time.sleep(SLOW_FENCE_DELAY)
     if behavior in ("kill", "slow"):
         kill_node(Path(directory) / "nodes" / parameters["nodename"])
     elif behavior == "hang":

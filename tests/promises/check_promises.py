@@ -38,6 +38,7 @@ def parse_arguments():
     )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration", type=float, default=140, help="seconds of fault injection")
+    parser.add_argument("--once", action="store_true", help="runs each episode once instead")
     parser.add_argument("--nodes", type=int, default=5, help="at least 5")
     parser.add_argument("--fencing", choices=["process", "command", "resume"], default="process")
     parser.add_argument(
@@ -126,7 +127,7 @@ def record_history(arguments, directory):
             and (arguments.fencing == "command" or "agent" not in name)
         ]
         deadline, schedule = time.monotonic() + arguments.duration, []
-        while time.monotonic() < deadline and not failures:
+        while (arguments.once or time.monotonic() < deadline) and not failures:
             schedule = schedule or generator.sample(names, len(names))
             name, start = schedule.pop(), time.monotonic()
             try:
@@ -137,12 +138,15 @@ def record_history(arguments, directory):
                 f"{start:.3f} episode={name} duration={time.monotonic() - start:.1f} s", flush=True
             )
             time.sleep(generator.uniform(0.7, 1.8))
+            if arguments.once and not schedule:
+                break
         stop_event.set()
         for process in processes:
             process.join()
             if process.exitcode != 0:
                 raise RuntimeError(f"a load process has exitcode={process.exitcode}; expected 0")
         counters = cluster.sample_counters()
+        cluster.record_false_suspicions()
         if not failures:
             promise_load.record_final_values(cluster.config_path, directory / "final.history")
             failures += promise_load.check_movable_names(cluster.data_directory)
@@ -255,7 +259,7 @@ def check_history(arguments, directory):
     print_counts("violations by rule", counts_by_rule)
     missing_counters = (
         []
-        if arguments.set or arguments.roles or promise_load.STREAM_NAME
+        if arguments.set or arguments.roles
         else [name for name in REQUIRED_COUNTERS if not counters.get(name)]
     )
     if missing_counters:

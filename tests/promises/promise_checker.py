@@ -11,6 +11,7 @@ from promise_clients import WRITE
 
 INFINITY = float("inf")
 RELEASE_DEADLINE = 15.0
+REACTION_TIME = 3.5  # An eviction can follow the end of a fault by one lease.
 ORDER_MARGIN = (
     0.5  # Requests that were sent this far apart have a request order without an interim answer.
 )
@@ -76,7 +77,7 @@ def bound_sessions(sessions, faults, report):
         recent = [
             fault
             for fault in faults
-            if fault.start <= session.lost and fault.end >= session.last_alive
+            if fault.start <= session.lost and min(fault.end, fault.stop) >= session.last_alive
         ]
         may_be_moving = (
             session.uses_public_address
@@ -283,10 +284,9 @@ def make_range_entries(operations):
                     offset + length,
                 )
                 if operation.status == "LOCK_NOT_GRANTED":
-                    expiry = entry.sent + operation.timeout * 0.9
-                    # A refusal that prevents a deadlock precedes its answer by an unknown time.
-                    is_early = entry.answered < expiry
-                    entry.needs_cause_from = entry.sent if is_early else expiry
+                    entry.needs_cause_from = min(
+                        entry.answered, entry.sent + operation.timeout * 0.9
+                    )
                 if (
                     operation.timeout
                 ):  # The request is certainly waiting or granted until `waiting_until`.
@@ -301,8 +301,6 @@ def make_range_entries(operations):
                             operation.cancel_sent or INFINITY,
                         )
                     )
-                    if operation.status == "LOCK_NOT_GRANTED" and is_early:
-                        entry.waiting_until = entry.sent
                     entry.blockers = []
                 group.append(entry)
             if any(
@@ -323,8 +321,45 @@ def get_longest_gap(start, end, intervals):
     return max(longest, end - start)
 
 
+def is_refused_early(operation):
+    return (
+        operation.status == "LOCK_NOT_GRANTED"
+        and operation.answered - operation.sent < operation.timeout * 0.98 - 0.001
+    )
+
+
+def find_deadlock_time(refused):
+    """Returns the first instant at which `refused` can have been blocked by no lock, but by a
+    waiter that a later lock of its own session blocked. Returns INFINITY if there is none."""
+    blocked_intervals = sorted(
+        (held.answered, held.min_end)
+        for held in refused.blockers
+        if held.is_granted and has_mode_conflict(refused, held)
+    )
+    first_time = INFINITY
+    for waiter in refused.blockers:
+        wait_end = waiter.answered if waiter.is_granted else waiter.max_end
+        for own in waiter.blockers or ():
+            if not (
+                own.operation.session is refused.operation.session
+                and own.may_hold
+                and own.answered > waiter.sent
+                and has_mode_conflict(waiter, own)
+            ):
+                continue
+            time = max(refused.sent, waiter.sent, own.sent)
+            for start, end in blocked_intervals:
+                time = end if start < time < end else time
+            if time <= min(refused.answered, wait_end, own.max_end):
+                first_time = min(first_time, time)
+    return first_time
+
+
 def check_ranges(operations, faults, end_time, report):
     entries, siblings = make_range_entries(operations)
+    report.counts["locks of several ranges"] += sum(
+        len(group) > 1 and group[0].is_granted for group in siblings.values()
+    )
     overtakings = []
     lock_modes = ("exclusive", "shared")
     for first, second in iterate_concurrent_pairs(entries):
@@ -369,7 +404,19 @@ def check_ranges(operations, faults, end_time, report):
                 ):
                     overtakings.append((first, second, is_queued))
 
+    for entry in entries:
+        if entry.blockers is None or entry.operation.status != "LOCK_NOT_GRANTED":
+            continue
+        if (deadlock_time := find_deadlock_time(entry)) < INFINITY:
+            report.counts["refusals that prevent a deadlock"] += is_refused_early(entry.operation)
+            entry.needs_cause_from = None
+            entry.waiting_until = min(entry.waiting_until, deadlock_time)
+        elif is_refused_early(entry.operation):
+            report.add_violation("early_timeout", entry)
+
     for waiter, successor, is_queued in overtakings:
+        if successor.answered >= waiter.waiting_until:
+            continue
         if any(
             held.handle is successor.handle
             and held.may_hold
@@ -447,6 +494,14 @@ def check_ranges(operations, faults, end_time, report):
                 )
 
 
+def is_retry_expected(operation, faults):
+    """A retryable error needs a fault, and a blocking lock keeps its position until its timeout."""
+    return operation.answered - operation.sent >= operation.timeout * 0.9 and any(
+        fault.start <= operation.answered and operation.sent <= fault.end + REACTION_TIME
+        for fault in faults
+    )
+
+
 def check_statuses(operations, faults, end_time, report):
     suspensions = [(fault.start, fault.end) for fault in faults if fault.suspends_deadline]
     for operation in operations:
@@ -460,12 +515,11 @@ def check_statuses(operations, faults, end_time, report):
             and get_longest_gap(operation.sent, end, suspensions) > RELEASE_DEADLINE
         ):
             report.add_violation("late_answer", operation)
-        if (
-            status == "LOCK_NOT_GRANTED"
-            and operation.answered - operation.sent < operation.timeout * 0.98 - 0.001
-        ):
-            if not operation.target.startswith(("ranges", "bursts")):  # There, LOCK-8 applies.
-                report.add_violation("early_timeout", operation)
+        # Only these roles can deadlock, and check_ranges demands the deadlock.
+        if is_refused_early(operation) and not operation.target.startswith(("ranges", "bursts")):
+            report.add_violation("early_timeout", operation)
+        if status == "RETRY" and not is_retry_expected(operation, faults):
+            report.add_violation("unexpected_status", operation)
         if status in (None, "SUCCESS", "RETRY") or status in EXPECTED_FAILURES.get(kind, ()):
             continue
         if (operation.target or "").startswith("office"):
@@ -601,7 +655,6 @@ def check_names(target, operations, open_entries, report):
             if entry := find_covering_entry(*lookup, operation):
                 report.add_violation("open_file_deleted", entry, operation)
     # After a delete-on-close handle is closed, the name cannot be opened until it is created again.
-    # An unanswered open can have created it.
     deletions = sorted(
         (
             each.close
@@ -611,29 +664,28 @@ def check_names(target, operations, open_entries, report):
         key=lambda each: each.answered,
     )
     deletion_times = [each.answered for each in deletions]
-    explanations = sorted(
-        [
-            (each.sent, each.answered)
-            for each in opens
-            if each.status == "SUCCESS" and each.was_created
-        ]
-        + [
-            (each.sent, each.operation.session.max_end)
-            for each in open_entries
-            if each.operation.status is None and each.operation.disposition != "OPEN"
-        ]
-    )
-    explanation_starts = [start for start, _ in explanations]
-    explanation_ends = [0, *itertools.accumulate((end for _, end in explanations), max)]
-    for operation in opens:
-        index = bisect.bisect_left(deletion_times, operation.sent)
-        if operation.status == "SUCCESS" and not operation.was_created and index:
-            report.counts["opens after a deletion checked"] += 1
-            if (
-                explanation_ends[bisect.bisect_left(explanation_starts, operation.answered)]
-                < deletions[index - 1].sent
-            ):
-                report.add_violation("deleted_file_opened", deletions[index - 1], operation)
+    creations = [each for each in opens if each.status == "SUCCESS" and each.was_created]
+    creation_starts = [each.sent for each in creations]
+    creation_ends = [0, *itertools.accumulate((each.answered for each in creations), max)]
+    # An unanswered open can have created it once, before its node's failure ended.
+    possible_creations = [
+        [each.sent, min(each.session.max_end, getattr(each.session.fault, "end", INFINITY))]
+        for each in opens
+        if each.status is None and each.disposition != "OPEN"
+    ]
+    reopens = [each for each in opens if each.status == "SUCCESS" and not each.was_created]
+    for operation in sorted(reopens, key=lambda each: each.answered):
+        if not (index := bisect.bisect_left(deletion_times, operation.sent)):
+            continue
+        report.counts["opens after a deletion checked"] += 1
+        start, end = deletions[index - 1].sent, operation.answered
+        if creation_ends[bisect.bisect_left(creation_starts, end)] >= start:
+            continue
+        if intervals := [each for each in possible_creations if each[0] < end and each[1] >= start]:
+            interval = min(intervals, key=lambda each: each[1])
+            interval[1] = min(interval[1], end)
+        else:
+            report.add_violation("deleted_file_opened", deletions[index - 1], operation)
 
 
 def check_target(target, operations, faults, end_time):

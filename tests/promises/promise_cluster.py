@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import dataclasses
+import datetime
 import errno
 import json
 import os
@@ -125,6 +126,7 @@ class Fault:
     is_handover: bool = False
     suspends_deadline: bool = False  # The 15 s of P3 count from `end`.
     end: float = float("inf")
+    stop: float = float("inf")  # The killed process had exited by then.
 
 
 class Node:
@@ -341,6 +343,15 @@ class Cluster:
         self.faults.append(fault)
         return fault
 
+    def record_false_suspicions(self):
+        """Records each logged suspicion outside all faults, because it causes a recovery."""
+        offset = time.monotonic() - time.time()
+        logs = "".join((node.directory / "godwitd.log").read_text() for node in self.nodes)
+        for text in re.findall(r"^(\S+) \w+ node=\d+ suspecting node ", logs, re.MULTILINE):
+            start = datetime.datetime.fromisoformat(text).timestamp() + offset
+            if not any(fault.start <= start <= fault.end for fault in self.faults):
+                self.faults.append(Fault("false suspicion", start, end=start))
+
     def add_rule(self, node, hook, rule):
         table = (
             f"table inet faults {{\nchain {hook} {{ type filter hook {hook} priority 0; {rule};"
@@ -414,9 +425,11 @@ class FaultInjector:
     def sleep_between(self, low, high):
         time.sleep(self.random.uniform(low, high))
 
-    def kill_node(self, node, name="kill", **options):
-        self.cluster.record_fault(name, [node])
-        node.kill_process(**options)
+    def kill_node(self, node, name="kill", wait=True, **options):
+        fault = self.cluster.record_fault(name, [node])
+        node.kill_process(wait=wait, **options)
+        if wait:
+            fault.stop = time.monotonic()
 
     def pause_node(self, node, name, is_lethal=True):
         self.cluster.record_fault(name, [node] if is_lethal else [])

@@ -117,6 +117,12 @@ MUTATIONS = [
         "chain",
         refuse_granted("lock", "LOCK_NOT_GRANTED", lambda each: each.timeout > 1),
     ),
+    (
+        "early_timeout",
+        "ranges",
+        refuse_granted("lock", "LOCK_NOT_GRANTED", lambda each: each.timeout > 1 and each.queued),
+    ),
+    ("unexpected_status", "chain", refuse_granted("lock", "RETRY")),
     ("unexpected_status", "chain", refuse_granted("unlock", "RANGE_NOT_LOCKED")),
     ("written_data_lost", "chain", repeat_old_value("read")),
     ("late_write", "chain", apply_write_late),

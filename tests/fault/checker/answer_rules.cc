@@ -16,8 +16,10 @@ bool MayMeetPlannedMove(const Operation& operation) {
 bool IsStatusExpected(const CheckContext& context, const LostWriteRules& lost_writes,
                       const Operation& operation) {
   const FaultSchedule& faults = context.faults;
+  const Operation& connection = context.history.operations[operation.connect_index];
   const auto is_concurrent = [&](const Fault& fault) {
     return fault.blocked_files.empty() &&
+           (!fault.is_recovery || operation.kind == OperationKind::kLock) &&
            fault.AffectsInterval(operation.send_time, operation.receive_time);
   };
   switch (operation.status) {
@@ -28,17 +30,19 @@ bool IsStatusExpected(const CheckContext& context, const LostWriteRules& lost_wr
       return operation.kind != OperationKind::kConnect ||
              std::ranges::any_of(faults, is_concurrent);
     case Status::kRetry:  // A blocking lock keeps its position until its timeout.
-      if (operation.kind == OperationKind::kLock)
-        return operation.receive_time >= GetEarliestTimeout(operation);
+      if (operation.receive_time < GetEarliestTimeout(operation)) return false;
       return MayMeetPlannedMove(operation) || std::ranges::any_of(faults, is_concurrent);
     case Status::kCancelled:
       return operation.should_cancel;
     case Status::kBadNetworkName:
-      return std::ranges::any_of(
-          faults, [&](const Fault& fault) { return fault.unmounts_share && is_concurrent(fault); });
+      return std::ranges::any_of(faults, [&](const Fault& fault) {
+        return fault.unmounts_share && is_concurrent(fault) &&
+               fault.AffectsStorage(connection, operation.node);
+      });
     case Status::kDiskFull:
     case Status::kUnexpectedIoError:
-      return MayHaveStorageError(faults, operation.send_time, operation.receive_time) ||
+      return MayHaveStorageError(faults, connection, operation.node, operation.send_time,
+                                 operation.receive_time) ||
              lost_writes.MayReportLoss(operation);
     default:
       return operation.IsRefused() || ReportsClosedHandle(operation);
@@ -75,6 +79,8 @@ bool IsBehindUnlockedWrite(const History& history, const Operation& lock) {
   return (lock.GetSlotMask() & delayed_slots) != 0;
 }
 
+}  // namespace
+
 bool MustWaitForEndOfFault(const History& history, const Operation& operation, const Fault& fault) {
   // A connection to a particular node has to wait for its return.
   if (operation.kind == OperationKind::kConnect) return fault.blocked_files.empty();
@@ -92,8 +98,6 @@ bool MustWaitForEndOfFault(const History& history, const Operation& operation, c
   }
 }
 
-}  // namespace
-
 bool IsAnswerLate(const CheckContext& context, OperationIndex index) {
   const Operation& operation = context.history.operations[index];
   const Time answer_time = operation.receive_time;
@@ -103,6 +107,7 @@ bool IsAnswerLate(const CheckContext& context, OperationIndex index) {
   for (const Fault& fault : context.faults) {
     if (fault.start_time > deadline) break;
     if (fault.clients.contains(process_name)) return false;
+    if (fault.is_recovery) continue;
     const bool must_wait = MustWaitForEndOfFault(context.history, operation, fault);
     if (!must_wait && !fault.blocked_files.empty()) continue;
     const Time start_time = must_wait ? fault.end_time : fault.start_time;

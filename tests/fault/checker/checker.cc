@@ -28,9 +28,13 @@ Report CheckHistory(const History& history, const FaultSchedule& faults) {
       return fault.resets_times && fault.AffectsInterval(start, end);
     });
   };
+  const auto get_unlink_deadline = [&](const Operation& /*deletion*/, Time close_time) {
+    return GetUnlinkDeadline(faults, close_time);
+  };
   for (const auto& [object, indices] : indices_by_object) {
     if (object.type == ObjectType::kTree) {
-      CheckTree(history.operations, indices, {get_release_time, may_reset_times}, report);
+      CheckTree(history.operations, indices,
+                {get_release_time, may_reset_times, get_unlink_deadline}, report);
       continue;
     }
     if (object.type != ObjectType::kDatabaseKey) CheckLocks(context, indices);

@@ -202,6 +202,7 @@ TEST_F(CheckerTest, LogOffExplainsNoLoss) {
 }
 
 TEST_F(CheckerTest, WaiterKeepsItsPositionUntilItsTimeout) {
+  faults.push_back({.is_recovery = true});
   AddLock(0, 10, 11);
   Operation& waiter = AddWaiter(1, 20, 1000);
   waiter.status = Status::kRetry;
@@ -210,9 +211,12 @@ TEST_F(CheckerTest, WaiterKeepsItsPositionUntilItsTimeout) {
   EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
   waiter.timeout_ms = 900;
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  faults.clear();
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
 }
 
 TEST_F(CheckerTest, RetryOfAFileRequestNeedsAFault) {
+  faults.push_back({.is_recovery = true});
   AddOperation(0, 10, 11, {.kind = kFlush}, Status::kRetry);
   EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
   faults.push_back({ToTime(5), ToTime(5), {NodeId{1}}});
@@ -220,6 +224,7 @@ TEST_F(CheckerTest, RetryOfAFileRequestNeedsAFault) {
 }
 
 TEST_F(CheckerTest, RetriedLockExplainsARefusalOnlyIfItWasQueued) {
+  faults.push_back({ToTime(5), ToTime(5)});
   AddLock(0, 10, 11).slot = 1;
   Operation& waiter = AddLock(1, 20, 1000, Status::kRetry);
   waiter.slot_count = 2;
@@ -255,6 +260,33 @@ TEST_F(CheckerTest, SessionAtAPublicAddressCanAlsoEndWithANodeThatHasReturned) {
   faults.push_back({ToTime(30'000), ToTime(30'000), {NodeId{1}}});
   EXPECT_THAT(GetViolatedRules(), ElementsAre("session_lost_without_fault"));
   faults.insert(faults.begin(), {ToTime(10), ToTime(10), {NodeId{1}}});
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+}
+
+TEST_F(CheckerTest, FailureEndsNoSessionThatAnswersAfterTheNodeHasStopped) {
+  AddOperation(0, 30, 31, {.kind = kFlush});
+  FailFirstNode(40);
+  faults[0].start_time = ToTime(10);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  faults[0].stop_time = ToTime(20);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("session_lost_without_fault"));
+}
+
+TEST_F(CheckerTest, PlannedStopEndsOnlySmbSessions) {
+  FailFirstNode(10);
+  faults[0].smb_nodes = std::exchange(faults[0].nodes, {});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("session_lost_without_fault"));
+  GetConnection(0).protocol = Protocol::kSmb;
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+}
+
+TEST_F(CheckerTest, OnlyFaultsOfItsOwnNodeExtendARequestsDeadline) {
+  AddOperation(0, 10, 20'000, {.kind = kOpen, .object = kFile});
+  faults.push_back({.end_time = ToTime(60'000), .blocked_files = {"counter/0"}});
+  faults.push_back({ToTime(10), ToTime(1000), {NodeId{0}}});
+  faults.push_back({ToTime(10'000), ToTime(10'000), {NodeId{1}}});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_release"));
+  faults.back().nodes = {NodeId{0}};
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
 }
 
@@ -430,6 +462,8 @@ TEST_F(CheckerTest, StorageErrorNeedsStorageFault) {
   EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
   faults.push_back({.end_time = ToTime(20), .causes_storage_errors = true});
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  faults.back().storage_nodes = {NodeId{3}};
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
 }
 
 TEST_F(CheckerTest, ShareIsRefusedOnlyWhileItIsUnmounted) {
@@ -437,7 +471,10 @@ TEST_F(CheckerTest, ShareIsRefusedOnlyWhileItIsUnmounted) {
   faults.push_back({.end_time = ToTime(20), .causes_storage_errors = true});
   EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
   faults.back().unmounts_share = true;
+  faults.back().storage_nodes = {NodeId{0}};
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  faults.back().storage_nodes = {NodeId{1}};
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
 }
 
 TEST_F(CheckerTest, LaterStorageErrorNeedsAWriteThatWasUnsyncedDuringTheFault) {
@@ -584,11 +621,14 @@ TEST_F(CheckerTest, SessionThatOutlivesAnUnansweredForcedCloseKeepsItsLocks) {
   AddLock(0, 10, 11);
   AddOperation(2, 20, 21, {.kind = kForceClose, .target_index = 0}, Status::kSessionLost);
   faults.push_back({ToTime(20), ToTime(20), {NodeId{2}}});
-  AddLock(1, 20'000, 20'001, Status::kLockNotGranted);
+  Operation& lock = AddLock(1, 20'000, 20'001, Status::kLockNotGranted);
   AddOperation(0, 30'000, 30'001, {.kind = kFlush});
-  AddOperation(1, 30'010, 30'011, {.kind = kForceClose, .target_index = 0});
   AddOperation(0, 30'020, 30'021, {.kind = kFlush}, Status::kSessionLost);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("session_lost_without_fault"));
+  AddOperation(1, 30'010, 30'011, {.kind = kForceClose, .target_index = 0});
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  lock.status = Status::kSuccess;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("conflicting_grants"));
 }
 
 TEST_F(CheckerTest, UnconfirmedForcedCloseReleasesALostSessionWithinFifteenSeconds) {

@@ -13,6 +13,12 @@ namespace {
 // An eviction that was decided as a fault ended takes effect within one lease.
 constexpr Duration kReactionTime = 3500ms;
 
+std::set<NodeId> ParseNodeIds(const boost::json::value& value) {
+  std::set<NodeId> ids;
+  for (const auto& id : value.as_array()) ids.insert(NodeId{id.to_number<uint16_t>()});
+  return ids;
+}
+
 Fault ParseFault(const std::string& line) {
   const boost::json::object fields = boost::json::parse(line).as_object();
   Fault fault{.start_time = Time::max(), .end_time = Time::min()};
@@ -21,8 +27,14 @@ Fault ParseFault(const std::string& line) {
       fault.start_time = Time(Duration(value.as_int64()));
     } else if (key == "end_ns") {
       fault.end_time = Time(Duration(value.as_int64()));
+    } else if (key == "stop_ns") {
+      fault.stop_time = Time(Duration(value.as_int64()));
     } else if (key == "nodes") {
-      for (const auto& id : value.as_array()) fault.nodes.insert(NodeId{id.to_number<uint16_t>()});
+      fault.nodes = ParseNodeIds(value);
+    } else if (key == "smb_nodes") {
+      fault.smb_nodes = ParseNodeIds(value);
+    } else if (key == "storage_nodes") {
+      fault.storage_nodes = ParseNodeIds(value);
     } else if (key == "clients") {
       for (const auto& name : value.as_array()) fault.clients.emplace(name.as_string());
     } else if (key == "delayed_clients") {
@@ -35,6 +47,8 @@ Fault ParseFault(const std::string& line) {
       fault.causes_storage_errors = value.as_bool();
     } else if (key == "unmounts_share") {
       fault.unmounts_share = value.as_bool();
+    } else if (key == "is_recovery") {
+      fault.is_recovery = value.as_bool();
     } else if (key == "resets_times") {
       fault.resets_times = value.as_bool();
     } else if (key != "name") {
@@ -49,6 +63,12 @@ Fault ParseFault(const std::string& line) {
 
 bool Fault::AffectsInterval(Time start, Time end) const {
   return start_time <= end && start <= end_time + kReactionTime;
+}
+
+bool Fault::AffectsStorage(const Operation& connection, NodeId node) const {
+  const bool is_node_unknown =
+      connection.can_move && (connection.protocol == Protocol::kSmb || !connection.IsSuccessful());
+  return storage_nodes.empty() || is_node_unknown || storage_nodes.contains(node);
 }
 
 Result<FaultSchedule, std::string> ReadFaultSchedule(const std::filesystem::path& path) {
@@ -74,10 +94,24 @@ bool MayHaveNodeFailure(const FaultSchedule& faults, Time start, Time end) {
   });
 }
 
-bool MayHaveStorageError(const FaultSchedule& faults, Time start, Time end) {
+bool MayHaveStorageError(const FaultSchedule& faults, const Operation& connection, NodeId node,
+                         Time start, Time end) {
   return std::ranges::any_of(faults, [&](const Fault& fault) {
-    return fault.causes_storage_errors && fault.AffectsInterval(start, end);
+    return fault.causes_storage_errors && fault.AffectsInterval(start, end) &&
+           fault.AffectsStorage(connection, node);
   });
+}
+
+Time GetUnlinkDeadline(const FaultSchedule& faults, Time failure_time) {
+  Time deadline = failure_time;
+  for (const Fault& fault : faults) {
+    if (fault.is_recovery) continue;
+    // Any fault can delay the repetition, but only a storage error can make it necessary.
+    if ((fault.causes_storage_errors || deadline > failure_time) && fault.start_time <= deadline) {
+      deadline = std::max(deadline, fault.end_time + kReactionTime);
+    }
+  }
+  return deadline;
 }
 
 Time GetDeadline(const FaultSchedule& faults, Time start_time, const std::string& process_name) {

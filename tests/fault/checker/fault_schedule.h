@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "base/time.h"
+#include "fault/history/operation.h"
 
 namespace godwit::fault {
 
@@ -18,6 +19,8 @@ inline constexpr Duration kReleaseTimeout = 15s;
 struct Fault {
   // Whether the fault, or the cluster's reaction to it, overlaps the interval.
   bool AffectsInterval(Time start, Time end) const;
+  // Whether it affects the storage of `node`, which has answered the session of `connection`.
+  bool AffectsStorage(const Operation& connection, NodeId node) const;
 
   Time start_time;
   Time end_time;
@@ -29,6 +32,10 @@ struct Fault {
   bool unmounts_share = false;
   std::set<std::string> blocked_files;
   std::set<std::string> delayed_clients;
+  std::set<NodeId> smb_nodes;
+  std::set<NodeId> storage_nodes;
+  Time stop_time = kNever;
+  bool is_recovery = false;
 };
 
 // Sorted by start time.
@@ -39,7 +46,12 @@ Result<FaultSchedule, std::string> ReadFaultSchedule(const std::filesystem::path
 // Whether a fault that may end a node's sessions affects the interval.
 bool MayHaveNodeFailure(const FaultSchedule& faults, Time start, Time end);
 
-bool MayHaveStorageError(const FaultSchedule& faults, Time start, Time end);
+// `connection` and `node` are as in Fault::AffectsStorage.
+bool MayHaveStorageError(const FaultSchedule& faults, const Operation& connection, NodeId node,
+                         Time start, Time end);
+
+// Returns the time by which a node has repeated an unlink that failed at `failure_time`.
+Time GetUnlinkDeadline(const FaultSchedule& faults, Time failure_time);
 
 // Returns start_time + kReleaseTimeout. The timeout restarts at the end of each fault that
 // interrupts it, and has `extends_deadlines` or has `process_name` in `delayed_clients`.

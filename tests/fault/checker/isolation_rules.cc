@@ -7,32 +7,41 @@ namespace {
 
 constexpr Duration kMaxUnrelatedLatency = 500ms;
 
-// Whether no fault has touched the request's client, its session's node or its file.
-bool IsRequestSpared(const CheckContext& context, OperationIndex index) {
+// Whether `fault` has touched the request's client or its session's node.
+bool IsOwnFault(const CheckContext& context, OperationIndex index, const Fault& fault) {
   const Operation& operation = context.history.operations[index];
-  if (operation.kind == OperationKind::kConnect) return false;
+  if (!fault.AffectsInterval(operation.first_send_time, operation.receive_time)) return false;
   const Operation& connection = context.history.operations[operation.connect_index];
-  const auto may_fail_node = [&](const Fault& fault, NodeId node) {
+  const auto may_fail_node = [&](NodeId node) {
     return MayFailSessionNode(context.faults, fault, connection, node);
   };
-  return std::ranges::none_of(context.faults, [&](const Fault& fault) {
-    if (!fault.AffectsInterval(operation.first_send_time, operation.receive_time)) return false;
-    // The library may repeat a commit in a new session, on any node.
-    const bool has_unknown_node = connection.can_move && !ProvesSessionExists(operation);
-    return may_fail_node(fault, connection.node) || may_fail_node(fault, operation.node) ||
-           (has_unknown_node && !fault.nodes.empty()) ||
-           fault.clients.contains(context.history.GetProcessName(index)) ||
-           fault.blocked_files.contains(FormatObject(operation.object));
-  });
+  if (fault.clients.contains(context.history.GetProcessName(index))) return true;
+  // A session that outlives a stopped process was not on it.
+  if (ProvesSessionExists(operation))
+    return fault.stop_time == kNever && may_fail_node(operation.node);
+  // The library may repeat a commit in a new session, on any node.
+  return may_fail_node(connection.node) || may_fail_node(operation.node) ||
+         (connection.can_move && !fault.nodes.empty());
 }
 
 }  // namespace
 
-bool IsSparedRequestLate(const CheckContext& context, OperationIndex index, Time time) {
-  const Time start = context.history.operations[index].first_send_time;
-  return time > start + kReleaseTimeout &&
-         time > GetDeadline(context.faults, start, context.history.GetProcessName(index)) &&
-         IsRequestSpared(context, index);
+bool IsOwnDeadlineMissed(const CheckContext& context, OperationIndex index, Time time) {
+  const Operation& operation = context.history.operations[index];
+  const Time start = operation.first_send_time;
+  if (time <= start + kReleaseTimeout || operation.kind == OperationKind::kConnect) return false;
+  const std::string& process_name = context.history.GetProcessName(index);
+  Time deadline = GetDeadline(context.faults, start, process_name);
+  for (const Fault& fault : context.faults) {
+    if (fault.start_time > deadline) break;
+    if (fault.clients.contains(process_name)) return false;
+    if (MustWaitForEndOfFault(context.history, operation, fault)) {
+      deadline = std::max(deadline, GetDeadline(context.faults, fault.end_time, process_name));
+    } else if (IsOwnFault(context, index, fault)) {
+      deadline = std::max(deadline, GetDeadline(context.faults, fault.start_time, process_name));
+    }
+  }
+  return time > deadline;
 }
 
 void CheckIsolation(const CheckContext& context) {
@@ -40,11 +49,13 @@ void CheckIsolation(const CheckContext& context) {
     const Operation& operation = context.history.operations[index];
     const Time start = operation.first_send_time;
     const Time end = operation.receive_time;
-    if (operation.is_unrelated && end > start + kMaxUnrelatedLatency &&
-        MayHaveNodeFailure(context.faults, start, end) && IsRequestSpared(context, index)) {
+    const auto is_own_fault = [&](const Fault& fault) { return IsOwnFault(context, index, fault); };
+    if (operation.is_unrelated && operation.kind != OperationKind::kConnect &&
+        end > start + kMaxUnrelatedLatency && MayHaveNodeFailure(context.faults, start, end) &&
+        std::ranges::none_of(context.faults, is_own_fault)) {
       context.report.AddViolation("unrelated_request_delayed", operation);
     }
-    if (operation.queue_time == kNever && IsSparedRequestLate(context, index, end) &&
+    if (operation.queue_time == kNever && IsOwnDeadlineMissed(context, index, end) &&
         !IsAnswerLate(context, index)) {
       context.report.AddViolation("late_release", operation);
     }

@@ -1,6 +1,7 @@
 #include "fault/checker/lifetimes.h"
 
 #include <algorithm>
+#include <optional>
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
@@ -11,7 +12,7 @@ struct SessionSummary {
   const Operation* last_answered = nullptr;
   const Operation* last_sent = nullptr;
   const Operation* connection = nullptr;
-  Time forced_close_time = kNever;  // When an administrator first asked to end it.
+  std::vector<Time> forced_close_times;  // When the requests that may have ended it were sent.
 };
 
 void LimitBounds(EndBounds& bounds, const EndBounds& limit) {
@@ -26,8 +27,11 @@ EndBounds GetSessionEnd(const SessionSummary& session, const std::string& proces
   if (answered.kind == OperationKind::kLogOff) return {answered.send_time, answered.receive_time};
 
   const Time loss_time = last.status == Status::kSessionLost ? last.receive_time : kNever;
-  const bool was_force_closed = session.forced_close_time < loss_time;
-  if (!was_force_closed) ++report.lost_session_count;
+  std::optional<Time> close_time;
+  for (const Time time : session.forced_close_times) {
+    if (time < loss_time && time > close_time) close_time = time;
+  }
+  if (!close_time) ++report.lost_session_count;
   EndBounds end;
   for (const Fault& fault : faults) {
     const bool is_client_failure = fault.clients.contains(process_name);
@@ -36,6 +40,7 @@ EndBounds GetSessionEnd(const SessionSummary& session, const std::string& proces
       continue;
     }
     if (!fault.AffectsInterval(answered.send_time, loss_time)) continue;
+    if (answered.send_time > fault.stop_time) continue;
     end.earliest = std::min(end.earliest, std::max(fault.start_time, answered.send_time));
     end.latest = std::max(end.earliest, GetDeadline(faults, fault.start_time, process_name));
     if (is_client_failure) break;
@@ -44,10 +49,8 @@ EndBounds GetSessionEnd(const SessionSummary& session, const std::string& proces
     LimitBounds(end, {last.send_time, GetDeadline(faults, last.send_time, process_name)});
   }
   // The session may have survived the faults until its forced close.
-  if (was_force_closed) {
-    // A forced close without an answer may have had no effect.
-    const Time close_time = std::max(session.forced_close_time, answered.send_time);
-    const Time deadline = GetDeadline(faults, close_time, process_name);
+  if (close_time) {
+    const Time deadline = GetDeadline(faults, *close_time, process_name);
     return {end.earliest, end.latest == kNever ? deadline : std::max(end.latest, deadline)};
   }
   if (end.earliest != kNever) return end;
@@ -79,11 +82,6 @@ std::vector<EndBounds> ComputeEndBounds(const History& history, const FaultSched
     session.last_sent = &operation;
     session.connection = &operations[operation.connect_index];
     if (ProvesSessionExists(operation)) session.last_answered = &operation;
-    if (MayHaveForcedClose(operation, history, faults)) {
-      LimitBounds(
-          bounds[operation.target_index],
-          {operation.send_time, operation.IsSuccessful() ? operation.receive_time : kNever});
-    }
     if (!operation.MayHaveEffect()) continue;
     if (operation.kind == OperationKind::kClose) {
       LimitBounds(bounds[operation.open_index], GetReleaseBounds(operation));
@@ -91,9 +89,21 @@ std::vector<EndBounds> ComputeEndBounds(const History& history, const FaultSched
       LimitBounds(bounds[operation.lock_index], GetReleaseBounds(operation));
     }
   }
-  for (auto& [index, session] : sessions) {
+  for (const Operation& close : operations) {
+    if (!MayHaveForcedClose(close, history, faults)) continue;
+    const OperationIndex target = close.target_index;
+    if (const auto session = sessions.find(target); session != sessions.end()) {
+      // An unconfirmed close has had no effect if the session outlives its deadline.
+      const Operation* answered = session->second.last_answered;
+      const Time deadline = GetDeadline(faults, close.send_time, history.GetProcessName(target));
+      if (!close.IsSuccessful() && answered != nullptr && answered->send_time > deadline) continue;
+      session->second.forced_close_times.push_back(close.send_time);
+    }
+    LimitBounds(bounds[target],
+                {close.send_time, close.IsSuccessful() ? close.receive_time : kNever});
+  }
+  for (const auto& [index, session] : sessions) {
     if (session.last_answered == nullptr) continue;
-    session.forced_close_time = bounds[index].earliest;
     LimitBounds(bounds[index],
                 GetSessionEnd(session, history.GetProcessName(index), faults, report));
   }
@@ -120,9 +130,11 @@ bool ProvesSessionExists(const Operation& operation) {
 
 bool MayFailSessionNode(const FaultSchedule& faults, const Fault& fault,
                         const Operation& connection, NodeId node) {
-  if (!connection.can_move) return fault.nodes.contains(node);
+  const bool is_smb = connection.protocol == Protocol::kSmb;
+  if (!connection.can_move)
+    return fault.nodes.contains(node) || (is_smb && fault.smb_nodes.contains(node));
   // SMB does not tell a client which node has a public address.
-  if (connection.protocol == Protocol::kSmb) return !fault.nodes.empty();
+  if (is_smb) return !fault.nodes.empty() || !fault.smb_nodes.empty();
   // Failback moves a session to a node that has returned, possibly before its client notices.
   const auto has_returned = [&](NodeId destination) {
     return std::ranges::any_of(faults, [&](const Fault& earlier) {

@@ -197,7 +197,7 @@ class LockChecker {
   void CheckReleaseTime(OperationIndex index) {
     const Operation& lock = operations_[index];
     const Time end = std::min(lock.receive_time, context_.end_bounds[index].earliest);
-    if (!IsSparedRequestLate(context_, index, end) ||
+    if (!IsOwnDeadlineMissed(context_, index, end) ||
         possible_grants_.FindConflict(index, end, end - kMaxGrantDelay) != nullptr) {
       return;
     }

@@ -62,13 +62,16 @@ std::map<Object, std::vector<DirtyInterval>> FindDirtyIntervals(const History& h
 }  // namespace
 
 LostWriteRules::LostWriteRules(const CheckContext& context) : context_(context) {
-  if (!MayHaveStorageError(context.faults, Time(), kNever)) return;
+  if (std::ranges::none_of(context.faults, &Fault::causes_storage_errors)) return;
   for (const auto& [object, intervals] : FindDirtyIntervals(context.history)) {
     // The storage can report a write that it has lost until that write is synced. The report then
     // fails every handle of the file that has unsynced writes.
     Interval reports{kNever, Time()};
     for (const DirtyInterval& interval : intervals) {
-      if (!MayHaveStorageError(context.faults, interval.start, interval.end)) continue;
+      const Operation& open = context.history.operations[interval.open_index];
+      const Operation& connection = context.history.operations[open.connect_index];
+      if (!MayHaveStorageError(context.faults, connection, open.node, interval.start, interval.end))
+        continue;
       reports = {std::min(reports.start, interval.start), std::max(reports.end, interval.end)};
     }
     for (const DirtyInterval& interval : intervals) {

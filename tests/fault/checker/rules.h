@@ -22,12 +22,15 @@ void CheckAnswers(const CheckContext& context);
 // fault.
 bool IsAnswerLate(const CheckContext& context, OperationIndex index);
 
+// Whether the request cannot be answered until `fault` has ended.
+bool MustWaitForEndOfFault(const History& history, const Operation& operation, const Fault& fault);
+
 // Another node's failure delays no unrelated request, and extends no deadline.
 void CheckIsolation(const CheckContext& context);
 
-// Whether the request was pending at `time`, more than kReleaseTimeout after its transmission,
-// although no fault has touched its client, its session's node or its file.
-bool IsSparedRequestLate(const CheckContext& context, OperationIndex index, Time time);
+// Whether the request was pending at `time`, more than kReleaseTimeout after its transmission and
+// after each fault of its own node. Other nodes' faults do not count.
+bool IsOwnDeadlineMissed(const CheckContext& context, OperationIndex index, Time time);
 
 // A handle or session ends with its forced close, and a handle is not closed without one.
 void CheckForcedCloses(const CheckContext& context);

@@ -47,7 +47,8 @@ std::vector<const EntryState*> ResolveEntry(EntryIndex entry, std::span<const Tr
   return entries;
 }
 
-// Each field is checked by itself, because one change can update them at different moments.
+// The size and the time must be those of one file. They can be from different states, because one
+// change can update them at different moments.
 const char* CheckEntry(EntryIndex entry, const EntryInfo& info, bool has_letter_case,
                        std::span<const TreeState> states) {
   const std::vector<const EntryState*> entries = ResolveEntry(entry, states);
@@ -57,14 +58,18 @@ const char* CheckEntry(EntryIndex entry, const EntryInfo& info, bool has_letter_
   };
   if (std::ranges::none_of(entries, has_name)) return "stale_name";
   if (!info.is_present) return nullptr;
-  bool has_size = false;
-  bool has_time = false;
+  std::set<OperationIndex> files_with_size;
+  std::set<OperationIndex> files_with_time;
+  bool may_be_one_file = false;
   for (const auto& [state, location] : FollowRenames(entries, states)) {
-    has_size |= MayEqual((*state)[location].file.size, info.size);
-    has_time |= MayHaveTime((*state)[location].file, info.time);
+    const EntryState& link = (*state)[location];
+    if (MayEqual(link.file.size, info.size)) files_with_size.insert(link.identity);
+    if (MayHaveTime(link.file, info.time)) files_with_time.insert(link.identity);
+    may_be_one_file |= link.may_be_other_file || (files_with_size.contains(link.identity) &&
+                                                  files_with_time.contains(link.identity));
   }
-  if (!has_size) return "stale_size";
-  return has_time ? nullptr : "stale_time";
+  if (files_with_size.empty()) return "stale_size";
+  return may_be_one_file && !files_with_time.empty() ? nullptr : "stale_time";
 }
 
 }  // namespace

@@ -118,6 +118,7 @@ Status DeleteEntry(const TreeChange& change, TreeState& tree) {
 
 void MergeEntry(EntryState& entry, const EntryState& other) {
   entry.removal_deadline = std::max(entry.removal_deadline, other.removal_deadline);
+  entry.may_be_other_file |= other.may_be_other_file || other.identity != entry.identity;
   MergeField(entry.is_uppercase, other.is_uppercase);
   MergeFile(entry.file, other.file);
 }

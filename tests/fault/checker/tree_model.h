@@ -26,6 +26,7 @@ struct EntryState {
   bool IsPresent() const { return identity != kNoOperation; }
 
   OperationIndex identity = kNoOperation;  // The kOpen that created the file or directory.
+  bool may_be_other_file = false;          // States with different identities were merged.
   std::optional<bool> is_uppercase;
   // Set for a deleted name, which remains until its last handle closes: at the latest at this time.
   std::optional<Time> removal_deadline;

@@ -188,8 +188,11 @@ class TreeChecker {
     if (operation.kind != kDelete || !operation.IsSuccessful()) return change;
     const auto last = all_handles_.FindGreater(handle.end_time, Time::min(), kNoOperation);
     change.removal_deadline = handles_.at(*last).end_time;
-    if (handle.has_storage_error || handles_.at(*last).has_storage_error)
-      change.removal_deadline += std::min(kUnlinkRetryTimeout, kNever - change.removal_deadline);
+    if (handle.has_storage_error || handles_.at(*last).has_storage_error) {
+      const Time close_time = change.removal_deadline;
+      const Duration delay = faults_.get_unlink_deadline(operation, close_time) - close_time;
+      change.removal_deadline += std::clamp(delay, Duration::zero(), kUnlinkRetryTimeout);
+    }
     return change;
   }
 

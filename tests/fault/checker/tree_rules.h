@@ -14,6 +14,9 @@ struct TreeFaults {
   absl::FunctionRef<Time(const Operation&)> get_release_time;
   // Returns whether the storage can have reset a file's time to that of its last write.
   absl::FunctionRef<bool(Time start, Time end)> may_reset_times;
+  // Returns the time by which the name of `deletion` was unlinked, if its last close reported a
+  // storage error at `close_time`.
+  absl::FunctionRef<Time(const Operation& deletion, Time close_time)> get_unlink_deadline;
 };
 
 // Checks the names, sizes, times and data of one kTree. `indices` are all operations on it.

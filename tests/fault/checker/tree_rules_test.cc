@@ -58,7 +58,8 @@ class TreeRulesTest : public testing::Test {
     Report report;
     CheckTree(
         operations_, indices,
-        {[](const Operation&) { return Time(1s); }, [this](Time, Time) { return may_reset_times; }},
+        {[](const Operation&) { return Time(1s); }, [this](Time, Time) { return may_reset_times; },
+         [this](const Operation&, Time) { return unlink_deadline; }},
         report);
     std::vector<std::string_view> rules;
     rules.reserve(report.violations.size());
@@ -67,6 +68,7 @@ class TreeRulesTest : public testing::Test {
   }
 
   bool may_reset_times = false;
+  Time unlink_deadline = kNever;
 
  private:
   std::vector<Operation> operations_;
@@ -208,6 +210,26 @@ TEST_F(TreeRulesTest, FailedUnlinkDelaysADeletionButDoesNotUndoIt) {
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
   stat.send_time = stat.receive_time = Time(16s);
   EXPECT_THAT(GetViolatedRules(), ElementsAre("stale_name"));
+  stat.send_time = stat.receive_time = Time(2s);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  unlink_deadline = Time(1s);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("stale_name"));
+}
+
+TEST_F(TreeRulesTest, StatDuringAReplacementShowsTheSizeAndTimeOfOneFile) {
+  AddChange({.kind = kWrite, .slot = 1, .tree = {.entry = kSecond}});
+  AddOpen(kFirst);
+  AddRequest({.kind = kSetTime, .tree = {.entry = kFirst, .time = 7}});
+  const Operation& rename = AddRequest(
+      {.kind = kRename, .tree = {.entry = kFirst, .new_entry = kSecond, .can_replace = true}});
+  AddRequest({.kind = kClose});
+  Operation& stat = AddStat(kSecond, {.size = 24});
+  stat.send_time = rename.send_time;
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  stat.infos[0].time = 7;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("stale_time"));
+  stat.infos[0].size = 0;
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
 }
 
 TEST_F(TreeRulesTest, UnansweredRenameDoesNotLeaveBothNames) {

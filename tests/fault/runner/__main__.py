@@ -15,7 +15,7 @@ from pathlib import Path
 from . import scenarios  # noqa: F401 (registers the scenarios)
 from .network import can_create_namespaces
 from .programs import ScenarioFailure
-from .scenario import SCENARIOS, SKIP_PREFIX, UNMET_PREFIX, run_scenario
+from .scenario import SCENARIOS, SKIP_PREFIX, UNMET_PREFIX
 
 
 def parse_arguments():
@@ -55,7 +55,7 @@ def run_in_new_directory(arguments, name):
     directory = Path(tempfile.mkdtemp(prefix=f"godwit-{name}-", dir=arguments.dir)).resolve()
     start_time = time.monotonic()
     try:
-        summary, problems = run_scenario(SCENARIOS[name], directory, arguments.seed, arguments.set)
+        summary, problems = SCENARIOS[name].run_check(directory, arguments.seed, arguments.set)
     except ScenarioFailure as failure:
         summary, problems = "", [str(failure)]
     return f"{name} ({time.monotonic() - start_time:.0f} s) {summary}", problems, directory
@@ -91,7 +91,7 @@ def main():
     selection = select_scenarios(arguments)
     if arguments.list:
         for scenario in selection:
-            print(f"{scenario.name:32}{scenario.inject_faults.__doc__.splitlines()[0]}")
+            print(f"{scenario.name:32}{scenario.description}")
         return
     if not can_create_namespaces() or not os.access("/dev/fuse", os.W_OK):
         for scenario in selection:

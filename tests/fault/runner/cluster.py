@@ -66,6 +66,11 @@ class Node:
         """Returns None while no process runs."""
         return self._process.pid if self._process and self._process.returncode is None else None
 
+    def get_stop_time(self, start_ns):
+        """Returns the time of the last exit if that follows `start_ns`, and otherwise now."""
+        exit_times = (time_ns for time_ns, _ in self.exits if time_ns > start_ns)
+        return max(exit_times, default=read_boot_clock())
+
     def send_signal(self, signal_number):
         if signal_number == signal.SIGTERM:
             self._terminated_process = self._process

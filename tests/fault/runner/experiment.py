@@ -19,13 +19,14 @@ MAX_EXIT_DELAY_NS = 6 * 10**9
 
 
 class Experiment:
-    def __init__(self, cluster, load, network, fault_path, seed):
+    def __init__(self, cluster, load, network, fault_path, seed, fence_delay):
         self.cluster = cluster
         self.nodes = cluster.nodes
         self.load = load
         self.network = network
         self.random = random.Random(seed)
         self._faults = []
+        self._max_exit_delay_ns = MAX_EXIT_DELAY_NS + fence_delay * 10**9
         self._fault_path = fault_path
         fault_path.touch()
 
@@ -41,7 +42,7 @@ class Experiment:
             fault["resets_times"] = True
         fault["clients"] = [client.name for client in clients]
         try:
-            yield
+            yield fault
         finally:
             fault["nodes"] = [node.id for node in nodes]
             fault["end_ns"] = read_boot_clock()
@@ -54,7 +55,7 @@ class Experiment:
         def is_expected(node, time_ns, code):
             return code in self.cluster.storage.expected_exit_codes and any(
                 node.id in fault["nodes"]
-                and fault["start_ns"] <= time_ns <= fault["end_ns"] + MAX_EXIT_DELAY_NS
+                and fault["start_ns"] <= time_ns <= fault["end_ns"] + self._max_exit_delay_ns
                 for fault in self._faults
             )
 
@@ -68,11 +69,12 @@ class Experiment:
     @contextlib.contextmanager
     def fail_nodes(self, name, nodes):
         """The block makes `nodes` fail. They restart only after they were declared dead."""
-        with self.record_fault(name, nodes), contextlib.ExitStack() as stack:
+        with self.record_fault(name, nodes) as fault, contextlib.ExitStack() as stack:
             for node in nodes:
                 stack.enter_context(node.suspend_restarts())
             yield
             self.wait_until_declared_dead(nodes)
+            fault["stop_ns"] = max(node.get_stop_time(fault["start_ns"]) for node in nodes)
 
     def kill_nodes(self, *nodes):
         with self.fail_nodes("kill", nodes):

@@ -8,19 +8,19 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from fence_agent import SLOW_FENCE_DELAY
+
 from .cluster import Cluster
 from .experiment import Experiment
 from .load import STOP_TIMEOUT, Load, LoadSize
 from .network import LoopbackNetwork, NamespaceNetwork
 from .programs import PROGRAM_DIRECTORY, ScenarioFailure, run_command
+from .recoveries import record_recoveries
 from .storage import LocalStorage
 
 FENCE_AGENT = Path(__file__).resolve().parents[1] / "fence_agent.py"
 UNMET_PREFIX = "unmet: "
 SKIP_PREFIX = "the storage stopped answering: "
-
-# What a storage that stops answering causes.
-LIVENESS_RULES = {"late_answer", "late_grant", "late_release"}
 
 # A history without these answers would satisfy the rules vacuously.
 FILE_ANSWERS = (
@@ -52,6 +52,13 @@ class Scenario:
     defect: str | None = None  # See daemon/defects.cmake.
     expected_rule: str | None = None  # The rule that must detect the defect.
 
+    @property
+    def description(self):
+        return self.inject_faults.__doc__.splitlines()[0]
+
+    def run_check(self, directory, seed, settings):
+        return run_scenario(self, directory, seed, settings)
+
 
 SCENARIOS = {}
 
@@ -80,7 +87,9 @@ def resolve_deadlock(experiment):
     """Restarts a storage that has deadlocked, and returns its evidence of that, or None."""
     deadlock = experiment.cluster.storage.find_deadlock()
     if deadlock:
-        with experiment.record_fault("deadlock", extends_deadlines=True, resets_times=True):
+        start_ns = experiment.cluster.storage.get_deadlock_start_time()
+        flags = {"start_ns": start_ns, "extends_deadlines": True, "resets_times": True}
+        with experiment.record_fault("deadlock", **flags):
             experiment.cluster.storage.restart_servers()
             experiment.cluster.wait_until_all_active()
     return deadlock
@@ -96,9 +105,11 @@ def record_history(scenario, directory, seed, settings):
     storage = scenario.storage(directory, network, scenario.node_count)
     cluster = Cluster(directory, network, storage, scenario.node_count, settings, scenario.defect)
     load = Load(directory, cluster.configuration_path, scenario.load_size, seed)
-    experiment = Experiment(cluster, load, network, directory / "faults.jsonl", seed)
+    fence_delay = SLOW_FENCE_DELAY if scenario.fencing == "slow" else 0
+    experiment = Experiment(cluster, load, network, directory / "faults.jsonl", seed, fence_delay)
     problems, deadlock = [], None
     with contextlib.ExitStack() as stack:
+        stack.enter_context(record_recoveries(cluster.nodes, directory / "faults.jsonl"))
         stack.callback(cluster.stop)
         stack.callback(load.stop, timeout=0)
         stack.callback(load.request_stop)
@@ -149,7 +160,7 @@ def run_scenario(scenario, directory, seed, settings):
     except ScenarioFailure as failure:
         return "", [*problems, str(failure)]
     violations = report["violations"]
-    if deadlock and not problems and violations.keys() <= LIVENESS_RULES:
+    if deadlock and not problems and not violations:
         return f"{SKIP_PREFIX}{deadlock}", []
     if deadlock:
         problems.append(deadlock)

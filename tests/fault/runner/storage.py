@@ -9,7 +9,7 @@ import time
 from ceph_storage import CEPHFS_AGENT, CephStorage
 from slow_storage import SlowStorage
 
-from .programs import run_command
+from .programs import read_boot_clock, run_command
 
 RECONNECTION_TIME = 10
 
@@ -46,6 +46,10 @@ class LocalStorage(contextlib.ExitStack):
     def find_deadlock(self):
         """Returns the storage's own evidence that it has stopped answering, or None."""
         return None
+
+    def get_deadlock_start_time(self):
+        """Returns when the oldest blocked request began, as `read_boot_clock` does."""
+        raise NotImplementedError
 
     def restart_servers(self):
         """Ends the deadlock that `find_deadlock` has reported."""
@@ -159,6 +163,11 @@ class CephFs(MountedStorage):
         self._network.restore_connectivity()
         time.sleep(RECONNECTION_TIME)
         return self.ceph.find_deadlock()
+
+    def get_deadlock_start_time(self):
+        now = read_boot_clock()
+        ages = [request["age"] for request in self.ceph.list_blocked_requests()]
+        return now - int(max(ages, default=0) * 10**9)
 
     def restart_servers(self):
         self.ceph.restart_mds()

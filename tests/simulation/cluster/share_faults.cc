@@ -1,5 +1,7 @@
 #include "simulation/cluster/share_faults.h"
 
+#include <absl/strings/ascii.h>
+
 #include "simulation/cluster/cluster.h"
 
 namespace godwit::simulation {
@@ -16,6 +18,21 @@ ShareFaults::ShareFaults(Cluster& cluster)
 }
 
 std::optional<FileFault> ShareFaults::DrawFault(const FileCall& call) {
+  const std::optional<FileFault> fault = DrawError(call);
+  const bool is_removal =
+      call.operation == FileOperation::kUnlink || call.operation == FileOperation::kRemoveDirectory;
+  if (is_removal && (!fault || fault->is_applied || fault->is_retransmitted))
+    removals_.emplace(absl::AsciiStrToLower(std::string(call.path)), simulation_.GetTime());
+  return fault;
+}
+
+Duration ShareFaults::FindRemovalTime(std::string_view path, Duration start) const {
+  const std::string key = absl::AsciiStrToLower(std::string(path));
+  const auto removal = removals_.lower_bound({key, start});
+  return removal != removals_.end() && removal->first == key ? removal->second : kNever;
+}
+
+std::optional<FileFault> ShareFaults::DrawError(const FileCall& call) {
   using enum FileOperation;
   if (types_.empty() || simulation_.GetTime() >= end_time_) return std::nullopt;
   // Lookups outnumber the other calls, and at the same rate would fail nearly every request.

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "simulation/simulation.h"
@@ -21,6 +23,10 @@ class ShareFaults {
 
   std::optional<FileFault> DrawFault(const FileCall& call);
 
+  // Returns the first time from `start` at which a removal of `path`, in any letter case, took
+  // effect, or kNever.
+  Duration FindRemovalTime(std::string_view path, Duration start) const;
+
   // `counter` must have static storage duration.
   void RecordError(std::string_view counter, NodeId node);
   bool HasErrorSince(Duration time) const { return last_error_time_ >= time; }
@@ -33,6 +39,7 @@ class ShareFaults {
     kFailedWriteback  // The same at a later moment, which only one sync or close reports.
   };
 
+  std::optional<FileFault> DrawError(const FileCall& call);
   void ScheduleWritebackFailure(const FileCall& write);
 
   Cluster& cluster_;
@@ -42,6 +49,7 @@ class ShareFaults {
   double probability_ = 0;
   Duration end_time_{};
   Duration last_error_time_ = Duration::min();
+  std::set<std::pair<std::string, Duration>> removals_;  // With paths in lowercase.
 };
 
 }  // namespace godwit::simulation

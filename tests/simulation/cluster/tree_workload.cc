@@ -76,7 +76,12 @@ class TreeWorkload final : public Workload {
       return Time(session_histories_.at(operation.connect_index)->release_time);
     };
     const auto may_reset_times = [](Time, Time) { return false; };
-    const fault::TreeFaults faults{get_release_time, may_reset_times};
+    const auto get_unlink_deadline = [this](const fault::Operation& deletion, Time /*close_time*/) {
+      return Time(cluster_.GetShareFaults().FindRemovalTime(
+          GetStoragePath(data_set_.GetRequestPath(deletion)),
+          deletion.send_time.time_since_epoch()));
+    };
+    const fault::TreeFaults faults{get_release_time, may_reset_times, get_unlink_deadline};
     fault::Report report;
     for (const auto& [tree, indices] : trees) {
       fault::CheckTree(operations, indices, faults, report);

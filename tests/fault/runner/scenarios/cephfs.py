@@ -61,7 +61,8 @@ def fence_live_node(experiment):
     """A live node is fenced without an eviction, and its clients still reach it."""
     for node, is_cut_off in zip(experiment.iterate_targets(), (True, False), strict=True):
         others = exclude_nodes(experiment, [node])
-        with experiment.record_fault("fence", [node], causes_storage_errors=True):
+        flags = {"causes_storage_errors": True, "storage_nodes": [node.id]}
+        with experiment.record_fault("fence", [node], **flags):
             if is_cut_off:
                 block_directions(experiment, ([node], others), (others, [node]))
             experiment.cluster.storage.evict_client(node.id)

@@ -22,6 +22,17 @@ def drain_nodes(experiment):
         experiment.cluster.run_cli(observer, "node", "enable", node.id)
 
 
+@register_scenario("drain-smb")
+def drain_nodes_with_smb_sessions(experiment):
+    """A node is drained by force, which moves its native sessions and closes its SMB sessions."""
+    for node in experiment.iterate_targets():
+        observer = experiment.choose_node(node)
+        with experiment.record_fault("forced drain", smb_nodes=[node.id]):
+            experiment.cluster.run_cli(observer, "node", "drain", node.id, "--force")
+        time.sleep(1)
+        experiment.cluster.run_cli(observer, "node", "enable", node.id)
+
+
 @register_scenario("rolling-restart", load_size=NATIVE_LOAD)
 def terminate_nodes(experiment):
     """Each node in turn gets SIGTERM and restarts, which must cost no session."""
@@ -34,7 +45,7 @@ def terminate_nodes(experiment):
 def terminate_nodes_with_smb_sessions(experiment):
     """Each node in turn gets SIGTERM, moves its native sessions and closes its SMB sessions."""
     for node in experiment.nodes:
-        with experiment.record_fault("SIGTERM", [node]):
+        with experiment.record_fault("SIGTERM", smb_nodes=[node.id]):
             terminate_node(node)
         experiment.wait_until_settled()
 
@@ -47,14 +58,17 @@ def terminate_node(node):
 
 def kill_during_drain(experiment, source, target, step):
     observer = experiment.choose_node(source, target)
-    with experiment.record_fault("handover", [source]), experiment.fail_nodes(step, [target]):
+    options = ["--force"] if experiment.load.size.smb_session_count else []
+    drain = experiment.record_fault("drain", smb_nodes=[source.id])
+    with drain, experiment.fail_nodes(step, [target]):
         target.control.signal_at_event(signal.SIGKILL, f"handover.{step}")
-        experiment.cluster.run_cli(observer, "node", "drain", source.id, check=False)
+        experiment.cluster.run_cli(observer, "node", "drain", source.id, *options, check=False)
         wait_for_event(target)
     experiment.cluster.run_cli(observer, "node", "enable", source.id)
     experiment.wait_until_settled()
 
 
+@register_scenario("handover-source-killed-smb")
 @register_scenario("handover-source-killed", load_size=NATIVE_LOAD)
 def kill_handover_source(experiment):
     """A draining node is killed in each step of the handover."""
@@ -63,6 +77,7 @@ def kill_handover_source(experiment):
         kill_during_drain(experiment, source, source, step)
 
 
+@register_scenario("handover-destination-killed-smb")
 @register_scenario("handover-destination-killed", load_size=NATIVE_LOAD)
 def kill_handover_destination(experiment):
     """A node that receives sessions is killed in each step of the handover."""

@@ -49,7 +49,8 @@ def unmount_share(experiment):
     """A host loses the share's mount, which costs no session, and then restarts without it."""
     storage = experiment.cluster.storage
     for node, is_restarted in zip(experiment.iterate_targets(), (False, True), strict=True):
-        with experiment.record_fault("unmount", causes_storage_errors=True, unmounts_share=True):
+        flags = {"causes_storage_errors": True, "unmounts_share": True, "storage_nodes": [node.id]}
+        with experiment.record_fault("unmount", **flags):
             storage.unmount_share(node)
             if is_restarted:
                 experiment.kill_nodes(node)

@@ -1,0 +1,71 @@
+"""Runs of tests/promises, whose load has leases, durable handles, streams and lists of ranges."""
+
+import dataclasses
+import os
+import re
+import sys
+
+from ..programs import PROGRAM_DIRECTORY, REPOSITORY_DIRECTORY, run_command
+from ..scenario import SCENARIOS
+
+# Without these counts of its report, a run would satisfy the rules vacuously.
+STREAM_COUNTS = (
+    "lock_conflict pairs checked",
+    "locks of several ranges",
+    "register reads checked",
+    "share_mode_conflict pairs checked",
+)
+FILE_COUNTS = (*STREAM_COUNTS, "lease states checked", "reconnections SUCCESS")
+
+
+@dataclasses.dataclass(frozen=True)
+class PromiseScenario:
+    """Has the members of Scenario that the runner's main module uses."""
+
+    name: str
+    description: str
+    arguments: tuple[str, ...] = ()  # Of check_promises.py.
+    stream_name: str = ""
+    is_quick: bool = False
+    needs_root = True
+    needs_whole_host = False
+
+    def run_check(self, directory, seed, settings):
+        command = [sys.executable, "tests/promises/check_promises.py", *self.arguments]
+        command += ["--once", f"--seed={seed}", f"--output-directory={directory}"]
+        command += [f"--set={setting}" for setting in settings]
+        environment = os.environ | {
+            "GODWIT_BUILD": str(PROGRAM_DIRECTORY.parent),
+            "LOAD_STREAM_NAME": self.stream_name,
+        }
+        options = {"check": False, "timeout": 1800, "cwd": REPOSITORY_DIRECTORY, "env": environment}
+        result = run_command(*command, **options)
+        (directory / "report.txt").write_text(result.stdout + result.stderr)
+        if result.returncode != 0:
+            violations = re.findall(r"^VIOLATION .*(?:\n    .*)*", result.stdout, re.MULTILINE)
+            return "", violations or (result.stdout + result.stderr).splitlines()[-5:]
+        names = STREAM_COUNTS if self.stream_name else FILE_COUNTS
+        problems = [f"no {name}" for name in names if not re.search(f"{name}=[1-9]", result.stdout)]
+        return result.stdout.splitlines()[-1], problems
+
+
+for scenario in (
+    PromiseScenario(
+        "promises-restarts",
+        "A kill, a restart and a crash of all nodes, under leases and durable handles.",
+        ("--episodes", "kill", "restart", "total_outage", "--packet-loss-probability=0"),
+        is_quick=True,
+    ),
+    PromiseScenario(
+        "promises-all-faults",
+        "Each fault of the independent check, which also shows that its rules can fail.",
+        ("--mutations",),
+    ),
+    PromiseScenario(
+        "promises-fuse",
+        "The same faults on network storage, and those of a fence agent and of the cluster log.",
+        ("--fuse", "--fencing=command"),
+    ),
+    PromiseScenario("promises-streams", "The same faults, on named streams.", stream_name="stream"),
+):
+    SCENARIOS[scenario.name] = scenario

@@ -2,16 +2,16 @@
 
 **Found.** By a review (a model) of this journal. Under `command` fencing, a copy of a host with the same firmware UUID
 proved the original's death once the storage had dropped that one's lock, so a write in its kernel could land later. The
-fencing model shows it.
+fencing model shows it, and so do real processes.
 
 **Cause.** To the peers, such a clone and a reboot look the same.
 
-**Fix.** While a member survives, only its agent fences. A new boot counts only for a process that has seen a view
-without members: there nobody can run the agent without powering off a host that is starting. That case is open:
-`test_clone_of_the_last_member_does_not_prove_its_death` shows it with real processes. Only an agent can tell the two apart. Requiring one
-would have the hosts power each other off after a power loss of the site, and a single node wait for an administrator.
+**Fix.** Where an agent exists, a new boot is no proof on network storage. `process` fencing has no agent, and assumes one host.
 
-**Cost.** If the agent keeps failing, a single host's reboot no longer releases its locks; `confirm-dead` does.
+**Failed attempt.** The first fix still trusted a new boot once all members had failed.
 
-**Test.** `ProofOfDeathTest.NewBootDoesNotReplaceTheAgentOfASurvivor` and the mutation `REBOOT_TRUSTED_BESIDE_SURVIVOR`.
-Two unit tests of the reboot now restart all hosts, and one uses the agent.
+**Cost.** A power loss of all hosts is now handled like a crash of all daemons: the hosts take turns to fence each other, unless an
+administrator first creates the `.dead` files. A single node waits for its file. If the agent keeps failing, a reboot releases no lock; `confirm-dead` does.
+
+**Tests.** `test_clone_of_the_last_member_does_not_prove_its_death`, `ProofOfDeathTest.NewBootDoesNotReplaceTheAgentOfASurvivor`,
+`ProofOfDeathTest.NewBootsOfAllHostsDoNotReplaceTheAgent`, which replaces a test of the opposite, and the mutation `REBOOT_REPLACES_AGENT`.

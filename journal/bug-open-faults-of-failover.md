@@ -7,4 +7,3 @@
 | A session's end keeps its locks while its open waits for a silent node | Only a forced move withdraws requests | `test_logoff_releases_locks_although_an_open_waits_for_a_silent_node` |
 | A waiting creation, link or ACL change costs its session in a stop | Name locks and probes are not withdrawn | That of a waiting write |
 | A cancelled waiter still blocks a free range | `RemoveHeldWaiter` keeps its scope | `test_cancelled_waiter_does_not_block_a_free_range` |
-| A drained node does not serve while all others have dead links | A dead link counts as `unhealthy`, which precedes `drained` | None yet |

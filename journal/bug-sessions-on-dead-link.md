@@ -12,4 +12,4 @@ its sessions to that one. Those that had left it returned within 1 s. With an SM
 **Cost.** A link's loss and its return each cost a view change, and sessions at the node's fixed address move too.
 
 **Tests.** `test_sessions_stay_off_a_dead_link_until_it_returns` and `test_drain_hands_no_session_over_to_a_dead_link` in
-tests/integration/test_address_availability.py. Their hosts now answer ARP for each link only. Before, the second link's loss could evict the node.
+tests/integration/test_address_availability.py.

@@ -9,12 +9,11 @@
 | A delegate grants ahead of a request that its silent master has not queued | No fix is possible. No message from that request's node has reached the delegate, so the two are concurrent. The takeover ends the delegation |
 | An absent node's unanswered request is overtaken | No fix is possible. The others cannot know of it, and P3 forbids waiting for that node. It obtains nothing until it is active, which P1 needs |
 | Two nodes that fail together, or one of two, block their buckets; a directory's rename waits for a lease's end | P1 needs these waits: nobody else knows those nodes' grants or paths. They end within the 15 s |
-| A node that loses 45% of its packets stays a member, and a grant took 22 s | Not changed. That node is not dead, and its eviction would cost its clients' locks |
 | Two sides of a partition fence each other | Not changed. It needs storage that blocks the log, so nothing can arbitrate. Both are then dead, and no grant conflicts |
 | After a crash of all daemons, a joiner's agent powers off a host that was just admitted | Not changed. That host is a failed node like any other. Preventing it needs a record of running agents on the storage |
 | A moved session is lost if its destination dies before the client arrives | That is its node's death. The source cannot take it back, because the masters have erased the adopted entries |
 | A paused client whose probe port is blocked loses its locks 10 minutes after a move | No message distinguishes it from a vanished client, whose locks must end |
 | A cycle of waiters through a third session is not detected | Breaking it would refuse or overtake a waiter. A timeout ends it |
 | Some failovers take 7 to 8 s | Within P3 |
-| A silent CephFS client that is no member blocks the cluster directory; a full volume allows about ten failovers | Not changed. P1 forbids a release without a log entry, and the storage accepts none |
-| A paused virtual machine whose clock stops answers after it resumes | Not changed. It cannot tell that time has passed until its next renewal, heartbeat or storage call. Only a round trip before every answer would close that interval, so it remains an assumption |
+| A silent CephFS client that is no member blocks the cluster directory | Not changed. P1 forbids a release without a log entry, and the storage accepts none |
+| A paused virtual machine whose clock stops answers after it resumes | Reproduced, and open: `test_resumed_node_without_peers_and_storage_grants_nothing`. Until a message or a storage call returns, the node sees exactly what it would without the pause. Only a storage round trip before every answer would close that interval, which ends all local grants. A fence that powers the machine off prevents it |

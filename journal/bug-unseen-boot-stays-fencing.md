@@ -7,6 +7,7 @@
 **Cause.** A node took only its own earlier boot IDs for reboots, because cloned machines share a host ID.
 
 **Fix.** Under `process` fencing on a local file system, which no second kernel can have mounted, any other boot of the same host has ended. On
-FUSE that does not follow, so there the wait for that node or for `confirm-dead` remains.
+FUSE that does not follow, so each node records its 16 latest boots, and a boot in which both nodes ran shows that they share a host.
 
-**Test.** `AdmissionTest.RebootProvesDeathOfANodeFromABootInWhichThisNodeDidNotRun`.
+**Test.** `AdmissionTest.RebootProvesDeathOfANodeFromABootInWhichThisNodeDidNotRun` and
+`ProofOfDeathTest.BootThatThisNodeMissedHasEndedIfBothNodesRanInAnEarlierOne`.

@@ -12,5 +12,3 @@ A reviewer (a model) found these beside the stricter ones. Those of the two hist
 
 | Check | Now accepts |
 |---|---|
-| `SourceIsNotEvictedWhileTheDestinationsStorageStalls` | Lost sessions |
-| The tests with two links | They no longer use the default ARP setting |

@@ -38,6 +38,10 @@ class Backend {
   // Returns false while no client can reach this node at `address`, because its link is down.
   virtual bool IsLinkUp(const std::string& /*address*/) const { return true; }
 
+  // Tells the neighbors which working link has each of the host's addresses. By default Linux
+  // answers ARP for all of them on every link, so peers and the storage may use one that is down.
+  virtual Task<> AnnounceWorkingLinks() { co_return; }
+
   // Stops accepting clients before its first suspension, then removes `address` from the host.
   virtual Task<> ReleaseAddress(const std::string& address) = 0;
 

@@ -72,6 +72,9 @@ bool Holder::HasLink() const { return !HasLinkBeenDownFor(kLinkIneligibilityDela
 Task<> Holder::MaintainAddresses() {
   while (true) {
     UpdateLinkState();
+    if (link_loss_time_ && !HasLinkBeenDownFor(kForcedReleaseDelay)) {
+      co_await backend_->AnnounceWorkingLinks();
+    }
     co_await ReleaseRequestedAddresses();
     for (const auto& [address, home] : options_.home_nodes) {
       if (ShouldHold(address)) {

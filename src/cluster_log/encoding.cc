@@ -62,6 +62,8 @@ ClusterState DecodeState(LogIndex index, const proto::LogState& message) {
   for (const auto& node : view.modes()) {
     state.view.modes[DecodeNodeId(node.node_id())] = static_cast<NodeMode>(node.mode());
   }
+  for (const std::uint32_t id : view.unlinked_node_ids())
+    state.view.unlinked_ids.insert(DecodeNodeId(id));
   for (const auto& address : message.addresses()) {
     state.addresses.emplace(address.address(), DecodeMember(address.holder()));
   }
@@ -128,6 +130,7 @@ std::string EncodeState(StateReference previous_state, const ClusterState& state
     node.set_node_id(ToInteger(id));
     node.set_mode(ToInteger(mode));
   }
+  for (const NodeId id : state.view.unlinked_ids) view.add_unlinked_node_ids(ToInteger(id));
   for (const auto& [address, holder] : state.addresses) {
     proto::LogAddressHolder& assignment = *message.add_addresses();
     assignment.set_address(address);

@@ -14,13 +14,14 @@ class StagedFile {
                                       std::string_view content);
 
   // Like Create, but overwrites a file of the reserve, which needs no free space. Fails with
-  // kDiskFull if none is left.
+  // kDiskFull unless more than `kept_count` are left.
   static LogResult<StagedFile> CreateFromReserve(FileSystem& file_system,
                                                  std::string_view cluster_directory,
-                                                 std::string_view content);
+                                                 std::string_view content, std::size_t kept_count);
 
   // Creates the files of the reserve that are missing. Safe on several nodes at once.
-  static LogResult<> ReplenishReserve(FileSystem& file_system, std::string_view cluster_directory);
+  static LogResult<> ReplenishReserve(FileSystem& file_system, std::string_view cluster_directory,
+                                      std::size_t file_count);
 
   StagedFile(StagedFile&& other) noexcept;
   ~StagedFile();

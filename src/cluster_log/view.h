@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/ids.h"
@@ -25,6 +27,7 @@ enum class NodeMode : std::uint8_t {
 struct ModeChange {
   NodeId id{};
   NodeMode mode{};
+  std::optional<bool> has_client_link;  // Only a member's own request states it.
 };
 
 // Omits the enabled nodes.
@@ -40,6 +43,7 @@ struct View {
   NodeId recovery_master{};
   std::vector<Member> evicted;  // Not yet declared dead: their locks are still in force.
   NodeModes modes;
+  std::set<NodeId> unlinked_ids;           // The members whose `public_interface` has no carrier.
   std::map<Member, MountNames> mounts;     // Of members and evicted nodes; omits empty sets.
   bool have_evicted_leases_ended = false;  // Those of all of `evicted`.
 
@@ -58,10 +62,15 @@ struct View {
   bool IsExcluded(NodeId id) const { return GetMode(id) >= NodeMode::kBanned; }
 
   // Returns the members that take sessions and addresses. If none is enabled, those with the first
-  // other mode do, so that a failure during maintenance is no outage.
+  // other mode do, so that a failure during maintenance is no outage. A member that clients cannot
+  // reach precedes only those that are about to exit.
   std::set<NodeId> GetServingNodes() const {
-    std::map<NodeMode, std::set<NodeId>> nodes;
-    for (const Member member : members) nodes[GetMode(member.id)].insert(member.id);
+    std::map<std::tuple<bool, bool, NodeMode>, std::set<NodeId>> nodes;
+    for (const Member member : members) {
+      const NodeMode mode = GetMode(member.id);
+      nodes[{mode >= NodeMode::kStopping, unlinked_ids.contains(member.id), mode}].insert(
+          member.id);
+    }
     return nodes.empty() ? std::set<NodeId>() : std::move(nodes.begin()->second);
   }
 

@@ -48,6 +48,7 @@ struct Context : Environment {
   ClientAddresses client_addresses;
   records::RecordManager& records;
   const records::BucketMap& buckets;
+  Function<Task<bool>()> renew_lease;
   cluster_log::View view;
 };
 

@@ -22,9 +22,8 @@ void Destination::HandleMessage(NodeId sender, const Message& message) {
   } else if (message.has_prepare()) {
     tasks_.Spawn(PrepareTransfer(sender));
   } else if (message.has_commit()) {
-    Message response;
-    response.set_is_imported(ImportSessions(*transfers_.at(sender), message.commit()));
-    context_.SendMessage(sender, message.transfer_id(), std::move(response));
+    const std::shared_ptr<Transfer> transfer = transfers_.at(sender);
+    tasks_.Spawn(AnswerCommit(sender, transfer, ImportSessions(*transfer, message.commit())));
   } else if (message.has_adopt()) {
     AdoptSessions(sender);
   } else if (message.has_release() || message.has_abort()) {
@@ -69,6 +68,16 @@ bool Destination::ImportSessions(Transfer& transfer, const Message::Commit& comm
   transfer.prepared_sessions.clear();
   context_.counters.Increment("handover.imported");
   return true;
+}
+
+// A node that has lost the storage keeps its lease for 3 s, and the sessions would end with it.
+Task<> Destination::AnswerCommit(NodeId source, std::shared_ptr<Transfer> transfer,
+                                 bool is_imported) {
+  if (is_imported) is_imported = co_await context_.renew_lease();
+  if (transfer->is_released) co_return;
+  Message response;
+  response.set_is_imported(is_imported);
+  context_.SendMessage(source, transfer->id, std::move(response));
 }
 
 void Destination::AdoptSessions(NodeId source) {

@@ -34,6 +34,7 @@ class Destination {
   Task<> PrepareTransfer(NodeId source);
   // Imports all sessions or none.
   bool ImportSessions(Transfer& transfer, const Message::Commit& commit);
+  Task<> AnswerCommit(NodeId source, std::shared_ptr<Transfer> transfer, bool is_imported);
   void AdoptSessions(NodeId source);
   Task<> AdoptSession(NodeId source, std::shared_ptr<Transfer> transfer,
                       sessions::SessionPointer session);

@@ -52,7 +52,8 @@ HandoverService::HandoverService(Dependencies dependencies, ClientAddresses clie
                sessions::SessionTransfer(dependencies_.sessions),
                std::move(client_addresses),
                dependencies_.records,
-               dependencies_.records.GetBuckets()},
+               dependencies_.records.GetBuckets(),
+               std::ref(dependencies_.renew_lease)},
       placement_(context_, dependencies_.addresses),
       source_(context_),
       destination_(context_),
@@ -390,13 +391,14 @@ Task<> HandoverService::CloseSession(SessionPointer session) {
 // A mode that an administrator has set takes precedence.
 void HandoverService::RequestOwnMode() {
   const NodeMode mode = context_.view.GetMode(context_.self.id);
-  if (mode != NodeMode::kEnabled && mode != NodeMode::kUnhealthy) return;
   // Clients cannot reach a node without a link, so no member may hand sessions over to it.
-  const bool is_healthy = is_healthy_ && dependencies_.addresses.HasLink();
-  NodeMode own_mode = is_healthy ? NodeMode::kEnabled : NodeMode::kUnhealthy;
+  const bool has_link = dependencies_.addresses.HasLink();
+  NodeMode own_mode = is_healthy_ && has_link ? NodeMode::kEnabled : NodeMode::kUnhealthy;
   if (is_stopping_) own_mode = NodeMode::kStopping;
-  if (own_mode == mode) return;
-  dependencies_.request_new_view(context_.view.generation, {{context_.self.id, own_mode}});
+  if (mode >= NodeMode::kDrained) own_mode = mode;
+  if (own_mode == mode && has_link != context_.view.unlinked_ids.contains(context_.self.id)) return;
+  dependencies_.request_new_view(context_.view.generation,
+                                 {{context_.self.id, own_mode, has_link}});
 }
 
 bool HandoverService::ReportProgress(bool has_sessions_to_move) {

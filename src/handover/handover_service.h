@@ -27,6 +27,8 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
     // These two call the methods of Membership.
     Function<void(Generation, std::optional<cluster_log::ModeChange>)> request_new_view;
     Function<void(membership::MoveProgress)> set_move_progress;
+    // Returns true after a renewal that began during the call, or false once the lease has expired.
+    Function<Task<bool>()> renew_lease;
   };
 
   HandoverService(Dependencies dependencies, ClientAddresses client_addresses);

@@ -18,8 +18,8 @@ struct Probe {
 };
 
 LogResult<DeathEvidence> RunProbe(const Directory& directory, Member target, bool has_lease_ended,
-                                  const Registration& registration, bool has_survivor) {
-  auto evidence = FindDeathEvidence(directory, target, registration, has_survivor);
+                                  const Registration& registration) {
+  auto evidence = FindDeathEvidence(directory, target, registration);
   if (evidence != DeathEvidence::kReboot || !has_lease_ended) return evidence;
   return PublishDeath(directory, target).map([] { return DeathEvidence::kProof; });
 }
@@ -39,7 +39,6 @@ void DeathMonitor::Start(Registration registration) {
 }
 
 void DeathMonitor::HandleView() {
-  has_seen_empty_view_ |= context_.GetView().members.empty();
   std::map<Member, Observation> previous = std::exchange(observations_, {});
   for (const Member member : context_.GetView().members) observations_[member] = previous[member];
   for (const Member member : context_.GetView().evicted) observations_[member] = previous[member];
@@ -66,11 +65,9 @@ Task<> DeathMonitor::FindProofs(const Registration& registration) {
     if (IsTarget(member, observation)) probes[member] = {leases_.HasLeaseEnded(member)};
   }
   if (probes.empty()) co_return;
-  const bool has_survivor = !has_seen_empty_view_;
   const auto opened = co_await context_.RunIncarnationJob([&](const Directory& directory) {
     for (auto& [target, probe] : probes) {
-      probe.evidence =
-          RunProbe(directory, target, probe.has_lease_ended, registration, has_survivor);
+      probe.evidence = RunProbe(directory, target, probe.has_lease_ended, registration);
       // After the proof, because until then `target` can create this file.
       probe.has_client_lease = probe.evidence == DeathEvidence::kProof &&
                                HasClientLeaseUse(directory, target).value_or(true);

@@ -45,7 +45,6 @@ class DeathMonitor {
   LeaseMonitor& leases_;
   Callback handle_death_;
   std::map<Member, Observation> observations_;
-  bool has_seen_empty_view_ = false;  // One that evicted all members.
   PollTimer poll_timer_;
   ThrottledWarning warning_;
   TaskScope tasks_;

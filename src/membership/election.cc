@@ -20,6 +20,12 @@ constexpr Duration kUnfencedAdmissionDelay = 1500ms;
 constexpr Duration kDeclarationRankDelay = 100ms;
 constexpr Duration kMaxDeclarationRankDelay = 1s;
 
+std::optional<NodeId> FindDegradedMember(const std::vector<MemberHealth>& members) {
+  if (std::ranges::all_of(members, [](const auto& member) { return member.degraded_ids.empty(); }))
+    return std::nullopt;
+  return FindLossyMember(members, &MemberHealth::degraded_ids);
+}
+
 }  // namespace
 
 Election::Election(const Context& context, const FailureDetector& detector,
@@ -157,6 +163,10 @@ std::vector<MemberHealth> Election::ListMemberHealth() const {
                          context_.GetView().IsExcluded(member.id) || fencer_.IsFenced(member);
     health.is_renewing |= leases_.IsCounterAdvancing(member);
   }
+  // Such a member is never silent for long, but delays every request that needs it without limit.
+  if (const auto id = FindDegradedMember(members); id && id != context_.self.id) {
+    std::ranges::find(members, *id, &MemberHealth::id)->has_failed = true;
+  }
   return members;
 }
 
@@ -216,6 +226,7 @@ std::string Election::DescribeFailure(const std::vector<MemberHealth>& members, 
   if (fencer_.IsFenced(*std::ranges::find(context_.GetView().members, id, &Member::id))) {
     return "it is fenced";
   }
+  if (id == FindDegradedMember(members)) return "most of its links keep losing packets";
   if (failed.has_failed) return "it cannot renew its lease on the storage";
   std::vector<NodeId> reporter_ids;
   for (const MemberHealth& member : members) {
@@ -272,6 +283,7 @@ View Election::BuildView(const std::vector<NodeId>& evicted_ids, const Joiners& 
   View view{.recovery_master = context_.self.id,
             .evicted = context_.GetView().evicted,
             .modes = context_.GetView().modes,
+            .unlinked_ids = context_.GetView().unlinked_ids,
             .mounts = context_.GetView().mounts};
   for (const auto& [member, mounts] : joiners) {
     view.members.push_back(member);
@@ -292,7 +304,12 @@ View Election::BuildView(const std::vector<NodeId>& evicted_ids, const Joiners& 
       });
   std::ranges::sort(view.members);
   std::ranges::sort(view.evicted);
-  if (round_.mode_change) view.modes[round_.mode_change->id] = round_.mode_change->mode;
+  if (const auto& change = round_.mode_change) {
+    view.modes[change->id] = change->mode;
+    if (change->has_client_link == true) view.unlinked_ids.erase(change->id);
+    if (change->has_client_link == false) view.unlinked_ids.insert(change->id);
+  }
+  std::erase_if(view.unlinked_ids, [&](NodeId id) { return !view.HasNode(id); });
   for (const Member member : context_.GetView().members) {
     const NodeMode mode = view.GetMode(member.id);
     if (!view.HasMember(member) && (mode == NodeMode::kStopping || mode == NodeMode::kUnhealthy)) {

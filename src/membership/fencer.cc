@@ -15,9 +15,10 @@ constexpr Duration kAgentStartDelay = 500ms;
 // From the eviction until a second member runs the agent too. The master can fail just before its
 // agent succeeds, and an agent that started only then would exceed P3's 15 s.
 constexpr Duration kBackupAgentStartDelay = 1250ms;
+// Both can fail, so every other member then runs it once. An agent of 10 s still meets P3.
+constexpr Duration kLastAgentStartDelay = 1750ms;
 constexpr Duration kAgentRetryDelay = 1s;
-// Between the turns of non-members to run an agent. Rebooted hosts prove their death before the
-// first.
+// Between the turns of non-members to run an agent.
 constexpr Duration kNonMemberTurnInterval = 6s;
 // A non-member has no lease that would show its view to be current. After a pause, it would fence a
 // host whose next incarnation has joined meanwhile.
@@ -196,12 +197,12 @@ bool Fencer::IsResponsibleFor(Member member) const {
          context_.GetTime() >= view_time_ + (index + 1) * kNonMemberTurnInterval;
 }
 
-// The backup is the working member with the lowest ID, apart from the master.
+// Apart from the master, only the working member with the lowest ID repeats a failed agent.
 bool Fencer::IsBackupFor(Member member) const {
-  if (context_.GetTime() < *targets_.at(member).eviction_time + kBackupAgentStartDelay ||
-      context_.running_clock.HasResumedRecently()) {
-    return false;
-  }
+  const Target& target = targets_.at(member);
+  const Duration elapsed = context_.GetTime() - *target.eviction_time;
+  if (elapsed < kBackupAgentStartDelay || context_.running_clock.HasResumedRecently()) return false;
+  if (elapsed >= kLastAgentStartDelay && target.next_attempt_time == Time::min()) return true;
   return std::ranges::none_of(detector_.GetPeers(), [this](const auto& entry) {
     const Member peer = entry.first;
     return peer.id < context_.self.id && peer.id != context_.GetView().recovery_master &&

@@ -14,6 +14,8 @@ namespace {
 using cluster_log::LogError;
 using cluster_log::LogErrorCode;
 
+constexpr std::size_t kMaxEarlierBootCount = 16;
+
 std::string GetDeathFileName(Member member) { return GetIncarnationFileName(member) + ".dead"; }
 
 // The counter has a file of its own, because storage can block the reads of a file for minutes
@@ -29,8 +31,10 @@ std::string GetClientLeaseFileName(Member member) {
 }
 
 LogResult<> WriteHostFile(const Directory& directory, Member self,
-                          const ProcessIdentity& identity) {
+                          const Registration& registration) {
+  const ProcessIdentity& identity = registration.identity;
   proto::HostFile file;
+  for (const std::string& id : registration.earlier_boot_ids) file.add_earlier_boot_ids(id);
   file.set_host_id(identity.host_id);
   file.set_boot_id(identity.boot_id);
   file.set_hardware_id(identity.hardware_id);
@@ -46,6 +50,33 @@ LogResult<proto::HostFile> ReadHostFile(const Directory& directory, Member membe
   proto::HostFile file;
   if (file.ParseFromString(*content) && !file.boot_id().empty()) return file;
   return Fail(LogError{LogErrorCode::kDamaged, directory.GetPath(name) + " is damaged"});
+}
+
+bool HasSameHost(const proto::HostFile& file, const ProcessIdentity& identity) {
+  return file.host_id() == identity.host_id &&
+         (file.hardware_id().empty() || file.hardware_id() == identity.hardware_id);
+}
+
+void AddEarlierBoot(const std::string& boot_id, Registration& registration) {
+  if (boot_id == registration.identity.boot_id) return;
+  std::vector<std::string>& ids = registration.earlier_boot_ids;
+  std::erase(ids, boot_id);
+  ids.push_back(boot_id);
+  if (ids.size() > kMaxEarlierBootCount) ids.erase(ids.begin());
+}
+
+// Requires: `file` has another boot ID than this process.
+bool IsFromEarlierBoot(const proto::HostFile& file, const Registration& registration) {
+  const auto is_known = [&](const std::string& boot_id) {
+    return std::ranges::count(registration.earlier_boot_ids, boot_id) > 0;
+  };
+  if (is_known(file.boot_id())) return true;
+  // This node need not have run in that boot if all nodes share one host. A local disk shows that
+  // they do, and so does a boot in which both have run.
+  if (registration.fencing_method != FencingMethod::kProcess) return false;
+  if (registration.mount.is_local) return file.host_id() == registration.identity.host_id;
+  return HasSameHost(file, registration.identity) &&
+         std::ranges::any_of(file.earlier_boot_ids(), is_known);
 }
 
 LogResult<Registration> FindPredecessors(const Directory& directory, Member self,
@@ -64,10 +95,9 @@ LogResult<Registration> FindPredecessors(const Directory& directory, Member self
     if (!file) return Fail(file.error());
     registration.predecessors.push_back(member);
     // Only this node's own files are evidence of a reboot: cloned machines share a host ID.
-    if (file->host_id() == identity.host_id && file->boot_id() != identity.boot_id &&
-        (file->hardware_id().empty() || file->hardware_id() == identity.hardware_id)) {
-      registration.other_boot_ids.insert(file->boot_id());
-    }
+    if (!HasSameHost(*file, identity)) continue;
+    for (const std::string& id : file->earlier_boot_ids()) AddEarlierBoot(id, registration);
+    AddEarlierBoot(file->boot_id(), registration);
   }
   return registration;
 }
@@ -86,7 +116,7 @@ LogResult<> CreateMarkerFile(const Directory& directory, const std::string& name
 }
 
 LogResult<DeathEvidence> InspectLock(const Directory& directory, Member target,
-                                     const Registration& registration, bool has_survivor) {
+                                     const Registration& registration) {
   const auto file = ReadHostFile(directory, target);
   if (!file) return Fail(file.error());
   const bool is_same_kernel = file->boot_id() == registration.identity.boot_id;
@@ -95,12 +125,8 @@ LogResult<DeathEvidence> InspectLock(const Directory& directory, Member target,
   // Version 0.1.0 published no proof when a cluster was stopped, and recorded no mounts. An upgrade
   // stops all nodes, which is assumed to outlast their requests, as a reboot does.
   const bool is_upgrade = !file->has_hardware_id();
-  // This node need not have run in the target's boot if all nodes share one host's local disk.
-  const bool is_earlier_boot =
-      registration.other_boot_ids.contains(file->boot_id()) ||
-      (registration.mount.is_local && registration.fencing_method == FencingMethod::kProcess &&
-       file->host_id() == registration.identity.host_id);
-  const bool is_usable = is_same_kernel ? is_exit_proof || is_upgrade : is_earlier_boot;
+  const bool is_usable =
+      is_same_kernel ? is_exit_proof || is_upgrade : IsFromEarlierBoot(*file, registration);
   if (!is_usable) return DeathEvidence::kNone;
   const auto is_free = IsLockFree(directory, target);
   if (!is_free) return Fail(is_free.error());
@@ -108,10 +134,8 @@ LogResult<DeathEvidence> InspectLock(const Directory& directory, Member target,
   if (!is_same_kernel || !is_exit_proof) {
     // No second kernel has a local file system mounted.
     if (registration.mount.is_local) return DeathEvidence::kProof;
-    // Until the old mounts are fenced, CephFS blocks the files that they have used.
-    const bool needs_agent =
-        registration.fencing_method == FencingMethod::kCephFs ||
-        (registration.fencing_method == FencingMethod::kCommand && has_survivor);
+    // This host can be a clone whose original is cut off, with a write in its kernel.
+    const bool needs_agent = registration.fencing_method != FencingMethod::kProcess;
     return needs_agent && !is_upgrade ? DeathEvidence::kNone : DeathEvidence::kReboot;
   }
   // After the lock is free, because until then `target` can create this file.
@@ -149,7 +173,7 @@ LogResult<Registration> RegisterIncarnation(const Directory& directory, Member s
   // These are left by a failed attempt.
   directory.DiscardFile(name);
   directory.DiscardFile(GetHostFileName(self));
-  const auto written = WriteHostFile(directory, self, identity);
+  const auto written = WriteHostFile(directory, self, *registration);
   if (!written) return Fail(written.error());
   auto locked_file = directory.CreateSyncedFile(name, GetInitialLeaseFileContent());
   if (!locked_file) return Fail(locked_file.error());
@@ -177,21 +201,38 @@ LogResult<> PublishRemoteStorageUse(const Directory& directory, Member self) {
 }
 
 LogResult<> SetClientLeaseUse(const Directory& directory, Member self, bool is_used) {
-  if (is_used) return CreateMarkerFile(directory, GetClientLeaseFileName(self));
-  directory.DiscardFile(GetClientLeaseFileName(self));
-  return {};
+  if (!is_used) {
+    directory.DiscardFile(GetClientLeaseFileName(self));
+    return {};
+  }
+  auto created = CreateMarkerFile(directory, GetClientLeaseFileName(self));
+  if (created || created.error().code != LogErrorCode::kDiskFull) return created;
+  // A hole at the end of the lease file needs no space. It states the same, and is never removed.
+  const std::string name = GetIncarnationFileName(self);
+  const auto file = directory.OpenFile(name, OpenMode::kWrite);
+  if (!file) return Fail(file.error());
+  return directory.AddContext(
+      directory.GetFileSystem().TruncateFile(**file, GetInitialLeaseFileContent().size() + 1),
+      "extend", name);
 }
 
 LogResult<bool> HasClientLeaseUse(const Directory& directory, Member member) {
-  return directory.HasFile(GetClientLeaseFileName(member));
+  auto has_marker = directory.HasFile(GetClientLeaseFileName(member));
+  if (has_marker.value_or(true)) return has_marker;
+  const std::string name = GetIncarnationFileName(member);
+  const auto file = directory.OpenFile(name, OpenMode::kRead);  // It refreshes a cached size.
+  if (!file) return Fail(file.error());
+  return directory.AddContext(directory.GetFileSystem().GetMetadata(**file), "stat", name)
+      .map(
+          [](const auto& metadata) { return metadata.size > GetInitialLeaseFileContent().size(); });
 }
 
 LogResult<DeathEvidence> FindDeathEvidence(const Directory& directory, Member target,
-                                           const Registration& registration, bool has_survivor) {
+                                           const Registration& registration) {
   const auto is_published = directory.HasFile(GetDeathFileName(target));
   if (!is_published) return Fail(is_published.error());
   if (*is_published) return DeathEvidence::kProof;
-  auto evidence = InspectLock(directory, target, registration, has_survivor);
+  auto evidence = InspectLock(directory, target, registration);
   // A full volume prevents the publication, which only other hosts need.
   if (evidence == DeathEvidence::kProof) std::ignore = PublishDeath(directory, target);
   return evidence;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -34,8 +33,9 @@ struct Registration {
   FencingMethod fencing_method{};
   MountInfo mount;  // Of the cluster directory.
   Descriptor lease_file{};
-  std::vector<Member> predecessors;      // Other incarnations of this node that have a file.
-  std::set<std::string> other_boot_ids;  // Of predecessors that had this host's identity.
+  std::vector<Member> predecessors;  // Other incarnations of this node that have a file.
+  // The latest boots in which this node ran with this host's identity, oldest first.
+  std::vector<std::string> earlier_boot_ids;
 };
 
 // Creates the files of `self` durably, and holds its lock for the rest of the process's life.
@@ -54,15 +54,14 @@ LogResult<bool> HasClientLeaseUse(const Directory& directory, Member member);
 enum class DeathEvidence : std::uint8_t {
   kNone,
   // Its lock is free, and its host seems to have rebooted. So does a clone of a host whose locks
-  // the storage has revoked. So this never replaces the lease's end, and replaces the fence agent
-  // only if no member has survived to run that.
+  // the storage has revoked. So this replaces neither the lease's end nor a fence agent.
   kReboot,
   kProof,
 };
 
-// Publishes a new proof. `has_survivor` is false if all members have failed together.
+// Publishes a new proof.
 LogResult<DeathEvidence> FindDeathEvidence(const Directory& directory, Member target,
-                                           const Registration& registration, bool has_survivor);
+                                           const Registration& registration);
 
 // States to every host that `member` can no longer write.
 LogResult<> PublishDeath(const Directory& directory, Member member);

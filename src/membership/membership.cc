@@ -106,6 +106,7 @@ void Membership::RequestNewView(Generation generation, std::optional<ModeChange>
   if (change) {
     request.set_node_id(ToInteger(change->id));
     request.set_mode(ToInteger(change->mode));
+    if (change->has_client_link) request.set_has_client_link(*change->has_client_link);
   }
   context_.transport.Send(context_.GetView().recovery_master,
                           context_.EncodeMessage(std::move(message)));
@@ -357,8 +358,10 @@ void Membership::HandleHeartbeat(Member sender, const proto::MembershipMessage& 
 
 void Membership::HandleViewRequest(Generation generation, const proto::ViewRequest& request) {
   if (!request.has_node_id()) return RequestNewView(generation);
-  RequestNewView(generation, ModeChange{static_cast<NodeId>(request.node_id()),
-                                        static_cast<cluster_log::NodeMode>(request.mode())});
+  ModeChange change{static_cast<NodeId>(request.node_id()),
+                    static_cast<cluster_log::NodeMode>(request.mode())};
+  if (request.has_has_client_link()) change.has_client_link = request.has_client_link();
+  RequestNewView(generation, change);
 }
 
 proto::MembershipMessage Membership::BuildHeartbeat() const {
@@ -374,6 +377,8 @@ proto::MembershipMessage Membership::BuildHeartbeat() const {
   for (const NodeId id : health.lossy_ids) heartbeat.add_lossy_node_ids(ToInteger(id));
   for (const NodeId id : health.silent_ids) heartbeat.add_silent_node_ids(ToInteger(id));
   for (const NodeId id : health.evictable_ids) heartbeat.add_evictable_node_ids(ToInteger(id));
+  for (const NodeId id : health.degraded_ids) heartbeat.add_degraded_node_ids(ToInteger(id));
+  heartbeat.set_interval_ms((context_.GetTime() - last_heartbeat_time_) / 1ms);
   fencer_.ReportResults(heartbeat);
   return message;
 }
@@ -384,6 +389,7 @@ void Membership::BroadcastHeartbeat() {
   next_heartbeat_time_ = context_.GetTime() + kTickInterval / 2 +
                          GetHeartbeatInterval(context_.GetView().members.size());
   BroadcastMessage(BuildHeartbeat());
+  last_heartbeat_time_ = context_.GetTime();
 }
 
 void Membership::BroadcastMessage(proto::MembershipMessage message) {

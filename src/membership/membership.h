@@ -74,6 +74,8 @@ class Membership {
   // On another member than the master, the request can be lost, so the caller repeats it.
   void RequestNewView(Generation generation, std::optional<ModeChange> change = std::nullopt);
 
+  void RequestRenewal() { lease_renewer_.RequestRenewal(); }
+
   // Heartbeats carry it to the peers, for their GetStatus.
   void SetMoveProgress(MoveProgress progress) { move_progress_ = progress; }
 
@@ -137,6 +139,7 @@ class Membership {
   std::optional<Registration> registration_;  // Until it is set, messages are dropped.
   Timer tick_timer_;
   Timer restart_timer_;
+  Time last_heartbeat_time_;
   Time next_heartbeat_time_;
   MoveProgress move_progress_;
   bool is_ready_to_join_ = true;

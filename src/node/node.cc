@@ -216,7 +216,18 @@ handover::HandoverService::Dependencies Node::CreateHandoverDependencies() {
   dependencies.set_move_progress = [this, &control_scheduler](membership::MoveProgress progress) {
     control_scheduler.Post([=, this] { membership_.SetMoveProgress(progress); });
   };
+  dependencies.renew_lease = [this] { return RenewLease(); };
   return dependencies;
+}
+
+Task<bool> Node::RenewLease() {
+  constexpr Duration kPollInterval = 1ms;
+  const Time min_expiry = environment_.scheduler.GetTime() + membership::kLeaseDuration;
+  control_loop_.environment.scheduler.Post([this] { membership_.RequestRenewal(); });
+  while (lease_.IsValid() && lease_.GetExpiry() < min_expiry) {
+    co_await SleepFor(environment_.scheduler, kPollInterval);
+  }
+  co_return lease_.IsValid();
 }
 
 // Membership starts at once, because its registration proves the previous incarnation's death.

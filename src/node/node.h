@@ -110,6 +110,7 @@ class Node {
   membership::Listener CreateMembershipListener(ReliableTransport& transport);
   recovery::Recovery::Handlers CreateRecoveryHandlers();
   handover::HandoverService::Dependencies CreateHandoverDependencies();
+  Task<bool> RenewLease();
   Task<> JoinCluster();
   Task<> ApplyBootstrap(identity::Bootstrap bootstrap);
   void RequestEviction(Generation generation, NodeId member);

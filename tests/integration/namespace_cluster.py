@@ -66,6 +66,14 @@ class NamespaceCluster(LocalCluster):
     def set_second_link_state(self, node_id, state):
         run_ip(f"-n {self._namespace} link set second{node_id} {state}")
 
+    def resolve_peer_address_to_second_link(self, node_id):
+        """Gives the peers the ARP entry that they have if the second link answers first."""
+        [link] = json.loads(run_ip(f"-n {self._namespace}-{node_id} -json link show dev eth1"))
+        address = self._subnet.format(10 + node_id).partition("/")[0]
+        for peer_id in set(range(self.node_count)) - {node_id}:
+            run_ip(f"-n {self._namespace}-{peer_id} neighbor replace {address} dev eth0 "
+                   f"lladdr {link['address']} nud reachable")
+
     def list_interface_addresses(self, node_id):
         [link] = json.loads(run_ip(
             f"-n {self._namespace}-{node_id} -json address show dev {self._public_interface}"))
@@ -90,9 +98,6 @@ class NamespaceCluster(LocalCluster):
             )
             self._configure_host(namespace, host_number=10 + node_id)
             if self._public_interface == "eth1":
-                # Otherwise eth1 also answers for the peer address, which its failure would cut off.
-                subprocess.run(["ip", "netns", "exec", namespace, "sh", "-c",
-                                "echo 1 >/proc/sys/net/ipv4/conf/all/arp_ignore"], check=True)
                 run_ip(f"-n {self._namespace} link add second{node_id} master eth0 up "
                        f"type veth peer eth1 netns {namespace}")
                 run_ip(f"-n {namespace} link set eth1 up")

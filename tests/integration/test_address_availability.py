@@ -11,6 +11,7 @@ from slow_storage import SlowStorage
 from smb.raw_client import EMPTY_BODY, Command, RawClient, Status
 
 ADDRESS = "192.0.2.101"  # Node 1's.
+ALL_ADDRESSES = {"192.0.2.100", ADDRESS, "192.0.2.102"}
 
 
 @pytest.fixture
@@ -73,6 +74,39 @@ def test_drain_hands_no_session_over_to_a_dead_link(start_hosts, connect):
     sessions = [connect(cluster, 0) for _ in range(8)]
     cluster.run_cli("--node", 2, "node", "drain", 0)
     assert list_node_ids(sessions) == {2}
+
+
+@pytest.mark.parametrize("drained_ids", [[0], [0, 2]])
+def test_drained_node_serves_when_the_links_of_all_others_are_dead(
+        start_hosts, connect, drained_ids):
+    cluster = start_hosts(public_interface="eth1")
+    for node_id in drained_ids:
+        cluster.run_cli("--node", 1, "node", "drain", node_id)
+    sessions = [connect(cluster) for _ in range(8)]
+    handle = sessions[0].open("data", "file", "rw", "rw", "create")
+    handle.lock(0, 1)
+    for node_id in (2, 1):
+        cluster.set_second_link_state(node_id, "down")
+        time.sleep(1.5)  # Node 2 notices its loss first.
+    wait_until(lambda: len(set(cluster.list_interface_addresses(0)) & ALL_ADDRESSES) == 3, 15,
+               "the move")
+    assert list_node_ids([*sessions, connect(cluster)]) == {0}
+    handle.unlock(0, 1)
+    cluster.set_second_link_state(1, "up")
+    wait_until(lambda: list_node_ids(sessions) == {1}, 15, "the failback")
+
+
+def test_loss_of_the_link_that_answered_arp_for_the_peer_address_evicts_no_node(
+        start_hosts, connect):
+    cluster = start_hosts(public_interface="eth1")
+    handle = connect(cluster, 1).open("data", "file", "rw", "rw", "create")
+    handle.lock(0, 1)
+    observer = connect(cluster, 0)
+    cluster.resolve_peer_address_to_second_link(1)
+    cluster.set_second_link_state(1, "down")
+    wait_until(lambda: list_holders(cluster) in ([0], [2]), 15, "the move")
+    assert observer.administer("cluster_status").nodes[1].state == "unhealthy"
+    handle.unlock(0, 1)
 
 
 def test_failback_waits_for_the_answer_to_an_smb_logoff(

@@ -1,5 +1,7 @@
 """Nodes that run but cannot serve: their storage is not mounted, or a peer link is stalled."""
 
+import contextlib
+import errno
 import subprocess
 import time
 import tomllib
@@ -7,7 +9,8 @@ import tomllib
 import pytest
 
 import godwit
-from local_cluster import wait_until
+from administration.helpers import make_set_arguments
+from local_cluster import LOCK_RELEASE_TIMEOUT, get_program_path, wait_until
 from protocol.tcp_proxy import TcpProxy
 
 
@@ -70,6 +73,59 @@ def test_a_refusing_node_is_restarted_at_growing_intervals(start_cluster, connec
         path.write_bytes(content)
     wait_until(lambda: cluster.run_cli("status", check=False).returncode == 0)
     connect(cluster).mkdir("data", "directory")
+
+
+def test_changes_of_mode_on_a_full_volume_leave_room_for_a_failover(start_slow_cluster, connect):
+    cluster, storage = start_slow_cluster()
+    connect(cluster, 1).open("data", "file", "rw", "rw", "create").lock(0, 1)
+    waiter = connect(cluster, 0).open("data", "file", "rw", "rw").lock_async(0, 1)
+    storage.add_rule("create", path="cluster/temporary/*", error=errno.ENOSPC)
+    reserve = storage.backing_directory / "cluster/reserve"
+    with contextlib.suppress(subprocess.TimeoutExpired):  # The last command waits for space.
+        for command in ["drain", "enable"] * 20:
+            timeout = 60 if len(list(reserve.iterdir())) > 8 else 2
+            cluster.run_cli("--node", 0, "node", command, 2, timeout=timeout)
+    assert len(list(reserve.iterdir())) <= 8
+    cluster.kill_node(1)
+    wait_until(waiter.done, LOCK_RELEASE_TIMEOUT, "the release")
+    waiter.result()
+
+
+def test_lock_command_outlasts_a_drain_on_a_full_volume(start_slow_cluster):
+    cluster, storage = start_slow_cluster(2)
+    with cluster.connect() as session:
+        session.open("data", "file", "rw", "rw", "create").close()
+    storage.add_rule("create", path="cluster/incarnations/*", error=errno.ENOSPC)
+    cluster.run_cli("--node", 0, "lock", "data/file", "--", get_program_path("godwit"),
+                    "--config", cluster.config_path, "--node", 1, "node", "drain", 0)
+
+
+@pytest.mark.parametrize("does_clock_stop", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the node cannot tell that its lease has ended"))])
+def test_resumed_node_without_peers_and_storage_grants_nothing(
+        start_slow_cluster, connect, faulty_environment, monkeypatch, exit_stack, does_clock_stop):
+    cluster, storage = start_slow_cluster(2, arguments=make_set_arguments(
+        "cluster.fencing=command", 'cluster.fence_agent=["/bin/true"]',
+        "1:testing.host_id=second", "testing.kill_timer=false"))
+    cluster.stop()
+    with monkeypatch.context() as patch:
+        if does_clock_stop:
+            patch.setenv("LD_PRELOAD", faulty_environment["LD_PRELOAD"])
+            patch.setenv("CLOCK_OMITS_PAUSES", "1")
+        cluster.start_node(0)
+    old_handle = connect(cluster, 0).open("data", "file", "rw", "rw", "create")
+    cluster.pause_node(0)
+    cluster.start_node(1)
+    connect(cluster, 1).open("data", "file", "rw", "rw").lock(0, 1)
+    cluster.pause_node(1)
+    exit_stack.callback(cluster.resume_node, 1)
+    with storage.add_rule(path="cluster/*", block=True):
+        cluster.resume_node(0)
+        pending = old_handle.lock_async(0, 1)
+        deadline = time.monotonic() + (10 if does_clock_stop else 1)
+        while not pending.done() and time.monotonic() < deadline:
+            time.sleep(0.02)
+        assert not pending.done(), f"the second lock has result={pending.result()}"
 
 
 @pytest.fixture

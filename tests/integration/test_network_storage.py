@@ -161,7 +161,6 @@ def test_a_node_is_fenced_while_closing_a_file_blocks(cluster, handles, stall_fl
     handles[0].lock_async(0, 1).result(LOCK_RELEASE_TIMEOUT)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a clone looks like a reboot")
 def test_clone_of_the_last_member_does_not_prove_its_death(
         caching_mount, start_cluster, tmp_path, exit_stack):
     """The original is paused, its agent fails, and the clone's mount does not see its lock."""

@@ -25,7 +25,7 @@
 #define EXIT_WITHOUT_SYNC 13
 #define CLONE_IGNORES_LOCK 14
 #define REBOOT_WITHOUT_LEASE_END 15
-#define REBOOT_TRUSTED_BESIDE_SURVIVOR 16
+#define REBOOT_REPLACES_AGENT 16
 #ifndef MUTATION
 #define MUTATION 0
 #endif
@@ -128,12 +128,12 @@ end:
 }
 
 /* A host with the node's identity and a new boot ID. After a real reboot no write is queued.
- * Assumed only if no member has survived to run the agent: a node that has a clone, and whose lock
- * the storage has dropped, has no write in flight. */
+ * Assumed only under `process` fencing, which has one host and no agent: a node that has a clone,
+ * and whose lock the storage has dropped, has no write in flight. */
 proctype StartSuccessor() {
-  bool has_survivor;
+  bool has_agent;
   if
-  :: has_survivor = true
+  :: has_agent = true
   :: skip
   fi;
   if
@@ -142,8 +142,8 @@ proctype StartSuccessor() {
   fi;
 end:
   d_step {
-    (!has_survivor || MUTATION == REBOOT_TRUSTED_BESIDE_SURVIVOR) &&
-    (MUTATION == CLONE_IGNORES_LOCK || (IS_LOCK_FREE && (has_survivor || write == NO_WRITE))) &&
+    (!has_agent || MUTATION == REBOOT_REPLACES_AGENT) &&
+    (MUTATION == CLONE_IGNORES_LOCK || (IS_LOCK_FREE && (has_agent || write == NO_WRITE))) &&
     (HAS_LEASE_ENDED || MUTATION == REBOOT_WITHOUT_LEASE_END) -> has_death_file = true
   }
 }

@@ -4,9 +4,11 @@
 #include <bit>
 #include <cstddef>
 #include <cstring>
+#include <memory>
 #include <numeric>
 
 #include <fmt/format.h>
+#include <ifaddrs.h>
 #include <net/if.h>
 #include <netinet/icmp6.h>
 #include <netinet/if_ether.h>
@@ -103,6 +105,25 @@ std::uint16_t ComputeIpv4Checksum(const Endpoint& source, const Endpoint& destin
 
 Result<void, std::string> AnnounceToNeighbors(const InterfaceAddress& address) {
   return address.address.IsIpv6() ? SendNeighborAdvertisement(address) : SendGratuitousArp(address);
+}
+
+Result<void, std::string> AnnounceAllIpv4Addresses() {
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) return Fail("cannot list the host's addresses: " + DescribeErrno());
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> list(first, freeifaddrs);
+  Result<void, std::string> result;
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    if ((entry->ifa_flags & (IFF_RUNNING | IFF_LOOPBACK | IFF_NOARP)) != IFF_RUNNING ||
+        entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) {
+      continue;
+    }
+    sockaddr_storage storage{};
+    std::memcpy(&storage, entry->ifa_addr, sizeof(sockaddr_in));
+    if (auto sent = SendGratuitousArp({entry->ifa_name, Endpoint(storage)}); !sent) {
+      result = std::move(sent);
+    }
+  }
+  return result;
 }
 
 Result<void, std::string> SendTickleAcks(const Endpoint& address,

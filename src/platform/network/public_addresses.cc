@@ -72,6 +72,11 @@ bool InterfaceBackend::IsLinkUp(const std::string& address) const {
   return entry == addresses_.end() || IsInterfaceRunning(entry->second.interface_name);
 }
 
+Task<> InterfaceBackend::AnnounceWorkingLinks() {
+  const auto sent = co_await storage_.Run([](FileSystem&) { return AnnounceAllIpv4Addresses(); });
+  if (!sent) logger_.warn("{}", sent.error());
+}
+
 Task<Result<bool, std::string>> InterfaceBackend::AddAddressUntil(const std::string& address,
                                                                   Time expiry) {
   return storage_.Run(

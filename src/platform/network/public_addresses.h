@@ -63,6 +63,7 @@ class InterfaceBackend final : public ListeningBackend {
   Task<Result<void, std::string>> HoldAddress(const std::string& address, Time expiry) override;
   Task<> RetainAddress(const std::string& address, Time deadline) override;
   bool IsLinkUp(const std::string& address) const override;
+  Task<> AnnounceWorkingLinks() override;
   Task<> ReleaseAddress(const std::string& address) override;
   Task<> AnnounceAddress(const std::string& address,
                          const addresses::TcpConnections& old_connections) override;

@@ -374,8 +374,7 @@ TEST_F(HandoverTest, SourceIsNotEvictedWhileTheDestinationsStorageStalls) {
   simulation_.EndStall(stall);
   simulation_.RunFor(60s);
   EXPECT_EQ(source.GetHistory().eviction_time, kNever);
-  // The destination has a lease for 3 s more, so the sessions can have moved and ended with it.
-  ExpectGrantsInOrder(!queue_.front().session.IsLost());
+  ExpectGrantsInOrder(true);
 }
 
 TEST_F(HandoverTest, DrainCompletesWhileAMemberIsSilent) {

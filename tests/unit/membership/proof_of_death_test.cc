@@ -85,9 +85,7 @@ TEST(ProofOfDeathTest, CloneDoesNotDeclareThePausedOriginalDead) {
     const auto registration =
         RegisterIncarnation(*directory, {NodeId{2}, Incarnation{1}}, identity, kCommand);
     ASSERT_TRUE(registration);
-    EXPECT_EQ(
-        FindDeathEvidence(*directory, original, *registration, /*has_survivor=*/false).value(),
-        DeathEvidence::kNone);
+    EXPECT_EQ(FindDeathEvidence(*directory, original, *registration).value(), DeathEvidence::kNone);
     EXPECT_TRUE(RemovePredecessors(*directory, *registration));
     EXPECT_TRUE(directory->HasFile(GetIncarnationFileName(original)).value());
     EXPECT_FALSE(cluster.WaitForMembers({0, 1}, 10s));
@@ -106,9 +104,9 @@ TEST(ProofOfDeathTest, NewBootDoesNotReplaceTheAgentOfASurvivor) {
   EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 6s));
 }
 
-TEST(ProofOfDeathTest, RebootOfAllHostsReplacesTheAgentButNotTheLeaseEnd) {
-  TestCluster cluster(3, kCommand);
-  StartWithFailingAgent(cluster, kKernelMount);
+TEST(ProofOfDeathTest, RebootOfTheOnlyHostDoesNotReplaceTheLeaseEnd) {
+  TestCluster cluster(3, kProcess);
+  StartWithFailingAgent(cluster, kFuseMount);
   for (const int index : {0, 1, 2}) cluster.PowerOffNode(index);
   for (const int index : {0, 1, 2}) cluster.StartNode(index);
   cluster.RunFor(kLeaseDuration);
@@ -117,9 +115,9 @@ TEST(ProofOfDeathTest, RebootOfAllHostsReplacesTheAgentButNotTheLeaseEnd) {
 }
 
 TEST(ProofOfDeathTest, NewBootOnOtherHardwareIsNoReboot) {
-  TestCluster cluster(1, kCommand);
+  TestCluster cluster(1, kProcess);
   cluster.nodes[0].identity.hardware_id = "original";
-  StartWithFailingAgent(cluster, kKernelMount);
+  StartWithFailingAgent(cluster, kFuseMount);
   cluster.PowerOffNode(0);
   cluster.nodes[0].identity.hardware_id = "copy";
   cluster.StartNode(0);
@@ -171,13 +169,30 @@ TEST(ProofOfDeathTest, ClusterThatTheFirstVersionStoppedStartsWithoutAnAgent) {
   }
 }
 
-TEST(ProofOfDeathTest, ClusterStartsAfterAPowerLossOfAllHostsWithoutRunningAnAgent) {
+TEST(ProofOfDeathTest, NewBootsOfAllHostsDoNotReplaceTheAgent) {
   TestCluster cluster(3, kCommand);
   StartWithFailingAgent(cluster, kKernelMount);
   for (const int index : {0, 1, 2}) cluster.PowerOffNode(index);
   for (const int index : {0, 1, 2}) cluster.StartNode(index);
+  EXPECT_FALSE(cluster.WaitForMembers({0, 1, 2}, 30s));
+  EXPECT_EQ(cluster.GetCount("membership.proof_of_death"), 0);
+  cluster.fence_agent = [](Member, Host::FenceCompletion completion) { completion({}); };
   EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 7s));
-  EXPECT_EQ(cluster.GetCount("membership.fence_agent_failure"), 0);
+}
+
+TEST(ProofOfDeathTest, BootThatThisNodeMissedHasEndedIfBothNodesRanInAnEarlierOne) {
+  TestCluster cluster(2, kProcess);
+  StartWithFailingAgent(cluster, kFuseMount);
+  for (const int index : {0, 1}) cluster.PowerOffNode(index);
+  for (int boot_count = 0; boot_count < 3; ++boot_count) {
+    cluster.StartNode(1);
+    ASSERT_TRUE(cluster.WaitForMembers({1}, 10s));
+    cluster.RunFor(1s);  // It deletes its predecessor's files.
+    cluster.PowerOffNode(1);
+  }
+  cluster.nodes[0].identity.boot_id = cluster.nodes[1].identity.boot_id;
+  cluster.StartNode(0);
+  EXPECT_TRUE(cluster.WaitForMembers({0}, 10s));
 }
 
 }  // namespace

@@ -8,7 +8,5 @@ The scripts of eight earlier testers were lost. Their finds remain as the projec
 
 ## Checks that became looser
 
-A reviewer (a model) found these beside the stricter ones. Those of the two history checkers are [corrected](second-review-of-checks-0.3.md).
-
-| Check | Now accepts |
-|---|---|
+A reviewer (a model) found several beside the stricter ones. They are corrected: the [history checkers](second-review-of-checks-0.3.md), the
+[tests with two links](bug-client-link-evicts-node.md) and [one of a handover](bug-move-to-node-without-storage.md).

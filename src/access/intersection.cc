@@ -35,8 +35,8 @@ Acl RestrictDacl(const Acl& dacl, const Acl& limit, const Token& user,
   }
   for (Ace ace : dacl) {
     if (const Sid account = get_account(ace.sid); !ace.IsDenying() && account != own_account) {
-      ace.access &=
-          (ace.sid == share_group ? share_group_access : grants[account]) | grants[kEveryoneSid];
+      ace.access &= (ace.sid == share_group ? AccessMask::kNone : grants[account]) |
+                    share_group_access | grants[kEveryoneSid];
     }
     if (ace.access != AccessMask::kNone) result.push_back(std::move(ace));
   }

@@ -78,17 +78,19 @@ access::Sid GetOwnerSid(const Tree& tree) {
   return access::MakeUnixSid({UnixIdType::kUser, tree.token->GetOptions().uid});
 }
 
-// Returns a DACL that allows everything except the accesses to data that the kernel refuses.
+// Returns a DACL that allows everything except what the kernel refuses of the accesses to data, and
+// of the changes that would lift the limit.
 access::Acl DerivePosixLimit(const access::PosixPermissions& posix) {
-  constexpr AccessMask kDataRights = kReadData | kWriteData | kAppendData | kExecute;
-  access::Acl limit{{.access = kFileAll & ~kDataRights, .sid = access::kEveryoneSid},
+  constexpr AccessMask kLimitedRights =
+      kReadData | kWriteData | kAppendData | kExecute | kWritePermissions | kWriteOwner;
+  access::Acl limit{{.access = kFileAll & ~kLimitedRights, .sid = access::kEveryoneSid},
                     {.access = kFileAll, .sid = access::kCreatorOwnerSid}};
   const SecurityDescriptor derived = access::DeriveDescriptor(posix);
   if ((posix.acl.owner & access::kPosixWrite) == 0) {
     limit.push_back({access::AceType::kDeny, 0, kWriteData | kAppendData, derived.owner.value()});
   }
   for (access::Ace entry : derived.dacl.value()) {
-    entry.access &= kDataRights;
+    entry.access &= kLimitedRights;
     if (entry.access != kNone) limit.push_back(std::move(entry));
   }
   return limit;
@@ -129,16 +131,18 @@ std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermis
                                                     const FilePermissions& target) {
   const bool has_third_owner = HasThirdOwner(tree, source, target);
   if (!source.is_stored && !target.is_stored) {
+    const std::uint32_t uid = tree.token->GetOptions().uid;
     std::uint32_t limit = target.posix.acl.GetConservativeMode();
     // A member of either group can be in the other file's group, or among its others.
     if (source.posix.gid != target.posix.gid) limit = (limit & (limit >> 3) & 07) * 011;
-    if (!has_third_owner && (source.posix.acl.GetMode() & ~limit & 066) == 0 &&
-        (!source.posix.acl.mask || (source.posix.acl.GetMode() & 060) == 0)) {
-      return std::nullopt;
+    if ((source.posix.acl == target.posix.acl && source.posix.gid == target.posix.gid) ||
+        ((source.posix.acl.GetMode() & ~limit & 066) == 0 &&
+         (!source.posix.acl.mask || (source.posix.acl.GetMode() & 060) == 0))) {
+      source.posix.uid = uid;
+      return has_third_owner ? std::optional(std::move(source)) : std::nullopt;
     }
     source.posix.acl = PosixAcl::FromMode(source.posix.acl.GetConservativeMode() & (limit | 0711));
-    if (source.enforces_posix && source.posix.uid != target.posix.uid)
-      source.posix.uid = tree.token->GetOptions().uid;
+    if (source.enforces_posix && source.posix.uid != target.posix.uid) source.posix.uid = uid;
     return source;
   }
   const access::Acl own_dacl = access::GetEffectiveDacl(*source.descriptor);
@@ -249,15 +253,31 @@ access::DescriptorPointer GetVisibleDescriptor(const Tree& tree, const FilePermi
 access::DescriptorPointer GetLimitedDescriptor(const Tree& tree, const FilePermissions& file) {
   if (!file.is_limited_by_posix) return file.descriptor;
   const auto descriptor = std::make_shared<SecurityDescriptor>(*file.descriptor);
-  descriptor->dacl =
-      RestrictDacl(access::GetEffectiveDacl(*descriptor), DerivePosixLimit(file.posix), *tree.token,
-                   tree.options.identities);
+  const access::Acl own_dacl = access::GetEffectiveDacl(*descriptor);
+  const access::Acl limit = DerivePosixLimit(file.posix);
+  const access::IdentityMap* identities = tree.options.identities;
+  access::Acl& dacl =
+      descriptor->dacl.emplace(RestrictDacl(own_dacl, limit, *tree.token, identities));
+  // The limit's accounts keep what the descriptor grants to everybody.
+  for (access::Ace& entry : RestrictDacl(limit, own_dacl, *tree.token, identities)) {
+    if (entry.flags == 0 && (entry.IsDenying() || access::GetUnixId(entry.sid)))
+      dacl.push_back(std::move(entry));
+  }
+  const AccessMask own_access = GetOwnAccess(*tree.token, file);
+  if (!HasAll(access::GetGrantedAccess(*tree.token, *descriptor), own_access)) {
+    dacl.insert(dacl.begin(), {.access = own_access, .sid = GetOwnerSid(tree)});
+  }
   if (!CanEncode(*descriptor)) descriptor->dacl = access::Acl();
   return descriptor;
 }
 
-bool MayAllowMore(const Tree& tree, const FilePermissions& file, const FilePermissions& other) {
-  return IntersectPermissions(tree, file, ApplyPosixLimit(tree, other)).has_value();
+std::optional<FilePermissions> PlanSuccession(const Tree& tree, const FilePermissions& source,
+                                              const FilePermissions& predecessor) {
+  if (!IsDescriptorOwner(tree, source) && (source.is_stored || source.enforces_posix))
+    return std::nullopt;
+  if (source.is_stored && !source.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted))
+    return std::nullopt;
+  return IntersectPermissions(tree, source, ApplyPosixLimit(tree, predecessor));
 }
 
 bool CanTraverse(const Tree& tree, const FilePermissions& directory) {
@@ -281,7 +301,14 @@ std::uint32_t GetInheritedMode(const FilePermissions& parent, bool is_directory)
 
 Credentials GetNewOwner(const Tree& tree, const FilePermissions& parent) {
   const access::TokenOptions& user = tree.token->GetOptions();
-  const bool inherits_group = (parent.posix.special_bits & kSetGroupIdBit) != 0;
+  // The rights of the directory's group must not pass to the share's, which every user has.
+  const access::PosixPermissions& posix = parent.posix;
+  const PosixAcl acl = posix.default_acl.value_or(posix.acl);
+  const bool has_group_rights =
+      !parent.is_stored && posix.gid != 0 && (acl.group & ~acl.other) != 0 &&
+      (IsOwner(tree, posix.uid) ||
+       tree.token->HasSid(access::MakeUnixSid({UnixIdType::kGroup, posix.gid})));
+  const bool inherits_group = has_group_rights || (posix.special_bits & kSetGroupIdBit) != 0;
   return {user.uid, inherits_group ? parent.posix.gid : user.gid};
 }
 

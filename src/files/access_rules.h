@@ -38,8 +38,10 @@ access::DescriptorPointer GetVisibleDescriptor(const Tree& tree, const FilePermi
 // Returns a descriptor that by itself grants other users no more than `file` does.
 access::DescriptorPointer GetLimitedDescriptor(const Tree& tree, const FilePermissions& file);
 
-// Returns true if `file` may give other users access that `other` does not.
-bool MayAllowMore(const Tree& tree, const FilePermissions& file, const FilePermissions& other);
+// Returns the permissions that `source` must get, if any, before it takes the name that
+// `predecessor` has just lost. That need not be a save, so they allow nothing new.
+std::optional<FilePermissions> PlanSuccession(const Tree& tree, const FilePermissions& source,
+                                              const FilePermissions& predecessor);
 
 // As in Samba, the owner in a stored descriptor needs no entry for it.
 bool CanTraverse(const Tree& tree, const FilePermissions& directory);

@@ -144,7 +144,13 @@ SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, co
     mode =
         is_directory || parent.enforces_posix ? kIncompleteMode : kUnprivilegedIncompleteFileMode;
   }
-  file_system.SetCredentials(tree.options.credentials);
+  std::optional<Credentials> credentials = tree.options.credentials;
+  const Credentials owner = GetNewOwner(tree, parent);
+  if (credentials && credentials->gid != owner.gid &&
+      (parent.posix.special_bits & kSetGroupIdBit) == 0 && owner.gid == parent.posix.gid) {
+    credentials->supplementary_gids.push_back(std::exchange(credentials->gid, owner.gid));
+  }
+  file_system.SetCredentials(credentials);
   auto opened = CreateAndOpen(file_system, location, is_directory, mode, tree.root->io_mode);
   // The user may have a right that the kernel does not know of.
   if (opened == Fail(std::errc::permission_denied) && (parent.is_stored || OwnsFilesOfRoot(tree))) {
@@ -157,7 +163,6 @@ SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, co
     file_system.SetCredentials(std::nullopt);
     opened = CreateAndOpen(file_system, location, is_directory, mode, tree.root->io_mode);
     if (opened && !location.permissions && parent.enforces_posix) {
-      const Credentials owner = GetNewOwner(tree, parent);
       // Otherwise it remains root's, and so the user's too.
       std::ignore = file_system.SetOwner(*opened, owner.uid, owner.gid);
     }

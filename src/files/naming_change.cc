@@ -34,9 +34,8 @@ std::optional<FilePermissions> PlanTunnelledPermissions(TunnelCache& tunnels,
   }
   const auto document =
       tunnels.FindPermissions(job.target.parent, job.new_name, job.tree.token->GetOptions().uid);
-  if (!document || !MayAllowMore(job.tree, job.source.permissions.value(), *document))
-    return std::nullopt;
-  return PlanReplacement(job.tree, job.source, *document, job.target.parent.permissions.value());
+  return document ? PlanSuccession(job.tree, job.source.permissions.value(), *document)
+                  : std::nullopt;
 }
 
 // Returns the claims of the source, of the new name, and of the target if that has another case.

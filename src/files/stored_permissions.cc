@@ -64,11 +64,19 @@ bool ContradictsPrivateMode(const SecurityDescriptor& descriptor, const PosixPer
 }
 
 // A copy that keeps the descriptor but not the POSIX ACL turns the ACL's mask into rights of the
-// owning group, which nobody has granted. Requires: header.digest.
+// owning group, which nobody has granted, and loses the denials. Requires: header.digest.
 bool HasLostPosixAcl(const access::NtaclHeader& header, const SecurityDescriptor& descriptor,
                      PosixPermissions posix) {
-  if (posix.acl.mask || (posix.acl.group & ~posix.acl.other) == 0 ||
-      header.digest == access::ComputePosixDigest(posix))
+  const bool can_allow_more = (posix.acl.group & ~posix.acl.other) != 0 ||
+                              (posix.acl.other != 0 && descriptor.dacl &&
+                               std::ranges::any_of(*descriptor.dacl, &access::Ace::IsDenying));
+  if (posix.acl.mask || !can_allow_more || header.digest == access::ComputePosixDigest(posix))
+    return false;
+  const auto has_other_id = [](const std::optional<access::Sid>& sid, std::uint32_t id) {
+    const auto stored_id = sid ? access::GetUnixId(*sid) : std::nullopt;
+    return stored_id && stored_id->value != id;
+  };
+  if (has_other_id(descriptor.owner, posix.uid) || has_other_id(descriptor.group, posix.gid))
     return false;
   const auto needs_named_entry = [&](const access::Ace& entry) {
     return !entry.HasAnyFlag(access::Ace::kInheritOnly) && entry.sid != descriptor.owner &&

@@ -102,6 +102,60 @@ def test_submitter_of_a_draft_with_the_same_entries_does_not_get_the_document(ro
     assert site.list_readers("plan") == ["hanna"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deletion keeps no permissions")
+def test_save_that_deletes_the_document_first_keeps_it_private(site):
+    hanna = site.sessions["hanna"]
+    create_private_document(site)
+    site.create_file("hanna", "team/new")
+    hanna.delete(site.share, "team/plan")
+    hanna.rename(site.share, "team/new", "team/plan")
+    assert site.list_readers("team/plan") == ["hanna"]
+
+
+def test_renumbering_gives_no_file_to_another_user(root_site):
+    site, hanna = root_site, root_site.sessions["hanna"]
+    set_acl(site, "", "allow:hanna:modify", "allow:CREATOR OWNER:full",
+            "allow:Everyone:read,write:none")
+    for name, user in [("1", "hanna"), ("2", "erik"), ("3", "lena")]:
+        site.create_file(user, name)
+    for number in (3, 2, 1):
+        hanna.rename(site.share, str(number), str(number + 1))
+    assert [site.list_readers(name) for name in "234"] == [
+        ["hanna"], ["hanna", "erik"], ["hanna", "lena"]]
+
+
+def test_replacement_keeps_an_equal_posix_acl(root_site):
+    site = root_site
+    for user in ("hanna", "erik"):
+        site.create_file(user, user)
+        subprocess.run(["setfacl", "--set", f"u::rw,u:{UIDS['lena']}:rw,g::-,o::-",
+                        site.directory / user], check=True)
+    site.cluster.run_cli("share", "refresh", site.share)
+    site.sessions["hanna"].rename(site.share, "hanna", "erik", replace=True)
+    assert site.list_readers("erik") == ["hanna", "lena"]
+
+
+def test_chown_supersedes_a_descriptor_that_needs_no_posix_acl(root_site):
+    site, path = root_site, root_site.directory / "plan"
+    site.create_file("hanna", "plan")
+    os.chown(path, -1, GID + 1)
+    site.cluster.run_cli("share", "refresh", site.share)
+    set_acl(site, "plan", "allow:hanna:full", f"allow:S-1-22-2-{GID + 1}:modify")
+    os.chown(path, UIDS["erik"], -1)
+    site.cluster.run_cli("share", "refresh", site.share)
+    assert site.list_readers("plan") == ["erik"]
+
+
+def test_new_file_does_not_give_a_groups_rights_to_all_users(root_site):
+    site, directory = root_site, root_site.directory / "hr"
+    directory.mkdir()
+    os.chown(directory, UIDS["hanna"], GID + 1)
+    directory.chmod(0o771)
+    site.create_file("hanna", "hr/plan")
+    assert site.list_readers("hr/plan") == ["hanna"]
+    assert (directory / "plan").stat().st_gid == GID + 1
+
+
 def test_save_that_keeps_a_backup_keeps_the_document_private(site):
     hanna = site.sessions["hanna"]
     create_private_document(site)
@@ -139,6 +193,26 @@ def test_copy_without_posix_acl_stays_private(root_site):
     set_acl(site, "plan", "allow:hanna:full", "allow:lena:modify")
     os.removexattr(path, "system.posix_acl_access")
     assert (path.stat().st_mode & 0o777, path.stat().st_gid) == (0o660, GID)
+    site.cluster.run_cli("share", "refresh", site.share)
+    assert site.list_readers("plan") == ["hanna", "lena"]
+
+
+def test_save_over_a_copy_without_posix_acl_keeps_its_readers(root_site):
+    site = root_site
+    for name in ("plan", "new"):
+        site.create_file("hanna", name)
+    set_acl(site, "plan", "allow:hanna:full", "allow:lena:modify")
+    os.removexattr(site.directory / "plan", "system.posix_acl_access")
+    site.cluster.run_cli("share", "refresh", site.share)
+    site.sessions["hanna"].rename(site.share, "new", "plan", replace=True)
+    assert site.list_readers("plan") == ["hanna", "lena"]
+
+
+def test_copy_without_posix_acl_keeps_a_denial(root_site):
+    site = root_site
+    site.create_file("hanna", "plan")
+    set_acl(site, "plan", "deny:erik:read", "allow:Everyone:read")
+    os.removexattr(site.directory / "plan", "system.posix_acl_access")
     site.cluster.run_cli("share", "refresh", site.share)
     assert site.list_readers("plan") == ["hanna", "lena"]
 

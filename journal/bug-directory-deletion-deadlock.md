@@ -4,7 +4,7 @@
 
 **Cause.** The deletion held the directory's addition lock and waited for its name lock. Renames take them in the other order.
 
-**Fix.** A directory's deletion takes no name lock. It can then follow a concurrent rename, as in 0.2.0, but the directory is empty. The tester's script
+**Fix.** A directory's deletion takes its name lock first. The first fix took none, and so [followed a rename](bug-directory-removal-follows-rename.md). The tester's script
 passed 1,679 rounds.
 
 During a rename of that directory, `FindDeletedName` took a name lock in the same order, and deadlocked too. The deletion now locks its intents

@@ -5,7 +5,6 @@
 | Suspicion | Result |
 |---|---|
 | A joining node learns of lost writes too late | Refuted. It opens nothing until every member has answered its join, and each has sent its losses before. See `FirstRequestOfAJoiningNodeKnowsOfTheLoss` |
-| A save below a renamed directory can be confirmed before the rename's sync | The order is possible, but no loss was shown. It needs storage that makes a later creation durable before an earlier rename. Keeping the barrier until the sync does not help, since it covers the old path |
 | A replacing hard link keeps its target's case | As the manual says. The rename's case is [completed](bug-rename-of-several-calls.md) |
 | An append-only handle ignores its offset, and a handle keeps a time that it has set | Both are promised |
 | Reserving space and setting the change time have no effect; some smbtorture tests fail; listings give no size of extended attributes; a stream's write keeps the last-write time | Documented differences from Windows, which lose no data |

@@ -27,7 +27,7 @@ Task<> AttemptSequence::WaitForNextAttempt() {
   } else if (const auto key = std::exchange(abandoned_file_, std::nullopt)) {
     while (context_.abandoned.HasHandle(*key)) co_await context_.abandoned.WaitForClose();
   } else if (const auto file = std::exchange(recovered_file_, std::nullopt)) {
-    co_await context_.gate.WaitForFile(*file);
+    recovery_status_ = co_await context_.gate.WaitForFile(*file);
   } else {
     co_await SleepFor(context_.environment.scheduler,
                       50us * ((1 << std::min(attempt_count_ - 1, 10)) - 1));
@@ -62,6 +62,7 @@ Status AttemptSequence::RetryAfterPendingCloses(records::RecordKey key) {
 Status AttemptSequence::CheckRecovery(std::initializer_list<records::RecordKey> files) {
   for (const records::RecordKey file : files) {
     if (!context_.gate.IsFileBlocked(file)) continue;
+    if (recovery_status_ != Status::kSuccess) return recovery_status_;
     recovered_file_ = file;
     return HandleRecordStatus(Status::kRetry);
   }

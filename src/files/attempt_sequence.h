@@ -40,7 +40,7 @@ class AttemptSequence {
   Status RetryAfterPendingCloses(records::RecordKey key);
 
   // Returns kRetry if NameRecovery may still restore a deletion of one of `files`. The next attempt
-  // follows that.
+  // follows that. If the restoration has failed meanwhile, it gets kUnexpectedIoError.
   Status CheckRecovery(std::initializer_list<records::RecordKey> files);
 
   // Returns the `status` of a record operation. Its kRetry means that another request is replacing
@@ -59,6 +59,7 @@ class AttemptSequence {
   int claimed_name_count_ = 0;
   bool is_blocked_ = false;  // The latest attempt found another request in progress.
   bool needs_drain_ = false;
+  Status recovery_status_ = Status::kSuccess;
   std::vector<locking::EntryId> earlier_blockers_;
   std::optional<records::RecordKey> abandoned_file_;
   std::optional<records::RecordKey> recovered_file_;

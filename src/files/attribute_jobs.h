@@ -26,8 +26,10 @@ Task<Result<void>> RunAttributeChange(Context& context, Handle& handle, Job job)
                                                RunAttributeJob(context, handle, std::move(job)));
 }
 
-inline Task<records::ScopedLock> LockAttributes(Context& context, const Handle& handle) {
-  return context.locks.LockName(GetAttributeLockKey(GetFileKey(handle)));
+inline Task<records::ScopedLock> LockAttributes(
+    Context& context, const Handle& handle,
+    locking::RangeMode mode = locking::RangeMode::kExclusive) {
+  return context.locks.LockName(GetAttributeLockKey(GetFileKey(handle)), mode);
 }
 
 }  // namespace godwit::files

@@ -2,10 +2,12 @@
 
 #include "effects/concurrent_tasks.h"
 #include "files/addition_locks.h"
+#include "files/attempt_sequence.h"
 #include "files/context.h"
 #include "files/deletion.h"
 #include "files/deletion_request.h"
 #include "files/durability.h"
+#include "files/entry_jobs.h"
 #include "files/replaced_files.h"
 #include "files/streams.h"
 
@@ -14,13 +16,34 @@ namespace {
 
 using locking::Access;
 
+constexpr Duration kTemporaryNameTimeout = 5s;
+
+// Fails with device_or_resource_busy if the directory has only names that are about to disappear.
+SystemResult<bool> IsEmpty(FileSystem& file_system, const MountInfo& mount, Descriptor directory) {
+  const auto is_empty = file_system.IsDirectoryEmpty(directory);
+  if (is_empty != false || !IsNfs(mount)) return is_empty;
+  return file_system.ListDirectory(directory).and_then(
+      [&](const auto& entries) -> SystemResult<bool> {
+        for (const DirectoryEntry& entry : entries) {
+          if (!IsNfsTemporaryName(mount, entry.name)) return false;
+        }
+        return Fail(std::errc::device_or_resource_busy);
+      });
+}
+
 Task<Status> CheckEmptiness(Context& context, Handle& directory) {
   const auto pin = co_await context.descriptors.AcquireDescriptor(directory);
   if (!pin) co_return pin.error();
-  const auto is_empty = co_await context.storage.Run(
-      GetJobKey(directory),
-      [&](FileSystem& file_system) { return file_system.IsDirectoryEmpty(*(*pin)->descriptor); });
-  co_return is_empty == false ? Status::kDirectoryNotEmpty : ToStatus(is_empty);
+  for (AttemptSequence attempts(context, kTemporaryNameTimeout);;
+       co_await attempts.WaitForNextAttempt()) {
+    const auto is_empty =
+        co_await context.storage.Run(GetJobKey(directory), [&](FileSystem& file_system) {
+          return IsEmpty(file_system, directory.tree->root->mount.info, *(*pin)->descriptor);
+        });
+    if (is_empty != Fail(std::errc::device_or_resource_busy))
+      co_return is_empty == false ? Status::kDirectoryNotEmpty : ToStatus(is_empty);
+    if (!attempts.ShouldRepeat(Status::kRetry)) co_return Status::kDirectoryNotEmpty;
+  }
 }
 
 // Returns locks that keep the directory empty. It waits for the requests that are adding an
@@ -30,6 +53,11 @@ Task<Result<DeletionLocks>> LockEmptyDirectory(Context& context, Handle& handle)
   if (status != Status::kSuccess) co_return Fail(status);
   DeletionLocks locks;
   locks.intent_lock = co_await LockIntents(context, GetFileKey(handle));
+  if (handle.is_bound_to_name) {
+    auto name_lock = co_await LockOpenedName(context, handle);
+    if (!name_lock) co_return Fail(name_lock.error());
+    locks.name_lock = *std::move(name_lock);
+  }
   locks.addition_lock = co_await ExcludeAdditions(context.locks, GetFileKey(handle));
   status = co_await CheckEmptiness(context, handle);
   if (status != Status::kSuccess) co_return Fail(status);

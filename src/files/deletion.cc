@@ -47,12 +47,6 @@ Task<Result<records::ScopedLock>> LockRemovedName(Context& context, const Locati
   co_return *std::move(request->lock);
 }
 
-// Returns true if a later attempt can succeed without an administrator's change of the file.
-bool IsTransientFailure(Status status) {
-  return status == Status::kUnexpectedIoError || status == Status::kInsufficientResources ||
-         status == Status::kDiskFull;
-}
-
 // Returns false if the entry at `location` is not the handle's file. It opens no descriptor of the
 // file, for which NFS would keep a name.
 Task<Result<bool>> UnlinkEntry(Context& context, const Handle& handle, Location& location) {

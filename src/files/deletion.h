@@ -22,6 +22,12 @@ locking::LinkUpdate MakeDeletion(const Handle& handle);
 // Names the lock that the creator of `location` holds while its file's record refuses it.
 records::RecordKey GetInodeReuseLockKey(const Location& location);
 
+// Returns true if a later attempt can succeed without an administrator's change of the file.
+constexpr bool IsTransientFailure(Status status) {
+  return status == Status::kUnexpectedIoError || status == Status::kInsufficientResources ||
+         status == Status::kDiskFull;
+}
+
 // The duty of a link's last handle: durably removes the names in `link` that still refer to its
 // file. Returns kRetry if the storage keeps failing, unless the handle `is_only_deleter`.
 Task<Status> RemoveNames(Context& context, const Handle& handle, const locking::LinkState& link);

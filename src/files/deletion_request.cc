@@ -74,7 +74,9 @@ Task<Status> StoreDeletion(Context& context, const Handle& handle, records::Scop
   while (!name && name.error() == Status::kRetry) {
     lock = records::ScopedLock();  // Other requests must not wait for the path too.
     const locking::LinkState* link = context.locks.FindLinkState(*handle.claim);
-    co_await context.gate.WaitForPath(GetCandidatePaths(handle, link).front());
+    const Status status =
+        co_await context.gate.WaitForPath(GetCandidatePaths(handle, link).front());
+    if (status != Status::kSuccess) co_return status;
     lock = co_await LockIntents(context, GetFileKey(handle));
     // Another handle can have cancelled the deletion.
     if (!context.locks.FindLinkState(*handle.claim)->is_delete_pending) co_return Status::kSuccess;
@@ -96,29 +98,6 @@ Task<Status> UpdateDeletion(Context& context, Handle& handle, locking::LinkUpdat
   return context.modifications.RunModification(
       handle, Modification::kAttributes,
       context.locks.UpdateLink(*handle.claim, std::move(update)));
-}
-
-// Returns the lock of the name under which the handle was opened, or kObjectNameNotFound if a
-// rename has given its link another one.
-Task<Result<records::ScopedLock>> LockOpenedName(Context& context, const Handle& handle) {
-  const locking::LinkName opened_name = GetCandidateNames(handle, nullptr).front();
-  const records::RecordKey key = GetNameKey(handle, opened_name);
-  records::ScopedLock lock = co_await context.locks.LockName(key, locking::RangeMode::kShared);
-  while (context.gate.IsBlocked(opened_name.path)) {
-    lock = records::ScopedLock();
-    co_await context.gate.WaitForPath(opened_name.path);
-    lock = co_await context.locks.LockName(key, locking::RangeMode::kShared);
-  }
-  const auto names = GetCandidateNames(handle, context.locks.FindLinkState(*handle.claim));
-  if (std::ranges::all_of(names, [&](const locking::LinkName& name) {
-        return name.IsHidden() || GetNameKey(handle, name) == key;
-      })) {
-    co_return lock;
-  }
-  const auto location = co_await context.locator.ReadLink(handle, /*uses_cache=*/false);
-  if (!location) co_return Fail(location.error());
-  if (location->GetNameKey() != key) co_return Fail(Status::kObjectNameNotFound);
-  co_return lock;
 }
 
 proto::RemovalTarget DescribeStream(const Handle& handle, std::string path) {
@@ -153,14 +132,35 @@ records::RecordKey GetNameKey(const Handle& handle, const locking::LinkName& nam
   return parent.GetNameKey(GetLastName(name.path));
 }
 
+Task<Result<records::ScopedLock>> LockOpenedName(Context& context, const Handle& handle) {
+  const locking::LinkName opened_name = GetCandidateNames(handle, nullptr).front();
+  const records::RecordKey key = GetNameKey(handle, opened_name);
+  records::ScopedLock lock = co_await context.locks.LockName(key, locking::RangeMode::kShared);
+  while (context.gate.IsBlocked(opened_name.path)) {
+    lock = records::ScopedLock();
+    const Status status = co_await context.gate.WaitForPath(opened_name.path);
+    if (status != Status::kSuccess) co_return Fail(status);
+    lock = co_await context.locks.LockName(key, locking::RangeMode::kShared);
+  }
+  const auto names = GetCandidateNames(handle, context.locks.FindLinkState(*handle.claim));
+  if (std::ranges::all_of(names, [&](const locking::LinkName& name) {
+        return name.IsHidden() || GetNameKey(handle, name) == key;
+      })) {
+    co_return lock;
+  }
+  const auto location = co_await context.locator.ReadLink(handle, /*uses_cache=*/false);
+  if (!location) co_return Fail(location.error());
+  if (location->GetNameKey() != key) co_return Fail(Status::kObjectNameNotFound);
+  co_return lock;
+}
+
 Task<Status> RequestDeletion(Context& context, Handle& handle,
                              DeletionAcknowledgement acknowledgement, DeletionLocks locks) {
   // The client takes the file for its temporary one, but it may have replaced a document.
   if (handle.has_unconfirmed_rename) co_return Status::kUnexpectedIoError;
   if (acknowledgement == DeletionAcknowledgement::kAfterClose) {
     Result<records::ScopedLock> name_lock;
-    // A directory's deleter holds its addition lock, which a rename takes after its name locks. It
-    // is empty, so following a rename destroys no data.
+    // That of a directory is in `locks`.
     if (handle.is_bound_to_name && !handle.is_directory)
       name_lock = co_await LockOpenedName(context, handle);
     if (!name_lock) co_return name_lock.error();
@@ -176,7 +176,9 @@ Task<Status> RequestDeletion(Context& context, Handle& handle,
   if (!locks.intent_lock) locks.intent_lock = co_await LockIntents(context, GetFileKey(handle));
   const Status status = co_await UpdateDeletion(context, handle, MakeDeletion(handle));
   if (status != Status::kSuccess) co_return status;
-  locks.addition_lock = {};  // Additions now fail, and StoreDeletion can wait for a name lock.
+  // Additions and renames now fail, and StoreDeletion can wait for a name lock.
+  locks.addition_lock = {};
+  locks.name_lock = {};
   co_return co_await StoreDeletion(context, handle, *std::move(locks.intent_lock));
 }
 
@@ -234,7 +236,8 @@ Task<Status> RequestStreamDeletion(Context& context, Handle& handle,
         co_return co_await StoreStreamDeletion(context, handle, std::move(path));
       }
     }
-    co_await context.gate.WaitForPath(std::move(path));
+    const Status status = co_await context.gate.WaitForPath(std::move(path));
+    if (status != Status::kSuccess) co_return status;
   }
 }
 

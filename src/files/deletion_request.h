@@ -23,9 +23,14 @@ enum class DeletionAcknowledgement : std::uint8_t {
 // Makes a change of delete-pending and that of its intent one step. It precedes name locks.
 Task<records::ScopedLock> LockIntents(Context& context, records::RecordKey key);
 
+// Returns the lock of the name under which the handle was opened, or kObjectNameNotFound if a
+// rename has given its link another one.
+Task<Result<records::ScopedLock>> LockOpenedName(Context& context, const Handle& handle);
+
 // What the deleter of a directory holds, in the order of acquisition.
 struct DeletionLocks {
   std::optional<records::ScopedLock> intent_lock;
+  records::ScopedLock name_lock;  // If the handle `is_bound_to_name`.
   records::ScopedLock addition_lock;
 };
 

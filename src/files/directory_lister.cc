@@ -6,7 +6,9 @@
 namespace godwit::files {
 
 Task<Result<ListPage>> DirectoryLister::ReadPage() {
-  co_await context_.gate.WaitForPath(directory_.path, RecoveryGate::Scope::kChildren);
+  Status status =
+      co_await context_.gate.WaitForPath(directory_.path, RecoveryGate::Scope::kChildren);
+  if (status != Status::kSuccess) co_return Fail(status);
   if (options_.max_entry_count == 0 || options_.cursor.size() > kMaxPathSize) {
     co_return Fail(Status::kInvalidParameter);
   }
@@ -14,7 +16,6 @@ Task<Result<ListPage>> DirectoryLister::ReadPage() {
   if (!IsValidPattern(pattern)) co_return Fail(Status::kObjectNameInvalid);
 
   // SMB clients often ask for one name, which needs no scan. A valid name has no wildcard.
-  Status status = Status::kSuccess;
   if (IsValidName(pattern) && pattern != "." && pattern != ".." && options_.cursor.empty()) {
     auto entries = co_await LookUpName(std::string(pattern));
     if (!entries) co_return Fail(entries.error());

@@ -32,6 +32,13 @@ SystemResult<> CallRename(FileSystem& file_system, const EntryName& source, cons
 
 }  // namespace
 
+bool IsNfsTemporaryName(const MountInfo& mount, std::string_view name) {
+  constexpr std::string_view kPrefix = ".nfs";
+  constexpr std::size_t kDigitCount = 24;
+  return IsNfs(mount) && name.size() == kPrefix.size() + kDigitCount && name.starts_with(kPrefix) &&
+         name.find_first_not_of("0123456789abcdef", kPrefix.size()) == std::string_view::npos;
+}
+
 SystemResult<bool> RefersToFile(FileSystem& file_system, const EntryName& entry,
                                 FileIdentity file) {
   const auto metadata = file_system.GetMetadataAt(entry.directory, entry.name);

@@ -30,6 +30,12 @@ inline bool RenamesOpenFiles(const MountInfo& mount) {
   return !mount.is_local && mount.type.find("ceph") == std::string::npos;
 }
 
+// NFS does that also during a lookup of the file, which no lock excludes.
+inline bool IsNfs(const MountInfo& mount) { return mount.type.starts_with("nfs"); }
+
+// Returns true for such a name, whose file has been deleted or replaced.
+bool IsNfsTemporaryName(const MountInfo& mount, std::string_view name);
+
 // After a rename over a file, ceph-fuse reports that file's other links as absent on this host.
 // Such a target is unlinked first, so a lookup that misses a known name waits for its name lock.
 inline bool HidesOtherLinksOfReplacedFiles(const MountInfo& mount) {

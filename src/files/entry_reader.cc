@@ -4,6 +4,7 @@
 
 #include "effects/concurrent_tasks.h"
 #include "files/entry_claims.h"
+#include "files/entry_jobs.h"
 #include "files/mount_session.h"
 
 namespace godwit::files {
@@ -114,6 +115,7 @@ JobKey GetJobKey(const Directory& directory) {
 }
 
 SystemResult<std::vector<names::ScannedName>> ReadNames(FileSystem& file_system,
+                                                        const MountInfo& mount,
                                                         Descriptor directory, int scan_count) {
   std::vector<names::ScannedName> scanned;
   for (int index = 0; index < scan_count; ++index) {
@@ -121,7 +123,7 @@ SystemResult<std::vector<names::ScannedName>> ReadNames(FileSystem& file_system,
     if (!entries) return Fail(entries.error());
     scanned.reserve(scanned.size() + entries->size());
     for (DirectoryEntry& entry : *entries) {
-      if (IsInternalName(entry.name)) continue;
+      if (IsInternalName(entry.name) || IsNfsTemporaryName(mount, entry.name)) continue;
       std::string key = FoldName(entry.name);
       scanned.emplace_back(std::move(key), std::move(entry.name));
     }
@@ -191,7 +193,7 @@ Task<Result<std::vector<names::ScannedName>>> EntryReader::ScanDirectory(const T
   const auto descriptor = co_await descriptors_.AcquireDescriptor(tree, directory);
   if (!descriptor) co_return Fail(descriptor.error());
   auto scanned = co_await storage_.Run(GetJobKey(directory), [&](FileSystem& file_system) {
-    return ReadNames(file_system, **descriptor, scan_count);
+    return ReadNames(file_system, tree.root->mount.info, **descriptor, scan_count);
   });
   if (!scanned) co_return Fail(ToDirectoryStatus(directory, scanned.error()));
   const Status status = co_await ConfirmMountSession(storage_, *tree.root);

@@ -129,6 +129,8 @@ class FileOpener {
   // A refusal is no answer if its cause may be a handle that no client holds, or if the file has
   // lost the name.
   Task<Status> VerifyRefusal(records::OpenRequest request, Status refusal) {
+    if (refusal == Status::kObjectNameCollision && context_.gate.IsBlocked(location_.path))
+      co_return attempt_.attempts.HandleRecordStatus(Status::kRetry);
     AttemptSequence& attempts = attempt_.attempts;
     const records::RecordKey key = location_.GetFileKey();
     if (refusal == Status::kRetry || refusal == Status::kCancelled)
@@ -148,19 +150,28 @@ class FileOpener {
     co_return status == Status::kSuccess ? refusal : status;
   }
 
-  // The grant can have followed the loss of the link's deletion. It is kept meanwhile, because it
-  // may already have caused a refusal.
-  Task<bool> IsDeletionRestored(const Handle& handle) {
-    co_await context_.gate.WaitForGlobalBlocks();
-    if (!context_.gate.IsFileBlocked(GetFileKey(handle))) co_return false;
-    co_await context_.gate.WaitForFile(GetFileKey(handle));
+  bool IsRecoveryPending() const {
+    return context_.gate.IsBlocked(location_.path) ||
+           context_.gate.IsFileBlocked(location_.GetFileKey());
+  }
+
+  // The grant can have followed the loss of the link's deletion, or its renamer's death. It is kept
+  // meanwhile, because it may already have caused a refusal.
+  Task<Status> WaitForRecovery(const Handle& handle) {
+    RecoveryGate& gate = context_.gate;
+    Status status = co_await gate.WaitForGlobalBlocks();
+    if (status != Status::kSuccess || !IsRecoveryPending()) co_return status;
+    status = co_await gate.WaitForPath(location_.path);
+    if (status == Status::kSuccess) status = co_await gate.WaitForFile(GetFileKey(handle));
     const locking::LinkState* link = context_.locks.FindLinkState(*handle.claim);
-    co_return link != nullptr && link->is_delete_pending;
+    co_return link != nullptr && link->is_delete_pending ? Status::kDeletePending : status;
   }
 
   Task<Status> PrepareFile(Handle& handle) {
-    if (context_.gate.IsFileBlocked(GetFileKey(handle)) && co_await IsDeletionRestored(handle))
-      co_return Status::kDeletePending;
+    if (IsRecoveryPending()) {
+      if (const Status status = co_await WaitForRecovery(handle); status != Status::kSuccess)
+        co_return status;
+    }
     const OpenOptions& options = attempt_.options;
     const bool is_truncating = IsTruncating(options.disposition);
     // The holders of these two can need a permit, so they precede that of VerifyFile.

@@ -20,7 +20,8 @@ Task<> HiddenLinkSweeper::SweepShare(FileService& service, TreePointer tree) {
   if (!links) co_return report_failure(links.error());
 
   for (const Location& link : *links) {
-    co_await context_.gate.WaitForPath(tree->root->path, RecoveryGate::Scope::kSubtree);
+    std::ignore =
+        co_await context_.gate.WaitForPath(tree->root->path, RecoveryGate::Scope::kSubtree);
     // This open excludes a replacement of the file, which could start to use the link. It finds a
     // link state if a handle has a hidden name.
     const auto grant = co_await context_.locks.Open(

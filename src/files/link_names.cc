@@ -12,7 +12,7 @@ Task<std::vector<records::ScopedLock>> LockNames(Context& context, const Ambiguo
   std::set<records::RecordKey> keys;
   for (const locking::LinkName& name : link.names) {
     if (name.IsHidden()) continue;
-    co_await context.gate.WaitForPath(name.path);
+    std::ignore = co_await context.gate.WaitForPath(name.path);
     const Directory parent{.file_system_id = link.tree->options.file_system_id,
                            .metadata = {.inode = name.parent_inode}};
     keys.insert(parent.GetNameKey(GetLastName(name.path)));

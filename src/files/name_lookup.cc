@@ -72,7 +72,8 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
     if (found->empty()) {
       const Status status = co_await ConfirmMountSession(storage_, *tree.root);
       if (status != Status::kSuccess) co_return Fail(status);
-      if (HidesOtherLinksOfReplacedFiles(tree.root->mount.info) &&
+      const MountInfo& mount = tree.root->mount.info;
+      if ((HidesOtherLinksOfReplacedFiles(mount) || IsNfs(mount)) &&
           std::exchange(options.can_lock_name, false)) {
         name_lock =
             co_await locks_.LockName(directory.GetNameKey(name), locking::RangeMode::kShared);

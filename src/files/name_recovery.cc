@@ -10,7 +10,8 @@
 namespace godwit::files {
 namespace {
 
-// A step that keeps failing stops delaying requests after this time, and is still repeated.
+// After this time, each failure of a step also fails the requests that wait for it. They must not
+// pass, because its next attempt could remove what they have saved.
 constexpr Duration kMaxBlockingTime = 5s;
 // Most deletions turn out to be still pending within this time, and then their path is not read.
 constexpr Duration kPathReadDelay = 100ms;
@@ -59,9 +60,11 @@ void NameRecovery::StartPass(FileService& service) {
 
 // A later pass takes over whatever an earlier one has failed to do.
 Task<> NameRecovery::CompleteIntents(std::uint64_t pass_id) {
-  std::optional<records::ScopedLock> block = context_.gate.BlockAllPaths();
+  RecoveryGate::Step step;
+  const records::ScopedLock block = context_.gate.BlockAllPaths(step);
   std::set<std::string> started_names;
   for (const Backoff backoff(context_.environment.scheduler); pass_id == last_pass_id_;) {
+    const Time start_time = context_.environment.scheduler.GetTime();
     IntentList list = co_await context_.storage.Run([this](FileSystem& file_system) {
       return ListIntents(file_system, context_.options.cluster_directory);
     });
@@ -70,12 +73,12 @@ Task<> NameRecovery::CompleteIntents(std::uint64_t pass_id) {
         tasks_.Spawn(CompleteIntent(pass_id, std::move(intent)));
     }
     if (list.result) break;
-    if (block && !backoff.ShouldBlockRequests()) {
+    if (!step.refusal_time && !backoff.ShouldBlockRequests()) {
       context_.environment.logger.error("cannot read the intents in cluster_directory={:?}: {}",
                                         context_.options.cluster_directory,
                                         std::make_error_code(list.result.error()).message());
-      block.reset();
     }
+    if (!backoff.ShouldBlockRequests()) context_.gate.RefuseWaiters(step, start_time);
     co_await backoff.WaitForNextAttempt();
   }
 }
@@ -91,29 +94,31 @@ Task<> NameRecovery::NarrowBlock(proto::Intent intent, std::weak_ptr<Blocks> blo
       });
   const std::shared_ptr<Blocks> held_blocks = blocks.lock();
   if (!stored || !held_blocks) co_return;
-  held_blocks->back() = *stored ? context_.gate.BlockAncestors((*stored)->file().opened_path())
-                                : records::ScopedLock();
+  held_blocks->locks.back() =
+      *stored ? context_.gate.BlockAncestors(held_blocks->step, (*stored)->file().opened_path())
+              : records::ScopedLock();
 }
 
 Task<> NameRecovery::CompleteIntent(std::uint64_t pass_id, proto::Intent intent) {
-  auto blocks = std::make_shared<Blocks>();
+  const auto blocks = std::make_shared<Blocks>();
   if (intent.has_rename()) {
-    blocks->push_back(context_.gate.BlockPath(intent.file().opened_path()));
-    blocks->push_back(context_.gate.BlockPath(intent.rename().target_path()));
+    blocks->locks.push_back(context_.gate.BlockPath(blocks->step, intent.file().opened_path()));
+    blocks->locks.push_back(context_.gate.BlockPath(blocks->step, intent.rename().target_path()));
   } else {
-    blocks->push_back(context_.gate.BlockFile(GetFileKey(intent)));
-    blocks->push_back(context_.gate.BlockAncestors(""));
+    blocks->locks.push_back(context_.gate.BlockFile(blocks->step, GetFileKey(intent)));
+    blocks->locks.push_back(context_.gate.BlockAncestors(blocks->step, ""));
     tasks_.Spawn(NarrowBlock(intent, blocks));
   }
   for (const Backoff backoff(context_.environment.scheduler); pass_id == last_pass_id_;) {
+    const Time start_time = context_.environment.scheduler.GetTime();
     const Status status = co_await (intent.has_rename() ? RecoverRename(context_, intent)
                                                         : RestoreDeletion(context_, intent));
     if (status == Status::kSuccess) break;
-    if (blocks && !backoff.ShouldBlockRequests()) {
+    if (!blocks->step.refusal_time && !backoff.ShouldBlockRequests()) {
       context_.environment.logger.error("cannot complete intent={} yet: {}", GetIntentName(intent),
                                         GetStatusName(status));
-      blocks.reset();
     }
+    if (!backoff.ShouldBlockRequests()) context_.gate.RefuseWaiters(blocks->step, start_time);
     co_await backoff.WaitForNextAttempt();
   }
 }

@@ -5,6 +5,7 @@
 
 #include "base/task.h"
 #include "files/link_names.h"
+#include "files/recovery_gate.h"
 #include "godwit/proto/files.pb.h"
 
 namespace godwit::files {
@@ -28,7 +29,10 @@ class NameRecovery {
   void StartPass(FileService& service);
 
  private:
-  using Blocks = std::vector<records::ScopedLock>;
+  struct Blocks {
+    RecoveryGate::Step step;
+    std::vector<records::ScopedLock> locks;
+  };
 
   Task<> NarrowBlock(proto::Intent intent, std::weak_ptr<Blocks> blocks);
   Task<> CompleteIntents(std::uint64_t pass_id);

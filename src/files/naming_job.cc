@@ -71,29 +71,32 @@ SystemResult<> ReplaceTarget(FileSystem& file_system, NamingJob& job) {
   });
 }
 
+bool IsUnsupportedLinkError(errc error) {
+  return error == errc::cross_device_link || error == errc::too_many_links ||
+         error == errc::operation_not_supported || error == errc::function_not_supported ||
+         ToStatus(error) == Status::kAccessDenied;
+}
+
 // A hidden link lets a failed replacement restore the target.
-SystemResult<> UnlinkAndReplaceTarget(FileSystem& file_system, NamingJob& job) {
+SystemResult<> LinkAndReplaceTarget(FileSystem& file_system, NamingJob& job) {
   const EntryName target = GetEntryName(job.target);
   const FileIdentity file = GetIdentity(*job.target.metadata);
   const std::string path = job.GetUnlinkedTargetPath();
   const auto directory = CreateHiddenLink(file_system, job.tree, target, file, path);
+  if (!directory && !job.unlinks_target_first && IsUnsupportedLinkError(directory.error()))
+    return ReplaceTarget(file_system, job);
   if (!directory) return Fail(directory.error());
-  SystemResult<> result =
-      RemoveEntry(file_system, target, file, /*is_directory=*/false).and_then([&](bool) {
-        return ReplaceTarget(file_system, job);
-      });
+  SystemResult<bool> removed;
+  if (job.unlinks_target_first)
+    removed = RemoveEntry(file_system, target, file, /*is_directory=*/false);
+  const SystemResult<> result =
+      removed.and_then([&](bool) { return ReplaceTarget(file_system, job); });
   // Any error but io_error tells the client that nothing has changed.
   if (!result &&
       !LinkEntry(file_system, {**directory, std::string(GetLastName(path))}, target, file))
     return Fail(errc::io_error);                            // RecoverRename needs the hidden link.
   std::ignore = RemoveHiddenLink(file_system, path, file);  // The sweeper would remove it too.
   return result;
-}
-
-bool IsUnsupportedLinkError(errc error) {
-  return error == errc::cross_device_link || error == errc::too_many_links ||
-         error == errc::operation_not_supported || error == errc::function_not_supported ||
-         ToStatus(error) == Status::kAccessDenied;
 }
 
 // The lookups can predate a direct change. Without this check, the job could then move another
@@ -144,7 +147,7 @@ SystemResult<> ChangeEntries(FileSystem& file_system, NamingJob& job) {
 
   const EntryName old_entry = GetEntryName(job.target);
   const FileIdentity old_file = GetIdentity(*job.target.metadata);
-  if (job.unlinks_target_first || old_entry.name != job.new_name) {
+  if (job.CanRemoveTargetFirst() || old_entry.name != job.new_name) {
     if (const auto stored = StoreIntent(file_system, job); !stored) return stored;
   }
   if (job.hidden_path) {
@@ -155,7 +158,7 @@ SystemResult<> ChangeEntries(FileSystem& file_system, NamingJob& job) {
       return Fail(linked.error());
     }
   }
-  const auto replace_target = job.unlinks_target_first ? UnlinkAndReplaceTarget : ReplaceTarget;
+  const auto replace_target = job.CanRemoveTargetFirst() ? LinkAndReplaceTarget : ReplaceTarget;
   if (const auto replaced = replace_target(file_system, job); !replaced) {
     if (job.hidden_path && RefersToFile(file_system, old_entry, old_file) == true) {
       std::ignore =

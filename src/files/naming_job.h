@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "files/entry_jobs.h"
 #include "files/entry_value.h"
 #include "files/location.h"
 #include "files/tree.h"
@@ -16,8 +17,11 @@ struct NamingJob {
   // program that bypasses the cluster has changed either entry.
   SystemResult<> Run(FileSystem& file_system);
 
-  // Returns the hidden link that keeps the target while `unlinks_target_first` has removed its
-  // name.
+  bool CanRemoveTargetFirst() const {
+    return unlinks_target_first || (is_replacing && IsNfs(tree.root->mount.info));
+  }
+
+  // Returns the hidden link that keeps the target if CanRemoveTargetFirst.
   std::string GetUnlinkedTargetPath() const;
 
   // Follows a successful Run: stores `creation_time`, which may fail. Returns `value`, which is the

@@ -100,9 +100,9 @@ Task<Result<OpenResult>> RunAttempt(OpenAttempt& attempt, const std::string& pat
   }
   // The lookup has not waited if it held the name lock.
   if (attempt.context.gate.IsBlocked(attempt.location.path)) co_return Fail(Status::kRetry);
-  if (attempt.location.metadata &&
-      attempt.attempts.CheckRecovery({attempt.location.GetFileKey()}) != Status::kSuccess) {
-    co_return Fail(Status::kRetry);
+  if (attempt.location.metadata) {
+    const Status recovery_status = attempt.attempts.CheckRecovery({attempt.location.GetFileKey()});
+    if (recovery_status != Status::kSuccess) co_return Fail(recovery_status);
   }
   operation.ReservePath(attempt.location.path);
   if (attempt.location.metadata) co_return co_await OpenExistingFile(attempt, access_limit);

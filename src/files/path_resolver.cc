@@ -221,7 +221,9 @@ class PathResolver::Walk {
         options_.can_lock_names && resolver_.gate_.IsBlocked(path)) {
       name_lock = {};
       found = {};
-      co_await resolver_.gate_.WaitForPath(path);
+      if (const Status status = co_await resolver_.gate_.WaitForPath(path);
+          status != Status::kSuccess)
+        co_return status;
       is_restart_planned_ = true;
       co_return Status::kRetry;
     }

@@ -21,7 +21,7 @@ bool IsWithoutEffect(const Tree& tree, const OpenOptions& options) {
 Task<bool> IsUndeleted(Context& context, const Tree& tree, Location& location, bool is_cached) {
   const records::OpenRequest request{.name = location.GetLinkHash(*location.metadata)};
   if (co_await context.locks.ProbeOpen(location.GetFileKey(), request) != Status::kSuccess ||
-      context.gate.IsFileBlocked(location.GetFileKey())) {
+      context.gate.IsBlocked(location.path) || context.gate.IsFileBlocked(location.GetFileKey())) {
     co_return false;
   }
   if (co_await context.resolver.IsUnchanged(location)) {

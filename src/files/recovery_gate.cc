@@ -6,58 +6,79 @@
 
 namespace godwit::files {
 
-records::ScopedLock RecoveryGate::BlockAllPaths() {
-  ++global_block_count_;
-  return records::ScopedLock([this] {
-    --global_block_count_;
-    release_.NotifyAll();
-  });
+template <typename Blocks>
+records::ScopedLock RecoveryGate::AddBlock(Blocks& blocks, Blocks::value_type block) {
+  return records::ScopedLock(
+      [this, &blocks, position = blocks.insert(blocks.end(), std::move(block))] {
+        blocks.erase(position);
+        progress_.NotifyAll();
+      });
 }
 
-template <typename Key>
-records::ScopedLock RecoveryGate::AddBlock(std::multiset<Key>& blocks, Key key) {
-  return records::ScopedLock([this, &blocks, position = blocks.insert(std::move(key))] {
-    blocks.erase(position);
-    release_.NotifyAll();
-  });
+records::ScopedLock RecoveryGate::BlockAllPaths(const Step& step) {
+  return AddBlock(global_steps_, &step);
 }
 
-records::ScopedLock RecoveryGate::BlockPath(std::string_view path) {
-  return AddBlock(folded_paths_, FoldName(path));
+records::ScopedLock RecoveryGate::BlockPath(const Step& step, std::string_view path) {
+  return AddBlock(folded_paths_, {FoldName(path), &step});
 }
 
-records::ScopedLock RecoveryGate::BlockAncestors(std::string_view path) {
-  return AddBlock(folded_descendants_, FoldName(path));
+records::ScopedLock RecoveryGate::BlockAncestors(const Step& step, std::string_view path) {
+  return AddBlock(folded_descendants_, {FoldName(path), &step});
 }
 
-records::ScopedLock RecoveryGate::BlockFile(records::RecordKey file) {
-  return AddBlock(files_, file);
+records::ScopedLock RecoveryGate::BlockFile(const Step& step, records::RecordKey file) {
+  return AddBlock(files_, {file, &step});
 }
 
-bool RecoveryGate::IsBlocked(std::string_view path, Scope scope) const {
-  if (global_block_count_ > 0) return true;
-  if (folded_paths_.empty() && folded_descendants_.empty()) return false;
+void RecoveryGate::RefuseWaiters(Step& step, Time time) {
+  step.refusal_time = time;
+  progress_.NotifyAll();
+}
+
+Task<Status> RecoveryGate::WaitForGlobalBlocks() {
+  return WaitForSteps([this] { return global_steps_.empty() ? nullptr : global_steps_.front(); });
+}
+
+Task<Status> RecoveryGate::WaitForPath(std::string path, Scope scope) {
+  return WaitForSteps([this, path = std::move(path), scope] { return FindStep(path, scope); });
+}
+
+Task<Status> RecoveryGate::WaitForFile(records::RecordKey file) {
+  return WaitForSteps([this, file] { return FindStep(file); });
+}
+
+const RecoveryGate::Step* RecoveryGate::FindStep(std::string_view path, Scope scope) const {
+  if (!global_steps_.empty()) return global_steps_.front();
+  if (folded_paths_.empty() && folded_descendants_.empty()) return nullptr;
   const std::string folded_path = FoldName(path);
-  if (scope == Scope::kEntry) return folded_paths_.contains(folded_path);
-  const auto is_in_scope = [&](const std::string& blocked_path) {
+  const auto is_in_scope = [&](const auto& block) {
+    const std::string& blocked_path = block.first;
     return scope == Scope::kChildren
                ? GetParentPath(blocked_path) == folded_path
                : blocked_path.empty() || IsAtOrBelow(blocked_path, folded_path);
   };
-  return std::ranges::any_of(folded_paths_, is_in_scope) ||
-         (scope == Scope::kSubtree && std::ranges::any_of(folded_descendants_, is_in_scope));
+  auto block = scope == Scope::kEntry ? folded_paths_.find(folded_path)
+                                      : std::ranges::find_if(folded_paths_, is_in_scope);
+  if (block != folded_paths_.end()) return block->second;
+  if (scope != Scope::kSubtree) return nullptr;
+  block = std::ranges::find_if(folded_descendants_, is_in_scope);
+  return block == folded_descendants_.end() ? nullptr : block->second;
 }
 
-Task<> RecoveryGate::WaitForGlobalBlocks() {
-  while (global_block_count_ > 0) co_await release_.Wait();
+const RecoveryGate::Step* RecoveryGate::FindStep(records::RecordKey file) const {
+  if (!global_steps_.empty()) return global_steps_.front();
+  const auto block = files_.find(file);
+  return block == files_.end() ? nullptr : block->second;
 }
 
-Task<> RecoveryGate::WaitForPath(std::string path, Scope scope) {
-  while (IsBlocked(path, scope)) co_await release_.Wait();
-}
-
-Task<> RecoveryGate::WaitForFile(records::RecordKey file) {
-  while (IsFileBlocked(file)) co_await release_.Wait();
+Task<Status> RecoveryGate::WaitForSteps(Function<const Step*()> find_step) {
+  const Time start_time = scheduler_.GetTime();
+  while (const Step* step = find_step()) {
+    if (step->refusal_time >= start_time) co_return Status::kUnexpectedIoError;
+    co_await progress_.Wait();
+  }
+  co_return Status::kSuccess;
 }
 
 }  // namespace godwit::files

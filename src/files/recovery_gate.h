@@ -1,6 +1,8 @@
 #pragma once
 
-#include <set>
+#include <list>
+#include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -21,33 +23,47 @@ class RecoveryGate {
     kSubtree,   // That path, and those below it, also of BlockAncestors.
   };
 
-  explicit RecoveryGate(Scheduler& scheduler) : release_(scheduler) {}
+  // The step of NameRecovery that some blocks wait for. It outlives them.
+  struct Step {
+    std::optional<Time> refusal_time;
+  };
 
-  records::ScopedLock BlockAllPaths();
-  records::ScopedLock BlockPath(std::string_view path);
+  explicit RecoveryGate(Scheduler& scheduler) : scheduler_(scheduler), progress_(scheduler) {}
+
+  records::ScopedLock BlockAllPaths(const Step& step);
+  records::ScopedLock BlockPath(const Step& step, std::string_view path);
   // Concerns only Scope::kSubtree. An empty `path` is below every directory.
-  records::ScopedLock BlockAncestors(std::string_view path);
-  records::ScopedLock BlockFile(records::RecordKey file);
+  records::ScopedLock BlockAncestors(const Step& step, std::string_view path);
+  records::ScopedLock BlockFile(const Step& step, records::RecordKey file);
 
-  bool IsBlocked(std::string_view path, Scope scope = Scope::kEntry) const;
-  bool IsFileBlocked(records::RecordKey file) const {
-    return global_block_count_ > 0 || files_.contains(file);
+  // Fails the waits for `step` that began before `time`, when a failed attempt of it did.
+  void RefuseWaiters(Step& step, Time time);
+
+  bool IsBlocked(std::string_view path, Scope scope = Scope::kEntry) const {
+    return FindStep(path, scope) != nullptr;
   }
-  // Waits until only single paths are blocked.
-  Task<> WaitForGlobalBlocks();
+  bool IsFileBlocked(records::RecordKey file) const { return FindStep(file) != nullptr; }
+
+  // These fail with kUnexpectedIoError. The first waits until only single paths are blocked.
+  Task<Status> WaitForGlobalBlocks();
   // Requires: the caller holds no name lock.
-  Task<> WaitForPath(std::string path, Scope scope = Scope::kEntry);
-  Task<> WaitForFile(records::RecordKey file);
+  Task<Status> WaitForPath(std::string path, Scope scope = Scope::kEntry);
+  Task<Status> WaitForFile(records::RecordKey file);
 
  private:
-  template <typename Key>
-  records::ScopedLock AddBlock(std::multiset<Key>& blocks, Key key);
+  template <typename Blocks>
+  records::ScopedLock AddBlock(Blocks& blocks, Blocks::value_type block);
+  // Both return one of the blocking steps, or null.
+  const Step* FindStep(std::string_view path, Scope scope) const;
+  const Step* FindStep(records::RecordKey file) const;
+  Task<Status> WaitForSteps(Function<const Step*()> find_step);
 
-  std::size_t global_block_count_ = 0;
-  std::multiset<std::string> folded_paths_;
-  std::multiset<std::string> folded_descendants_;
-  std::multiset<records::RecordKey> files_;
-  WaitQueue release_;
+  Scheduler& scheduler_;
+  std::list<const Step*> global_steps_;
+  std::multimap<std::string, const Step*> folded_paths_;
+  std::multimap<std::string, const Step*> folded_descendants_;
+  std::multimap<records::RecordKey, const Step*> files_;
+  WaitQueue progress_;
 };
 
 }  // namespace godwit::files

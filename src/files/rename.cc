@@ -50,6 +50,7 @@ class NamingAttempt {
     // its record.
     if (target_handle_ != nullptr && !hidden_name_) co_await CloseTarget();
     if (status == Status::kSuccess) status = co_await SyncNames();
+    new_path_barrier_ = records::ScopedLock();
     if (target_handle_ != nullptr) co_await CloseTarget();
     if (status == Status::kSuccess && handle_.call_count == 1 &&
         !(handle_.cached_descriptor && handle_.cached_descriptor->IsDirty())) {
@@ -57,14 +58,17 @@ class NamingAttempt {
     }
     if (may_have_moved_) handle_.has_unconfirmed_rename = status != Status::kSuccess;
     if (status == Status::kSuccess) co_await MarkForArchiving();
-    if (is_recovery_awaited_) {
-      co_await context_.gate.WaitForPath(source_.path, GetSourceScope());
-      co_await context_.gate.WaitForPath(target_.path);
-    }
+    if (is_recovery_awaited_) status = co_await WaitForRecovery();
     co_return status;
   }
 
  private:
+  Task<Status> WaitForRecovery() {
+    Status status = co_await context_.gate.WaitForPath(source_.path, GetSourceScope());
+    if (status == Status::kSuccess) status = co_await context_.gate.WaitForPath(target_.path);
+    co_return status == Status::kSuccess ? Status::kRetry : status;
+  }
+
   // An incremental backup does not have the new path. An error would deny that the names changed.
   Task<> MarkForArchiving() {
     if (!IsArchived(ToFileInfo(*source_.metadata, source_.attributes.value()))) co_return;
@@ -131,6 +135,12 @@ class NamingAttempt {
     Result<records::ScopedLock> barrier;
     if (handle_.is_directory) barrier = co_await RaiseBarrier();
     if (!barrier) co_return barrier.error();
+    const std::string delayed_path = handle_.is_directory ? GetNewPath() : "";
+    if (handle_.is_directory) {
+      new_path_barrier_ =
+          co_await context_.barriers.RaiseBarrier(delayed_path, /*checks_use=*/false);
+      if (!new_path_barrier_) co_return new_path_barrier_.error();
+    }
 
     RenameBarriers::Operation operation(context_.barriers);
     Status status = co_await ResolveTarget();
@@ -138,6 +148,7 @@ class NamingAttempt {
     if (IsBelow(target_.path, source_.path)) co_return Status::kAccessDenied;
     if (operation.IsBlocked(target_.path)) {
       barrier = records::ScopedLock();  // The other barrier's owner may be waiting for this one.
+      new_path_barrier_ = records::ScopedLock();
       co_await operation.YieldToBarrier(target_.path);
       co_return Status::kRetry;
     }
@@ -154,6 +165,7 @@ class NamingAttempt {
     if (is_recovery_awaited_) co_return attempts_.HandleRecordStatus(Status::kRetry);
     status = co_await RefreshLocations();
     if (status != Status::kSuccess) co_return status;
+    if (handle_.is_directory && GetNewPath() != delayed_path) co_return Status::kRetry;
     if (handle_.is_bound_to_name && !request_.is_hard_link &&
         source_.GetNameKey() != GetNameKey(handle_, GetCandidateNames(handle_, nullptr).front())) {
       co_return Status::kObjectNameNotFound;
@@ -413,6 +425,8 @@ class NamingAttempt {
   Location target_;
   Handle* target_handle_ = nullptr;    // Delays the opens of a target that is being replaced.
   Handle* new_link_handle_ = nullptr;  // Open under the name that a hard link adds.
+  // Until a directory's rename is durable, a power loss would take the paths of the files below it.
+  Result<records::ScopedLock> new_path_barrier_;
   bool is_recovery_awaited_ = false;
   bool may_have_moved_ = false;  // The source can have the new name, whatever the status.
   bool has_intent_ = false;      // See NamingJob.

@@ -98,23 +98,25 @@ void RenameBarriers::HandleRequest(NodeId sender, const proto::FilesMessage& req
   }
 }
 
-Task<Result<records::ScopedLock>> RenameBarriers::RaiseBarrier(std::string directory) {
+Task<Result<records::ScopedLock>> RenameBarriers::RaiseBarrier(std::string directory,
+                                                               bool checks_use) {
   auto paths = co_await roots_.FindAliases(directory);
   if (!paths) co_return Fail(Status::kUnexpectedIoError);
   paths->insert(std::move(directory));
   const auto barriers = std::make_shared<std::vector<records::ScopedLock>>();
   for (const std::string& path : *paths) {
-    auto barrier = co_await RaiseBarrierAtPath(path);
+    auto barrier = co_await RaiseBarrierAtPath(path, checks_use);
     if (!barrier) co_return barrier;
     barriers->push_back(*std::move(barrier));
   }
   co_return records::ScopedLock([barriers] { barriers->clear(); });
 }
 
-Task<Result<records::ScopedLock>> RenameBarriers::RaiseBarrierAtPath(std::string directory) {
+Task<Result<records::ScopedLock>> RenameBarriers::RaiseBarrierAtPath(std::string directory,
+                                                                     bool checks_use) {
   // A barrier delays the opens below `directory` until the slowest operation there has completed.
   // This check spares them that if the rename would be refused anyway.
-  if (co_await IsInUse(directory)) co_return Fail(Status::kAccessDenied);
+  if (checks_use && co_await IsInUse(directory)) co_return Fail(Status::kAccessDenied);
 
   const std::uint64_t barrier_id = ++last_barrier_id_;
   proto::FilesMessage& raise = own_requests_[barrier_id];
@@ -122,6 +124,7 @@ Task<Result<records::ScopedLock>> RenameBarriers::RaiseBarrierAtPath(std::string
   raise.mutable_raise_barrier()->set_path(directory);
   records::ScopedLock barrier([this, barrier_id] { LowerBarrier(barrier_id); });
   const bool is_in_use = HasUse(co_await AskLeaseHolders(raise));
+  if (!checks_use) co_return barrier;
   environment_.counters.Increment("files.barriers_raised");
 
   // The check needs its own round: until all nodes have the barrier, one of them can move a file

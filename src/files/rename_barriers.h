@@ -65,9 +65,9 @@ class RenameBarriers {
   void HandleView();
   void HandleRequest(NodeId sender, const proto::FilesMessage& request);
 
-  // Fails with kAccessDenied if any node uses a path below `directory`.
+  // With `checks_use`, fails with kAccessDenied if any node uses a path below `directory`.
   // Requires: the caller holds no Operation and no name lock.
-  Task<Result<records::ScopedLock>> RaiseBarrier(std::string directory);
+  Task<Result<records::ScopedLock>> RaiseBarrier(std::string directory, bool checks_use = true);
 
   // Has the effect of a handle at `path` with that `use`: it refuses or delays the barriers above.
   records::ScopedLock PinPath(std::string path, PathUse use);
@@ -88,7 +88,7 @@ class RenameBarriers {
   bool HasOperationBelow(std::string_view directory) const;
   Task<> RespondWhenDrained(Member sender, std::uint64_t request_id);
   // A directory has several paths if its file system has several mounts.
-  Task<Result<records::ScopedLock>> RaiseBarrierAtPath(std::string directory);
+  Task<Result<records::ScopedLock>> RaiseBarrierAtPath(std::string directory, bool checks_use);
   void LowerBarrier(std::uint64_t barrier_id);
 
   Environment environment_;

@@ -130,7 +130,7 @@ proto::Intent MakeRenameIntent(const NamingJob& job) {
   rename.set_target_path(job.target.path);
   rename.set_new_name(job.new_name);
   rename.set_is_replacing(job.is_replacing);
-  if (job.unlinks_target_first) {
+  if (job.CanRemoveTargetFirst()) {
     rename.set_hidden_path(job.GetUnlinkedTargetPath());
     rename.set_replaced_inode(job.target.metadata->inode);
     rename.set_replaced_birth_time(job.target.metadata->birth_time.time_since_epoch().count());

@@ -58,13 +58,18 @@ class StreamOpenAttempt {
 
   Task<Result<OpenResult>> Run() {
     // Explorer asks for absent streams of most files, so that answer takes no lock.
-    if (!CanCreate(options_.disposition)) {
+    if (!CanCreate(options_.disposition) || options_.disposition == Disposition::kOpenIf) {
       if (const Status status = co_await LookUpStream(); status != Status::kSuccess)
         co_return Fail(status);
     }
-    const records::ScopedLock lock = co_await LockAttributes(context_, handle_);
+    // An exclusive lock would delay other readers if this node became silent.
+    const bool is_shared = stored_ && !IsTruncating(options_.disposition);
+    const records::ScopedLock lock = co_await LockAttributes(
+        context_, handle_,
+        is_shared ? locking::RangeMode::kShared : locking::RangeMode::kExclusive);
     if (const Status status = co_await LookUpStream(); status != Status::kSuccess)
       co_return Fail(status);
+    if (is_shared && !stored_) co_return Fail(Status::kRetry);
     const CreateAction action =
         stored_ ? GetActionOnExistingFile(options_.disposition) : CreateAction::kCreated;
     if (action != CreateAction::kOpened && !HasAny(available_, AccessMask::kWriteData))
@@ -173,7 +178,7 @@ Task<Status> RemoveDeletedStream(Context& context, Handle& handle, const std::st
   const auto removed = co_await RunAttributeChange(
       context, handle, [&](const ExtendedAttributes& file) { return RemoveStream(file, name); });
   // kRetry continues the removal in the background.
-  if (removed == Fail(Status::kUnexpectedIoError)) co_return Status::kRetry;
+  if (!removed && IsTransientFailure(removed.error())) co_return Status::kRetry;
   if (removed) {
     co_await ReportStreamChange(context, handle, name, Action::kStreamRemoved);
     if (co_await SyncThroughNewDescriptor(context, handle) != Status::kSuccess)

@@ -1,8 +1,13 @@
 """Saves and deletions of open files, through the kernel's SMB client and on its storage clients."""
 
 import re
+import threading
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
 
 from mounts import mount_cephfs, mount_nfs, mount_smb, start_nfs_server
+from name_helpers import get_status
 
 
 def open_reader(session, path):
@@ -44,13 +49,56 @@ def test_sed_saves_a_file_that_another_mount_is_reading(start_guests, start_clus
     assert (cluster.share_directory / "plan.txt").read_text() == "new\n"
 
 
-def test_each_name_change_on_nfs_leaves_no_other_name(start_guests, start_guest_cluster, connect):
+@pytest.fixture
+def nfs_site(start_guests, start_guest_cluster, connect):
+    """(the NFS server, the guests of two nodes, a session of each node)."""
     server, *guests = start_guests(3)
     start_nfs_server(server)
     for guest in guests:
         mount_nfs(guest, server, options=["noac", "lookupcache=none"])
     cluster = start_guest_cluster(guests)
-    sessions = [connect(cluster, node_id) for node_id in (0, 1)]
+    return server, guests, [connect(cluster, node_id) for node_id in (0, 1)]
+
+
+def test_clients_see_no_step_of_a_save_over_a_file_that_the_nfs_client_uses(nfs_site):
+    _, _, sessions = nfs_site
+    write_file(sessions[0], "document", b"old")
+    is_complete = threading.Event()
+
+    def collect_answers(session):
+        answers = set()
+        while not is_complete.is_set():
+            answers.add(get_status(session.stat, "data", "document"))
+            answers.add(tuple(name for name in session.listdir("data") if name != "temporary"))
+        return answers
+
+    with ThreadPoolExecutor() as executor:
+        readers = [executor.submit(collect_answers, session) for session in sessions * 2]
+        try:
+            for _ in range(100):
+                write_file(sessions[0], "temporary", b"new")
+                sessions[0].rename("data", "temporary", "document", replace=True)
+        finally:
+            is_complete.set()
+    assert set().union(*(reader.result() for reader in readers)) == {"SUCCESS", ("document",)}
+
+
+def test_directory_is_empty_after_the_deletion_of_a_file_that_the_nfs_client_uses(nfs_site):
+    _, guests, sessions = nfs_site
+    sessions[0].mkdir("data", "project")
+    write_file(sessions[0], "project/document", b"old")
+    pid = guests[0].run(
+        "exec 3</mnt/storage/data/project/document; sleep 600 <&3 &>/dev/null & echo $!")
+    sessions[0].delete("data", "project/document")
+    with ThreadPoolExecutor() as executor:
+        deletion = executor.submit(get_status, sessions[1].delete, "data", "project")
+        wait([deletion], timeout=1)
+        guests[0].run(f"kill {pid}")
+    assert deletion.result() == "SUCCESS"
+
+
+def test_each_name_change_on_nfs_leaves_no_other_name(nfs_site):
+    server, guests, sessions = nfs_site
     # The NFS client renames a file that it has open, instead of removing or replacing it.
     rename_count = count_nfs_renames(guests[0])
     assert_readers_keep_the_old_content(sessions)

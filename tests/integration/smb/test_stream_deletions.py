@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
+from administration.helpers import make_set_arguments
 from local_cluster import wait_until
 from name_helpers import list_intents
 from smb.raw_client import Command, Status
@@ -60,6 +61,39 @@ def test_deletion_of_dead_node_leaves_no_intent(fresh_cluster, connect_smb):
     fresh_cluster.kill_node(0)
     wait_until(lambda: not list_intents(fresh_cluster))
     assert not read_streams(fresh_cluster.share_directory / "plan")
+
+
+def test_removal_is_repeated_after_a_lack_of_space(start_slow_cluster, connect_smb):
+    cluster, storage = start_slow_cluster(1)
+    client = connect_smb(cluster)
+    write_stream(client, "plan:notes")
+    file_id = client.open_file("plan:notes", "d")
+    set_delete_pending(client, file_id)
+    with storage.add_rule("removexattr", path="data/plan", error=errno.ENOSPC, max_count=1) as rule:
+        client.close_file(file_id)
+        assert rule.get_fault_count() == 1
+    wait_until(lambda: not list_intents(cluster))
+    assert not read_streams(cluster.share_directory / "plan")
+
+
+def test_reader_does_not_wait_for_a_silent_reader(start_cluster, connect_smb, exit_stack):
+    cluster = start_cluster(arguments=make_set_arguments(
+        "testing.kill_timer=false", "cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]',
+        "2:testing.host_id=other"))
+    names = [f"plan{index}" for index in range(24)]  # Each node is the master of some.
+    for name in names:
+        (cluster.share_directory / name).touch()
+        os.setxattr(cluster.share_directory / name, "user.DosStream.notes:$DATA", b"saved\0")
+    reader, silent = connect_smb(cluster, 0), connect_smb(cluster, 2)
+    for name in names:
+        for disposition in (OPEN, OPEN_IF):
+            silent.close_file(silent.open_file(f"{name}:notes", "r", disposition=disposition))
+    executor = exit_stack.enter_context(ThreadPoolExecutor(1))
+    cluster.pause_node(2)
+    exit_stack.callback(cluster.resume_node, 2)
+    for name in names:
+        opening = executor.submit(reader.try_open, f"{name}:notes", "r", disposition=OPEN)
+        assert opening.result(20) == Status.SUCCESS
 
 
 def test_close_confirms_deletion_only_after_sync(start_slow_cluster, connect_smb):

@@ -93,6 +93,141 @@ TEST_P(NameRecoveryTest, FileThatOpensAfterAnInterruptedDeletionIsNotDeletedLate
   });
 }
 
+void FailCalls(simulation::Volume& volume, FileOperation operation, std::string_view prefix) {
+  volume.SetFaultInjector([=](const FileCall& call) {
+    const bool should_fail = call.operation == operation && call.path.starts_with(prefix);
+    return should_fail ? std::optional(simulation::FileFault{}) : std::nullopt;
+  });
+}
+
+void ExpectRequestsForFileFail(Client& client) {
+  EXPECT_EQ(client.TryOpen("file", MakeOptions("w", "", Disposition::kOverwriteIf)),
+            kUnexpectedIoError);
+  EXPECT_EQ(client.Rename("directory/draft", "file", /*can_replace=*/true), kUnexpectedIoError);
+}
+
+TEST_F(FileClusterTest, NoSavePrecedesARenamesFailingRecovery) {
+  ASSERT_EQ(first.Create("directory/draft"), kSuccess);
+  volume.DisableNoReplaceRename();
+  FailCalls(volume, FileOperation::kUnlink, "/share");
+  ASSERT_EQ(first.Rename("file", "backup"), kUnexpectedIoError);
+  simulation.RunFor(20s);
+  ExpectRequestsForFileFail(second);
+  EXPECT_EQ(second.Create("unrelated"), kSuccess);
+  volume.SetFaultInjector(nullptr);
+  EXPECT_THAT(second.ListNames(""), ElementsAre("backup", "directory", "unrelated"));
+}
+
+TEST_F(FileClusterTest, OpenThatIsGrantedAtARenamersDeathFollowsTheRecovery) {
+  volume.DisableNoReplaceRename();
+  StallCalls(0, FileOperation::kUnlink);
+  const Future rename(first.StartRename("file", "backup"));
+  RunUntilIdle();
+  PublishView(/*evicted_node=*/0, /*has_lease_ended=*/true);
+  Future save(second.StartOpen("file", MakeOptions("w", "", Disposition::kOverwriteIf)));
+  RunUntilIdle();
+  ASSERT_FALSE(save.IsReady());
+  const auto stall = simulation.StallStorage(
+      [](const FileCall& call) { return call.operation == FileOperation::kUnlink; });
+  CrashNode(0);
+  PublishView();
+  RunUntilIdle();
+  simulation.EndStall(stall);
+  simulation.RunFor(1s);
+  EXPECT_EQ(GetStatus(save.GetResult()), kSuccess);
+  EXPECT_EQ(volume.ReadFile("/share/file"), "");
+  EXPECT_EQ(volume.ReadFile("/share/backup"), "old");
+}
+
+TEST(FailingRecoveryTest, NoSavePrecedesADeletionsRestoration) {
+  for (const FileOperation operation : {FileOperation::kList, FileOperation::kRead}) {
+    FileCluster cluster;
+    Client deleter = cluster.Connect(0);
+    ASSERT_EQ(deleter.Create("directory/draft"), kSuccess);
+    OpenFile file = deleter.Open("file", "d");
+    FailCalls(cluster.volume, operation, "/cluster/intents");
+    ASSERT_TRUE(CrashDuringRequest(cluster, file.service.SetDeletePending(file.handle, true),
+                                   /*event_count=*/-1, /*crashes_all_nodes=*/true));
+    Client saver = cluster.Connect(1);
+    cluster.simulation.RunFor(20s);
+    ExpectRequestsForFileFail(saver);
+    cluster.volume.SetFaultInjector(nullptr);
+    EXPECT_EQ(saver.Create("file"), kSuccess);
+    cluster.simulation.RunFor(5s);
+    EXPECT_EQ(saver.Stat("file"), kSuccess);
+  }
+}
+
+// The test takes the NFS client's first step: it gives the target a temporary name.
+TEST(NfsTest, InterruptedSaveOverAFileInUseKeepsTheName) {
+  FileCluster cluster({}, /*seed=*/1, MountInfo{.type = "nfs4"});
+  cluster.volume.WriteFile("/share/temporary", "new");
+  Client saver = cluster.Connect(0);
+  Client reader = cluster.Connect(1);
+  cluster.StallCalls(0, FileOperation::kRename);
+  const Future save(saver.StartRename("temporary", "file", /*can_replace=*/true));
+  cluster.RunUntilIdle();
+  auto& entries = cluster.volume.FindInode("/share")->entries;
+  entries[".nfs00000000000000a100000001"] = entries.extract("file").mapped();
+  Future stat(reader.service.StatPath(*reader.tree, "file"));
+  cluster.RunUntilIdle();
+  cluster.CrashNode(0);
+  cluster.PublishView();
+  EXPECT_THAT(reader.ListNames(""), ElementsAre("directory", "file", "temporary"));
+  ExpectNoLeftovers(cluster);
+  EXPECT_EQ(GetStatus(stat.GetResult()), kSuccess);
+  EXPECT_EQ(cluster.volume.ReadFile("/share/file"), "old");
+}
+
+TEST(NfsTest, DirectorysDeletionWaitsForATemporaryName) {
+  FileCluster cluster({}, /*seed=*/1, MountInfo{.type = "nfs4"});
+  cluster.volume.WriteFile("/share/directory/.nfs00000000000000a100000001", "");
+  Client client = cluster.Connect(0);
+  EXPECT_EQ(client.Delete("directory"), kDirectoryNotEmpty);
+  Future deletion(client.service.DeletePath(*client.tree, "directory"));
+  cluster.RunUntilIdle();
+  cluster.volume.FindInode("/share/directory")->entries.clear();
+  cluster.simulation.RunFor(1s);
+  EXPECT_EQ(deletion.GetResult(), kSuccess);
+}
+
+TEST_F(FileClusterTest, SaveBelowARenamedDirectoryFollowsTheRenamesSync) {
+  ASSERT_EQ(second.Create("directory/other"), kSuccess);
+  const auto stall = simulation.StallStorage([](const FileCall& call) {
+    return ToInteger(call.caller.id) == 0 && call.operation == FileOperation::kSync &&
+           call.path == "/share";
+  });
+  Future rename(first.StartRename("directory", "moved"));
+  RunUntilIdle();
+  ASSERT_TRUE(volume.FindInode("/share/moved"));
+  Future creation(second.StartOpen("moved/new", {.disposition = Disposition::kCreate}));
+  RunUntilIdle();
+  EXPECT_FALSE(creation.IsReady());
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(rename.GetResult(), kSuccess);
+  EXPECT_EQ(GetStatus(creation.GetResult()), kSuccess);
+}
+
+TEST(RequestByPathTest, DeletionDoesNotFollowADirectorysRename) {
+  InterruptAfterEachEvent([&](int event_count) {
+    FileCluster cluster;
+    Client renamer = cluster.Connect(0);
+    Client deleter = cluster.Connect(1);
+    Future deletion(deleter.service.DeletePath(*deleter.tree, "directory"));
+    EXPECT_TRUE(
+        cluster.simulation.RunUntil([&] { return deletion.IsReady() || event_count-- == 0; }));
+    const bool is_complete = deletion.IsReady();
+    const auto stall = cluster.simulation.StallStorage(NodeId{1});
+    Future rename(renamer.StartRename("directory", "moved"));
+    cluster.RunUntilIdle();
+    cluster.simulation.EndStall(stall);
+    cluster.simulation.RunFor(1s);
+    EXPECT_NE(deletion.GetResult() == kSuccess, rename.GetResult() == kSuccess);
+    return is_complete;
+  });
+}
+
 TEST_F(FileClusterTest, DirectoryDeletionDoesNotAwaitEveryNode) {
   std::deque<OpenFile> directories;
   for (int index = 0; index < 32; ++index) {

@@ -7,7 +7,9 @@ healthy node took 15.7 s.
 change restarted the recovery's timeout.
 
 **Fix.** A heartbeat states its sender's own interval, so the recipient can tell the network's delay from a pause. A member is
-evicted if such delays add up to 3 s within 8 s on most of its links, and no other member's do.
+evicted if four or more such delays add up to 1 s within 8 s on most of its links, and no other member's do.
+
+**Failed attempt.** With a sum of 3 s, a request still took 15.1 s: the busy record link stalls far longer than heartbeats do.
 
 **Cost.** That node's clients lose their sessions, as in any failure.
 

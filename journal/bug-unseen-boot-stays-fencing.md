@@ -9,5 +9,8 @@
 **Fix.** Under `process` fencing on a local file system, which no second kernel can have mounted, any other boot of the same host has ended. On
 FUSE that does not follow, so each node records its 16 latest boots, and a boot in which both nodes ran shows that they share a host.
 
+**Failed attempt.** That limit at first also dropped the boots of existing predecessors, so 2 of 5,000 seeds never started again
+(`ProofOfDeathTest.MembersBootIsRecognizedAfterManyBootsWithoutAnAdmission`).
+
 **Test.** `AdmissionTest.RebootProvesDeathOfANodeFromABootInWhichThisNodeDidNotRun` and
 `ProofOfDeathTest.BootThatThisNodeMissedHasEndedIfBothNodesRanInAnEarlierOne`.

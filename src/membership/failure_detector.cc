@@ -8,8 +8,11 @@ namespace godwit::membership {
 namespace {
 
 constexpr int kMinLossyLateCount = 3;
-// A link is degraded if repeated delays within this window add up to kEvictionTimeout.
+// A link is degraded if its delays within the window reach this count and sum. At that rate of
+// loss, TCP stalls a busy connection for seconds.
 constexpr Duration kDegradationWindow = 8s;
+constexpr int kMinDegradationDelayCount = 4;
+constexpr Duration kMinDegradationDelaySum = 1s;
 constexpr Duration kMaxTickGap = kTickInterval + kHeartbeatTolerance / 2;
 constexpr Duration kMaxRetransmissionTimeout = 120s;  // Of Linux's TCP.
 
@@ -201,7 +204,7 @@ bool FailureDetector::IsLinkDegraded(const Peer& peer) const {
     ++count;
     total += duration;
   }
-  return count >= kMinLossyLateCount && total >= kEvictionTimeout;
+  return count >= kMinDegradationDelayCount && total >= kMinDegradationDelaySum;
 }
 
 // Drops the IDs by which the reporter meant an incarnation that is no longer a member.

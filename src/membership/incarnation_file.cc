@@ -14,7 +14,7 @@ namespace {
 using cluster_log::LogError;
 using cluster_log::LogErrorCode;
 
-constexpr std::size_t kMaxEarlierBootCount = 16;
+constexpr std::ptrdiff_t kMaxStoredBootCount = 16;
 
 std::string GetDeathFileName(Member member) { return GetIncarnationFileName(member) + ".dead"; }
 
@@ -34,7 +34,9 @@ LogResult<> WriteHostFile(const Directory& directory, Member self,
                           const Registration& registration) {
   const ProcessIdentity& identity = registration.identity;
   proto::HostFile file;
-  for (const std::string& id : registration.earlier_boot_ids) file.add_earlier_boot_ids(id);
+  const std::vector<std::string>& ids = registration.earlier_boot_ids;
+  file.mutable_earlier_boot_ids()->Add(ids.end() - std::min(std::ssize(ids), kMaxStoredBootCount),
+                                       ids.end());
   file.set_host_id(identity.host_id);
   file.set_boot_id(identity.boot_id);
   file.set_hardware_id(identity.hardware_id);
@@ -62,7 +64,6 @@ void AddEarlierBoot(const std::string& boot_id, Registration& registration) {
   std::vector<std::string>& ids = registration.earlier_boot_ids;
   std::erase(ids, boot_id);
   ids.push_back(boot_id);
-  if (ids.size() > kMaxEarlierBootCount) ids.erase(ids.begin());
 }
 
 // Requires: `file` has another boot ID than this process.

@@ -180,6 +180,17 @@ TEST(ProofOfDeathTest, NewBootsOfAllHostsDoNotReplaceTheAgent) {
   EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 7s));
 }
 
+TEST(ProofOfDeathTest, MembersBootIsRecognizedAfterManyBootsWithoutAnAdmission) {
+  TestCluster cluster(1, kProcess);
+  StartWithFailingAgent(cluster, kFuseMount);
+  for (int boot_count = 0; boot_count < 60; ++boot_count) {
+    cluster.PowerOffNode(0);
+    cluster.StartNode(0);
+    cluster.RunFor(500ms);
+  }
+  EXPECT_TRUE(cluster.WaitForMembers({0}, 10s));
+}
+
 TEST(ProofOfDeathTest, BootThatThisNodeMissedHasEndedIfBothNodesRanInAnEarlierOne) {
   TestCluster cluster(2, kProcess);
   StartWithFailingAgent(cluster, kFuseMount);

@@ -9,5 +9,4 @@ These came from reading the manual and the journal. The last column says what wa
 | D34: clients accept a removed node's certificate | It takes that node's private key, and a client has no source for a revocation but the authority. Replacing that is the revocation | |
 | D36: a token can be replayed at another node | Over SMB the copy cannot sign. A native token is readable only with a node's private key | `test_seen_token_opens_no_session` |
 | D37: a domain's NTLM session does not expire | Nor does it on Windows. An expiry would make Linux's client reconnect and lose its locks. `user disable` ends sessions at once | `test_disabling_a_domain_user_ends_its_sessions`, with a ticket |
-| D39: basic information needs no `FILE_READ_ATTRIBUTES` | MS-SMB2 3.3.5.20.1 asks for a refusal, but the response to the same handle's CREATE has those fields, so nothing leaks | |
 | J24: the mechListMIC is optional | SMB 3.1.1 hashes the whole logon. In older dialects, whoever can remove the MIC can also keep the client from getting a ticket | |

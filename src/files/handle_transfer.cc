@@ -17,6 +17,10 @@ bool HandleTransfer::PrepareExport(Handle& handle) {
   return handle.call_count == 0 && !handle.stream;
 }
 
+records::ScopedLock HandleTransfer::PinPath(std::string path) {
+  return context_.barriers.PinPath(std::move(path), PathUse::kOpen);
+}
+
 const TreeOptions& HandleTransfer::GetTreeOptions(const Handle& handle) {
   return handle.tree->options;
 }

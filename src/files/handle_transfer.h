@@ -29,6 +29,9 @@ class HandleTransfer {
   // confirmed that it has no handle there.
   bool CanImportHandle(const Tree& tree, const proto::handover::Handle& state) const;
 
+  // Refuses the renames of the directories above `path`, for a handle that is open on no node.
+  records::ScopedLock PinPath(std::string path);
+
   // These have the requirements of the corresponding methods of LockService.
   void ExportWaiter(const records::LockWait& wait, proto::handover::QueuedLock& state) const;
   Handle& ImportHandle(const Tree& tree, const proto::handover::Handle& state);

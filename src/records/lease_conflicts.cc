@@ -39,6 +39,9 @@ Status LockService::CheckLeaseKey(const RecordKey& key, const OpenRequest& reque
     const HandleClaim* holder = leases_.FindHandle(*lease->key);
     if (holder != nullptr && holder->file->key != key && request.lease.wait != nullptr)
       return Status::kInvalidParameter;
+    // The writes that follow the truncation would fail.
+    if (holder != nullptr && holder->file->key == key && HasOutdatedWrites(*holder))
+      return Status::kInvalidParameter;
   }
   return leases_.FindFileKey(*lease->key).value_or(key) == key ? Status::kSuccess
                                                                : Status::kInvalidParameter;

@@ -342,6 +342,7 @@ Task<Status> SessionManager::EndSession(SessionPointer session, CloseMode mode,
   while (session->is_quiesced_) co_await session->state_change_.Wait();
   if (session->has_ended_) co_return Status::kSessionLost;
   sessions_.erase(session->GetId());
+  const records::ScopedLock release = messenger_.TrackRelease(session->GetId());
   context_.environment.counters.Increment("sessions.ended");
   const Attachment& attachment = session->attachment_;
   Logoffs* const logoffs = attachment.link != nullptr && !attachment.is_transferable

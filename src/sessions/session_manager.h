@@ -112,6 +112,7 @@ class SessionManager {
                                  DurableHandles durable_handles = DurableHandles::kClose);
 
   SessionDrainer& GetDrainer() { return drainer_; }
+  DurableService& GetDurableService() { return *durable_service_; }
   // See DurableService::HandOverHandles.
   Task<> HandOverDurableHandles(std::vector<NodeId> peers);
 

@@ -8,6 +8,7 @@ namespace godwit::sessions {
 namespace {
 
 constexpr Duration kEndSessionTimeout = 2s;
+constexpr Duration kReleasePollInterval = 5ms;
 constexpr Duration kRenewalInterval = 30s;
 
 }  // namespace
@@ -39,13 +40,21 @@ Task<> SessionMessenger::EndSessionOfUser(SessionId id, identity::User user) {
   co_await poll_.AskMembers([&request](NodeId) { return request; }, kEndSessionTimeout);
 }
 
+records::ScopedLock SessionMessenger::TrackRelease(SessionId id) {
+  releasing_ids_.insert(id);
+  return records::ScopedLock([this, id] { releasing_ids_.erase(id); });
+}
+
 Task<> SessionMessenger::ServeEndSession(NodeId sender, Message request) {
-  const SessionPointer session =
-      manager_.FindSession(SessionId{request.end_session().session_id()});
+  const SessionId id{request.end_session().session_id()};
+  const SessionPointer session = manager_.FindSession(id);
   if (session && session->GetUser().sid == request.end_session().user_sid()) {
     manager_.GetEnvironment().counters.Increment("sessions.replaced");
     co_await manager_.EndUnattendedSession(session, CloseMode::kDurable);
   }
+  const Time deadline = scheduler_.GetTime() + kEndSessionTimeout;
+  while (releasing_ids_.contains(id) && scheduler_.GetTime() < deadline)
+    co_await SleepFor(scheduler_, kReleasePollInterval);
   poll_.SendResponse(sender, request.request_id(), {});
 }
 

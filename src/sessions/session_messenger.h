@@ -1,12 +1,14 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 
 #include "godwit/proto/session.pb.h"
 #include "identity/user.h"
 #include "membership/member_poll.h"
+#include "records/lock_service.h"
 #include "sessions/ids.h"
 
 namespace godwit::sessions {
@@ -33,6 +35,9 @@ class SessionMessenger {
   // release then follows later.
   Task<> EndSessionOfUser(SessionId id, identity::User user);
 
+  // While the result exists, EndSessionOfUser waits for the session `id`, which has ended.
+  records::ScopedLock TrackRelease(SessionId id);
+
   // A paused client cannot follow its session, and only the node that has its connection can tell
   // that it still exists. So from AddMovedClient to RemoveMovedClient, this node keeps extending
   // the session's resume timeout. `has_disconnected` is false if this node can no longer tell.
@@ -49,6 +54,7 @@ class SessionMessenger {
   Scheduler& scheduler_;
   membership::MemberPoll<Message> poll_;
   std::map<MovedClient, Time> move_times_;
+  std::set<SessionId> releasing_ids_;
   Message queued_timeouts_;
   Timer renewal_timer_{scheduler_};
   Timer send_timer_{scheduler_};

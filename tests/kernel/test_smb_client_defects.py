@@ -32,6 +32,16 @@ while os.pread(descriptor, 3, 0) != b"new" and time.monotonic() < deadline:
     time.sleep(0.2)
 print(os.pread(descriptor, 3, 0).decode())
 END"""
+WRITE_SCRIPT = """python3 - <<'END'
+import os, time
+descriptor = os.open("/mnt/smb/file", os.O_RDWR)
+os.pread(descriptor, 10, 0)
+os.pwrite(descriptor, b"X", 9)
+print("written", flush=True)
+while not os.path.exists("/mnt/smb/changed"):
+    time.sleep(0.2)
+os.fsync(descriptor)
+END"""
 
 
 @pytest.mark.parametrize("dialect", ["2.1", "3.1.1"])
@@ -67,6 +77,24 @@ def test_cache_of_a_lost_lease_is_discarded(start_guests, start_cluster, connect
         handle.write(0, b"new")
     (cluster.share_directory / "changed").touch()
     assert (reader.wait(), reader.get_output().split()) == (0, ["old", "new"])
+
+
+def test_dirty_page_of_a_lost_lease_replaces_no_saved_data(start_guests, start_cluster, connect):
+    [guest] = start_guests(1)
+    cluster = start_cluster(3)
+    (cluster.share_directory / "file").write_text("0123456789")
+    mount_smb(guest, cluster, 0, public=True)
+    session = connect(cluster, 1)
+    writer = guest.start(WRITE_SCRIPT)
+    wait_until(lambda: "written" in writer.get_output(), 60)
+    cluster.pause_node(0)
+    with session.open("data", "file", "rw", "rwd") as handle:
+        handle.write(0, b"saved")
+    (cluster.share_directory / "changed").touch()
+    expected = "saved5678X" if writer.wait() == 0 else "saved56789"
+    assert (cluster.share_directory / "file").read_text() == expected
+    assert guest.run("cat /mnt/smb/file; echo -n new >/mnt/smb/file") == expected
+    assert (cluster.share_directory / "file").read_text() == "new"
 
 
 def test_failed_overwrite_of_a_replaced_file_changes_nothing(start_guests, start_cluster):

@@ -4,6 +4,7 @@
 #include "frontend/smb/commands.h"
 #include "frontend/smb/create_contexts.h"
 #include "frontend/smb/file_summary.h"
+#include "sessions/durable/durable_service.h"
 
 namespace godwit::frontend::smb {
 namespace {
@@ -56,6 +57,7 @@ struct OpenExtras {
   CreateContexts contexts;
   std::optional<records::LeaseRequest> lease;
   Durability durability;
+  bool replaces_lost_handle = false;  // It follows a failed reconnection with its lease key.
 };
 
 Status ParseExtras(const Exchange& exchange, const CreateRequest& request, OpenExtras& extras) {
@@ -86,8 +88,9 @@ void LimitCachingOfLinux(const Exchange& exchange, OpenExtras& extras) {
   if (!extras.lease || !exchange.IsFromLinux()) return;
   extras.lease->is_key_of_inode = true;
   const auto* durable = std::get_if<sessions::DurableRequest>(&extras.durability);
-  const bool is_lost = extras.lease->key && exchange.connection.TakeLostLease(*extras.lease->key);
-  if (is_lost || durable == nullptr || !durable->is_persistent)
+  extras.replaces_lost_handle =
+      extras.lease->key && exchange.connection.TakeLostLease(*extras.lease->key);
+  if (extras.replaces_lost_handle || durable == nullptr || !durable->is_persistent)
     extras.lease->caching = records::Caching::kNone;
 }
 
@@ -165,7 +168,13 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
     }
     if (snapshot.error() != Status::kRetry) co_return Fail(snapshot.error());
   }
-  co_return co_await OpenHandle(exchange, extras, file_path, *options);
+  auto file = co_await OpenHandle(exchange, extras, file_path, *options);
+  if (file && extras.replaces_lost_handle) {
+    co_await exchange.connection.GetServer().sessions.GetDurableService().CheckLostLease(
+        *extras.lease->key, file->info.change_time);
+    std::ignore = co_await session.ConfirmLease();
+  }
+  co_return file;
 }
 
 // A replay that asks for less than its first execution is told no more than it asks for.

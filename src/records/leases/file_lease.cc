@@ -30,7 +30,7 @@ Caching FileLease::GetEnforcedCaching() const {
 }
 
 void FileLease::Upgrade(Caching requested, Caching allowed) {
-  if (expired_ != kNone || is_superseded_) return;
+  if (expired_ != kNone || is_superseded_ || refuses_writes_) return;
   // A lease without caching gets as much as a new one.
   if (state_.caching == kNone) requested = requested & allowed;
   requested = ReduceToValidState(requested, IsOplock());

@@ -46,9 +46,15 @@ class FileLease {
   // For an acknowledgement that follows Expire. Returns the notification to send.
   std::optional<LeaseBreak> AcknowledgeExpiry();
   bool HasExpired() const { return expired_ != Caching::kNone; }
-  bool MayHaveCachedWrites() const { return HasAny(state_.caching | expired_, Caching::kWrite); }
+  bool MayHaveCachedWrites() const {
+    return refuses_writes_ || HasAny(state_.caching | expired_, Caching::kWrite);
+  }
   // Returns true if the client may still send writes that it cached before another's change.
-  bool HasOutdatedWrites() const { return is_outdated_ && HasAny(expired_, Caching::kWrite); }
+  bool HasOutdatedWrites() const {
+    return refuses_writes_ || (is_outdated_ && HasAny(expired_, Caching::kWrite));
+  }
+  // Makes that true until the lease ends, for writes that were cached under an earlier lease.
+  void RefuseWrites() { refuses_writes_ = true; }
 
  private:
   LeaseBreak StartBreak(Caching retained);
@@ -62,6 +68,7 @@ class FileLease {
   // What the client had when its break expired, until it acknowledges that.
   Caching expired_ = Caching::kNone;
   bool is_outdated_ = false;  // Another client has changed or locked the file since.
+  bool refuses_writes_ = false;
   // From SupersedeBreak to the second acknowledgement. The lease gets no caching meanwhile, because
   // that acknowledgement would end its next break.
   bool is_superseded_ = false;

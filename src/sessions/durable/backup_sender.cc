@@ -22,7 +22,7 @@ void BackupSender::Store(DurableHandle& handle) {
   handle.UpdateState(files_);
   proto::durable::Lease& lease = *AddChange(*target, handle.GetId()).mutable_lease();
   EncodeLease(handle, lease);
-  *lease.add_handles() = handle.state;
+  *lease.add_handles() = handle.ExportState(environment_.scheduler.GetTime());
   environment_.counters.Increment("durable.backups");
 }
 

@@ -3,6 +3,15 @@
 #include "records/leases/lease_adopter.h"
 
 namespace godwit::sessions {
+namespace {
+
+// A stored backup's `retention_time` counts from the epoch of this node's clock.
+void AddRetentionTime(proto::durable::Lease& lease, Duration amount) {
+  for (proto::durable::Handle& handle : *lease.mutable_handles())
+    handle.set_retention_time(handle.retention_time() + amount.count());
+}
+
+}  // namespace
 
 void BackupStore::ApplyChanges(NodeId origin, const proto::durable::Message::Backups& batch) {
   Backups& backups = backups_[origin];
@@ -10,7 +19,7 @@ void BackupStore::ApplyChanges(NodeId origin, const proto::durable::Message::Bac
     const HandleId id{change.id()};
     if (const auto previous = backups.extract(id)) CountCreate(previous.mapped(), -1);
     if (!change.has_lease()) continue;
-    backups.emplace(id, change.lease());
+    AddRetentionTime(backups[id] = change.lease(), environment_.scheduler.GetTime() - Time());
     CountCreate(change.lease(), 1);
   }
 }
@@ -60,8 +69,16 @@ void BackupStore::CountCreate(const proto::durable::Lease& backup, int amount) {
 }
 
 Task<> BackupStore::RestoreLease(proto::durable::Lease lease) {
+  AddRetentionTime(lease, Time() - environment_.scheduler.GetTime());
   const std::vector<DurableHandlePointer> handles = table_.AddPlaceholders(lease);
-  if (handles.empty()) co_return;
+  if (handles.empty()) {
+    const bool is_present = table_.Find(HandleId{lease.handles(0).id()}) != nullptr;
+    if (!is_present && HasAny(DecodeLease(lease).caching, records::Caching::kWrite) &&
+        std::ranges::any_of(lease.handles(), MayResendCachedWrites)) {
+      table_.GetLostLeases().AddLease(lease.key());
+    }
+    co_return;
+  }
   records::HandleClaim& placeholder = *handles.front()->claim;
   const bool is_adopted =
       co_await files_.GetLockService().GetLeaseAdopter().AdoptFromDeadNode(placeholder);

@@ -2,6 +2,7 @@
 
 #include "base/wire_structure.h"
 #include "files/handle.h"
+#include "files/handle_table.h"
 #include "files/share_roots.h"
 #include "records/codec.h"
 
@@ -27,6 +28,11 @@ void DurableHandle::UpdateState(const files::FileService& files) {
   if (handle == nullptr) return;
   files::HandleInfo info = files.GetHandleInfo(*handle);
   state.set_path(std::move(info.path));
+  if (state.is_reconnection_awaited()) {
+    const records::LinkClaim* link = claim->file->FindLink(claim->open.link);
+    state.set_stored_path(
+        files::GetCandidatePaths(*handle, link != nullptr ? &link->state : nullptr).front());
+  }
   state.set_access(ToInteger(info.access));
   state.set_share_access(ToInteger(claim->open.mode.share));
   state.set_is_write_through(info.is_write_through);
@@ -47,6 +53,13 @@ void DurableHandle::UpdateState(const files::FileService& files) {
       if (range.lock.mode == mode) records::Encode({.lock = range.lock}, *state.add_locks());
     }
   }
+}
+
+proto::durable::Handle DurableHandle::ExportState(Time now) const {
+  proto::durable::Handle exported = state;
+  if (state.is_reconnection_awaited())
+    exported.set_retention_time(Duration(reconnection_deadline - now).count());
+  return exported;
 }
 
 bool DurableHandle::IsStateOutdated(const files::FileService& files) const {

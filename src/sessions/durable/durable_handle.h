@@ -47,6 +47,8 @@ struct DurableHandle {
   }
   // Copies what has changed in `handle` to `state`.
   void UpdateState(const files::FileService& files);
+  // Returns `state` for another node.
+  proto::durable::Handle ExportState(Time now) const;
   // Returns true if the path or the fixed time has changed since UpdateState.
   bool IsStateOutdated(const files::FileService& files) const;
   std::optional<FileTime> GetFixedModificationTime() const;
@@ -82,6 +84,13 @@ void EncodeLease(const DurableHandle& handle, proto::durable::Lease& message);
 records::LeaseState DecodeLease(const proto::durable::Lease& message);
 
 locking::ShareMode GetShareMode(const proto::durable::Handle& state);
+
+// Returns true if the handle's client follows a failed reconnection with a new open, through which
+// it sends what it has cached.
+inline bool MayResendCachedWrites(const proto::durable::Handle& state) {
+  return state.is_always_reconnected() &&
+         HasAny(GetShareMode(state).access, locking::Access::kWrite);
+}
 
 // Returns true if the death of this host can lose the writes that `handle` has acknowledged.
 bool CanLoseWrites(const files::Handle& handle);

@@ -15,8 +15,9 @@ constexpr Duration kMaxRetryInterval = 100ms;
 constexpr Duration kAcquisitionTimeout = 30s;
 constexpr int kMaxRequestedAdoptionCount = 64;
 constexpr Duration kAdoptionPollInterval = 1ms;
-// No adoption is requested after this time, and none is awaited after twice this time.
-constexpr Duration kHandOverTimeout = 3s;
+constexpr Duration kHandOverTimeout = 6s;
+// After this time without an answer, a peer's handles are offered to the others.
+constexpr Duration kAdopterTimeout = 1s;
 
 Status CheckAvailable(const DurableHandle& handle, const std::string& user_sid) {
   if (handle.phase == Phase::kConnected) return kHandleConnected;
@@ -74,35 +75,74 @@ Task<> DurableService::AnnounceClient(records::Guid client, std::string user_sid
   std::ignore = co_await poll_.AskMembers([&request](NodeId) { return request; }, kLocateTimeout);
 }
 
+Task<> DurableService::CheckLostLease(records::LeaseKey key, FileTime change_time) {
+  Message request;
+  request.set_lost_lease_key(std::string(GetBytes(key)));
+  const DurablePoll::Outcome outcome = co_await poll_.AskMembers(
+      [&request](NodeId) { return request; }, std::nullopt, /*needs_lease=*/true);
+  for (const auto& [node, response] : outcome.responses) {
+    if (!response.has_lost_lease()) continue;
+    const proto::durable::LostLease& lost = response.lost_lease();
+    if (lost.has_change_time() && lost.change_time() == SplitFileTime(change_time).nanoseconds)
+      continue;
+    if (const records::HandleClaim* handle = files_.GetLockService().GetLeases().FindHandle(key))
+      handle->lease->lease.RefuseWrites();
+  }
+}
+
 Task<> DurableService::HandOverHandles(std::vector<NodeId> peers) {
+  is_stopping_ = true;
   Scheduler& scheduler = environment_.scheduler;
   const Time deadline = scheduler.GetTime() + kHandOverTimeout;
-  for (const HandleId id : table_.ListHandleIds()) {
-    while (requested_adoption_count_ >= kMaxRequestedAdoptionCount &&
-           scheduler.GetTime() < deadline)
-      co_await SleepFor(scheduler, kAdoptionPollInterval);
-    if (scheduler.GetTime() >= deadline) break;
-    const DurableHandlePointer handle = table_.Find(id);
-    if (!handle || handle->phase == Phase::kConnected || !handle->IsRestorable()) continue;
-    Message request;
-    request.mutable_adopt()->set_id(ToInteger(id));
-    request.mutable_adopt()->set_user_sid(handle->state.user_sid());
-    // The handles of one lease go to one node.
-    const NodeId peer = peers[handle->claim->file->key.inode % peers.size()];
-    tasks_.Spawn(RequestAdoption(peer, std::move(request)));
-  }
-  while (requested_adoption_count_ > 0 && scheduler.GetTime() < deadline + kHandOverTimeout)
+  while (scheduler.GetTime() < deadline && (!OfferHandles(peers) || served_adoption_count_ > 0))
     co_await SleepFor(scheduler, kAdoptionPollInterval);
 }
 
+bool DurableService::OfferHandles(std::vector<NodeId> peers) {
+  const auto serving_nodes = poll_.GetView().GetServingNodes();
+  std::erase_if(peers, [&](NodeId peer) { return !serving_nodes.contains(peer); });
+  if (peers.empty()) return true;
+  const Time now = environment_.scheduler.GetTime();
+  std::erase_if(peers, [&](NodeId peer) {
+    const Adopter& adopter = adopters_[peer];
+    return adopter.request_count > 0 && now >= adopter.progress_time + kAdopterTimeout;
+  });
+  if (peers.empty()) return false;
+  int request_count = 0;
+  for (const NodeId peer : peers) request_count += adopters_[peer].request_count;
+  bool has_busy_handle = false;
+  for (const HandleId id : table_.ListHandleIds()) {
+    if (request_count >= kMaxRequestedAdoptionCount) break;
+    const DurableHandlePointer handle = table_.Find(id);
+    if (!handle || !handle->IsRestorable()) continue;
+    has_busy_handle |= handle->phase == Phase::kBusy;
+    // The handles of one lease go to one node.
+    const NodeId peer = peers[handle->claim->file->key.inode % peers.size()];
+    if (handle->phase != Phase::kDisconnected || !adopters_[peer].offered_ids.insert(id).second)
+      continue;
+    Message request;
+    request.mutable_adopt()->set_id(ToInteger(id));
+    request.mutable_adopt()->set_user_sid(handle->state.user_sid());
+    ++request_count;
+    tasks_.Spawn(RequestAdoption(peer, std::move(request)));
+  }
+  return request_count == 0 && !has_busy_handle;
+}
+
 Task<> DurableService::RequestAdoption(NodeId peer, Message request) {
-  ++requested_adoption_count_;
+  Adopter& adopter = adopters_[peer];
+  if (adopter.request_count++ == 0) adopter.progress_time = environment_.scheduler.GetTime();
   std::ignore = co_await poll_.AskMember(peer, std::move(request));
-  --requested_adoption_count_;
+  --adopter.request_count;
+  adopter.progress_time = environment_.scheduler.GetTime();
 }
 
 Task<> DurableService::ServeAdoption(NodeId sender, Message request) {
+  // Without an answer, the sender waits until it has seen this node's mode, and asks another.
+  if (is_stopping_) co_return;
+  ++served_adoption_count_;
   if (const auto handle = co_await AcquireHandle(request.adopt())) table_.Settle(*handle);
+  --served_adoption_count_;
   poll_.SendResponse(sender, request.request_id(), {});
 }
 
@@ -112,9 +152,13 @@ void DurableService::HandleMessage(NodeId sender, const Message& message) {
   if (message.has_adopt()) return tasks_.Spawn(ServeAdoption(sender, message));
   if (message.has_backups()) store_.ApplyChanges(sender, message.backups());
   if (message.has_returning_client()) table_.ExpectReconnections(message.returning_client());
-  poll_.SendResponse(
-      sender, message.request_id(),
-      message.has_locate() ? ServeLocate(sender, message.locate()) : Message::Response());
+  Message::Response response;
+  if (message.has_locate()) response = ServeLocate(sender, message.locate());
+  if (message.has_lost_lease_key()) {
+    if (auto lease = table_.GetLostLeases().TakeLease(message.lost_lease_key()))
+      *response.mutable_lost_lease() = *std::move(lease);
+  }
+  poll_.SendResponse(sender, message.request_id(), std::move(response));
 }
 
 DurableHandlePointer DurableService::FindHandle(const Message::Locate& query) const {
@@ -194,7 +238,8 @@ DurableService::Message::Response DurableService::ServeLocate(NodeId sender,
   if (status != Status::kSuccess) return response;
   EncodeLease(*handle, *response.mutable_lease());
   for (const DurableHandlePointer& member : handles) {
-    *response.mutable_lease()->add_handles() = member->state;
+    *response.mutable_lease()->add_handles() =
+        member->ExportState(environment_.scheduler.GetTime());
   }
   return response;
 }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "sessions/durable/backup_store.h"
 
 namespace godwit::sessions {
@@ -31,9 +34,13 @@ class DurableService {
   // Calls DurableTable::ExpectReconnections on all members. A silent one delays it only briefly.
   Task<> AnnounceClient(records::Guid client, std::string user_sid);
 
+  // For the open that replaces a handle whose reconnection has failed. Refuses the writes of its
+  // lease if the client may have cached them before another client used the file.
+  Task<> CheckLostLease(records::LeaseKey key, FileTime change_time);
+
   // Has `peers` adopt the disconnected handles of this node, which is about to exit. A restoration
-  // from their backups would race with other requests. Takes a limited time.
-  // Requires: `peers` is not empty.
+  // from their backups would race with other requests. Takes a limited time. This node adopts
+  // no handle afterwards.
   Task<> HandOverHandles(std::vector<NodeId> peers);
 
   // Ends the handles and the backups on this node that `filter` selects.
@@ -46,6 +53,12 @@ class DurableService {
   void HandleMessage(NodeId sender, const Message& message);
 
  private:
+  struct Adopter {
+    std::set<HandleId> offered_ids;
+    int request_count = 0;  // In progress.
+    Time progress_time;
+  };
+
   DurableHandlePointer FindHandle(const Message::Locate& query) const;
   // Returns kSuccess if the handle may be here now, and kPending if the attempt must be repeated.
   Task<Status> FetchHandle(const Message::Locate& query);
@@ -54,6 +67,8 @@ class DurableService {
   // Returns kSuccess once all handles of the lease are disconnected placeholders.
   Status PrepareTransfer(const DurableHandle& handle, std::vector<DurableHandlePointer>& handles);
   Task<> ServeCommit(NodeId sender, Message request);
+  // Returns true if no handle remains that one of `peers` could still adopt.
+  bool OfferHandles(std::vector<NodeId> peers);
   Task<> RequestAdoption(NodeId peer, Message request);
   Task<> ServeAdoption(NodeId sender, Message request);
 
@@ -64,7 +79,9 @@ class DurableService {
   DurablePoll poll_;
   DurableTable table_{environment_, files_, poll_};
   BackupStore store_{environment_, files_, table_};
-  int requested_adoption_count_ = 0;  // In progress.
+  std::map<NodeId, Adopter> adopters_;
+  int served_adoption_count_ = 0;  // In progress.
+  bool is_stopping_ = false;
   TaskScope tasks_;
 };
 

@@ -5,6 +5,7 @@
 #include "base/wire_structure.h"
 #include "effects/work_quota.h"
 #include "files/handle.h"
+#include "files/handle_transfer.h"
 #include "records/codec.h"
 #include "sessions/durable/durable_request.h"
 
@@ -17,6 +18,16 @@ using Phase = DurableHandle::Phase;
 constexpr Duration kIdlePollInterval = 1ms;
 constexpr Duration kExpectedReconnectionTimeout = 5s;
 constexpr std::size_t kRelocationBatchSize = 1024;
+
+// Returns the key of the handle's lease, if discarding the handle must add that to LostLeases.
+std::optional<std::string> FindLostLeaseKey(const DurableHandle& handle) {
+  const std::optional<records::LeaseState> lease = handle.GetLease();
+  if (!lease || !lease->key || !handle.claim->lease->lease.MayHaveCachedWrites() ||
+      !MayResendCachedWrites(handle.state)) {
+    return std::nullopt;
+  }
+  return std::string(GetBytes(*lease->key));
+}
 
 }  // namespace
 
@@ -85,6 +96,10 @@ void DurableTable::AwaitReconnection(DurableHandle& handle) {
 }
 
 void DurableTable::Remove(DurableHandle& handle) {
+  if (handle.is_discarded) {
+    if (auto key = FindLostLeaseKey(handle)) lost_leases_.AddLease(*std::move(key));
+  }
+  path_pins_.erase(handle.GetId());
   backups_.Abandon(handle);
   EndReplay(handle);
   handle.claim = nullptr;
@@ -113,6 +128,9 @@ void DurableTable::Connect(DurableHandle& handle, SessionId session) {
   handle.charge.reset();
   handle.state.clear_is_reconnection_awaited();
   handle.reconnection_deadline = {};
+  path_pins_.erase(handle.GetId());
+  // An earlier adoption can have failed.
+  if (const auto key = FindLostLeaseKey(handle)) lost_leases_.TakeLease(*key);
   handle.state.set_connection_count(handle.state.connection_count() + 1);
   backups_.Store(handle);
 }
@@ -130,12 +148,14 @@ std::vector<DurableHandlePointer> DurableTable::AddPlaceholders(
     if (placeholder == nullptr) break;
     handles.push_back(Insert(state, *placeholder));
     handles.back()->phase = Phase::kBusy;
+    PinPath(*handles.back());
   }
   return handles;
 }
 
 Task<> DurableTable::ReplaceWithPlaceholder(DurableHandlePointer handle) {
   handle->UpdateState(files_);
+  PinPath(*handle);
   files::Handle& open = *std::exchange(handle->handle, nullptr);
   handle->claim =
       &GetLeases().AddPlaceholder(*open.claim, handle->state.id(), open.claim->open.mode);
@@ -249,11 +269,22 @@ DurableHandlePointer DurableTable::Insert(proto::durable::Handle state,
   auto handle = std::make_shared<DurableHandle>();
   handle->state = std::move(state);
   handle->claim = &claim;
-  if (handle->state.is_reconnection_awaited())
-    handle->reconnection_deadline = environment_.scheduler.GetTime() + kRetentionTimeout;
+  if (handle->state.is_reconnection_awaited()) {
+    handle->reconnection_deadline =
+        environment_.scheduler.GetTime() + Duration(handle->state.retention_time());
+  }
   handles_.emplace(handle->GetId(), handle);
   if (handle->state.has_replay_action()) creates_[handle->state.create_id()] = handle->GetId();
   return handle;
+}
+
+void DurableTable::PinPath(const DurableHandle& handle) {
+  const Duration timeout = handle.reconnection_deadline - environment_.scheduler.GetTime();
+  if (timeout <= 0s) return;
+  PathPin& entry = path_pins_[handle.GetId()];
+  entry.pin = files::HandleTransfer(files_).PinPath(handle.state.stored_path());
+  entry.timeout = std::make_unique<Timer>(environment_.scheduler);
+  entry.timeout->Start(timeout, [&entry] { entry.pin = records::ScopedLock(); });
 }
 
 // The requests of the lost connection can still take a lock.
@@ -271,7 +302,10 @@ Task<> DurableTable::SettleHandle(DurableHandlePointer handle) {
     handle->timeout = std::make_unique<Timer>(environment_.scheduler);
     // Without handle caching, its share mode refuses other opens without a break.
     const Duration timeout =
-        handle->HasDurableLease() ? Duration(handle->state.timeout()) : kRetentionTimeout;
+        handle->HasDurableLease()
+            ? Duration(handle->state.timeout())
+            : std::max(handle->reconnection_deadline - environment_.scheduler.GetTime(),
+                       Duration{});
     handle->timeout->Start(timeout, [this, id = handle->GetId()] { Discard(id); });
   }
   backups_.Relocate(*handle);
@@ -283,6 +317,14 @@ Task<> DurableTable::CloseHandle(DurableHandlePointer handle) {
   co_await backups_.Withdraw(handle);
   if (handle->handle == nullptr) co_return RemovePlaceholder(*handle);
   files::Handle& open = *handle->handle;
+  if (auto key = FindLostLeaseKey(*handle); key && !handle->GetLease()->is_breaking) {
+    const auto info = co_await files_.QueryInfo(open);
+    if (info && HasAny(handle->GetLease()->caching, records::Caching::kWrite)) {
+      proto::durable::LostLease lease;
+      lease.set_change_time(SplitFileTime(info->change_time).nanoseconds);
+      lost_leases_.AddLease(*std::move(key), lease);
+    }
+  }
   Remove(*handle);
   handle->extension.reset();
   files_.AbandonHandle(open);

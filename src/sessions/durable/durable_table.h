@@ -1,11 +1,13 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 
 #include <absl/container/btree_map.h>
 
 #include "sessions/durable/backup_sender.h"
+#include "sessions/durable/lost_leases.h"
 
 namespace godwit::sessions {
 
@@ -16,6 +18,7 @@ class DurableTable {
       : environment_(environment), files_(files), backups_(environment, files, poll) {}
 
   BackupSender& GetBackups() { return backups_; }
+  LostLeases& GetLostLeases() { return lost_leases_; }
   DurableHandlePointer Find(HandleId id) const;
   std::vector<HandleId> ListHandleIds() const;
 
@@ -68,8 +71,15 @@ class DurableTable {
   void HandleChange(std::span<const NodeId> dead_nodes);
 
  private:
+  struct PathPin {
+    records::ScopedLock pin;
+    std::unique_ptr<Timer> timeout;
+  };
+
   records::LeaseTable& GetLeases() const { return files_.GetLockService().GetLeases(); }
   DurableHandlePointer Insert(proto::durable::Handle state, records::HandleClaim& claim);
+  // Refuses the renames of the directories above a placeholder while its reconnection is awaited.
+  void PinPath(const DurableHandle& handle);
   Task<> WaitUntilIdle(const DurableHandle& handle);
   Task<> SettleHandle(DurableHandlePointer handle);
   Task<> CloseHandle(DurableHandlePointer handle);
@@ -82,6 +92,8 @@ class DurableTable {
   absl::btree_map<HandleId, DurableHandlePointer> handles_;
   absl::btree_map<std::string, HandleId> creates_;
   absl::btree_map<std::string, Time> reconnection_deadlines_;  // By client.
+  std::map<HandleId, PathPin> path_pins_;
+  LostLeases lost_leases_;
   TaskScope tasks_;
 };
 

@@ -1,6 +1,7 @@
 #include "sessions/durable/retained_handles.h"
 
 #include <algorithm>
+#include <map>
 
 #include "files/handle.h"
 #include "sessions/durable/durable_table.h"
@@ -45,6 +46,27 @@ void RecordEndedLease(DurableHandle& durable) {
   }
 }
 
+// A session moves only once the storage has completed its requests and synced its writes. So a file
+// that needs either gets a session of its own, which delays no other file.
+std::vector<std::vector<HandleId>> PartitionHandles(const Session& session,
+                                                    std::span<const HandleId> ids) {
+  constexpr std::size_t kMaxGroupCount = 16;
+  std::map<records::RecordKey, std::size_t> group_indexes;
+  for (const HandleId id : ids) {
+    const files::Handle& handle = *session.FindHandle(id);
+    if (handle.call_count > 0 || handle.claim->pending_request_count > 0 ||
+        (handle.cached_descriptor && handle.cached_descriptor->IsDirty())) {
+      group_indexes.try_emplace(GetFileKey(handle),
+                                1 + group_indexes.size() % (kMaxGroupCount - 1));
+    }
+  }
+  std::vector<std::vector<HandleId>> groups(kMaxGroupCount);
+  for (const HandleId id : ids)
+    groups[group_indexes[GetFileKey(*session.FindHandle(id))]].push_back(id);
+  std::erase(groups, std::vector<HandleId>());
+  return groups;
+}
+
 }  // namespace
 
 void RetainedHandles::RetainHandles(std::span<const SessionPointer> sessions) {
@@ -66,7 +88,8 @@ void RetainedHandles::RetainHandles(std::span<const SessionPointer> sessions) {
     }
   }
   for (std::size_t index = 0; index < sessions.size(); ++index) {
-    if (!selections[index].empty()) MoveHandles(*sessions[index], selections[index]);
+    for (const auto& ids : PartitionHandles(*sessions[index], selections[index]))
+      MoveHandles(*sessions[index], ids);
   }
 }
 
@@ -94,6 +117,14 @@ void RetainedHandles::MoveHandles(Session& session, std::span<const HandleId> id
   AddSession(retention->id_);
   manager_.StartResumeTimeout(*retention, kRetentionTimeout);
   manager_.tasks_.Spawn(CompleteRetention(retention, {ids.begin(), ids.end()}));
+  manager_.tasks_.Spawn(AwaitChanges(retention, &session));
+}
+
+Task<> RetainedHandles::AwaitChanges(SessionPointer retention, SessionPointer origin) {
+  const Session::RequestScope request(*retention);
+  const OperationTracker::Scope change(retention->path_changes_);
+  co_await origin->path_changes_.WaitForEarlierOperations();
+  co_await origin->handle_changes_.WaitForEarlierOperations();
 }
 
 Task<> RetainedHandles::CompleteRetention(SessionPointer retention, std::vector<HandleId> ids) {
@@ -128,9 +159,16 @@ Status RetainedHandles::LocateHandle(NodeId requester,
   if (!session) return Status::kSuccess;
   if (session->user_.sid != query.user_sid()) return Status::kAccessDenied;
   if (FindState(HandleId{query.id()}) == nullptr) return Status::kPending;
-  // A session returns to its home.
-  session->home_node_ = requester;
-  session->attachment_.server_address.clear();
+  // A session returns to its home. The client's other handles move in the same round.
+  for (const SessionId id : session_ids_) {
+    const SessionPointer other = manager_.FindSession(id);
+    if (!other || other->user_.sid != session->user_.sid ||
+        other->attachment_.client_address != session->attachment_.client_address) {
+      continue;
+    }
+    other->home_node_ = requester;
+    other->attachment_.server_address.clear();
+  }
   return requester == manager_.context_.environment.self.id ? kHandleRetained : Status::kPending;
 }
 

@@ -39,6 +39,8 @@ class RetainedHandles {
   void MoveHandles(Session& session, std::span<const HandleId> ids);
   // Takes the handles from the DurableTable and from their leases.
   Task<> CompleteRetention(SessionPointer retention, std::vector<HandleId> ids);
+  // A lock on one file can protect others, so it outlasts the changes that `origin` has begun.
+  static Task<> AwaitChanges(SessionPointer retention, SessionPointer origin);
   SessionPointer FindSession(HandleId id) const;
 
   SessionManager& manager_;

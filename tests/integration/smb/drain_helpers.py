@@ -1,5 +1,7 @@
 """Set-up for the tests of forced drains and stops of node 1."""
 
+import contextlib
+
 from smb.raw_client import Status
 
 RANGE = (0, 10)
@@ -21,3 +23,12 @@ def open_and_lock(client, native_session, **contexts):
     waiter = other_handle.lock_async(*RANGE, timeout=60)
     assert waiter.wait_until_queued(timeout=30)
     return handle, waiter
+
+
+@contextlib.contextmanager
+def run_set_up():
+    """Keeps a failed set-up from counting as the expected failure."""
+    try:
+        yield
+    except AssertionError as error:
+        raise RuntimeError("the set-up failed") from error

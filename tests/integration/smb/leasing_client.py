@@ -105,3 +105,12 @@ class LeasingClient(RawClient):
             self._breaks.append(
                 Break(key, decode_caching(previous), decode_caching(retained), bool(flags & 1)))
         return True
+
+
+class LinuxClient(LeasingClient):
+    """The process ID in its negotiation identifies it as Linux's, which gets no durable handle."""
+
+    def send_frame(self, payload):
+        if HEADER.unpack_from(payload)[4] == 0:
+            payload = payload[:32] + struct.pack("<I", 1234) + payload[36:]
+        super().send_frame(payload)

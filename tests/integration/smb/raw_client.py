@@ -7,13 +7,15 @@ import socket
 import struct
 from collections import namedtuple
 
-from Cryptodome.Hash import MD4
+from Cryptodome.Cipher import AES
+from Cryptodome.Hash import CMAC, MD4
 
 HEADER = struct.Struct("<4sHHIHHIIQIIQ16s")
 ASYNC, RELATED, SIGNED = 0x2, 0x4, 0x8
 BYTES_PER_CREDIT = 1 << 16
 SHARED, EXCLUSIVE, UNLOCK, FAIL_IMMEDIATELY = 0x1, 0x2, 0x4, 0x10
-ACCESS_BITS = {"r": 0x1, "w": 0x2, "d": 0x10000, "m": 0x100, "p": 0x40000, "*": 0x2000000}
+ACCESS_BITS = {"r": 0x1, "w": 0x2, "d": 0x10000, "q": 0x80, "m": 0x100, "p": 0x40000,
+               "*": 0x2000000}
 SHARE_BITS = {"r": 0x1, "w": 0x2, "d": 0x4}
 EMPTY_BODY = struct.pack("<H2x", 4)
 
@@ -275,3 +277,19 @@ class RawClient:
     def _sign_message(self, message):
         head, body = message[:48], message[64:]
         return head + hmac.digest(self.session_key, head + bytes(16) + body, "sha256")[:16] + body
+
+
+class SigningClient(RawClient):
+    """Negotiates SMB 3.0 with `capabilities`, and signs but never encrypts."""
+
+    capabilities = 0
+
+    def negotiate_dialect(self, dialect=0x300):
+        body = struct.pack("<HHH2xI24xH", 36, 1, 1, self.capabilities, dialect)
+        return self.execute_request(Command.NEGOTIATE, body)
+
+    def _sign_message(self, message):
+        key_input = b"\0\0\0\1SMB2AESCMAC\0\0SmbSign\0\0\0\0\x80"
+        key = hmac.digest(self.session_key, key_input, "sha256")[:16]
+        head, body = message[:48], message[64:]
+        return head + CMAC.new(key, head + bytes(16) + body, AES).digest() + body

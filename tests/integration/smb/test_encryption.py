@@ -1,16 +1,12 @@
 """What an observer of the network sees of a client that has its default settings."""
 
 import contextlib
-import hmac
 import socket
-import struct
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from Cryptodome.Cipher import AES
-from Cryptodome.Hash import CMAC
 
-from smb.raw_client import Command, RawClient, Status
+from smb.raw_client import SigningClient, Status
 from smb.samba_programs import get_credentials, get_smb_address, run_smbclient
 
 CONTENT = b"the content of the file\n" * 100
@@ -56,22 +52,6 @@ def test_optional_encryption_leaves_signing(start_cluster, tmp_path, dialect, al
     option = f"--option=client smb3 signing algorithms={algorithm}"
     for stream in capture_copy(cluster, tmp_path, option, "-m", dialect):
         assert CONTENT in stream
-
-
-class SigningClient(RawClient):
-    """Negotiates SMB 3.0 with `capabilities`, and signs but never encrypts."""
-
-    capabilities = 0
-
-    def negotiate_dialect(self, dialect=0x300):
-        body = struct.pack("<HHH2xI24xH", 36, 1, 1, self.capabilities, dialect)
-        return self.execute_request(Command.NEGOTIATE, body)
-
-    def _sign_message(self, message):
-        key_input = b"\0\0\0\1SMB2AESCMAC\0\0SmbSign\0\0\0\0\x80"
-        key = hmac.digest(self.session_key, key_input, "sha256")[:16]
-        head, body = message[:48], message[64:]
-        return head + CMAC.new(key, head + bytes(16) + body, AES).digest() + body
 
 
 @pytest.mark.parametrize("capabilities, expected",

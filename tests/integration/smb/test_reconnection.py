@@ -1,8 +1,12 @@
 """A client that reconnects: its old IDs name nothing, and its previous session ends."""
 
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
 import pytest
 
-from smb.raw_client import EMPTY_BODY, EXCLUSIVE, UNLOCK, Command, Status, encode_lock
+from smb.raw_client import EMPTY_BODY, EXCLUSIVE, UNLOCK, Command, Status, encode_lock, encode_write
 
 
 @pytest.mark.parametrize("node_id", [0, 1])
@@ -68,3 +72,42 @@ def test_logon_does_not_end_the_session_of_another_user(fresh_cluster, connect_s
         other_client = connect_socket(fresh_cluster, node_id)
         assert other_client.log_on("ada", "password of ada", owner.session_id) == Status.SUCCESS
     assert owner.try_open("file") == Status.SUCCESS
+
+
+def test_logon_waits_for_a_previous_session_that_is_already_ending(start_slow_cluster, connect_smb):
+    cluster, storage = start_slow_cluster(2)
+    old_client = connect_smb(cluster, 0)
+    file_id = old_client.open_file("file", share="")
+    with storage.add_rule("write", path="data/file", block=True) as rule:
+        old_client.send_request(Command.WRITE, encode_write(file_id, 0, b"old"))
+        rule.wait_until_blocked()
+        old_client.socket.shutdown(socket.SHUT_WR)
+        with pytest.raises(ConnectionError):
+            while True:
+                old_client.receive_response()
+        start_time = time.monotonic()
+        connect_smb(cluster, 1, previous_session_id=old_client.session_id)
+        assert time.monotonic() - start_time >= 2
+
+
+@pytest.mark.parametrize("is_durable", [False, True])
+def test_blocked_write_does_not_land_after_its_repetition(
+        start_slow_cluster, connect_leasing, is_durable):
+    cluster, storage = start_slow_cluster(2)
+    old_client = connect_leasing(cluster, 0)
+    handle = old_client.open_durable("file") if is_durable else old_client.open_leased("file", "")
+
+    def write_again(client):
+        file_id = (client.reconnect_handle("file", handle).file_id if is_durable
+                   else client.open_file("file"))
+        return {client.write_data(file_id, 0, data) for data in (b"old", b"new")}
+
+    with ThreadPoolExecutor() as executor:
+        with storage.add_rule("write", path="data/file", block=True, max_count=1) as rule:
+            old_client.send_request(Command.WRITE, encode_write(handle.file_id, 0, b"old"))
+            rule.wait_until_blocked()
+            writes = executor.submit(
+                write_again, connect_leasing(cluster, 1, previous_session_id=old_client.session_id))
+            assert not wait([writes], timeout=1).done
+    assert writes.result() == {Status.SUCCESS}
+    assert (cluster.share_directory / "file").read_bytes() == b"new"

@@ -1,27 +1,19 @@
 """A forced drain or a stop keeps the locks of the SMB handles that can reconnect."""
 
-import contextlib
 import functools
-import struct
+import select
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import godwit
-from smb.drain_helpers import RANGE, drain_node, open_and_lock, stop_node
-from smb.leasing_client import LeasingClient
-from smb.raw_client import EMPTY_BODY, EXCLUSIVE, HEADER, UNLOCK, Command, Status, encode_lock
+from local_cluster import wait_until
+from smb.drain_helpers import RANGE, drain_node, open_and_lock, run_set_up, stop_node
+from smb.leasing_client import LeasingClient, LinuxClient
+from smb.raw_client import (EMPTY_BODY, EXCLUSIVE, UNLOCK, Command, Status, encode_lock,
+                            encode_read, encode_write)
 from smb.samba_programs import get_credentials
-
-
-class LinuxClient(LeasingClient):
-    """The process ID in its negotiation identifies it as Linux's, which gets no durable handle."""
-
-    def send_frame(self, payload):
-        if HEADER.unpack_from(payload)[4] == 0:
-            payload = payload[:32] + struct.pack("<I", 1234) + payload[36:]
-        super().send_frame(payload)
 
 
 class MultiSessionClient(LeasingClient):
@@ -282,21 +274,104 @@ def test_lock_with_write_caching_ends_without_a_reconnection(
     assert time.monotonic() - start_time < 17  # The handle's own timeout is 60 s.
 
 
+def test_node_failure_does_not_extend_the_wait(fresh_cluster, connect, connect_leasing):
+    client = connect_leasing(fresh_cluster, 1)
+    handle = client.open_durable("file")
+    assert client.lock_range(handle.file_id, *RANGE) == Status.SUCCESS
+    drain_node(fresh_cluster)
+    start_time = time.monotonic()
+    time.sleep(7)
+    fresh_cluster.kill_node(1)
+    # This attempt follows the restoration.
+    status = connect_leasing(fresh_cluster, 0).reconnect_handle("absent", handle).status
+    assert status == Status.INVALID_PARAMETER
+    connect(fresh_cluster, 0).open("data", "file", "rw", "rwd").lock(*RANGE)
+    assert time.monotonic() - start_time < 17
+
+
+def test_directory_rename_takes_no_lock_after_a_stop(fresh_cluster, connect, connect_leasing):
+    old_client, session = connect_leasing(fresh_cluster, 1), connect(fresh_cluster, 0)
+    session.mkdir("data", "project")
+    handle = old_client.open_durable("project/file")
+    assert old_client.lock_range(handle.file_id, *RANGE) == Status.SUCCESS
+    stop_node(fresh_cluster)
+    with pytest.raises(godwit.Error) as refusal:
+        session.rename("data", "project", "renamed")
+    assert refusal.value.status == godwit.Status.ACCESS_DENIED
+    client = connect_leasing(fresh_cluster, 2)
+    reconnected = client.reconnect_handle("project/file", handle)
+    assert reconnected.status == client.close_file(reconnected.file_id) == Status.SUCCESS
+    session.rename("data", "project", "renamed")
+
+
+def start_forced_drain(cluster, client):
+    """Returns when the drain has closed the connection of `client`."""
+    cluster.run_cli("--timeout", 2, "node", "drain", 1, "--force", check=False)
+    with pytest.raises(ConnectionError):
+        client.receive_final_response()
+
+
+def test_blocked_read_delays_no_other_reconnection(start_slow_cluster, connect_leasing):
+    cluster, storage = start_slow_cluster(3)
+    (cluster.share_directory / "blocked").write_bytes(b"content")
+    old_client = connect_leasing(cluster, 1)
+    blocked, idle = (old_client.open_durable(path, "RH") for path in ("blocked", "idle"))
+    assert {old_client.lock_range(each.file_id) for each in (blocked, idle)} == {Status.SUCCESS}
+    client = connect_leasing(cluster, 0)
+    with storage.add_rule("read", path="data/blocked", block=True) as rule:
+        old_client.send_request(Command.READ, encode_read(blocked.file_id, 7))
+        rule.wait_until_blocked()
+        start_forced_drain(cluster, old_client)
+        assert client.reconnect_handle("idle", idle).status == Status.SUCCESS
+    assert client.reconnect_handle("blocked", blocked).status == Status.SUCCESS
+
+
+def test_lock_outlasts_a_write_to_another_file(start_slow_cluster, connect, connect_leasing):
+    cluster, storage = start_slow_cluster(3)
+    old_client, client = connect_leasing(cluster, 1), connect_leasing(cluster, 0)
+    handle, waiter = open_and_lock(old_client, connect(cluster, 0), DHnQ=bytes(16))
+    journal_id = old_client.open_file("journal")
+    with storage.add_rule("write", path="data/journal", block=True) as rule:
+        old_client.send_request(Command.WRITE, encode_write(journal_id, 0, b"entry"))
+        rule.wait_until_blocked()
+        start_forced_drain(cluster, old_client)
+        client.send_open("file", key=handle.key, DHnC=handle.file_id)
+        assert client.receive_response().status == Status.PENDING
+        assert not select.select([client.socket], [], [], 2)[0]
+    file_id = client.receive_open().file_id
+    assert (cluster.share_directory / "journal").read_bytes() == b"entry"
+    assert client.lock_range(file_id, *RANGE, flags=UNLOCK) == Status.SUCCESS
+    waiter.result()
+
+
+def test_stop_hands_a_slow_handle_to_a_node_that_still_runs(start_slow_cluster, connect_leasing):
+    cluster, storage = start_slow_cluster(3)
+    old_client = connect_leasing(cluster, 1)
+    # Each peer is the first choice for some. They have no backup after their writes.
+    handles = {f"file{index}": old_client.open_durable(f"file{index}", share="")
+               for index in range(16)}
+    for handle in handles.values():
+        assert old_client.write_data(handle.file_id, 0, b"new") == Status.SUCCESS
+    journal_id = old_client.open_file("journal")
+    with ThreadPoolExecutor() as executor:
+        with storage.add_rule("write", path="data/journal", block=True) as rule:
+            old_client.send_request(Command.WRITE, encode_write(journal_id, 0, b"entry"))
+            rule.wait_until_blocked()
+            old_client.close()
+            stop = executor.submit(stop_node, cluster)
+            wait_until(lambda: cluster.get_node_status(1)["state"] != "active")
+            cluster.terminate_node(2)
+        stop.result()
+    client = connect_leasing(cluster, 0)
+    assert {client.reconnect_handle(*entry).status for entry in handles.items()} == {Status.SUCCESS}
+
+
 def test_logon_at_a_drained_node_ends_its_connection(fresh_cluster, connect_socket):
     """Its client then connects to the address's new holder, in time for its retained handles."""
     client = connect_socket(fresh_cluster, 1, LeasingClient)
     drain_node(fresh_cluster)
     with pytest.raises(ConnectionError):
         client.log_on(*get_credentials(fresh_cluster))
-
-
-@contextlib.contextmanager
-def run_set_up():
-    """Keeps a failed set-up from counting as the expected failure."""
-    try:
-        yield
-    except AssertionError as error:
-        raise RuntimeError("the set-up failed") from error
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,

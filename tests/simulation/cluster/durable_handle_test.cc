@@ -1,0 +1,109 @@
+#include <gmock/gmock.h>
+
+#include "sessions/session_manager.h"
+#include "simulation/cluster/clients.h"
+
+namespace godwit::simulation {
+namespace {
+
+using files::LockElement;
+
+constexpr sessions::TreeId kTreeId{1};
+constexpr std::uint32_t kLock = LockElement::kExclusive | LockElement::kFailImmediately;
+
+Scenario CreateScenario() {
+  Scenario scenario;
+  node::Options& options = scenario.node_options;
+  options.membership.cluster_directory = options.addresses.cluster_directory = kClusterDirectory;
+  options.membership.node_ids = {NodeId{0}, NodeId{1}, NodeId{2}};
+  options.bootstrap = {kUserName, kPassword, {{kShareName, std::string(kShareDirectory)}}};
+  options.records.max_migration_size = 0;  // So that an unlock waits for another node.
+  options.records.has_delegations = false;
+  scenario.max_network_latency = 2ms;
+  scenario.max_storage_latency = 500us;
+  return scenario;
+}
+
+class DurableHandleTest : public testing::Test, private sessions::ClientLink {
+ protected:
+  struct File {
+    std::string path;
+    records::LeaseRequest lease{.key = records::LeaseKey(), .caching = records::Caching::kAll};
+    sessions::HandleId handle_id{};
+    std::vector<Status> statuses;
+  };
+
+  sessions::SessionPointer Connect(Daemon& daemon) {
+    sessions::SessionManager& manager = daemon.GetNode().GetSessionManager();
+    const auto user = simulation_.RunTask(manager.Authenticate({kUserName}, kPassword));
+    auto session = manager.CreateSession(user.value(), {.link = this, .is_transferable = false});
+    EXPECT_EQ(simulation_.RunTask(session.value()->ConnectTree(kTreeId, kShareName)),
+              Status::kSuccess);
+    return *session;
+  }
+
+  static Task<> ChangeLock(sessions::Session& session, File& file, std::uint32_t flags,
+                           std::uint32_t sequence_number) {
+    const LockElement element{{0, 1}, flags};
+    const auto version =
+        co_await session.ChangeLocks(file.handle_id, {&element, 1}, {}, {1, sequence_number});
+    file.statuses.push_back(version ? Status::kSuccess : version.error());
+  }
+
+  Simulation simulation_;
+  Cluster cluster_{simulation_, CreateScenario()};
+
+ private:
+  void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
+  void HandleDetached() override {}
+};
+
+// A backup that is stored during an unlock must have both its effect and its sequence number, or
+// neither.
+TEST_F(DurableHandleTest, RestoredHandleCanReplayAnUnlockThatOverlappedABackup) {
+  simulation_.RunFor(10s);
+  const std::vector<Daemon*> daemons = cluster_.GetRunningDaemons();
+  std::array<File, 8> files;  // Each node is the master of some.
+  {
+    const sessions::SessionPointer session = Connect(*daemons[0]);
+    for (char name = 'a'; File & file : files) {
+      file.path = file.lease.key->key[0] = name++;
+      const files::OpenOptions options{.access = files::AccessMask::kReadData,
+                                       .share = locking::Access::kAll,
+                                       .disposition = files::Disposition::kOpenIf,
+                                       .lease = &file.lease};
+      file.handle_id =
+          simulation_.RunTask(session->OpenDurable(kTreeId, file.path, options, {file.path}))
+              .value()
+              .handle_id;
+      simulation_.RunTask(ChangeLock(*session, file, kLock, 1));
+    }
+    TaskScope tasks;
+    for (const Daemon* peer : {daemons[1], daemons[2]})
+      simulation_.GetNetwork().HoldLink(peer->GetId(), daemons[0]->GetId());
+    for (File& file : files) {
+      tasks.Spawn(ChangeLock(*session, file, LockElement::kUnlock, 2));
+      session->EndReplay(file.handle_id);  // It updates the backup.
+    }
+    simulation_.RunFor(50ms);
+    daemons[0]->Kill();
+  }
+  simulation_.RunFor(15s);
+
+  const sessions::SessionPointer session = Connect(*daemons[1]);
+  int restored_count = 0;
+  for (File& file : files) {
+    const sessions::ReconnectRequest request{.handle_id = file.handle_id,
+                                             .lease_key = file.lease.key};
+    if (!simulation_.RunTask(session->Reconnect(kTreeId, file.path, request))) continue;
+    ++restored_count;
+    simulation_.RunTask(ChangeLock(*session, file, LockElement::kUnlock, 2));
+    simulation_.RunTask(ChangeLock(*session, file, LockElement::kUnlock, 3));
+    EXPECT_THAT(file.statuses,
+                testing::ElementsAre(Status::kSuccess, Status::kSuccess, Status::kRangeNotLocked));
+  }
+  EXPECT_EQ(restored_count, files.size());
+}
+
+}  // namespace
+}  // namespace godwit::simulation

@@ -1,10 +1,13 @@
 """Requests over a session that outlives its connections. docs/protocol.md has the rules."""
 
+import _thread
 import atexit
 import contextlib
 import os
+import sys
 import threading
 import time
+import traceback
 import weakref
 from collections.abc import Callable
 
@@ -15,7 +18,14 @@ from godwit._connection import MAX_FRAME_SIZE, Connection
 from godwit._errors import Error, SessionLost, Status, make_error
 from godwit._reader_role import ReaderRole
 from godwit._session_state import SessionState
-from godwit._setup import SETUP_REQUEST_ID, Attachment, LoggedOff, Reconnection, shuffle_addresses
+from godwit._setup import (
+    RECONNECTION_THREAD_NAME,
+    SETUP_REQUEST_ID,
+    Attachment,
+    LoggedOff,
+    Reconnection,
+    shuffle_addresses,
+)
 
 _ECHO_INTERVAL = 1.0
 _SILENCE_TIMEOUT = 2.0
@@ -24,6 +34,11 @@ _LOGOFF_RESUME_TIMEOUT = 1.0  # For a session without handles.
 _LOGOFF_REFUSAL_TIMEOUT = 3.0  # While every address refuses connections.
 _FIRST_RETRY_DELAY = 0.005
 _MAX_RETRY_DELAY = 0.2
+_NESTED_POLL_INTERVAL = 0.001
+_NONREENTRANT_METHODS = (
+    "_cancel", "_undo", "_handle_connection_failure", "_reconnect", "_cancel_reconnection",
+    "_lose_session",
+)
 
 _channels: "weakref.WeakSet[Channel]" = weakref.WeakSet()
 
@@ -39,6 +54,10 @@ class Channel:
     `_calls`, and its response unacknowledged, until every effect of that response is applied, and
     each effect can be repeated. So an interrupted send or dispatch resets the connection, and the
     resume repeats it.
+
+    A signal handler, or a finalizer that the garbage collector runs, can make a *nested* call while
+    its thread holds `_mutex`. That call resets the connection too. The interrupted method continues
+    afterwards, so it must tolerate that its work is done, unless it is in _NONREENTRANT_METHODS.
     """
 
     def __init__(self, config: Config, attachment: Attachment, timeout: float, retry: bool) -> None:
@@ -64,8 +83,10 @@ class Channel:
         self._state = SessionState()
         self._calls: dict[int, Call] = {}  # Unanswered, in request ID order.
         self._last_request_id = SETUP_REQUEST_ID
+        self._nested_call_count = 0
         self._sequence_number = 0
         self._echo: Call | None = None
+        self._move_time = 0.0  # The timeout of retries starts again on each node.
         self._silence_start_time = 0.0
         self._silence_timeout = _SILENCE_TIMEOUT
         _channels.add(self)
@@ -74,6 +95,7 @@ class Channel:
     def submit(
         self, request: messages.Request, handle_epoch: int, data: bytes | memoryview = b""
     ) -> Call:
+        self._prepare_call()
         with self._mutex:
             return self._start(Call(request, handle_epoch, data))
 
@@ -81,6 +103,7 @@ class Channel:
         """Returns the completed call. If the wait is interrupted, by KeyboardInterrupt for
         example, any handle or lock that the request acquires is released. An open that can modify
         its file is awaited even then, so that it has no effect after the exception."""
+        self._prepare_call()
         call = Call(request, handle_epoch)
         try:
             with self._mutex:
@@ -98,7 +121,14 @@ class Channel:
             raise
 
     def execute_once(self, call: Call) -> None:
-        """Starts `call` unless an earlier caller has, and waits for its outcome."""
+        """Starts `call` unless an earlier caller has, and waits for its outcome. If this thread
+        cannot wait, another one executes the call, and this one raises."""
+        try:
+            self._prepare_call()
+        except Error:
+            # Thread.start takes locks that the interrupted code can hold.
+            _thread.start_new_thread(self.execute_once, (call,))
+            raise
         with self._mutex:
             if not call.has_started(self._calls):
                 self._start(call)
@@ -107,16 +137,19 @@ class Channel:
     def wait_until(self, predicate: Callable[[], bool], timeout: float | None = None) -> bool:
         """Processes responses until `predicate` holds. Returns False after `timeout` seconds."""
         deadline = float("inf") if timeout is None else time.monotonic() + timeout
-        wait_time = _TIMER_INTERVAL
+        is_nested = self._prepare_call()
+        wait_time = interval = _NESTED_POLL_INTERVAL if is_nested else _TIMER_INTERVAL
         try:
             while True:
                 with self._mutex:
-                    if self._reader.release():
+                    if self._reader.release() or (is_nested and not self._reader.thread_id):
                         self._process_events()
                     if (is_satisfied := predicate()) or wait_time == 0:
                         return is_satisfied
-                    wait_time = min(max(0.0, deadline - time.monotonic()), _TIMER_INTERVAL)
-                    if (connection := self._connection) is None or self._reader.thread_id:
+                    wait_time = min(max(0.0, deadline - time.monotonic()), interval)
+                    connection = self._connection
+                    # Only this wait also releases the interrupted method's hold on the mutex.
+                    if connection is None or self._reader.thread_id or is_nested:
                         self._state_change.wait(wait_time)
                         continue
                     self._reader.thread_id = threading.get_ident()
@@ -127,6 +160,7 @@ class Channel:
             raise
 
     def cancel(self, call: Call) -> None:
+        self._prepare_call()
         with self._mutex:
             self._cancel(call)
 
@@ -155,6 +189,7 @@ class Channel:
         and its outcome; a later call does nothing."""
         if self._has_close_returned:
             return
+        self._prepare_call()
         try:
             with self._mutex:
                 if self._logoff is None and self._has_session and not self.is_closed:
@@ -200,6 +235,22 @@ class Channel:
         self._reconnection = None
         self._connection = None
 
+    def _prepare_call(self) -> bool:
+        """Precedes the acquisition of `_mutex`. Returns True for a nested call. Raises if the call
+        would wait for, or corrupt the state of, the code that it has interrupted."""
+        can_wait = threading.current_thread().name != RECONNECTION_THREAD_NAME
+        if can_wait and not self._mutex._is_owned():  # type: ignore[attr-defined]
+            return False
+        if not can_wait or any(
+            frame.f_globals is globals() and frame.f_code.co_name in _NONREENTRANT_METHODS
+            for frame, _ in traceback.walk_stack(sys._getframe())
+        ):
+            detail = "a signal handler or finalizer has interrupted a reconnection or cancellation"
+            raise make_error(Status.FILE_NOT_AVAILABLE, detail)
+        self._nested_call_count += 1
+        self._handle_connection_failure()
+        return True
+
     def _has_logoff_ended(self) -> bool:
         logoff = self._logoff
         return logoff is None or logoff.outcome is not None or self._has_resume_stalled()
@@ -217,6 +268,9 @@ class Channel:
     # Sending.
 
     def _start(self, call: Call) -> Call:
+        nested_call_count = self._nested_call_count
+        if call.outcome is not None:
+            return call
         if self.is_closed or self._exit_thread_id not in (None, threading.get_ident()):
             call.outcome = make_error(Status.USER_SESSION_DELETED, "the session is closed")
         elif call.handle_epoch not in (None, self.epoch):
@@ -224,12 +278,11 @@ class Channel:
         elif call.is_cancelled:
             call.outcome = messages.Response(status=Status.CANCELLED)
         else:
-            self._register_and_send(call)
+            self._register_and_send(call, nested_call_count)
         return call
 
-    def _register_and_send(self, call: Call) -> None:
-        self._last_request_id += 1
-        call.request.id = self._last_request_id
+    def _register_and_send(self, call: Call, nested_call_count: int) -> None:
+        call.request.id = self._last_request_id = self._last_request_id + 1
         call.request.acknowledged_sequence_number = self._sequence_number
         head = call.encode_head()
         if (size := len(head) + len(call.data)) > MAX_FRAME_SIZE:
@@ -239,15 +292,22 @@ class Channel:
         if not self._calls:
             self._silence_start_time = call.start_time
         call.is_transmitted = False
-        self._transmit(call, head)
+        self._transmit(call, head, nested_call_count)
 
-    def _transmit(self, call: Call, head: bytes) -> None:
+    def _transmit(self, call: Call, head: bytes, nested_call_count: int) -> None:
         try:
             self._calls[call.request.id] = call
-            if self._connection is None:
+            connection = self._connection
+            if nested_call_count != self._nested_call_count:
+                # The node would discard an ID below that of the nested call.
+                if not call.is_transmitted:
+                    self._calls.pop(call.request.id, None)
+                    self._start(call)
+                return
+            if connection is None:
                 return self._reconnect()
             call.is_transmitted = True
-            if not self._connection.send_frame(head, call.data):
+            if not connection.send_frame(head, call.data):
                 self._reader.wake_all_threads()  # The reader must also poll for writability.
         except BaseException as error:
             self._handle_transfer_error(error)
@@ -294,7 +354,8 @@ class Channel:
             has_input = connection.receive()
             connection.flush()
             if has_input:
-                self._cancel_reconnection()
+                if self._reconnection is not None:
+                    self._cancel_reconnection()
                 self._dispatch_responses(connection)
             elif self._calls:
                 self._handle_silence()
@@ -321,8 +382,8 @@ class Channel:
             elif response.HasField("session_moved"):
                 self._address = parse_address(response.session_moved.address)
                 self._handle_connection_failure()
-            if connection is self._connection:
-                self._sequence_number = max(self._sequence_number, response.sequence_number)
+            if response.sequence_number > self._sequence_number and connection is self._connection:
+                self._sequence_number = response.sequence_number
 
     def _handle_response(self, call: Call, response: messages.Response) -> None:
         status = response.status
@@ -334,22 +395,22 @@ class Channel:
             return self._lose_session(make_error(status, "the server ended the session"))
         if self._silence_timeout > _SILENCE_TIMEOUT and not call.request.HasField("echo"):
             self._silence_timeout = _SILENCE_TIMEOUT
-        if status != Status.FILE_NOT_AVAILABLE or not self._schedule_retry(call):
+        if status != Status.FILE_NOT_AVAILABLE or not self._schedule_retry(call, response.id):
             self._state.record_response(call, response, self._last_request_id)
             call.response_epoch = self.epoch
             call.outcome = response
             if call.is_abandoned:
                 self._undo(call)
-        del self._calls[response.id]
+        self._calls.pop(response.id, None)
 
-    def _schedule_retry(self, call: Call) -> bool:
-        if call.retry_count == 0:
+    def _schedule_retry(self, call: Call, request_id: int) -> bool:
+        if call.first_retry_time <= self._move_time:
             call.first_retry_time = time.monotonic()
         if not self._retry or time.monotonic() >= call.first_retry_time + self._timeout:
             return False
         call.retry_count += 1
         delay = min(_FIRST_RETRY_DELAY * call.retry_count, _MAX_RETRY_DELAY)
-        timer = threading.Timer(delay, self._run_retry, [call, call.request.id])
+        timer = threading.Timer(delay, self._run_retry, [call, request_id])
         timer.daemon = True
         timer.start()
         return True
@@ -435,12 +496,14 @@ class Channel:
         if self._connection is not None:
             self._connection.close()
             self._silence_timeout *= 2
+        if attachment.session.node_id != self.session.node_id:
+            self._move_time = time.monotonic()
         self._connection, self.session = attachment
         self._address = attachment.connection.address
         self._has_session = True
         self._is_release_confirmed = False
         for call in list(self._calls.values()):
-            self._transmit(call, call.encode_head())
+            self._transmit(call, call.encode_head(), self._nested_call_count)
         self._send_echo()
         self._dispatch_responses(attachment.connection)
         self._reader.wake_all_threads()

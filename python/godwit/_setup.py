@@ -24,6 +24,7 @@ _OTHER_ADDRESS_DELAY = 0.25
 _LOGON_TIMEOUT = 15.0  # Password checks queue when many clients reconnect at once.
 
 _NEGOTIATE_REQUEST_ID = 1
+RECONNECTION_THREAD_NAME = "godwit-reconnect"
 SETUP_REQUEST_ID = 2
 
 
@@ -175,7 +176,7 @@ class Reconnection:
 
     @staticmethod
     def _start_thread(target: Callable[[], None]) -> None:
-        threading.Thread(target=target, name="godwit-reconnect", daemon=True).start()
+        threading.Thread(target=target, name=RECONNECTION_THREAD_NAME, daemon=True).start()
 
     def _log_on(self, addresses: list[Address]) -> None:
         try:

@@ -73,11 +73,12 @@ bool AuditLog::AdmitEvent(const Event& event) {
   return false;
 }
 
-Task<persistent::AdminResult> AuditLog::QueryLog(const proto::AuditQueryRequest& query) {
+Task<persistent::AdminResult> AuditLog::QueryLog(const proto::AuditQueryRequest& query,
+                                                 UserAliases aliases) {
   // The other nodes write their latest events meanwhile.
   if (!query.has_position()) co_await SleepFor(environment_.scheduler, 2 * kWriteInterval);
   auto page = co_await storage_.Run([&, members = members_](FileSystem& file_system) {
-    return ReadLogPage(file_system, cluster_directory_, query, members);
+    return ReadLogPage(file_system, cluster_directory_, query, aliases, members);
   });
   if (!page) {
     co_return persistent::FailRequest(Status::kUnexpectedIoError, "cannot read the audit log: {}",

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "audit/log_reader.h"
 #include "audit/segment_writer.h"
 #include "cluster_log/view.h"
 #include "effects/environment.h"
@@ -31,7 +32,8 @@ class AuditLog {
   void RecordEvent(Event event);
 
   // Reads the segments of all nodes, including dead ones.
-  Task<persistent::AdminResult> QueryLog(const proto::AuditQueryRequest& query);
+  Task<persistent::AdminResult> QueryLog(const proto::AuditQueryRequest& query,
+                                         UserAliases aliases = {});
 
   // Runs `completion` once the segment is marked as complete, or after a timeout.
   void EndSegment(Callback completion);

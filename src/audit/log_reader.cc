@@ -40,17 +40,26 @@ std::string FoldPath(const std::string& path) {
 }
 
 // The name of a failed logon can be invalid, and then has no folded form.
-std::string FoldUser(std::string_view name) {
-  const std::string folded = identity::FoldName(identity::RemoveLocalDomain(name).value_or(name));
-  return folded.empty() ? files::FoldName(name) : folded;
+std::string FoldUser(std::string_view name, const std::optional<identity::JoinedDomain>& domain) {
+  std::string folded = identity::FoldName(identity::RemoveLocalDomain(name).value_or(name));
+  if (folded.empty()) return files::FoldName(name);
+  if (!domain) return folded;
+  const std::string domain_name = identity::FoldName(domain->name);
+  for (const std::string& spelling : {domain_name, domain->dns_name}) {
+    if (folded.starts_with(spelling + '\\')) return domain_name + folded.substr(spelling.size());
+    if (folded.ends_with('@' + spelling))
+      return domain_name + '\\' + folded.substr(0, folded.rfind('@'));
+  }
+  return folded;
 }
 
 class Filter {
  public:
-  explicit Filter(const proto::AuditQueryRequest& query)
+  Filter(const proto::AuditQueryRequest& query, const UserAliases& aliases)
       : query_(query),
+        aliases_(aliases),
         path_(FoldPath(query.path())),
-        user_(FoldUser(query.user())),
+        user_(FoldUser(query.user(), aliases.domain)),
         since_(FormatTime(WallTime(Duration(query.since())))),
         until_(
             FormatTime(query.has_until() ? WallTime(Duration(query.until())) : WallTime::max())) {}
@@ -67,20 +76,31 @@ class Filter {
     if (type == kGapType) return Overlaps(GetField(line, "since"), time);
     if (!Overlaps(time, time) || type == kEndType) return false;
     return (query_.type().empty() || type == query_.type()) &&
-           (user_.empty() || user_ == FoldUser(GetField(line, "user")) ||
-            user_ == FoldUser(GetField(line, "sid"))) &&
+           (user_.empty() || MatchesUser(line)) &&
            (path_.empty() || MatchesPath(line, "path") || MatchesPath(line, "new_path"));
   }
 
  private:
-  // A file also disappears when a directory above it is renamed.
+  bool MatchesUser(const boost::json::object& line) const {
+    const std::string sid = GetField(line, "sid");
+    return user_ == FoldUser(GetField(line, "user"), aliases_.domain) ||
+           user_ == identity::FoldName(sid) || (!sid.empty() && sid == aliases_.sid);
+  }
+
+  // A file includes its streams, and also disappears when a directory above it is renamed.
   bool MatchesPath(const boost::json::object& line, const char* key) const {
     if (!line.contains("share") || (!line.contains(key) && line.contains("path"))) return false;
-    const std::string path = FoldPath(GetField(line, "share") + '/' + GetField(line, key));
-    return path.starts_with(path_) || (line.contains("new_path") && path_.starts_with(path));
+    const std::string text = GetField(line, "share") + '/' + GetField(line, key);
+    const std::string path = FoldPath(text);
+    const std::size_t colon_index = text.find(':');
+    const bool is_stream =
+        colon_index != std::string::npos && FoldPath(text.substr(0, colon_index)) == path_;
+    return path.starts_with(path_) || is_stream ||
+           (line.contains("new_path") && path_.starts_with(path));
   }
 
   const proto::AuditQueryRequest& query_;
+  const UserAliases& aliases_;
   std::string path_;
   std::string user_;
   std::string since_;
@@ -176,8 +196,9 @@ class PageScanner {
 
 SystemResult<proto::AuditQueryResponse> ReadPage(FileSystem& file_system, Descriptor directory,
                                                  const proto::AuditQueryRequest& query,
+                                                 const UserAliases& aliases,
                                                  std::span<const Member> members) {
-  const Filter filter(query);
+  const Filter filter(query, aliases);
   const auto segments = ListSegments(file_system, directory).map([&](const auto& all) {
     return SelectSegments(all, filter, query.position().segment());
   });
@@ -207,14 +228,25 @@ SystemResult<proto::AuditQueryResponse> ReadPage(FileSystem& file_system, Descri
 
 }  // namespace
 
+Task<UserAliases> FindUserAliases(identity::PrincipalLookup& principals, std::string user) {
+  UserAliases aliases{.domain = principals.FindJoinedDomain()};
+  if (aliases.domain && user.find('@') != std::string::npos) {
+    const std::vector<std::string> names{user};
+    const identity::PrincipalList found = co_await principals.FindPrincipals(names);
+    if (found.front()) aliases.sid = FormatSid(found.front()->sid);
+  }
+  co_return aliases;
+}
+
 SystemResult<proto::AuditQueryResponse> ReadLogPage(FileSystem& file_system,
                                                     const std::string& cluster_directory,
                                                     const proto::AuditQueryRequest& query,
+                                                    const UserAliases& aliases,
                                                     std::span<const Member> members) {
   const auto opened = file_system.OpenRoot(cluster_directory + '/' + kDirectoryName);
   if (opened == Fail(std::errc::no_such_file_or_directory)) return {};
   if (!opened) return Fail(opened.error());
-  return ReadPage(file_system, *ScopedDescriptor(file_system, *opened), query, members);
+  return ReadPage(file_system, *ScopedDescriptor(file_system, *opened), query, aliases, members);
 }
 
 }  // namespace godwit::audit

@@ -177,7 +177,8 @@ void Session::HandleResponse(proto::Response& response) {
   if (HasStatus(response, Status::kRetry)) {
     const Duration elapsed_time = now - call->start_time_;
     if (call->is_cancelled_) return call->FinishWithError({Status::kCancelled});
-    if (!call->first_retry_time_) call->first_retry_time_ = now;
+    if (!call->first_retry_time_ || *call->first_retry_time_ < move_time_)
+      call->first_retry_time_ = now;
     // The request that needs a tree repeats the tree_connect.
     if (now - *call->first_retry_time_ < options_.retry_timeout &&
         !call->request_.has_tree_connect()) {
@@ -318,7 +319,8 @@ void Session::HandleConnected(std::unique_ptr<Channel> channel,
   channel_->SetResetAtExit(is_reset_at_exit_);
   address_ = channel_->GetAddress();
   resume_token_ = session.resume_token();
-  node_id_ = static_cast<NodeId>(session.node_id());
+  const auto node_id = static_cast<NodeId>(session.node_id());
+  if (std::exchange(node_id_, node_id) != node_id) move_time_ = loop_.GetTime();
   silence_start_time_ = loop_.GetTime();
   is_awaiting_echo_ = false;
   CheckSilence();
@@ -345,6 +347,10 @@ bool Session::HandleLoggedOff(std::uint32_t logoff_status) {
 }
 
 void Session::HandleConnectFailure(Error error) {
+  // Any other status would deny that the node has executed them.
+  sent_calls_.remove_and_dispose_if(
+      [](const Call& call) { return !IsSafeToRepeat(call.request_); },
+      [&](Call* call) { call->FinishWithError({Status::kSessionLost, error.message}); });
   FailAllCalls(error);
   if (!resume_token_.empty()) HandleLoss();
 }

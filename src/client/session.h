@@ -145,6 +145,7 @@ class Session final : private Channel::Receiver, private Connector::Handler {
   bool is_reset_at_exit_ = false;
   bool is_awaiting_echo_ = false;  // Nothing has arrived since the last echo was sent.
   Time silence_start_time_;
+  Time move_time_{};  // `retry_timeout` starts again on each node.
   Duration silence_timeout_;
   Time slow_period_end_time_;
   // Expires once per second while there is a channel, so that no request has to start a timer.

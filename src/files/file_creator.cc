@@ -231,7 +231,12 @@ class FileCreator {
         !co_await context_.directory_syncer.SyncNames(location_.parent)) {
       co_return Fail(Status::kUnexpectedIoError);
     }
-    co_return co_await RunCompletionJob(update);
+    auto value = co_await RunCompletionJob(update);
+    // Without a stored creation time, it is like a directory that was created on the storage.
+    if (!value && !GetAttributeUpdate(options_, ToFileInfo(*location_.metadata)))
+      value = co_await RunCompletionJob(std::nullopt);
+    if (!value) co_return Fail(Status::kUnexpectedIoError);
+    co_return value;
   }
 
   Task<Result<EntryValue>> RunCompletionJob(std::optional<AttributeUpdate> update) {

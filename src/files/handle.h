@@ -54,6 +54,7 @@ struct Handle : boost::intrusive::list_base_hook<> {
   bool is_name_durable = false;
   bool is_special_file : 1 = false;  // Neither a regular file nor a directory; it has no data.
   bool has_set_delete_pending : 1 = false;
+  bool is_publishing : 1 = false;
   bool is_opening : 1 = false;
   bool is_unlocking : 1 = false;
   bool is_abandoned : 1 = false;

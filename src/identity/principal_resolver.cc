@@ -41,6 +41,11 @@ std::vector<std::string*> ListAccountNames(proto::AdminRequest& request) {
     add_names(*request.mutable_group_member()->mutable_users());
   } else if (request.has_user_set() && !request.user_set().create()) {
     names.push_back(request.mutable_user_set()->mutable_name());
+  } else if (request.has_identity_import()) {
+    for (auto& user : *request.mutable_identity_import()->mutable_users()) {
+      // Only a local account has a password.
+      if (!user.fields().has_password()) names.push_back(user.mutable_fields()->mutable_name());
+    }
   }
   return names;
 }
@@ -116,12 +121,14 @@ Task<RequestResult<>> PrincipalResolver::ImportAccounts(proto::AdminRequest& req
     name = FindStoredName(records, name).value_or(name);
   }
   const auto credentials = membership_.GetCredentials(records);
+  const auto is_local = [&](const std::string& name) {
+    return !IsDomainAccountName(name) && FindAccount(records, name);
+  };
   QueryList list;
   for (std::size_t index = 0; credentials && index < names.size(); ++index) {
-    const bool is_local =
-        !IsDomainAccountName(*names[index]) && FindAccount(records, *names[index]);
     auto query = GetDomainQuery((*credentials)->domain, *names[index]);
-    if (query && !is_local) list.AddQuery(index, *std::move(query));
+    if (query && (!is_local(*names[index]) || request.user_set().is_disabled()))
+      list.AddQuery(index, *std::move(query));
   }
   if (list.queries.empty()) co_return {};
   if (std::ssize(list.queries) > kMaxChangeCount) {
@@ -135,6 +142,13 @@ Task<RequestResult<>> PrincipalResolver::ImportAccounts(proto::AdminRequest& req
     for (std::size_t index = 0; index < list.indexes.size(); ++index) {
       std::string& name = *names[list.indexes[index]];
       if (accounts && (*accounts)[index]) {
+        // The domain's account would keep its access.
+        if (is_local(name) &&
+            FindAccount(records, name)->sid != FormatSid((*accounts)[index]->sid)) {
+          return FailRequest(Status::kInvalidParameter,
+                             R"(name={:?} is ambiguous; expected {} or {}\{})", name,
+                             (*accounts)[index]->name, kLocalDomain, name);
+        }
         auto stored_name = RegisterDomainAccount(current, *(*accounts)[index]);
         if (!stored_name) return Fail(stored_name.error());
         name = *std::move(stored_name);

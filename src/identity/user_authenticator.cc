@@ -154,6 +154,14 @@ Task<Result<User, std::string>> UserAuthenticator::AdmitDomainUser(DomainLogon& 
   if (!FilterSids(GetAppliedRecords(), logon)) {
     co_return Fail(fmt::format("user={:?} cannot have sid={}", logon.user.name, sid));
   }
+  // A ticket can be older than a rename, after which another account has taken its name.
+  const auto holder = GetAppliedRecords().FindRecord(kUsers, logon.user.name);
+  const auto credentials = membership_.GetCredentials(GetAppliedRecords());
+  if (holder && holder->sid() != sid && credentials) {
+    const std::vector<std::string> queries{sid};
+    const auto accounts = co_await membership_.GetBackend().FindAccounts(*credentials, queries);
+    if (accounts && accounts->front()) logon.user.name = accounts->front()->name;
+  }
   if (!IsLogonRegistered(GetAppliedRecords(), identities_, logon)) {
     if (const auto registered = co_await registrar_.RegisterLogon(logon); !registered) {
       co_return Fail(fmt::format("cannot register user={:?}: {}", logon.user.name,

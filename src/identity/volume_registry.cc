@@ -110,6 +110,11 @@ Task<RequestResult<VolumeRoot>> VolumeRegistry::ResolveRoot(std::string share_na
   while (true) {
     co_await WaitForLatestRecords();
     const std::optional<VolumeRoot> root = FindRoot(key);
+    // Release 0.2.0 gave a snapshot a volume ID, which the next one at its path lacks.
+    if (root && root->volume.id != 0 && IsSnapshot(*root) && !co_await LocateRoot(*root)) {
+      if (auto adopted = co_await AdoptNestedRoot(*root); !adopted) co_return Fail(adopted.error());
+      continue;
+    }
     if (root && root->is_registered) co_return *root;
     if (!root && !key.IsNested())
       co_return FailRequest(Status::kBadNetworkName, "{} was removed", DescribeRoot(key));
@@ -192,6 +197,8 @@ Task<RequestResult<>> VolumeRegistry::RegisterRoot(Registration registration,
   if (!directory) co_return Fail(directory.error());
   const bool needs_volume_id = root.volume.id == 0;
   RequestResult<> result;
+  // A record without a volume ID also matches the next snapshot at its path.
+  if (IsSnapshot(root)) co_return co_await CommitRegistration(registration, *directory, change);
   if (registration.mode != RegistrationMode::kConfirmed) {
     // All nodes can be registering a new nested volume at once, with IDs that no record has yet.
     if (!root.IsNested() || registration.mode == RegistrationMode::kAdopted)
@@ -354,18 +361,21 @@ Task<SystemResult<std::set<std::string>>> VolumeRegistry::FindAliases(std::strin
       [&](FileSystem& file_system) { return ListAliases(file_system, path, roots); });
 }
 
+bool VolumeRegistry::IsSnapshot(const VolumeRoot& root) {
+  const std::string& directory = dependencies_.snapshot_directory;
+  return root.IsNested() && !directory.empty() &&
+         std::ranges::any_of(GetRootPaths().shares, [&](const std::string& share_path) {
+           return IsPathAtOrBelow(root.path, fmt::format("{}/{}", share_path, directory));
+         });
+}
+
 // A snapshot does not count: its mount is removed when it expires, and no client can write below
 // it.
 bool VolumeRegistry::IsInsideShare(const std::string& path) {
-  const std::string& snapshot_directory = dependencies_.snapshot_directory;
-  bool is_inside = false;
-  for (const std::string& share_path : GetRootPaths().shares) {
-    if (!snapshot_directory.empty() &&
-        IsPathAtOrBelow(path, fmt::format("{}/{}", share_path, snapshot_directory)))
-      return false;
-    is_inside |= path != share_path && IsPathAtOrBelow(path, share_path);
-  }
-  return is_inside;
+  return !IsSnapshot({.path = path}) &&
+         std::ranges::any_of(GetRootPaths().shares, [&](const std::string& share_path) {
+           return path != share_path && IsPathAtOrBelow(path, share_path);
+         });
 }
 
 Task<std::vector<VolumeRoot>> VolumeRegistry::ListServedRoots() {
@@ -391,7 +401,7 @@ Task<> VolumeRegistry::RegisterInBackground() {
     for (const VolumeRoot& root : *examined_roots_) {
       if (!root.is_registered) {
         std::ignore = co_await ResolveRoot(root.share_name, root.path);
-      } else if (is_first && root.volume.id == 0) {
+      } else if (is_first && root.volume.id == 0 && !IsSnapshot(root)) {
         Registration registration{RegistrationMode::kConfirmed, root};
         std::ignore = co_await RegisterRoot(std::move(registration), ChangeNothing);
       }

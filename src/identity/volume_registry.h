@@ -78,6 +78,7 @@ class VolumeRegistry {
   Task<RequestResult<>> CheckOtherNodes(const VolumeRoot& root, std::uint64_t device);
   Task<RequestResult<>> AdoptNestedRoot(VolumeRoot root);
   Task<> RegisterInBackground();
+  bool IsSnapshot(const VolumeRoot& root);
   bool IsInsideShare(const std::string& path);
 
   const Dependencies& dependencies_;

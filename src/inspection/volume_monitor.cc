@@ -1,5 +1,6 @@
 #include "inspection/volume_monitor.h"
 
+#include <algorithm>
 #include <functional>
 
 namespace godwit::inspection {
@@ -26,7 +27,12 @@ Task<std::vector<VolumeState>> VolumeMonitor::MeasureVolumes() {
   StartProbes(std::nullopt, {cluster_root});
   Timer timer(scheduler_);
   timer.Start(kMaxWaitTime, [this] { progress_.NotifyAll(); });
-  while (timer.IsPending() && (is_refreshing_shares_ || !start_times_.empty())) {
+  // Callers would otherwise queue for the HTTP server's threads while a volume is blocked.
+  const auto is_recent = [limit = scheduler_.GetTime() - kMaxWaitTime](const auto& probe) {
+    return probe.second > limit;
+  };
+  while (timer.IsPending() &&
+         (is_refreshing_shares_ || std::ranges::any_of(start_times_, is_recent))) {
     co_await progress_.Wait();
   }
   std::vector<VolumeState> states = {GetState(std::nullopt, cluster_root)};

@@ -74,7 +74,11 @@ Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user
   if (request.has_share_refresh()) {
     co_return co_await inspector_->RefreshShare(request.share_refresh().name());
   }
-  if (request.has_audit_query()) co_return co_await audit_log_.QueryLog(request.audit_query());
+  if (request.has_audit_query()) {
+    auto aliases = co_await audit::FindUserAliases(identities_.GetPrincipalLookup(),
+                                                   request.audit_query().user());
+    co_return co_await audit_log_.QueryLog(request.audit_query(), std::move(aliases));
+  }
   if (request.has_force_close()) {
     co_return co_await inspector_->ForceClose(user, request.force_close());
   }

@@ -270,6 +270,7 @@ const std::string& Session::GetShareName(HandleId handle_id) const {
 }
 
 Task<bool> Session::PublishLeaseUse() {
+  relies_on_lease_ = true;
   // The file must not be removed while ConfirmLease waits for a renewal.
   do {
     co_await context_.lease.WaitUntilValid();
@@ -280,7 +281,14 @@ Task<bool> Session::PublishLeaseUse() {
 
 Task<Duration> Session::ConfirmLease() {
   co_await context_.lease.WaitUntilValid();
+  if (relies_on_lease_) RecordLeaseUse();
   co_return context_.lease.GetRemainingTime();
+}
+
+void Session::RecordLeaseUse() {
+  constexpr Duration kClientReactionTime = 500ms;
+  lease_use_end_time_ = context_.environment.scheduler.GetTime() +
+                        context_.lease.GetRemainingTime() + kClientReactionTime;
 }
 
 Task<AdminResult> Session::Administer(const proto::AdminRequest& request) {
@@ -372,6 +380,9 @@ Task<Status> Session::ReleaseAll(CloseMode mode, DurableHandles durable_handles)
   // The release follows the requests in progress, which must therefore wait for no other client.
   records::LeaseBreaker& breaker = context_.files.GetLockService().GetLeaseBreaker();
   breaker.SetSessionEnding(id_, true);
+  Scheduler& scheduler = context_.environment.scheduler;
+  if (is_force_closed_ && !handles_.empty() && scheduler.GetTime() < lease_use_end_time_)
+    co_await SleepFor(scheduler, lease_use_end_time_ - scheduler.GetTime());
   const Status status = co_await CloseOrphanedHandles(ListHandleIds(), mode, durable_handles);
   breaker.SetSessionEnding(id_, false);
   co_return status;

@@ -108,8 +108,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   // Spans each request of a transferable session, until its response is sent and retained.
   class RequestScope {
    public:
-    explicit RequestScope(Session& session) : session_(session) {
-      GODWIT_CHECK(!session_.is_quiesced_, "a request started in a quiesced session");
+    explicit RequestScope(Session& session, bool is_echo = false) : session_(session) {
+      GODWIT_CHECK(session_.CanStartRequest(is_echo), "a request started in a quiesced session");
       ++session_.request_count_;
       session_.previous_resume_tokens_.clear();
     }
@@ -146,6 +146,10 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   NodeId GetHomeNode() const { return home_node_; }
   bool HasEnded() const { return has_ended_; }  // Or has moved to another node.
   bool IsQuiesced() const { return is_quiesced_; }
+  // Echoes confirm this node's lease, so they continue until the session is ready for its export.
+  bool CanStartRequest(bool is_echo) const {
+    return !is_quiesced_ || (is_echo && !is_export_prepared_);
+  }
   // Returns true from the session's import until its client's next request.
   bool IsMoveUnconfirmed() const { return !previous_resume_tokens_.empty(); }
 
@@ -290,6 +294,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Task<bool> PublishLeaseUse();
   // Returns the time for which the lease remains valid.
   Task<Duration> ConfirmLease();
+  // Makes a forced close keep the handles until the present lease has ended.
+  void RecordLeaseUse();
 
   Task<AdminResult> Administer(const proto::AdminRequest& request);
 
@@ -421,7 +427,11 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   std::uint32_t forced_save_count_ = 0;  // Forced closes of modified handles, in progress.
   Status forced_close_status_ = Status::kSuccess;
   bool has_ended_ = false;
+  Time lease_use_end_time_{};  // Until then, the client can rely on a confirmation of the lease.
+  bool relies_on_lease_ = false;
+  bool is_force_closed_ = false;
   bool is_quiesced_ = false;
+  bool is_export_prepared_ = false;      // PrepareExport has succeeded since it was quiesced.
   bool has_closing_connection_ = false;  // See ClientLink::HandleDrained.
   std::size_t request_count_ = 0;
   std::uint32_t admin_request_count_ = 0;

@@ -271,6 +271,7 @@ void SessionManager::DetachSession(Session& session) {
 // A resume waits while its session is quiesced, so that time does not count against the client.
 void SessionManager::SetQuiesced(Session& session, bool is_quiesced) {
   session.is_quiesced_ = is_quiesced;
+  if (!is_quiesced) session.is_export_prepared_ = false;
   session.state_change_.NotifyAll();
   if (ClientLink* link = session.attachment_.link) {
     link->UpdateFlowControl();
@@ -363,6 +364,7 @@ Task<Status> SessionManager::ForceCloseSession(SessionId id, DurableHandles dura
   const auto entry = sessions_.find(id);
   if (entry == sessions_.end()) co_return Status::kSessionLost;
   SessionPointer session = entry->second;
+  session->is_force_closed_ = true;
   ClientLink* const link = std::exchange(session->attachment_.link, nullptr);
   if (link != nullptr) link->HandleDetached();
   co_return co_await EndSession(std::move(session), CloseMode::kDurable, durable_handles);

@@ -143,6 +143,7 @@ bool SessionTransfer::PrepareExport(Session& session) {
   for (const auto& [id, entry] : session.handles_) {
     is_prepared &= handles_.PrepareExport(*entry.handle);
   }
+  session.is_export_prepared_ = is_prepared;
   return is_prepared;
 }
 
@@ -292,6 +293,7 @@ SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
   SessionPointer session = manager_.AddSession(SessionId{state.id()}, DecodeUser(state));
   session->is_quiesced_ = true;
   session->remaining_timeout_ = Duration(state.resume_timeout());
+  if (state.may_rely_on_lease()) session->RecordLeaseUse();
   session->previous_resume_tokens_ = {state.resume_tokens().begin(), state.resume_tokens().end()};
   session->attachment_.client_address = state.client_address();
   session->forced_close_status_ = Status{state.forced_close_status()};

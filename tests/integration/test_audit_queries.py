@@ -5,6 +5,7 @@ import unicodedata
 
 from local_cluster import wait_until
 from smb.raw_client import RawClient, Status
+from smb.samba_programs import get_credentials, get_smb_address
 from test_audit import query_log, wait_for_events
 
 
@@ -99,3 +100,17 @@ def test_limit_keeps_a_gap_that_overlaps_the_events_shown(start_cluster, connect
         session.delete("data", name)
     wait_for_events(cluster, 3, "--type", "delete")
     assert list_types(cluster, "--type", "delete", "--limit", "1") == {"delete", "gap"}
+
+
+def test_file_includes_its_streams(start_cluster, exit_stack):
+    cluster = start_cluster(1)
+    client = RawClient(get_smb_address(cluster, 0))
+    exit_stack.callback(client.close)
+    client.log_on(*get_credentials(cluster))
+    client.connect_tree()
+    file_id = client.open_file("plan:notes", "rwd")
+    disposition_class = 13
+    assert client.set_info(file_id, disposition_class, b"\1") == Status.SUCCESS
+    wait_for_events(cluster, 1, "--type", "delete")
+    assert list_types(cluster, "data/plan", "--type", "delete") == {"delete"}
+    assert not query_log(cluster, "data/pla")

@@ -167,3 +167,13 @@ def test_busy_session_stays_quiesced_while_another_moves(start_slow_cluster, con
     assert time.monotonic() - start_time > 7.5
     rules[1].disable()
     drain.result()
+
+
+def test_command_repeats_a_request_after_each_move(fresh_cluster, holder, pool):
+    command = pool.submit(fresh_cluster.run_cli, "--node", 0, "--timeout", 5, "rm", "data/leased")
+    holder.receive_break()
+    fresh_cluster.run_cli("--node", 2, "node", "drain", 0)
+    time.sleep(5)
+    fresh_cluster.run_cli("--node", 2, "node", "enable", 0)
+    holder.close_file(holder.handle.file_id)
+    command.result()

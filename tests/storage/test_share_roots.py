@@ -133,3 +133,13 @@ def test_an_expired_snapshot_is_no_missing_volume(start_cluster, exit_stack):
     subprocess.run(["umount", path], check=True)
     path.rmdir()
     cluster.run_cli("doctor")
+
+
+def test_the_next_snapshot_at_a_path_is_served(start_cluster, exit_stack):
+    cluster = start_cluster(2, arguments=["--set=smb.snapshot_directory=.snapshots"])
+    for content in ["first", "second"]:
+        path = mount_tmpfs(exit_stack, cluster.share_directory / ".snapshots/daily")
+        (path / "plan").write_text(content)
+        cluster.run_cli("share", "refresh", "data")
+        assert cluster.run_cli("get", "data/.snapshots/daily/plan", "-").stdout == content
+        subprocess.run(["umount", "--lazy", path], check=True)

@@ -1,5 +1,8 @@
 #include <set>
 
+#include <absl/hash/hash.h>
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "apps/godwit/acl_text.h"
 #include "apps/godwit/commands.h"
 #include "apps/godwit/output.h"
@@ -63,23 +66,31 @@ CommandTask ApplyRequest(client::Session& session, RemotePath remote,
 }
 
 // Applies a request to each file below a directory, parents first. An entry that fails keeps no
-// other one from the change.
+// other one from the change. A rename can hide a file from one pass over the tree, so the passes
+// continue until one finds no outdated ACL.
 class TreeUpdater {
  public:
   TreeUpdater(client::Session& session, proto::SetAclRequest request)
       : session_(session), request_(std::move(request)) {}
 
   CommandTask UpdateDescendants(RemotePath root) {
-    for (directories_ = {std::move(root)}; !directories_.empty();) {
-      const RemotePath directory = std::move(directories_.back());
-      directories_.pop_back();
-      if (auto updated = co_await UpdateEntries(directory); !updated) co_return updated;
+    constexpr int kMaxPassCount = 10;
+    for (; std::exchange(needs_pass_, pass_index_ == 0); ++pass_index_) {
+      if (pass_index_ == kMaxPassCount) {
+        co_return FailLocally(fmt::format(
+            "files with another ACL keep appearing in {:?}; repeat the command", root.ToString()));
+      }
+      for (directories_ = {root}; !directories_.empty();) {
+        const RemotePath directory = std::move(directories_.back());
+        directories_.pop_back();
+        if (auto updated = co_await UpdateEntries(directory); !updated) co_return updated;
+      }
     }
     if (!first_error_) co_return {};
     co_return Fail(
         Error{*first_error_, fmt::format("{} of the files and directories keep their previous ACL; "
                                          "repeat the command",
-                                         error_count_)});
+                                         error_messages_.size())});
   }
 
  private:
@@ -95,7 +106,7 @@ class TreeUpdater {
       for (const proto::ListResponse::Entry& entry : *entries) {
         if (!handled_names.insert(entry.name()).second) continue;
         const RemotePath child = directory.GetChild(entry.name());
-        const CommandResult result = co_await ApplyRequest(session_, child, request_);
+        const CommandResult result = co_await UpdateFile(child, entry.info().file_id());
         const Status status = result ? Status::kSuccess : result.error().status;
         if (status == Status::kObjectNameNotFound && listing_count < kMaxListingCount) {
           has_vanished = true;
@@ -114,20 +125,43 @@ class TreeUpdater {
     }
   }
 
+  CommandTask UpdateFile(const RemotePath& file, std::uint64_t file_id) {
+    const std::size_t hash = absl::HashOf(file.path, file_id);
+    if (updated_hashes_.contains(hash)) co_return {};
+    // Most files that a later pass finds are new, and have inherited the right entries.
+    std::optional<std::string> previous_entries;
+    if (!needs_pass_) previous_entries = co_await ReadEncodedEntries(file);
+    const CommandResult result = co_await ApplyRequest(session_, file, request_);
+    if (!result) co_return result;
+    updated_hashes_.insert(hash);
+    if (!needs_pass_) needs_pass_ = previous_entries != co_await ReadEncodedEntries(file);
+    co_return result;
+  }
+
+  Task<std::optional<std::string>> ReadEncodedEntries(const RemotePath& file) {
+    auto acl = co_await file.GetShare(session_).GetAcl(file.path);
+    if (!acl) co_return std::nullopt;
+    acl->clear_owner();
+    co_return acl->SerializeAsString();
+  }
+
   // Fails if the cluster is lost, and every further entry would fail too.
   CommandResult ReportError(const Error& error) {
     if (GetExitCode(error.status) == GetExitCode(Status::kSessionLost)) return Fail(error);
-    PrintDiagnostic("godwit: {}\n", DescribeError(error));
+    if (error_messages_.insert(DescribeError(error)).second)
+      PrintDiagnostic("godwit: {}\n", DescribeError(error));
     first_error_ = first_error_.value_or(error.status);
-    ++error_count_;
     return {};
   }
 
   client::Session& session_;
   const proto::SetAclRequest request_;
   std::vector<RemotePath> directories_;
+  boost::unordered_flat_set<std::size_t> updated_hashes_;  // Of each file's path and ID.
+  int pass_index_ = 0;
+  bool needs_pass_ = true;
   std::optional<Status> first_error_;
-  std::size_t error_count_ = 0;
+  std::set<std::string> error_messages_;
 };
 
 CommandTask SetAcl(Context& context, const SetArguments& arguments) {

@@ -127,6 +127,11 @@ std::set<pid_t> StopDescendants(std::optional<pid_t> group) {
       std::this_thread::sleep_for(kPollInterval);
       wait_time += kPollInterval;
     }
+    // An ancestor can have continued it before its own stop.
+    if (already_stopped_ids.contains(descendant.id) &&
+        ReadStatus(descendant.directory_id).state == 'T')
+      return false;
+    already_stopped_ids.erase(descendant.id);
     return kill(descendant.id, SIGSTOP) == 0;
   });
   return already_stopped_ids;

@@ -126,6 +126,12 @@ CommandTask CheckNotInUse(client::Session& session, const RemotePath& remote) {
   co_return Fail(file.error());
 }
 
+// Selects the exit code for a change that may have been applied.
+Error ExplainRenameError(Error error) {
+  if (error.status != Status::kUnexpectedIoError) return error;
+  return {Status::kRetry, "the storage failed during the rename, which may have taken effect"};
+}
+
 // The destination changes only by the rename of a complete, saved file. Until then that file is
 // delete-pending, so the server removes it even if this process is killed.
 CommandTask UploadToPath(client::Session& session, int input, const std::string& input_name,
@@ -140,9 +146,10 @@ CommandTask UploadToPath(client::Session& session, int input, const std::string&
   CommandResult result = file.map([](const client::File& /*file*/) {});
   if (result) result = co_await UploadContents(input, input_name, *file);
   if (result) result = co_await file->Flush();
-  if (result) result = co_await file->Publish(destination.path);
-  if (result) co_return co_await file->Close();
+  if (result) result = (co_await file->Publish(destination.path)).map_error(ExplainRenameError);
+  // After a publication, the data and the name are durable, whatever the status of the close.
   if (file) std::ignore = co_await file->Close();
+  if (result) co_return result;
   // By name, because a creation or a rename that reports a storage error may have taken effect.
   std::ignore = co_await destination.GetShare(session).Remove(destination.GetSibling(name).path);
   co_return result;

@@ -52,7 +52,8 @@ ClientConnection::ClientConnection(ServerContext& server, ConnectionId id,
             };
           },
           *this)),
-      close_timer_(server.loop) {
+      close_timer_(server.loop),
+      deferred_input_timer_(server.loop) {
   AwaitAuthentication();
 }
 
@@ -65,13 +66,30 @@ void ClientConnection::Reset() {
 void ClientConnection::HandleRequest(RequestPointer decoded) {
   if (moved_session_) return;
   if (is_logging_off_) return HandleRequestDuringLogoff(std::move(decoded));
+  if (session_ && !session_->CanStartRequest(decoded->exchange.GetRequest().has_echo())) {
+    return DeferInput(
+        [this, request = std::move(decoded)]() mutable { HandleRequest(std::move(request)); });
+  }
   is_resume_unconfirmed_ = false;
   server_.requests.Spawn(session_ ? ServeSessionRequest(std::move(decoded))
                                   : ServeSetupRequest(std::move(decoded)));
 }
 
+void ClientConnection::DeferInput(Callback handler) {
+  deferred_input_ = std::move(handler);
+  transport_->PauseReading();
+}
+
+void ClientConnection::HandleDeferredInput() {
+  Callback handler = std::exchange(deferred_input_, nullptr);
+  UpdateFlowControl();
+  handler();
+}
+
 void ClientConnection::HandleClosed(const platform::CloseReason& reason) {
   using Kind = platform::CloseReason::Kind;
+  if (session_ && session_->IsQuiesced() && reason.kind == Kind::kOrderly)
+    return DeferInput([this, reason] { HandleClosed(reason); });
   if (moved_session_) {
     // Once a public address has moved to another host, its connections time out here.
     const bool has_disconnected =
@@ -117,9 +135,9 @@ void ClientConnection::HandleMoved(const std::string& server_address) {
 Task<> ClientConnection::ServeSessionRequest(RequestPointer decoded) {
   const ClientConnectionPointer self(this);
   const sessions::SessionPointer session = session_;
-  const sessions::Session::RequestScope request_scope(*session);
   Exchange& exchange = decoded->exchange;
   const proto::Request& request = exchange.GetRequest();
+  const sessions::Session::RequestScope request_scope(*session, request.has_echo());
   Status status = decoded->status;
   if (request.id() == 0) co_return ResetAfterProtocolError("a frame has no request ID");
 
@@ -400,12 +418,15 @@ void ClientConnection::UpdateFlowControl() {
       close_timer_.Start(0s, [this] { EndSessionAfterOverflow(); });
     }
     max_unsent_bytes = window.GetMaxUnsentBytes(server_.limits.max_unsent_bytes);
-    is_session_busy = session_->IsQuiesced() || window.IsFull() || has_overflowed_;
+    is_session_busy =
+        (session_->IsQuiesced() && deferred_input_) || window.IsFull() || has_overflowed_;
   }
   // After a move, input is discarded, and reading must continue to see the end of the connection.
   if (!moved_session_ && (is_changing_session_ || is_session_busy ||
                           transport_->GetUnsentByteCount() > max_unsent_bytes)) {
     transport_->PauseReading();
+  } else if (deferred_input_) {
+    deferred_input_timer_.Start(0s, [this] { HandleDeferredInput(); });
   } else {
     transport_->ResumeReading();
   }
@@ -428,6 +449,7 @@ void ClientConnection::Close() {
   transport_ = nullptr;
   session_ = nullptr;
   close_timer_.Cancel();
+  deferred_input_timer_.Cancel();
   server_.unauthenticated_ids.erase(id_);
   const ClientConnectionPointer self(this);
   server_.connections.erase(id_);

@@ -57,6 +57,9 @@ class ClientConnection final
   void HandleMoved(const std::string& server_address) override;
 
   void HandleRequest(RequestPointer decoded);
+  // Pauses reading, and runs `handler` once the session is no longer quiesced, or has moved.
+  void DeferInput(Callback handler);
+  void HandleDeferredInput();
   Task<> ServeSessionRequest(RequestPointer decoded);
   Task<> ServeSetupRequest(RequestPointer decoded);
   void SendReadResponse(std::string_view head, RequestPointer decoded);
@@ -91,6 +94,8 @@ class ClientConnection final
   sessions::SessionPointer moved_session_;
   Timer close_timer_;  // Pending without a session, and after an overflow of the buffers.
   RequestPointer request_after_logoff_;
+  Callback deferred_input_;
+  Timer deferred_input_timer_;
   std::uint16_t probe_port_ = 0;
   bool is_negotiated_ = false;
   bool is_logging_off_ = false;

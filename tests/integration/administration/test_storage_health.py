@@ -2,6 +2,7 @@
 
 import errno
 import subprocess
+import time
 
 import pytest
 
@@ -51,3 +52,14 @@ def test_doctor_compares_every_smb_key(start_cluster, allocate_address):  # noqa
         *(f"1:{key}={value}" for key, value in settings.items())))
     problems = query_cli(cluster, "doctor", exit_code=10)["problems"]
     assert [problem["description"].split()[0] for problem in problems] == list(settings)
+
+
+def test_known_blocked_volume_delays_no_request(mount_slow_storage, monitored_cluster):
+    cluster, address = monitored_cluster
+    storage = mount_slow_storage()
+    cluster.run_cli("share", "add", "cad", storage.mount_point)
+    with storage.add_rule(block=True):
+        start_time = time.monotonic()
+        for _ in range(12):
+            assert send_request(address, "/health") == (503, "storage slow\n")
+        assert time.monotonic() - start_time < 10

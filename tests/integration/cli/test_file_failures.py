@@ -170,3 +170,23 @@ def test_failed_open_of_put_leaves_no_temporary_file(start_slow_cluster):
     with storage.add_rule("getattr", path="data/.godwit-*", error=errno.EIO, max_count=1):
         assert cluster.run_cli("put", "-", "data/file", input="new", check=False).returncode == 1
     assert not list(cluster.share_directory.glob(".godwit-*"))
+
+
+@pytest.mark.parametrize(("operation", "path", "expected_code"),
+                         [("flush", "data/file", 0), ("fsyncdir", "data", 7)])
+def test_put_reports_no_definite_failure_after_its_rename(start_slow_cluster, start_cli, operation,
+                                                          path, expected_code):
+    cluster, storage = start_slow_cluster(1)
+    with storage.add_rule("rename", path="data/.godwit-*", block=True) as rule:
+        put = start_cli(cluster.config_path, "put", __file__, "data/file")
+        rule.wait_until_blocked()
+        storage.add_rule(operation, path=path, error=errno.ENOSPC)
+    assert put.wait() == expected_code
+    assert (cluster.share_directory / "file").stat().st_size == os.stat(__file__).st_size
+
+
+def test_mkdir_succeeds_without_room_for_its_creation_time(start_slow_cluster):
+    cluster, storage = start_slow_cluster(1)
+    with storage.add_rule("setxattr", path="data/new", error=errno.ENOSPC):
+        cluster.run_cli("mkdir", "data/new")
+    assert (cluster.share_directory / "new").is_dir()

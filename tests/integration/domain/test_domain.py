@@ -3,6 +3,7 @@
 import json
 import re
 import subprocess
+import time
 
 import gssapi
 import pytest
@@ -362,3 +363,75 @@ def test_ntlm_goes_through_winbind(member, controller, make_name):
     assert "NT_STATUS_LOGON_FAILURE" in put_file("wrong")
     assert "NT_STATUS" not in put_file(PASSWORD)
     assert (directory / "file").stat().st_uid == get_user(member, f"CORP\\{user}")["uid"]
+
+
+def test_import_takes_a_principal_name(member, controller, make_name):
+    name = make_name("anna")
+    controller.add_user(name)
+    member.run_cli("user", "import", "-", input=f"name,disabled\n{name}@corp.test,yes\n")
+    users = json.loads(member.run_cli("user", "list", "--json").stdout)
+    assert [user["name"] for user in users if name in user["name"]] == [f"CORP\\{name}"]
+    share, _ = member.add_share("--write", "*")
+    result = member.run_cli_with_ticket(controller.log_on(name), "ls", share, check=False)
+    assert result.returncode == 5
+
+
+def test_disable_refuses_the_name_of_two_accounts(member, controller, make_name):
+    name = make_name("anna")
+    controller.add_user(name)
+    member.run_cli("user", "add", f"{name}@corp.test", input=PASSWORD)
+    result = member.run_cli("user", "disable", f"{name}@corp.test", check=False)
+    assert result.returncode == 2
+    for spelling in [f"CORP\\{name}", f"GODWIT\\{name}@corp.test"]:
+        assert spelling in result.stderr
+        member.run_cli("user", "disable", spelling)
+
+
+def test_old_ticket_does_not_take_a_reused_name(member, controller, make_name):
+    old_name, new_name = map(make_name, ["anna", "anne"])
+    sid = controller.add_user(old_name)
+    cache = controller.log_on(old_name)
+    controller.run_tool("user", "rename", old_name, f"--samaccountname={new_name}",
+                        f"--force-new-cn={new_name}", f"--upn={new_name}@corp.test")
+    successor_sid = controller.add_user(old_name)
+    share, _ = member.add_share("--write", "*")
+    for each_cache in [controller.log_on(old_name), cache]:
+        member.run_cli_with_ticket(each_cache, "ls", share)
+    assert get_user(member, f"CORP\\{old_name}")["sid"] == successor_sid
+    assert get_user(member, f"CORP\\{new_name}")["sid"] == sid
+
+
+def test_audit_takes_every_spelling_of_a_domain_user(member, controller, make_name):
+    name = make_name("anna")
+    controller.add_user(name)
+    share, _ = member.add_share("--write", "*")
+    member.run_cli_with_ticket(controller.log_on(name), "put", SOURCE, share)
+    controller.set_attribute(name, "userPrincipalName", f"{name}.berg@mail.test")
+
+    def list_events(user):
+        return json.loads(member.run_cli("audit", "--json", "--type=rename", "--user", user).stdout)
+
+    wait_until(lambda: list_events(f"CORP\\{name}"))
+    for user in [f"corp.test\\{name}", f"{name}@corp.test", f"{name}.berg@mail.test"]:
+        assert len(list_events(user)) == 1
+    assert not list_events(f"{name}@other.test")
+
+
+def test_sent_change_has_an_unknown_outcome_without_a_new_ticket(
+        member, controller, make_name, connect_raw, monkeypatch, exit_stack):
+    name = make_name("anna")
+    controller.add_user(name)
+    share, directory = member.add_share("--write", "*")
+    cache = controller.log_on(name, lifetime=2 * CLOCK_SKEW)
+    monkeypatch.setenv("KRB5CCNAME", cache)
+    put = exit_stack.enter_context(subprocess.Popen(
+        [get_program_path("godwit"), "--config", member.get_kerberos_config_path(), "put", "-",
+         f"{share}/file"], stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True))
+    client = connect_raw()
+    assert send_ticket(client, cache) == Status.SUCCESS
+    assert client.connect_tree(share) == Status.SUCCESS
+    wait_until(lambda: list(directory.iterdir()))
+    wait_until(lambda: client.try_open("other") == Status.NETWORK_SESSION_EXPIRED)
+    time.sleep(CLOCK_SKEW)  # Each session rounds the end of its ticket differently.
+    assert "Kerberos ticket" in put.communicate("data")[1]
+    assert put.returncode == 7

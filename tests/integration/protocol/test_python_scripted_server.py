@@ -4,6 +4,7 @@ import concurrent.futures
 import socket
 import ssl
 import struct
+import time
 
 import pytest
 
@@ -124,3 +125,20 @@ def test_failure_of_repeated_commit_has_unknown_outcome(executor, server, connec
     server.accept_session(node_id=1)
     assert server.answer_request(status=Status.DISK_FULL).HasField("admin")
     assert isinstance(future.exception(), godwit.SessionLost)
+
+
+def test_retry_timeout_starts_again_after_a_move(executor, server, connect_to_server):
+    future = executor.submit(connect_to_server(timeout=3).commit, "settings", put={b"key": b""})
+    server.answer_request(status=Status.FILE_NOT_AVAILABLE)
+    server.answer_request(status=Status.PENDING)
+    server.send_response(session_moved={"address": server.address})
+    server.accept_session(node_id=1)
+    waiting = server.answer_request(status=Status.PENDING)
+    deadline = time.monotonic() + 3
+    while time.monotonic() < deadline:
+        assert server.answer_request().HasField("echo")
+    server.send_response(id=waiting.id, status=Status.FILE_NOT_AVAILABLE)
+    assert not concurrent.futures.wait([future], timeout=0.5).done
+    while server.answer_request().HasField("echo"):
+        pass
+    future.result()

@@ -1,0 +1,17 @@
+"""`acl set --recursive` beside renames."""
+
+
+def test_file_that_moves_to_a_listed_directory_is_updated(start_slow_cluster, start_cli, connect):
+    cluster, storage = start_slow_cluster(1)
+    session = connect(cluster)
+    cluster.run_cli("acl", "set", "data", "allow:Everyone:full")
+    cluster.run_cli("mkdir", "-p", "data/released/old/drafts")
+    for path in ["released/old/other", "released/old/drafts/plan"]:
+        session.open("data", path, "w", disposition="create").close()
+    with storage.add_rule("setxattr", path="data/released/old/other", block=True) as rule:
+        command = start_cli(cluster.config_path, "acl", "set", "data", "-r", "allow:admin:full")
+        rule.wait_until_blocked()
+        session.rename("data", "released/old/drafts/plan", "released/plan")
+    assert command.wait() == 0
+    entries = session.get_acl("data", "released/plan").entries
+    assert entries == session.get_acl("data", "released/old/other").entries

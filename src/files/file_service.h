@@ -164,7 +164,7 @@ class FileService {
   Task<Status> CreateHardLink(Handle& handle, std::string_view new_path, bool can_replace,
                               const Tree* caller = nullptr);
   // Clears delete-pending and renames, but fails with kSharingViolation if the target is open.
-  // After a failure the file is delete-pending again, unless the rename may have taken effect.
+  // A failure leaves delete-pending as it was, unless the rename may have taken effect.
   Task<Status> PublishFile(Handle& handle, std::string_view new_path, bool can_replace,
                            const Tree* caller);
 

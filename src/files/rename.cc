@@ -495,6 +495,10 @@ Task<Status> FileService::Rename(Handle& handle, std::string_view new_path, bool
 Task<Status> FileService::PublishFile(Handle& handle, std::string_view new_path, bool can_replace,
                                       const Tree* caller) {
   const HandleTable::Call call(context_->handles, handle);
+  // After the success of this one, the failure of the other would delete the file.
+  if (handle.is_publishing) co_return Status::kInvalidParameter;
+  handle.is_publishing = true;
+  bool needs_deletion = GetHandleInfo(handle).is_delete_pending;
   Status status = co_await SetDeletePending(handle, false);
   if (status == Status::kSuccess) {
     status = co_await AddName(*this, *context_, handle,
@@ -502,9 +506,16 @@ Task<Status> FileService::PublishFile(Handle& handle, std::string_view new_path,
                                .path = std::string(new_path),
                                .can_replace = can_replace,
                                .can_replace_open_file = false});
-    if (status == Status::kSuccess || status == Status::kUnexpectedIoError) co_return status;
+    if (status == Status::kSuccess || status == Status::kUnexpectedIoError) needs_deletion = false;
   }
-  std::ignore = co_await SetDeletePending(handle, true);
+  if (needs_deletion && co_await SetDeletePending(handle, true) == Status::kCannotDelete &&
+      !handle.is_directory && !handle.stream) {
+    // The file has become read-only while it was delete-pending.
+    handle.has_set_delete_pending = true;
+    std::ignore =
+        co_await RequestDeletion(*context_, handle, DeletionAcknowledgement::kImmediate, {});
+  }
+  handle.is_publishing = false;
   co_return status;
 }
 

@@ -9,8 +9,7 @@
 | A delegate grants ahead of a request that its silent master has not queued | No fix is possible. No message from that request's node has reached the delegate, so the two are concurrent. The takeover ends the delegation |
 | An absent node's unanswered request is overtaken | No fix is possible. The others cannot know of it, and P3 forbids waiting for that node. It obtains nothing until it is active, which P1 needs |
 | Two nodes that fail together, or one of two, block their buckets; a directory's rename waits for a lease's end | P1 needs these waits: nobody else knows those nodes' grants or paths. They end within the 15 s |
-| Two sides of a partition fence each other | Not changed. It needs storage that blocks the log, so nothing can arbitrate. Both are then dead, and no grant conflicts |
-| After a crash of all daemons, a joiner's agent powers off a host that was just admitted | Not changed. That host is a failed node like any other. Preventing it needs a record of running agents on the storage |
+| Two sides of a partition fence each other | Not reproduced. With real processes, a blocked log, blocked counters and a 3 s agent, both sides started it, 2 s apart, and the second agent ended with its daemon, for two and three nodes. Agents whose durations differ by more could still fence both; a longer wait would break P3 when the majority has really failed |
 | A moved session is lost if its destination dies before the client arrives | That is its node's death. The source cannot take it back, because the masters have erased the adopted entries |
 | A paused client whose probe port is blocked loses its locks 10 minutes after a move | No message distinguishes it from a vanished client, whose locks must end |
 | A cycle of waiters through a third session is not detected | Breaking it would refuse or overtake a waiter. A timeout ends it |

@@ -15,6 +15,7 @@ struct Probe {
   bool has_lease_ended = false;
   LogResult<DeathEvidence> evidence;
   bool has_client_lease = false;
+  bool has_agent = false;
 };
 
 LogResult<DeathEvidence> RunProbe(const Directory& directory, Member target, bool has_lease_ended,
@@ -71,6 +72,9 @@ Task<> DeathMonitor::FindProofs(const Registration& registration) {
       // After the proof, because until then `target` can create this file.
       probe.has_client_lease = probe.evidence == DeathEvidence::kProof &&
                                HasClientLeaseUse(directory, target).value_or(true);
+      probe.has_agent = probe.evidence == DeathEvidence::kProof &&
+                        registration.fencing_method == FencingMethod::kCommand &&
+                        IsAgentAnnounced(directory, target).value_or(false);
     }
     return LogResult<>();
   });
@@ -82,6 +86,11 @@ Task<> DeathMonitor::FindProofs(const Registration& registration) {
     if (probe.evidence == DeathEvidence::kReboot || probe.has_client_lease)
       leases_.HandleFence(member);
     if (probe.evidence != DeathEvidence::kProof) continue;
+    if (probe.has_agent) {  // It would power off the host of an admitted successor.
+      std::optional<Time>& deadline = observations_.at(member).agent_deadline;
+      if (!deadline) deadline = context_.GetTime() + context_.host.GetFenceAgentTimeout();
+      if (context_.GetTime() < *deadline) continue;
+    }
     context_.counters.Increment("membership.proof_of_death");
     observations_.at(member).has_client_lease = probe.has_client_lease;
     has_new_proof = observations_.at(member).is_dead = true;

@@ -32,6 +32,7 @@ class DeathMonitor {
   struct Observation {
     bool is_dead = false;
     bool has_client_lease = false;
+    std::optional<Time> agent_deadline;  // Of a non-member's agent that began before the proof.
     Time fast_poll_deadline = Time::min();
   };
 

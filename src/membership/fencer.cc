@@ -220,6 +220,18 @@ void Fencer::StartAgentIfDue(Member member, Target& target) {
   if (!target.eviction_time) context_.counters.Increment("membership.fence_before_eviction");
   target.next_attempt_time = Time::max();
   agent_target_ids_.insert(member.id);
+  tasks_.Spawn(RunAgent(member));
+}
+
+Task<> Fencer::RunAgent(Member member) {
+  if (!context_.IsMember() && context_.options.fencing_method == FencingMethod::kCommand) {
+    const auto is_needed = co_await context_.RunIncarnationJob(
+        [member](const Directory& directory) { return AnnounceAgent(directory, member); });
+    if (!is_needed) co_return HandleAgentResult(member, Fail(is_needed.error().message));
+    if (!*is_needed || !targets_.contains(member) || !IsResponsibleFor(member)) {
+      co_return HandleAgentResult(member, Fail("it was not started: the node's state has changed"));
+    }
+  }
   context_.host.RunFenceAgent(member, context_.GetView().GetMounts(member),
                               std::bind_front(&Fencer::HandleAgentResult, this, member));
 }

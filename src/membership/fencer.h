@@ -62,6 +62,7 @@ class Fencer {
   bool IsResponsibleFor(Member member) const;
   bool IsBackupFor(Member member) const;
   void StartAgentIfDue(Member member, Target& target);
+  Task<> RunAgent(Member member);
   void HandleAgentResult(Member member, Result<void, std::string> result);
   void RecordFence(Member member);
 
@@ -74,6 +75,7 @@ class Fencer {
   std::map<Member, Target> targets_;  // The evicted nodes, and the members whose fencing has begun.
   Time view_time_;
   std::multiset<NodeId> agent_target_ids_;
+  TaskScope tasks_;
 };
 
 }  // namespace godwit::membership

@@ -30,6 +30,8 @@ std::string GetClientLeaseFileName(Member member) {
   return GetIncarnationFileName(member) + ".client-lease";
 }
 
+std::string GetAgentFileName(Member member) { return GetIncarnationFileName(member) + ".agent"; }
+
 LogResult<> WriteHostFile(const Directory& directory, Member self,
                           const Registration& registration) {
   const ProcessIdentity& identity = registration.identity;
@@ -226,6 +228,16 @@ LogResult<bool> HasClientLeaseUse(const Directory& directory, Member member) {
   return directory.AddContext(directory.GetFileSystem().GetMetadata(**file), "stat", name)
       .map(
           [](const auto& metadata) { return metadata.size > GetInitialLeaseFileContent().size(); });
+}
+
+LogResult<bool> AnnounceAgent(const Directory& directory, Member target) {
+  return CreateMarkerFile(directory, GetAgentFileName(target))
+      .and_then([&] { return directory.HasFile(GetDeathFileName(target)); })
+      .map([](bool is_dead) { return !is_dead; });
+}
+
+LogResult<bool> IsAgentAnnounced(const Directory& directory, Member target) {
+  return directory.HasFile(GetAgentFileName(target));
 }
 
 LogResult<DeathEvidence> FindDeathEvidence(const Directory& directory, Member target,

@@ -51,6 +51,11 @@ LogResult<> PublishRemoteStorageUse(const Directory& directory, Member self);
 LogResult<> SetClientLeaseUse(const Directory& directory, Member self, bool is_used);
 LogResult<bool> HasClientLeaseUse(const Directory& directory, Member member);
 
+// States that a non-member may be running a fence agent for `target`, which no heartbeat tells.
+// Returns false if the death of `target` is already published.
+LogResult<bool> AnnounceAgent(const Directory& directory, Member target);
+LogResult<bool> IsAgentAnnounced(const Directory& directory, Member target);
+
 enum class DeathEvidence : std::uint8_t {
   kNone,
   // Its lock is free, and its host seems to have rebooted. So does a clone of a host whose locks

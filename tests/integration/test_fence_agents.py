@@ -78,6 +78,26 @@ def test_agent_ends_with_its_daemon(start_cluster, tmp_path, signal_number):
     wait_until(lambda: not is_process_running(int(pid_path.read_text())), 3, "the agent's end")
 
 
+def test_node_is_not_admitted_while_a_non_member_runs_its_agent(
+        mount_slow_storage, start_mounted_cluster, tmp_path):
+    storages = [mount_slow_storage() for _ in range(2)]
+    agent = json.dumps(["/bin/sh", "-c", f"cd {tmp_path}; touch started; sleep 2; touch ended"])
+    cluster = start_mounted_cluster(
+        [storage.mount_point for storage in storages],
+        ["cluster.fencing=command", f"cluster.fence_agent={agent}",
+         "cluster.fence_agent_timeout_ms=4000"])
+    cluster.kill_node(0, 1)
+    for node_id in (0, 1):
+        cluster.processes[node_id].wait()
+    [host_path] = storages[0].backing_directory.glob("cluster/incarnations/1.*.host")
+    for node_id in (0, 1):
+        cluster.start_process(node_id)
+    wait_until((tmp_path / "started").exists)
+    host_path.with_suffix(".dead").touch()
+    wait_until(lambda: not host_path.exists(), description="the admission of node 1")
+    assert (tmp_path / "ended").exists()
+
+
 def test_master_with_slow_storage_does_not_delay_a_release(
         mount_slow_storage, start_mounted_cluster, connect):
     storages = [mount_slow_storage(thread_count=32) for _ in range(3)]

@@ -66,10 +66,10 @@ Task<Result<DeletionLocks>> LockEmptyDirectory(Context& context, Handle& handle)
 
 Task<> RememberCreationTime(Context& context, const Handle& handle, FileTime creation_time) {
   if (handle.is_directory || handle.is_special_file) co_return;
-  const std::string path = GetStoredPath(context, handle);
-  const auto parent =
-      co_await context.resolver.FindDirectory(*handle.tree, std::string(GetParentPath(path)));
-  if (parent) context.tunnels.AddName(*parent, GetLastName(path), creation_time);
+  const auto location = co_await context.locator.ReadLink(handle, /*uses_cache=*/true);
+  if (!location) co_return;
+  context.tunnels.AddName(location->parent, location->GetName(), creation_time,
+                          location->permissions, handle.tree->token->GetOptions().uid);
 }
 
 // A file that was removed directly keeps its inode number only while it has a descriptor. The

@@ -20,7 +20,7 @@ class TunnelCache {
   explicit TunnelCache(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   void AddName(const Directory& directory, std::string_view name, FileTime creation_time,
-               std::optional<FilePermissions> permissions = std::nullopt, std::uint32_t uid = 0);
+               std::optional<FilePermissions> permissions, std::uint32_t uid);
   std::optional<FileTime> FindCreationTime(const Directory& directory, std::string_view name);
   std::optional<FilePermissions> FindPermissions(const Directory& directory, std::string_view name,
                                                  std::uint32_t uid);

@@ -9,8 +9,9 @@
 namespace godwit::records {
 namespace {
 
-// Bounds the time for which one batch occupies its master.
+// These bound the time for which one batch occupies its master.
 constexpr std::size_t kMaxBatchSize = 1024;
+constexpr std::size_t kMaxBatchRangeCount = 4096;  // The last operation can exceed it.
 // A master orders batches, not operations, so the waiters of one batch arrived within this time.
 constexpr Duration kMaxWaiterTimeSpan = 1ms;
 
@@ -163,7 +164,12 @@ void Router::SendBatches(const RecordKey& key) {
 std::span<const PendingOperation> Router::SelectBatch(const OperationQueue& queue) const {
   if (queue.sent_count >= kMaxBatchSize * pipeline_depth_) return {};
   std::span batch = std::span(queue.operations).subspan(queue.sent_count);
-  batch = batch.first(std::min(batch.size(), kMaxBatchSize));
+  std::size_t size = 0;
+  for (std::size_t range_count = 0;
+       size < std::min(batch.size(), kMaxBatchSize) && range_count < kMaxBatchRangeCount; ++size) {
+    range_count += batch[size].operation.acquire().entries_size();
+  }
+  batch = batch.first(size);
   const auto waiter = FindFirstWaiter(batch);
   if (waiter == batch.end())
     return batch.first(queue.batch_count < pipeline_depth_ ? batch.size() : 0);

@@ -102,7 +102,6 @@ def test_submitter_of_a_draft_with_the_same_entries_does_not_get_the_document(ro
     assert site.list_readers("plan") == ["hanna"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deletion keeps no permissions")
 def test_save_that_deletes_the_document_first_keeps_it_private(site):
     hanna = site.sessions["hanna"]
     create_private_document(site)

@@ -49,6 +49,22 @@ TEST_F(LongWorkTest, CloseReleasesManyLocksInPortions) {
   EXPECT_EQ(GetRecordSize(0), 2);
 }
 
+TEST_F(LongWorkTest, LargeLockRequestsReachTheirMasterInPortions) {
+  constexpr std::size_t kRequestCount = 12;
+  Open(0);
+  const Handle handle = Open(1);
+  std::vector<RangeLock> locks(kLockCount);
+  for (std::uint64_t offset = 0; offset < kLockCount; ++offset)
+    locks[offset] = {{offset, 1}, RangeMode::kShared};
+  std::deque<simulation::Future<Result<Version>>> results;
+  while (results.size() < kRequestCount)
+    results.emplace_back(handle.service.Lock(handle.claim, locks));
+  ASSERT_TRUE(simulation.RunUntil([this] { return GetRecordSize(0) > kLockCount; }));
+  EXPECT_LT(GetRecordSize(0), kRequestCount * kLockCount / 2);
+  RunUntilIdle();
+  for (auto& result : results) EXPECT_TRUE(result.IsReady() && result.GetResult());
+}
+
 TEST_F(LongWorkTest, DeathErasesManyLocksInPortions) {
   const Handle other = Open(0);
   LockManyRanges(Open(2));

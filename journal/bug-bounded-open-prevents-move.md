@@ -7,8 +7,8 @@ whose open waited for that node, and its other locks were lost.
 
 **Fix.** From the third attempt of a forced move beside an unfenced node, the source quiesces the sessions and then
 [withdraws](bug-request-at-bound-ignores-timeout.md) their suspended opens of files and locks. Those get the retryable
-status, and the clients repeat them at the destination. A read, a write, a rename or a deletion that waits for the silent node
-still keeps its session from moving. That is open: `test_session_moves_although_its_write_waits_for_a_silent_node`.
+status, and the clients repeat them at the destination. [One mechanism for all requests](bug-waiting-request-costs-session.md) has since
+replaced that.
 
 **Failed attempts.** A master answered a leaving node's open at a bound with the retryable status, and the move
 interrupted it between attempts. The session still did not move, for a reason that was not traced. Withdrawing reads and writes

@@ -9,9 +9,11 @@ that a takeover kept out of the queue had its cancel suspended too.
 suspended. The master also applies a cancel or an expiry to a waiter that it keeps out. Nobody knows whether the silent node
 holds the range, so the server answers a timeout with the retryable status. `records.pml` has the withdrawal, and a mutation in which the origin decides alone.
 
-**Still open.** The libraries repeat that request, so their callers wait beyond the timeout. Reporting the timeout 1 s after it was tried and undone:
-the benchmark's checker found `LOCK_NOT_GRANTED` for ranges that nobody held, during an ordinary pause. A late answer is the smaller fault. The two
-tests of timeouts are expected to fail.
+The libraries repeated that request for up to a minute. They now repeat it once after the timeout, which covers a planned move, and then report the
+retryable status. In Python that is `LockUndecided`, which programs that catch `LockNotGranted` catch too. A withdrawal is a message of its own, so it also reaches a
+request that waits for a takeover after two failures.
+
+**Failed attempts.** Reporting `LOCK_NOT_GRANTED` 1 s after the timeout: the benchmark's checker found it for ranges that nobody held, during an ordinary pause.
 
 **Tests.** `test_request_times_out_while_it_waits_for_a_bound`, `test_cancel_ends_a_request_that_waits_for_a_bound` and
 `test_queued_waiter_times_out_after_its_master_has_become_silent`.

@@ -24,6 +24,9 @@ bool Operation::IsError() const {
     case Status::kAccessDenied:  // Otherwise the benchmark's user lacks a permission.
       return kind != OperationKind::kRead && kind != OperationKind::kWrite &&
              kind != OperationKind::kLock && kind != OperationKind::kRename;
+    case Status::kRetry:  // A lock's timeout can expire while a node is silent.
+      return kind != OperationKind::kLock || timeout_ms == 0 ||
+             end_time < send_time + std::chrono::milliseconds(timeout_ms);
     default:
       return true;
   }

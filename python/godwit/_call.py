@@ -4,7 +4,7 @@ import time
 
 import godwit.proto.admin_pb2 as admin_messages
 import godwit.proto.client_pb2 as messages
-from godwit._errors import Error, Status, make_error
+from godwit._errors import Error, LockUndecided, Status, make_error
 
 WAIT_FOREVER_MS = 0xFFFFFFFF
 
@@ -59,6 +59,11 @@ class Call:
         assert self.outcome is not None
         if isinstance(self.outcome, Error):
             error = type(self.outcome)(str(self.outcome), self.outcome.status)
+        elif self.outcome.status == Status.FILE_NOT_AVAILABLE and self.has_lock_timed_out():
+            detail = "the timeout expired while a failed node may hold the range"
+            error = LockUndecided(
+                f"FILE_NOT_AVAILABLE: {self._describe_request()} {detail}",
+                Status.FILE_NOT_AVAILABLE)
         elif self.outcome.status != Status.SUCCESS:
             detail = f"{self._describe_request()} {self.outcome.error_message}"
             error = make_error(self.outcome.status, detail.rstrip())
@@ -111,6 +116,11 @@ class Call:
         if 0 < (timeout_ms := self.request.lock.timeout_ms) < WAIT_FOREVER_MS:
             self.request.lock.timeout_ms = max(1, timeout_ms - int((now - self.start_time) * 1000))
         self.start_time = now
+
+    def has_lock_timed_out(self) -> bool:
+        """Returns True for a lock request that was repeated after its timeout. One such repetition
+        suffices for a planned move, but not for a silent node."""
+        return self.retry_count > 0 and self.request.lock.timeout_ms == 1
 
     def make_undo_request(self) -> "messages.Request | None":
         """Returns the request that releases what this call acquired, if anything."""

@@ -404,6 +404,8 @@ class Channel:
         self._calls.pop(response.id, None)
 
     def _schedule_retry(self, call: Call, request_id: int) -> bool:
+        if call.has_lock_timed_out():
+            return False
         if call.first_retry_time <= self._move_time:
             call.first_retry_time = time.monotonic()
         if not self._retry or time.monotonic() >= call.first_retry_time + self._timeout:

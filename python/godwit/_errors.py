@@ -112,6 +112,10 @@ class Retry(Error):
     """The request had no effect and can be repeated."""
 
 
+class LockUndecided(LockNotGranted, Retry):
+    """A lock's timeout expired while a failed node may hold the range. That can also be free."""
+
+
 _ERROR_TYPES: dict[int, type[Error]] = {
     Status.ACCESS_DENIED: AccessDenied,
     Status.BAD_NETWORK_NAME: NotFound,

@@ -82,6 +82,8 @@ std::string_view GetStatusName(Status status) {
       return "FILE_NOT_AVAILABLE";
     case Status::kCompareFailed:
       return "COMPARE_FAILED";
+    case Status::kWithdrawn:
+      return "WITHDRAWN";
     case Status::kLeaseConflict:
       return "LEASE_CONFLICT";
     case Status::kOtherLinkConflict:

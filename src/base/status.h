@@ -52,6 +52,7 @@ enum class [[nodiscard]] Status : std::uint32_t {
   // Never sent to clients: a share mode conflicts only with opens through other names of the file.
   kOtherLinkConflict = 0xE0000100,
   kLeaseConflict = 0xE0000101,  // Never sent to clients: an open must follow a lease break.
+  kWithdrawn = 0xE0000110,      // Never sent to clients: see Interruption.
 };
 
 // Returns the NTSTATUS name without its STATUS_ prefix, or "UNKNOWN".

@@ -8,6 +8,9 @@
 #include <boost/intrusive/list.hpp>
 
 namespace godwit {
+
+struct Interruption;
+
 namespace internal {
 
 template <typename Value>
@@ -24,7 +27,21 @@ struct TaskResult<void> {
   void TakeResult() {}
 };
 
+struct InterruptionAwaiter : std::suspend_always {
+  template <typename Promise>
+  bool await_suspend(std::coroutine_handle<Promise> task) {
+    interruption = task.promise().interruption.value_or(nullptr);
+    return false;
+  }
+  Interruption* await_resume() const { return interruption; }
+
+  Interruption* interruption = nullptr;
+};
+
 }  // namespace internal
+
+// `co_await GetInterruption()` returns that of the calling task, or null. It does not suspend.
+inline internal::InterruptionAwaiter GetInterruption() { return {}; }
 
 // A coroutine that starts when it is awaited and runs on its caller's event loop.
 //
@@ -47,6 +64,7 @@ class [[nodiscard]] Task {
     void unhandled_exception() { std::terminate(); }
 
     std::coroutine_handle<> caller;
+    std::optional<Interruption*> interruption;
   };
 
   Task(Task&& other) noexcept : handle_(std::exchange(other.handle_, nullptr)) {}
@@ -54,9 +72,21 @@ class [[nodiscard]] Task {
     if (handle_) handle_.destroy();
   }
 
+  // Replaces the interruption that this task would inherit from the one that awaits it. With null,
+  // it cannot be interrupted.
+  Task WithInterruption(Interruption* interruption) && {
+    handle_.promise().interruption = interruption;
+    return std::move(*this);
+  }
+
   bool await_ready() const { return false; }
-  std::coroutine_handle<> await_suspend(std::coroutine_handle<> caller) {
-    handle_.promise().caller = caller;
+  template <typename Promise>
+  std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> caller) {
+    promise_type& promise = handle_.promise();
+    promise.caller = caller;
+    if constexpr (requires { caller.promise().interruption; }) {
+      if (!promise.interruption) promise.interruption = caller.promise().interruption;
+    }
     return handle_;
   }
   Value await_resume() { return handle_.promise().TakeResult(); }

@@ -48,6 +48,13 @@ Task<records::ScopedLock> ExcludeAdditions(records::LockService& locks,
   return locks.LockName(GetAdditionLockKey(directory), RangeMode::kExclusive, {0, kEndOffset});
 }
 
+Task<Status> WaitForSilentCreators(records::LockService& locks, records::RecordKey directory) {
+  if (!locks.HasAbsentNode()) co_return Status::kSuccess;
+  const auto lock = co_await locks.TryLockName(GetAdditionLockKey(directory),
+                                               {kUnhashedOffset, kEndOffset - kUnhashedOffset});
+  co_return !lock && lock.error() == Status::kWithdrawn ? Status::kWithdrawn : Status::kSuccess;
+}
+
 Task<> WaitForOutdatedCreations(records::LockService& locks, records::RecordKey directory,
                                 const FilePermissions* permissions) {
   const auto lock_offsets = [&](std::uint64_t begin, std::uint64_t end) {

@@ -17,6 +17,10 @@ Task<records::ScopedLock> LockForNewFile(records::LockService& locks, const Dire
 Task<records::ScopedLock> ExcludeAdditions(records::LockService& locks,
                                            records::RecordKey directory);
 
+// Waits while a silent node may be creating an entry, and delays no addition. Fails with
+// kWithdrawn.
+Task<Status> WaitForSilentCreators(records::LockService& locks, records::RecordKey directory);
+
 // Waits for the creations that inherit anything but `permissions`, which can be null. It delays no
 // other addition, even while it waits for a silent node.
 Task<> WaitForOutdatedCreations(records::LockService& locks, records::RecordKey directory,

@@ -2,9 +2,19 @@
 
 #include <algorithm>
 
+#include "effects/interruption.h"
 #include "files/context.h"
 
 namespace godwit::files {
+namespace {
+
+constexpr int kMaxDoublingCount = 10;  // Of the delay between attempts.
+
+Task<> WaitForAbandonedHandles(Context& context, records::RecordKey key) {
+  while (context.abandoned.HasHandle(key)) co_await context.abandoned.WaitForClose();
+}
+
+}  // namespace
 
 AttemptSequence::AttemptSequence(Context& context, Duration timeout)
     : context_(context), deadline_(context.environment.scheduler.GetTime() + timeout) {}
@@ -14,26 +24,35 @@ bool AttemptSequence::ShouldRepeat(Status failure) const {
   return failure == Status::kRetry && lost_race_count_ < kMaxLostRaceCount;
 }
 
-Task<> AttemptSequence::WaitForNextAttempt() {
+Task<bool> AttemptSequence::WaitForNextAttempt() {
   context_.environment.counters.Increment("files.retries");
   if (break_wait_ != nullptr && break_wait_->IsPending()) {
     // After a cancellation, the next attempt fails if it needs a break too.
     std::ignore = co_await context_.locks.WaitForLeaseBreak(*break_wait_);
     is_blocked_ = false;
-    co_return;
+    co_return true;
   }
+  Result<void> waited;
   if (std::exchange(needs_drain_, false)) {
-    co_await context_.barriers.DrainOperations();
+    waited = co_await AwaitInterruptibly(context_.barriers.DrainOperations());
   } else if (const auto key = std::exchange(abandoned_file_, std::nullopt)) {
-    while (context_.abandoned.HasHandle(*key)) co_await context_.abandoned.WaitForClose();
+    waited = co_await AwaitInterruptibly(WaitForAbandonedHandles(context_, *key));
   } else if (const auto file = std::exchange(recovered_file_, std::nullopt)) {
-    recovery_status_ = co_await context_.gate.WaitForFile(*file);
+    waited =
+        (co_await AwaitInterruptibly(context_.gate.WaitForFile(*file))).map([this](Status status) {
+          recovery_status_ = status;
+        });
   } else {
     co_await SleepFor(context_.environment.scheduler,
-                      50us * ((1 << std::min(attempt_count_ - 1, 10)) - 1));
+                      50us * ((1 << std::min(attempt_count_ - 1, kMaxDoublingCount)) - 1));
+    Interruption* const interruption = co_await GetInterruption();
+    if (attempt_count_ > kMaxDoublingCount && interruption != nullptr &&
+        interruption->is_requested())
+      waited = Fail(Status::kWithdrawn);
   }
   ++attempt_count_;
   if (!std::exchange(is_blocked_, false)) ++lost_race_count_;
+  co_return waited.has_value();
 }
 
 Task<Status> AttemptSequence::HandleOtherLinkConflict(records::RecordKey key,

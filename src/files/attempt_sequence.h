@@ -25,7 +25,8 @@ class AttemptSequence {
 
   // Requires: if one of the methods below has returned kRetry, the caller holds no
   // RenameBarriers::Operation and no name lock.
-  Task<> WaitForNextAttempt();
+  // Returns false at an interruption.
+  Task<bool> WaitForNextAttempt();
 
   // Returns the status of an attempt whose `request` got kOtherLinkConflict. Its blocker may have
   // looked up its name before a rename, and then fails. The result is therefore kRetry, unless the

@@ -1,6 +1,7 @@
 // The operations of FileService that read and set metadata.
 
 #include "access/access_check.h"
+#include "effects/interruption.h"
 #include "files/access_rules.h"
 #include "files/attribute_jobs.h"
 #include "files/context.h"
@@ -108,10 +109,12 @@ Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) 
     co_return Status::kInvalidParameter;
   }
   const HandleTable::Call call(context_->handles, handle);
-  records::ScopedLock lock;
+  Result<records::ScopedLock> lock;
   if (ChangesStoredAttributes(update) ||
       (update.modification_time && handle.identity.birth_time == WallTime{}))
-    lock = co_await context_->locks.LockName(GetAttributeLockKey(GetFileKey(handle)));
+    lock = co_await AwaitInterruptibly(
+        context_->locks.LockName(GetAttributeLockKey(GetFileKey(handle))));
+  if (!lock) co_return lock.error();
   const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
   if (!pin) co_return pin.error();
   const Descriptor file = *(*pin)->descriptor;

@@ -1,6 +1,7 @@
 // FileService::Close, AbandonHandle and SetDeletePending.
 
 #include "effects/concurrent_tasks.h"
+#include "effects/interruption.h"
 #include "files/addition_locks.h"
 #include "files/attempt_sequence.h"
 #include "files/context.h"
@@ -51,14 +52,18 @@ Task<Status> CheckEmptiness(Context& context, Handle& directory) {
 Task<Result<DeletionLocks>> LockEmptyDirectory(Context& context, Handle& handle) {
   Status status = co_await CheckEmptiness(context, handle);
   if (status != Status::kSuccess) co_return Fail(status);
-  DeletionLocks locks;
-  locks.intent_lock = co_await LockIntents(context, GetFileKey(handle));
+  auto intent_lock = co_await AwaitInterruptibly(LockIntents(context, GetFileKey(handle)));
+  if (!intent_lock) co_return Fail(intent_lock.error());
+  DeletionLocks locks{.intent_lock = *std::move(intent_lock)};
   if (handle.is_bound_to_name) {
     auto name_lock = co_await LockOpenedName(context, handle);
     if (!name_lock) co_return Fail(name_lock.error());
     locks.name_lock = *std::move(name_lock);
   }
-  locks.addition_lock = co_await ExcludeAdditions(context.locks, GetFileKey(handle));
+  auto addition_lock =
+      co_await AwaitInterruptibly(ExcludeAdditions(context.locks, GetFileKey(handle)));
+  if (!addition_lock) co_return Fail(addition_lock.error());
+  locks.addition_lock = *std::move(addition_lock);
   status = co_await CheckEmptiness(context, handle);
   if (status != Status::kSuccess) co_return Fail(status);
   co_return locks;
@@ -173,10 +178,12 @@ Task<Status> DeleteLink(FileService& service, Context& context, Handle& handle,
   if (handle.is_directory) locks = co_await LockEmptyDirectory(context, handle);
   if (!locks) co_return locks.error();
   co_await RememberCreationTime(context, handle, info->creation_time);
+  const bool had_set_delete_pending = handle.has_set_delete_pending;
   if (!handle.is_closing) handle.has_set_delete_pending = true;
   const Status status =
       co_await RequestDeletion(context, handle, acknowledgement, *std::move(locks));
-  if (status == Status::kObjectNameNotFound) co_return status;
+  if (status == Status::kWithdrawn) handle.has_set_delete_pending = had_set_delete_pending;
+  if (status == Status::kObjectNameNotFound || status == Status::kWithdrawn) co_return status;
   ReportDeletePending(context, handle);
   // A handle that another client only caches would keep the name after this one's close.
   if (!handle.is_directory) std::ignore = co_await context.locks.BreakHandleLeases(*handle.claim);
@@ -201,10 +208,17 @@ void FileService::AbandonHandle(Handle& handle) {
   context_->abandoned.AddHandle(GetFileKey(handle));
 }
 
-Task<Status> FileService::Close(Handle& handle) {
+Task<Status> FileService::Close(Handle& handle, Interruption* interruption) {
   Context& context = *context_;
   handle.is_closing = true;
-  while (handle.call_count > 0) co_await context.handles.WaitForProgress();
+  const auto withdraw_close = [&handle] {
+    handle.is_closing = false;
+    return Status::kWithdrawn;
+  };
+  if (handle.call_count > 0) {
+    while (handle.call_count > 0) co_await context.handles.WaitForProgress();
+    if (HasWithdrawnPredecessor(interruption)) co_return withdraw_close();
+  }
 
   ReportClose(context, handle);
   Status sync_status = Status::kSuccess;
@@ -212,7 +226,8 @@ Task<Status> FileService::Close(Handle& handle) {
 
   Status delete_status = Status::kSuccess;
   if (handle.is_delete_on_close) {
-    delete_status = co_await DeleteOnClose(*this, context, handle);
+    delete_status = co_await DeleteOnClose(*this, context, handle).WithInterruption(interruption);
+    if (delete_status == Status::kWithdrawn) co_return withdraw_close();
     if (!handle.is_directory && !handle.is_abandoned) {
       std::ignore = co_await context.locks.BreakHandleLeases(*handle.claim, /*is_closing=*/true);
     }

@@ -1,5 +1,6 @@
 #include "files/deletion_request.h"
 
+#include "effects/interruption.h"
 #include "files/attribute_jobs.h"
 #include "files/context.h"
 #include "files/intents.h"
@@ -135,13 +136,15 @@ records::RecordKey GetNameKey(const Handle& handle, const locking::LinkName& nam
 Task<Result<records::ScopedLock>> LockOpenedName(Context& context, const Handle& handle) {
   const locking::LinkName opened_name = GetCandidateNames(handle, nullptr).front();
   const records::RecordKey key = GetNameKey(handle, opened_name);
-  records::ScopedLock lock = co_await context.locks.LockName(key, locking::RangeMode::kShared);
-  while (context.gate.IsBlocked(opened_name.path)) {
+  auto lock = co_await AwaitInterruptibly(context.locks.LockName(key, locking::RangeMode::kShared));
+  while (lock && context.gate.IsBlocked(opened_name.path)) {
     lock = records::ScopedLock();
-    const Status status = co_await context.gate.WaitForPath(opened_name.path);
+    const Status status = (co_await AwaitInterruptibly(context.gate.WaitForPath(opened_name.path)))
+                              .value_or(Status::kWithdrawn);
     if (status != Status::kSuccess) co_return Fail(status);
-    lock = co_await context.locks.LockName(key, locking::RangeMode::kShared);
+    lock = co_await AwaitInterruptibly(context.locks.LockName(key, locking::RangeMode::kShared));
   }
+  if (!lock) co_return lock;
   const auto names = GetCandidateNames(handle, context.locks.FindLinkState(*handle.claim));
   if (std::ranges::all_of(names, [&](const locking::LinkName& name) {
         return name.IsHidden() || GetNameKey(handle, name) == key;
@@ -158,6 +161,8 @@ Task<Status> RequestDeletion(Context& context, Handle& handle,
                              DeletionAcknowledgement acknowledgement, DeletionLocks locks) {
   // The client takes the file for its temporary one, but it may have replaced a document.
   if (handle.has_unconfirmed_rename) co_return Status::kUnexpectedIoError;
+  locking::LinkUpdate deletion = MakeDeletion(handle);
+  deletion.is_withdrawable = true;
   if (acknowledgement == DeletionAcknowledgement::kAfterClose) {
     Result<records::ScopedLock> name_lock;
     // That of a directory is in `locks`.
@@ -169,12 +174,18 @@ Task<Status> RequestDeletion(Context& context, Handle& handle,
     bool is_only_open = false;
     const Status status = co_await context.modifications.RunModification(
         handle, Modification::kAttributes,
-        context.locks.UpdateLinkBeforeClose(*handle.claim, MakeDeletion(handle), &is_only_open));
+        context.locks.UpdateLinkBeforeClose(*handle.claim, deletion, &is_only_open));
+    deletion.is_withdrawable = false;
     handle.is_only_deleter = is_only_open && !was_pending;
     if (status != Status::kSuccess || handle.is_only_deleter) co_return status;
   }
+  if (!locks.intent_lock && deletion.is_withdrawable) {
+    auto lock = co_await AwaitInterruptibly(LockIntents(context, GetFileKey(handle)));
+    if (!lock) co_return lock.error();
+    locks.intent_lock = *std::move(lock);
+  }
   if (!locks.intent_lock) locks.intent_lock = co_await LockIntents(context, GetFileKey(handle));
-  const Status status = co_await UpdateDeletion(context, handle, MakeDeletion(handle));
+  const Status status = co_await UpdateDeletion(context, handle, std::move(deletion));
   if (status != Status::kSuccess) co_return status;
   // Additions and renames now fail, and StoreDeletion can wait for a name lock.
   locks.addition_lock = {};
@@ -184,16 +195,19 @@ Task<Status> RequestDeletion(Context& context, Handle& handle,
 
 Task<Status> CancelDeletion(Context& context, Handle& handle) {
   const records::RecordKey key = GetFileKey(handle);
-  const records::ScopedLock lock = co_await LockIntents(context, key);
+  const auto lock = co_await AwaitInterruptibly(LockIntents(context, key));
+  if (!lock) co_return lock.error();
   const locking::LinkState* link = context.locks.FindLinkState(*handle.claim);
-  if (link != nullptr && link->is_delete_pending) {
+  const bool was_pending = link != nullptr && link->is_delete_pending;
+  if (was_pending) {
     Status status = co_await RemoveDeletionIntents(context, key, *link);
     // A fenced mount can report an intent as absent, and a survivor would then delete the file.
     if (status == Status::kSuccess)
       status = co_await ConfirmMountSession(context.storage, *handle.tree->root);
     if (status != Status::kSuccess) co_return status;
   }
-  co_return co_await UpdateDeletion(context, handle, {.is_delete_pending = false});
+  co_return co_await UpdateDeletion(context, handle,
+                                    {.is_delete_pending = false, .is_withdrawable = !was_pending});
 }
 
 Task<Status> RemoveDeletionIntents(Context& context, records::RecordKey key,

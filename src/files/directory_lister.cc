@@ -1,13 +1,15 @@
 #include "files/directory_lister.h"
 
+#include "effects/interruption.h"
 #include "files/access_rules.h"
 #include "files/context.h"
 
 namespace godwit::files {
 
 Task<Result<ListPage>> DirectoryLister::ReadPage() {
-  Status status =
-      co_await context_.gate.WaitForPath(directory_.path, RecoveryGate::Scope::kChildren);
+  Status status = (co_await AwaitInterruptibly(
+                       context_.gate.WaitForPath(directory_.path, RecoveryGate::Scope::kChildren)))
+                      .value_or(Status::kWithdrawn);
   if (status != Status::kSuccess) co_return Fail(status);
   if (options_.max_entry_count == 0 || options_.cursor.size() > kMaxPathSize) {
     co_return Fail(Status::kInvalidParameter);

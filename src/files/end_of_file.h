@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "effects/interruption.h"
 #include "effects/semaphore.h"
 #include "files/types.h"
 #include "records/lock_service.h"
@@ -23,7 +24,13 @@ class AppendQueues {
 
   Task<Result<std::size_t>> RunInOrder(const Handle& handle, Task<Result<std::size_t>> append) {
     const auto queue = queues_.try_emplace(&handle, scheduler_, 1).first;
-    const Result<std::size_t> result = co_await queue->second.RunWithPermit(std::move(append));
+    const bool has_predecessor = queue->second.GetTaskCount() > 0;
+    const auto run_append = [&]() -> Task<Result<std::size_t>> {
+      if (has_predecessor && HasWithdrawnPredecessor(co_await GetInterruption()))
+        co_return Fail(Status::kWithdrawn);
+      co_return co_await append;
+    };
+    const Result<std::size_t> result = co_await queue->second.RunWithPermit(run_append());
     if (queue->second.GetTaskCount() == 0) queues_.erase(queue);
     co_return result;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "effects/interruption.h"
 #include "files/context.h"
 
 namespace godwit::files {
@@ -40,10 +41,9 @@ Task<Status> ProbeOpensBelow(Context& context, Directory root) {
       if (context.poll.GetView().evicted.empty()) co_return Status::kSuccess;
       const records::OpenRequest request{.mode = {locking::Access::kAll, locking::Access::kNone},
                                          .name = entry.GetLinkHash(*entry.metadata)};
-      if (co_await context.locks.ProbeOpen(entry.GetFileKey(), request) ==
-          Status::kSharingViolation) {
-        co_return Status::kAccessDenied;
-      }
+      const Status status = co_await context.locks.ProbeOpen(entry.GetFileKey(), request);
+      if (status == Status::kWithdrawn) co_return status;
+      if (status == Status::kSharingViolation) co_return Status::kAccessDenied;
       if (!IsDirectory(*entry.metadata)) continue;
       directories.push_back({.file_system_id = entry.parent.file_system_id,
                              .metadata = *entry.metadata,
@@ -58,7 +58,9 @@ Task<Status> ProbeOpensBelow(Context& context, Directory root) {
 // The probes run without the barrier, which would delay other opens for as long as they wait.
 Task<Result<records::ScopedLock>> RaiseRenameBarrier(Context& context, const Directory& directory) {
   for (std::vector<Member> probed_members;;) {
-    auto barrier = co_await context.barriers.RaiseBarrier(directory.path);
+    auto raised = co_await AwaitInterruptibly(context.barriers.RaiseBarrier(directory.path));
+    if (!raised) co_return Fail(raised.error());
+    Result<records::ScopedLock> barrier = *std::move(raised);
     const std::vector<Member>& evicted = context.poll.GetView().evicted;
     const auto is_probed = [&](Member member) {
       return std::ranges::count(probed_members, member) > 0;

@@ -1,6 +1,7 @@
 // CreateNewFile.
 
 #include "effects/concurrent_tasks.h"
+#include "effects/interruption.h"
 #include "files/access_rules.h"
 #include "files/addition_locks.h"
 #include "files/creation_jobs.h"
@@ -44,7 +45,7 @@ class FileCreator {
                                    location_.path);
 
     attempt_.permit.AllowRevocation();
-    const auto grant = co_await OpenUnusedRecord();
+    const auto grant = co_await OpenUnusedRecord().WithInterruption(nullptr);
     // The file exists now, so neither kRetry nor a conflict status would be true.
     if (!grant) co_return Fail(Status::kUnexpectedIoError);
     Handle& handle = attempt_.AddHandle(*grant->claim);
@@ -77,7 +78,9 @@ class FileCreator {
   }
 
   Task<Status> LockParent() {
-    addition_lock_ = co_await LockForNewFile(context_.locks, location_.parent);
+    auto lock = co_await AwaitInterruptibly(LockForNewFile(context_.locks, location_.parent));
+    if (!lock) co_return lock.error();
+    addition_lock_ = *std::move(lock);
     const records::RecordKey key = location_.parent.GetKey();
     const Status status = co_await context_.locks.ProbeOpen(key, {.name = kDirectoryLinkHash});
     co_return status == Status::kSuccess ? attempt_.attempts.CheckRecovery({key}) : status;
@@ -97,7 +100,8 @@ class FileCreator {
 
   Task<Status> AddEntry() {
     std::vector<Task<Status>> requests;
-    requests.push_back(LockParent());
+    Interruption* const interruption = co_await GetInterruption();
+    requests.push_back(LockParent().WithInterruption(interruption));
     requests.push_back(ClaimEntry());
     requests.push_back(context_.resolver.VerifyDirectory(tree_, location_.parent));
     const std::vector<Status> results =
@@ -126,9 +130,14 @@ class FileCreator {
   // new entry with its inode number. That entry is then created again, with another number.
   Task<Result<records::OpenGrant>> OpenUnusedRecord() {
     std::vector<OwnedDescriptor> rejected_files;  // No file gets the number of an open one.
+    // A number whose record waits for a fence is rejected too.
+    Interruption rejection{.scheduler = context_.environment.scheduler,
+                           .abandoned_tasks = context_.locks.GetBackgroundTasks(),
+                           .is_requested = [this] { return context_.locks.HasEvictedNode(); }};
     while (true) {
       const bool can_reject = rejected_files.size() < kMaxRejectedInodeCount;
-      const auto grant = co_await OpenRecord(/*repeats_conflicts=*/!can_reject);
+      const auto grant = co_await OpenRecord(/*repeats_conflicts=*/!can_reject)
+                             .WithInterruption(can_reject ? &rejection : nullptr);
       const bool is_used = grant ? grant->may_have_other_open : grant.error() != Status::kRetry;
       if (!can_reject || !is_used) co_return grant;
       if (grant) {
@@ -136,7 +145,8 @@ class FileCreator {
             co_await context_.locks.LockName(GetInodeReuseLockKey(location_));
         std::ignore = co_await attempt_.service.Close(attempt_.AddHandle(*grant->claim));
       }
-      if (is_directory_ && !co_await HasHandleOfRemovedFile())
+      const bool is_withdrawn = !grant && grant.error() == Status::kWithdrawn;
+      if (is_directory_ && !is_withdrawn && !co_await HasHandleOfRemovedFile())
         co_return co_await OpenRecord(/*repeats_conflicts=*/true);
       context_.environment.counters.Increment("files.rejected_inodes");
       if (const Status status = co_await attempt_.OpenParent(); status != Status::kSuccess)

@@ -4,6 +4,7 @@
 // verifies that lookup. A handle with data access does so by opening its descriptor by name, unless
 // the lookup has left one; any other asks the directory's record.
 
+#include "effects/interruption.h"
 #include "files/access_rules.h"
 #include "files/end_of_file.h"
 #include "files/naming_rules.h"
@@ -73,8 +74,10 @@ class FileOpener {
     // record has a value for it before that creator's open is granted.
     if (IsDirectory(*location_.metadata) && request.mode.access != Access::kNone &&
         !location_.is_root && !attempt_.name_lock && attempt_.HasReadStorage()) {
-      attempt_.name_lock =
-          co_await context_.locks.LockName(location_.GetNameKey(), locking::RangeMode::kShared);
+      auto lock = co_await AwaitInterruptibly(
+          context_.locks.LockName(location_.GetNameKey(), locking::RangeMode::kShared));
+      if (!lock) co_return Fail(lock.error());
+      attempt_.name_lock = *std::move(lock);
     }
     context_.profiler.CountRequest(&FileActivity::open_count, location_.GetFileKey(),
                                    location_.path);
@@ -133,7 +136,7 @@ class FileOpener {
       co_return attempt_.attempts.HandleRecordStatus(Status::kRetry);
     AttemptSequence& attempts = attempt_.attempts;
     const records::RecordKey key = location_.GetFileKey();
-    if (refusal == Status::kRetry || refusal == Status::kCancelled)
+    if (refusal == Status::kRetry || refusal == Status::kCancelled || refusal == Status::kWithdrawn)
       co_return attempts.HandleRecordStatus(refusal);
     if (has_abandoned_handle_) co_return attempts.RetryAfterPendingCloses(key);
     if (refusal == Status::kOtherLinkConflict)
@@ -161,8 +164,11 @@ class FileOpener {
     RecoveryGate& gate = context_.gate;
     Status status = co_await gate.WaitForGlobalBlocks();
     if (status != Status::kSuccess || !IsRecoveryPending()) co_return status;
-    status = co_await gate.WaitForPath(location_.path);
-    if (status == Status::kSuccess) status = co_await gate.WaitForFile(GetFileKey(handle));
+    status = (co_await AwaitInterruptibly(gate.WaitForPath(location_.path)))
+                 .value_or(Status::kWithdrawn);
+    if (status == Status::kSuccess)
+      status = (co_await AwaitInterruptibly(gate.WaitForFile(GetFileKey(handle))))
+                   .value_or(Status::kWithdrawn);
     const locking::LinkState* link = context_.locks.FindLinkState(*handle.claim);
     co_return link != nullptr && link->is_delete_pending ? Status::kDeletePending : status;
   }
@@ -175,15 +181,18 @@ class FileOpener {
     const OpenOptions& options = attempt_.options;
     const bool is_truncating = IsTruncating(options.disposition);
     // The holders of these two can need a permit, so they precede that of VerifyFile.
-    records::ScopedLock size_change;
-    records::ScopedLock attribute_lock;
+    Result<records::ScopedLock> size_change;
+    Result<records::ScopedLock> attribute_lock;
     if (is_truncating) size_change = co_await context_.locks.ReserveSizeChange(*handle.claim);
+    if (!size_change) co_return size_change.error();
     const bool can_write =
         !handle.is_directory && HasAny(GetInitialAccess(options), Access::kWrite);
     const bool needs_creation_time =
         can_write && IsCreationTimeDerived(*location_.metadata, location_.attributes.value());
     if (needs_creation_time || is_truncating)
-      attribute_lock = co_await context_.locks.LockName(GetAttributeLockKey(GetFileKey(handle)));
+      attribute_lock = co_await AwaitInterruptibly(
+          context_.locks.LockName(GetAttributeLockKey(GetFileKey(handle))));
+    if (!attribute_lock) co_return attribute_lock.error();
     Status status = co_await VerifyFile(handle);
     if (status == Status::kSuccess && is_truncating) status = co_await CheckStreamsClosed(handle);
     const bool needs_tracking =
@@ -191,9 +200,10 @@ class FileOpener {
     if (status != Status::kSuccess || (!is_truncating && !needs_tracking && !needs_creation_time))
       co_return status;
 
-    records::ScopedLock end_lock;
+    Result<records::ScopedLock> end_lock;
     if (is_truncating && HasAny(options.share, Access::kWrite))
-      end_lock = co_await LockEndOfFile(context_.locks, GetFileKey(handle));
+      end_lock = co_await AwaitInterruptibly(LockEndOfFile(context_.locks, GetFileKey(handle)));
+    if (!end_lock) co_return end_lock.error();
     co_return co_await context_.modifications.RunModification(
         handle, Modification::kAttributes,
         context_.storage.Run(GetJobKey(), [&](FileSystem& file_system) {
@@ -215,7 +225,8 @@ class FileOpener {
     for (const std::string_view name : GetStreamNames(*keys)) {
       const Status status = co_await context_.locks.ProbeOpen(
           GetStreamKey(handle, name), {.mode = {Access::kAll, Access::kNone}});
-      if (status == Status::kRetry) co_return attempt_.attempts.HandleRecordStatus(status);
+      if (status == Status::kRetry || status == Status::kWithdrawn)
+        co_return attempt_.attempts.HandleRecordStatus(status);
       if (status != Status::kSuccess) co_return Status::kSharingViolation;
       stream_names_.emplace_back(name);
     }

@@ -95,7 +95,9 @@ class FileService {
   // Waits for the handle's other calls, except pending locks, which fail with kRangeNotLocked.
   // Syncs a written or created file. The handle is closed even if the status is an error.
   // Requires: no call on the handle starts after this one.
-  Task<Status> Close(Handle& handle);
+  // With an `interruption`, which requires that the handle has no stream, it can fail with
+  // kWithdrawn. The handle then remains open.
+  Task<Status> Close(Handle& handle, Interruption* interruption = nullptr);
 
   // Announces a Close whose status no client will receive. It confirms no data as saved, so it
   // syncs only writes that this host has cached. Until it completes, this node's opens of the file

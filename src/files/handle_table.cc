@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "effects/interruption.h"
 #include "files/share_roots.h"
 #include "records/leases/lease_breaker.h"
 
@@ -132,6 +133,11 @@ std::vector<std::string> GetCandidatePaths(const Handle& handle, const locking::
   std::vector<std::string> paths(link->names.size());
   std::ranges::transform(link->names, paths.begin(), &locking::LinkName::path);
   return paths;
+}
+
+Task<bool> HandleTable::WaitForUnlock(const Handle& handle) {
+  while (handle.is_unlocking) co_await WaitForProgress();
+  co_return !HasWithdrawnPredecessor(co_await GetInterruption());
 }
 
 }  // namespace godwit::files

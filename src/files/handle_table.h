@@ -72,6 +72,8 @@ class HandleTable {
   // Resumes when a call ends that a close or an unlock waits for, or after NotifyProgress. All
   // handles share the queue, since few calls overlap with one of those.
   WaitQueue::Awaiter WaitForProgress() { return progress_.Wait(); }
+  // Returns false if the unlock may have been withdrawn, and the caller must be withdrawn too.
+  Task<bool> WaitForUnlock(const Handle& handle);
   void NotifyProgress() { progress_.NotifyAll(); }
 
  private:

@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "effects/interruption.h"
 #include "files/context.h"
 #include "files/durability.h"
 #include "files/end_of_file.h"
@@ -232,7 +233,8 @@ Task<Result<std::size_t>> TransferData(Context& context, Handle& handle,
   context.profiler.CountRequest(&FileActivity::io_count, handle);
 
   const HandleTable::Call call(context.handles, handle);
-  while (handle.is_unlocking) co_await context.handles.WaitForProgress();
+  if (handle.is_unlocking && !co_await context.handles.WaitForUnlock(handle))
+    co_return Fail(Status::kWithdrawn);
   const HandleTable::Call io(context.handles, handle, HandleTable::Call::Kind::kIo);
   const records::RecordKey file = GetFileKey(handle);
   // A transfer releases its reservation while the storage blocks the file, so that locks proceed,
@@ -307,6 +309,7 @@ Task<Result<ReservedEnd>> ReserveEnd(Context& context, const CachedDescriptor& e
     if (!is_rest_reserved) {
       reserved = co_await context.locks.ReserveRange(claim, {{*size, length}, RangeMode::kAppend});
     }
+    if (!reserved && reserved.error() == Status::kWithdrawn) co_return Fail(reserved.error());
     const auto previous_size = std::exchange(size, co_await ReadSize(context, entry));
     if (!size || (!is_rest_reserved && size != previous_size)) continue;
     if (!reserved) co_return Fail(reserved.error());
@@ -319,7 +322,8 @@ Task<Result<ReservedEnd>> ReserveEnd(Context& context, const CachedDescriptor& e
 Task<Result<std::size_t>> AppendData(Context& context, Handle& handle, std::string_view data) {
   if (data.empty()) co_return 0;
   context.profiler.CountRequest(&FileActivity::io_count, handle);
-  while (handle.is_unlocking) co_await context.handles.WaitForProgress();
+  if (handle.is_unlocking && !co_await context.handles.WaitForUnlock(handle))
+    co_return Fail(Status::kWithdrawn);
   const HandleTable::Call io(context.handles, handle, HandleTable::Call::Kind::kIo);
   // This precedes the lock: an open that waits for the lock may hold the last descriptor permit.
   const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
@@ -327,7 +331,8 @@ Task<Result<std::size_t>> AppendData(Context& context, Handle& handle, std::stri
   const records::RecordKey file = GetFileKey(handle);
   if (context.transfers.HasBlockedTransfer(file))
     co_await context.transfers.WaitForBlockedTransfers(file);
-  const records::ScopedLock end_lock = co_await LockEndOfFile(context.locks, file);
+  const auto end_lock = co_await AwaitInterruptibly(LockEndOfFile(context.locks, file));
+  if (!end_lock) co_return Fail(end_lock.error());
   const auto end = co_await ReserveEnd(context, **pin, data.size());
   if (!end) co_return Fail(end.error());
   if (end->offset + data.size() > kMaxFileSize) co_return Fail(Status::kInvalidParameter);
@@ -355,17 +360,20 @@ Task<Status> ChangeSize(Context& context, Handle& handle, std::uint64_t size, bo
   if (handle.is_directory || size > kMaxFileSize) co_return Status::kInvalidParameter;
   if (handle.sync_status != Status::kSuccess) co_return handle.sync_status;
   const HandleTable::Call call(context.handles, handle);
-  while (handle.is_unlocking) co_await context.handles.WaitForProgress();
+  if (handle.is_unlocking && !co_await context.handles.WaitForUnlock(handle))
+    co_return Status::kWithdrawn;
   {
     // Locks do not restrict the size, but a client that changes it under a lock relies on that
     // lock.
     const HandleTable::Call io(context.handles, handle, HandleTable::Call::Kind::kIo);
     const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
     if (!pin) co_return pin.error();
-    const records::ScopedLock change = co_await context.locks.ReserveSizeChange(*handle.claim);
-    records::ScopedLock end_lock;
+    const auto change = co_await context.locks.ReserveSizeChange(*handle.claim);
+    if (!change) co_return change.error();
+    Result<records::ScopedLock> end_lock;
     if (HasAny(handle.share, Access::kWrite))
-      end_lock = co_await LockEndOfFile(context.locks, GetFileKey(handle));
+      end_lock = co_await AwaitInterruptibly(LockEndOfFile(context.locks, GetFileKey(handle)));
+    if (!end_lock) co_return end_lock.error();
     if (!can_extend) {
       const auto current_size = co_await ReadSize(context, **pin);
       if (!current_size) co_return current_size.error();
@@ -473,8 +481,9 @@ Task<Status> FileService::SetAllocationSize(Handle& handle, std::uint64_t size) 
   if (size < info->size)
     co_return co_await ChangeSize(*context_, handle, size, /*can_extend=*/false);
   // As in Windows, it ends other clients' caching even so.
-  if (!handle.stream) std::ignore = co_await context_->locks.ReserveSizeChange(*handle.claim);
-  co_return Status::kSuccess;
+  if (handle.stream) co_return Status::kSuccess;
+  const auto change = co_await context_->locks.ReserveSizeChange(*handle.claim);
+  co_return change ? Status::kSuccess : change.error();
 }
 
 }  // namespace godwit::files

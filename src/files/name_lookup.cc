@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "effects/interruption.h"
 #include "files/entry_jobs.h"
 #include "files/mount_session.h"
 
@@ -75,8 +76,10 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
       const MountInfo& mount = tree.root->mount.info;
       if ((HidesOtherLinksOfReplacedFiles(mount) || IsNfs(mount)) &&
           std::exchange(options.can_lock_name, false)) {
-        name_lock =
-            co_await locks_.LockName(directory.GetNameKey(name), locking::RangeMode::kShared);
+        auto lock = co_await AwaitInterruptibly(
+            locks_.LockName(directory.GetNameKey(name), locking::RangeMode::kShared));
+        if (!lock) co_return Fail(lock.error());
+        name_lock = *std::move(lock);
         continue;
       }
       absence_stamp = answer.stamp;

@@ -1,5 +1,6 @@
 // FileService::Open: finds the entry, and repeats attempts that lose a race.
 
+#include "effects/interruption.h"
 #include "files/client_attributes.h"
 #include "files/open_attempt.h"
 #include "files/open_rules.h"
@@ -66,15 +67,18 @@ class NameStep {
   Task<Status> LockAndResolveName() {
     records::LockService& locks = attempt_.context.locks;
     const records::RecordKey key = attempt_.location.GetNameKey();
-    if (auto lock = co_await locks.TryLockName(key)) {
-      attempt_.name_lock = std::move(*lock);
-      co_return co_await ResolvePath();
-    }
-    attempt_.name_lock = co_await locks.LockName(key, locking::RangeMode::kShared);
-    const Status status = co_await ResolvePath();
+    Status status = co_await ResolveLockedName(co_await locks.TryLockName(key));
+    if (attempt_.name_lock || status == Status::kWithdrawn) co_return status;
+    status = co_await ResolveLockedName(
+        co_await AwaitInterruptibly(locks.LockName(key, locking::RangeMode::kShared)));
     if (status != Status::kSuccess || attempt_.location.metadata) co_return status;
     attempt_.name_lock.reset();
-    attempt_.name_lock = co_await locks.LockName(key);
+    co_return co_await ResolveLockedName(co_await AwaitInterruptibly(locks.LockName(key)));
+  }
+
+  Task<Status> ResolveLockedName(Result<records::ScopedLock> lock) {
+    if (!lock) co_return lock.error();
+    attempt_.name_lock = *std::move(lock);
     co_return co_await ResolvePath();
   }
 
@@ -95,8 +99,8 @@ Task<Result<OpenResult>> RunAttempt(OpenAttempt& attempt, const std::string& pat
   if (status != Status::kSuccess) co_return Fail(status);
   if (operation.IsBlocked(attempt.location.path)) {
     attempt.name_lock.reset();
-    co_await operation.YieldToBarrier(attempt.location.path);
-    co_return Fail(Status::kRetry);
+    const bool is_lowered = co_await operation.YieldToBarrier(attempt.location.path);
+    co_return Fail(is_lowered ? Status::kRetry : Status::kWithdrawn);
   }
   // The lookup has not waited if it held the name lock.
   if (attempt.context.gate.IsBlocked(attempt.location.path)) co_return Fail(Status::kRetry);
@@ -160,7 +164,7 @@ Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view pa
       co_return co_await Open(*nested->tree, nested->path, options);
     }
     if (result || !attempts.ShouldRepeat(result.error())) co_return result;
-    co_await attempts.WaitForNextAttempt();
+    if (!co_await attempts.WaitForNextAttempt()) co_return Fail(Status::kWithdrawn);
   }
 }
 

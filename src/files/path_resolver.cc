@@ -2,6 +2,7 @@
 
 #include "access/access_check.h"
 #include "access/posix_mapping.h"
+#include "effects/interruption.h"
 #include "files/access_rules.h"
 #include "files/share_roots.h"
 
@@ -175,8 +176,9 @@ class PathResolver::Walk {
     return std::min(path_.find('/', start), path_.size());
   }
 
-  Task<records::ScopedLock> LockName(std::string_view name) const {
-    return resolver_.locks_.LockName(directory_.GetNameKey(name), locking::RangeMode::kShared);
+  Task<Result<records::ScopedLock>> LockName(std::string_view name) const {
+    return AwaitInterruptibly(
+        resolver_.locks_.LockName(directory_.GetNameKey(name), locking::RangeMode::kShared));
   }
 
   // `entry` is in `directory_`. Its creator holds its name lock until it has its permissions.
@@ -184,7 +186,7 @@ class PathResolver::Walk {
     if (!IsIncomplete(entry.value.metadata) || !std::exchange(options_.can_lock_names, false)) {
       co_return Status::kAccessDenied;
     }
-    std::ignore = co_await LockName(entry.name);
+    if (!co_await LockName(entry.name)) co_return Status::kWithdrawn;
     is_restart_planned_ = true;
     co_return Status::kRetry;
   }
@@ -203,10 +205,11 @@ class PathResolver::Walk {
     const bool is_root = path_.empty();
     const std::string name(is_root ? kOwnEntryName : GetLastName(path_));
     // Renames that keep changing the name's case would otherwise defeat every attempt.
-    records::ScopedLock name_lock;
+    Result<records::ScopedLock> name_lock;
     const bool is_locking =
         race_count_ >= kMaxUnlockedRaceCount && options_.can_lock_names && !is_root;
     if (is_locking) name_lock = co_await LockName(name);
+    if (!name_lock) co_return name_lock.error();
     Result<LookupResult> found;
     if (!options_.skips_last_name || is_root) {
       found = co_await resolver_.lookup_.LookUpName(
@@ -219,9 +222,10 @@ class PathResolver::Walk {
     if (!found) co_return found.error();
     if (const std::string path = JoinPath(directory_.path, name);
         options_.can_lock_names && resolver_.gate_.IsBlocked(path)) {
-      name_lock = {};
+      name_lock = records::ScopedLock();
       found = {};
-      if (const Status status = co_await resolver_.gate_.WaitForPath(path);
+      if (const Status status = (co_await AwaitInterruptibly(resolver_.gate_.WaitForPath(path)))
+                                    .value_or(Status::kWithdrawn);
           status != Status::kSuccess)
         co_return status;
       is_restart_planned_ = true;

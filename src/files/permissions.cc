@@ -2,6 +2,7 @@
 
 #include "access/inheritance.h"
 #include "access/traversal.h"
+#include "effects/interruption.h"
 #include "files/access_rules.h"
 #include "files/addition_locks.h"
 #include "files/context.h"
@@ -92,7 +93,9 @@ Task<Result<records::ScopedLock>> LockLinkName(Context& context, const Handle& h
     if (locked_key == link->GetNameKey()) co_return lock;
     lock = {};
     locked_key = link->GetNameKey();
-    lock = co_await context.locks.LockName(*locked_key);
+    auto acquired = co_await AwaitInterruptibly(context.locks.LockName(*locked_key));
+    if (!acquired) co_return acquired;
+    lock = *std::move(acquired);
   }
 }
 
@@ -175,8 +178,14 @@ Task<Status> FileService::SetDescriptor(Handle& handle, access::DescriptorUpdate
   const HandleTable::Call call(context_->handles, handle);
   const auto name_lock = co_await LockLinkName(*context_, handle);
   if (!name_lock) co_return name_lock.error();
-  const records::ScopedLock lock =
-      co_await context_->locks.LockName(GetAttributeLockKey(GetFileKey(handle)));
+  // WaitForOutdatedCreations follows the change, so it cannot be withdrawn.
+  if (handle.is_directory) {
+    const Status status = co_await WaitForSilentCreators(context_->locks, GetFileKey(handle));
+    if (status != Status::kSuccess) co_return status;
+  }
+  const auto lock = co_await AwaitInterruptibly(
+      context_->locks.LockName(GetAttributeLockKey(GetFileKey(handle))));
+  if (!lock) co_return lock.error();
   const auto current = co_await ReadHandlePermissions(*context_, handle);
   if (!current) co_return current.error();
   const auto permissions = PlanPermissionUpdate(*handle.tree, *current, update);

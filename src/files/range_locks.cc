@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "effects/interruption.h"
 #include "files/context.h"
 #include "locking/range_set.h"
 
@@ -45,10 +46,14 @@ Task<Status> UnlockRanges(Context& context, Handle& handle, std::span<const Lock
   // single release that need not wait takes effect at once, and holds nothing back.
   const bool is_exclusive = handle.io_count > 0 || elements.size() > 1;
   if (is_exclusive) handle.is_unlocking = true;
-  while (handle.io_count > 0) co_await context.handles.WaitForProgress();
-
   Status status = Status::kSuccess;
+  if (handle.io_count > 0) {
+    while (handle.io_count > 0) co_await context.handles.WaitForProgress();
+    if (HasWithdrawnPredecessor(co_await GetInterruption())) status = Status::kWithdrawn;
+  }
+
   for (const auto& [range, flags, prefers_shared] : elements) {
+    if (status != Status::kSuccess) break;
     if (flags != LockElement::kUnlock) {
       status = Status::kInvalidParameter;
     } else if (!range.IsValid()) {
@@ -56,7 +61,6 @@ Task<Status> UnlockRanges(Context& context, Handle& handle, std::span<const Lock
     } else {
       status = co_await context.locks.Unlock(GetDataClaim(handle), range, prefers_shared);
     }
-    if (status != Status::kSuccess) break;
   }
   if (is_exclusive) {
     handle.is_unlocking = false;
@@ -75,9 +79,9 @@ Task<Result<Version>> FileService::ChangeLocks(Handle& handle,
   if (!HasAny(GetDataAccess(handle), AccessMask::kReadData | AccessMask::kWriteData)) {
     co_return Fail(Status::kAccessDenied);
   }
-  {
+  if (handle.is_unlocking) {
     const HandleTable::Call call(context_->handles, handle);
-    while (handle.is_unlocking) co_await context_->handles.WaitForProgress();
+    if (!co_await context_->handles.WaitForUnlock(handle)) co_return Fail(Status::kWithdrawn);
   }
 
   context_->profiler.CountRequest(&FileActivity::lock_count, handle);

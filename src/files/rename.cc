@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "effects/interruption.h"
 #include "files/addition_locks.h"
 #include "files/attempt_sequence.h"
 #include "files/attribute_jobs.h"
@@ -64,8 +65,12 @@ class NamingAttempt {
 
  private:
   Task<Status> WaitForRecovery() {
-    Status status = co_await context_.gate.WaitForPath(source_.path, GetSourceScope());
-    if (status == Status::kSuccess) status = co_await context_.gate.WaitForPath(target_.path);
+    Status status =
+        (co_await AwaitInterruptibly(context_.gate.WaitForPath(source_.path, GetSourceScope())))
+            .value_or(Status::kWithdrawn);
+    if (status == Status::kSuccess)
+      status = (co_await AwaitInterruptibly(context_.gate.WaitForPath(target_.path)))
+                   .value_or(Status::kWithdrawn);
     co_return status == Status::kSuccess ? Status::kRetry : status;
   }
 
@@ -149,8 +154,8 @@ class NamingAttempt {
     if (operation.IsBlocked(target_.path)) {
       barrier = records::ScopedLock();  // The other barrier's owner may be waiting for this one.
       new_path_barrier_ = records::ScopedLock();
-      co_await operation.YieldToBarrier(target_.path);
-      co_return Status::kRetry;
+      const bool is_lowered = co_await operation.YieldToBarrier(target_.path);
+      co_return is_lowered ? Status::kRetry : Status::kWithdrawn;
     }
 
     operation.ReservePath(target_.path);
@@ -158,7 +163,9 @@ class NamingAttempt {
     std::vector<records::ScopedLock> name_locks;
     name_locks.reserve(name_keys.size());
     for (const records::RecordKey key : name_keys) {
-      name_locks.push_back(co_await context_.locks.LockName(key));
+      auto lock = co_await AwaitInterruptibly(context_.locks.LockName(key));
+      if (!lock) co_return lock.error();
+      name_locks.push_back(*std::move(lock));
     }
     is_recovery_awaited_ = context_.gate.IsBlocked(source_.path, GetSourceScope()) ||
                            context_.gate.IsBlocked(target_.path);
@@ -170,8 +177,9 @@ class NamingAttempt {
         source_.GetNameKey() != GetNameKey(handle_, GetCandidateNames(handle_, nullptr).front())) {
       co_return Status::kObjectNameNotFound;
     }
-    const records::ScopedLock addition_lock =
-        co_await LockForNewName(context_.locks, target_.parent);
+    const auto addition_lock =
+        co_await AwaitInterruptibly(LockForNewName(context_.locks, target_.parent));
+    if (!addition_lock) co_return addition_lock.error();
     status = co_await CheckTarget();
     if (status == Status::kSuccess && !request_.is_hard_link)
       status = attempts_.HandleRecordStatus(co_await CheckNoStreamIsDeleted(context_, handle_));
@@ -277,7 +285,10 @@ class NamingAttempt {
                        ? *link->FindHiddenName()
                        : locking::LinkName{locking::kHiddenNameHash,
                                            GetHiddenLinkPath(tree_, target_handle_->identity, tag)};
-    co_await SetNames(claim, GetLinkName(target_), hidden_name_);
+    locking::LinkUpdate update{.names = {GetLinkName(target_), *hidden_name_},
+                               .is_withdrawable = true};
+    if (co_await context_.locks.UpdateLink(claim, std::move(update)) == Status::kWithdrawn)
+      co_return Status::kWithdrawn;
     context_.environment.counters.Increment("files.open_targets");
     context_.sweeper.StartSweep(service_, tree_);
     const Status status = co_await AssignName();
@@ -308,10 +319,12 @@ class NamingAttempt {
     new_link_handle_ = &context_.handles.AddHandle(tree_, source_, *grant->claim);
     new_link_handle_->is_opening = true;
     if (const locking::LinkState* link = context_.locks.FindLinkState(*grant->claim)) {
-      locking::LinkUpdate update{.names = link->names};
+      locking::LinkUpdate update{.names = link->names, .is_withdrawable = true};
       std::erase_if(update.names, [name](const auto& other) { return other.hash == name; });
-      if (!update.names.empty())
-        std::ignore = co_await context_.locks.UpdateLink(*grant->claim, std::move(update));
+      if (!update.names.empty() && co_await context_.locks.UpdateLink(
+                                       *grant->claim, std::move(update)) == Status::kWithdrawn) {
+        co_return Status::kWithdrawn;
+      }
     }
     co_return co_await ChangeEntries();
   }
@@ -324,6 +337,7 @@ class NamingAttempt {
     locking::LinkUpdate update{
         .names = {GetLinkName(source_), {new_name.hash, GetInitialPath(), new_name.parent_inode}}};
     if (update.names.back() != new_name) update.names.push_back(new_name);
+    update.is_withdrawable = true;
     Status status = co_await context_.locks.UpdateLink(*handle_.claim, std::move(update));
     if (status == Status::kDeletePending) co_return Status::kAccessDenied;
     if (status == Status::kOtherLinkConflict) co_return attempts_.HandleClaimedName();
@@ -350,11 +364,9 @@ class NamingAttempt {
     co_return status;
   }
 
-  // Discards the link's other candidate names. It adds at most a hidden one, so it cannot fail.
-  Task<> SetNames(records::HandleClaim& claim, locking::LinkName name,
-                  std::optional<locking::LinkName> hidden_name = std::nullopt) {
+  // Discards the link's other candidate names. It adds none, so it cannot fail.
+  Task<> SetNames(records::HandleClaim& claim, locking::LinkName name) {
     locking::LinkUpdate update{.names = {std::move(name)}};
-    if (hidden_name) update.names.push_back(*std::move(hidden_name));
     std::ignore = co_await context_.locks.UpdateLink(claim, std::move(update));
   }
 
@@ -474,7 +486,7 @@ Task<Status> AddName(FileService& service, Context& context, Handle& handle,
     if (status == Status::kSuccess && request.can_replace)
       co_await context.closer.WaitForEarlierCloses();
     if (status == Status::kSuccess || !attempts.ShouldRepeat(status)) co_return status;
-    co_await attempts.WaitForNextAttempt();
+    if (!co_await attempts.WaitForNextAttempt()) co_return Status::kWithdrawn;
   }
 }
 
@@ -508,12 +520,14 @@ Task<Status> FileService::PublishFile(Handle& handle, std::string_view new_path,
                                .can_replace_open_file = false});
     if (status == Status::kSuccess || status == Status::kUnexpectedIoError) needs_deletion = false;
   }
-  if (needs_deletion && co_await SetDeletePending(handle, true) == Status::kCannotDelete &&
+  if (needs_deletion &&
+      co_await SetDeletePending(handle, true).WithInterruption(nullptr) == Status::kCannotDelete &&
       !handle.is_directory && !handle.stream) {
     // The file has become read-only while it was delete-pending.
     handle.has_set_delete_pending = true;
     std::ignore =
-        co_await RequestDeletion(*context_, handle, DeletionAcknowledgement::kImmediate, {});
+        co_await RequestDeletion(*context_, handle, DeletionAcknowledgement::kImmediate, {})
+            .WithInterruption(nullptr);
   }
   handle.is_publishing = false;
   co_return status;

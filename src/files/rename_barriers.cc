@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "effects/interruption.h"
 #include "files/handle_table.h"
 #include "files/names.h"
 #include "files/share_roots.h"
@@ -39,13 +40,18 @@ void RenameBarriers::Operation::End() {
   if (!reserved_path_.empty()) barriers_.operation_completion_.NotifyAll();
 }
 
-Task<> RenameBarriers::Operation::YieldToBarrier(std::string path) {
+Task<bool> RenameBarriers::Operation::YieldToBarrier(std::string path) {
   End();
   barriers_.environment_.counters.Increment("files.barrier_waits");
-  const auto covers_path = [&path](const auto& barrier) { return IsBelow(path, barrier.second); };
-  while (std::ranges::any_of(barriers_.barriers_, covers_path)) {
-    co_await barriers_.barrier_removal_.Wait();
-  }
+  const auto wait_for_removal = [](RenameBarriers& barriers, std::string blocked_path) -> Task<> {
+    const auto covers_path = [&](const auto& barrier) {
+      return IsBelow(blocked_path, barrier.second);
+    };
+    while (std::ranges::any_of(barriers.barriers_, covers_path)) {
+      co_await barriers.barrier_removal_.Wait();
+    }
+  };
+  co_return (co_await AwaitInterruptibly(wait_for_removal(barriers_, std::move(path)))).has_value();
 }
 
 RenameBarriers::RenameBarriers(Environment environment, MemberPoll& poll, const ShareRoots& roots,

@@ -43,7 +43,8 @@ class RenameBarriers {
     void ReservePath(std::string path) { reserved_path_ = std::move(path); }
 
     // Ends this operation, and waits until no barrier covers `path`.
-    Task<> YieldToBarrier(std::string path);
+    // Returns false at an interruption.
+    Task<bool> YieldToBarrier(std::string path);
 
    private:
     friend class RenameBarriers;

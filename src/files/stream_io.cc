@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "effects/interruption.h"
 #include "files/attribute_jobs.h"
 #include "files/durability.h"
 #include "files/replaced_files.h"
@@ -34,7 +35,8 @@ Task<Status> ChangeStream(Context& context, Handle& handle, Change change) {
   while (handle.is_unlocking) co_await context.handles.WaitForProgress();
   {
     const HandleTable::Call io(context.handles, handle, HandleTable::Call::Kind::kIo);
-    const records::ScopedLock lock = co_await LockAttributes(context, handle);
+    const auto lock = co_await AwaitInterruptibly(LockAttributes(context, handle));
+    if (!lock) co_return lock.error();
     auto data = co_await ReadWholeStream(context, handle);
     if (!data) co_return data.error();
     const Result<records::ScopedLock> reservation = co_await change(*data);

@@ -1,5 +1,6 @@
 // Opens, closes and deletes named streams.
 
+#include "effects/interruption.h"
 #include "files/attempt_sequence.h"
 #include "files/attribute_jobs.h"
 #include "files/deletion.h"
@@ -64,9 +65,10 @@ class StreamOpenAttempt {
     }
     // An exclusive lock would delay other readers if this node became silent.
     const bool is_shared = stored_ && !IsTruncating(options_.disposition);
-    const records::ScopedLock lock = co_await LockAttributes(
-        context_, handle_,
-        is_shared ? locking::RangeMode::kShared : locking::RangeMode::kExclusive);
+    const auto lock = co_await AwaitInterruptibly(
+        LockAttributes(context_, handle_,
+                       is_shared ? locking::RangeMode::kShared : locking::RangeMode::kExclusive));
+    if (!lock) co_return Fail(lock.error());
     if (const Status status = co_await LookUpStream(); status != Status::kSuccess)
       co_return Fail(status);
     if (is_shared && !stored_) co_return Fail(Status::kRetry);
@@ -205,7 +207,10 @@ Task<Result<OpenResult>> OpenStream(FileService& service, Context& context, cons
     co_return Fail(status);
   const auto file = co_await service.Open(tree, path, MakeFileOptions(options));
   if (!file) co_return file;
-  const auto opened = co_await OpenStreamOfFile(context, *file, options);
+  Interruption* interruption = nullptr;
+  if (file->action == CreateAction::kOpened) interruption = co_await GetInterruption();
+  const auto opened =
+      co_await OpenStreamOfFile(context, *file, options).WithInterruption(interruption);
   if (!opened) std::ignore = co_await service.Close(*file->handle);
   co_return opened;
 }

@@ -10,6 +10,7 @@ namespace {
 
 using sessions::SessionPointer;
 using sessions::SessionTransfer;
+using sessions::Withdrawals;
 
 // For a destination to open a share root. It doubles with each failure of a session.
 constexpr Duration kFirstRootTimeout = 1s;
@@ -21,7 +22,7 @@ constexpr Duration kQuiescePollInterval = 1ms;
 // session waits for the others of its round no longer than the first timeout.
 constexpr Duration kFirstQuiesceTimeout = 500ms;
 constexpr int kMaxDoublingCount = 5;
-// After so many failures, a forced move no longer waits for the fence of an evicted node.
+// After so many failures, a forced move also withdraws the blocking lock requests.
 constexpr int kWithdrawalFailureCount = 2;
 
 constexpr Duration kCommitTimeout = 5s;
@@ -30,6 +31,12 @@ std::set<sessions::RootKey> ListRootKeys(const sessions::Session& session) {
   std::set<sessions::RootKey> keys;
   for (const auto& [key, root] : SessionTransfer::ExportRoots(session)) keys.insert(key);
   return keys;
+}
+
+void SetWithdrawals(const Moves& moves, Withdrawals withdrawals) {
+  for (const auto& [destination, sessions] : moves) {
+    for (const SessionPointer& session : sessions) session->SetWithdrawals(withdrawals);
+  }
 }
 
 }  // namespace
@@ -49,9 +56,9 @@ Task<SessionList> Source::MoveSessions(Moves moves, bool is_forced) {
   // A busy session stays quiesced while the idle ones move, or it would start another slow request.
   const int doubling_count = std::min(GetMinFailureCount(moves), kMaxDoublingCount);
   const Time deadline = context_.scheduler.GetTime() + kFirstQuiesceTimeout * (1 << doubling_count);
-  if (is_forced && doubling_count >= kWithdrawalFailureCount &&
-      !context_.view.AreEvictedNodesFenced()) {
-    WithdrawRequests(moves);
+  if (doubling_count > 0) {
+    const bool is_urgent = is_forced && doubling_count >= kWithdrawalFailureCount;
+    SetWithdrawals(moves, is_urgent ? Withdrawals::kAll : Withdrawals::kExceptBlockingLocks);
   }
   while (true) {
     co_await TransferSessions(
@@ -59,20 +66,15 @@ Task<SessionList> Source::MoveSessions(Moves moves, bool is_forced) {
     if (moves.empty() || context_.scheduler.GetTime() >= deadline) break;
     ++transfer_id_;
   }
+  SetWithdrawals(moves, Withdrawals::kNone);
+  // The requests that have waited for a withdrawn one must be withdrawn before it starts again.
+  if (!moves.empty()) co_await SleepFor(context_.scheduler, kQuiescePollInterval);
   for (const auto& [destination, sessions] : moves) {
     for (const SessionPointer& session : sessions) ++failure_counts_[session->GetId()];
     ContinueSessions(sessions);
   }
   for (const SessionPointer& session : oversized_sessions_) ++failure_counts_[session->GetId()];
   co_return std::exchange(oversized_sessions_, {});
-}
-
-void Source::WithdrawRequests(const Moves& moves) {
-  std::set<sessions::SessionId> ids;
-  for (const auto& [destination, sessions] : moves) {
-    for (const SessionPointer& session : sessions) ids.insert(session->GetId());
-  }
-  context_.records.WithdrawRequests(ids);
 }
 
 Task<bool> Source::ProbeDestinations(Moves& moves) {
@@ -142,6 +144,7 @@ Task<Moves> Source::TakeIdleSessions(Moves& moves, Time deadline, bool should_in
         // A lease break can outlast a stop. The client repeats such a request at the destination.
         if (should_interrupt) session->InterruptBreakWaits();
         if (!context_.transfer.PrepareExport(*session)) return false;
+        session->SetWithdrawals(Withdrawals::kNone);
         idle_moves[node].push_back(session);
         return true;
       });

@@ -68,7 +68,6 @@ class Source {
   Task<bool> ProbeDestinations(Moves& moves);
   void RecordRefusal(const sessions::Session& session, NodeId destination,
                      std::set<sessions::RootKey> roots);
-  void WithdrawRequests(const Moves& moves);
   int GetMinFailureCount(const Moves& moves) const;
   // Removes the quiesced sessions that become idle from `moves`, and returns them. Waits at most
   // until `deadline`, and only briefly once one is idle.

@@ -59,9 +59,10 @@ struct LinkState {
 // Replaces the fields of a LinkState that are set here.
 struct LinkUpdate {
   std::optional<bool> is_delete_pending;
-  std::vector<LinkName> names;  // Empty leaves the names unchanged.
-  std::string removal_target;   // Counts only with `is_delete_pending`.
-  bool is_removed = false;      // Delete-pending ends because the name no longer exists.
+  std::vector<LinkName> names;   // Empty leaves the names unchanged.
+  std::string removal_target;    // Counts only with `is_delete_pending`.
+  bool is_removed = false;       // Delete-pending ends because the name no longer exists.
+  bool is_withdrawable = false;  // It is its request's first effect; see Interruption.
 };
 
 }  // namespace godwit::locking

@@ -218,6 +218,15 @@ RangeTable::Decision RangeTable::DecideRequest(const RangeRequest& request,
   return decision;
 }
 
+bool RangeTable::CanPassWaiter(RangeRequest request, const RangeRequest& waiter) const {
+  request.version.generation =
+      Generation{std::numeric_limits<std::underlying_type_t<Generation>>::max()};
+  const Version position = waiter.version == Version{} ? request.version : waiter.version;
+  return (IsDowngrade(request) ||
+          session_locks_.HasBlockingLock(request.session, waiter, position)) &&
+         DecideRequest(request, WaiterQueue::kEndRank).outcome == RangeOutcome::kGranted;
+}
+
 bool RangeTable::IsDowngrade(const RangeRequest& request) const {
   return std::ranges::all_of(request.locks, [&](RangeLock lock) {
     return lock.mode == RangeMode::kShared &&

@@ -90,6 +90,9 @@ class RangeTable {
   void ContinueWork(std::size_t step_count, Version version, std::vector<Resolution>& resolutions);
 
   std::optional<EntryId> FindConflictingLock(const RangeRequest& request) const;
+  // Returns true if `request` would be granted at once even if `waiter` were queued. A waiter
+  // without a version counts as the last.
+  bool CanPassWaiter(RangeRequest request, const RangeRequest& waiter) const;
   // Returns true if a handle without locks could have `lock` without affecting any range or waiter.
   bool IsUncontended(RangeLock lock) const;
   bool Contains(const RangeEntry& entry) const { return granted_.Contains(entry); }

@@ -1,5 +1,6 @@
 // The methods of LockService that break the leases with which an operation conflicts.
 
+#include "effects/interruption.h"
 #include "records/leases/lease_breaker.h"
 #include "records/lock_service.h"
 #include "records/origin/range_requests.h"
@@ -88,10 +89,14 @@ Task<> LockService::BreakPlaceholders(RecordKey key, OpenRequest request,
   std::ignore = co_await breaker_.WaitForBreak(wait);
 }
 
-Task<> LockService::BreakReadCaching(RecordKey key, Revocation revocation) {
+Task<Result<void>> LockService::BreakReadCaching(RecordKey key, Revocation revocation) {
   if (leases_.HasConflict(key, revocation))
     co_await leases_.Revoke(key, revocation, /*is_remote=*/false);
-  while (breaker_.HasReadBreak(key)) co_await breaker_.WaitForReadBreakEnd();
+  if (!breaker_.HasReadBreak(key)) co_return {};
+  const auto wait_for_breaks = [](LeaseBreaker& breaker, RecordKey file) -> Task<> {
+    while (breaker.HasReadBreak(file)) co_await breaker.WaitForReadBreakEnd();
+  };
+  co_return co_await AwaitInterruptibly(wait_for_breaks(breaker_, key));
 }
 
 Task<Status> LockService::WaitForLeaseBreak(BreakWait& wait) { return breaker_.WaitForBreak(wait); }
@@ -126,10 +131,12 @@ Task<Status> LockService::BreakHandleLeases(HandleClaim& handle, bool is_closing
   wire::Operation operation;
   operation.mutable_probe()->set_id(ToInteger(handle.open.id));
   operation.mutable_probe()->set_conflicting_caching(ToInteger(kHandle));
+  operation.mutable_probe()->set_request_id(ToInteger(claims_.AllocateIds(1)));
   std::vector<NodeId> nodes;
-  std::ignore = co_await router_.Execute(
+  const Status status = co_await router_.ExecuteInterruptibly(
       key, std::move(operation),
       [&nodes](const wire::OperationResult& result) { nodes = DecodeCachingNodes(result); });
+  if (status == Status::kWithdrawn) co_return status;
   if (nodes.empty() && !leases_.HasConflict(key, revocation)) co_return Status::kSuccess;
   BreakWait wait(handle.session);
   breaker_.StartBreak(key, revocation, nodes, &wait);
@@ -144,8 +151,9 @@ Task<Result<Version>> LockService::Lock(HandleClaim& handle,
   leases_.NoteLockRequest(key);
   const auto grant = co_await ranges_.Acquire(handle, locks, wait);
   if (!grant) co_return Fail(grant.error());
-  co_await BreakReadCaching(key, revocation);
-  co_return grant->version;
+  if (co_await BreakReadCaching(key, revocation)) co_return grant->version;
+  ranges_.ReleaseGrant(key, {grant->id, revocation.own_handle, {locks.begin(), locks.end()}});
+  co_return Fail(Status::kWithdrawn);
 }
 
 Task<Result<ScopedLock>> LockService::ReserveWrite(HandleClaim& handle,
@@ -153,7 +161,7 @@ Task<Result<ScopedLock>> LockService::ReserveWrite(HandleClaim& handle,
   if (HasOutdatedWrites(handle)) co_return Fail(Status::kUnexpectedIoError);
   Result<ScopedLock> reserved = co_await AcquireReservation(handle, reservation);
   if (!reserved) co_return reserved;
-  ScopedLock change = co_await BeginChange(handle, *std::move(reserved));
+  Result<ScopedLock> change = co_await BeginChange(handle, *std::move(reserved));
   // Another client's write can have completed during the breaks.
   if (HasOutdatedWrites(handle)) co_return Fail(Status::kUnexpectedIoError);
   co_return change;
@@ -163,26 +171,31 @@ bool LockService::HasOutdatedWrites(const HandleClaim& handle) {
   return handle.lease != nullptr && handle.lease->lease.HasOutdatedWrites();
 }
 
-Task<ScopedLock> LockService::BeginChange(HandleClaim& handle, ScopedLock reservation) {
+Task<Result<ScopedLock>> LockService::BeginChange(HandleClaim& handle, ScopedLock reservation) {
   FileClaims& file = *handle.file;
   ++file.change_count;
   ScopedLock change([this, &file, id = handle.open.id, reservation = std::move(reservation)] {
     --file.change_count;
     leases_.NoteCompletedChange(file, id);
   });
-  co_await BreakReadCaching(file.key, MakeRevocation(handle, kAll, kRead));
+  const auto broken = co_await BreakReadCaching(file.key, MakeRevocation(handle, kAll, kRead));
+  if (!broken) co_return Fail(broken.error());
   co_return change;
 }
 
-Task<ScopedLock> LockService::ReserveSizeChange(HandleClaim& handle) {
+Task<Result<ScopedLock>> LockService::ReserveSizeChange(HandleClaim& handle) {
   if (!HasAny(handle.open.mode.share, locking::kDataAccess)) {
     co_return co_await BeginChange(handle, {});
   }
-  const RecordKey key = handle.file->key;
+  auto claim = co_await AwaitInterruptibly(ClaimResize(handle.file->key));
+  if (!claim) co_return claim;
+  co_return co_await BeginChange(handle, *std::move(claim));
+}
+
+Task<ScopedLock> LockService::ClaimResize(RecordKey key) {
   auto claim = std::make_unique<CachingClaim>(claims_, router_, key);
   co_await breaker_.AcquireResizeClaim(key, *claim);
-  co_return co_await BeginChange(handle,
-                                 ScopedLock([claim = std::move(claim)] { claim->Retain(kNone); }));
+  co_return ScopedLock([claim = std::move(claim)] { claim->Retain(kNone); });
 }
 
 }  // namespace godwit::records

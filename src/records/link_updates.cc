@@ -65,18 +65,28 @@ Task<Status> LockService::ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUp
   if (update.is_delete_pending) message.set_is_delete_pending(*update.is_delete_pending);
   message.set_removal_target(std::move(update.removal_target));
   message.set_is_removed(update.is_removed);
+  Interruption* interruption = nullptr;
+  if (update.is_withdrawable) interruption = co_await GetInterruption();
+  message.set_is_withdrawable(interruption != nullptr);
   EncodeAll(update.names, *message.mutable_names());
 
   const bool is_name_ending = update.is_delete_pending.value_or(false) || update.names.size() > 1;
   Epoch epoch{};
+  const auto handle_result = [&](const wire::OperationResult& result) {
+    if (Status{result.status()} == Status::kCancelled) return;
+    epoch = router_.GetEpoch();
+    if (is_only_open != nullptr) *is_only_open = result.is_only_open();
+    if (is_name_ending) StartHandleBreak(handle, result);
+    links_.StartPropagation(handle, result);
+  };
   const Status status =
-      co_await router_.Execute(key, std::move(operation), [&](const wire::OperationResult& result) {
-        epoch = router_.GetEpoch();
-        if (is_only_open != nullptr) *is_only_open = result.is_only_open();
-        if (is_name_ending) StartHandleBreak(handle, result);
-        links_.StartPropagation(handle, result);
-      });
-  const bool is_propagated = co_await links_.WaitUntilPropagated(handle, epoch);
+      co_await router_.ExecuteInterruptibly(key, std::move(operation), handle_result)
+          .WithInterruption(interruption);
+  if (status == Status::kWithdrawn) {
+    verifier_.RemovePendingRequest(request_id);
+    co_return status;
+  }
+  const bool is_propagated = co_await links_.WaitUntilPropagated(handle.open.id, epoch);
   if (!is_propagated && FindLinkState(handle) != nullptr) {
     std::ignore = co_await ExecuteLinkUpdate(handle, {}, /*needs_backup=*/false);
   }

@@ -1,5 +1,6 @@
 #include "records/lock_service.h"
 
+#include "effects/interruption.h"
 #include "records/leases/lease_breaker.h"
 #include "records/origin/claim_table.h"
 #include "records/origin/delegate.h"
@@ -26,20 +27,25 @@ struct ProbeResult {
 };
 
 Task<ProbeResult> ExecuteProbe(Router& router, RefusalVerifier& verifier, RecordKey key,
-                               OpenRequest request, bool verifies_blocker) {
+                               OpenRequest request, locking::EntryId request_id,
+                               bool verifies_blocker) {
   wire::Operation operation;
   EncodeOpen(request, *operation.mutable_probe());
-  ProbeResult probe;
-  Epoch epoch{};
-  do {
-    probe.status =
-        co_await router.Execute(key, operation, [&](const wire::OperationResult& result) {
-          probe.blocker = DecodeBlocker(result);
-          epoch = router.GetEpoch();
-        });
-  } while (!co_await verifier.VerifyRefusal(key, verifies_blocker ? probe.blocker : std::nullopt,
-                                            epoch));
-  co_return probe;
+  operation.mutable_probe()->set_request_id(ToInteger(request_id));
+  while (true) {
+    ProbeResult probe;
+    Epoch epoch{};
+    probe.status = co_await router.ExecuteInterruptibly(key, operation,
+                                                        [&](const wire::OperationResult& result) {
+                                                          probe.blocker = DecodeBlocker(result);
+                                                          epoch = router.GetEpoch();
+                                                        });
+    if (probe.status == Status::kWithdrawn) co_return probe;
+    const auto is_verified = co_await AwaitInterruptibly(
+        verifier.VerifyRefusal(key, verifies_blocker ? probe.blocker : std::nullopt, epoch));
+    if (!is_verified) co_return ProbeResult{is_verified.error()};
+    if (*is_verified) co_return probe;
+  }
 }
 
 std::optional<locking::RangeEntry> FindLock(const HandleClaim& handle, locking::ByteRange range,
@@ -84,10 +90,8 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
   bool has_link_state = false;
   std::vector<NodeId> placeholder_nodes;
   verifier_.AddPendingRequest(handle.open.id, 1);
-  handle.is_open_withdrawable = request.lease.wait != nullptr;
-  std::ignore =
-      co_await router_.Execute(key, std::move(operation), [&](const wire::OperationResult& result) {
-        handle.is_open_withdrawable = false;
+  const Status execution_status = co_await router_.ExecuteInterruptibly(
+      key, std::move(operation), [&](const wire::OperationResult& result) {
         verifier_.RemovePendingRequest(handle.open.id);
         epoch = router_.GetEpoch();
         has_link_state = result.has_link_state();
@@ -107,34 +111,67 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
   if (refusal) {
     leases_.RemoveHandle(handle);
     claims_.RemoveHandle(handle);
+    if (execution_status == Status::kWithdrawn) co_return Fail(execution_status);
     const Status status = BreakConflictingLeases(key, request, *refusal);
     const std::optional<locking::EntryId> blocker = DecodeBlocker(*refusal);
     const bool is_final = blocker || status == Status::kDeletePending;
-    if (is_final && status == Status{refusal->status()} &&
-        !co_await verifier_.VerifyRefusal(key, blocker, epoch)) {
-      co_return co_await Open(key, request);
-    }
-    co_return Fail(status);
+    if (!is_final || status != Status{refusal->status()}) co_return Fail(status);
+    const auto is_verified =
+        co_await AwaitInterruptibly(verifier_.VerifyRefusal(key, blocker, epoch));
+    if (is_verified == false) co_return co_await Open(key, request);
+    co_return Fail(is_verified ? status : is_verified.error());
   }
-  if (has_link_state && !co_await links_.WaitUntilPropagated(handle, epoch)) {
-    std::ignore = co_await UpdateLink(handle, {});
-  }
-  if (!handle.file->links.empty()) co_await CompleteBackups(key);
-  if (!placeholder_nodes.empty() || leases_.HasPlaceholder(key))
-    co_await BreakPlaceholders(key, request, std::move(placeholder_nodes));
-  co_return grant;
+  const std::optional<Epoch> link_epoch = has_link_state ? std::optional(epoch) : std::nullopt;
+  const Status status =
+      co_await CompleteOpen(handle, request, link_epoch, std::move(placeholder_nodes));
+  if (status == Status::kSuccess) co_return grant;
+  co_await AbandonOpen(handle);
+  co_return Fail(status);
 }
 
+Task<Status> LockService::CompleteOpen(HandleClaim& handle, OpenRequest request,
+                                       std::optional<Epoch> link_epoch,
+                                       std::vector<NodeId> placeholder_nodes) {
+  const RecordKey key = handle.file->key;
+  if (link_epoch) {
+    const auto is_propagated =
+        co_await AwaitInterruptibly(links_.WaitUntilPropagated(handle.open.id, *link_epoch));
+    if (!is_propagated) co_return is_propagated.error();
+    if (!*is_propagated) {
+      locking::LinkUpdate update{.is_withdrawable = true};
+      const Status status = co_await UpdateLink(handle, std::move(update));
+      if (status == Status::kWithdrawn) co_return status;
+    }
+  }
+  if (!handle.file->links.empty()) co_await CompleteBackups(key);
+  if (placeholder_nodes.empty() && !leases_.HasPlaceholder(key)) co_return Status::kSuccess;
+  const auto broken =
+      co_await AwaitInterruptibly(BreakPlaceholders(key, request, std::move(placeholder_nodes)));
+  co_return broken ? Status::kSuccess : broken.error();
+}
+
+Task<> LockService::AbandonOpen(HandleClaim& handle) {
+  links_.AbandonPropagation(handle.open.id);
+  leases_.RemoveHandle(handle);
+  // The close can wait for a silent node, and the share mode would refuse the repeated open.
+  co_await ReduceAccess(handle, Access::kNone);
+  orphan_tasks_->Spawn(CloseOrphanedHandle(handle));
+}
+
+bool LockService::HasAbsentNode() const { return router_.HasAbsentNode(); }
+
+bool LockService::HasEvictedNode() const { return router_.HasEvictedNode(); }
+
 Task<Status> LockService::ProbeOpen(RecordKey key, OpenRequest request) {
-  const ProbeResult probe =
-      co_await ExecuteProbe(router_, verifier_, key, request, /*verifies_blocker=*/true);
+  const ProbeResult probe = co_await ExecuteProbe(
+      router_, verifier_, key, request, claims_.AllocateIds(1), /*verifies_blocker=*/true);
   co_return probe.status;
 }
 
 Task<std::optional<locking::EntryId>> LockService::FindConflictingOpen(RecordKey key,
                                                                        OpenRequest request) {
-  const auto [status, blocker] =
-      co_await ExecuteProbe(router_, verifier_, key, request, /*verifies_blocker=*/false);
+  const auto [status, blocker] = co_await ExecuteProbe(
+      router_, verifier_, key, request, claims_.AllocateIds(1), /*verifies_blocker=*/false);
   co_return status == Status::kDeletePending ? std::nullopt : blocker;
 }
 
@@ -194,7 +231,7 @@ Task<Status> LockService::CompleteClose(HandleClaim& handle,
   bool is_removed = false;
   if (handle.open.state == OpenState::kUnlinking) {
     const locking::LinkState link = *FindLinkState(handle);
-    status = co_await unlink(link);
+    status = co_await unlink(link).WithInterruption(nullptr);
     if (status == Status::kRetry) {
       orphan_tasks_->Spawn(RepeatUnlink(handle));
       co_return Status::kUnexpectedIoError;
@@ -258,13 +295,14 @@ Task<ScopedLock> LockService::LockName(RecordKey key, locking::RangeMode mode,
   HandleClaim& handle = claims_.AddHandle(key);
   LockWait wait(/*timeout=*/std::nullopt, /*on_queued=*/nullptr);
   const locking::RangeLock lock{range, mode};
-  std::ignore = co_await ranges_.Acquire(handle, {&lock, 1}, &wait);
+  std::ignore = co_await ranges_.Acquire(handle, {&lock, 1}, &wait).WithInterruption(nullptr);
   co_return ReleaseOnExit(handle);
 }
 
-Task<Result<ScopedLock>> LockService::TryLockName(RecordKey key) {
+Task<Result<ScopedLock>> LockService::TryLockName(RecordKey key, locking::ByteRange range) {
+  const locking::RangeLock requested{range, kNameLock.mode};
   HandleClaim& handle = claims_.AddHandle(key);
-  const auto grant = co_await ranges_.Acquire(handle, {&kNameLock, 1}, nullptr);
+  const auto grant = co_await ranges_.Acquire(handle, {&requested, 1}, nullptr);
   ScopedLock lock = ReleaseOnExit(handle);
   if (!grant) co_return Fail(grant.error());
   co_return lock;

@@ -32,6 +32,8 @@ namespace godwit::records {
 // One granted open and its locks. Owned by the LockService; valid until Close completes.
 struct HandleClaim;
 
+enum class Epoch : std::uint64_t;
+
 class ClaimTable;
 class Delegate;
 class DeletionBackups;
@@ -91,6 +93,9 @@ class [[nodiscard]] ScopedLock {
 // Overlapping ones of one handle take effect in call order, unless their bucket moves: its releases
 // then take effect first. Operations wait while their bucket is being taken over. The service
 // does not check the lease: the caller does, before it answers a client.
+//
+// At an Interruption of its task, an open, a probe, a reservation, a lock request without a queue
+// position and a withdrawable link update fail with kWithdrawn.
 class LockService {
  public:
   LockService(Router& router, Delegate& delegate, ClaimTable& claims, RangeRequests& ranges,
@@ -147,7 +152,7 @@ class LockService {
   // Requires: a valid range and a reservation mode.
   Task<Result<ScopedLock>> ReserveRange(HandleClaim& handle, locking::RangeLock reservation);
   // Has a write's effect on leases, for a change that locks do not restrict.
-  Task<ScopedLock> ReserveSizeChange(HandleClaim& handle);
+  Task<Result<ScopedLock>> ReserveSizeChange(HandleClaim& handle);
   // See FileLease::HasOutdatedWrites. A client caches changes of the size too.
   static bool HasOutdatedWrites(const HandleClaim& handle);
 
@@ -158,6 +163,11 @@ class LockService {
   // `is_closing` ends the handle's own lease first.
   Task<Status> BreakHandleLeases(HandleClaim& handle, bool is_closing = false);
   static SessionId GetSession(const HandleClaim& handle);
+  // Returns true while a wait can last until a fence, which can fail for any time.
+  bool HasEvictedNode() const;
+  bool HasAbsentNode() const;  // Also true before the eviction.
+  // For Interruption::abandoned_tasks. Requires: SetOrphanRemover was called.
+  TaskScope& GetBackgroundTasks() { return *orphan_tasks_; }
   LeaseTable& GetLeases() { return leases_; }
   LeaseAdopter& GetLeaseAdopter() { return adopter_; }
   LeaseBreaker& GetLeaseBreaker() { return breaker_; }
@@ -167,7 +177,7 @@ class LockService {
   Task<ScopedLock> LockName(RecordKey key, locking::RangeMode mode = locking::RangeMode::kExclusive,
                             locking::ByteRange range = kNameLock.range);
   // Locks exclusively, or fails instead of waiting.
-  Task<Result<ScopedLock>> TryLockName(RecordKey key);
+  Task<Result<ScopedLock>> TryLockName(RecordKey key, locking::ByteRange range = kNameLock.range);
 
   // Completes when every node that has the file open knows the update, and two nodes know a
   // deletion. Fails with kDeletePending if it adds a name to a delete-pending link, with kRetry
@@ -231,6 +241,11 @@ class LockService {
  private:
   Task<Status> ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUpdate update, bool needs_backup,
                                  bool* is_only_open = nullptr);
+  // The steps of Open after the grant. `link_epoch` is that of the grant, if it had a link state.
+  Task<Status> CompleteOpen(HandleClaim& handle, OpenRequest request,
+                            std::optional<Epoch> link_epoch, std::vector<NodeId> placeholder_nodes);
+  // Closes a granted open whose request is withdrawn.
+  Task<> AbandonOpen(HandleClaim& handle);
   // The steps of Close for an entry that the record has retained.
   Task<Status> CompleteClose(HandleClaim& handle,
                              Function<Task<Status>(const locking::LinkState&)> unlink);
@@ -252,14 +267,15 @@ class LockService {
   // Follows a grant. Discards the placeholders, here and on `nodes`, that conflict with its mode.
   Task<> BreakPlaceholders(RecordKey key, OpenRequest request, std::vector<NodeId> nodes);
   // Completes when every other lease of the file has been sent the break of its read caching.
-  Task<> BreakReadCaching(RecordKey key, Revocation revocation);
+  Task<Result<void>> BreakReadCaching(RecordKey key, Revocation revocation);
   // Does not wait, because a rename holds its name locks. It reaches the leases that were granted
   // since BreakHandleLeases.
   void StartHandleBreak(const HandleClaim& handle, const proto::records::OperationResult& result);
   // For a handle that leaves this node, whose leases it has so far restricted locally.
   void ExcludeCachingAfterMove(const HandleClaim& handle);
   Task<Result<ScopedLock>> ReserveWrite(HandleClaim& handle, locking::RangeLock reservation);
-  Task<ScopedLock> BeginChange(HandleClaim& handle, ScopedLock reservation);
+  Task<ScopedLock> ClaimResize(RecordKey key);
+  Task<Result<ScopedLock>> BeginChange(HandleClaim& handle, ScopedLock reservation);
 
   Router& router_;
   Delegate& delegate_;

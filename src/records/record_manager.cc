@@ -141,19 +141,6 @@ void RecordManager::AdoptDeletion(const PendingDeletion& deletion) {
   record.table.ImportContents({.opens = {handle.open}, .links = {deletion.link}});
 }
 
-void RecordManager::WithdrawRequests(const std::set<SessionId>& sessions) {
-  std::vector<std::pair<RecordKey, locking::EntryId>> requests =
-      ranges_.ListUnqueuedRequests(sessions);
-  claims_.VisitFiles([&](const RecordKey& key, const FileClaims& file) {
-    for (const HandleClaim& handle : file.handles) {
-      if (handle.is_open_withdrawable && sessions.contains(handle.session)) {
-        requests.emplace_back(key, handle.open.id);
-      }
-    }
-  });
-  for (const auto& [key, id] : requests) router_.Withdraw(key, id);
-}
-
 void RecordManager::SendMessage(NodeId recipient, wire::RecordMessage message) {
   message.set_generation(ToInteger(buckets_.GetGeneration()));
   message.set_epoch(ToInteger(buckets_.GetEpoch()));

@@ -48,10 +48,6 @@ class RecordManager {
   // and has reported its own claims on the bucket.
   void AdoptDeletion(const PendingDeletion& deletion);
 
-  // Ends those of the sessions' requests that their masters have suspended: an open with
-  // kCancelled, and a lock or a reservation with kRetry. Takes time for each handle of this node.
-  void WithdrawRequests(const std::set<SessionId>& sessions);
-
   const BucketMap& GetBuckets() const { return buckets_; }
   BoundTable& GetBounds() { return bounds_; }
   const ClaimTable& GetClaims() const { return claims_; }

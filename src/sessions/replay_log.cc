@@ -14,7 +14,7 @@ constexpr std::size_t kMaxIdleCapacity = 4096;
 }  // namespace
 
 bool ReplayLog::RegisterRequest(std::uint64_t request_id) {
-  if (request_id <= last_request_id_) return false;
+  if (request_id <= last_request_id_) return withdrawn_request_ids_.erase(request_id) > 0;
   last_request_id_ = request_id;
   return true;
 }
@@ -48,6 +48,7 @@ std::vector<std::string_view> ReplayLog::GetResponses() const {
 
 void ReplayLog::ExportState(proto::handover::ReplayLog& state) const {
   state.set_last_request_id(last_request_id_);
+  for (const std::uint64_t id : withdrawn_request_ids_) state.add_withdrawn_request_ids(id);
   state.set_discarded_count(discarded_count_);
   state.set_last_evicted_sequence_number(last_evicted_sequence_number_);
   for (const std::string_view response : GetResponses()) state.add_responses()->assign(response);
@@ -55,6 +56,8 @@ void ReplayLog::ExportState(proto::handover::ReplayLog& state) const {
 
 void ReplayLog::ImportState(const proto::handover::ReplayLog& state) {
   last_request_id_ = state.last_request_id();
+  withdrawn_request_ids_ = {state.withdrawn_request_ids().begin(),
+                            state.withdrawn_request_ids().end()};
   response_count_ = discarded_count_ = state.discarded_count();
   last_evicted_sequence_number_ = state.last_evicted_sequence_number();
   for (const std::string& response : state.responses()) RetainResponse(response);

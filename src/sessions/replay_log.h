@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -20,7 +21,8 @@ class ReplayLog {
   // Beyond `max_byte_count`, the oldest responses are discarded without acknowledgement.
   explicit ReplayLog(std::size_t max_byte_count) : max_byte_count_(max_byte_count) {}
 
-  // Returns false if `request_id` is not above every earlier one.
+  // Returns false if `request_id` is not above every earlier one, unless it is the first repetition
+  // of a request that a move has withdrawn.
   [[nodiscard]] bool RegisterRequest(std::uint64_t request_id);
 
   // Returns the number of the response that RetainResponse receives next.
@@ -51,6 +53,7 @@ class ReplayLog {
 
   std::size_t max_byte_count_;
   std::uint64_t last_request_id_ = 0;
+  std::set<std::uint64_t> withdrawn_request_ids_;
   std::uint64_t response_count_ = 0;
   std::uint64_t discarded_count_ = 0;
   std::uint64_t last_evicted_sequence_number_ = 0;

@@ -201,17 +201,28 @@ Task<Result<files::TreePointer>> Session::FindTree(TreeId tree_id) {
   co_return authorized->tree;
 }
 
-Task<Status> Session::Close(HandleId handle_id) {
+Task<Status> Session::Close(HandleId handle_id, bool is_withdrawable) {
   while (is_quiesced_) co_await state_change_.Wait();  // An administrator can call at any time.
   if (!handles_.contains(handle_id)) co_return Status::kFileClosed;
   if (const DurableHandlePointer durable = handles_.at(handle_id).durable)
     GetDurableTable().Remove(*durable);
-  ShareStatistics::Operation operation = StartOperation(handles_.at(handle_id).tree_id);
+  const TreeId tree_id = handles_.at(handle_id).tree_id;
+  const std::uint32_t lock_count = handles_.at(handle_id).lock_count;
+  ShareStatistics::Operation operation = StartOperation(tree_id);
   files::Handle& handle = RemoveHandle(handle_id);
   const OperationTracker::Scope close(closes_);
   std::optional<OperationTracker::Scope> deletion;
   if (DeletesAtClose(context_, handle)) deletion.emplace(handle_changes_);
-  const Status status = co_await context_.files.Close(handle);
+  const InterruptionCondition is_moving = [this] { return withdrawals_ != Withdrawals::kNone; };
+  Interruption interruption = MakeInterruption(is_moving);
+  Status status = co_await context_.files.Close(handle, is_withdrawable ? &interruption : nullptr);
+  if (IsWithdrawn(status) && trees_.contains(tree_id)) {
+    AddHandle(handle_id, handle, tree_id, context_.files.GetHandleInfo(handle).path.size());
+    AdjustLockCount(handle_id, lock_count);
+    co_return status;
+  }
+  // Otherwise the tree's disconnection has relied on this close.
+  if (IsWithdrawn(status)) status = co_await context_.files.Close(handle);
   operation.Complete();
   if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
   co_return status;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -17,6 +18,7 @@
 
 #include "base/check.h"
 #include "effects/environment.h"
+#include "effects/interruption.h"
 #include "effects/operation_tracker.h"
 #include "effects/wait_queue.h"
 #include "files/file_service.h"
@@ -48,6 +50,9 @@ enum class CloseMode : std::uint8_t { kDurable, kUnconfirmed };
 
 // What the end of a session does with its durable handles.
 enum class DurableHandles : std::uint8_t { kKeep, kClose };
+
+// The requests that a move withdraws. A blocking lock request loses its order of arrival by that.
+enum class Withdrawals : std::uint8_t { kNone, kExceptBlockingLocks, kAll };
 
 // What the sessions of one node share.
 struct Context {
@@ -103,6 +108,10 @@ struct WaitOptions {
 // client without suspending again. The caller holds a SessionPointer meanwhile. An unknown tree
 // gives kNetworkNameDeleted and an unknown handle kFileClosed. A share's access lists are checked
 // for each use of a tree; as in Windows, a handle keeps the access that it was opened with.
+//
+// While an evicted node is not fenced, a request that waits before its first effect is withdrawn if
+// its tree or handle is closed by force or by a disconnection. It then fails with one of those two
+// statuses. After SetWithdrawals, it fails with kWithdrawn.
 class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsafe_counter> {
  public:
   // Spans each request of a transferable session, until its response is sent and retained.
@@ -168,7 +177,13 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   // Ends each wait for a lease break, so that the session can move. A request whose effect follows
   // its wait fails with kRetry.
   void InterruptBreakWaits();
-  Task<Status> Close(HandleId handle_id);
+  // For a move. Requires: the session is quiesced, unless `withdrawals` is kNone.
+  void SetWithdrawals(Withdrawals withdrawals) { withdrawals_ = withdrawals; }
+  // For a request that has failed with kWithdrawn, which gets no response. If the session moves,
+  // the destination executes the client's repetition. Otherwise the caller repeats the request.
+  Task<> WaitForRepetition(RequestId request_id);
+  // With `is_withdrawable` it can fail with kWithdrawn, and the handle then remains open.
+  Task<Status> Close(HandleId handle_id, bool is_withdrawable = false);
   // For an administrator. It also ends the client's caching.
   Task<Status> ForceClose(HandleId handle_id);
   // Returns the first failure of such a close, which the client has not received. A save in
@@ -226,7 +241,9 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
     if (entry == handles_.end()) co_return MakeFailure<Value>(Status::kFileClosed);
     std::optional<OperationTracker::Scope> change;
     const auto start_call = [&] {
-      Task<Value> call = (context_.files.*method)(*entry->second.handle, arguments...);
+      Task<Value> call =
+          RunWithdrawable((context_.files.*method)(*entry->second.handle, arguments...),
+                          entry->second.tree_id, handle_id);
       if constexpr (kIsChange<Value>) {
         change.emplace(handle_changes_);
         if (entry->second.durable) return RunDurableChange(entry->second.durable, std::move(call));
@@ -235,6 +252,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
     };
     ShareStatistics::Operation operation = StartOperation(entry->second.tree_id);
     Value result = co_await start_call();
+    if (IsWithdrawn(result)) co_return result;
     operation.Complete();
     if constexpr (std::is_same_v<decltype(method), decltype(&files::FileService::Read)>) {
       if (method == &files::FileService::Read)
@@ -258,7 +276,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
     std::optional<OperationTracker::Scope> change;
     if constexpr (kIsChange<Value>) change.emplace(path_changes_);
     ShareStatistics::Operation operation = StartOperation(tree_id);
-    Value result = co_await (context_.files.*method)(**tree, arguments...);
+    Value result =
+        co_await RunWithdrawable((context_.files.*method)(**tree, arguments...), tree_id);
     operation.Complete();
     if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
     co_return result;
@@ -353,6 +372,32 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
     }
   }
 
+  static bool IsWithdrawn(Status status) { return status == Status::kWithdrawn; }
+  template <typename Value>
+  static bool IsWithdrawn(const Result<Value>& result) {
+    return !result && IsWithdrawn(result.error());
+  }
+
+  using InterruptionCondition = Function<bool() const>;
+  // `condition` must outlive the result.
+  Interruption MakeInterruption(const InterruptionCondition& condition);
+
+  template <typename Value>
+  Task<Value> RunWithdrawable(Task<Value> call, TreeId tree_id, HandleId handle_id = {},
+                              Withdrawals min_withdrawals = Withdrawals::kExceptBlockingLocks) {
+    const auto is_orphaned = [&] {
+      return !trees_.contains(tree_id) || forced_handle_ids_.contains(handle_id);
+    };
+    const InterruptionCondition condition = [&] {
+      return withdrawals_ >= min_withdrawals || is_orphaned();
+    };
+    Interruption interruption = MakeInterruption(condition);
+    Value result = co_await std::move(call).WithInterruption(&interruption);
+    if (!IsWithdrawn(result) || !is_orphaned()) co_return result;
+    co_return MakeFailure<Value>(handle_id == HandleId{} ? Status::kNetworkNameDeleted
+                                                         : Status::kFileClosed);
+  }
+
   audit::Event MakeEvent(std::string_view type) const;
   audit::Event MakeEvent(std::string_view type, TreeId tree_id, std::string_view path) const;
   audit::Event MakeEvent(std::string_view type, HandleId handle_id) const;
@@ -435,6 +480,9 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   bool has_closing_connection_ = false;  // See ClientLink::HandleDrained.
   std::size_t request_count_ = 0;
   std::uint32_t admin_request_count_ = 0;
+  Withdrawals withdrawals_ = Withdrawals::kNone;
+  std::multiset<RequestId> withdrawn_request_ids_;
+  std::multiset<HandleId> forced_handle_ids_;  // Of the forced closes in progress.
   ReplayLog replay_log_;
   // It belongs to the session, so that a client cannot exceed its limits by reconnecting.
   RequestWindow request_window_;

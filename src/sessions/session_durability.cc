@@ -193,7 +193,9 @@ Task<Status> Session::ForceClose(HandleId handle_id) {
     ++request_count_;
     move_delay.Start(kMaxMoveDelay, [this] { --request_count_; });
   }
+  const auto forced_id = forced_handle_ids_.insert(handle_id);
   const Status status = co_await Close(handle_id);
+  forced_handle_ids_.erase(forced_id);
   if (move_delay.IsPending()) --request_count_;
   if (is_modified) --forced_save_count_;
   if (forced_close_status_ == Status::kSuccess && status != Status::kFileClosed)

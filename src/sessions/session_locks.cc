@@ -56,8 +56,12 @@ Task<Result<Version>> Session::Lock(HandleId handle_id,
   AdjustLockCount(handle_id, std::ssize(elements));
   ShareStatistics::Operation operation = StartOperation(entry->second.tree_id);
   if (wait) operation.unlink();  // Its time depends on other clients.
-  const auto version =
-      co_await context_.files.ChangeLocks(*entry->second.handle, elements, wait ? &*wait : nullptr);
+  auto version = co_await RunWithdrawable(
+      context_.files.ChangeLocks(*entry->second.handle, elements, wait ? &*wait : nullptr),
+      entry->second.tree_id, handle_id,
+      wait ? Withdrawals::kAll : Withdrawals::kExceptBlockingLocks);
+  // Only the client can repeat it with the rest of its timeout.
+  if (wait && IsWithdrawn(version)) version = Fail(Status::kRetry);
   if (!wait) operation.Complete();
   if (!version) AdjustLockCount(handle_id, -std::ssize(elements));
   if (wait_options) {
@@ -109,10 +113,13 @@ Task<Result<Version>> Session::Unlock(HandleId handle_id,
     // A handle that outlives this session must not keep only some of the ranges: a repetition of
     // the request would fail at the first one.
     const bool is_disconnected = durable && durable->claim != nullptr && has_ended_;
-    const auto result =
-        co_await (is_disconnected ? context_.files.ChangeLocks(*durable->handle, {&element, 1})
-                                  : CallOnHandle(handle_id, &files::FileService::ChangeLocks,
-                                                 {&element, 1}, nullptr));
+    Result<Version> result;
+    do {  // For the same reason, only the first range can be withdrawn.
+      result =
+          co_await (is_disconnected ? context_.files.ChangeLocks(*durable->handle, {&element, 1})
+                                    : CallOnHandle(handle_id, &files::FileService::ChangeLocks,
+                                                   {&element, 1}, nullptr));
+    } while (IsWithdrawn(result) && &element != elements.data());
     if (!result) co_return result;
     AdjustLockCount(handle_id, -1);
     if (quota.Consume()) co_await quota.Yield();

@@ -34,7 +34,15 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
   Result<files::OpenResult> opened = Fail(Status::kInvalidParameter);
   if (!co_await WouldCreateFileForUsedKey(**tree, path, options)) {
     ShareStatistics::Operation operation = StartOperation(tree_id, options.break_wait);
-    opened = co_await context_.files.Open(**tree, path, options);
+    const auto is_cancelled = [&] {
+      return pending.break_wait->IsCancelled() || !trees_.contains(tree_id);
+    };
+    const InterruptionCondition condition = [&] {
+      return withdrawals_ != Withdrawals::kNone || is_cancelled();
+    };
+    Interruption interruption = MakeInterruption(condition);
+    opened = co_await context_.files.Open(**tree, path, options).WithInterruption(&interruption);
+    if (IsWithdrawn(opened) && is_cancelled()) opened = Fail(Status::kCancelled);
     operation.Complete();
   }
   if (opened && native_options.is_temporary) {
@@ -59,10 +67,7 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
   if (!opened) {
     if (opened.error() != Status::kCancelled) co_return Fail(opened.error());
     if (!is_connected) co_return Fail(Status::kNetworkNameDeleted);
-    // Otherwise a handover has withdrawn the open of a session that continues.
-    const bool is_cancelled = has_ended_ || pending.break_wait->IsCancelled();
-    co_return Fail(
-        pending.interruption.value_or(is_cancelled ? Status::kCancelled : Status::kRetry));
+    co_return Fail(pending.interruption.value_or(Status::kCancelled));
   }
   if (!is_connected) {
     context_.environment.counters.Increment("sessions.opens_after_disconnect");

@@ -130,7 +130,7 @@ void SessionTransfer::SetQuiesced(Session& session, bool is_quiesced) {
 }
 
 bool SessionTransfer::PrepareExport(Session& session) {
-  std::size_t waiting_request_count = 0;
+  std::size_t waiting_request_count = session.withdrawn_request_ids_.size();
   for (const auto& [request_id, waiter] : session.waiters_) {
     // A waiter without a queue position would be submitted again by the destination, behind the
     // requests that its data master has queued meanwhile.
@@ -201,6 +201,8 @@ std::vector<wire::Session> SessionTransfer::ExportSession(const Session& session
   state.set_home_node_id(ToInteger(session.home_node_));
   state.set_last_handle_id(session.last_handle_id_);
   session.replay_log_.ExportState(*state.mutable_replay_log());
+  for (const RequestId id : session.withdrawn_request_ids_)
+    state.mutable_replay_log()->add_withdrawn_request_ids(ToInteger(id));
   parts.push_back(std::move(state));
   for (wire::Session& part : parts) part.set_id(ToInteger(session.id_));
   return parts;

@@ -113,6 +113,9 @@ class LocalCluster:
         # kill() returns while other threads of the process may still answer requests.
         wait_until(lambda: is_process_stopped(self._paused_pids[node_id]))
 
+    def kill_paused_node(self, node_id):
+        os.kill(self._paused_pids[node_id], signal.SIGKILL)
+
     def resume_node(self, node_id):
         """Returns False if the paused process no longer exists because it was fenced."""
         try:

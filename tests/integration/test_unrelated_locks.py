@@ -1,9 +1,11 @@
 """Locks that a silent node, a takeover or a large queue must not affect."""
 
+import itertools
 import os
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from dataclasses import dataclass
 
 import godwit
 import pytest
@@ -32,7 +34,7 @@ def files(unfenceable_cluster, connect):
 
 @pytest.fixture
 def executor(unfenceable_cluster, files, exit_stack):
-    return exit_stack.enter_context(ThreadPoolExecutor(FILE_COUNT))
+    return exit_stack.enter_context(ThreadPoolExecutor(256))
 
 
 @pytest.fixture
@@ -149,32 +151,204 @@ def test_session_moves_although_its_open_waits_for_a_silent_node(
     handle.unlock(0, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a write that waits for a silent node keeps its session from moving")
-def test_session_moves_although_its_write_waits_for_a_silent_node(
-        unfenceable_cluster, files, executor, silence_node):
-    for _, _, silent in files:
-        silent.lock(0, 1)
-    pid = unfenceable_cluster.get_node_status(1)["pid"]
-    silence_node()
-    writes = [executor.submit(writer.write, 0, b"x") for _, writer, _ in files]
-    if not wait(writes, timeout=1).not_done:
-        raise RuntimeError("no write waited for the silent node")
+ACL_ENTRIES = [godwit.AclEntry("Everyone", godwit.Rights.FULL)]
+
+
+def delete_on_close(session, directory, _handle):
+    session.open("data", f"{directory}/shared", "d", "rwd", delete_on_close=True).close()
+
+
+# Each gets a session, its directory and its handle of "shared". Node 2 locks byte 0 of that file,
+# and has "held" open without sharing. The second element is the directory's content afterwards.
+WAITING_REQUESTS = {
+    "read": (lambda session, directory, handle: handle.read(0, 1), "held own shared"),
+    "write": (lambda session, directory, handle: handle.write(0, b"x"), "held own shared"),
+    "lock": (lambda session, directory, handle: handle.lock(0, 1, timeout=None), "held own shared"),
+    "create": (lambda session, directory, _: session.open(
+        "data", f"{directory}/removed", "w", "", "create"), "held own removed shared"),
+    "link": (lambda session, directory, _: session.link(
+        "data", f"{directory}/held", f"{directory}/new"), "held new own shared"),
+    "rename": (lambda session, directory, _: session.rename(
+        "data", f"{directory}/shared", f"{directory}/new"), "held new own"),
+    "replace": (lambda session, directory, _: session.rename(
+        "data", f"{directory}/own", f"{directory}/shared", True), "held shared"),
+    "delete": (lambda session, directory, _: session.delete("data", f"{directory}/shared"),
+               "held own"),
+    "delete_on_close": (delete_on_close, "held own"),
+    "file_acl": (lambda session, directory, _: session.set_acl(
+        "data", f"{directory}/held", ACL_ENTRIES), "held own shared"),
+    "directory_acl": (lambda session, directory, _: session.set_acl("data", directory, ACL_ENTRIES),
+                      "held own shared"),
+}
+
+
+@dataclass
+class WaitingRequest:
+    kind: str
+    directory: str
+    session: godwit.Session
+    own_handle: godwit.Handle  # It has a lock that no fault concerns.
+    shared_handle: godwit.Handle
+    outcome: Future | None = None
+
+
+@pytest.fixture
+def start_waiting_requests(unfenceable_cluster, connect, executor, silence_node):
+    """A function that silences node 2, and starts each kind of request in 6 sessions of node 1."""
+
+    def start(kinds):
+        silent = connect(unfenceable_cluster, 2)
+        requests = []
+        for kind, index in itertools.product(kinds, range(6)):
+            session, directory = connect(unfenceable_cluster, 1), f"{kind}{index}"
+            session.mkdir("data", directory)
+            open_file(session, f"{directory}/shared").close()
+            handles = [open_file(session, f"{directory}/{name}", share_mode="rwd")
+                       for name in ("own", "shared")]
+            handles[0].lock(0, 1)
+            requests.append(WaitingRequest(kind, directory, session, *handles))
+        for request in requests:
+            open_file(silent, f"{request.directory}/held", share_mode="")
+            open_file(silent, f"{request.directory}/shared", share_mode="rwd").lock(0, 1)
+            open_file(silent, f"{request.directory}/removed").close()
+            silent.delete("data", f"{request.directory}/removed")
+        silence_node()
+        for request in requests:
+            request.outcome = executor.submit(WAITING_REQUESTS[request.kind][0], request.session,
+                                              request.directory, request.shared_handle)
+        assert wait([request.outcome for request in requests], timeout=1).not_done
+        return requests
+
+    return start
+
+
+def confirm_death(cluster):
+    cluster.kill_paused_node(2)
+    cluster.run_cli("--node", 0, "node", "confirm-dead", 2)
+
+
+def stop_node_1(cluster):
+    with cluster.connect(0) as session:
+        pid = session.administer("cluster_status").nodes[1].pid
     os.kill(pid, signal.SIGTERM)
-    wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 8, "the move and the exit")
+    # A node that cannot move a session exits after 30 s.
+    wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 20, "the move and the exit")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the library repeats a request that the cluster cannot decide")
-def test_request_times_out_while_it_waits_for_a_bound(files, silence_node):
+@pytest.mark.parametrize("is_stopped", [True, False], ids=["stop", "drain"])
+def test_session_moves_although_its_request_waits_for_a_silent_node(
+        unfenceable_cluster, start_waiting_requests, is_stopped):
+    # A drain without force keeps a blocking lock request's order of arrival.
+    requests = start_waiting_requests(
+        [kind for kind in WAITING_REQUESTS if is_stopped or kind != "lock"])
+    if is_stopped:
+        stop_node_1(unfenceable_cluster)
+    else:
+        unfenceable_cluster.run_cli("--node", 0, "node", "drain", 1, timeout=30)
+        wait_until(lambda: all(each.session.node_id == 0 for each in requests), 20, "the moves")
+    confirm_death(unfenceable_cluster)
+    for request in requests:
+        try:
+            request.outcome.result(20)
+            assert request.shared_handle.read(0, 9) == (b"x" if request.kind == "write" else b"")
+        except godwit.LockConflict:  # From a master that knows the silent node's lock.
+            assert request.kind in ("read", "write")
+        request.own_handle.unlock(0, 1)
+        request.shared_handle.close()
+        names = sorted(request.session.listdir("data", request.directory))
+        assert names == WAITING_REQUESTS[request.kind][1].split(), request.directory
+
+
+def test_move_keeps_the_order_of_requests_behind_a_waiting_append(
+        unfenceable_cluster, connect, files, executor, silence_node):
+    session = connect(unfenceable_cluster, 1)
+    index = find_file_of_master(session, 2)
+    reader, _, silent = files[index]
+    handle = open_file(session, f"file{index}", "ra")
+    handle.lock(1000, 1, exclusive=False)
+    waiter = reader.lock_async(1000, 1)
+    assert waiter.wait_until_queued(10)
+    silent.lock(0, 1)
+    silence_node()
+    outcomes = []
+    for call in ((handle.write, 0, b"a"), (handle.write, 0, b"b"), (handle.unlock, 1000, 1),
+                 (handle.write, 0, b"c"), (handle.close,)):
+        outcomes.append(executor.submit(*call))
+        assert not wait(outcomes, timeout=0.3).done
+    stop_node_1(unfenceable_cluster)
+    assert not wait(outcomes, timeout=0.5).done and not waiter.done()
+    confirm_death(unfenceable_cluster)
+    for outcome in outcomes:
+        outcome.result(20)
+    assert reader.read(0, 9) == b"abc"
+
+
+def find_file_of_master(session, node_id):
+    for index in range(FILE_COUNT):
+        file = {"share": "data", "path": f"file{index}"}
+        record = session.administer("inspect", subject="RECORD", file=file).record
+        if record.location_master == node_id:
+            return index
+    raise RuntimeError(f"node_id={node_id} is the master of no file")
+
+
+def collect_statuses(requests):
+    wait_until(lambda: all(request.done() for request in requests), 10, "the lock outcomes")
+    statuses = set()
+    for request in requests:
+        try:
+            request.result()
+            statuses.add("SUCCESS")
+        except godwit.LockNotGranted as error:
+            statuses.add(error.status.name)
+    return statuses
+
+
+@pytest.mark.parametrize("is_held", [True, False])
+def test_request_times_out_while_it_waits_for_a_bound(files, silence_node, is_held):
     for _, _, silent in files:
         silent.lock(0, 1)
+        if not is_held:
+            silent.unlock(0, 1)
     silence_node()
     waiters = [other.lock_async(0, 1, timeout=0.1) for _, other, _ in files]
-    wait_until(lambda: all(waiter.done() for waiter in waiters), 3, "the timeouts")
-    for waiter in waiters:
-        with pytest.raises(godwit.LockNotGranted):
-            waiter.result()
+    assert collect_statuses(waiters) == {
+        "FILE_NOT_AVAILABLE", "LOCK_NOT_GRANTED" if is_held else "SUCCESS"}
+
+
+@pytest.mark.parametrize("is_queued", [False, True])
+def test_close_ends_a_request_that_waits_for_a_bound(files, executor, silence_node, is_queued):
+    for _, closing, silent in files:
+        silent.lock(0, 1)
+        closing.lock(1000, 1)
+    if not is_queued:
+        silence_node()
+    waiters = [closing.lock_async(0, 2) for _, closing, _ in files]
+    if is_queued:
+        assert all(waiter.wait_until_queued(10) for waiter in waiters)
+        silence_node()
+    assert count_unfinished_calls(executor, [(file[1].close,) for file in files]) == 0
+    successors = [other.lock_async(1, 1000, timeout=0) for other, _, _ in files]
+    assert collect_statuses(successors) == {"SUCCESS"}
+
+
+@pytest.mark.parametrize("is_queued", [False, True])
+def test_waiters_for_a_bound_delay_no_other_range_and_no_downgrade(files, silence_node, is_queued):
+    for holder, _, silent in files:
+        silent.lock(0, 1000, exclusive=False)
+        holder.lock(1000, 1)
+    if not is_queued:
+        silence_node()
+    ranges = [(999, 2), *((offset, 1) for offset in range(0, 200, 20))]
+    waiters = [other.lock_async(*each) for _, other, _ in files for each in ranges]
+    if is_queued:
+        assert all(waiter.wait_until_queued(10) for waiter in waiters)
+        silence_node()
+    # These are answered after the requests above have reached their masters.
+    assert collect_statuses([other.lock_async(5000, 1) for _, other, _ in files]) == {"SUCCESS"}
+    requests = [holder.lock_async(offset, 1, exclusive=False, timeout=0)
+                for holder, _, _ in files for offset in (30, 1000)]
+    assert collect_statuses(requests) == {"SUCCESS"}
 
 
 @pytest.mark.parametrize("is_queued", [False, True])
@@ -199,18 +373,13 @@ def test_cancel_ends_a_request_that_waits_for_a_bound(
         successor.result(10)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the library repeats a request that the cluster cannot decide")
 def test_queued_waiter_times_out_after_its_master_has_become_silent(files, silence_node):
     for _, _, silent in files:
         silent.lock(0, 1)
     waiters = [other.lock_async(0, 1, timeout=3) for _, other, _ in files]
     assert all(waiter.wait_until_queued(10) for waiter in waiters)
     silence_node()
-    wait_until(lambda: all(waiter.done() for waiter in waiters), 10, "the timeouts")
-    for waiter in waiters:
-        with pytest.raises(godwit.LockNotGranted):
-            waiter.result()
+    assert "SUCCESS" not in collect_statuses(waiters)
 
 
 def test_handed_off_lock_keeps_its_order_among_waiters_in_a_takeover(start_cluster, connect):
@@ -252,8 +421,6 @@ def test_locks_that_pass_many_waiters_do_not_block_their_node(start_cluster, con
         bystander.unlock(0, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a session's end waits for its open that waits for a silent node")
 def test_logoff_releases_locks_although_an_open_waits_for_a_silent_node(
         unfenceable_cluster, connect, executor, silence_node):
     open_file(connect(unfenceable_cluster, 2), "held", share_mode="")
@@ -261,13 +428,30 @@ def test_logoff_releases_locks_although_an_open_waits_for_a_silent_node(
     handle, other = open_file(session, "unrelated"), open_file(observer, "unrelated")
     handle.lock(0, 1)
     silence_node()
-    wait([executor.submit(open_file, session, "held")], timeout=1)
+    assert not wait([executor.submit(open_file, session, "held")], timeout=1).done
     executor.submit(session.close)
-    wait_until(other.lock_async(0, 1).done, 3, "the grant")
+    assert collect_statuses([other.lock_async(0, 1)]) == {"SUCCESS"}
 
 
-@pytest.mark.xfail(raises=AssertionError,  # It depends on which nodes are the files' masters.
-                   reason="the waiters that a takeover holds keep the scope of a cancelled one")
+def test_logoff_withdraws_a_waiting_change_without_effect(
+        unfenceable_cluster, connect, executor, start_waiting_requests):
+    observer = connect(unfenceable_cluster, 0)
+    # A close has released its handle, so its deletion is carried out.
+    requests = start_waiting_requests(
+        [kind for kind in WAITING_REQUESTS if kind != "delete_on_close"])
+    requests = [request for request in requests if not request.outcome.done()]
+    assert count_unfinished_calls(executor, [(each.session.close,) for each in requests]) == 0
+    confirm_death(unfenceable_cluster)
+    for request in requests:
+        if request.outcome.exception(10) is None:  # It was only slow.
+            continue
+        with open_file(observer, f"{request.directory}/shared") as handle:
+            handle.lock(0, 1, timeout=20)
+            assert handle.read(0, 9) == b""
+        names = sorted(observer.listdir("data", request.directory))
+        assert names == ["held", "own", "shared"], request.directory
+
+
 def test_cancelled_waiter_does_not_block_a_free_range(files, silence_node):
     for _, _, silent in files:
         silent.lock(0, 1)
@@ -280,7 +464,7 @@ def test_cancelled_waiter_does_not_block_a_free_range(files, silence_node):
     silence_node()
     for waiter in waiters:
         waiter.cancel()
-    wait_until(lambda: all(successor.done() for successor in successors), 3, "the grants")
+    assert collect_statuses(successors) == {"SUCCESS"}
 
 
 def test_acl_change_delays_no_creation_beside_a_silent_node(

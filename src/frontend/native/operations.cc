@@ -209,12 +209,19 @@ Task<Status> SetInfo(Session& session, const proto::SetInfoRequest& request) {
   if (request.has_size()) {
     status = co_await session.CallOnHandle(handle_id, &FileService::SetSize, request.size());
   }
+  // A step that follows an effect is repeated by itself, instead of the whole request.
+  bool has_effect = request.has_size();
   if (status == Status::kSuccess &&
       (update.access_time || update.modification_time || update.is_read_only.has_value())) {
-    status = co_await session.CallOnHandle(handle_id, &FileService::SetAttributes, update);
+    do {
+      status = co_await session.CallOnHandle(handle_id, &FileService::SetAttributes, update);
+    } while (status == Status::kWithdrawn && has_effect);
+    has_effect = true;
   }
   if (status == Status::kSuccess && request.has_is_delete_pending()) {
-    status = co_await session.SetDeletePending(handle_id, request.is_delete_pending());
+    do {
+      status = co_await session.SetDeletePending(handle_id, request.is_delete_pending());
+    } while (status == Status::kWithdrawn && has_effect);
   }
   co_return status;
 }
@@ -272,15 +279,13 @@ Task<Status> AdministerCluster(Session& session, Exchange& exchange) {
   co_return Status::kSuccess;
 }
 
-}  // namespace
-
-Task<Status> ExecuteRequest(Session& session, Exchange& exchange) {
+Task<Status> ExecuteAttempt(Session& session, Exchange& exchange) {
   const proto::Request& request = exchange.GetRequest();
   switch (request.body_case()) {
     case proto::Request::kOpen:
       return OpenFile(session, exchange);
     case proto::Request::kClose:
-      return session.Close(HandleId{request.close().handle_id()});
+      return session.Close(HandleId{request.close().handle_id()}, /*is_withdrawable=*/true);
     case proto::Request::kRead:
       return ReadFile(session, exchange);
     case proto::Request::kWrite:
@@ -332,6 +337,16 @@ Task<Status> ExecuteRequest(Session& session, Exchange& exchange) {
       return ReturnStatus(Status::kInvalidParameter);
     default:
       return ReturnStatus(Status::kNotSupported);
+  }
+}
+
+}  // namespace
+
+Task<Status> ExecuteRequest(Session& session, Exchange& exchange) {
+  while (true) {
+    const Status status = co_await ExecuteAttempt(session, exchange);
+    if (status != Status::kWithdrawn) co_return status;
+    co_await session.WaitForRepetition(RequestId{exchange.GetRequest().id()});
   }
 }
 

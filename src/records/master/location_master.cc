@@ -9,12 +9,6 @@
 namespace godwit::records {
 namespace {
 
-wire::OperationResult MakeCancelledResult() {
-  wire::OperationResult result;
-  result.set_status(ToInteger(Status::kCancelled));
-  return result;
-}
-
 // The node of a conflicting open knows each acknowledged rename and deletion of its link, so a
 // bound hides no state that would give another status.
 bool IsRefusedByRecord(Record& record, const wire::Operation& operation) {
@@ -89,6 +83,9 @@ void LocationMaster::HandleMessage(NodeId sender, const wire::RecordMessage& mes
   visit_current_items(message.requests(), [&](const RecordKey& key, const auto& item) {
     HandleRequest(sender, key, item);
   });
+  visit_current_items(message.withdrawals(), [&](const RecordKey& key, const auto& item) {
+    WithdrawRequest(key, locking::EntryId{item.request_id()});
+  });
 }
 
 void LocationMaster::ResumeWork(const RecordKey& key) {
@@ -151,15 +148,23 @@ Record* LocationMaster::PrepareRecord(const RecordKey& key, bool has_waiter) {
 bool LocationMaster::MustSuspend(const RecordKey& key, Record& record, NodeId origin,
                                  const wire::Operation& operation) {
   const auto entry = suspended_.find(key);
+  // The close of a handle releases its undecided requests too. They are withdrawn later, because
+  // the reply that announces their suspension can be under construction.
+  if (const locking::EntryId id{operation.release().id()};
+      entry != suspended_.end() && entry->second.HasRequest(id)) {
+    environment_.scheduler.Post([this, key, id] { WithdrawRequest(key, id); });
+  }
   const bool has_predecessor =
-      entry != suspended_.end() && entry->second.HasPredecessor(operation, HasBound(key));
+      entry != suspended_.end() &&
+      entry->second.HasPredecessor(operation, record.table.GetRanges(), CanWaitForDeath(key));
   return MustWait(key, record, origin, operation) || has_predecessor;
 }
 
 bool LocationMaster::MustWait(const RecordKey& key, Record& record, NodeId origin,
                               const wire::Operation& operation) {
-  const bool is_bounded =
-      FindConflictingBound(key, record, operation) || FollowsHeldWaiter(key, operation);
+  const bool is_bounded = FindConflictingBound(key, record, operation) ||
+                          FollowsHeldWaiter(key, record, operation) ||
+                          (operation.update_link().is_withdrawable() && HasAbsentOpener(record));
   // Whatever the bound's node holds, this request is refused.
   if (is_bounded && IsRefusedByRecord(record, operation)) return false;
   const bool has_recall = delegator_.RecallConflicts(key, record, operation);
@@ -167,6 +172,14 @@ bool LocationMaster::MustWait(const RecordKey& key, Record& record, NodeId origi
   if (is_bounded || (has_recall && buckets_.HasAbsentNode())) return true;
   return !RegisterOperation(key, record, origin, operation) || has_recall ||
          (operation.has_acquire() && record.table.IsThrottled());
+}
+
+// An executed update of a link cannot be withdrawn, and must reach every opener.
+bool LocationMaster::HasAbsentOpener(const Record& record) const {
+  return buckets_.HasAbsentNode() &&
+         std::ranges::any_of(GetOpenerNodes(record), [this](NodeId node) {
+           return buckets_.IsParticipant(node) && !buckets_.IsPresent(node);
+         });
 }
 
 // Another node's operation needs a registration too if it gives this node's handles a link state.
@@ -185,11 +198,6 @@ bool LocationMaster::RegisterOperation(const RecordKey& key, const Record& recor
 
 wire::OperationResult LocationMaster::ExecuteOperation(const RecordKey& key, Record& record,
                                                        const wire::Operation& operation) {
-  if (operation.has_withdraw()) {
-    // Later, because the reply that announces the suspension can be under construction.
-    environment_.scheduler.Post(
-        [this, key, id = locking::EntryId{operation.withdraw()}] { WithdrawRequest(key, id); });
-  }
   // A new file can get the inode number, and must not wait if this node becomes silent.
   if (operation.has_remove() || operation.open().is_replacing())
     registrations_.WithdrawUnclaimedScope(key);
@@ -213,14 +221,15 @@ void LocationMaster::ResumeSuspendedOperations(const RecordKey& key) {
   if (!record.table.IsComplete() || record.table.IsThrottled()) {
     return data_master_.ScheduleWork(key);
   }
-  operations->second.ExecuteEntries(HasBound(key), [&](SuspendedOperations::Entry& entry) {
-    const wire::Operation& operation = entry.pending.operation;
-    if (!buckets_.IsActive(entry.origin) || MustWait(key, record, entry.origin, operation)) {
-      return false;
-    }
-    AnswerSuspendedOperation(key, entry, ExecuteOperation(key, record, operation));
-    return true;
-  });
+  operations->second.ExecuteEntries(
+      record.table.GetRanges(), CanWaitForDeath(key), [&](auto& entry) {
+        const wire::Operation& operation = entry.pending.operation;
+        if (!buckets_.IsActive(entry.origin) || MustWait(key, record, entry.origin, operation)) {
+          return false;
+        }
+        AnswerSuspendedOperation(key, entry, ExecuteOperation(key, record, operation));
+        return true;
+      });
   if (operations->second.IsEmpty()) suspended_.erase(operations);
 }
 
@@ -239,18 +248,44 @@ void LocationMaster::AnswerSuspendedOperation(const RecordKey& key,
 
 void LocationMaster::WithdrawRequest(const RecordKey& key, locking::EntryId id) {
   const auto operations = suspended_.find(key);
-  if (operations == suspended_.end()) return;
-  auto entry = operations->second.ExtractRequest(id);
-  if (!entry) return;
+  auto entry =
+      operations == suspended_.end() ? std::nullopt : operations->second.ExtractRequest(id);
+  if (!entry) return WithdrawDeferredRequest(key, id);
   environment_.counters.Increment("records.withdrawn");
   ScheduleResumption(key);
   AnswerSuspendedOperation(key, *entry, MakeCancelledResult());
+}
+
+// Only a takeover without complete bounds defers work until a node's death.
+void LocationMaster::WithdrawDeferredRequest(const RecordKey& key, locking::EntryId id) {
+  const auto items = deferred_work_.find(key);
+  if (items == deferred_work_.end() || IsServing(key)) return;
+  for (auto work = items->second.begin(); work != items->second.end(); ++work) {
+    if (auto* batch = std::get_if<RemoteBatch>(&*work)) {
+      auto& operations = *batch->request.mutable_operations();
+      const auto operation = std::find_if(operations.begin(), operations.end(),
+                                          [id](auto& each) { return GetRequestId(each) == id; });
+      if (operation == operations.end()) continue;
+      MarkWithdrawn(*operation);
+      wire::Withdrawal& notice = *outbox_.GetMessage(batch->requester).add_completed_withdrawals();
+      Encode(key, *notice.mutable_key());
+      notice.set_request_id(ToInteger(id));
+    } else {
+      auto& pending = std::get<PendingOperation>(*work);
+      if (GetRequestId(pending.operation) != id) continue;
+      ResultHandler handler = std::move(pending.handler);
+      items->second.erase(work);
+      handler(MakeCancelledResult());
+    }
+    return environment_.counters.Increment("records.withdrawn_in_takeover");
+  }
 }
 
 void LocationMaster::ScheduleResumption(const RecordKey& key) {
   if (!resumable_keys_.insert(key).second) return;
   environment_.scheduler.Post([this, key] {
     resumable_keys_.erase(key);
+    RestoreHeldWaiters(key);
     ResumeWork(key);
   });
 }

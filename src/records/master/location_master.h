@@ -36,6 +36,8 @@ class LocationMaster {
 
   // Operations on one key are applied in submission order. The handler can run inside this call.
   void SubmitOperation(const RecordKey& key, PendingOperation pending);
+  // Ends the operation with this GetRequestId with kCancelled, if it is suspended or deferred.
+  void WithdrawRequest(const RecordKey& key, locking::EntryId id);
   void HandleMessage(NodeId sender, const wire::RecordMessage& message);
   // Must precede the handling of each peer message. `send_time` is by the ClusterClock.
   void ObserveMessage(Duration send_time) {
@@ -102,17 +104,12 @@ class LocationMaster {
     locking::RangeRequest request;
   };
 
-  // Restored waiters that conflict with a bound, or with one another. An omitted node can have an
-  // earlier position.
-  struct HeldWaiters {
-    locking::Scope scope;
-    std::set<locking::EntryId> ids;
-  };
-
   struct Takeover {
-    std::vector<RestoredWaiter> waiters;               // Those that are not in their records yet.
+    std::vector<RestoredWaiter> waiters;               // Those that ServeTakeover has not seen.
     std::optional<std::vector<NodeId>> omitted_nodes;  // Absent until it is served.
-    std::map<RecordKey, HeldWaiters> held_waiters;
+    // Restored waiters that conflict with a bound, or with one another. An omitted node can have an
+    // earlier position.
+    std::map<RecordKey, locking::WaiterQueue> held_waiters;
     YieldedClaims yielded_claims;
   };
 
@@ -124,8 +121,16 @@ class LocationMaster {
   std::optional<NodeId> FindConflictingBound(const RecordKey& key, const Record& record,
                                              const wire::Operation& operation) const;
   bool HasBound(const RecordKey& key) const;
-  bool FollowsHeldWaiter(const RecordKey& key, const wire::Operation& operation) const;
-  // Applies a cancel or an expiry to a held waiter. Returns false for any other operation.
+  bool CanWaitForDeath(const RecordKey& key) const {
+    return buckets_.HasAbsentNode() || HasBound(key);
+  }
+  bool HasAbsentOpener(const Record& record) const;
+  // Puts the waiter in its record, or holds it. Requires: those with earlier positions were first.
+  void RestoreWaiter(Takeover& takeover, const RecordKey& key, locking::RangeRequest waiter);
+  void RestoreHeldWaiters(const RecordKey& key);
+  bool FollowsHeldWaiter(const RecordKey& key, Record& record,
+                         const wire::Operation& operation) const;
+  // Applies a cancel, an expiry or a release to a held waiter. Returns false otherwise.
   bool RemoveHeldWaiter(const RecordKey& key, const wire::Operation& operation);
   // Visits the reported claims that are not in their records yet.
   void VisitUnmergedScopes(YieldedClaims::ScopeVisitor visitor) const;
@@ -148,8 +153,9 @@ class LocationMaster {
   void ResumeSuspendedOperations(const RecordKey& key);
   void AnswerSuspendedOperation(const RecordKey& key, SuspendedOperations::Entry& entry,
                                 wire::OperationResult result);
-  void WithdrawRequest(const RecordKey& key, locking::EntryId id);
-  // Resumes the key's work in the next iteration of the event loop, once for many removals.
+  void WithdrawDeferredRequest(const RecordKey& key, locking::EntryId id);
+  // Resumes the key's held waiters and its work in the next iteration of the event loop, once for
+  // many removals.
   void ScheduleResumption(const RecordKey& key);
   void HandleRequest(NodeId requester, const RecordKey& key, const wire::BatchRequest& request);
   void MigrateRecord(NodeId requester, const RecordKey& key, const Record& record,

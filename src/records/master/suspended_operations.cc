@@ -56,45 +56,57 @@ std::vector<locking::RangeLock> ListRanges(const wire::Operation& operation) {
 }  // namespace
 
 void SuspendedOperations::Predecessors::AddOperation(const wire::Operation& operation) {
-  if (IsWaiter(operation)) waiter_scope_.AddRange(Decode(operation.acquire().entries(0)).lock);
+  if (IsWaiter(operation)) waiters_.Append(Decode(operation.acquire()));
   const std::uint64_t handle_id = GetHandleId(operation);
   if (handle_id == 0) return;
   HandleOperations& handle = handles_[handle_id];
   const std::vector<locking::RangeLock> locks = ListRanges(operation);
-  if (locks.empty()) handle.has_only_ranges = false;
-  for (const locking::RangeLock lock : locks) handle.range_scope.AddRange(lock);
+  if (locks.empty() && !operation.has_update_link() && !operation.has_probe())
+    handle.precedes_all_ranges = true;
+  for (const locking::RangeLock lock : locks) {
+    handle.ranges.Insert(
+        {locking::EntryId{handle.ranges.GetSize()}, locking::EntryId{handle_id}, lock});
+  }
 }
 
 bool SuspendedOperations::Predecessors::MustPrecede(const wire::Operation& operation,
+                                                    const locking::RangeTable& ranges,
                                                     bool has_bound) const {
-  if (IsBehindWaiter(waiter_scope_, operation)) return true;
+  if (IsBehindWaiter(waiters_, operation, ranges)) return true;
   const auto handle = handles_.find(GetHandleId(operation));
   if (handle == handles_.end()) return false;
-  if (!has_bound || !handle->second.has_only_ranges) return true;
+  if (!has_bound || handle->second.precedes_all_ranges) return true;
   const std::vector<locking::RangeLock> locks = ListRanges(operation);
   return locks.empty() || std::ranges::any_of(locks, [&](locking::RangeLock lock) {
-           return handle->second.range_scope.HasRangeConflict(lock);
+           return handle->second.ranges.HasLockConflict(locking::EntryId{}, lock);
          });
 }
 
-bool SuspendedOperations::HasPredecessor(const wire::Operation& operation, bool has_bound) const {
-  return predecessors_.MustPrecede(operation, has_bound);
+bool SuspendedOperations::HasPredecessor(const wire::Operation& operation,
+                                         const locking::RangeTable& ranges, bool has_bound) const {
+  return predecessors_.MustPrecede(operation, ranges, has_bound);
 }
 
 void SuspendedOperations::Append(Entry entry) {
   predecessors_.AddOperation(entry.pending.operation);
+  const locking::EntryId id = GetRequestId(entry.pending.operation);
   entries_.push_back(std::move(entry));
+  if (id != locking::EntryId{}) requests_[id] = std::prev(entries_.end());
 }
 
-void SuspendedOperations::ExecuteEntries(bool has_bound,
+void SuspendedOperations::ExecuteEntries(const locking::RangeTable& ranges, bool has_bound,
                                          absl::FunctionRef<bool(Entry&)> try_execute) {
   Predecessors remaining;
   for (auto entry = entries_.begin(); entry != entries_.end();) {
-    if (!remaining.MustPrecede(entry->pending.operation, has_bound) && try_execute(*entry)) {
+    const wire::Operation& operation = entry->pending.operation;
+    if (!remaining.MustPrecede(operation, ranges, has_bound) && try_execute(*entry)) {
+      // Its handler can have submitted the request again.
+      const auto request = requests_.find(GetRequestId(operation));
+      if (request != requests_.end() && request->second == entry) requests_.erase(request);
       entry = entries_.erase(entry);
       continue;
     }
-    remaining.AddOperation(entry->pending.operation);
+    remaining.AddOperation(operation);
     ++entry;
   }
   predecessors_ = std::move(remaining);
@@ -106,6 +118,7 @@ std::list<SuspendedOperations::Entry> SuspendedOperations::ExtractEntries(NodeId
   for (auto next = entries_.begin(); next != entries_.end();) {
     const auto entry = next++;
     if (entry->origin == origin) {
+      requests_.erase(GetRequestId(entry->pending.operation));
       extracted.splice(extracted.end(), entries_, entry);
     } else {
       predecessors_.AddOperation(entry->pending.operation);
@@ -115,11 +128,10 @@ std::list<SuspendedOperations::Entry> SuspendedOperations::ExtractEntries(NodeId
 }
 
 std::optional<SuspendedOperations::Entry> SuspendedOperations::ExtractRequest(locking::EntryId id) {
-  const auto entry = std::ranges::find(entries_, ToInteger(id), [](const Entry& candidate) {
-    const wire::Operation& operation = candidate.pending.operation;
-    return operation.has_acquire() ? operation.acquire().entries(0).id() : operation.open().id();
-  });
-  if (entry == entries_.end()) return std::nullopt;
+  const auto request = requests_.find(id);
+  if (request == requests_.end()) return std::nullopt;
+  const auto entry = request->second;
+  requests_.erase(request);
   Entry extracted = std::move(*entry);
   entries_.erase(entry);
   return extracted;

@@ -17,6 +17,13 @@ locking::Scope GetWaiterScope(const locking::RangeRequest& waiter) {
   return scope;
 }
 
+std::vector<locking::RangeRequest> ListRequests(const locking::WaiterQueue& waiters) {
+  std::vector<locking::RangeRequest> requests;
+  requests.reserve(waiters.GetSize());
+  for (const auto& waiter : waiters.GetWaiters()) requests.push_back(waiter.request);
+  return requests;
+}
+
 }  // namespace
 
 std::vector<PendingDeletion> LocationMaster::FindEndangeredDeletions(
@@ -55,6 +62,7 @@ std::vector<std::pair<RecordKey, PendingOperation>> LocationMaster::DiscardMoved
   for (auto& [epoch, takeover] : takeovers_) {
     std::erase_if(takeover.waiters,
                   [&](const RestoredWaiter& waiter) { return has_moved(waiter.key); });
+    std::erase_if(takeover.held_waiters, [&](const auto& entry) { return has_moved(entry.first); });
     takeover.yielded_claims.EraseKeys(has_moved);
   }
   inactive_batches_.remove_if([&](const auto& item) { return has_moved(item.first); });
@@ -118,6 +126,13 @@ void LocationMaster::EraseNode(NodeId node) {
     std::erase_if(takeover.waiters, [node](const RestoredWaiter& waiter) {
       return GetOrigin(waiter.request.id) == node;
     });
+    for (auto& [key, held] : takeover.held_waiters) {
+      for (const locking::RangeRequest& waiter : ListRequests(held)) {
+        if (GetOrigin(waiter.id) != node) continue;
+        held.Extract(*held.Find(waiter.id));
+        ScheduleResumption(key);
+      }
+    }
   }
   for (auto& [key, items] : deferred_work_) {
     items.remove_if([node](const DeferredWork& work) {
@@ -172,29 +187,45 @@ void LocationMaster::ServeTakeover(Epoch epoch, std::vector<NodeId> omitted_node
   for (auto& [key, contents] : takeover.yielded_claims.TakeDecidedClaims(*takeover.omitted_nodes)) {
     MergeClaims(key, std::move(contents));
   }
-  takeover.held_waiters.clear();
   std::vector<RestoredWaiter> waiters = std::exchange(takeover.waiters, {});
+  for (const auto& [key, held] : std::exchange(takeover.held_waiters, {})) {
+    for (locking::RangeRequest& waiter : ListRequests(held))
+      waiters.push_back({key, std::move(waiter)});
+  }
   std::ranges::sort(waiters, {}, [](const RestoredWaiter& waiter) {
     return std::tie(waiter.request.version, waiter.request.id);
   });
   for (RestoredWaiter& waiter : waiters) {
-    const locking::RangeLock lock = waiter.request.locks.front();
-    const auto has_conflict = [lock](NodeId /*node*/, const locking::Scope& bound) {
-      return bound.HasRangeConflict(lock);
-    };
-    const auto held = takeover.held_waiters.find(waiter.key);
-    if ((!takeover.omitted_nodes->empty() && FindBound(waiter.key, has_conflict)) ||
-        (held != takeover.held_waiters.end() && held->second.scope.HasRangeConflict(lock))) {
-      takeover.held_waiters[waiter.key].scope.AddRange(lock);
-      takeover.held_waiters[waiter.key].ids.insert(waiter.request.id);
-      takeover.waiters.push_back(std::move(waiter));
-      continue;
-    }
-    Record& record = store_.FindOrCreate(waiter.key);
-    record.table.GetRanges().Restore(std::move(waiter.request));
-    data_master_.StartWork(waiter.key, record);
+    RestoreWaiter(takeover, waiter.key, std::move(waiter.request));
   }
   if (takeover.omitted_nodes->empty()) takeovers_.erase(epoch);
+}
+
+void LocationMaster::RestoreWaiter(Takeover& takeover, const RecordKey& key,
+                                   locking::RangeRequest waiter) {
+  const auto has_conflict = [&waiter](NodeId /*node*/, const locking::Scope& bound) {
+    return bound.HasRangeConflict(waiter.locks.front());
+  };
+  const auto held = takeover.held_waiters.find(key);
+  if ((!takeover.omitted_nodes.value().empty() && FindBound(key, has_conflict)) ||
+      (held != takeover.held_waiters.end() &&
+       held->second.FindBlocking(waiter, locking::WaiterQueue::kEndRank,
+                                 [](const auto& /*earlier*/) { return true; }) != nullptr)) {
+    takeover.held_waiters[key].Append(std::move(waiter));
+    return;
+  }
+  Record& record = store_.FindOrCreate(key);
+  record.table.GetRanges().Restore(std::move(waiter));
+  data_master_.StartWork(key, record);
+}
+
+void LocationMaster::RestoreHeldWaiters(const RecordKey& key) {
+  const auto takeover = takeovers_.find(buckets_.GetMoveEpoch(key));
+  if (takeover == takeovers_.end()) return;
+  const auto held = takeover->second.held_waiters.extract(key);
+  if (!held) return;
+  for (locking::RangeRequest& waiter : ListRequests(held.mapped()))
+    RestoreWaiter(takeover->second, key, std::move(waiter));
 }
 
 bool LocationMaster::IsServing(const RecordKey& key) const {
@@ -241,26 +272,25 @@ bool LocationMaster::HasBound(const RecordKey& key) const {
   return FindBound(key, [](NodeId /*node*/, const auto& /*bound*/) { return true; }).has_value();
 }
 
-bool LocationMaster::FollowsHeldWaiter(const RecordKey& key,
+bool LocationMaster::FollowsHeldWaiter(const RecordKey& key, Record& record,
                                        const wire::Operation& operation) const {
   const Takeover* takeover = FindTakeover(key);
   if (takeover == nullptr) return false;
   const auto held = takeover->held_waiters.find(key);
   return held != takeover->held_waiters.end() &&
-         (held->second.ids.contains(locking::EntryId{operation.release().id()}) ||
-          IsBehindWaiter(held->second.scope, operation));
+         IsBehindWaiter(held->second, operation, record.table.GetRanges());
 }
 
 bool LocationMaster::RemoveHeldWaiter(const RecordKey& key, const wire::Operation& operation) {
-  if (!operation.has_cancel() && !operation.has_expire()) return false;
+  const locking::EntryId id{operation.cancel() | operation.expire() | operation.release().id()};
+  if (id == locking::EntryId{} || takeovers_.empty()) return false;
   const auto takeover = takeovers_.find(buckets_.GetMoveEpoch(key));
   if (takeover == takeovers_.end()) return false;
-  const locking::EntryId id{operation.cancel() | operation.expire()};
   const auto held = takeover->second.held_waiters.find(key);
-  if (held == takeover->second.held_waiters.end() || held->second.ids.erase(id) == 0) return false;
-  std::erase_if(takeover->second.waiters,
-                [id](const RestoredWaiter& waiter) { return waiter.request.id == id; });
-  if (held->second.ids.empty()) takeover->second.held_waiters.erase(held);
+  if (held == takeover->second.held_waiters.end()) return false;
+  const locking::WaiterQueue::Waiter* waiter = held->second.Find(id);
+  if (waiter == nullptr) return false;
+  held->second.Extract(*waiter);
   ScheduleResumption(key);
   return true;
 }
@@ -269,16 +299,17 @@ void LocationMaster::AdoptHeldWaiters(const RecordKey& key, const wire::Operatio
                                       wire::OperationResult& result) {
   const auto takeover = takeovers_.find(buckets_.GetMoveEpoch(key));
   if (takeover == takeovers_.end()) return;
+  const auto held = takeover->second.held_waiters.find(key);
+  if (held == takeover->second.held_waiters.end()) return;
   for (const wire::Operation::Adopt::Waiter& adopted : adopt.waiters()) {
-    const auto held =
-        std::ranges::find(takeover->second.waiters, locking::EntryId{adopted.previous_id()},
-                          [](const RestoredWaiter& waiter) { return waiter.request.id; });
-    if (held == takeover->second.waiters.end()) continue;
+    const auto* waiter = held->second.Find(locking::EntryId{adopted.previous_id()});
+    if (waiter == nullptr) continue;
     const locking::RangeRequest request = Decode(adopted.request());
-    std::set<locking::EntryId>& ids = takeover->second.held_waiters.at(key).ids;
-    ids.erase(std::exchange(held->request.id, request.id));
-    ids.insert(request.id);
-    held->request.owner = request.owner;
+    const locking::WaiterQueue::Rank rank = waiter->rank;
+    locking::RangeRequest reassigned = held->second.Extract(*waiter);
+    reassigned.id = request.id;
+    reassigned.owner = request.owner;
+    held->second.Insert(std::move(reassigned), rank);
     auto& ended_ids = *result.mutable_ended_waiter_ids();
     ended_ids.erase(std::find(ended_ids.begin(), ended_ids.end(), ToInteger(request.id)));
   }
@@ -288,6 +319,10 @@ void LocationMaster::VisitUnmergedScopes(YieldedClaims::ScopeVisitor visitor) co
   for (const auto& [epoch, takeover] : takeovers_) {
     for (const auto& [key, request] : takeover.waiters) {
       visitor(GetOrigin(request.id), key, GetWaiterScope(request));
+    }
+    for (const auto& [key, held] : takeover.held_waiters) {
+      for (const auto& waiter : held.GetWaiters())
+        visitor(GetOrigin(waiter.request.id), key, GetWaiterScope(waiter.request));
     }
     takeover.yielded_claims.VisitScopes(visitor);
   }

@@ -35,11 +35,10 @@ struct HandleClaim : boost::intrusive::list_base_hook<> {
   LeaseEntry* lease = nullptr;
   std::uint32_t pending_request_count = 0;
   OpenIntent intent = OpenIntent::kAttributes;
-  bool awaits_lease = false;          // From LeaseTable::PrepareGrant to Grant.
-  bool has_missed_change = false;     // Another handle completed one during that time.
-  bool is_open_granted = false;       // False for a pending open and for a name lock.
-  bool is_open_withdrawable = false;  // Its open is pending, and may fail with kCancelled.
-  bool needs_versions = false;        // See OpenRequest.
+  bool awaits_lease = false;       // From LeaseTable::PrepareGrant to Grant.
+  bool has_missed_change = false;  // Another handle completed one during that time.
+  bool is_open_granted = false;    // False for a pending open and for a name lock.
+  bool needs_versions = false;     // See OpenRequest.
 
   // Also true while a request is pending, even if that is for a reservation.
   bool HasLocks() const { return pending_request_count > 0 || (ranges && ranges->HasLocks()); }

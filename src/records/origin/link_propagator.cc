@@ -28,11 +28,16 @@ void LinkPropagator::StartPropagation(const HandleClaim& handle,
   }
 }
 
-Task<bool> LinkPropagator::WaitUntilPropagated(const HandleClaim& handle, Epoch epoch) {
-  while (epoch == buckets_.GetEpoch() && IsPropagating(handle)) {
+Task<bool> LinkPropagator::WaitUntilPropagated(locking::EntryId handle_id, Epoch epoch) {
+  while (epoch == buckets_.GetEpoch() && propagations_.contains(handle_id)) {
     co_await completion_.Wait();
   }
   co_return epoch == buckets_.GetEpoch();
+}
+
+void LinkPropagator::AbandonPropagation(locking::EntryId handle_id) {
+  const auto entry = propagations_.find(handle_id);
+  if (entry != propagations_.end()) entry->second.handle = nullptr;
 }
 
 void LinkPropagator::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
@@ -65,8 +70,10 @@ Task<> LinkPropagator::AcknowledgeNotice(NodeId sender, RecordKey key, std::uint
 void LinkPropagator::HandleAcknowledgement(locking::EntryId handle_id) {
   auto& [handle, version, unacknowledged_count] = propagations_.at(handle_id);
   if (--unacknowledged_count > 0) return;
-  LinkClaim& link = *handle->file->FindLink(handle->open.link);
-  if (link.state.version == version) link.is_propagated = true;
+  if (handle != nullptr) {
+    LinkClaim& link = *handle->file->FindLink(handle->open.link);
+    if (link.state.version == version) link.is_propagated = true;
+  }
   propagations_.erase(handle_id);
   completion_.NotifyAll();
 }

@@ -35,12 +35,11 @@ class LinkPropagator {
   // origin fails before it has told everyone.
   void StartPropagation(const HandleClaim& handle, const wire::OperationResult& result);
 
-  bool IsPropagating(const HandleClaim& handle) const {
-    return propagations_.contains(handle.open.id);
-  }
   // Returns false if a change of the BucketMap has interrupted the propagation that was started in
   // `epoch`. The caller then starts another, with the record's current state.
-  Task<bool> WaitUntilPropagated(const HandleClaim& handle, Epoch epoch);
+  Task<bool> WaitUntilPropagated(locking::EntryId handle_id, Epoch epoch);
+  // For an open that is withdrawn. The acknowledgements no longer access its claim.
+  void AbandonPropagation(locking::EntryId handle_id);
 
   void HandleMessage(NodeId sender, const wire::RecordMessage& message);
 
@@ -50,7 +49,7 @@ class LinkPropagator {
 
  private:
   struct Propagation {
-    const HandleClaim* handle = nullptr;
+    const HandleClaim* handle = nullptr;  // Null once it is abandoned.
     Version version;
     int unacknowledged_count = 0;
   };

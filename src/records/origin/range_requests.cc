@@ -54,6 +54,11 @@ Task<Result<RangeRequests::Grant>> RangeRequests::Acquire(HandleClaim& handle,
   request_ids_by_handle_.emplace(handle.open.id, id);
   verifier_.AddPendingRequest(request.ranges.id, locks.size());
   if (is_blocking) StartWait(request);
+  // A waiter with a queue position moves with its session, and is cancelled at that one's end.
+  if (!request.position) {
+    request.interruption = co_await GetInterruption();
+    request.monitor.emplace(request.interruption, [this, &request] { InterruptRequest(request); });
+  }
   // At shutdown this task is destroyed while it waits, and destroying another can release a lock.
   const absl::Cleanup unregister = [&] { requests_.erase(request.ranges.id); };
   co_await request.completion.Wait();
@@ -67,6 +72,20 @@ std::optional<wire::Operation> RangeRequests::PrepareRelease(HandleClaim& handle
   if (delegate_.TryRelease(entry)) return std::nullopt;
   hand_offs_.HandleRelease(handle, entry.id);
   return MakeRelease(entry);
+}
+
+void RangeRequests::ReleaseGrant(const RecordKey& key, const locking::RangeRequest& granted) {
+  FileClaims* file = claims_.Find(key);
+  if (file == nullptr) return;
+  for (HandleClaim& handle : file->handles) {
+    if (handle.open.id != granted.owner) continue;
+    for (std::size_t index = 0; index < granted.locks.size(); ++index) {
+      const locking::RangeEntry entry = granted.GetEntry(index);
+      if (!handle.ranges || !handle.ranges->Contains(entry)) continue;
+      if (auto release = PrepareRelease(handle, entry)) router_.Submit(key, *std::move(release));
+    }
+    return;
+  }
 }
 
 bool RangeRequests::ReleaseAll(HandleClaim& handle) {
@@ -232,6 +251,7 @@ void RangeRequests::HandleResult(EntryId id, const wire::OperationResult& result
     HandleResolution({id, status == Status::kSuccess, DecodeBlocker(result)}, version);
   } else if (Request* request = FindRequest(id)) {
     if (request->wait != nullptr) request->position = version;
+    if (request->position && request->monitor) request->monitor->Stop();
     HandleQueued(*request);
   }
 }
@@ -245,6 +265,7 @@ void RangeRequests::HandleRefusal(Request& request, std::optional<EntryId> block
   const auto handle_outcome = [this, id = request.ranges.id, status](bool is_confirmed) {
     Request* refused = FindRequest(id);
     if (refused == nullptr) return;
+    refused->is_refused = false;
     if (is_confirmed) return Complete(*refused, Fail(status));
     // It has left the queue, so it must not return to its position.
     if (refused->wait != nullptr && !refused->cancel_status) {
@@ -252,6 +273,7 @@ void RangeRequests::HandleRefusal(Request& request, std::optional<EntryId> block
     }
     RestartRequest(*refused);
   };
+  request.is_refused = true;
   verifier_.VerifyRefusal(request.handle.file->key, blocker, handle_outcome);
 }
 
@@ -273,15 +295,18 @@ void RangeRequests::StartCancel(Request& request, Status status) {
   request.is_queued ? SubmitCancel(request) : ScheduleWithdrawal(request);
 }
 
+void RangeRequests::InterruptRequest(Request& request) {
+  if (request.is_refused) return CompleteUndecided(request.ranges.id);
+  if (request.is_queued) return SubmitCancel(request);
+  router_.Withdraw(request.handle.file->key, request.ranges.id);
+}
+
 // It is repeated, because the request can reach its suspension only later, or in another takeover.
 void RangeRequests::ScheduleWithdrawal(Request& request) {
   request.timeout.Start(kWithdrawalInterval, [this, &request] {
     if (request.is_queued) return;
-    if (!buckets_.HasAbsentNode()) return ScheduleWithdrawal(request);
-    router_.Withdraw(request.handle.file->key, request.ranges.id,
-                     [this, id = request.ranges.id](const wire::OperationResult& /*result*/) {
-                       if (Request* pending = FindRequest(id)) ScheduleWithdrawal(*pending);
-                     });
+    ScheduleWithdrawal(request);
+    if (buckets_.HasAbsentNode()) InterruptRequest(request);
   });
 }
 
@@ -305,22 +330,15 @@ void RangeRequests::SubmitCancel(const Request& request) {
 void RangeRequests::CompleteUndecided(EntryId id) {
   Request* request = FindRequest(id);
   if (request == nullptr) return;
-  const bool is_cancelled = request->cancel_status == Status::kCancelled;
-  Complete(*request, Fail(is_cancelled ? Status::kCancelled : Status::kRetry));
-}
-
-std::vector<std::pair<RecordKey, EntryId>> RangeRequests::ListUnqueuedRequests(
-    const std::set<SessionId>& sessions) const {
-  std::vector<std::pair<RecordKey, EntryId>> unqueued;
-  for (const EntryId id : GetSortedIds()) {
-    const Request& request = *FindRequest(id);
-    // A repeated write could follow its handle's flush or close, so reservations keep waiting.
-    if (!request.is_queued && !request.ranges.IsReservation() &&
-        sessions.contains(request.handle.session)) {
-      unqueued.emplace_back(request.handle.file->key, id);
-    }
+  if (request->cancel_status) {
+    const bool is_cancelled = request->cancel_status == Status::kCancelled;
+    return Complete(*request, Fail(is_cancelled ? Status::kCancelled : Status::kRetry));
   }
-  return unqueued;
+  if (request->interruption != nullptr && request->interruption->is_requested())
+    return Complete(*request, Fail(Status::kWithdrawn));
+  // The interruption has ended, so later requests of the handle may already wait for this one.
+  request->is_queued = false;
+  Submit(*request);
 }
 
 void RangeRequests::Complete(Request& request, Result<Grant> result) {
@@ -328,6 +346,7 @@ void RangeRequests::Complete(Request& request, Result<Grant> result) {
   request_ids_by_handle_.erase({request.ranges.owner, request.ranges.id});
   --request.handle.pending_request_count;
   request.timeout.Cancel();
+  if (request.monitor) request.monitor->Stop();
   if (request.wait != nullptr) {
     request.wait->on_cancel_ = nullptr;
     request.wait->outcome_ = result.map(&Grant::version);

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <span>
 #include <vector>
 
 #include <absl/container/btree_set.h>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "effects/interruption.h"
 #include "effects/wait_queue.h"
 #include "records/lock_wait.h"
 #include "records/origin/claim_table.h"
@@ -55,6 +55,9 @@ class RangeRequests {
   std::optional<wire::Operation> PrepareRelease(HandleClaim& handle,
                                                 const locking::RangeEntry& entry);
 
+  // Releases those locks of a granted request that its handle, if still open, holds.
+  void ReleaseGrant(const RecordKey& key, const locking::RangeRequest& granted);
+
   // Ends the handle's requests with kRangeNotLocked, then releases its ranges. Returns true if that
   // submitted an operation.
   bool ReleaseAll(HandleClaim& handle);
@@ -73,10 +76,6 @@ class RangeRequests {
 
   // Returns the blocking requests that have a queue position, in any order.
   std::vector<WaiterClaim> ListWaiters() const;
-
-  // Returns the requests of `sessions` that no data master has queued.
-  std::vector<std::pair<RecordKey, locking::EntryId>> ListUnqueuedRequests(
-      const std::set<SessionId>& sessions) const;
 
   // Requires: the router is frozen.
   void HandleChange();
@@ -103,6 +102,9 @@ class RangeRequests {
     bool is_queued = false;               // The data master has it, and will send a resolution.
     std::optional<Status> cancel_status;  // The outcome if the cancel takes effect.
     std::optional<Result<Grant>> result;
+    bool is_refused = false;  // The refusal is being verified.
+    Interruption* interruption = nullptr;
+    std::optional<InterruptionMonitor> monitor;
   };
 
   // A lock that came by a hand-off, until the data master's resolution brings its version.
@@ -125,6 +127,7 @@ class RangeRequests {
   void HandleRefusal(Request& request, std::optional<locking::EntryId> blocker);
   void HandleQueued(Request& request);
   void StartCancel(Request& request, Status status);
+  void InterruptRequest(Request& request);
   void ScheduleWithdrawal(Request& request);
   void SubmitCancel(const Request& request);
   // For a request that its master has removed without a decision.

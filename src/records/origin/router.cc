@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "effects/interruption.h"
 #include "effects/wait_queue.h"
 #include "records/protocol/operation_scope.h"
 
@@ -17,6 +18,10 @@ constexpr Duration kMaxWaiterTimeSpan = 1ms;
 
 auto FindFirstWaiter(std::span<const PendingOperation> operations) {
   return std::ranges::find_if(operations, IsWaiter, &PendingOperation::operation);
+}
+
+locking::EntryId GetPendingRequestId(const PendingOperation& pending) {
+  return GetRequestId(pending.operation);
 }
 
 }  // namespace
@@ -35,6 +40,13 @@ void Router::RouteOperation(const RecordKey& key, PendingOperation pending) {
 }
 
 Task<Status> Router::Execute(RecordKey key, wire::Operation operation, ResultHandler handler) {
+  return ExecuteInterruptibly(key, std::move(operation), std::move(handler))
+      .WithInterruption(nullptr);
+}
+
+Task<Status> Router::ExecuteInterruptibly(RecordKey key, wire::Operation operation,
+                                          ResultHandler handler) {
+  const locking::EntryId id = GetRequestId(operation);
   struct {
     ResultHandler handler;
     WaitQueue completion;
@@ -45,17 +57,50 @@ Task<Status> Router::Execute(RecordKey key, wire::Operation operation, ResultHan
     call.status = Status{result.status()};
     call.completion.NotifyAll();
   });
-  if (!call.status) co_await call.completion.Wait();
-  co_return *call.status;
+  if (call.status) co_return *call.status;
+  Interruption* const interruption = co_await GetInterruption();
+  const InterruptionMonitor monitor(interruption, [&] {
+    if (!call.status) Withdraw(key, id);
+  });
+  co_await call.completion.Wait();
+  co_return interruption != nullptr&& call.status == Status::kCancelled ? Status::kWithdrawn
+                                                                        : *call.status;
 }
 
-void Router::Withdraw(const RecordKey& key, locking::EntryId id, ResultHandler handler) {
-  wire::Operation operation;
-  operation.set_withdraw(ToInteger(id));
-  Submit(key, std::move(operation), std::move(handler));
+void Router::Withdraw(RecordKey key, locking::EntryId id) {
+  if (is_frozen_) return;
+  const NodeId master = buckets_.GetMaster(key);
+  if (master == environment_.self.id) return location_master_.WithdrawRequest(key, id);
+  const auto queue = queues_.find(key);
+  if (queue == queues_.end()) return;
+  std::vector<PendingOperation>& operations = queue->second.operations;
+  const auto unsent =
+      std::ranges::find(operations.begin() + static_cast<std::ptrdiff_t>(queue->second.sent_count),
+                        operations.end(), id, GetPendingRequestId);
+  if (unsent != operations.end()) {
+    ResultHandler handler = std::move(unsent->handler);
+    operations.erase(unsent);
+    if (queue->second.IsEmpty()) queues_.erase(queue);
+    return handler(MakeCancelledResult());
+  }
+  wire::Withdrawal& withdrawal = *outbox_.GetMessage(master).add_withdrawals();
+  Encode(key, *withdrawal.mutable_key());
+  withdrawal.set_request_id(ToInteger(id));
+}
+
+void Router::CompleteWithdrawal(const RecordKey& key, locking::EntryId id) {
+  PendingOperation& pending =
+      *std::ranges::find(queues_.at(key).operations, id, GetPendingRequestId);
+  MarkWithdrawn(pending.operation);
+  std::exchange(pending.handler, nullptr)(MakeCancelledResult());
 }
 
 void Router::HandleReplies(NodeId sender, const wire::RecordMessage& message) {
+  for (const wire::Withdrawal& withdrawal : message.completed_withdrawals()) {
+    const RecordKey key = Decode(withdrawal.key());
+    if (buckets_.IsCurrent(key, sender, Epoch{message.epoch()}))
+      CompleteWithdrawal(key, locking::EntryId{withdrawal.request_id()});
+  }
   for (const wire::BatchReply& reply : message.replies()) {
     const RecordKey key = Decode(reply.has_record() ? reply.record().key() : reply.key());
     if (!buckets_.IsCurrent(key, sender, Epoch{message.epoch()})) {

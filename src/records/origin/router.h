@@ -34,8 +34,14 @@ class Router {
   // Submits `operation` and returns its status, after `handler` has run.
   Task<Status> Execute(RecordKey key, wire::Operation operation, ResultHandler handler = nullptr);
 
-  // If the master has suspended the open or the acquire `id`, that ends with kCancelled.
-  void Withdraw(const RecordKey& key, locking::EntryId id, ResultHandler handler = nullptr);
+  // The same, but withdraws `operation` at an interruption of the calling task. `handler` then gets
+  // a result with kCancelled, and the status is kWithdrawn. Requires: it has a GetRequestId.
+  Task<Status> ExecuteInterruptibly(RecordKey key, wire::Operation operation,
+                                    ResultHandler handler);
+
+  // Ends the operation with this GetRequestId with kCancelled and no effect, if it still waits at
+  // its master. A move of the bucket can discard the withdrawal, so the caller repeats it.
+  void Withdraw(RecordKey key, locking::EntryId id);
 
   void HandleReplies(NodeId sender, const wire::RecordMessage& message);
 
@@ -59,6 +65,8 @@ class Router {
   bool HasUnansweredRelease(const RecordKey& key, locking::EntryId owner) const;
 
   bool IsParticipant(NodeId node) const { return buckets_.IsParticipant(node); }
+  bool HasAbsentNode() const { return buckets_.HasAbsentNode(); }
+  bool HasEvictedNode() const { return buckets_.HasEvictedNode(); }
   Epoch GetEpoch() const { return buckets_.GetEpoch(); }
 
  private:
@@ -81,6 +89,7 @@ class Router {
   void SendBatches(const RecordKey& key);
   // Returns the operations of the next batch, if one can be sent.
   std::span<const PendingOperation> SelectBatch(const OperationQueue& queue) const;
+  void CompleteWithdrawal(const RecordKey& key, locking::EntryId id);
   void HandleResults(const RecordKey& key, const wire::BatchReply& reply);
   void HandleSuspendedResult(const RecordKey& key, const wire::BatchReply& reply);
   void HandleRecord(const RecordKey& key, const wire::Record& message);

@@ -86,6 +86,7 @@ class BucketMap {
   bool IsMember(NodeId node) const { return view_.HasNode(node); }
   bool IsPresent(NodeId node) const { return presence_.IsPresent(node); }
   bool HasAbsentNode() const { return masters_.size() < participants_.size(); }
+  bool HasEvictedNode() const { return !view_.evicted.empty(); }
   // Returns the present members, in ascending order.
   std::span<const NodeId> GetMasters() const { return masters_; }
 

@@ -104,11 +104,18 @@ bool HasBoundConflict(const Scope& bound, const wire::Operation& operation,
   return false;
 }
 
-bool IsBehindWaiter(const Scope& waiter_scope, const wire::Operation& operation) {
-  return std::ranges::any_of(operation.acquire().entries(), [&](const wire::RangeEntry& entry) {
-    const locking::RangeLock lock = Decode(entry).lock;
-    return !IsReservation(lock.mode) && waiter_scope.HasRangeConflict(lock);
-  });
+bool IsBehindWaiter(const locking::WaiterQueue& waiters, const wire::Operation& operation,
+                    const locking::RangeTable& ranges) {
+  constexpr std::size_t kMaxStepCount = 256;  // Bounds the time of one call.
+  if (waiters.GetSize() == 0 || !operation.has_acquire()) return false;
+  const locking::RangeRequest request = Decode(operation.acquire());
+  std::size_t step_count = 0;
+  const auto must_precede = [&](const locking::WaiterQueue::Waiter& waiter) {
+    step_count += request.locks.size();
+    return step_count > kMaxStepCount || !ranges.CanPassWaiter(request, waiter.request);
+  };
+  return !request.IsReservation() &&
+         waiters.FindBlocking(request, locking::WaiterQueue::kEndRank, must_precede) != nullptr;
 }
 
 }  // namespace godwit::records

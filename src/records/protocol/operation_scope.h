@@ -1,5 +1,6 @@
 #pragma once
 
+#include "locking/range_table.h"
 #include "locking/scope.h"
 #include "records/codec.h"
 
@@ -18,7 +19,9 @@ void WidenScope(locking::Scope& scope);
 bool HasBoundConflict(const locking::Scope& bound, const wire::Operation& operation,
                       const locking::OpenTable& opens);
 
-// Returns true if `operation` asks for a lock that would overtake a waiter within `waiter_scope`.
-bool IsBehindWaiter(const locking::Scope& waiter_scope, const wire::Operation& operation);
+// Returns true if `operation` asks for a lock that must follow one of `waiters`, which are not in
+// the queue of the record's `ranges`.
+bool IsBehindWaiter(const locking::WaiterQueue& waiters, const wire::Operation& operation,
+                    const locking::RangeTable& ranges);
 
 }  // namespace godwit::records

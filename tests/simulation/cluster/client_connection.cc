@@ -1,6 +1,7 @@
 #include "simulation/cluster/client_connection.h"
 
 #include "frontend/native/operations.h"
+#include "godwit/proto/handover.pb.h"
 
 namespace godwit::simulation {
 namespace {
@@ -161,7 +162,10 @@ Task<> ClientConnection::ServeRequest(proto::Request request, Acquisition* acqui
   Daemon& daemon = *daemon_;
   const sessions::SessionPointer session = session_;
   std::optional<sessions::Session::RequestScope> request_scope;
-  if (session) request_scope.emplace(*session);
+  if (session) {
+    request_scope.emplace(*session);
+    std::ignore = session->GetReplayLog().RegisterRequest(request.id());
+  }
   if (acquisition != nullptr && acquisition->request_time == kNever) {
     acquisition->request_time = simulation_.GetTime();
     acquisition->request_generation = daemon_->GetNode().GetThawedGeneration();
@@ -315,9 +319,12 @@ void ClientConnection::AdoptMovedSession(Daemon& daemon, sessions::SessionPointe
     Acquisition& waiter = *calls_.at(ToInteger(id)).acquisition;
     if (waiter.queued_time == kNever) RecordAnswer(waiter, Status::kPending);
   }
+  proto::handover::ReplayLog log;
+  session_->GetReplayLog().ExportState(log);
   for (auto& [id, call] : calls_) {
     if (call.response) continue;
     if (std::exchange(call.is_started, false) &&
+        std::ranges::count(log.withdrawn_request_ids(), id) == 0 &&
         !session_->HasImportedRequest(sessions::RequestId{id})) {
       cluster_.ReportViolation(
           fmt::format("a move lost a request: session={} request={}", index_, id));

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <type_traits>
+#include <utility>
+
+#include "base/function.h"
+#include "base/status.h"
+#include "base/task.h"
+#include "effects/scheduler.h"
+#include "effects/wait_queue.h"
+
+namespace godwit {
+
+// Lets the owner of a request withdraw it while it waits. The request's tasks inherit this object;
+// see Task::WithInterruption. Only a wait that precedes every effect of the request observes it,
+// and then fails with kWithdrawn.
+struct Interruption {
+  Scheduler& scheduler;
+  TaskScope& abandoned_tasks;  // See AwaitInterruptibly.
+  Function<bool()> is_requested;
+  // Returns true if an earlier request has been withdrawn and will be repeated. Can be null.
+  Function<bool()> has_withdrawn_predecessor;
+};
+
+// While it exists, calls `on_request` at intervals if `interruption` is requested. The first call
+// comes after one interval, so a short wait is never interrupted.
+class InterruptionMonitor {
+ public:
+  // Does nothing if `interruption` is null.
+  InterruptionMonitor(Interruption* interruption, Callback on_request)
+      : interruption_(interruption), on_request_(std::move(on_request)) {
+    if (interruption == nullptr) return;
+    timer_.emplace(interruption->scheduler);
+    ScheduleCheck();
+  }
+
+  void Stop() {
+    if (timer_) timer_->Cancel();
+  }
+
+ private:
+  static constexpr Duration kCheckInterval = 100ms;
+
+  void ScheduleCheck() {
+    timer_->Start(kCheckInterval, [this] {
+      ScheduleCheck();
+      if (interruption_->is_requested()) on_request_();
+    });
+  }
+
+  Interruption* interruption_;
+  Callback on_request_;
+  std::optional<Timer> timer_;
+};
+
+// For a request that has waited for earlier ones. If this returns true, it must be withdrawn too,
+// or it would overtake their repetitions.
+inline bool HasWithdrawnPredecessor(Interruption* interruption) {
+  return interruption != nullptr && interruption->has_withdrawn_predecessor &&
+         interruption->has_withdrawn_predecessor();
+}
+
+// Returns the result of `task`, or kWithdrawn at an interruption. The task then continues in the
+// background, and its result is destroyed. So it must own its arguments, and have no effect that
+// outlasts its result.
+template <typename Value>
+Task<Result<Value>> AwaitInterruptibly(Task<Value> task) {
+  const auto get_result = [](Task<Value> awaited) -> Task<Result<Value>> {
+    if constexpr (std::is_void_v<Value>) {
+      co_await awaited;
+      co_return Result<void>();
+    } else {
+      co_return Result<Value>(tl::in_place, co_await awaited);
+    }
+  };
+  Interruption* const interruption = co_await GetInterruption();
+  if (interruption == nullptr) co_return co_await get_result(std::move(task));
+
+  struct State {
+    explicit State(Scheduler& scheduler) : completion(scheduler) {}
+
+    std::optional<Result<Value>> result;
+    WaitQueue completion;
+  };
+  const auto store_result = [](Task<Result<Value>> awaited,
+                               std::shared_ptr<State> shared_state) -> Task<> {
+    shared_state->result.emplace(co_await awaited);
+    shared_state->completion.NotifyAll();
+  };
+  const auto state = std::make_shared<State>(interruption->scheduler);
+  interruption->abandoned_tasks.Spawn(store_result(get_result(std::move(task)), state));
+  if (!state->result.has_value()) {
+    const InterruptionMonitor monitor(interruption, [&state] { state->completion.NotifyAll(); });
+    do {
+      co_await state->completion.Wait();
+    } while (!state->result.has_value() && !interruption->is_requested());
+  }
+  if (!state->result.has_value()) co_return Result<Value>(tl::unexpect, Status::kWithdrawn);
+  co_return *std::move(state->result);
+}
+
+}  // namespace godwit

@@ -1,0 +1,23 @@
+// The methods of Session that withdraw requests which would otherwise wait for a fence.
+
+#include "sessions/session.h"
+
+namespace godwit::sessions {
+
+Task<> Session::WaitForRepetition(RequestId request_id) {
+  context_.environment.counters.Increment("sessions.withdrawn_requests");
+  const auto position = withdrawn_request_ids_.insert(request_id);
+  while (is_quiesced_ || position != withdrawn_request_ids_.begin()) co_await state_change_.Wait();
+  withdrawn_request_ids_.erase(position);
+  state_change_.NotifyAll();
+}
+
+Interruption Session::MakeInterruption(const InterruptionCondition& condition) {
+  records::LockService& locks = context_.files.GetLockService();
+  return {.scheduler = context_.environment.scheduler,
+          .abandoned_tasks = locks.GetBackgroundTasks(),
+          .is_requested = [&locks, &condition] { return locks.HasEvictedNode() && condition(); },
+          .has_withdrawn_predecessor = [this] { return !withdrawn_request_ids_.empty(); }};
+}
+
+}  // namespace godwit::sessions

@@ -328,6 +328,29 @@ def is_refused_early(operation):
     )
 
 
+def list_concurrent_faults(operation, faults):
+    return [
+        fault
+        for fault in faults
+        if fault.start <= operation.answered and operation.sent <= fault.end + REACTION_TIME
+    ]
+
+
+def is_retried_early(entry, faults):
+    """A blocking lock keeps its position until its timeout. It has none if it was refused for a
+    deadlock, or if its node has to hand it over before a failed node lets it be queued."""
+    operation = entry.operation
+    if operation.status != "RETRY" or entry.answered - entry.sent >= operation.timeout * 0.9:
+        return False
+    faults = list_concurrent_faults(operation, faults)
+    may_be_withdrawn = (
+        operation.queued is None
+        and any(fault.smb_node_ids for fault in faults)
+        and any(fault.lethal_node_ids for fault in faults)
+    )
+    return not may_be_withdrawn and find_deadlock_time(entry) == INFINITY
+
+
 def find_deadlock_time(refused):
     """Returns the first instant at which `refused` can have been blocked by no lock, but by a
     waiter that a later lock of its own session blocked. Returns INFINITY if there is none."""
@@ -405,7 +428,9 @@ def check_ranges(operations, faults, end_time, report):
                     overtakings.append((first, second, is_queued))
 
     for entry in entries:
-        if entry.blockers is None or entry.operation.status != "LOCK_NOT_GRANTED":
+        if is_retried_early(entry, faults):
+            report.add_violation("unexpected_status", entry)
+        if entry.blockers is None or entry.operation.status not in ("LOCK_NOT_GRANTED", "RETRY"):
             continue
         if (deadlock_time := find_deadlock_time(entry)) < INFINITY:
             report.counts["refusals that prevent a deadlock"] += is_refused_early(entry.operation)
@@ -494,14 +519,6 @@ def check_ranges(operations, faults, end_time, report):
                 )
 
 
-def is_retry_expected(operation, faults):
-    """A retryable error needs a fault, and a blocking lock keeps its position until its timeout."""
-    return operation.answered - operation.sent >= operation.timeout * 0.9 and any(
-        fault.start <= operation.answered and operation.sent <= fault.end + REACTION_TIME
-        for fault in faults
-    )
-
-
 def check_statuses(operations, faults, end_time, report):
     suspensions = [(fault.start, fault.end) for fault in faults if fault.suspends_deadline]
     for operation in operations:
@@ -518,7 +535,7 @@ def check_statuses(operations, faults, end_time, report):
         # Only these roles can deadlock, and check_ranges demands the deadlock.
         if is_refused_early(operation) and not operation.target.startswith(("ranges", "bursts")):
             report.add_violation("early_timeout", operation)
-        if status == "RETRY" and not is_retry_expected(operation, faults):
+        if status == "RETRY" and not list_concurrent_faults(operation, faults):
             report.add_violation("unexpected_status", operation)
         if status in (None, "SUCCESS", "RETRY") or status in EXPECTED_FAILURES.get(kind, ()):
             continue

@@ -107,7 +107,13 @@ class TreeChecker {
       all_handles_.AddEntry(operations_[index].send_time, handle.end_time, index);
       if (operations_[index].kind == kOpen)
         changing_handles_.AddEntry(operations_[index].send_time, handle.end_time, index);
+      const EntryIndex entry = operations_[index].tree.entry;
+      if (entry != kRootEntry) {
+        handles_by_parent_.at(GetParentEntry(entry))
+            .AddEntry(operations_[index].send_time, handle.end_time, index);
+      }
     }
+    for (PrefixMaximum<Time>& handles : handles_by_parent_) handles.BuildIndex();
     all_handles_.BuildIndex();
     changing_handles_.BuildIndex();
   }
@@ -128,6 +134,9 @@ class TreeChecker {
       answer_time = std::max(answer_time, operation.receive_time);
       if (HasKnownOutcome(operation)) completed_steps_.AddEntry(answer_time, steps_.size(), index);
       step_counts_[index] = steps_.size();
+      if (operation.kind == kRename) {
+        last_rename_time_ = HasKnownOutcome(operation) ? operation.receive_time : kNever;
+      }
     }
     completed_steps_.BuildIndex();
     return true;
@@ -209,7 +218,12 @@ class TreeChecker {
              has_other_handle(changing_handles_);
     }
     if (operation.kind != kRename && operation.kind != kLink) return false;
-    if (IsDirectoryEntry(names.entry)) return has_other_handle(all_handles_);
+    if (IsDirectoryEntry(names.entry)) {
+      // An earlier rename can have moved a handle into the directory.
+      return has_other_handle(handles_by_parent_.at(names.entry)) ||
+             all_handles_.FindGreater(std::min(last_rename_time_, operation.send_time),
+                                      operation.send_time, operation.open_index);
+    }
     if (!names.can_replace || !state[names.new_entry].IsPresent()) return false;
     // Only a rename can replace an open file, and only if its handles share deletion.
     return IsTargetOwnFile(operation, state) ||
@@ -255,6 +269,8 @@ class TreeChecker {
   std::map<OperationIndex, Handle> handles_;  // By the operation that opened it.
   PrefixMaximum<Time> all_handles_;
   PrefixMaximum<Time> changing_handles_;  // Without those of observations, which share all access.
+  std::array<PrefixMaximum<Time>, kRootEntry + 1> handles_by_parent_;  // At their open.
+  Time last_rename_time_ = Time::min();  // By which the changes so far have moved any name.
   std::vector<Step> steps_{{.states = {CreateEmptyTree()}}};
   std::map<OperationIndex, std::size_t> step_counts_;  // After each change.
   PrefixMaximum<std::size_t> completed_steps_;

@@ -232,6 +232,17 @@ TEST_F(TreeRulesTest, StatDuringAReplacementShowsTheSizeAndTimeOfOneFile) {
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
 }
 
+TEST_F(TreeRulesTest, OnlyAHandleBelowADirectoryRefusesItsRename) {
+  const Operation& rename = AddChange(
+      {.kind = kRename, .tree = {.entry = kLeft, .new_entry = kRight}}, Status::kAccessDenied);
+  Operation& stat =
+      AddRequest({.kind = kStat, .tree = {.entry = kFirst}, .protocol = Protocol::kSmb}, kNotFound);
+  stat.send_time = rename.send_time;
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("refusal_without_cause"));
+  stat.tree.entry = GetChildEntry(kLeft, kFirst);
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+}
+
 TEST_F(TreeRulesTest, UnansweredRenameDoesNotLeaveBothNames) {
   AddChange({.kind = kRename, .tree = {.entry = kFirst, .new_entry = kSecond}},
             Status::kSessionLost);

@@ -63,7 +63,7 @@ FileCluster::Node::Node(FileCluster& cluster, NodeId id)
                {}),
       lease(process.GetEnvironment().scheduler),
       names(process.GetEnvironment(), *this, records.GetBuckets(), lease,
-            cluster.names_bus_.CreateSender(process), MatchPattern, {}),
+            cluster.names_bus_.CreateSender(process), MatchPattern, cluster.name_options_),
       files(process.GetEnvironment(), *this, records.GetLockService(), names,
             cluster.files_bus_.CreateSender(process), cluster.options_) {
   cluster.record_bus_.Attach(process, records);
@@ -75,8 +75,8 @@ FileCluster::Node::Node(FileCluster& cluster, NodeId id)
 }
 
 FileCluster::FileCluster(FileServiceOptions options, std::uint64_t seed,
-                         std::optional<MountInfo> mount)
-    : simulation(seed), options_(std::move(options)) {
+                         std::optional<MountInfo> mount, names::Options name_options)
+    : simulation(seed), options_(std::move(options)), name_options_(name_options) {
   if (mount) volume.SetMountInfo(*std::move(mount));
   options_.cluster_directory = "/cluster";
   volume.CreateDirectories(options_.cluster_directory);

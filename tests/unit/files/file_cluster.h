@@ -112,7 +112,8 @@ class FileCluster {
   static constexpr int kNodeCount = 3;
 
   explicit FileCluster(FileServiceOptions options = {}, std::uint64_t seed = 1,
-                       std::optional<MountInfo> mount = std::nullopt);
+                       std::optional<MountInfo> mount = std::nullopt,
+                       names::Options name_options = {});
   ~FileCluster();
 
   void StartNode(int node);
@@ -154,6 +155,7 @@ class FileCluster {
   simulation::PeerBus<names::wire::NamesMessage> names_bus_{simulation};
   simulation::PeerBus<proto::FilesMessage> files_bus_{simulation};
   FileServiceOptions options_;
+  names::Options name_options_;
   Generation generation_{};
   std::deque<Node> incarnations_;
   std::array<Node*, kNodeCount> nodes_{};

@@ -115,18 +115,21 @@ TEST_F(FileClusterTest, ListsEverySpellingThatTheStorageHas) {
   EXPECT_THAT(first.ListNames("directory"), ElementsAre("0", "AB", "Ab", "aB", "ab"));
 }
 
-TEST_F(FileClusterTest, PagesOfAnUnchangedDirectoryNeedOneScan) {
-  for (int index = 0; index < 9; ++index) {
-    volume.WriteFile(fmt::format("/share/directory/{}", index), "");
+TEST(ListingTest, PagesOfAnUnchangedDirectoryNeedOneScanEvenBeyondTheMemoryLimit) {
+  for (const names::Options options : {names::Options(), {.max_cache_byte_count = 4096}}) {
+    FileCluster cluster({}, /*seed=*/1, /*mount=*/std::nullopt, options);
+    for (int index = 0; index < 40; ++index) {
+      cluster.volume.WriteFile(fmt::format("/share/directory/{:0200}", index), "");
+    }
+    int scan_count = 0;
+    cluster.volume.SetFaultInjector([&](const FileCall& call) {
+      if (call.operation == FileOperation::kList && call.path == "/share/directory") ++scan_count;
+      return std::nullopt;
+    });
+    EXPECT_EQ(cluster.Connect(0).ListNames("directory").size(), 40);
+    EXPECT_EQ(scan_count, 1);
+    cluster.volume.SetFaultInjector(nullptr);
   }
-  int scan_count = 0;
-  volume.SetFaultInjector([&](const FileCall& call) {
-    if (call.operation == FileOperation::kList && call.path == "/share/directory") ++scan_count;
-    return std::nullopt;
-  });
-  EXPECT_EQ(first.ListNames("directory").size(), 9);
-  EXPECT_EQ(scan_count, 1);
-  volume.SetFaultInjector(nullptr);
 }
 
 TEST_F(FileClusterTest, ReachesNoInternalName) {

@@ -202,6 +202,25 @@ TEST_F(LeaseTest, OpenInProgressGetsNoWriteCachingBesideAnAdoptedLease) {
   EXPECT_FALSE(HasAny(GetLeases(1).Grant({grant->claim}, request)->caching, kWrite));
 }
 
+class LeaseDelegationTest : public LeaseTest {
+ protected:
+  void SetUp() override {
+    needs_versions = false;
+    StartCluster({.delegation_threshold = 1, .recall_penalty = 0});
+  }
+};
+
+// The Spin model of adoptions has no delegations.
+TEST_F(LeaseDelegationTest, AdoptionOfWriteCachingRecallsAnotherNodesOpenDelegation) {
+  Open(kLocationMaster, {});
+  Close(Open(1));
+  const records::Record& record = *GetRecords(kLocationMaster).GetStore().Find(key);
+  ASSERT_NE(record.delegations, nullptr);
+  records::HandleClaim& adopted = *GetLeases(2).CreatePlaceholder(key, {.caching = kAll}, 1);
+  EXPECT_TRUE(simulation.RunTask(GetLeases(2).AdoptCaching(adopted)));
+  EXPECT_EQ(record.delegations, nullptr);
+}
+
 TEST_F(LeaseTest, LeaseOfADeadNodeIsNotRestoredBesideWriteCaching) {
   OpenLeased(2, kAll);
   records::HandleClaim& placeholder =

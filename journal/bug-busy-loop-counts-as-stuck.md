@@ -46,7 +46,9 @@ they show orders of magnitude only. "x100" is from 100 connections at once.
 | `admin` | Pages, and a limit on the entries that are listed. Only administrators | `who`, `session list`, `top`, `doctor` beside 500,000 handles | 53 |
 | A takeover; a move | Nothing: the node's claims; 240 MiB | 500,000 handles; 3 million locks | 1,048; 574 |
 
-The last row and a batch of large lock requests cost time in proportion to their size, but no longer a node. Charging a batch to
+The last row costs time in proportion to its size, but no longer a node. A batch now ends at 4,096 ranges, which took the stall of
+6,813 ms to 163; see `LargeLockRequestsReachTheirMasterInPortions`. One request of 16,384 ranges from each of 100 connections still
+precedes another client's turn, for 2 to 3 s. Charging a batch to
 the throttle of [passing locks](bug-passing-locks-evict-node.md) was rejected: each resumption visits all suspended requests.
 
 **Tests.** `tests/integration/test_large_requests.py`; `KeepsNodeWhoseRecordLoopWorksThroughABacklog`,

@@ -11,9 +11,10 @@
 
 **Cost.** Each rename lists the file's extended attributes, and probes the record of each stream.
 
-**Still open.** The deletion is undone if the file has several hard links, the deleter's link is deleted or replaced, and the node of the stream's
-last handle then dies. No survivor knows another path of the file. A mark in the file itself would need space for an attribute, which a
-file whose stream is deleted can lack.
+**Hard links.** The deletion was also undone if the deleter's link was deleted or replaced, and the node of the stream's last handle then died. No
+survivor knew another path of the file. So the deletion now gives a file with several links a hidden one, which ends with it. A file with one link gets no second meanwhile.
+That costs a link and an unlink for such a file, and two lookups for any other. A mark in the file itself was rejected: it needs space
+for an attribute, and an outdated mark would delete a stream.
 
 **Tests.** `test_deleted_stream_of_a_renamed_file_disappears_with_its_node` in `test_stream_conflicts.py`, which expected the rename to succeed, and
-`test_deletion_during_rename_has_the_new_path` in `test_stream_deletions.py`. There `test_deletion_outlasts_its_hard_link_and_its_node` is expected to fail.
+`test_deletion_during_rename_has_the_new_path` and `test_deletion_outlasts_its_hard_link_and_its_node` in `test_stream_deletions.py`.

@@ -40,4 +40,5 @@ this client never sends. So each remaining choice fails:
 **Cost.** If the client does not reconnect, such a handle's locks and share mode last 14 s longer, also against its own
 user's next open. With write caching, every other open of the file waits that long. A forced drain takes up to 6 s longer.
 
-**Tests.** `tests/integration/smb/test_retained_locks.py`, with an expected failure for the open case, and `test_forced_drain.py`.
+**Tests.** `tests/integration/smb/test_retained_locks.py`, with an expected failure for the open case, `test_forced_drain.py`, and
+`DurableHandleTest.DrainKeepsTheLockOfAHandleWhoseHandleBreakHasTimedOut`.

@@ -25,6 +25,9 @@ class AddressService {
   void HandleMessage(NodeId sender, const proto::AddressesMessage& message);
 
   void AddAddress(const std::string& address, NodeId home);
+  void PublishConnection(const std::string& address, const TcpConnection& connection) {
+    holder_.PublishConnection(address, connection);
+  }
 
   // Returns the addresses assigned to `node`, as far as this node knows.
   std::vector<std::string> ListAddresses(NodeId node) const;

@@ -37,6 +37,15 @@ std::optional<proto::AddressConnections> ConnectionLists::BuildUpdate(const std:
   return update;
 }
 
+proto::AddressConnections ConnectionLists::BuildAddition(const std::string& address,
+                                                         const TcpConnection& connection) {
+  if (sent_lists_.contains(address)) sent_lists_[address].insert(connection);
+  proto::AddressConnections update;
+  update.set_address(address);
+  EncodeDifference({connection}, {}, *update.mutable_added());
+  return update;
+}
+
 void ConnectionLists::ApplyUpdate(const proto::AddressConnections& update) {
   TcpConnections& connections = received_lists_[update.address()];
   if (update.replaces_list()) connections.clear();

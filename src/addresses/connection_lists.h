@@ -16,6 +16,9 @@ class ConnectionLists {
   std::optional<proto::AddressConnections> BuildUpdate(const std::string& address,
                                                        TcpConnections connections);
 
+  proto::AddressConnections BuildAddition(const std::string& address,
+                                          const TcpConnection& connection);
+
   // Makes the next update of each address a complete list.
   void ForgetSentLists() { sent_lists_.clear(); }
 

@@ -184,12 +184,19 @@ void Holder::SendConnectionLists() {
   next_list_time_ = now + kConnectionListInterval;
   for (const auto& [address, held] : held_addresses_) {
     auto update = lists_.BuildUpdate(address, backend_->ListConnections(address));
-    if (!update) continue;
-    proto::AddressesMessage message;
-    *message.mutable_connections() = std::move(*update);
-    for (const Member member : view_.members) {
-      if (member != environment_.self) send_(member.id, message);
-    }
+    if (update) SendConnections(*std::move(update));
+  }
+}
+
+void Holder::PublishConnection(const std::string& address, const TcpConnection& connection) {
+  if (held_addresses_.contains(address)) SendConnections(lists_.BuildAddition(address, connection));
+}
+
+void Holder::SendConnections(proto::AddressConnections update) {
+  proto::AddressesMessage message;
+  *message.mutable_connections() = std::move(update);
+  for (const Member member : view_.members) {
+    if (member != environment_.self) send_(member.id, message);
   }
 }
 

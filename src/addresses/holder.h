@@ -33,6 +33,8 @@ class Holder {
   void HandleAssignment(const proto::AddressAssignment& message);
   void HandleReleaseRequest(const proto::AddressReleaseRequest& request);
   void HandleConnections(const proto::AddressConnections& update) { lists_.ApplyUpdate(update); }
+  // Tells the peers of a connection before the next periodic list does.
+  void PublishConnection(const std::string& address, const TcpConnection& connection);
 
   const cluster_log::AddressAssignment& GetAssignment() const { return assignment_; }
   // Returns true once this node holds what an assignment of the current view gives it.
@@ -61,6 +63,7 @@ class Holder {
   void RecordFailure(std::string_view message);
   void SendReportIfChanged();
   void SendConnectionLists();
+  void SendConnections(proto::AddressConnections update);
 
   Environment environment_;
   const Options& options_;

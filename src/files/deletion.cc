@@ -147,12 +147,6 @@ Task<Status> CompleteDeletion(Context& context, const Handle& handle,
   }
 }
 
-proto::RemovalTarget DecodeRemovalTarget(const locking::LinkState& link) {
-  proto::RemovalTarget target;
-  GODWIT_CHECK(target.ParseFromString(link.removal_target), "a removal target is malformed");
-  return target;
-}
-
 // Describes the file of `target` to the functions that need no claim.
 void SetRemovedFile(Handle& handle, TreePointer tree, std::uint64_t inode,
                     const proto::RemovalTarget& target) {
@@ -203,6 +197,12 @@ Task<Result<TreePointer>> ConnectRemovalTree(Context& context, std::uint32_t fil
   tree->options.file_system_id = file_system_id;
   tree->root = std::move(*root);
   co_return tree;
+}
+
+proto::RemovalTarget DecodeRemovalTarget(const locking::LinkState& link) {
+  proto::RemovalTarget target;
+  GODWIT_CHECK(target.ParseFromString(link.removal_target), "a removal target is malformed");
+  return target;
 }
 
 locking::LinkUpdate MakeDeletion(const Handle& handle) {
@@ -257,8 +257,9 @@ Task<Status> TryRemoveOrphanedLink(Context& context, records::RecordKey key,
   if (!target.stream_name().empty()) {
     const Status status = co_await RemoveOrphanedStream(context, handle, target);
     if (IsTransientFailure(status)) co_return Status::kRetry;
-    co_return co_await RemoveStreamIntent(context, key) == Status::kSuccess ? status
-                                                                            : Status::kRetry;
+    co_return co_await RemoveStreamIntent(context, key, target) == Status::kSuccess
+        ? status
+        : Status::kRetry;
   }
   locking::LinkState named_link = link;
   if (link.names.empty()) named_link.names = {{link.original_name, target.opened_path()}};

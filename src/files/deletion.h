@@ -10,6 +10,7 @@ struct Context;
 
 proto::RemovalTarget DescribeRemovalTarget(const Tree& tree, std::string path, FileIdentity file);
 proto::RemovalTarget DescribeRemovalTarget(const Handle& handle);
+proto::RemovalTarget DecodeRemovalTarget(const locking::LinkState& link);
 
 // This node need not have the target's share connected. That verifies the volume and admits its
 // mount. Any failure gives kRetry.

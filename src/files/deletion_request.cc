@@ -3,6 +3,7 @@
 #include "effects/interruption.h"
 #include "files/attribute_jobs.h"
 #include "files/context.h"
+#include "files/hidden_links.h"
 #include "files/intents.h"
 #include "files/mount_session.h"
 #include "files/stream_format.h"
@@ -112,11 +113,31 @@ locking::LinkUpdate MakeStreamDeletion(const proto::RemovalTarget& target) {
   return {.is_delete_pending = true, .removal_target = target.SerializeAsString()};
 }
 
-Task<Status> StoreStreamDeletion(Context& context, Handle& handle, std::string path) {
+// The deleter's name can be removed before the stream's last close. If that handle's node then
+// dies, only this link leads a survivor to the file.
+Task<Status> CreateStreamLink(Context& context, const Handle& handle) {
+  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount, GetJobKey(handle));
+  co_await permit.Acquire();
+  const auto location = co_await context.locator.LocateLink(handle, std::nullopt);
+  if (!location) co_return location.error();
+  const std::string path =
+      GetStreamLinkPath(handle.tree->root->path, GetStreamKey(handle, handle.stream->name));
+  const SystemResult<> linked =
+      co_await context.storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+        return CreateHiddenLink(file_system, *handle.tree, GetEntryName(*location), handle.identity,
+                                path)
+            .map([](const ScopedDescriptor&) {});
+      });
+  co_return linked ? Status::kSuccess : Status::kUnexpectedIoError;
+}
+
+Task<Status> StoreStreamDeletion(Context& context, Handle& handle, const Location& location) {
   proto::Intent intent = MakeStreamIntent(GetStreamKey(handle, handle.stream->name));
-  *intent.mutable_file() = DescribeStream(handle, std::move(path));
-  const Status status =
+  *intent.mutable_file() = DescribeStream(handle, location.path);
+  Status status =
       co_await context.locks.UpdateLink(*handle.stream->claim, MakeStreamDeletion(intent.file()));
+  if (status == Status::kSuccess && !handle.is_directory && location.metadata->link_count > 1)
+    status = co_await CreateStreamLink(context, handle);
   co_return status == Status::kSuccess ? co_await WriteDeletionIntent(context, intent) : status;
 }
 
@@ -247,7 +268,7 @@ Task<Status> RequestStreamDeletion(Context& context, Handle& handle,
       path = location->path;
       if (std::exchange(key, location->GetNameKey()) == location->GetNameKey() &&
           !context.gate.IsBlocked(path)) {
-        co_return co_await StoreStreamDeletion(context, handle, std::move(path));
+        co_return co_await StoreStreamDeletion(context, handle, *location);
       }
     }
     const Status status = co_await context.gate.WaitForPath(std::move(path));
@@ -260,7 +281,8 @@ Task<Status> CancelStreamDeletion(Context& context, Handle& handle) {
   const records::ScopedLock lock = co_await LockIntents(context, GetFileKey(handle));
   const locking::LinkState* link = context.locks.FindLinkState(claim);
   if (link != nullptr && link->is_delete_pending) {
-    Status status = co_await RemoveStreamIntent(context, GetStreamKey(handle, handle.stream->name));
+    Status status = co_await RemoveStreamIntent(context, GetStreamKey(handle, handle.stream->name),
+                                                DecodeRemovalTarget(*link));
     if (status == Status::kSuccess)  // See CancelDeletion.
       status = co_await ConfirmMountSession(context.storage, *handle.tree->root);
     if (status != Status::kSuccess) co_return status;
@@ -269,8 +291,17 @@ Task<Status> CancelStreamDeletion(Context& context, Handle& handle) {
   co_return co_await context.locks.UpdateLink(claim, std::move(update));
 }
 
-Task<Status> RemoveStreamIntent(Context& context, records::RecordKey stream_key) {
-  return RemoveDeletionIntent(context, MakeStreamIntent(stream_key));
+Task<Status> RemoveStreamIntent(Context& context, records::RecordKey stream_key,
+                                proto::RemovalTarget target) {
+  const Status status = co_await RemoveDeletionIntent(context, MakeStreamIntent(stream_key));
+  if (status != Status::kSuccess) co_return status;
+  const std::string path = GetStreamLinkPath(target.root_path(), stream_key);
+  const FileIdentity file{stream_key.inode, WallTime(Duration(target.birth_time()))};
+  // The HiddenLinkSweeper tries again.
+  std::ignore = co_await context.storage.Run(
+      MakePathJobKey(stream_key.file_system_id, path),
+      [&](FileSystem& file_system) { return RemoveHiddenLink(file_system, path, file); });
+  co_return Status::kSuccess;
 }
 
 Task<Status> CheckNoStreamIsDeleted(Context& context, Handle& handle) {

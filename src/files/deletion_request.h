@@ -52,9 +52,11 @@ Task<Status> RemoveDeletionIntents(Context& context, records::RecordKey key,
 Task<Status> RequestStreamDeletion(Context& context, Handle& handle,
                                    DeletionAcknowledgement acknowledgement);
 Task<Status> CancelStreamDeletion(Context& context, Handle& handle);
-Task<Status> RemoveStreamIntent(Context& context, records::RecordKey stream_key);
+// It also removes the hidden link that the deletion has made; see GetStreamLinkPath.
+Task<Status> RemoveStreamIntent(Context& context, records::RecordKey stream_key,
+                                proto::RemovalTarget target);
 
-// Refuses a rename with kSharingViolation, since a stream's deletion knows one path of its file.
+// Refuses a rename or link with kSharingViolation, since a stream's deletion may know one path.
 // Fails with kRetry as ProbeOpen does. Requires: the caller holds the lock of that name.
 Task<Status> CheckNoStreamIsDeleted(Context& context, Handle& handle);
 

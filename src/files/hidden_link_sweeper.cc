@@ -22,6 +22,9 @@ Task<> HiddenLinkSweeper::SweepShare(FileService& service, TreePointer tree) {
   for (const Location& link : *links) {
     std::ignore =
         co_await context_.gate.WaitForPath(tree->root->path, RecoveryGate::Scope::kSubtree);
+    if (const auto stream_key = FindStreamKey(link)) {
+      if (co_await context_.locks.ProbeOpen(*stream_key, {}) != Status::kSuccess) continue;
+    }
     // This open excludes a replacement of the file, which could start to use the link. It finds a
     // link state if a handle has a hidden name.
     const auto grant = co_await context_.locks.Open(

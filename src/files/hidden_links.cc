@@ -1,6 +1,7 @@
 #include "files/hidden_links.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include <fmt/format.h>
 
@@ -12,6 +13,7 @@ namespace {
 using std::errc;
 
 constexpr char kDirectoryName[] = ".godwit:links";  // See IsInternalName.
+constexpr std::string_view kStreamInfix = "-stream-";
 
 // Another request removes the directory with its last link, which can happen between two calls.
 constexpr int kMaxCreationAttemptCount = 16;
@@ -43,6 +45,21 @@ void RemoveHiddenDirectory(FileSystem& file_system, Descriptor root) {
 
 std::string GetHiddenLinkPath(const Tree& tree, FileIdentity file, std::string_view tag) {
   return fmt::format("{}/{}/{:x}-{}", tree.root->path, kDirectoryName, file.inode, tag);
+}
+
+std::string GetStreamLinkPath(std::string_view root_path, records::RecordKey stream_key) {
+  return fmt::format("{}/{}/{:x}{}{}", root_path, kDirectoryName, stream_key.inode, kStreamInfix,
+                     stream_key.name_hash);
+}
+
+std::optional<records::RecordKey> FindStreamKey(const Location& link) {
+  const std::string_view name = GetLastName(link.path);
+  const std::size_t index = name.find(kStreamInfix);
+  if (index == std::string_view::npos) return std::nullopt;
+  records::RecordKey key = link.GetFileKey();
+  std::from_chars(name.data() + index + kStreamInfix.size(), name.data() + name.size(),
+                  key.name_hash);
+  return key;
 }
 
 SystemResult<ScopedDescriptor> CreateHiddenLink(FileSystem& file_system, const Tree& tree,

@@ -16,6 +16,11 @@ namespace godwit::files {
 // `tag` distinguishes the hidden links of one file.
 std::string GetHiddenLinkPath(const Tree& tree, FileIdentity file, std::string_view tag);
 
+// Such a link exists while the stream is delete-pending, if its file has several hard links.
+std::string GetStreamLinkPath(std::string_view root_path, records::RecordKey stream_key);
+// The reverse. Returns nullopt for a hidden link of another kind.
+std::optional<records::RecordKey> FindStreamKey(const Location& link);
+
 // Links `source`, which refers to `file`, at `path` in `tree`. Returns the hidden directory.
 SystemResult<ScopedDescriptor> CreateHiddenLink(FileSystem& file_system, const Tree& tree,
                                                 const EntryName& source, FileIdentity file,

@@ -181,7 +181,7 @@ class NamingAttempt {
         co_await AwaitInterruptibly(LockForNewName(context_.locks, target_.parent));
     if (!addition_lock) co_return addition_lock.error();
     status = co_await CheckTarget();
-    if (status == Status::kSuccess && !request_.is_hard_link)
+    if (status == Status::kSuccess)
       status = attempts_.HandleRecordStatus(co_await CheckNoStreamIsDeleted(context_, handle_));
     if (status == Status::kSuccess) {
       status = attempts_.CheckRecovery({GetFileKey(handle_), target_.parent.GetKey(),

@@ -6,6 +6,7 @@
 #include "files/deletion.h"
 #include "files/deletion_request.h"
 #include "files/durability.h"
+#include "files/hidden_links.h"
 #include "files/open_rules.h"
 #include "files/stream_format.h"
 #include "files/streams.h"
@@ -175,7 +176,8 @@ Task<Result<OpenResult>> OpenStreamOfFile(Context& context, const OpenResult& fi
   }
 }
 
-Task<Status> RemoveDeletedStream(Context& context, Handle& handle, const std::string& name) {
+Task<Status> RemoveDeletedStream(Context& context, Handle& handle, const std::string& name,
+                                 proto::RemovalTarget target) {
   const records::ScopedLock lock = co_await LockAttributes(context, handle);
   const auto removed = co_await RunAttributeChange(
       context, handle, [&](const ExtendedAttributes& file) { return RemoveStream(file, name); });
@@ -186,7 +188,8 @@ Task<Status> RemoveDeletedStream(Context& context, Handle& handle, const std::st
     if (co_await SyncThroughNewDescriptor(context, handle) != Status::kSuccess)
       co_return Status::kRetry;
   }
-  if (co_await RemoveStreamIntent(context, GetStreamKey(handle, name)) != Status::kSuccess)
+  if (co_await RemoveStreamIntent(context, GetStreamKey(handle, name), std::move(target)) !=
+      Status::kSuccess)
     co_return Status::kRetry;
   co_return removed ? Status::kSuccess : removed.error();
 }
@@ -228,8 +231,8 @@ Task<Status> CloseStream(Context& context, Handle& handle) {
   context.descriptors.RemoveStream(handle);
   const std::unique_ptr<StreamState> closing = std::move(handle.stream);
   const Status removal_status =
-      co_await context.locks.Close(*closing->claim, [&](const locking::LinkState&) {
-        return RemoveDeletedStream(context, handle, closing->name);
+      co_await context.locks.Close(*closing->claim, [&](const locking::LinkState& link) {
+        return RemoveDeletedStream(context, handle, closing->name, DecodeRemovalTarget(link));
       });
   co_return status == Status::kSuccess ? removal_status : status;
 }
@@ -253,8 +256,10 @@ Task<Status> RemoveOrphanedStream(Context& context, const Handle& file,
   const records::ScopedLock lock = co_await LockAttributes(context, file);
   DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount, GetJobKey(file));
   co_await permit.Acquire();
-  auto location = co_await context.locator.SearchPaths(file, std::vector(1, target.opened_path()),
-                                                       OpenMode::kRead);
+  std::vector paths{
+      target.opened_path(),
+      GetStreamLinkPath(target.root_path(), GetStreamKey(file, target.stream_name()))};
+  auto location = co_await context.locator.SearchPaths(file, std::move(paths), OpenMode::kRead);
   if (!location) co_return location.error();
   const EntryClaim claim =
       co_await context.claims.ClaimEntry(location->parent.GetKey(), location->GetName());

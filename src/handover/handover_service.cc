@@ -26,6 +26,7 @@ constexpr Duration kForcedCloseDelay = 15s;
 constexpr std::size_t kMinRefusalCount = 3;
 // After so many failures, a refused session of a serving node no longer counts as a pending move.
 constexpr int kMaxPendingFailureCount = 3;
+constexpr int kMaxShortRoundFailureCount = 2;  // Such a round takes up to 2 s.
 
 // Returns the ID of the transfer in which the latest of `refusals` occurred, or zero.
 std::uint64_t GetLatestTransferId(const Refusals* refusals) {
@@ -254,7 +255,8 @@ Task<> HandoverService::RunMoves() {
     } else {
       force_start_time_ = force_start_time_.value_or(context_.scheduler.GetTime());
     }
-    if (IsForced() && drainer.PrepareDisconnections()) {
+    const bool is_preparing = IsForced() && !drainer.PrepareDisconnections();
+    if (IsForced() && !is_preparing) {
       for (const SessionPointer& session : drainer.DisconnectSessions()) {
         tasks_.Spawn(CloseSession(session));
       }
@@ -267,6 +269,11 @@ Task<> HandoverService::RunMoves() {
     if (moves.empty() || (placement_.IsServing() && is_early)) {
       planned_counts_.clear();
       source_.ClearFailures();
+      continue;
+    }
+    // The round of a busy session can take so long that the disconnections would miss a stop.
+    if (is_preparing &&
+        source_.GetFailureCount(*moves.begin()->second.front()) > kMaxShortRoundFailureCount) {
       continue;
     }
     if (!co_await ExecuteMoves(std::move(moves))) {

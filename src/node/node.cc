@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include <charconv>
 #include <functional>
 
 #include "files/evicted_links.h"
@@ -108,7 +109,16 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
            .is_frozen = [this] { return recovery_.IsRecovering(); },
            .redirect_resolver = &handover_,
            .send = dispatcher_.ConnectModule<proto::SessionsMessage>(PeerEnvelope::SESSIONS,
-                                                                     &sessions_)}),
+                                                                     &sessions_),
+           .publish_connection =
+               [this](const sessions::Attachment& attachment) {
+                 const std::string& endpoint = attachment.server_address;
+                 std::uint16_t port = 0;
+                 std::from_chars(endpoint.data() + (endpoint.rfind(':') + 1),
+                                 endpoint.data() + endpoint.size(), port);
+                 addresses_.PublishConnection(sessions::GetHost(endpoint),
+                                              {port, attachment.client_address});
+               }}),
       inspector_(
           {environment_, record_loop.storage, records_, recovery_, addresses_, identities_, files_,
            sessions_},

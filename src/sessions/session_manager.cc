@@ -165,6 +165,7 @@ Result<SessionPointer> SessionManager::CreateSession(User user, Attachment attac
   SessionPointer session = AddSession(id ? *id : GenerateSessionId(), std::move(user));
   session->home_node_ = redirect_resolver.GetHomeNode(attachment.server_address);
   session->attachment_ = std::move(attachment);
+  if (!session->attachment_.is_transferable) dependencies_.publish_connection(session->attachment_);
   context_.environment.counters.Increment("sessions.started");
   audit::Event event = session->MakeEvent("logon");
   event.detail = "at " + session->attachment_.server_address;

@@ -28,6 +28,8 @@ class SessionManager {
     const RedirectResolver* redirect_resolver =
         nullptr;  // Required; it may still be under construction.
     PeerSender<SessionMessenger::Message> send;
+    // For each new session that cannot move. Its client uses its cache until its connection ends.
+    Function<void(const Attachment&)> publish_connection = [](const Attachment&) {};
   };
 
   // Connects to a client's probe port. Returns false if that fails, and otherwise true once the

@@ -13,6 +13,8 @@ import pytest
 from local_cluster import wait_until
 from namespace_cluster import NamespaceCluster
 from protocol.raw_client import TREE_ID, RawClient
+from smb.raw_client import RawClient as SmbClient
+from smb.samba_programs import get_credentials, get_smb_address
 
 SUBNETS = {"ipv4": "192.0.2.{}/24", "ipv6": "2001:db8::{}/64"}
 
@@ -133,6 +135,20 @@ def test_takeover_resets_idle_connection_to_silent_host(address_cluster):
             connection.recv(1)
     wait_until(lambda: endpoint[0] not in cluster.list_interface_addresses(2), timeout=1)
     assert endpoint[0] in cluster.list_interface_addresses(find_holder(cluster, home=2))
+
+
+@pytest.mark.parametrize("address_cluster", ["ipv4"], indirect=True)
+def test_takeover_resets_new_smb_session(address_cluster, exit_stack):
+    """Its client would otherwise continue to use its cache."""
+    cluster = address_cluster
+    clients = [SmbClient(get_smb_address(cluster, 2)) for _ in range(3)]
+    for client in clients:
+        exit_stack.callback(client.close)
+        assert client.log_on(*get_credentials(cluster)) == client.connect_tree() == 0
+    cluster.set_link_state(2, "down")
+    for client in clients:
+        with pytest.raises(ConnectionResetError):
+            client.socket.recv(1)
 
 
 @pytest.mark.parametrize("fencing", ["kill_timer", "killing_agent", "ineffective_agent"])

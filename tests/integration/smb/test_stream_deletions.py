@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
+import godwit
 from administration.helpers import make_set_arguments
 from local_cluster import wait_until
 from name_helpers import list_intents
@@ -162,18 +163,32 @@ def test_restored_deletion_precedes_open_through_other_link(start_slow_cluster, 
     assert opening.result(10) in (Status.OBJECT_NAME_NOT_FOUND, Status.DELETE_PENDING)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a stream's deletion knows only one hard link of its file")
-def test_deletion_outlasts_its_hard_link_and_its_node(fresh_cluster, connect, connect_smb):
+@pytest.mark.parametrize("end", ["crash", "crash_of_all", "close", "cancellation"])
+def test_deletion_outlasts_its_hard_link_and_its_node(fresh_cluster, connect_smb, end):
     deleter, holder = connect_smb(fresh_cluster, 0), connect_smb(fresh_cluster, 1)
-    session = connect(fresh_cluster, 0)
     write_stream(deleter, "plan:notes")
-    session.link("data", "plan", "link")
-    holder.open_file("link:notes", "r")
-    file_id = deleter.open_file("plan:notes", "d")
-    if deleter.set_info(file_id, DISPOSITION_CLASS, b"\1") or deleter.close_file(file_id):
-        raise RuntimeError("the deletion has failed")
-    session.delete("data", "plan")
-    fresh_cluster.kill_node(1)
-    wait_until(lambda: not list_intents(fresh_cluster))
-    assert not read_streams(fresh_cluster.share_directory / "link")
+    with fresh_cluster.connect(0) as session:
+        session.link("data", "plan", "link")
+        held_id, file_id = holder.open_file("link:notes", "d"), deleter.open_file("plan:notes", "d")
+        set_delete_pending(deleter, file_id)
+        set_delete_pending(deleter, file_id)
+        assert deleter.close_file(file_id) == Status.SUCCESS
+        with pytest.raises(godwit.SharingViolation):
+            session.link("data", "plan", "third")
+        session.delete("data", "plan")
+    # A node's first connection to the share sweeps its hidden links.
+    assert connect_smb(fresh_cluster, 2).try_open("link:notes") == Status.DELETE_PENDING
+    if end == "crash":
+        fresh_cluster.kill_node(1)
+    elif end == "crash_of_all":
+        fresh_cluster.kill_node(0, 1, 2)
+        fresh_cluster.stop()
+        fresh_cluster.start()
+        connect_smb(fresh_cluster, 2)
+    elif end == "close":
+        assert holder.close_file(held_id) == Status.SUCCESS
+    else:
+        set_delete_pending(holder, held_id, False)
+    path = fresh_cluster.share_directory / "link"
+    wait_until(lambda: not list_intents(fresh_cluster) and path.stat().st_nlink == 1)
+    assert set(read_streams(path)) == ({"notes"} if end == "cancellation" else set())

@@ -105,5 +105,34 @@ TEST_F(DurableHandleTest, RestoredHandleCanReplayAnUnlockThatOverlappedABackup) 
   EXPECT_EQ(restored_count, files.size());
 }
 
+TEST_F(DurableHandleTest, DrainKeepsTheLockOfAHandleWhoseHandleBreakHasTimedOut) {
+  simulation_.RunFor(10s);
+  const std::vector<Daemon*> daemons = cluster_.GetRunningDaemons();
+  const sessions::SessionPointer session = Connect(*daemons[0]);
+  const sessions::SessionPointer other = Connect(*daemons[1]);
+  File file{.path = "file"};
+  file.lease.caching = records::Caching::kRead | records::Caching::kHandle;
+  files::OpenOptions options{.access = files::AccessMask::kReadData,
+                             .share = locking::Access::kNone,
+                             .disposition = files::Disposition::kOpenIf,
+                             .lease = &file.lease};
+  file.handle_id =
+      simulation_.RunTask(session->OpenDurable(kTreeId, file.path, options, {})).value().handle_id;
+  simulation_.RunTask(ChangeLock(*session, file, kLock, 1));
+  options.lease = nullptr;
+  ASSERT_FALSE(simulation_.RunTask(other->Open(kTreeId, file.path, options)));
+  ASSERT_EQ(cluster_.SumCounters()["leases.break_timeouts"], 1);
+
+  sessions::SessionManager& manager = daemons[0]->GetNode().GetSessionManager();
+  manager.GetDrainer().DisconnectSessions();
+  std::ignore = simulation_.RunTask(
+      manager.ForceCloseSession(session->GetId(), sessions::DurableHandles::kKeep));
+  const sessions::ReconnectRequest request{.handle_id = file.handle_id,
+                                           .lease_key = file.lease.key};
+  ASSERT_TRUE(simulation_.RunTask(other->Reconnect(kTreeId, file.path, request)));
+  simulation_.RunTask(ChangeLock(*other, file, LockElement::kUnlock, 2));
+  EXPECT_THAT(file.statuses, testing::ElementsAre(Status::kSuccess, Status::kSuccess));
+}
+
 }  // namespace
 }  // namespace godwit::simulation

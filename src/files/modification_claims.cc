@@ -48,7 +48,9 @@ void ModificationClaims::ReleaseClaims(const Handle& handle) {
   const auto entry = states_.find(&handle);
   if (entry == states_.end() || entry->second.modification_count > 0) return;
   State& state = entry->second;
-  if (state.value && state.is_metadata_current && HasCurrentClaims(state))
+  // A failed sync can have changed the size since it was read.
+  const bool is_current = state.is_metadata_current && handle.sync_status == Status::kSuccess;
+  if (state.value && is_current && HasCurrentClaims(state))
     state.claims.front().SetValue(*state.value);
   states_.erase(entry);
 }

@@ -1,10 +1,14 @@
 """The handles of a save by rename destroy no data after a move or a replacement."""
 
 import errno
+import os
 import struct
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+import godwit
 from local_cluster import wait_until
 from name_helpers import get_status, list_intents, read_file, write_file
 from smb.raw_client import Command, Control, Status, encode_close, encode_text
@@ -110,3 +114,21 @@ def test_cancelled_deletion_of_stream_syncs_it(start_slow_cluster, connect_smb):
     assert client.set_info(file_id, DISPOSITION_CLASS, b"\1") == Status.SUCCESS
     with storage.add_rule("fsync", path="data/document", error=errno.EIO):
         assert client.set_info(file_id, DISPOSITION_CLASS, b"\0") == Status.UNEXPECTED_IO_ERROR
+
+
+def test_listing_has_the_size_that_a_failed_sync_has_left(start_slow_cluster, connect):
+    cluster, storage = start_slow_cluster(2)
+    writer, reader = connect(cluster, 0), connect(cluster, 1)
+    writer.open("data", "file", "w", "", "create").close()
+    assert [entry.info.size for entry in reader.scandir("data")] == [0]
+    handle = writer.open("data", "file", "w", "")
+    handle.write(0, b"lost")
+    with ThreadPoolExecutor() as executor:
+        with storage.add_rule("fsync", path="data/file", block=True, error=errno.EIO) as rule:
+            close = executor.submit(handle.close)
+            rule.wait_until_blocked()
+            time.sleep(0.3)  # The close reads the size meanwhile.
+            os.truncate(storage.backing_directory / "data/file", 0)
+        with pytest.raises(godwit.Error):
+            close.result()
+    assert [entry.info.size for entry in reader.scandir("data")] == [0]

@@ -1,4 +1,4 @@
-# CephFS reverts a saved last-write time (open)
+# CephFS reverts a saved last-write time
 
 **Found by** the fault tests, and reproduced on Ceph 16.2 by a developer (a model).
 
@@ -7,7 +7,14 @@ changed, and in 6 of 6 if the metadata server restarted too. Handles that share 
 
 **Probable cause.** The metadata server recovers the files that the evicted client could still write, and takes the time from their objects.
 
-**Not fixed.** A flush before or after the time is set does not help. Keeping the time in an extended attribute as well was not tried: a node could
-not tell a reverted time from that of a later direct write.
+**Fix.** The time is also stored in an extended attribute, with the minute that contains the last write. A stored time within that minute
+counts as reverted. A later direct write lies beyond it, and a client's change of data removes the attribute, since its host's clock can be behind.
 
-**Test.** `test_saved_time_survives_the_eviction_of_its_writer` in `tests/storage/test_set_times.py`, expected to fail.
+**Limits.** Programs on the storage see the reverted time. A time that they set within that minute is hidden. The time can still revert
+if the last write was over a minute before a change of size that preceded the setting.
+
+**Failed attempt.** A flush before or after the time is set does not help.
+
+**Cost.** On CephFS, one read of an attribute for each write, and one write of it for each time that is set or restored.
+
+**Tests.** `test_saved_time_survives_the_eviction_of_its_writer` and `test_change_of_data_on_cephfs_ends_a_set_time`.

@@ -9,7 +9,9 @@ using std::errc;
 SystemResult<> RenameOverPlaceholder(FileSystem& file_system, Descriptor directory,
                                      const std::string& name, Descriptor new_directory,
                                      const std::string& new_name) {
-  const auto placeholder = file_system.CreateFile(new_directory, new_name, kPlaceholderMode);
+  constexpr std::uint32_t kStickyBit = 01000;  // Opens wait for the name lock of such a file.
+  const auto placeholder =
+      file_system.CreateFile(new_directory, new_name, kPlaceholderMode | kStickyBit);
   if (!placeholder) return Fail(placeholder.error());
   std::ignore = file_system.CloseFile(*placeholder);  // Nothing was written.
   const auto renamed = file_system.RenameFile(directory, name, new_directory, new_name);
@@ -37,7 +39,10 @@ SystemResult<> RenameByLink(FileSystem& file_system, Descriptor directory, const
   if (unlinked) return {};
   const auto source = file_system.GetMetadataAt(directory, name);
   if (!source && source.error() == errc::no_such_file_or_directory) return {};
-  if (source) std::ignore = file_system.UnlinkFile(new_directory, new_name);
+  // Others may have seen the new name, so it stays unless the rename cannot be completed.
+  const bool is_denied = unlinked.error() == errc::permission_denied ||
+                         unlinked.error() == errc::operation_not_permitted;
+  if (source && is_denied) std::ignore = file_system.UnlinkFile(new_directory, new_name);
   return unlinked;
 }
 

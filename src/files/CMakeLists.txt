@@ -26,6 +26,7 @@ godwit_add_library(files
     entry_value.cc
     evicted_links.cc
     evicted_opens.cc
+    explicit_time.cc
     extended_attributes.cc
     file_creator.cc
     file_opener.cc

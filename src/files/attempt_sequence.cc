@@ -4,6 +4,7 @@
 
 #include "effects/interruption.h"
 #include "files/context.h"
+#include "records/protocol/entry_origin.h"
 
 namespace godwit::files {
 namespace {
@@ -33,8 +34,8 @@ Task<bool> AttemptSequence::WaitForNextAttempt() {
     co_return true;
   }
   Result<void> waited;
-  if (std::exchange(needs_drain_, false)) {
-    waited = co_await AwaitInterruptibly(context_.barriers.DrainOperations());
+  if (const auto drain = std::exchange(drain_, std::nullopt)) {
+    waited = co_await AwaitInterruptibly(context_.barriers.DrainOpens(drain->first, drain->second));
   } else if (const auto key = std::exchange(abandoned_file_, std::nullopt)) {
     waited = co_await AwaitInterruptibly(WaitForAbandonedHandles(context_, *key));
   } else if (const auto file = std::exchange(recovered_file_, std::nullopt)) {
@@ -63,13 +64,14 @@ Task<Status> AttemptSequence::HandleOtherLinkConflict(records::RecordKey key,
     co_return request.is_replacing ? Status::kAccessDenied : Status::kSharingViolation;
   }
   earlier_blockers_.push_back(*blocker);
-  needs_drain_ = true;
+  drain_ = {key, records::GetOrigin(*blocker)};
   co_return Status::kRetry;
 }
 
-Status AttemptSequence::HandleClaimedName() {
+Status AttemptSequence::HandleClaimedName(records::RecordKey key) {
   if (++claimed_name_count_ > kMaxClaimedNameCount) return Status::kSharingViolation;
-  needs_drain_ = claimed_name_count_ % 2 == 0;  // The other attempts wait for NameRecovery.
+  // The other attempts wait for NameRecovery.
+  if (claimed_name_count_ % 2 == 0) drain_ = {key, std::nullopt};
   return HandleRecordStatus(Status::kRetry);
 }
 

@@ -35,7 +35,7 @@ class AttemptSequence {
 
   // Returns the status of a rename whose new name another open link of the file claims. That is
   // kRetry, unless the claim outlasts the opens in progress: its link was then renamed directly.
-  Status HandleClaimedName();
+  Status HandleClaimedName(records::RecordKey key);
 
   // Returns kRetry. The next attempt follows the close of the file's abandoned handles.
   Status RetryAfterPendingCloses(records::RecordKey key);
@@ -59,7 +59,7 @@ class AttemptSequence {
   int lost_race_count_ = 0;
   int claimed_name_count_ = 0;
   bool is_blocked_ = false;  // The latest attempt found another request in progress.
-  bool needs_drain_ = false;
+  std::optional<std::pair<records::RecordKey, std::optional<NodeId>>> drain_;  // See DrainOpens.
   Status recovery_status_ = Status::kSuccess;
   std::vector<locking::EntryId> earlier_blockers_;
   std::optional<records::RecordKey> abandoned_file_;

@@ -15,8 +15,8 @@ struct UpdateEffects {
   bool is_partial = false;  // It has failed, and its new times remain.
 };
 
-SystemResult<> ApplyUpdate(FileSystem& file_system, Descriptor file, const AttributeUpdate& update,
-                           UpdateEffects& effects) {
+SystemResult<> ApplyUpdate(FileSystem& file_system, const MountInfo& mount, Descriptor file,
+                           const AttributeUpdate& update, UpdateEffects& effects) {
   const bool sets_times = update.access_time || update.modification_time;
   if (!update.modification_time && !ChangesStoredAttributes(update))
     return sets_times ? file_system.SetTimes(file, update.access_time, {}) : SystemResult<>();
@@ -32,14 +32,18 @@ SystemResult<> ApplyUpdate(FileSystem& file_system, Descriptor file, const Attri
     if (!has_written) return Fail(has_written.error());
     effects.has_written_attributes = *has_written;
   }
-  const auto set = file_system.SetTimes(file, update.access_time, update.modification_time);
-  if (!set || !ChangesStoredAttributes(update)) return set;
+  const auto set =
+      SetExplicitTimes(file_system, mount, file, update.access_time, update.modification_time);
+  if (!set) return Fail(set.error());
+  effects.has_written_attributes |= *set;
+  if (!ChangesStoredAttributes(update)) return {};
   // These come second, because they contain the modification time as the storage has rounded it.
   const SystemResult<> updated = previous->ListAgain().and_then(update_attributes);
   if (!updated) {
     const FileMetadata& metadata = previous->GetMetadata();
-    effects.is_partial = !file_system.SetTimes(
-        file, update.access_time ? std::optional(metadata.access_time) : std::nullopt,
+    effects.is_partial = !SetExplicitTimes(
+        file_system, mount, file,
+        update.access_time ? std::optional(metadata.access_time) : std::nullopt,
         update.modification_time ? std::optional(metadata.modification_time) : std::nullopt);
   }
   return updated;
@@ -123,10 +127,12 @@ Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) 
   const SystemResult<> applied = co_await context_->modifications.RunModification(
       handle, ChangesStoredAttributes(update) ? Modification::kAttributes : Modification::kData,
       context_->storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
-        const SystemResult<> result = ApplyUpdate(file_system, file, update, effects);
+        const SystemResult<> result =
+            ApplyUpdate(file_system, handle.tree->root->mount.info, file, update, effects);
         if (!result || fixed_time || update.keeps_modification_time != true) return result;
-        return file_system.GetMetadata(file).map(
-            [&](const FileMetadata& metadata) { fixed_time = metadata.modification_time; });
+        return ExtendedAttributes::List(file_system, file)
+            .and_then(ReadFileInfo)
+            .map([&](const FileInfo& info) { fixed_time = info.modification_time; });
       }));
   if (effects.has_written_attributes) context_->modifications.RecordAttributeChange(handle);
   if (effects.is_partial || ToStatus(applied) == Status::kUnexpectedIoError)

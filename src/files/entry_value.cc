@@ -33,6 +33,8 @@ std::string EncodeInfo(const EntryValue& value) {
     info.set_creation_time(attributes.value->creation_time);
   }
   if (attributes.archived_time) info.set_archived_time(*attributes.archived_time);
+  if (attributes.explicit_time)
+    info.set_explicit_time(std::string(GetBytes(*attributes.explicit_time)));
   info.set_has_read_only_mode(attributes.has_read_only_mode);
   info.set_is_undeleted(value.is_undeleted);
   if (!value.link_target.empty()) info.set_link_target(value.link_target);
@@ -111,6 +113,7 @@ EntryValue EntryDecoder::DecodeValue(const names::Value& value) {
     entry.attributes.value = {info.dos_attributes(), info.creation_time()};
   }
   if (info.has_archived_time()) entry.attributes.archived_time = info.archived_time();
+  entry.attributes.explicit_time = ReadStructure<ExplicitTime>(info.explicit_time());
   if (!value.permissions.empty()) entry.permissions = InternPermissions(value.permissions);
   return entry;
 }

@@ -6,6 +6,7 @@
 
 #include "effects/interruption.h"
 #include "files/access_rules.h"
+#include "files/creation_jobs.h"
 #include "files/end_of_file.h"
 #include "files/naming_rules.h"
 #include "files/open_attempt.h"
@@ -173,7 +174,51 @@ class FileOpener {
     co_return link != nullptr && link->is_delete_pending ? Status::kDeletePending : status;
   }
 
+  // Returns true if a rename by link and unlink may have made only its link. It can undo that.
+  bool IsNameTentative(const Handle& handle) const {
+    const locking::LinkState* link = context_.locks.FindLinkState(*handle.claim);
+    return !handle.is_directory && location_.metadata->link_count > 1 && link != nullptr &&
+           link->names.size() > 1 && link->names.back().path == location_.path;
+  }
+
+  Task<Status> WaitForTentativeName(const Handle& handle) {
+    const auto lock = co_await AwaitInterruptibly(
+        context_.locks.LockName(location_.GetNameKey(), locking::RangeMode::kShared));
+    if (!lock) co_return lock.error();
+    const auto paths = GetCandidatePaths(handle, context_.locks.FindLinkState(*handle.claim));
+    co_return std::ranges::count(paths, location_.path) > 0 ? Status::kSuccess : Status::kRetry;
+  }
+
+  // Returns true if this user's creation of the file has died before it stored the permissions.
+  bool IsRepeatedCreation() const {
+    const FileMetadata& file = *location_.metadata;
+    return file.mode == (kIncompleteMode | kCreationMarker) && HasCreationMarker(file) &&
+           file.size == 0 && CanCreate(attempt_.options.disposition) &&
+           !location_.permissions.value().is_stored &&
+           file.uid == GetNewOwner(tree_, location_.parent.permissions.value()).uid;
+  }
+
+  // Requires: the attribute lock.
+  Task<Status> CompleteCreation(Handle& handle) {
+    auto permissions = PlanNewPermissions(tree_, location_.parent.permissions.value(),
+                                          /*is_directory=*/false, attempt_.options.descriptor);
+    if (!permissions) co_return permissions.error();
+    if (!*permissions) co_return Status::kSuccess;
+    location_.permissions = *std::move(permissions);
+    co_return co_await context_.modifications.RunModification(
+        handle, Modification::kPermissions,
+        context_.storage.Run(GetJobKey(), [&](FileSystem& file_system) {
+          return GetStatus(
+              CompleteEntry(file_system, context_.closer, tree_, std::nullopt, location_)
+                  .map([&](const EntryValue& value) { location_.metadata = value.metadata; }));
+        }));
+  }
+
   Task<Status> PrepareFile(Handle& handle) {
+    if (IsNameTentative(handle)) {
+      if (const Status status = co_await WaitForTentativeName(handle); status != Status::kSuccess)
+        co_return status;
+    }
     if (IsRecoveryPending()) {
       if (const Status status = co_await WaitForRecovery(handle); status != Status::kSuccess)
         co_return status;
@@ -189,11 +234,14 @@ class FileOpener {
         !handle.is_directory && HasAny(GetInitialAccess(options), Access::kWrite);
     const bool needs_creation_time =
         can_write && IsCreationTimeDerived(*location_.metadata, location_.attributes.value());
-    if (needs_creation_time || is_truncating)
+    const bool may_complete = can_write && IsRepeatedCreation();
+    if (needs_creation_time || is_truncating || may_complete)
       attribute_lock = co_await AwaitInterruptibly(
           context_.locks.LockName(GetAttributeLockKey(GetFileKey(handle))));
     if (!attribute_lock) co_return attribute_lock.error();
     Status status = co_await VerifyFile(handle);
+    if (status == Status::kSuccess && may_complete && IsRepeatedCreation())
+      status = co_await CompleteCreation(handle);
     if (status == Status::kSuccess && is_truncating) status = co_await CheckStreamsClosed(handle);
     const bool needs_tracking =
         can_write && NeedsModificationTracking(*location_.metadata, location_.attributes.value());

@@ -6,6 +6,7 @@
 #include "files/context.h"
 #include "files/durability.h"
 #include "files/end_of_file.h"
+#include "files/mount_session.h"
 #include "files/replaced_files.h"
 #include "files/sparse_files.h"
 #include "files/streams.h"
@@ -55,11 +56,27 @@ Task<SystemResult<std::size_t>> ReadData(Context& context, CachedDescriptor& ent
                              });
 }
 
+bool NeedsTimeCleared(const Handle& handle) {
+  return IsCephfs(handle.tree->root->mount.info) && !handle.fixed_modification_time;
+}
+
+// Precedes a write or a change of size.
+Task<SystemResult<>> ClearModificationTime(Context& context, CachedDescriptor& entry) {
+  const MountInfo& mount = entry.handle.tree->root->mount.info;
+  const SystemResult<bool> is_cleared = co_await context.storage.Run(
+      GetJobKey(entry.handle), JobLength::kShort, [&](FileSystem& file_system) {
+        return ClearExplicitTime(file_system, mount, *entry.descriptor);
+      });
+  if (is_cleared != false) context.modifications.RecordAttributeChange(entry.handle);
+  co_return is_cleared.map([](bool) {});
+}
+
 // Follows a write or a change of size. A job that finds another time afterwards has raced with
 // SetAttributes, whose time it may have overwritten.
 Task<SystemResult<>> RestoreModificationTime(Context& context, CachedDescriptor& entry) {
   std::optional<FileTime> restored_time;
   const auto& fixed_time = entry.handle.fixed_modification_time;
+  const MountInfo& mount = entry.handle.tree->root->mount.info;
   while (fixed_time && restored_time != *fixed_time) {
     restored_time = *fixed_time;
     bool has_written_attribute = false;
@@ -68,8 +85,10 @@ Task<SystemResult<>> RestoreModificationTime(Context& context, CachedDescriptor&
           return SetTrackedArchiveAttribute(file_system, *entry.descriptor)
               .and_then([&](bool has_written) {
                 has_written_attribute = has_written;
-                return file_system.SetTimes(*entry.descriptor, std::nullopt, restored_time);
-              });
+                return SetExplicitTimes(file_system, mount, *entry.descriptor, std::nullopt,
+                                        restored_time);
+              })
+              .map([&](bool has_written) { has_written_attribute |= has_written; });
         });
     if (has_written_attribute) context.modifications.RecordAttributeChange(entry.handle);
     if (!result) co_return result;
@@ -173,6 +192,10 @@ template <typename Write>
 Task<SystemResult<std::size_t>> WriteClaimedData(Context& context, CachedDescriptor& entry,
                                                  locking::ByteRange range, std::string_view data,
                                                  Write write) {
+  if (NeedsTimeCleared(entry.handle)) {
+    if (const auto cleared = co_await ClearModificationTime(context, entry); !cleared)
+      co_return Fail(cleared.error());
+  }
   const DataAccess access(entry, true);
   SystemResult<> written;
   if (access.is_local) {
@@ -205,6 +228,10 @@ Task<SystemResult<std::size_t>> WriteData(Context& context, CachedDescriptor& en
 }
 
 Task<SystemResult<>> TruncateData(Context& context, CachedDescriptor& entry, std::uint64_t size) {
+  if (NeedsTimeCleared(entry.handle)) {
+    if (const auto cleared = co_await ClearModificationTime(context, entry); !cleared)
+      co_return cleared;
+  }
   const DataAccess access(entry, true);
   const SystemResult<> truncated =
       co_await context.storage.Run(GetJobKey(entry.handle), [&](FileSystem& file_system) {

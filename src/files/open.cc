@@ -109,8 +109,9 @@ Task<Result<OpenResult>> RunAttempt(OpenAttempt& attempt, const std::string& pat
     if (recovery_status != Status::kSuccess) co_return Fail(recovery_status);
   }
   operation.ReservePath(attempt.location.path);
-  if (attempt.location.metadata) co_return co_await OpenExistingFile(attempt, access_limit);
-  co_return co_await CreateNewFile(attempt);
+  if (!attempt.location.metadata) co_return co_await CreateNewFile(attempt);
+  operation.BeginOpen(attempt.location.GetFileKey());
+  co_return co_await OpenExistingFile(attempt, access_limit);
 }
 
 }  // namespace

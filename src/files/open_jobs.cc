@@ -119,6 +119,9 @@ Status OverwriteFile(FileSystem& file_system, const Tree& tree, const OpenOption
     location.attributes = value->attributes;
   }
 
+  if (const auto cleared = ClearExplicitTime(file_system, tree.root->mount.info, file); !cleared)
+    return ToStatus(cleared);
+  location.attributes->explicit_time.reset();
   if (HasSetIdBit(*location.metadata)) file_system.SetCredentials(tree.options.credentials);
   const SystemResult<> truncated = file_system.TruncateFile(file, 0);
   file_system.SetCredentials(std::nullopt);
@@ -129,7 +132,8 @@ Status OverwriteFile(FileSystem& file_system, const Tree& tree, const OpenOption
           .and_then(RemoveAllStreams)
           .and_then([&] { return file_system.GetMetadata(file); });
   if (emptied) location.metadata = *emptied;
-  return ToStatus(emptied);
+  // Any other error would deny that the file has been emptied.
+  return truncated && !emptied ? Status::kUnexpectedIoError : ToStatus(emptied);
 }
 
 // On full storage these two let the open succeed, so that the user can shorten the file.

@@ -340,7 +340,8 @@ class NamingAttempt {
     update.is_withdrawable = true;
     Status status = co_await context_.locks.UpdateLink(*handle_.claim, std::move(update));
     if (status == Status::kDeletePending) co_return Status::kAccessDenied;
-    if (status == Status::kOtherLinkConflict) co_return attempts_.HandleClaimedName();
+    if (status == Status::kOtherLinkConflict)
+      co_return attempts_.HandleClaimedName(GetFileKey(handle_));
     if (status != Status::kSuccess) co_return attempts_.HandleRecordStatus(status);
 
     context_.environment.counters.Increment("files.renames_announced");

@@ -23,8 +23,7 @@ bool HasUse(const MemberPoll::Responses& responses) {
 
 }  // namespace
 
-RenameBarriers::Operation::Operation(RenameBarriers& barriers)
-    : barriers_(barriers), scope_(std::in_place, barriers.tracker_) {
+RenameBarriers::Operation::Operation(RenameBarriers& barriers) : barriers_(barriers) {
   barriers.operations_.push_back(*this);
   for (const auto& [key, directory] : barriers.barriers_) blocked_paths_.push_back(directory);
 }
@@ -35,9 +34,8 @@ bool RenameBarriers::Operation::IsBlocked(std::string_view path) const {
 }
 
 void RenameBarriers::Operation::End() {
-  scope_.reset();
   unlink();
-  if (!reserved_path_.empty()) barriers_.operation_completion_.NotifyAll();
+  if (!reserved_path_.empty() || open_) barriers_.operation_completion_.NotifyAll();
 }
 
 Task<bool> RenameBarriers::Operation::YieldToBarrier(std::string path) {
@@ -60,7 +58,6 @@ RenameBarriers::RenameBarriers(Environment environment, MemberPoll& poll, const 
       poll_(poll),
       roots_(roots),
       handles_(handles),
-      tracker_(environment.scheduler),
       operation_completion_(environment.scheduler),
       barriers_{{{environment.self, kJoinBarrierId}, ""}},
       barrier_removal_(environment.scheduler) {}
@@ -94,7 +91,9 @@ void RenameBarriers::HandleRequest(NodeId sender, const proto::FilesMessage& req
     });
     tasks_.Spawn(CheckUse(*member, request.request_id(), request.check_use(), has_barrier));
   } else if (request.has_drain()) {
-    tasks_.Spawn(RespondWhenDrained(*member, request.request_id()));
+    tasks_.Spawn(RespondWhenDrained(
+        *member, request.request_id(),
+        records::MakeFileKey(request.drain().file_system_id(), request.drain().inode())));
   } else if (request.has_lower_barrier()) {
     barriers_.erase({*member, request.lower_barrier()});
     barrier_removal_.NotifyAll();
@@ -177,10 +176,15 @@ records::ScopedLock RenameBarriers::PinPath(std::string path, PathUse use) {
   });
 }
 
-Task<> RenameBarriers::DrainOperations() {
+Task<> RenameBarriers::DrainOpens(records::RecordKey file, std::optional<NodeId> node) {
   proto::FilesMessage request;
-  request.set_drain(true);
-  co_await poll_.AskMembers(std::move(request));
+  request.mutable_drain()->set_file_system_id(file.file_system_id);
+  request.mutable_drain()->set_inode(file.inode);
+  if (node) {
+    co_await poll_.AskMember(*node, std::move(request));
+  } else {
+    co_await poll_.AskMembers(std::move(request));
+  }
   environment_.counters.Increment("files.drains");
 }
 
@@ -255,8 +259,12 @@ bool RenameBarriers::HasOperationBelow(std::string_view directory) const {
   });
 }
 
-Task<> RenameBarriers::RespondWhenDrained(Member sender, std::uint64_t request_id) {
-  co_await tracker_.WaitForEarlierOperations();
+Task<> RenameBarriers::RespondWhenDrained(Member sender, std::uint64_t request_id,
+                                          records::RecordKey file) {
+  const auto is_earlier_open = [file, count = open_count_](const Operation& operation) {
+    return operation.open_ && operation.open_->first == file && operation.open_->second <= count;
+  };
+  while (std::ranges::any_of(operations_, is_earlier_open)) co_await operation_completion_.Wait();
   if (poll_.IsLive(sender)) poll_.SendResponse(sender.id, request_id, {});
 }
 

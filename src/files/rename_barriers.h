@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "effects/operation_tracker.h"
 #include "files/handle_table.h"
 #include "files/member_poll.h"
 #include "records/lock_service.h"
@@ -42,6 +41,9 @@ class RenameBarriers {
     // Makes the barriers that cover `path` wait for this operation. It has one such path.
     void ReservePath(std::string path) { reserved_path_ = std::move(path); }
 
+    // Makes DrainOpens wait for this operation. It precedes the open of the record.
+    void BeginOpen(records::RecordKey file) { open_ = {file, ++barriers_.open_count_}; }
+
     // Ends this operation, and waits until no barrier covers `path`.
     // Returns false at an interruption.
     Task<bool> YieldToBarrier(std::string path);
@@ -52,7 +54,7 @@ class RenameBarriers {
     void End();
 
     RenameBarriers& barriers_;
-    std::optional<OperationTracker::Scope> scope_;
+    std::optional<std::pair<records::RecordKey, std::uint64_t>> open_;  // With a sequence number.
     std::vector<std::string> blocked_paths_;
     std::string reserved_path_;
   };
@@ -73,8 +75,9 @@ class RenameBarriers {
   // Has the effect of a handle at `path` with that `use`: it refuses or delays the barriers above.
   records::ScopedLock PinPath(std::string path, PathUse use);
 
-  // Waits for the operations that are in progress on any node. Requires the same.
-  Task<> DrainOperations();
+  // Waits for the opens of `file` that are in progress on `node`, or else on any. Requires the
+  // same.
+  Task<> DrainOpens(records::RecordKey file, std::optional<NodeId> node);
 
  private:
   using BarrierKey = std::pair<Member, std::uint64_t>;
@@ -87,7 +90,7 @@ class RenameBarriers {
   MemberPoll::Response MakeJoinResponse() const;
   Task<> CheckUse(Member sender, std::uint64_t request_id, std::string directory, bool must_wait);
   bool HasOperationBelow(std::string_view directory) const;
-  Task<> RespondWhenDrained(Member sender, std::uint64_t request_id);
+  Task<> RespondWhenDrained(Member sender, std::uint64_t request_id, records::RecordKey file);
   // A directory has several paths if its file system has several mounts.
   Task<Result<records::ScopedLock>> RaiseBarrierAtPath(std::string directory, bool checks_use);
   void LowerBarrier(std::uint64_t barrier_id);
@@ -97,7 +100,7 @@ class RenameBarriers {
   const ShareRoots& roots_;
   HandleTable& handles_;
   EvictedLinkFinder has_evicted_link_;
-  OperationTracker tracker_;
+  std::uint64_t open_count_ = 0;
   boost::intrusive::list<Operation, boost::intrusive::constant_time_size<false>> operations_;
   WaitQueue operation_completion_;
   std::multimap<std::string, PathUse> pinned_paths_;

@@ -71,7 +71,8 @@ class RecoveryJob {
         return RemoveEntry(file_system_, source, file_, /*is_directory=*/false).map([](bool) {});
       });
     } else if (entry->type == FileType::kRegular && entry->size == 0 &&
-               entry->mode == kPlaceholderMode && entry->uid == file_system_.GetUserId()) {
+               (entry->mode & ~kCreationMarker) == kPlaceholderMode &&
+               entry->uid == file_system_.GetUserId()) {
       completed = RenameEntry(file_system_, source, target, file_, RenameMode::kReplace);
     }
     return completed.and_then([&] { return file_system_.SyncFile(**directory); });

@@ -57,7 +57,9 @@ SystemResult<StoredAttributes> WriteAttributes(const ExtendedAttributes& file,
           [&] { return IsArchived(info) ? SystemResult<>() : file.RemoveValue(kArchivedTimeKey); })
       .and_then([&] { return file.RemoveValue(kFirstFormatKey); })
       .map([&] {
-        StoredAttributes written{.value = value, .has_read_only_mode = previous.has_read_only_mode};
+        StoredAttributes written{.value = value,
+                                 .explicit_time = previous.explicit_time,
+                                 .has_read_only_mode = previous.has_read_only_mode};
         if (IsArchived(info)) written.archived_time = ToWindowsTime(info.modification_time);
         return written;
       });
@@ -72,6 +74,8 @@ SystemResult<StoredAttributes> ReadStoredAttributes(const ExtendedAttributes& fi
   if (!archived_time) return Fail(archived_time.error());
   const auto first_format = ReadIfPermitted(file, kFirstFormatKey);
   if (!first_format) return Fail(first_format.error());
+  const auto explicit_time = ReadIfPermitted(file, kExplicitTimeKey);
+  if (!explicit_time) return Fail(explicit_time.error());
 
   const FileMetadata& metadata = file.GetMetadata();
   StoredAttributes attributes{.has_read_only_mode = !IsDirectory(metadata) &&
@@ -79,6 +83,7 @@ SystemResult<StoredAttributes> ReadStoredAttributes(const ExtendedAttributes& fi
                                                     !file.HasDescriptor()};
   if (*value) attributes.value = access::DecodeDosAttribute(**value);
   if (*archived_time) attributes.archived_time = ReadStructure<Le64>(**archived_time);
+  if (*explicit_time) attributes.explicit_time = ReadStructure<ExplicitTime>(**explicit_time);
   if (*first_format) AddFirstFormat(**first_format, attributes);
   return attributes;
 }
@@ -86,6 +91,8 @@ SystemResult<StoredAttributes> ReadStoredAttributes(const ExtendedAttributes& fi
 FileInfo ToFileInfo(const FileMetadata& metadata, const StoredAttributes& attributes) {
   FileInfo info = ToFileInfo(metadata);
   info.is_read_only = attributes.has_read_only_mode;
+  if (attributes.explicit_time)
+    info.modification_time = attributes.explicit_time->CorrectTime(info.modification_time);
   if (!attributes.value) return info;
   info.is_read_only |= (attributes.value->attributes & kReadOnlyBit) != 0;
   info.dos_attributes = ToDosAttributes(attributes.value->attributes);

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "access/dos_attribute.h"
+#include "files/explicit_time.h"
 #include "files/extended_attributes.h"
 #include "files/metadata.h"
 #include "records/record_key.h"
@@ -18,6 +19,7 @@ struct StoredAttributes {
   // The modification time, as a FILETIME, at which the archive attribute was absent. Any other one
   // implies that attribute, so that a write need not set it.
   std::optional<std::uint64_t> archived_time;
+  std::optional<ExplicitTime> explicit_time;
   bool has_read_only_mode = false;  // It lacks the owner's write bit, and has no descriptor.
 };
 

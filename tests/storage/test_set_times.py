@@ -1,5 +1,7 @@
 """A last-write time that a handle has set before it writes."""
 
+import os
+
 import pytest
 
 
@@ -36,8 +38,6 @@ def test_cephfs_keeps_the_nearest_time_that_it_can_represent(start_ceph_cluster,
             assert file.stat().modification_time == expected * 10**9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="CephFS recovers an evicted writer's file with the time of its objects")
 def test_saved_time_survives_the_eviction_of_its_writer(start_ceph_cluster, connect):
     cluster = start_ceph_cluster(2)
     writer, reader = connect(cluster, 1), connect(cluster, 0, timeout=60)
@@ -47,6 +47,8 @@ def test_saved_time_survives_the_eviction_of_its_writer(start_ceph_cluster, conn
             file.write(0, b"x")
             file.flush()
             file.set_info(modification_time=10**18)
+            if path in paths[::2]:
+                file.write(1, b"y")
             file.flush()
     cluster.kill_node(1)
     for path in paths:
@@ -54,3 +56,28 @@ def test_saved_time_survives_the_eviction_of_its_writer(start_ceph_cluster, conn
             file.read(0, 1)
             times.add(file.stat().modification_time)
     assert times == {10**18}
+    assert {info.modification_time for _, info in reader.scandir("data")} == {10**18}
+
+
+def assert_change_ends_set_time(session, path, change):
+    with session.open("data", path.name, "wm", "", "create") as file:
+        file.write(0, b"old")
+        write_time = file.stat().modification_time
+        file.set_info(modification_time=10**18)
+    disposition = "overwrite" if change == "overwrite" else "open"
+    with session.open("data", path.name, "w", "", disposition) as file:
+        if change == "write":
+            file.write(0, b"new")
+        elif change == "truncate":
+            file.truncate(1)
+        if change == "direct_write":
+            path.write_bytes(b"new")
+        else:  # As if the clock of the node's host were behind.
+            os.utime(path, ns=(write_time, write_time))
+        assert file.stat().modification_time >= write_time
+
+
+def test_change_of_data_on_cephfs_ends_a_set_time(start_ceph_cluster, connect):
+    cluster = start_ceph_cluster(1)
+    for change in ("write", "truncate", "overwrite", "direct_write"):
+        assert_change_ends_set_time(connect(cluster), cluster.share_directory / change, change)

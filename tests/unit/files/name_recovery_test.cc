@@ -139,6 +139,44 @@ TEST_F(FileClusterTest, OpenThatIsGrantedAtARenamersDeathFollowsTheRecovery) {
   EXPECT_EQ(volume.ReadFile("/share/backup"), "old");
 }
 
+TEST(SplitRenameTest, SaveUnderTheNewNameSurvivesTheSecondStep) {
+  for (const bool has_links : {true, false}) {
+    for (const std::errc error : {std::errc(), std::errc::io_error, std::errc::permission_denied}) {
+      SCOPED_TRACE(fmt::format("has_links={} error={}", has_links, ToInteger(error)));
+      FileCluster cluster;
+      cluster.volume.DisableNoReplaceRename();
+      Client renamer = cluster.Connect(0);
+      Client saver = cluster.Connect(1);
+      const auto is_second_step = [&](const FileCall& call) {
+        return call.operation == (has_links ? FileOperation::kUnlink : FileOperation::kRename) &&
+               cluster.volume.FindInode("/share/report");
+      };
+      bool should_fail = error != std::errc();
+      cluster.volume.SetFaultInjector(
+          [&](const FileCall& call) -> std::optional<simulation::FileFault> {
+            if (!has_links && call.operation == FileOperation::kLink)
+              return {{std::errc::operation_not_permitted}};
+            if (is_second_step(call) && std::exchange(should_fail, false)) return {{error}};
+            return std::nullopt;
+          });
+      const auto stall = cluster.simulation.StallStorage(is_second_step);
+      const Future rename(renamer.StartRename("file", "report"));
+      cluster.RunUntilIdle();
+      Future open(saver.StartOpen("report", MakeOptions("w", "rd", Disposition::kOverwriteIf)));
+      cluster.RunUntilIdle();
+      cluster.simulation.EndStall(stall);
+      cluster.simulation.RunFor(1s);
+      ASSERT_EQ(GetStatus(open.GetResult()), kSuccess);
+      OpenFile file{cluster.simulation, saver.service, *open.GetResult()->handle};
+      EXPECT_EQ(file.Write("saved"), kSuccess);
+      EXPECT_EQ(file.Close(), kSuccess);
+      EXPECT_EQ(cluster.volume.ReadFile("/share/report"), "saved");
+      EXPECT_EQ(cluster.volume.ReadFile("/share/file").value_or("old"), "old");
+      cluster.volume.SetFaultInjector(nullptr);
+    }
+  }
+}
+
 TEST(FailingRecoveryTest, NoSavePrecedesADeletionsRestoration) {
   for (const FileOperation operation : {FileOperation::kList, FileOperation::kRead}) {
     FileCluster cluster;

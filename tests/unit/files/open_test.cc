@@ -235,5 +235,30 @@ TEST(OpenTest, IgnoresTheAnswerOfAFileThatLostTheName) {
   }
 }
 
+TEST_F(FileClusterTest, RefusalThroughAHardLinkAwaitsNoOtherFileOrNode) {
+  ASSERT_EQ(first.Link("file", "link"), kSuccess);
+  ASSERT_EQ(first.Create("directory/blocked"), kSuccess);
+  first.Open("file", "rw", "");
+  simulation.StallStorage([](const FileCall& call) { return call.path.ends_with("blocked"); });
+  const Future blocked(first.StartOpen("directory/blocked", MakeOptions("r")));
+  PublishView(/*evicted_node=*/2);
+  RunUntilIdle();
+  Future open(second.StartOpen("link", MakeOptions("r")));
+  RunUntilIdle();
+  ASSERT_TRUE(open.IsReady());
+  EXPECT_EQ(GetStatus(open.GetResult()), kSharingViolation);
+  CrashNode(0);
+}
+
+TEST_F(FileClusterTest, OverwriteThatHasEmptiedItsFileReportsNoDefiniteFailure) {
+  volume.SetFaultInjector([&](const FileCall& call) {
+    const bool should_fail = call.path == "/share/file" && volume.ReadFile("/share/file") == "";
+    return should_fail ? std::optional(simulation::FileFault{std::errc::no_space_on_device})
+                       : std::nullopt;
+  });
+  EXPECT_EQ(first.TryOpen("file", MakeOptions("w", "", Disposition::kOverwrite)),
+            kUnexpectedIoError);
+}
+
 }  // namespace
 }  // namespace godwit::files

@@ -9,6 +9,7 @@ from .programs import read_boot_clock
 
 POLL_INTERVAL = 0.1
 RECOVERY_PATTERN = re.compile(rb" (view: generation=|suspecting node |recovery complete: )")
+VIEW_PATTERN = re.compile(rb" view: generation=(\d+) .* evicted=\[(\d?)")
 
 
 @contextlib.contextmanager
@@ -19,9 +20,14 @@ def record_recoveries(nodes, fault_path):
 
     def follow_logs(logs):
         start_ns = read_boot_clock()
+        generation, has_evicted_node = 0, False
         while not is_stopped.wait(POLL_INTERVAL):
             read_ns = read_boot_clock()
-            if RECOVERY_PATTERN.search(b"".join(log.read() for log in logs)):
+            text = b"".join(log.read() for log in logs)
+            views = [(int(number), bool(node_id)) for number, node_id in VIEW_PATTERN.findall(text)]
+            generation, has_evicted_node = max([(generation, has_evicted_node), *views])
+            # The recovery from a failure lasts until that node is declared dead.
+            if has_evicted_node or RECOVERY_PATTERN.search(text):
                 intervals.append({"start_ns": start_ns, "end_ns": read_boot_clock()})
             start_ns = read_ns
 

@@ -81,6 +81,11 @@ def kill_handover_source(experiment):
 @register_scenario("handover-destination-killed", load_size=NATIVE_LOAD)
 def kill_handover_destination(experiment):
     """A node that receives sessions is killed in each step of the handover."""
+    def has_each_node_an_address():
+        status = experiment.cluster.get_status(experiment.nodes[1])
+        return status and all(entry.get("public_addresses") for entry in status["nodes"])
+
     for step in ("prepared", "imported"):
         # Of equally loaded nodes, the first takes over the address and its sessions.
+        wait_until(has_each_node_an_address, "the failback")
         kill_during_drain(experiment, experiment.nodes[2], experiment.nodes[0], step)

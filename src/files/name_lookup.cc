@@ -13,7 +13,8 @@ namespace godwit::files {
 Task<Result<LookupResult>> NameLookup::LookUpName(const Tree& tree, const Directory& directory,
                                                   const std::string& name, LookupOptions options) {
   // CephFS has this unlisted name in every directory. Its entries are the snapshots.
-  if (name == ".snap" && IsCephfs(tree.root->mount.info))
+  const bool is_snapshot_directory = name == ".snap" && IsCephfs(tree.root->mount.info);
+  if (is_snapshot_directory || IsNfsTemporaryName(tree.root->mount.info, name))
     co_return Fail(Status::kObjectNameInvalid);
   const bool is_local = tree.root->mount.info.is_local;
   const names::Spellings spellings{name};

@@ -217,6 +217,16 @@ TEST(NfsTest, InterruptedSaveOverAFileInUseKeepsTheName) {
   EXPECT_EQ(cluster.volume.ReadFile("/share/file"), "old");
 }
 
+TEST(NfsTest, ClientsCannotUseATemporaryName) {
+  FileCluster cluster({}, /*seed=*/1, MountInfo{.type = "nfs4"});
+  Client client = cluster.Connect(0);
+  const std::string name = ".nfs00000000000000a100000001";
+  EXPECT_EQ(client.Create(name), kObjectNameInvalid);
+  EXPECT_EQ(client.Rename("file", name), kObjectNameInvalid);
+  EXPECT_EQ(client.Link("file", name), kObjectNameInvalid);
+  EXPECT_EQ(client.Create(name + '0'), kSuccess);
+}
+
 TEST(NfsTest, DirectorysDeletionWaitsForATemporaryName) {
   FileCluster cluster({}, /*seed=*/1, MountInfo{.type = "nfs4"});
   cluster.volume.WriteFile("/share/directory/.nfs00000000000000a100000001", "");

@@ -227,12 +227,12 @@ def confirm_death(cluster):
     cluster.run_cli("--node", 0, "node", "confirm-dead", 2)
 
 
-def stop_node_1(cluster):
+def stop_node_1(cluster, timeout=20):
     with cluster.connect(0) as session:
         pid = session.administer("cluster_status").nodes[1].pid
     os.kill(pid, signal.SIGTERM)
     # A node that cannot move a session exits after 30 s.
-    wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 20, "the move and the exit")
+    wait_until(lambda: not os.path.exists(f"/proc/{pid}"), timeout, "the move and the exit")
 
 
 @pytest.mark.parametrize("is_stopped", [True, False], ids=["stop", "drain"])
@@ -281,6 +281,55 @@ def test_move_keeps_the_order_of_requests_behind_a_waiting_append(
     for outcome in outcomes:
         outcome.result(20)
     assert reader.read(0, 9) == b"abc"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a request that has had an effect cannot be withdrawn")
+def test_session_moves_although_its_undeletion_waits_for_a_silent_node(
+        unfenceable_cluster, connect, executor, silence_node):
+    open_file(connect(unfenceable_cluster, 2), "deleted", share_mode="rwd")
+    handle = open_file(connect(unfenceable_cluster, 1), "deleted", "d", "rwd")
+    handle.set_info(is_delete_pending=True)
+    silence_node()
+    if wait([executor.submit(handle.set_info, is_delete_pending=False)], timeout=1).done:
+        raise RuntimeError("the request did not wait for the silent node")
+    stop_node_1(unfenceable_cluster, timeout=8)
+
+
+def test_new_file_does_not_wait_for_the_record_of_its_inode_number(
+        unfenceable_cluster, connect, executor, silence_node):
+    session, silent = connect(unfenceable_cluster, 1), connect(unfenceable_cluster, 2)
+    names = [f"removed{index}" for index in range(4)]
+    for name in names:
+        open_file(silent, name, share_mode="").close()
+    silence_node()
+    for name in names:
+        (unfenceable_cluster.share_directory / name).unlink()
+        assert count_unfinished_calls(executor, [(open_file, session, f"new-{name}")]) == 0
+        assert session.stat("data", f"new-{name}").size == 0
+
+
+def test_request_times_out_while_two_masters_are_silent(start_cluster, connect, exit_stack):
+    cluster = start_cluster(4, arguments=make_set_arguments(
+        "testing.kill_timer=false", "cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]',
+        "2:testing.host_id=other", "3:testing.host_id=third"))
+    session = connect(cluster, 0)
+    handles = [open_file(session, f"file{index}") for index in range(FILE_COUNT)]
+    pids = [cluster.get_node_status(node_id)["pid"] for node_id in (2, 3)]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+        exit_stack.callback(os.kill, pid, signal.SIGCONT)
+    wait_until(lambda: session.administer("cluster_status").nodes[3].state == "fencing")
+    waiters = [handle.lock_async(offset, 1, timeout=0.1) for handle in handles
+               for offset in range(6)]
+    assert collect_statuses(waiters) <= {"FILE_NOT_AVAILABLE", "SUCCESS"}
+    for node_id in (2, 3):
+        cluster.run_cli("--node", 0, "node", "confirm-dead", node_id)
+    other = connect(cluster, 1)
+    for index, waiter in enumerate(waiters):
+        attempt = open_file(other, f"file{index // 6}").lock_async(index % 6, 1, timeout=0)
+        assert collect_statuses([waiter, attempt]) in (
+            {"SUCCESS", "LOCK_NOT_GRANTED"}, {"SUCCESS", "FILE_NOT_AVAILABLE"})
 
 
 def find_file_of_master(session, node_id):

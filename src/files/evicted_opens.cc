@@ -4,6 +4,7 @@
 
 #include "effects/interruption.h"
 #include "files/context.h"
+#include "records/leases/lease_breaker.h"
 
 namespace godwit::files {
 namespace {
@@ -53,14 +54,31 @@ Task<Status> ProbeOpensBelow(Context& context, Directory root) {
   co_return Status::kSuccess;
 }
 
+// The barrier follows the lease breaks below `path`, so it is cancelled like a wait for one.
+Task<Result<records::ScopedLock>> RaiseCancellableBarrier(Context& context, std::string path,
+                                                          SessionId session) {
+  Interruption* const request = co_await GetInterruption();
+  if (request == nullptr) co_return co_await context.barriers.RaiseBarrier(std::move(path));
+  records::BreakWait wait(session);
+  Interruption interruption{
+      .scheduler = request->scheduler,
+      .abandoned_tasks = request->abandoned_tasks,
+      .is_requested = [&] { return wait.IsCancelled() || request->is_requested(); }};
+  Callback unregister_wait = context.locks.GetLeaseBreaker().RegisterWait(wait);
+  auto raised = co_await AwaitInterruptibly(context.barriers.RaiseBarrier(std::move(path)))
+                    .WithInterruption(&interruption);
+  unregister_wait();
+  if (!raised) co_return Fail(raised.error());
+  co_return *std::move(raised);
+}
+
 }  // namespace
 
 // The probes run without the barrier, which would delay other opens for as long as they wait.
-Task<Result<records::ScopedLock>> RaiseRenameBarrier(Context& context, const Directory& directory) {
+Task<Result<records::ScopedLock>> RaiseRenameBarrier(Context& context, const Directory& directory,
+                                                     SessionId session) {
   for (std::vector<Member> probed_members;;) {
-    auto raised = co_await AwaitInterruptibly(context.barriers.RaiseBarrier(directory.path));
-    if (!raised) co_return Fail(raised.error());
-    Result<records::ScopedLock> barrier = *std::move(raised);
+    auto barrier = co_await RaiseCancellableBarrier(context, directory.path, session);
     const std::vector<Member>& evicted = context.poll.GetView().evicted;
     const auto is_probed = [&](Member member) {
       return std::ranges::count(probed_members, member) > 0;

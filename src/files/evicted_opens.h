@@ -12,6 +12,7 @@ struct Context;
 // lease has ended, although its opens are in force until it is declared dead. While there is such
 // a node, this also asks the record of every file below `directory`, which shows any open that has
 // data or delete access.
-Task<Result<records::ScopedLock>> RaiseRenameBarrier(Context& context, const Directory& directory);
+Task<Result<records::ScopedLock>> RaiseRenameBarrier(Context& context, const Directory& directory,
+                                                     SessionId session);
 
 }  // namespace godwit::files

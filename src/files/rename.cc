@@ -208,7 +208,8 @@ class NamingAttempt {
     const Directory directory{.file_system_id = tree_.options.file_system_id,
                               .metadata = {.inode = handle_.identity.inode},
                               .path = source_.path};
-    co_return co_await RaiseRenameBarrier(context_, directory);
+    co_return co_await RaiseRenameBarrier(context_, directory,
+                                          records::LockService::GetSession(*handle_.claim));
   }
 
   Task<Status> ResolveTarget() {

@@ -28,14 +28,18 @@ Task<> LeaseBreaker::BreakOwnHandleLeases(std::set<RecordKey> files) {
   for (BreakWait& wait : waits) std::ignore = co_await WaitForBreak(wait);
 }
 
-Task<Status> LeaseBreaker::WaitForBreak(BreakWait& wait) {
+Callback LeaseBreaker::RegisterWait(BreakWait& wait) {
   if (ending_sessions_.contains(wait.session_)) wait.is_cancelled_ = true;
+  return [this, position = waits_.emplace(wait.session_, &wait)] { waits_.erase(position); };
+}
+
+Task<Status> LeaseBreaker::WaitForBreak(BreakWait& wait) {
+  Callback unregister_wait = RegisterWait(wait);
   if (!wait.is_cancelled_ && !wait.round_->remaining_nodes.empty()) {
     environment_.counters.Increment("leases.waits");
-    const auto registration = waits_.emplace(wait.session_, &wait);
     co_await wait.round_->completion.Wait();
-    waits_.erase(registration);
   }
+  unregister_wait();
   // After an interrupted break, another refusal by the same open is not final.
   if (wait.is_cancelled_) wait.blocker_.reset();
   wait.round_ = nullptr;

@@ -47,6 +47,8 @@ class LeaseBreaker {
   void CancelWaits(SessionId session);
   // Cancels the session's current and later waits, or stops doing so.
   void SetSessionEnding(SessionId session, bool is_ending);
+  // Lets CancelWaits and the session's end cancel `wait`, until the result is called.
+  Callback RegisterWait(BreakWait& wait);
 
   // Breaks read caching on the nodes that `result` names.
   void StartReadBreak(const RecordKey& key, const wire::OperationResult& result);

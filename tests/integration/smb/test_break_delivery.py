@@ -84,6 +84,23 @@ def test_stop_moves_a_session_whose_write_is_behind_a_break(
     locked_handle.unlock(0, 1)
 
 
+def test_stop_moves_a_session_whose_directory_rename_waits_for_a_break(
+        fresh_cluster, connect_leasing, connect):
+    session, holder = connect(fresh_cluster, 1), connect_leasing(fresh_cluster, 0)
+    locked_handle = session.open("data", "locked", "rw", "rwd", "open_if")
+    locked_handle.lock(0, 1)
+    session.mkdir("data", "directory")
+    document = holder.open_leased("directory/document", "RH", access="r")
+    with ThreadPoolExecutor() as executor:
+        rename = executor.submit(session.rename, "data", "directory", "renamed")
+        holder.receive_break()
+        fresh_cluster.terminate_node(1)
+        holder.close_file(document.file_id)
+        rename.result()
+    assert session.listdir("data", "renamed") == ["document"]
+    locked_handle.unlock(0, 1)
+
+
 @pytest.mark.parametrize("caching", ["R", "RH"])
 def test_break_is_repeated_on_another_connection(
         cluster, connect_leasing, exit_stack, path, caching):

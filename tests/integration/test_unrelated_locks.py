@@ -365,6 +365,16 @@ def test_request_times_out_while_it_waits_for_a_bound(files, silence_node, is_he
         "FILE_NOT_AVAILABLE", "LOCK_NOT_GRANTED" if is_held else "SUCCESS"}
 
 
+def test_lock_command_times_out_without_claiming_a_conflict(
+        unfenceable_cluster, connect, files, silence_node):
+    index = find_file_of_master(connect(unfenceable_cluster, 0), 2)
+    files[index][2].lock(0, 1)
+    silence_node()
+    result = unfenceable_cluster.run_cli("--node", 0, "--timeout", 60, "lock", "--wait", 0.2,
+                                         f"data/file{index}", "--", "true", check=False, timeout=20)
+    assert result.returncode == 7 and "timeout expired" in result.stderr
+
+
 @pytest.mark.parametrize("is_queued", [False, True])
 def test_close_ends_a_request_that_waits_for_a_bound(files, executor, silence_node, is_queued):
     for _, closing, silent in files:

@@ -7,6 +7,4 @@ one's owner and entries.
 
 **Fix.** Only the user's own file changes, and only to what both files allow.
 
-**Cost.** After such a save, a colleague whom the document named, and whom the directory admits through a group, has lost access.
-
 **Test.** `test_renumbering_gives_no_file_to_another_user`.

@@ -134,7 +134,11 @@ std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermis
     const std::uint32_t uid = tree.token->GetOptions().uid;
     std::uint32_t limit = target.posix.acl.GetConservativeMode();
     // A member of either group can be in the other file's group, or among its others.
-    if (source.posix.gid != target.posix.gid) limit = (limit & (limit >> 3) & 07) * 011;
+    // Every user is in the share's group.
+    if (source.posix.gid != target.posix.gid) {
+      if (target.posix.gid == tree.token->GetOptions().gid) limit |= (limit >> 3) & 07;
+      limit = (limit & (limit >> 3) & 07) * 011;
+    }
     if ((source.posix.acl == target.posix.acl && source.posix.gid == target.posix.gid) ||
         ((source.posix.acl.GetMode() & ~limit & 066) == 0 &&
          (!source.posix.acl.mask || (source.posix.acl.GetMode() & 060) == 0))) {

@@ -26,16 +26,22 @@ std::optional<FileTime> PlanCreationTime(TunnelCache& tunnels, const NamingJob& 
 }
 
 // An editor that keeps a backup renames the document first, and then gives its name to the source.
-std::optional<FilePermissions> PlanTunnelledPermissions(TunnelCache& tunnels,
-                                                        const NamingJob& job) {
+std::optional<FilePermissions> PlanTunnelledPermissions(TunnelCache& tunnels, const NamingJob& job,
+                                                        WallTime now) {
+  constexpr Duration kMaxNewVersionAge = 60s;
   if (job.is_hard_link || !IsRegularFile(job.source) ||
       job.source.parent.GetKey() != job.target.parent.GetKey()) {
     return std::nullopt;
   }
   const auto document =
       tunnels.FindPermissions(job.target.parent, job.new_name, job.tree.token->GetOptions().uid);
-  return document ? PlanSuccession(job.tree, job.source.permissions.value(), *document)
-                  : std::nullopt;
+  if (!document) return std::nullopt;
+  auto permissions = PlanSuccession(job.tree, job.source.permissions.value(), *document);
+  const bool is_new_version =
+      now - job.source.metadata->change_time < kMaxNewVersionAge &&
+      GetCreationTime(job.source) > tunnels.FindCreationTime(job.target.parent, job.new_name);
+  if (!permissions || !is_new_version) return permissions;
+  return PlanReplacement(job.tree, job.source, *document, job.target.parent.permissions.value());
 }
 
 // Returns the claims of the source, of the new name, and of the target if that has another case.
@@ -74,7 +80,9 @@ std::optional<EntryValue> GetMovedValue(const EntryClaim& source_claim, const Na
 
 Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
   job.creation_time = PlanCreationTime(context.tunnels, job);
-  if (!job.target.metadata) job.source_permissions = PlanTunnelledPermissions(context.tunnels, job);
+  if (!job.target.metadata)
+    job.source_permissions =
+        PlanTunnelledPermissions(context.tunnels, job, context.environment.scheduler.GetWallTime());
   job.unlinks_target_first = job.is_replacing && job.target.metadata->link_count > 1 &&
                              HidesOtherLinksOfReplacedFiles(job.tree.root->mount.info);
   records::ScopedLock attribute_lock;

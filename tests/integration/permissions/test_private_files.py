@@ -111,6 +111,29 @@ def test_save_that_deletes_the_document_first_keeps_it_private(site):
     assert site.list_readers("team/plan") == ["hanna"]
 
 
+def test_save_that_keeps_a_backup_leaves_a_colleague_its_access(root_site):
+    site, erik = root_site, root_site.sessions["erik"]
+    set_acl(site, "", "allow:Authenticated Users:modify")
+    site.create_file("hanna", "plan")
+    set_acl(site, "plan", "allow:hanna:full", "allow:erik:modify")
+    site.create_file("erik", "new")
+    erik.rename(site.share, "plan", "plan.bak")
+    erik.rename(site.share, "new", "plan")
+    assert site.list_readers("plan") == ["hanna", "erik"]
+
+
+def test_name_of_a_file_of_the_shares_group_restricts_no_other_group(root_site):
+    site, hanna = root_site, root_site.sessions["hanna"]
+    for name, gid in [("older", GID + 1), ("plan", GID)]:
+        site.create_file("hanna", name)
+        os.chown(site.directory / name, -1, gid)
+        (site.directory / name).chmod(0o660)
+    site.cluster.run_cli("share", "refresh", site.share)
+    hanna.rename(site.share, "plan", "plan.bak")
+    hanna.rename(site.share, "older", "plan")
+    assert (site.directory / "plan").stat().st_mode & 0o777 == 0o660
+
+
 def test_renumbering_gives_no_file_to_another_user(root_site):
     site, hanna = root_site, root_site.sessions["hanna"]
     set_acl(site, "", "allow:hanna:modify", "allow:CREATOR OWNER:full",

@@ -13,7 +13,15 @@ overwrites until its last close. A handle that only timed out also leaves the fi
 **Rejected.** Refusing the writes after every failed reconnection: programs without any cached write would fail after each restart of a cluster. Nothing in a
 request tells a flush from a new write, or names the caching that the client had.
 
-**Still open.** No node knows of the lease if it had no backup at its node's crash, or if the node that remembered it has restarted. And after a timeout with an
+**Gaps** that an independent tester (a model) found in that fix:
+
+| Gap | Fix |
+|---|---|
+| A second lost connection ended the refusal | The lease is remembered until its client's last close |
+| A crash during a break left no record, and a stop forgot all | A withdrawn backup leaves the lease's key, and a stop hands the records over |
+| After a restart, the timeout left no change time, so writes to an unchanged file failed (a regression) | A placeholder reads it too |
+
+**Still open.** No node knows of the lease after a restart of all, or after the crash of the node that remembered it. And after a timeout with an
 unchanged file, another client can still save before the flush.
 
 **Cost.** One round trip to all nodes for each such open. A program also gets `EIO` if it had no dirty page.

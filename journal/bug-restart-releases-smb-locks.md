@@ -22,7 +22,8 @@ has no cached writes, and is retained too.
 
 **A handle that is not durable** now gets what needs no migration:
 
-- Its write caching is broken before the disconnection, so its cached writes are saved.
+- Its write caching is broken before the disconnection, so its cached writes are saved. At first an unanswered break
+  also discarded the lease's durable handles, as an independent tester (a model) found. Every handle in such a break is now awaited.
 - The drain waits up to 5 s for its unlocks, and starts no new transaction meanwhile, so a short one is never cut.
 - Its locks and leases end only after its client has closed the connection, or has had 1 s to see its end.
 

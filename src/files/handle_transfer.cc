@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "files/context.h"
+#include "files/entry_jobs.h"
 
 namespace godwit::files {
 
@@ -19,6 +20,20 @@ bool HandleTransfer::PrepareExport(Handle& handle) {
 
 records::ScopedLock HandleTransfer::PinPath(std::string path) {
   return context_.barriers.PinPath(std::move(path), PathUse::kOpen);
+}
+
+Task<std::optional<FileTime>> HandleTransfer::ReadChangeTime(records::RecordKey key,
+                                                             std::string path) {
+  const auto metadata = co_await context_.storage.Run(
+      MakePathJobKey(key.file_system_id, path), [&](FileSystem& file_system) {
+        return file_system.OpenRoot(ToSystemPath(GetParentPath(path)))
+            .and_then([&](Descriptor parent) {
+              return file_system.GetMetadataAt(*ScopedDescriptor(file_system, parent),
+                                               std::string(GetLastName(path)));
+            });
+      });
+  if (!metadata || metadata->inode != key.inode) co_return std::nullopt;
+  co_return FileTime(metadata->change_time);
 }
 
 const TreeOptions& HandleTransfer::GetTreeOptions(const Handle& handle) {

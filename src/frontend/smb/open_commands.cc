@@ -243,6 +243,8 @@ Task<Status> ExecuteClose(Exchange& exchange, CloseRequest request) {
   }
   AppendStructure(exchange.output, response);
   if (exchange.chain.snapshot) co_return Status::kSuccess;
+  if (const files::Handle* handle = exchange.GetCoreSession().FindHandle(*exchange.chain.handle_id))
+    exchange.connection.GetServer().sessions.GetDurableService().HandleClose(*handle->claim);
   co_return co_await exchange.GetCoreSession().Close(*exchange.chain.handle_id);
 }
 

@@ -43,13 +43,6 @@ bool HasNormalizedNames(Dialect dialect) {
   return dialect == Dialect::kSmb300 || dialect >= Dialect::kSmb311;
 }
 
-// MS-SMB2 3.3.5.20.1
-bool NeedsReadAttributes(FileClass info_class) {
-  using enum FileClass;
-  return info_class == kBasic || info_class == kAll || info_class == kNetworkOpen ||
-         info_class == kAttributeTag;
-}
-
 // A name in the 8.3 form is its own short name. No other has one.
 Result<Information> EncodeShortName(std::string_view name) {
   const auto is_valid_part = [](std::string_view part, std::size_t max_size) {
@@ -112,9 +105,6 @@ Task<Result<Information>> QueryFile(Exchange& exchange, FileClass info_class) {
   if (!file) co_return Fail(file.error());
   const auto handle = exchange.GetHandleInfo();
   if (!handle) co_return Fail(handle.error());
-  if (NeedsReadAttributes(info_class) &&
-      !HasAny(handle->access, files::AccessMask::kReadAttributes))
-    co_return Fail(Status::kAccessDenied);
 
   const OpenState* const open = exchange.FindOpen();  // Null for a snapshot.
   const AllInformation all = DescribeFile(*file, *handle, open != nullptr ? open->position : 0);

@@ -13,6 +13,7 @@ constexpr std::size_t kMaxLockCount = 256;
 }  // namespace
 
 void BackupSender::Store(DurableHandle& handle) {
+  if (handle.cached_lease_node && !FindLostLeaseKey(handle)) RemoveCachedLeaseKey(handle);
   const std::optional<NodeId> target = CanStore(handle) ? FindBackupNode(handle) : std::nullopt;
   if (!target) return;
   std::erase(handle.backup_nodes, *target);
@@ -42,6 +43,7 @@ Task<> BackupSender::Synchronize(DurableHandlePointer handle) {
 Task<> BackupSender::Withdraw(DurableHandlePointer handle) {
   if (handle->claim == nullptr) co_return;
   ++handle->withdrawal_count;
+  StoreCachedLeaseKey(*handle);
   for (const NodeId node : handle->backup_nodes) AddChange(node, handle->GetId());
   co_await WaitForNodes(handle->backup_nodes);
   --handle->withdrawal_count;
@@ -52,8 +54,22 @@ Task<> BackupSender::Withdraw(DurableHandlePointer handle) {
 }
 
 void BackupSender::Abandon(DurableHandle& handle) {
+  if (handle.cached_lease_node) RemoveCachedLeaseKey(handle);
   for (const NodeId node : std::exchange(handle.backup_nodes, {})) AddChange(node, handle.GetId());
   if (handle.claim->lease != nullptr) LeaseTable::SetBackedUp(*handle.claim, false);
+}
+
+void BackupSender::StoreCachedLeaseKey(DurableHandle& handle) {
+  if (handle.cached_lease_node || handle.backup_nodes.empty()) return;
+  if (auto key = FindLostLeaseKey(handle)) {
+    handle.cached_lease_node = handle.backup_nodes.back();
+    AddChange(*handle.cached_lease_node, handle.GetId()).set_cached_lease_key(*std::move(key));
+  }
+}
+
+void BackupSender::RemoveCachedLeaseKey(DurableHandle& handle) {
+  AddChange(*std::exchange(handle.cached_lease_node, std::nullopt), handle.GetId())
+      .set_cached_lease_key("");
 }
 
 bool BackupSender::CanStore(const DurableHandle& handle) const {

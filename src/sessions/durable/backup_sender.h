@@ -32,6 +32,9 @@ class BackupSender {
  private:
   bool CanStore(const DurableHandle& handle) const;
   std::optional<NodeId> FindBackupNode(const DurableHandle& handle) const;
+  // A handle without a backup leaves its lease's key there, while that may have cached writes.
+  void StoreCachedLeaseKey(DurableHandle& handle);
+  void RemoveCachedLeaseKey(DurableHandle& handle);
   // The changes of one iteration of the event loop share a message.
   proto::durable::Message::Backups::Change& AddChange(NodeId node, HandleId id);
   Task<> WaitForNodes(std::vector<NodeId> nodes);

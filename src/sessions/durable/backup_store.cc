@@ -17,6 +17,12 @@ void BackupStore::ApplyChanges(NodeId origin, const proto::durable::Message::Bac
   Backups& backups = backups_[origin];
   for (const auto& change : batch.changes()) {
     const HandleId id{change.id()};
+    if (change.has_cached_lease_key()) {
+      cached_lease_keys_[origin].erase(id);
+      if (!change.cached_lease_key().empty())
+        cached_lease_keys_[origin][id] = change.cached_lease_key();
+      continue;
+    }
     if (const auto previous = backups.extract(id)) CountCreate(previous.mapped(), -1);
     if (!change.has_lease()) continue;
     AddRetentionTime(backups[id] = change.lease(), environment_.scheduler.GetTime() - Time());
@@ -43,6 +49,9 @@ void BackupStore::DiscardBackups(HandleFilter filter) {
 void BackupStore::HandleDeadNodes(std::span<const NodeId> dead_nodes) {
   for (const NodeId node : dead_nodes) {
     const auto backups = backups_.extract(node);
+    for (const auto& [id, key] : std::exchange(cached_lease_keys_[node], {})) {
+      if (!backups || !backups.mapped().contains(id)) table_.GetLostLeases().AddLease(key);
+    }
     if (!backups) continue;
     std::map<std::string, proto::durable::Lease> shared_leases;  // By key.
     for (auto& [id, lease] : backups.mapped()) {

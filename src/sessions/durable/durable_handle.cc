@@ -28,7 +28,7 @@ void DurableHandle::UpdateState(const files::FileService& files) {
   if (handle == nullptr) return;
   files::HandleInfo info = files.GetHandleInfo(*handle);
   state.set_path(std::move(info.path));
-  if (state.is_reconnection_awaited()) {
+  if (state.is_reconnection_awaited() || state.is_always_reconnected()) {
     const records::LinkClaim* link = claim->file->FindLink(claim->open.link);
     state.set_stored_path(
         files::GetCandidatePaths(*handle, link != nullptr ? &link->state : nullptr).front());
@@ -94,6 +94,15 @@ records::LeaseState DecodeLease(const proto::durable::Lease& message) {
                             static_cast<Caching>(message.caching())};
   if (message.has_epoch()) lease.epoch = static_cast<std::uint16_t>(message.epoch());
   return lease;
+}
+
+std::optional<std::string> FindLostLeaseKey(const DurableHandle& handle) {
+  const std::optional<records::LeaseState> lease = handle.GetLease();
+  if (!lease || !lease->key || !handle.claim->lease->lease.MayHaveCachedWrites() ||
+      !MayResendCachedWrites(handle.state)) {
+    return std::nullopt;
+  }
+  return std::string(GetBytes(*lease->key));
 }
 
 // See docs/storage.md: every other write is on the storage before it is acknowledged.

@@ -68,6 +68,7 @@ struct DurableHandle {
 
   std::vector<NodeId> backup_nodes;  // Those that may have a copy. The last has the current one.
   int withdrawal_count = 0;          // In progress.
+  std::optional<NodeId> cached_lease_node;  // It has the handle's `cached_lease_key`.
 
   // These exist while it has no connection.
   Time reconnection_deadline;  // See proto::durable::Handle::is_reconnection_awaited.
@@ -91,6 +92,9 @@ inline bool MayResendCachedWrites(const proto::durable::Handle& state) {
   return state.is_always_reconnected() &&
          HasAny(GetShareMode(state).access, locking::Access::kWrite);
 }
+
+// Returns the key of the handle's lease, if the loss of the handle must add that to LostLeases.
+std::optional<std::string> FindLostLeaseKey(const DurableHandle& handle);
 
 // Returns true if the death of this host can lose the writes that `handle` has acknowledged.
 bool CanLoseWrites(const files::Handle& handle);

@@ -87,7 +87,16 @@ Task<> DurableService::CheckLostLease(records::LeaseKey key, FileTime change_tim
       continue;
     if (const records::HandleClaim* handle = files_.GetLockService().GetLeases().FindHandle(key))
       handle->lease->lease.RefuseWrites();
+    table_.GetLostLeases().AddLease(request.lost_lease_key());  // This handle can be lost too.
   }
+}
+
+void DurableService::HandleClose(const records::HandleClaim& handle) {
+  if (records::LeaseTable::GetHandles(handle).size() != 1 ||
+      !handle.lease->lease.HasOutdatedWrites())
+    return;
+  if (const auto key = records::LeaseTable::GetState(handle)->key)
+    table_.GetLostLeases().TakeLease(std::string(GetBytes(*key)));
 }
 
 Task<> DurableService::HandOverHandles(std::vector<NodeId> peers) {
@@ -96,6 +105,14 @@ Task<> DurableService::HandOverHandles(std::vector<NodeId> peers) {
   const Time deadline = scheduler.GetTime() + kHandOverTimeout;
   while (scheduler.GetTime() < deadline && (!OfferHandles(peers) || served_adoption_count_ > 0))
     co_await SleepFor(scheduler, kAdoptionPollInterval);
+
+  Message request;
+  table_.GetLostLeases().ExportLeases(*request.mutable_lost_leases());
+  const auto serving_nodes = poll_.GetView().GetServingNodes();
+  if (request.lost_leases().leases().empty() || serving_nodes.empty()) co_return;
+  std::ignore = co_await poll_.AskMembers(
+      [&](NodeId node) { return node == *serving_nodes.begin() ? request : Message(); },
+      kAdopterTimeout);
 }
 
 bool DurableService::OfferHandles(std::vector<NodeId> peers) {
@@ -152,6 +169,8 @@ void DurableService::HandleMessage(NodeId sender, const Message& message) {
   if (message.has_adopt()) return tasks_.Spawn(ServeAdoption(sender, message));
   if (message.has_backups()) store_.ApplyChanges(sender, message.backups());
   if (message.has_returning_client()) table_.ExpectReconnections(message.returning_client());
+  for (const auto& lease : message.lost_leases().leases())
+    table_.GetLostLeases().AddLease(lease.key(), lease);
   Message::Response response;
   if (message.has_locate()) response = ServeLocate(sender, message.locate());
   if (message.has_lost_lease_key()) {

@@ -37,6 +37,8 @@ class DurableService {
   // For the open that replaces a handle whose reconnection has failed. Refuses the writes of its
   // lease if the client may have cached them before another client used the file.
   Task<> CheckLostLease(records::LeaseKey key, FileTime change_time);
+  // Precedes a client's close. That of a lease's last handle ends such a refusal.
+  void HandleClose(const records::HandleClaim& handle);
 
   // Has `peers` adopt the disconnected handles of this node, which is about to exit. A restoration
   // from their backups would race with other requests. Takes a limited time. This node adopts

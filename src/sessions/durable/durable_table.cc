@@ -19,16 +19,6 @@ constexpr Duration kIdlePollInterval = 1ms;
 constexpr Duration kExpectedReconnectionTimeout = 5s;
 constexpr std::size_t kRelocationBatchSize = 1024;
 
-// Returns the key of the handle's lease, if discarding the handle must add that to LostLeases.
-std::optional<std::string> FindLostLeaseKey(const DurableHandle& handle) {
-  const std::optional<records::LeaseState> lease = handle.GetLease();
-  if (!lease || !lease->key || !handle.claim->lease->lease.MayHaveCachedWrites() ||
-      !MayResendCachedWrites(handle.state)) {
-    return std::nullopt;
-  }
-  return std::string(GetBytes(*lease->key));
-}
-
 }  // namespace
 
 DurableHandlePointer DurableTable::Find(HandleId id) const {
@@ -260,6 +250,8 @@ void DurableTable::HandleChange(std::span<const NodeId> dead_nodes) {
   // The successor of a dead node has its ID, but not its backups.
   const auto is_dead = [&](NodeId node) { return std::ranges::count(dead_nodes, node) > 0; };
   for (const auto& [id, handle] : handles_) {
+    if (handle->cached_lease_node && is_dead(*handle->cached_lease_node))
+      handle->cached_lease_node.reset();
     if (std::erase_if(handle->backup_nodes, is_dead) > 0) backups_.Store(*handle);
   }
 }
@@ -315,16 +307,20 @@ Task<> DurableTable::CloseHandle(DurableHandlePointer handle) {
   environment_.counters.Increment("durable.discarded");
   handle->is_discarded = true;
   co_await backups_.Withdraw(handle);
-  if (handle->handle == nullptr) co_return RemovePlaceholder(*handle);
-  files::Handle& open = *handle->handle;
-  if (auto key = FindLostLeaseKey(*handle); key && !handle->GetLease()->is_breaking) {
-    const auto info = co_await files_.QueryInfo(open);
-    if (info && HasAny(handle->GetLease()->caching, records::Caching::kWrite)) {
+  if (auto key = FindLostLeaseKey(*handle);
+      key && !handle->GetLease()->is_breaking && !handle->claim->lease->is_provisional) {
+    handle->UpdateState(files_);
+    const std::optional<FileTime> change_time =
+        co_await files::HandleTransfer(files_).ReadChangeTime(handle->claim->file->key,
+                                                              handle->state.stored_path());
+    if (change_time && HasAny(handle->GetLease()->caching, records::Caching::kWrite)) {
       proto::durable::LostLease lease;
-      lease.set_change_time(SplitFileTime(info->change_time).nanoseconds);
+      lease.set_change_time(SplitFileTime(*change_time).nanoseconds);
       lost_leases_.AddLease(*std::move(key), lease);
     }
   }
+  if (handle->handle == nullptr) co_return RemovePlaceholder(*handle);
+  files::Handle& open = *handle->handle;
   Remove(*handle);
   handle->extension.reset();
   files_.AbandonHandle(open);

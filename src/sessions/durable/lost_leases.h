@@ -28,6 +28,10 @@ class LostLeases {
     return entry ? std::optional(std::move(entry.mapped())) : std::nullopt;
   }
 
+  void ExportLeases(proto::durable::Message::LostLeases& message) const {
+    for (const auto& [key, lease] : leases_) (*message.add_leases() = lease).set_key(key);
+  }
+
  private:
   absl::btree_map<std::string, proto::durable::LostLease> leases_;
   std::deque<std::string> order_;  // Can have keys that were taken.

@@ -32,6 +32,12 @@ bool ShouldRetain(const DurableHandle& durable) {
   return durable.WillReconnect() && !MayHaveCachedWrites(claim) && IsLeaseLocked(claim);
 }
 
+// During a break, its client may still be sending cached writes.
+bool ShouldAwait(const DurableHandle& durable) {
+  return durable.WillReconnect() && MayHaveCachedWrites(*durable.claim) &&
+         (IsLeaseLocked(*durable.claim) || durable.GetLease()->is_breaking);
+}
+
 // Its reconnection tells the client that its caching has ended.
 void RecordEndedLease(DurableHandle& durable) {
   const std::optional<records::LeaseState> lease = durable.GetLease();
@@ -72,6 +78,7 @@ std::vector<std::vector<HandleId>> PartitionHandles(const Session& session,
 void RetainedHandles::RetainHandles(std::span<const SessionPointer> sessions) {
   // A lease can have handles in several sessions, so all are selected before any leaves it.
   std::vector<std::vector<HandleId>> selections;
+  std::vector<std::pair<Session*, DurableHandle*>> awaited_handles;
   for (const SessionPointer& session : sessions) {
     std::vector<HandleId> ids = session->ListHandleIds();
     std::ranges::sort(ids);
@@ -81,11 +88,14 @@ void RetainedHandles::RetainHandles(std::span<const SessionPointer> sessions) {
       if (!entry.durable || !session->trees_.contains(entry.tree_id)) continue;
       if (ShouldRetain(*entry.durable)) {
         selection.push_back(id);
-      } else if (entry.durable->WillReconnect() && IsLeaseLocked(*entry.durable->claim)) {
-        session->GetLeases().WithdrawBreak(*entry.durable->claim);
-        session->GetDurableTable().AwaitReconnection(*entry.durable);
+      } else if (ShouldAwait(*entry.durable)) {
+        awaited_handles.emplace_back(session.get(), entry.durable.get());
       }
     }
+  }
+  for (const auto& [session, handle] : awaited_handles) {
+    session->GetLeases().WithdrawBreak(*handle->claim);
+    session->GetDurableTable().AwaitReconnection(*handle);
   }
   for (std::size_t index = 0; index < sessions.size(); ++index) {
     for (const auto& ids : PartitionHandles(*sessions[index], selections[index]))

@@ -130,3 +130,13 @@ def test_handle_with_a_pending_deletion_keeps_its_lock(fresh_cluster, connect_le
     assert client.lock_range(reconnected.file_id, *RANGE, flags=UNLOCK) == Status.SUCCESS
     assert client.close_file(reconnected.file_id) == Status.SUCCESS
     assert not (fresh_cluster.share_directory / "file").exists()
+
+
+def test_durable_handle_survives_the_drains_unanswered_break(
+        fresh_cluster, connect_leasing, vacate_node):
+    old_client = connect_leasing(fresh_cluster, 1)
+    handle = old_client.open_durable("file")
+    old_client.open_leased("file", key=handle.key)
+    vacate_node(fresh_cluster)
+    reconnected = connect_leasing(fresh_cluster, 2).reconnect_handle("file", handle)
+    assert (reconnected.status, reconnected.caching) == (Status.SUCCESS, "RHW")

@@ -32,17 +32,26 @@ def save_file(client):
     assert client.write_data(file_id, 0, b"saved") == client.close_file(file_id) == Status.SUCCESS
 
 
-@pytest.mark.parametrize("fault", ["disconnection", "unanswered_break", "crash"])
+@pytest.mark.parametrize("fault", ["disconnection", "unanswered_break", "crash", "crash_in_break",
+                                   "later_stop", "second_disconnection"])
 def test_cached_write_does_not_replace_a_later_save(fresh_cluster, connect_smb, fault):
     old_client, saver = (connect_smb(fresh_cluster, node, CachingLinuxClient) for node in (0, 1))
     handle = old_client.open_persistent("file")
     if fault == "crash":
         fresh_cluster.kill_node(0)
-    elif fault == "unanswered_break":
+    elif fault in ("unanswered_break", "crash_in_break"):
         connect_smb(fresh_cluster, 1, LinuxClient).send_open("file")
         old_client.receive_break()
+    if fault == "crash_in_break":
+        fresh_cluster.kill_node(0)
     old_client.close()
     save_file(saver)
+    if fault == "later_stop":
+        fresh_cluster.terminate_node(0)
+    elif fault == "second_disconnection":
+        client = connect_smb(fresh_cluster, 1, CachingLinuxClient)
+        client.replace_lost_handle("file", handle)
+        client.close()
 
     client = connect_smb(fresh_cluster, 2, CachingLinuxClient)
     file_id = client.replace_lost_handle("file", handle)
@@ -64,12 +73,15 @@ def test_client_without_write_caching_continues_to_write(fresh_cluster, connect_
     assert client.write_data(client.replace_lost_handle("file", handle), 0, b"x") == Status.SUCCESS
 
 
+@pytest.mark.parametrize("has_crash", [False, True])
 @pytest.mark.parametrize("is_changed", [False, True])
 def test_write_after_the_handles_timeout_needs_an_unchanged_file(
-        fresh_cluster, connect_smb, is_changed):
+        fresh_cluster, connect_smb, is_changed, has_crash):
     old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
     handle = old_client.open_persistent("file", timeout_ms=100)
-    client = connect_smb(fresh_cluster, 0, CachingLinuxClient,
+    if has_crash:
+        fresh_cluster.kill_node(0)
+    client = connect_smb(fresh_cluster, int(has_crash), CachingLinuxClient,
                          previous_session_id=old_client.session_id)
     wait_until(lambda: client.reconnect_handle("absent", handle).status != Status.INVALID_PARAMETER)
     client = connect_smb(fresh_cluster, 2, CachingLinuxClient)

@@ -5,7 +5,7 @@ import struct
 
 from smb.raw_client import Command, Status
 
-BASIC_CLASS, NAMES_CLASS = 4, 12
+BASIC_CLASS, NAMES_CLASS, ALL_CLASS = 4, 12, 18
 READ_ONLY, HIDDEN, ARCHIVE, NORMAL = 0x1, 0x2, 0x20, 0x80
 BASIC_INFORMATION = struct.Struct("<Q24xI4x")  # The creation time and the attributes.
 DACL = {"info_class": 0, "info_type": 3, "parts": 4}
@@ -32,14 +32,10 @@ def test_other_nodes_see_stored_attributes(cluster, connect_smb, path, extended_
     assert BASIC_INFORMATION.unpack(information) == (creation_time, READ_ONLY | HIDDEN | ARCHIVE)
 
 
-def test_times_and_attributes_need_the_right_to_read_them(cluster, connect_smb, path):
+def test_handle_with_only_write_access_gets_all_information(cluster, connect_smb, path):
+    """libsmbclient needs that to append."""
     client = connect_smb(cluster)
-    for access, expected in (("rw", {4, 18, 34, 35}), ("q", set())):
-        file_id = client.open_file(path, access)
-        queries = {info_class: struct.pack("<HBBI16x16s", 41, 1, info_class, 4096, file_id)
-                   for info_class in (4, 5, 6, 8, 18, 34, 35)}
-        assert {info_class for info_class, query in queries.items() if Status.ACCESS_DENIED
-                == client.execute_request(Command.QUERY_INFO, query).status} == expected
+    assert client.query_info(client.open_file(path, "w"), ALL_CLASS)
 
 
 def test_attributes_of_the_first_release_are_read(cluster, connect_smb, path, extended_attributes):

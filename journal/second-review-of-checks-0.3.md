@@ -57,3 +57,27 @@ streams and locks of several ranges, which the `promises-*` scenarios add, and S
 | J54 | The independent check is in the repository, with partitions, failing agents, forced closes, version 2 leases, durable handles and SMB 3. No history has oplocks, break timeouts, previous versions, domain logons, NFS or the kernel's CephFS client |
 | J57 | Unchanged. Both tests miss their limits only if the storage stalls for seconds, and a longer limit would weaken them |
 | J58 | Unchanged. No promise rests on the benchmark's checker or the coherence probe: both history checkers write unique values. The systemd unit's sandbox is still checked by hand |
+
+## Runs (J55)
+
+Both left out `thousand-processes`, and ran at load averages of 55 to 215 on 32 cores.
+
+| Run | Result |
+|---|---|
+| d16e75f, seed 90117, the earlier checker | 114 of 115 passed. The failure was the rule for the slow agent's kill |
+| d2c2b86, seed 90119, this checker | 119 of 122 passed. The failures were `promises-fuse` and the first two mistakes below |
+| The simulator at d2c2b86, seeds 12000001 to 12012000 | Seed 12006837 failed: "a write lease was restored after another open" |
+
+- **`promises-fuse` fails whenever it draws the 8 s agent and a request waits for both failed nodes**, as in both of its runs. That is
+  [a bug of its own](bug-request-waits-for-two-failed-nodes.md). Opens took 15.4 to 17.3 s. In the run where it was measured, the host delayed a process by at most 4 ms.
+- With 45% packet loss at d16e75f, a node was evicted after 15.9 s, and two opens waited 15.7 s. It did not recur in the three runs after d7fdbd4.
+- In `cephfs-silent-host`, an open that had waited for a renamer's death got the name that the recovery then removed, and its own rename failed.
+  ff2c75e fixed that independently; a unit test of this order failed before it and passed after it.
+
+Mistakes of the tests, now corrected:
+
+- The new rule for retryable errors ended a recovery before a slow fence had completed.
+- `handover-destination-killed-smb` began its second drain before the failback, so another node got the sessions.
+- The independent check did not expect `DISK_FULL` for a commit while it injected `ENOSPC` into the log.
+- `lost-writes` lacked its required failed close once, when a starved host completed 9,928 operations instead of about 130,000. It now repeats
+  its faults until each required answer has occurred. The rules apply to the whole history.

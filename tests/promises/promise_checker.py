@@ -705,9 +705,22 @@ def check_names(target, operations, open_entries, report):
             report.add_violation("deleted_file_opened", deletions[index - 1], operation)
 
 
+def is_refused_by_log(operation, faults):
+    """Such a commit has no effect, so a read of its value is reported like one of no commit."""
+    return (
+        operation.status == "DISK_FULL"
+        and (operation.kind == "commit" or "database_commit" in getattr(operation, "request", ()))
+        and any(
+            fault.name == "errors of the cluster log"
+            for fault in list_concurrent_faults(operation, faults)
+        )
+    )
+
+
 def check_target(target, operations, faults, end_time):
     """Requires `bound_sessions`."""
     report = Report()
+    operations = [each for each in operations if not is_refused_by_log(each, faults)]
     check_statuses(operations, faults, end_time, report)
     office_checker.check_tokens(operations, report)
     if target and target.startswith("office"):

@@ -7,11 +7,12 @@ import time
 
 from ..load import LoadSize
 from ..programs import ScenarioFailure
-from ..scenario import register_scenario
+from ..scenario import SCENARIOS, check_history, list_required_answers, register_scenario
 from ..storage import FaultyStorage
 from .replacing import REPLACING_ANSWERS
 
 ERROR_LOAD = LoadSize(smb_session_count=24, object_count=4, think_time_ms=10, is_replacing=True)
+MAX_LOSS_ROUND_COUNT = 8
 # Lookups outnumber these calls, which therefore fail at a higher rate.
 CHANGES = (
     "create", "flush", "fsync", "fsyncdir", "link", "mkdir", "rename", "rmdir", "setattr",
@@ -83,6 +84,17 @@ def retransmit_calls(experiment):
 )
 def lose_writes(experiment):
     """Writes succeed and are lost. One sync reports that, or in the second half only one close."""
+    scenario, directory = SCENARIOS["lost-writes"], experiment.cluster.configuration_path.parent
+    # About one write in 60 ends in a failed close, so a slow host needs further rounds to show one.
+    for _ in range(MAX_LOSS_ROUND_COUNT):
+        run_loss_round(experiment)
+        answer_counts = check_history(scenario, directory)["answer_counts"]
+        if all(name in answer_counts for name in list_required_answers(scenario)):
+            break
+    experiment.wait_until_settled()
+
+
+def run_loss_round(experiment):
     for is_reported_by_close in (False, True):
         with experiment.record_fault("lost writes", causes_storage_errors=True):
             for node in experiment.nodes:
@@ -91,4 +103,3 @@ def lose_writes(experiment):
             time.sleep(4)
             for node in experiment.nodes:
                 node.control.writes_per_lost_write = 0
-    experiment.wait_until_settled()

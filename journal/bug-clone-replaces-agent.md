@@ -8,10 +8,10 @@ fencing model shows it, and so do real processes.
 
 **Fix.** Where an agent exists, a new boot is no proof on network storage. `process` fencing has no agent, and assumes one host.
 
-**Failed attempt.** The first fix still trusted a new boot once all members had failed.
+**Failed attempts.** The first fix still trusted a new boot once all members had failed. The second let the rebooted hosts take turns with the agent,
+so the first powered off all others, and still could not start.
 
-**Cost.** A power loss of all hosts is now handled like a crash of all daemons: the hosts take turns to fence each other, unless an
-administrator first creates the `.dead` files. A single node waits for its file. If the agent keeps failing, a reboot releases no lock; `confirm-dead` does.
+**Cost.** After a power loss of all hosts, the nodes wait for an administrator's `.dead` files. If the agent keeps failing, a reboot releases no lock; `confirm-dead` does.
 
 **Tests.** `test_clone_of_the_last_member_does_not_prove_its_death`, `ProofOfDeathTest.NewBootDoesNotReplaceTheAgentOfASurvivor`,
-`ProofOfDeathTest.NewBootsOfAllHostsDoNotReplaceTheAgent`, which replaces a test of the opposite, and the mutation `REBOOT_REPLACES_AGENT`.
+`ProofOfDeathTest.NewBootsOfAllHostsWaitForAnAdministratorAndRunNoAgent`, which replaces a test of the opposite, and the mutation `REBOOT_REPLACES_AGENT`.

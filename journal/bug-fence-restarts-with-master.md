@@ -9,10 +9,10 @@ the holder's node, the release took 18.1 s.
 in heartbeats. A node is admitted only once every member has sent a heartbeat from a view without its predecessor.
 Starting the second agent at the master's failure would be too late: 7 + 8 s.
 
-**Cost.** An agent that needs over 0.75 s runs twice, concurrently, and the readmission waits for both. Both of those
-members can fail too, so after 1.75 s every other member runs the agent once
-(`test_failure_of_both_fencing_members_does_not_postpone_the_release`). A power switch that limits its sessions then
-refuses some runs; one success suffices, and only two members repeat a failure.
+**Cost.** An agent that needs over 0.75 s runs twice, concurrently, and the readmission waits for both. If both of those
+members fail, the agent still starts again. That is open (`test_failure_of_both_fencing_members_does_not_postpone_the_release`):
+only an agent on every member closes it. That was tried and undone: a power switch that queues its commands then delayed the next
+node's fence, whose release took 17.8 s instead of 7.4 s.
 
 **Test.** `test_masters_failure_during_a_slow_fence_does_not_postpone_the_release`,
 `MasterFailureTest.SlowFenceSurvivesTheMastersFailureAtAnyTime`.

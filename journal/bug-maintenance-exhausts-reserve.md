@@ -6,8 +6,8 @@
 
 **Cause.** Every view took one of 32 reserved files, whatever its purpose and the cluster's size.
 
-**Fix.** The reserve grows with the cluster. Admissions and changes of mode leave four files for each member but the last.
+**Failed attempt.** This is open. Admissions and changes of mode left four files for each member. An independent tester (a model) showed that a
+waiting change then hid a stop, that a dead link lost its sessions, and that address moves still used up the rest, so it was undone. A fix has to reuse
+the files of superseded views.
 
-**Cost.** Such a change then waits until space is freed.
-
-**Test.** `test_changes_of_mode_on_a_full_volume_leave_room_for_a_failover`.
+**Test.** `test_changes_of_mode_on_a_full_volume_leave_room_for_a_failover`, an expected failure.

@@ -123,7 +123,7 @@ void Connector::AttemptSequence::StartAttempt() {
 // A node that many clients join at once is slow, and restarting their handshakes keeps it so.
 void Connector::AttemptSequence::HandleTimeout() {
   const auto fail_attempt = [this] { FailAttempt("timed out"); };
-  if (!channel_->HasReachedHost()) return fail_attempt();
+  if (!channel_->HasReachedHost() && attempt_timeout_ >= kAttemptTimeout) return fail_attempt();
   if (IsPreferred()) return attempt_timer_.Start(kSlowAttemptTimeout, fail_attempt);
   attempt_timeout_ = std::min(2 * attempt_timeout_, kSlowAttemptTimeout);
   fail_attempt();
@@ -189,14 +189,24 @@ void Connector::AttemptSequence::HandleResponse(proto::Response& response) {
     if (response.is_node_joining() && connector_.RevertRedirect()) {
       return ScheduleAttempt(kOtherAddressDelay);
     }
+    // The session's node has restarted, so only another can answer. After several silent
+    // addresses, the attempt at the next would delay that by 8 s.
+    AttemptSequence& others = connector_.other_attempts_;
+    if (response.is_node_joining() && IsPreferred() &&
+        others.attempt_timeout_ == kSlowAttemptTimeout &&
+        !std::exchange(connector_.has_reset_other_attempts_, true)) {
+      others.attempt_timeout_ = kOtherAddressDelay;
+      others.ScheduleAttempt(0s);
+    }
     // Only for one pass: if all nodes are joining, further handshakes would delay their start.
     if (response.is_node_joining() && !IsPreferred() &&
         connector_.skipped_address_count_++ < connector_.GetAddressCount()) {
       return ScheduleAttempt(kOtherAddressDelay);
     }
     // Asking again on the same connection saves the surviving nodes a TLS handshake.
-    delay_timer_.Start(kRetryDelay * (attempt_timeout_ / kAttemptTimeout),
-                       [this] { SendSessionRequest(); });
+    delay_timer_.Start(
+        kRetryDelay * (std::max(attempt_timeout_, kAttemptTimeout) / kAttemptTimeout),
+        [this] { SendSessionRequest(); });
   } else if (response.needs_kerberos_token()) {
     connector_.has_ticket_expired_ = true;
     SendSessionRequest();

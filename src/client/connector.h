@@ -94,6 +94,7 @@ class Connector {
   std::size_t protocol_error_count_ = 0;
   std::optional<platform::Endpoint> redirecting_address_;  // The first preferred one.
   bool is_redirected_ = false;
+  bool has_reset_other_attempts_ = false;
   bool has_ticket_expired_ = false;  // Of the session to resume.
   std::string last_failure_ = "no answer";
   Timer timeout_timer_;

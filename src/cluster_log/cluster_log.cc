@@ -48,26 +48,6 @@ LogResult<StateChanges> CollectStateChanges(const EntryReader& reader, Cursor cu
   return changes;
 }
 
-// The reserve has room for this many states beyond those of failures.
-constexpr std::size_t kPlannedStateCount = 16;
-constexpr std::size_t kMinReserveFileCount = 32;
-
-// Each member but the last can need an eviction, a lease's end, a death and an address assignment.
-std::size_t GetFailureStateCount(std::size_t member_count) {
-  return 4 * (std::max<std::size_t>(member_count, 1) - 1);
-}
-
-// Admissions and changes of mode can repeat without limit, and must not prevent a release of locks.
-std::size_t GetKeptReserveCount(const View& base, const View& view) {
-  const bool is_removal =
-      !std::ranges::includes(view.members, base.members) || view.evicted != base.evicted ||
-      view.have_evicted_leases_ended != base.have_evicted_leases_ended ||
-      std::ranges::any_of(view.modes,
-                          [](const auto& entry) { return entry.second == NodeMode::kStopping; });
-  const bool is_assignment = view.generation == base.generation;
-  return is_removal || is_assignment ? 0 : GetFailureStateCount(view.members.size());
-}
-
 }  // namespace
 
 // Returns `read(reader, start_index)` for the lowest `start_index`, from `known_index` on, below
@@ -169,8 +149,7 @@ LogResult<ClusterState> ClusterLog::AppendState(const ClusterState& base, Cluste
   const std::string content = EncodeState({base.index, base.view.generation}, state);
   auto staged = StagedFile::Create(file_system_, cluster_directory_, content);
   const auto file = !staged && staged.error().code == LogErrorCode::kDiskFull
-                        ? StagedFile::CreateFromReserve(file_system_, cluster_directory_, content,
-                                                        GetKeptReserveCount(base.view, state.view))
+                        ? StagedFile::CreateFromReserve(file_system_, cluster_directory_, content)
                         : std::move(staged);
   if (!file) return Fail(file.error());
   for (state.index = base.index;;) {
@@ -220,10 +199,8 @@ LogResult<> ClusterLog::PublishEntry(const StagedFile& file, LogIndex index) {
   return Fail(DescribeCompactedEntry(LogErrorCode::kOutcomeUnknown, index, *snapshot_index));
 }
 
-LogResult<> ClusterLog::ReplenishReserve(std::size_t member_count) {
-  return StagedFile::ReplenishReserve(
-      file_system_, cluster_directory_,
-      std::max(kMinReserveFileCount, kPlannedStateCount + GetFailureStateCount(member_count)));
+LogResult<> ClusterLog::ReplenishReserve() {
+  return StagedFile::ReplenishReserve(file_system_, cluster_directory_);
 }
 
 LogResult<> ClusterLog::SyncEntries() {

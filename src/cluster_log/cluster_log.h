@@ -70,7 +70,7 @@ class ClusterLog {
   LogResult<> AppendBatch(LogIndex index, Generation generation, std::string payload);
 
   // Preallocates the files with which states can be appended on a full volume.
-  LogResult<> ReplenishReserve(std::size_t member_count);
+  LogResult<> ReplenishReserve();
 
   // Makes every visible entry durable.
   LogResult<> SyncEntries();

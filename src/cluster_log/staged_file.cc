@@ -9,7 +9,8 @@
 namespace godwit::cluster_log {
 namespace {
 
-// A state with 300 members and as many addresses fits a file.
+// A failover appends about three states. One with 300 members and as many addresses fits a file.
+constexpr LogIndex kReserveFileCount = 32;
 constexpr std::size_t kReserveFileSize = std::size_t{16} << 10;
 
 // Exclusive creation makes a temporary name unique; the hash only makes collisions rare.
@@ -35,12 +36,10 @@ LogResult<StagedFile> StagedFile::Create(FileSystem& file_system,
 
 LogResult<StagedFile> StagedFile::CreateFromReserve(FileSystem& file_system,
                                                     std::string_view cluster_directory,
-                                                    std::string_view content,
-                                                    std::size_t kept_count) {
+                                                    std::string_view content) {
   const auto reserve = Directory::Open(file_system, cluster_directory, kReserveDirectory);
-  auto indexes = reserve.and_then(&Directory::ListIndexes).value_or(std::vector<LogIndex>());
-  indexes.resize(indexes.size() - std::min(kept_count, indexes.size()));
-  for (const LogIndex index : indexes) {
+  const auto indexes = reserve.and_then(&Directory::ListIndexes);
+  for (const LogIndex index : indexes.value_or(std::vector<LogIndex>())) {
     auto directory = Directory::Open(file_system, cluster_directory, kTemporaryDirectory);
     if (!directory) return Fail(directory.error());
     const std::string reserve_name = std::to_string(index);
@@ -55,21 +54,18 @@ LogResult<StagedFile> StagedFile::CreateFromReserve(FileSystem& file_system,
     if (!is_written) return Fail(is_written.error());
     if (*is_written) return file;
   }
-  return Fail(LogError{
-      LogErrorCode::kDiskFull,
-      fmt::format(
-          "the volume of {} is full, and its reserve has no file beyond the {} for failures",
-          cluster_directory, kept_count)});
+  return Fail(LogError{LogErrorCode::kDiskFull,
+                       fmt::format("the volume of {} is full, and no file of its reserve is left",
+                                   cluster_directory)});
 }
 
 LogResult<> StagedFile::ReplenishReserve(FileSystem& file_system,
-                                         std::string_view cluster_directory,
-                                         std::size_t file_count) {
+                                         std::string_view cluster_directory) {
   const auto reserve = Directory::OpenOrCreate(file_system, cluster_directory, kReserveDirectory);
   const auto indexes = reserve.and_then(&Directory::ListIndexes);
   if (!indexes) return Fail(indexes.error());
   const std::string content(kReserveFileSize, '\xff');  // Storage can keep zeros as a hole.
-  for (LogIndex index = 0; index < file_count; ++index) {
+  for (LogIndex index = 0; index < kReserveFileCount; ++index) {
     if (std::ranges::binary_search(*indexes, index)) continue;
     const auto file = Create(file_system, cluster_directory, content);
     if (!file) return Fail(file.error());

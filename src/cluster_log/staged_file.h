@@ -14,14 +14,13 @@ class StagedFile {
                                       std::string_view content);
 
   // Like Create, but overwrites a file of the reserve, which needs no free space. Fails with
-  // kDiskFull unless more than `kept_count` are left.
+  // kDiskFull if none is left.
   static LogResult<StagedFile> CreateFromReserve(FileSystem& file_system,
                                                  std::string_view cluster_directory,
-                                                 std::string_view content, std::size_t kept_count);
+                                                 std::string_view content);
 
   // Creates the files of the reserve that are missing. Safe on several nodes at once.
-  static LogResult<> ReplenishReserve(FileSystem& file_system, std::string_view cluster_directory,
-                                      std::size_t file_count);
+  static LogResult<> ReplenishReserve(FileSystem& file_system, std::string_view cluster_directory);
 
   StagedFile(StagedFile&& other) noexcept;
   ~StagedFile();

@@ -85,6 +85,7 @@ Task<> DeathMonitor::FindProofs(const Registration& registration) {
     if (!probe.evidence) warning_.Log(context_, probe.evidence.error().message);
     if (probe.evidence == DeathEvidence::kReboot || probe.has_client_lease)
       leases_.HandleFence(member);
+    observations_.at(member).is_from_earlier_boot |= probe.evidence == DeathEvidence::kEarlierBoot;
     if (probe.evidence != DeathEvidence::kProof) continue;
     if (probe.has_agent) {  // It would power off the host of an admitted successor.
       std::optional<Time>& deadline = observations_.at(member).agent_deadline;

@@ -27,11 +27,15 @@ class DeathMonitor {
   bool IsProvenDead(Member member) const { return observations_.at(member).is_dead; }
   // Returns true if a client may have relied on its lease when it died. Requires: IsProvenDead.
   bool HasClientLease(Member member) const { return observations_.at(member).has_client_lease; }
+  bool IsFromEarlierBoot(Member member) const {
+    return observations_.at(member).is_from_earlier_boot;
+  }
 
  private:
   struct Observation {
     bool is_dead = false;
     bool has_client_lease = false;
+    bool is_from_earlier_boot = false;   // Of this host, or of its original if this is a clone.
     std::optional<Time> agent_deadline;  // Of a non-member's agent that began before the proof.
     Time fast_poll_deadline = Time::min();
   };

@@ -20,12 +20,6 @@ constexpr Duration kUnfencedAdmissionDelay = 1500ms;
 constexpr Duration kDeclarationRankDelay = 100ms;
 constexpr Duration kMaxDeclarationRankDelay = 1s;
 
-std::optional<NodeId> FindDegradedMember(const std::vector<MemberHealth>& members) {
-  if (std::ranges::all_of(members, [](const auto& member) { return member.degraded_ids.empty(); }))
-    return std::nullopt;
-  return FindLossyMember(members, &MemberHealth::degraded_ids);
-}
-
 }  // namespace
 
 Election::Election(const Context& context, const FailureDetector& detector,
@@ -163,10 +157,6 @@ std::vector<MemberHealth> Election::ListMemberHealth() const {
                          context_.GetView().IsExcluded(member.id) || fencer_.IsFenced(member);
     health.is_renewing |= leases_.IsCounterAdvancing(member);
   }
-  // Such a member is never silent for long, but delays every request that needs it without limit.
-  if (const auto id = FindDegradedMember(members); id && id != context_.self.id) {
-    std::ranges::find(members, *id, &MemberHealth::id)->has_failed = true;
-  }
   return members;
 }
 
@@ -226,7 +216,6 @@ std::string Election::DescribeFailure(const std::vector<MemberHealth>& members, 
   if (fencer_.IsFenced(*std::ranges::find(context_.GetView().members, id, &Member::id))) {
     return "it is fenced";
   }
-  if (id == FindDegradedMember(members)) return "most of its links keep losing packets";
   if (failed.has_failed) return "it cannot renew its lease on the storage";
   std::vector<NodeId> reporter_ids;
   for (const MemberHealth& member : members) {

@@ -161,10 +161,9 @@ EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self
   return plan;
 }
 
-std::optional<NodeId> FindLossyMember(const std::vector<MemberHealth>& members,
-                                      std::vector<NodeId> MemberHealth::* peer_ids) {
+std::optional<NodeId> FindLossyMember(const std::vector<MemberHealth>& members) {
   std::vector<NodeId> ids;
-  for (const auto& [id, peers] : CollectLinks(members, peer_ids)) {
+  for (const auto& [id, peers] : CollectLinks(members, &MemberHealth::lossy_ids)) {
     if (2 * peers.count() >= members.size()) ids.push_back(id);
   }
   return ids.size() == 1 ? std::optional(ids.front()) : std::nullopt;

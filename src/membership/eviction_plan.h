@@ -22,7 +22,6 @@ struct MemberHealth {
   std::vector<NodeId> lossy_ids;      // Those of `late_ids` that one pause does not explain.
   std::vector<NodeId> silent_ids;     // A subset of `late_ids`.
   std::vector<NodeId> evictable_ids;  // A subset of `silent_ids`.
-  std::vector<NodeId> degraded_ids;   // The network has delayed them for much of the recent past.
 };
 
 struct EvictionPlan {
@@ -42,9 +41,7 @@ struct EvictionPlan {
 EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self, NodeId master,
                            absl::FunctionRef<bool()> is_link_up);
 
-// Returns the member that has links of the kind `peer_ids` to most others, if exactly one has.
-std::optional<NodeId> FindLossyMember(
-    const std::vector<MemberHealth>& members,
-    std::vector<NodeId> MemberHealth::* peer_ids = &MemberHealth::lossy_ids);
+// Returns the member that has lossy links to most others, if exactly one has.
+std::optional<NodeId> FindLossyMember(const std::vector<MemberHealth>& members);
 
 }  // namespace godwit::membership

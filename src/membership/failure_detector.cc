@@ -8,12 +8,6 @@ namespace godwit::membership {
 namespace {
 
 constexpr int kMinLossyLateCount = 3;
-// A link is degraded if its delays within the window reach this count and sum. At that rate of
-// loss, TCP stalls a busy connection for seconds.
-constexpr Duration kDegradationWindow = 8s;
-constexpr int kMinDegradationDelayCount = 4;
-constexpr Duration kMinDegradationDelaySum = 1s;
-constexpr Duration kMaxTickGap = kTickInterval + kHeartbeatTolerance / 2;
 constexpr Duration kMaxRetransmissionTimeout = 120s;  // Of Linux's TCP.
 
 }  // namespace
@@ -41,10 +35,8 @@ void FailureDetector::HandleView() {
 }
 
 void FailureDetector::HandleTick() {
-  const Duration now = context_.running_clock.GetElapsed();
-  if (now - std::exchange(tick_time_, now) > kMaxTickGap) late_tick_time_ = now;
   if (context_.HasLease()) return;
-  own_suspension_time_ = now;
+  own_suspension_time_ = context_.running_clock.GetElapsed();
   if (context_.lease_expiry == Time::min()) return;
   // A client of the storage doubles its delay between attempts. So after an outage, one host can
   // return as much later than another as the outage has lasted.
@@ -62,7 +54,6 @@ bool FailureDetector::HandleHeartbeat(Member sender, const proto::MembershipMess
   if (peer.was_heard && context_.IsMember() && IsHeartbeatOverdue(peer)) {
     peer.late_count = now < peer.late_until ? peer.late_count + 1 : 1;
     peer.late_until = now + kLatenessHoldTime;
-    RecordNetworkDelay(peer, message.heartbeat());
   }
   peer.heard_at = now;
   peer.was_heard = true;
@@ -138,7 +129,6 @@ MemberHealth FailureDetector::GetOwnHealth() const {
         context_.running_clock.GetElapsed() < peer.late_until) {
       health.lossy_ids.push_back(member.id);
     }
-    if (IsLinkDegraded(peer)) health.degraded_ids.push_back(member.id);
     if (silence >= kSilenceTimeout) health.silent_ids.push_back(member.id);
     if (silence >= kEvictionTimeout) health.evictable_ids.push_back(member.id);
   }
@@ -156,7 +146,6 @@ MemberHealth FailureDetector::GetHealth(Member member) const {
     health.is_renewing = !peer.suspended_since;
     health.late_ids = FilterReport(peer.message.heartbeat().late_node_ids(), generation);
     health.lossy_ids = FilterReport(peer.message.heartbeat().lossy_node_ids(), generation);
-    health.degraded_ids = FilterReport(peer.message.heartbeat().degraded_node_ids(), generation);
     health.silent_ids = FilterReport(peer.message.heartbeat().silent_node_ids(), generation);
     health.evictable_ids = FilterReport(peer.message.heartbeat().evictable_node_ids(), generation);
   }
@@ -181,30 +170,6 @@ bool FailureDetector::HasLostStorage(const Peer& peer) const {
 bool FailureDetector::IsHeartbeatOverdue(const Peer& peer) const {
   return GetSilence(peer) >
          GetHeartbeatInterval(context_.GetView().members.size()) + kHeartbeatTolerance;
-}
-
-void FailureDetector::RecordNetworkDelay(Peer& peer, const proto::Heartbeat& heartbeat) const {
-  const Duration now = context_.running_clock.GetElapsed();
-  const Duration delay = GetSilence(peer) - std::chrono::milliseconds(heartbeat.interval_ms());
-  if (delay <= kHeartbeatTolerance || late_tick_time_ >= peer.heard_at ||
-      now - tick_time_ > kMaxTickGap) {
-    return;
-  }
-  peer.network_delays.push_back({now, delay});
-  while (peer.network_delays.front().end_time < now - kDegradationWindow)
-    peer.network_delays.pop_front();
-}
-
-bool FailureDetector::IsLinkDegraded(const Peer& peer) const {
-  const Duration start_time = context_.running_clock.GetElapsed() - kDegradationWindow;
-  int count = 0;
-  Duration total{};
-  for (const auto [end_time, duration] : peer.network_delays) {
-    if (end_time < start_time) continue;
-    ++count;
-    total += duration;
-  }
-  return count >= kMinDegradationDelayCount && total >= kMinDegradationDelaySum;
 }
 
 // Drops the IDs by which the reporter meant an incarnation that is no longer a member.

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <optional>
 #include <vector>
@@ -13,12 +12,6 @@ namespace godwit::membership {
 // Tracks the heartbeats of the view's other members. All times are on the running clock.
 class FailureDetector {
  public:
-  // The lateness of a heartbeat for which neither node's control loop is the cause.
-  struct NetworkDelay {
-    Duration end_time{};
-    Duration duration{};
-  };
-
   struct Peer {
     Generation first_generation{};  // The first view in which this node saw it.
     Duration heard_at{};            // The time of that view until its first heartbeat.
@@ -27,7 +20,6 @@ class FailureDetector {
     Duration late_until{};
     int late_count = 0;                // Since `late_until` last passed.
     proto::MembershipMessage message;  // Its latest heartbeat.
-    std::deque<NetworkDelay> network_delays;
   };
 
   explicit FailureDetector(const Context& context) : context_(context) {}
@@ -62,15 +54,11 @@ class FailureDetector {
  private:
   bool HasLostStorage(const Peer& peer) const;
   bool IsHeartbeatOverdue(const Peer& peer) const;
-  void RecordNetworkDelay(Peer& peer, const proto::Heartbeat& heartbeat) const;
-  bool IsLinkDegraded(const Peer& peer) const;
   std::vector<NodeId> FilterReport(const google::protobuf::RepeatedField<std::uint32_t>& node_ids,
                                    Generation report_generation) const;
 
   const Context& context_;
   std::map<Member, Peer> peers_;
-  Duration tick_time_{};
-  Duration late_tick_time_{};
   std::map<NodeId, Time> orphaned_agent_deadlines_;    // By target.
   std::map<NodeId, Generation> eviction_generations_;  // The last view with that node as evicted.
   Generation own_first_generation_{};

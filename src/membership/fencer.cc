@@ -15,8 +15,6 @@ constexpr Duration kAgentStartDelay = 500ms;
 // From the eviction until a second member runs the agent too. The master can fail just before its
 // agent succeeds, and an agent that started only then would exceed P3's 15 s.
 constexpr Duration kBackupAgentStartDelay = 1250ms;
-// Both can fail, so every other member then runs it once. An agent of 10 s still meets P3.
-constexpr Duration kLastAgentStartDelay = 1750ms;
 constexpr Duration kAgentRetryDelay = 1s;
 // Between the turns of non-members to run an agent.
 constexpr Duration kNonMemberTurnInterval = 6s;
@@ -192,17 +190,20 @@ bool Fencer::IsResponsibleFor(Member member) const {
   if (log_follower_.GetStateTime() < context_.GetTime() - kMaxNonMemberViewAge) return false;
   const auto index =
       std::ranges::find(view.evicted, context_.self.id, &Member::id) - view.evicted.begin();
+  // After a power loss, the turns would only power off hosts that have just booted.
+  if (index < std::ssize(view.evicted) && deaths_.IsFromEarlierBoot(view.evicted[index]))
+    return false;
   return member.id != context_.self.id &&
          member == view.evicted[(index + 1) % view.evicted.size()] &&
          context_.GetTime() >= view_time_ + (index + 1) * kNonMemberTurnInterval;
 }
 
-// Apart from the master, only the working member with the lowest ID repeats a failed agent.
+// The backup is the working member with the lowest ID, apart from the master.
 bool Fencer::IsBackupFor(Member member) const {
-  const Target& target = targets_.at(member);
-  const Duration elapsed = context_.GetTime() - *target.eviction_time;
-  if (elapsed < kBackupAgentStartDelay || context_.running_clock.HasResumedRecently()) return false;
-  if (elapsed >= kLastAgentStartDelay && target.next_attempt_time == Time::min()) return true;
+  if (context_.GetTime() < *targets_.at(member).eviction_time + kBackupAgentStartDelay ||
+      context_.running_clock.HasResumedRecently()) {
+    return false;
+  }
   return std::ranges::none_of(detector_.GetPeers(), [this](const auto& entry) {
     const Member peer = entry.first;
     return peer.id < context_.self.id && peer.id != context_.GetView().recovery_master &&

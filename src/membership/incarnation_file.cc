@@ -131,15 +131,18 @@ LogResult<DeathEvidence> InspectLock(const Directory& directory, Member target,
   const bool is_usable =
       is_same_kernel ? is_exit_proof || is_upgrade : IsFromEarlierBoot(*file, registration);
   if (!is_usable) return DeathEvidence::kNone;
+  // This host can be a clone whose original is cut off, with a write in its kernel.
+  if (!is_same_kernel && !is_upgrade && !registration.mount.is_local &&
+      registration.fencing_method != FencingMethod::kProcess) {
+    return DeathEvidence::kEarlierBoot;
+  }
   const auto is_free = IsLockFree(directory, target);
   if (!is_free) return Fail(is_free.error());
   if (!*is_free) return DeathEvidence::kNone;
   if (!is_same_kernel || !is_exit_proof) {
     // No second kernel has a local file system mounted.
     if (registration.mount.is_local) return DeathEvidence::kProof;
-    // This host can be a clone whose original is cut off, with a write in its kernel.
-    const bool needs_agent = registration.fencing_method != FencingMethod::kProcess;
-    return needs_agent && !is_upgrade ? DeathEvidence::kNone : DeathEvidence::kReboot;
+    return DeathEvidence::kReboot;
   }
   // After the lock is free, because until then `target` can create this file.
   return directory.HasFile(GetRemoteStorageFileName(target)).map([](bool has_remote_storage) {

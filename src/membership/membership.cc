@@ -377,8 +377,6 @@ proto::MembershipMessage Membership::BuildHeartbeat() const {
   for (const NodeId id : health.lossy_ids) heartbeat.add_lossy_node_ids(ToInteger(id));
   for (const NodeId id : health.silent_ids) heartbeat.add_silent_node_ids(ToInteger(id));
   for (const NodeId id : health.evictable_ids) heartbeat.add_evictable_node_ids(ToInteger(id));
-  for (const NodeId id : health.degraded_ids) heartbeat.add_degraded_node_ids(ToInteger(id));
-  heartbeat.set_interval_ms((context_.GetTime() - last_heartbeat_time_) / 1ms);
   fencer_.ReportResults(heartbeat);
   return message;
 }
@@ -389,7 +387,6 @@ void Membership::BroadcastHeartbeat() {
   next_heartbeat_time_ = context_.GetTime() + kTickInterval / 2 +
                          GetHeartbeatInterval(context_.GetView().members.size());
   BroadcastMessage(BuildHeartbeat());
-  last_heartbeat_time_ = context_.GetTime();
 }
 
 void Membership::BroadcastMessage(proto::MembershipMessage message) {

@@ -139,7 +139,6 @@ class Membership {
   std::optional<Registration> registration_;  // Until it is set, messages are dropped.
   Timer tick_timer_;
   Timer restart_timer_;
-  Time last_heartbeat_time_;
   Time next_heartbeat_time_;
   MoveProgress move_progress_;
   bool is_ready_to_join_ = true;

@@ -305,9 +305,8 @@ Task<> Coordinator::CompactLog() {
 }
 
 Task<> Coordinator::ReplenishReserve() {
-  const std::size_t member_count = context_.view.members.size();
-  const auto replenished = co_await context_.storage.Run([&](FileSystem& file_system) {
-    return ClusterLog(file_system, context_.cluster_directory).ReplenishReserve(member_count);
+  const auto replenished = co_await context_.storage.Run([this](FileSystem& file_system) {
+    return ClusterLog(file_system, context_.cluster_directory).ReplenishReserve();
   });
   if (replenished) co_return;
   context_.environment.logger.warn("cannot reserve space for views: {}",

@@ -106,6 +106,7 @@ void RecordManager::HandleChange(const BucketMap::Change& change) {
       AdoptDeletion(deletion);
     }
   }
+  location_master_.DiscardEvictedOperations();
   for (const NodeId node : dead_nodes) location_master_.EraseNode(node);
   // These two are first, because a request that the change ends confirms nothing.
   registrations_.HandleChange();

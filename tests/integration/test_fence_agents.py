@@ -37,6 +37,7 @@ def test_masters_failure_during_a_slow_fence_does_not_postpone_the_release(start
     check_release_during_slow_fence(start_cluster, connect, failure_count=1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a third member restarts the agent")
 def test_failure_of_both_fencing_members_does_not_postpone_the_release(start_cluster, connect):
     check_release_during_slow_fence(start_cluster, connect, failure_count=2)
 

@@ -348,7 +348,7 @@ void LocationMaster::ExecuteBatch(NodeId requester, const RecordKey& key, Record
                                   const wire::BatchRequest& request) {
   // This node is no longer the only user, so its silence must not block the whole file.
   if (record.usage && registrations_.IsWidened(key)) {
-    registrations_.ReplaceScope(key, SummarizeRecord(record)[environment_.self.id]);
+    registrations_.ReplaceScope(key, GetOwnScope(key, record));
   }
   wire::BatchReply reply;
   *reply.mutable_key() = request.key();

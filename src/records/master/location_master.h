@@ -65,6 +65,8 @@ class LocationMaster {
   std::vector<std::pair<RecordKey, PendingOperation>> DiscardMovedBuckets();
   // Adds the entries that absent nodes have here to their bounds. The entries stay in force.
   void AddBounds(std::span<const NodeId> absent_nodes);
+  // An evicted node's suspended operations are never executed, and would delay the later ones.
+  void DiscardEvictedOperations();
   // Erases all that a dead node had here. Its waiters' successors are granted in the background.
   void EraseNode(NodeId node);
 
@@ -128,6 +130,11 @@ class LocationMaster {
   // Puts the waiter in its record, or holds it. Requires: those with earlier positions were first.
   void RestoreWaiter(Takeover& takeover, const RecordKey& key, locking::RangeRequest waiter);
   void RestoreHeldWaiters(const RecordKey& key);
+  // Returns a scope of this node's entries and held waiters.
+  locking::Scope GetOwnScope(const RecordKey& key, const Record& record) const;
+  // While a node is absent, keeps the registrations of the keys with suspended operations exact, so
+  // that those do not also wait for this node if it fails next.
+  void NarrowRegistrations();
   bool FollowsHeldWaiter(const RecordKey& key, Record& record,
                          const wire::Operation& operation) const;
   // Applies a cancel, an expiry or a release to a held waiter. Returns false otherwise.
@@ -177,6 +184,7 @@ class LocationMaster {
   RecordStore& store_;
   Delegator delegator_;
   PauseDetector pause_detector_;
+  Timer narrowing_timer_{environment_.scheduler};
 
   boost::unordered_flat_map<RecordKey, Migration> migrations_;
   // What waits for the whole record: for its return, its takeover, its indexing or a reorder

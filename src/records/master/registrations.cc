@@ -37,6 +37,23 @@ void Registrations::ReplaceScope(const RecordKey& key, locking::Scope scope) {
       .scope = scope, .serial_number = RequestAcknowledgement(), .used_scope = std::move(scope)};
 }
 
+bool Registrations::CanNarrow(const RecordKey& key) const {
+  const auto entry = registrations_.find(key);
+  const FileClaims* file = claims_.Find(key);
+  return entry != registrations_.end() && IsAcknowledged(entry->second.serial_number) &&
+         (file == nullptr || !file->HasTransfer());
+}
+
+void Registrations::NarrowScope(const RecordKey& key, locking::Scope scope) {
+  if (const FileClaims* file = claims_.Find(key)) scope.AddScope(file->GetScope());
+  Registration& registration = registrations_.at(key);
+  if (scope == registration.scope || !registration.scope.Covers(scope)) return;
+  SendRegistration(key, scope);
+  registration.is_widened = false;
+  registration.scope = registration.used_scope = std::move(scope);
+  environment_.counters.Increment("records.registrations_narrowed");
+}
+
 void Registrations::WithdrawUnclaimedScope(const RecordKey& key) {
   if (claims_.Find(key) == nullptr && registrations_.erase(key) != 0) SendRegistration(key, {});
 }

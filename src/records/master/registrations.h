@@ -41,6 +41,10 @@ class Registrations {
   bool IsWidened(const RecordKey& key) const;
   // Requires: `scope` covers this node's entries.
   void ReplaceScope(const RecordKey& key, locking::Scope scope);
+  // Returns true if the key has a registration for which no operation waits.
+  bool CanNarrow(const RecordKey& key) const;
+  // Has no effect unless the registration covers `scope`. Requires: CanNarrow, and as ReplaceScope.
+  void NarrowScope(const RecordKey& key, locking::Scope scope);
   // Ends the key's registration at once, unless this node has a claim on it.
   void WithdrawUnclaimedScope(const RecordKey& key);
   // Adds a scope of this node's report on a bucket that has moved here.

@@ -11,6 +11,9 @@
 namespace godwit::records {
 namespace {
 
+constexpr Duration kNarrowingInterval = 100ms;
+constexpr std::size_t kMaxNarrowedRecordSize = 1024;
+
 locking::Scope GetWaiterScope(const locking::RangeRequest& waiter) {
   locking::Scope scope;
   scope.AddRange(waiter.locks.front());
@@ -114,6 +117,36 @@ void LocationMaster::AddBounds(std::span<const NodeId> absent_nodes) {
   VisitUnmergedScopes([&](NodeId node, const RecordKey& key, const locking::Scope& scope) {
     if (is_absent(node)) bounds_.AddScope(node, key, scope);
   });
+  narrowing_timer_.Start(kNarrowingInterval, [this] { NarrowRegistrations(); });
+}
+
+void LocationMaster::NarrowRegistrations() {
+  if (!buckets_.HasAbsentNode()) return;
+  narrowing_timer_.Start(kNarrowingInterval, [this] { NarrowRegistrations(); });
+  for (const auto& [key, operations] : suspended_) {
+    if (!registrations_.CanNarrow(key) || deferred_work_.contains(key)) continue;
+    const Record& record = store_.FindOrCreate(key);
+    if (!record.table.IsComplete() || record.table.GetSize() > kMaxNarrowedRecordSize) continue;
+    registrations_.NarrowScope(key, GetOwnScope(key, record));
+  }
+}
+
+locking::Scope LocationMaster::GetOwnScope(const RecordKey& key, const Record& record) const {
+  const NodeId self = environment_.self.id;
+  locking::Scope scope = SummarizeRecord(record)[self];
+  const Takeover* takeover = FindTakeover(key);
+  if (takeover == nullptr || !takeover->held_waiters.contains(key)) return scope;
+  for (const auto& waiter : takeover->held_waiters.at(key).GetWaiters()) {
+    if (GetOrigin(waiter.request.id) == self) scope.AddScope(GetWaiterScope(waiter.request));
+  }
+  return scope;
+}
+
+void LocationMaster::DiscardEvictedOperations() {
+  for (const NodeId node : buckets_.GetParticipants()) {
+    if (buckets_.IsMember(node)) continue;
+    for (auto& [key, operations] : suspended_) operations.ExtractEntries(node);
+  }
 }
 
 void LocationMaster::EraseNode(NodeId node) {

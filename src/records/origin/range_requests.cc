@@ -262,6 +262,11 @@ void RangeRequests::HandleRefusal(Request& request, std::optional<EntryId> block
   // A timeout must not wait for a silent node to confirm its grant. Even if a takeover discards
   // that, its request was ahead of this one, which is a cause for a timeout.
   if (request.cancel_status && blocker && !buckets_.IsPresent(GetOrigin(*blocker))) blocker.reset();
+  // An evicted node never reports again, so its grant stays in force until its death.
+  if (blocker && buckets_.IsParticipant(GetOrigin(*blocker)) &&
+      !buckets_.IsMember(GetOrigin(*blocker))) {
+    blocker.reset();
+  }
   const auto handle_outcome = [this, id = request.ranges.id, status](bool is_confirmed) {
     Request* refused = FindRequest(id);
     if (refused == nullptr) return;

@@ -46,8 +46,9 @@ class Daemon final : membership::Host {
   void FenceMount();
   std::optional<FileFault> GetFenceFault(const FileCall& call);
 
- private:
   membership::ProcessIdentity GetIdentity() const override { return identity_; }
+
+ private:
   void ArmKillTimer(Time deadline) override;
   membership::ThreadActivity GetRecordThreadActivity() const override { return {}; }
   bool IsLinkUp() const override { return true; }

@@ -325,7 +325,7 @@ TEST_F(ClusterLogTest, ReadsABatchWhoseHeaderIsAbsentOrDamaged) {
 }
 
 TEST_F(ClusterLogTest, AppendsStatesFromTheReserveWhileTheVolumeIsFull) {
-  ASSERT_TRUE(log_.ReplenishReserve(/*member_count=*/1));
+  ASSERT_TRUE(log_.ReplenishReserve());
   const std::size_t reserve_size = ListNames("reserve").size();
   InjectFault(FileOperation::kCreate, "/temporary", {std::errc::no_space_on_device});
   EXPECT_EQ(GetErrorCode(log_.AppendBatch(2, kGeneration, "a")), kDiskFull);
@@ -335,12 +335,12 @@ TEST_F(ClusterLogTest, AppendsStatesFromTheReserveWhileTheVolumeIsFull) {
   }
   EXPECT_EQ(GetErrorCode(log_.AppendView(state_, view_)), kDiskFull);
   volume_.SetFaultInjector(nullptr);
-  ASSERT_TRUE(log_.ReplenishReserve(/*member_count=*/1));
+  ASSERT_TRUE(log_.ReplenishReserve());
   EXPECT_EQ(ListNames("reserve").size(), reserve_size);
 }
 
 TEST_F(ClusterLogTest, ConcurrentWritersDoNotShareAFileOfTheReserve) {
-  ASSERT_TRUE(log_.ReplenishReserve(/*member_count=*/1));
+  ASSERT_TRUE(log_.ReplenishReserve());
   InjectFault(FileOperation::kCreate, "/temporary", {std::errc::no_space_on_device});
   std::deque<Future<LogResult<ClusterState>>> appends;
   for (int count = 0; count < 4; ++count) {

@@ -172,7 +172,7 @@ TEST(FencingTest, OnlyItsOwnSuccessorWaitsForAnUnfencedNode) {
 
 TEST(FencingTest, AgentsRunInParallelAndAdministratorOverridesHangingOne) {
   TestCluster cluster(5, kCommand);
-  std::map<int, std::vector<Host::FenceCompletion>> agents;  // One for each member.
+  std::map<int, std::vector<Host::FenceCompletion>> agents;  // The master's, then the backup's.
   cluster.fence_agent = [&](Member target, Host::FenceCompletion completion) {
     agents[ToInteger(target.id)].push_back(std::move(completion));
   };
@@ -181,7 +181,7 @@ TEST(FencingTest, AgentsRunInParallelAndAdministratorOverridesHangingOne) {
   cluster.PowerOffNode(4);
   cluster.RunFor(5s);
   ASSERT_EQ(agents.size(), 2);
-  ASSERT_EQ(agents.at(3).size(), 3);
+  ASSERT_EQ(agents.at(3).size(), 2);
   for (Host::FenceCompletion& complete : agents.at(3)) complete({});
   cluster.RunFor(10s);
   EXPECT_EQ(cluster.latest_view.evicted, std::vector{cluster.GetDaemon(4).process.GetMember()});
@@ -199,10 +199,10 @@ TEST(FencingTest, AgentsRunInParallelAndAdministratorOverridesHangingOne) {
   cluster.StartNode(4);
   EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2, 3}, 1s));
   EXPECT_FALSE(cluster.WaitForMembers({0, 1, 2, 3, 4}, 5s));
-  ASSERT_EQ(agents.at(4).size(), 3);
-  for (const int index : {0, 1}) agents.at(4)[index](Fail(std::string("timeout")));
+  ASSERT_EQ(agents.at(4).size(), 2);
+  agents.at(4)[0](Fail(std::string("timeout")));
   EXPECT_FALSE(cluster.WaitForMembers({0, 1, 2, 3, 4}, 1s));
-  agents.at(4)[2](Fail(std::string("timeout")));
+  agents.at(4)[1](Fail(std::string("timeout")));
   EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2, 3, 4}, 200ms + GetHeartbeatInterval(4)));
 }
 

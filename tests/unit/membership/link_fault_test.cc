@@ -38,27 +38,6 @@ TEST(LinkFaultTest, PacketLossOnOneNodeEvictsNoOther) {
   EXPECT_GT(eviction_count, 100);
 }
 
-TEST(LinkFaultTest, RepeatedShortDelaysEvictAMemberOnlyIfTheNetworkCausesThem) {
-  for (const bool is_network_fault : {true, false}) {
-    for (const int index : {0, 3}) {
-      TestCluster cluster(4);
-      cluster.StartAllNodes();
-      const std::vector<Member> members = cluster.latest_view.members;
-      NodeIndexes others = MakeRange(0, 4);
-      std::erase(others, index);
-      simulation::Process& process = cluster.GetDaemon(index).process;
-      for (int count = 0; count < 6; ++count) {
-        is_network_fault ? cluster.CutLinks(others, {index}) : process.Pause();
-        cluster.RunFor(1s);
-        is_network_fault ? cluster.RestoreLinks() : process.Resume();
-        cluster.RunFor(300ms);
-      }
-      for (const int other : others) EXPECT_TRUE(cluster.latest_view.HasMember(members[other]));
-      EXPECT_EQ(cluster.latest_view.HasMember(members[index]), !is_network_fault);
-    }
-  }
-}
-
 TEST(LinkFaultTest, StalledRecoveryEvictsARepeatedlyLateMemberInsteadOfTheOneThatWaits) {
   for (const int delay_count : {1, 3}) {
     TestCluster cluster(4);

@@ -85,7 +85,8 @@ TEST(ProofOfDeathTest, CloneDoesNotDeclareThePausedOriginalDead) {
     const auto registration =
         RegisterIncarnation(*directory, {NodeId{2}, Incarnation{1}}, identity, kCommand);
     ASSERT_TRUE(registration);
-    EXPECT_EQ(FindDeathEvidence(*directory, original, *registration).value(), DeathEvidence::kNone);
+    EXPECT_EQ(FindDeathEvidence(*directory, original, *registration).value(),
+              mount.is_local ? DeathEvidence::kNone : DeathEvidence::kEarlierBoot);
     EXPECT_TRUE(RemovePredecessors(*directory, *registration));
     EXPECT_TRUE(directory->HasFile(GetIncarnationFileName(original)).value());
     EXPECT_FALSE(cluster.WaitForMembers({0, 1}, 10s));
@@ -169,15 +170,19 @@ TEST(ProofOfDeathTest, ClusterThatTheFirstVersionStoppedStartsWithoutAnAgent) {
   }
 }
 
-TEST(ProofOfDeathTest, NewBootsOfAllHostsDoNotReplaceTheAgent) {
+TEST(ProofOfDeathTest, NewBootsOfAllHostsWaitForAnAdministratorAndRunNoAgent) {
   TestCluster cluster(3, kCommand);
   StartWithFailingAgent(cluster, kKernelMount);
+  const std::vector<Member> members = cluster.latest_view.members;
   for (const int index : {0, 1, 2}) cluster.PowerOffNode(index);
   for (const int index : {0, 1, 2}) cluster.StartNode(index);
   EXPECT_FALSE(cluster.WaitForMembers({0, 1, 2}, 30s));
   EXPECT_EQ(cluster.GetCount("membership.proof_of_death"), 0);
-  cluster.fence_agent = [](Member, Host::FenceCompletion completion) { completion({}); };
+  for (const Member member : members) {
+    cluster.GetVolume().WriteFile(GetDeathFilePath(kClusterDirectory, member), "");
+  }
   EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 7s));
+  EXPECT_EQ(cluster.GetCount("membership.fence_agent_failure"), 0);
 }
 
 TEST(ProofOfDeathTest, MembersBootIsRecognizedAfterManyBootsWithoutAnAdmission) {

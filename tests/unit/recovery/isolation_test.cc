@@ -194,6 +194,41 @@ TEST_F(IsolationTest, RequestThatWaitsForOneNodeDoesNotWaitForTheUnusedScopeOfTh
   }
 }
 
+// The parameter is the second failing node's rank among the bucket's next masters.
+class SecondFailureTest : public IsolationTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SecondFailureTest, EvictedNodesUnqueuedRequestDelaysNoOther) {
+  SelectKeyOf(kSilentNode);
+  const auto nodes = GetRecords(0).GetBuckets().ListSuccessors(key, NodeId{kSilentNode}, 3);
+  const int second_node = ToInteger(nodes[GetParam()]);
+  const std::array handles = {Open(second_node), Open(ToInteger(nodes[2]))};
+  ASSERT_TRUE(TryLock(Open(kSilentNode)));
+  EvictNode(kSilentNode);
+  StartWaiter(handles[0]);
+  PublishView();
+  Waiter& waiter = StartWaiter(handles[1]);
+  simulation.RunFor(1s);
+  EvictNode(second_node);
+  PublishView();
+  CrashNode(kSilentNode);
+  PublishView();
+  EXPECT_EQ(waiter.GetStatus(), Status::kSuccess);
+}
+
+INSTANTIATE_TEST_SUITE_P(, SecondFailureTest, testing::Values(0, 1));
+
+TEST_F(IsolationTest, RefusalNeedsNoConfirmationByAnEvictedNode) {
+  const Handle holder = Open(1);
+  ASSERT_TRUE(TryLock(holder));
+  StartWaiter(Open(kSilentNode));
+  EvictNode(kSilentNode);
+  Unlock(holder);
+  Future refusal(holder.service.Lock(holder.claim, {&kLock, 1}, nullptr));
+  PublishView();
+  ASSERT_TRUE(refusal.IsReady());
+  EXPECT_EQ(refusal.GetResult().error(), Status::kLockNotGranted);
+}
+
 TEST_F(IsolationTest, OpenThatALiveHandleRefusesDoesNotWaitForABound) {
   SelectKeyOf(kSilentNode);
   Open(kSilentNode);

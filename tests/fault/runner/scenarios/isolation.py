@@ -52,7 +52,6 @@ def silence_node_without_agent(experiment):
     fencing="slow",
     settings=NO_KILL_TIMER,
     needs_whole_host=False,
-    unmet_rule="late_release",
 )
 def silence_second_node_during_fence(experiment):
     """A node fails while another is being fenced, which must not delay that one's release."""

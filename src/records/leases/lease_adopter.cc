@@ -16,7 +16,8 @@ Task<bool> LeaseAdopter::AdoptFromLiveNode(HandleClaim& placeholder) {
 
 Task<bool> LeaseAdopter::AdoptFromDeadNode(HandleClaim& placeholder) {
   const RecordKey key = placeholder.file->key;
-  if (buckets_.GetMaster(key) != self_) co_return false;
+  // Until this node is active, another master can have served the record after the holder's death.
+  if (buckets_.GetMaster(key) != self_ || !buckets_.IsActive(self_)) co_return false;
   const auto move_epoch = buckets_.GetMoveEpoch(key);
   const auto watch = watches_.emplace(key, Watch{LeaseTable::GetState(placeholder)->caching,
                                                  LeaseTable::GetPlaceholderMode(placeholder)});

@@ -15,7 +15,7 @@ Scenario CreateScenario() {
   Scenario scenario;
   node::Options& options = scenario.node_options;
   options.membership.cluster_directory = options.addresses.cluster_directory = kClusterDirectory;
-  options.membership.node_ids = {NodeId{0}, NodeId{1}, NodeId{2}};
+  options.membership.node_ids = {NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4}};
   options.bootstrap = {kUserName, kPassword, {{kShareName, std::string(kShareDirectory)}}};
   options.records.max_migration_size = 0;  // So that an unlock waits for another node.
   options.records.has_delegations = false;
@@ -79,7 +79,7 @@ TEST_F(DurableHandleTest, RestoredHandleCanReplayAnUnlockThatOverlappedABackup) 
       simulation_.RunTask(ChangeLock(*session, file, kLock, 1));
     }
     TaskScope tasks;
-    for (const Daemon* peer : {daemons[1], daemons[2]})
+    for (const Daemon* peer : std::span(daemons).subspan(1))
       simulation_.GetNetwork().HoldLink(peer->GetId(), daemons[0]->GetId());
     for (File& file : files) {
       tasks.Spawn(ChangeLock(*session, file, LockElement::kUnlock, 2));
@@ -132,6 +132,56 @@ TEST_F(DurableHandleTest, DrainKeepsTheLockOfAHandleWhoseHandleBreakHasTimedOut)
   ASSERT_TRUE(simulation_.RunTask(other->Reconnect(kTreeId, file.path, request)));
   simulation_.RunTask(ChangeLock(*other, file, LockElement::kUnlock, 2));
   EXPECT_THAT(file.statuses, testing::ElementsAre(Status::kSuccess, Status::kSuccess));
+}
+
+// The paused node learns that its buckets return before it learns of the death.
+TEST_F(DurableHandleTest, PausedMasterRestoresNoLeaseThatAnotherOpenHasPassed) {
+  simulation_.RunFor(10s);
+  std::vector<Daemon*> daemons = cluster_.GetRunningDaemons();
+  const NodeId recovery_master = daemons[0]->GetNode().GetView().recovery_master;
+  std::ranges::rotate(daemons, std::ranges::find(daemons, recovery_master, &Daemon::GetId));
+  const sessions::SessionPointer survivor = Connect(*daemons[0]);
+  std::array<File, 26> files;
+  files::OpenOptions options{.access = files::AccessMask::kReadData,
+                             .share = locking::Access::kAll,
+                             .disposition = files::Disposition::kOpen};
+  for (char name = 'a'; File & file : files) {
+    file.path = file.lease.key->key[0] = name++;
+    simulation_.GetVolume().WriteFile(GetStoragePath(file.path), "");
+  }
+  for (const sessions::SessionPointer holder = Connect(*daemons[1]); File & file : files) {
+    options.lease = &file.lease;
+    file.handle_id =
+        simulation_.RunTask(holder->OpenDurable(kTreeId, file.path, options, {})).value().handle_id;
+  }
+  simulation_.RunFor(1s);
+
+  for (Daemon* daemon : {daemons[1], daemons[2]}) {
+    daemon->GetProcess().Pause();
+    simulation_.RunFor(600ms);
+  }
+  daemons[1]->Kill();
+  options.lease = nullptr;
+  const auto open_and_close = [&](File& file) -> Task<> {
+    const auto opened = co_await survivor->Open(kTreeId, file.path, options);
+    file.statuses.push_back(co_await survivor->Close(opened.value().handle_id));
+  };
+  TaskScope tasks;
+  for (File& file : files) tasks.Spawn(open_and_close(file));
+  simulation_.RunFor(1s);
+  const auto was_opened = [](const File& file) { return !file.statuses.empty(); };
+  std::vector<File> opened_files;
+  std::ranges::copy_if(files, std::back_inserter(opened_files), was_opened);
+  ASSERT_FALSE(opened_files.empty());
+  daemons[2]->GetProcess().Resume();
+  simulation_.RunFor(5s);
+  ASSERT_TRUE(daemons[2]->GetProcess().IsRunning());
+  for (const File& file : opened_files) {
+    const sessions::ReconnectRequest request{.handle_id = file.handle_id,
+                                             .lease_key = file.lease.key};
+    EXPECT_FALSE(simulation_.RunTask(survivor->Reconnect(kTreeId, file.path, request)))
+        << file.path;
+  }
 }
 
 }  // namespace

@@ -114,11 +114,13 @@ Task<> NameRecovery::CompleteIntent(std::uint64_t pass_id, proto::Intent intent)
     const Status status = co_await (intent.has_rename() ? RecoverRename(context_, intent)
                                                         : RestoreDeletion(context_, intent));
     if (status == Status::kSuccess) break;
-    if (!blocks->step.refusal_time && !backoff.ShouldBlockRequests()) {
+    // kRetry is no failure: the step waits for another node, or for its fence.
+    const bool should_refuse = status != Status::kRetry && !backoff.ShouldBlockRequests();
+    if (!blocks->step.refusal_time && should_refuse) {
       context_.environment.logger.error("cannot complete intent={} yet: {}", GetIntentName(intent),
                                         GetStatusName(status));
     }
-    if (!backoff.ShouldBlockRequests()) context_.gate.RefuseWaiters(blocks->step, start_time);
+    if (should_refuse) context_.gate.RefuseWaiters(blocks->step, start_time);
     co_await backoff.WaitForNextAttempt();
   }
 }

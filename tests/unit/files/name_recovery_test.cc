@@ -315,6 +315,33 @@ TEST_F(FileClusterTest, AdditionOfAnEvictedNodeDelaysOnlyTheDeletionOfItsDirecto
   EXPECT_EQ(deletion.GetResult(), kDirectoryNotEmpty);
 }
 
+TEST_F(FileClusterTest, RecoveryThatWaitsForAnotherNodeFailsNoRequest) {
+  constexpr int kFileCount = 12;  // Each node is the master of some.
+  std::deque<OpenFile> files;
+  for (int index = 0; index < kFileCount; ++index) {
+    files.push_back(
+        second.Open(std::to_string(index), MakeOptions("d", "rwd", Disposition::kCreate)));
+    ASSERT_EQ(files.back().SetDeletePending(), kSuccess);
+  }
+  StallCalls(1, FileOperation::kUnlink);
+  std::deque<Future<Status>> closes;
+  for (OpenFile& file : files) closes.emplace_back(second.service.Close(file.handle));
+  RunUntilIdle();
+  CrashNode(2);
+  PublishView();
+  RunUntilIdle();
+  std::deque<Future<Result<OpenResult>>> opens;
+  for (int index = 0; index < kFileCount; ++index) {
+    opens.emplace_back(
+        first.StartOpen(std::to_string(index), MakeOptions("r", "rwd", Disposition::kOpen)));
+  }
+  simulation.RunFor(10s);
+  CrashNode(1);
+  PublishView();
+  simulation.RunFor(3s);
+  for (auto& open : opens) EXPECT_EQ(GetStatus(open.GetResult()), kObjectNameNotFound);
+}
+
 // The request's storage calls stall after each of its events, while another node saves the
 // document.
 TEST(RequestByPathTest, DoesNotFollowASave) {

@@ -6,3 +6,4 @@
 - **Cause:** Writers waited while any 64 descriptors were being synced for eviction.
 - **Fix:** That limit counts distinct files, per volume, and not the syncs of a drain.
 - **Test:** `tests/storage/test_blocked_volumes.py`: `test_drain_with_a_blocked_file_delays_no_other_write`.
+- **Unexplained:** The tester's script later failed once on a loaded host, without logs, and passed over 200 further runs.

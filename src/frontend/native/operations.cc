@@ -345,6 +345,8 @@ Task<Status> ExecuteAttempt(Session& session, Exchange& exchange) {
 Task<Status> ExecuteRequest(Session& session, Exchange& exchange) {
   while (true) {
     const Status status = co_await ExecuteAttempt(session, exchange);
+    // An unknown handle fails before any call of the session, which would check the node's lease.
+    if (status == Status::kFileClosed) std::ignore = co_await session.ConfirmLease();
     if (status != Status::kWithdrawn) co_return status;
     co_await session.WaitForRepetition(RequestId{exchange.GetRequest().id()});
   }

@@ -92,7 +92,12 @@ Task<> DurableService::CheckLostLease(records::LeaseKey key, FileTime change_tim
 }
 
 void DurableService::HandleClose(const records::HandleClaim& handle) {
-  if (records::LeaseTable::GetHandles(handle).size() != 1 ||
+  const auto can_write = [](const records::HandleClaim* claim) {
+    return HasAny(claim->open.mode.access, locking::Access::kWrite);
+  };
+  if (!can_write(&handle) ||
+      std::ranges::count_if(records::LeaseTable::GetHandles(handle), can_write,
+                            &records::LeaseHandle::claim) != 1 ||
       !handle.lease->lease.HasOutdatedWrites())
     return;
   if (const auto key = records::LeaseTable::GetState(handle)->key)

@@ -37,7 +37,7 @@ class DurableService {
   // For the open that replaces a handle whose reconnection has failed. Refuses the writes of its
   // lease if the client may have cached them before another client used the file.
   Task<> CheckLostLease(records::LeaseKey key, FileTime change_time);
-  // Precedes a client's close. That of a lease's last handle ends such a refusal.
+  // Precedes a client's close. After that of a lease's last writer, no replacement is refused.
   void HandleClose(const records::HandleClaim& handle);
 
   // Has `peers` adopt the disconnected handles of this node, which is about to exit. A restoration

@@ -64,6 +64,19 @@ def test_cached_write_does_not_replace_a_later_save(fresh_cluster, connect_smb, 
     assert client.write_data(file_id, 0, b"new") == Status.SUCCESS
 
 
+def test_close_of_a_reader_admits_no_cached_write(fresh_cluster, connect_smb):
+    old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
+    handle = old_client.open_persistent("file")
+    old_client.close()
+    save_file(connect_smb(fresh_cluster, 1))
+    client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
+    assert client.reconnect_handle("file", handle).status == Status.OBJECT_NAME_NOT_FOUND
+    reader = client.open_leased("file", key=handle.key, access="r")
+    assert client.close_file(reader.file_id) == Status.SUCCESS
+    file_id = client.replace_lost_handle("file", handle)
+    assert client.write_data(file_id, 0, b"old") == Status.UNEXPECTED_IO_ERROR
+
+
 def test_client_without_write_caching_continues_to_write(fresh_cluster, connect_smb):
     old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
     handle = old_client.open_persistent("file", "RH")

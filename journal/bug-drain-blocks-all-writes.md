@@ -6,4 +6,5 @@
 - **Cause:** Writers waited while any 64 descriptors were being synced for eviction.
 - **Fix:** That limit counts distinct files, per volume, and not the syncs of a drain.
 - **Test:** `tests/storage/test_blocked_volumes.py`: `test_drain_with_a_blocked_file_delays_no_other_write`.
-- **Unexplained:** The tester's script later failed once on a loaded host, without logs, and passed over 200 further runs.
+- **Still open:** The tester's script later failed 14 of about 700 concurrent runs, and then none of 350. In the one failure that was examined,
+  32 threads were in the blocked `fsync`, the others and both loops were idle, and one session had been handed over. The cause is unknown.

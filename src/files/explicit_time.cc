@@ -49,7 +49,7 @@ SystemResult<bool> SetExplicitTimes(FileSystem& file_system, const MountInfo& mo
                   std::min(previous_time + kMaxWriteDuration,
                            std::max(previous_time, ToNanoseconds(metadata->change_time)))};
   }
-  record->time = time;
+  record->time = ToNanoseconds(metadata->modification_time);  // It may have been clamped.
   // Without space for the record, the time is still set.
   if (previous->WriteValue(kExplicitTimeKey, GetBytes(*record))) return true;
   return previous->RemoveValue(kExplicitTimeKey).map([] { return true; });

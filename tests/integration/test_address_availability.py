@@ -105,6 +105,8 @@ def test_loss_of_the_link_that_answered_arp_for_the_peer_address_evicts_no_node(
     cluster.resolve_peer_address_to_second_link(1)
     cluster.set_second_link_state(1, "down")
     wait_until(lambda: list_holders(cluster) in ([0], [2]), 15, "the move")
+    # The view follows the assignment of the address.
+    wait_until(lambda: observer.administer("cluster_status").nodes[1].state != "active", 5)
     assert observer.administer("cluster_status").nodes[1].state == "unhealthy"
     handle.unlock(0, 1)
 

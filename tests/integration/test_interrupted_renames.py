@@ -220,3 +220,15 @@ def test_file_that_is_replaced_through_two_shares_refuses_changes(fresh_cluster,
             saver.rename(share, "temporary", path, replace=True)
         assert get_status(handle.write, 0, b"saved") == get_status(handle.flush) == "DELETE_PENDING"
         assert get_status(handle.close) == "DELETE_PENDING"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a rename that cannot be completed keeps its names blocked")
+def test_unlink_that_keeps_failing_leaves_the_directory_listable(start_slow_cluster, connect):
+    cluster, storage = start_slow_cluster(1)
+    session = connect(cluster)
+    write_file(session, "draft", b"draft")
+    storage.add_rule("rename", path="data/*", error=errno.EINVAL)
+    storage.add_rule("unlink", path="data/draft", error=errno.EBUSY)
+    get_status(session.rename, "data", "draft", "report")
+    assert get_status(session.listdir, "data") == "SUCCESS"

@@ -3,6 +3,8 @@
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import godwit
+
 
 def run_after_delay(delay, function, *arguments):
     time.sleep(delay)
@@ -27,3 +29,4 @@ def test_directory_deletion_does_not_deadlock_with_renames(fresh_cluster, connec
         if unanswered:  # They would block the sessions' close, and the executor's threads.
             fresh_cluster.kill_node(0, 1, 2)
         assert not unanswered, f"requests of round index={index} got no answer"
+        assert not any(isinstance(future.exception(), godwit.Retry) for future in futures)

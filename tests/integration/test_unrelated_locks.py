@@ -119,8 +119,9 @@ def test_waiter_times_out_while_the_holders_node_is_silent(
     silence_node()
     wait_until(lambda: all(waiter.done() for waiter in waiters), 10, "the timeouts")
     for waiter in waiters:
-        with pytest.raises(godwit.LockNotGranted):
+        with pytest.raises(godwit.LockNotGranted) as failure:
             waiter.result()
+        assert failure.value.status == godwit.Status.LOCK_NOT_GRANTED
 
 
 def test_refusal_by_a_live_holder_does_not_wait_for_a_silent_node(files, silence_node):
@@ -309,7 +310,9 @@ def test_new_file_does_not_wait_for_the_record_of_its_inode_number(
         assert session.stat("data", f"new-{name}").size == 0
 
 
-def test_request_times_out_while_two_masters_are_silent(start_cluster, connect, exit_stack):
+@pytest.fixture
+def two_silent_masters(start_cluster, connect, exit_stack):
+    """(four nodes of which 2 and 3 are silent, the handles of a session of node 0)."""
     cluster = start_cluster(4, arguments=make_set_arguments(
         "testing.kill_timer=false", "cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]',
         "2:testing.host_id=other", "3:testing.host_id=third"))
@@ -320,6 +323,20 @@ def test_request_times_out_while_two_masters_are_silent(start_cluster, connect, 
         os.kill(pid, signal.SIGSTOP)
         exit_stack.callback(os.kill, pid, signal.SIGCONT)
     wait_until(lambda: session.administer("cluster_status").nodes[3].state == "fencing")
+    return cluster, handles
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="no node serves the buckets of two nodes that fail together")
+def test_session_moves_while_two_masters_are_silent(two_silent_masters, connect):
+    cluster, _ = two_silent_masters
+    pid = connect(cluster, 1).administer("cluster_status").nodes[0].pid
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 8, "the move and the exit")
+
+
+def test_request_times_out_while_two_masters_are_silent(two_silent_masters, connect):
+    cluster, handles = two_silent_masters
     waiters = [handle.lock_async(offset, 1, timeout=0.1) for handle in handles
                for offset in range(6)]
     assert collect_statuses(waiters) <= {"FILE_NOT_AVAILABLE", "SUCCESS"}

@@ -38,7 +38,8 @@ def test_cephfs_keeps_the_nearest_time_that_it_can_represent(start_ceph_cluster,
             assert file.stat().modification_time == expected * 10**9
 
 
-def test_saved_time_survives_the_eviction_of_its_writer(start_ceph_cluster, connect):
+@pytest.mark.parametrize("earlier_times", [[], [5 * 10**18]])
+def test_saved_time_survives_the_eviction_of_its_writer(start_ceph_cluster, connect, earlier_times):
     cluster = start_ceph_cluster(2)
     writer, reader = connect(cluster, 1), connect(cluster, 0, timeout=60)
     paths, times = [f"file{index}" for index in range(8)], set()
@@ -46,7 +47,8 @@ def test_saved_time_survives_the_eviction_of_its_writer(start_ceph_cluster, conn
         with writer.open("data", path, "wm", "", "create") as file:
             file.write(0, b"x")
             file.flush()
-            file.set_info(modification_time=10**18)
+            for modification_time in [*earlier_times, 10**18]:
+                file.set_info(modification_time=modification_time)
             if path in paths[::2]:
                 file.write(1, b"y")
             file.flush()

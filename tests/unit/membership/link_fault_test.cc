@@ -82,5 +82,21 @@ TEST(LinkFaultTest, OneNodeServesIfNoNodeReachesAnother) {
       10s));
 }
 
+TEST(LinkFaultTest, RepeatedShortPausesEvictNobody) {
+  for (const int index : {0, 3}) {
+    TestCluster cluster(4);
+    cluster.StartAllNodes();
+    const std::vector<Member> members = cluster.latest_view.members;
+    simulation::Process& process = cluster.GetDaemon(index).process;
+    for (int count = 0; count < 6; ++count) {
+      process.Pause();
+      cluster.RunFor(1s);
+      process.Resume();
+      cluster.RunFor(300ms);
+    }
+    for (const Member member : members) EXPECT_TRUE(cluster.latest_view.HasMember(member));
+  }
+}
+
 }  // namespace
 }  // namespace godwit::membership

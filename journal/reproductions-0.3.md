@@ -18,7 +18,5 @@ Later reviewers (models) found these, which are not corrected yet.
 | `tests/fault/runner/recoveries.py` | All the time with an evicted node counts as a recovery |
 | `bench/history/operation.cc` | The retryable status after any lock's timeout, also without a silent node |
 | The simulator | A request that a move lost, if the server lists it as withdrawn; an administrator after the reboot of all hosts |
-| `tests/integration/test_unrelated_locks.py` | 10 s for a timeout and 20 s for a stop, where the expected failures had 3 and 8 s; an undecided lock with a live master |
-| Seven SMB tests of attributes | They request `FILE_READ_ATTRIBUTES`, which the server does not need |
 
 Leads of the withdrawal, from reading: a `set_info` of several fields, or a publication's restoration of delete-pending, may keep its session from moving.

@@ -33,6 +33,12 @@ def files(unfenceable_cluster, connect):
 
 
 @pytest.fixture
+def master_ids(unfenceable_cluster, connect, files):
+    """For each file, its location master before any fault."""
+    return list_master_ids(connect(unfenceable_cluster, 0))
+
+
+@pytest.fixture
 def executor(unfenceable_cluster, files, exit_stack):
     return exit_stack.enter_context(ThreadPoolExecutor(256))
 
@@ -45,12 +51,16 @@ def silence_node(unfenceable_cluster, executor, exit_stack):
         unfenceable_cluster.pause_node(2)
         exit_stack.callback(unfenceable_cluster.resume_node, 2)
         with unfenceable_cluster.connect(0) as session:
-            try:
-                wait_until(lambda: session.administer("cluster_status").nodes[2].state == "fencing")
-            except AssertionError as error:  # An expected failure must not accept this one.
-                raise RuntimeError("node 2 was not evicted") from error
+            wait_for_eviction(session, 2)
 
     return silence
+
+
+def wait_for_eviction(session, node_id):
+    try:
+        wait_until(lambda: session.administer("cluster_status").nodes[node_id].state == "fencing")
+    except AssertionError as error:  # An expected failure must not accept this one.
+        raise RuntimeError(f"node_id={node_id} was not evicted") from error
 
 
 def count_unfinished_calls(executor, calls):
@@ -228,12 +238,12 @@ def confirm_death(cluster):
     cluster.run_cli("--node", 0, "node", "confirm-dead", 2)
 
 
-def stop_node_1(cluster, timeout=20):
+def stop_node_1(cluster):
     with cluster.connect(0) as session:
         pid = session.administer("cluster_status").nodes[1].pid
     os.kill(pid, signal.SIGTERM)
     # A node that cannot move a session exits after 30 s.
-    wait_until(lambda: not os.path.exists(f"/proc/{pid}"), timeout, "the move and the exit")
+    wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 8, "the move and the exit")
 
 
 @pytest.mark.parametrize("is_stopped", [True, False], ids=["stop", "drain"])
@@ -245,8 +255,8 @@ def test_session_moves_although_its_request_waits_for_a_silent_node(
     if is_stopped:
         stop_node_1(unfenceable_cluster)
     else:
-        unfenceable_cluster.run_cli("--node", 0, "node", "drain", 1, timeout=30)
-        wait_until(lambda: all(each.session.node_id == 0 for each in requests), 20, "the moves")
+        unfenceable_cluster.run_cli("--node", 0, "node", "drain", 1, timeout=8)
+        wait_until(lambda: all(each.session.node_id == 0 for each in requests), 3, "the moves")
     confirm_death(unfenceable_cluster)
     for request in requests:
         try:
@@ -294,7 +304,7 @@ def test_session_moves_although_its_undeletion_waits_for_a_silent_node(
     silence_node()
     if wait([executor.submit(handle.set_info, is_delete_pending=False)], timeout=1).done:
         raise RuntimeError("the request did not wait for the silent node")
-    stop_node_1(unfenceable_cluster, timeout=8)
+    stop_node_1(unfenceable_cluster)
 
 
 def test_new_file_does_not_wait_for_the_record_of_its_inode_number(
@@ -312,34 +322,37 @@ def test_new_file_does_not_wait_for_the_record_of_its_inode_number(
 
 @pytest.fixture
 def two_silent_masters(start_cluster, connect, exit_stack):
-    """(four nodes of which 2 and 3 are silent, the handles of a session of node 0)."""
+    """(four nodes of which 2 and 3 are silent, handles of node 0, their files' masters)."""
     cluster = start_cluster(4, arguments=make_set_arguments(
         "testing.kill_timer=false", "cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]',
         "2:testing.host_id=other", "3:testing.host_id=third"))
     session = connect(cluster, 0)
     handles = [open_file(session, f"file{index}") for index in range(FILE_COUNT)]
+    master_ids = list_master_ids(session)
     pids = [cluster.get_node_status(node_id)["pid"] for node_id in (2, 3)]
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
         exit_stack.callback(os.kill, pid, signal.SIGCONT)
-    wait_until(lambda: session.administer("cluster_status").nodes[3].state == "fencing")
-    return cluster, handles
+    wait_for_eviction(session, 3)
+    return cluster, handles, master_ids
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="no node serves the buckets of two nodes that fail together")
 def test_session_moves_while_two_masters_are_silent(two_silent_masters, connect):
-    cluster, _ = two_silent_masters
+    cluster, *_ = two_silent_masters
     pid = connect(cluster, 1).administer("cluster_status").nodes[0].pid
     os.kill(pid, signal.SIGTERM)
     wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 8, "the move and the exit")
 
 
 def test_request_times_out_while_two_masters_are_silent(two_silent_masters, connect):
-    cluster, handles = two_silent_masters
+    cluster, handles, master_ids = two_silent_masters
     waiters = [handle.lock_async(offset, 1, timeout=0.1) for handle in handles
                for offset in range(6)]
     assert collect_statuses(waiters) <= {"FILE_NOT_AVAILABLE", "SUCCESS"}
+    assert collect_statuses([waiter for index, waiter in enumerate(waiters)
+                             if master_ids[index // 6] < 2]) == {"SUCCESS"}
     for node_id in (2, 3):
         cluster.run_cli("--node", 0, "node", "confirm-dead", node_id)
     other = connect(cluster, 1)
@@ -349,17 +362,18 @@ def test_request_times_out_while_two_masters_are_silent(two_silent_masters, conn
             {"SUCCESS", "LOCK_NOT_GRANTED"}, {"SUCCESS", "FILE_NOT_AVAILABLE"})
 
 
+def list_master_ids(session):
+    files = [{"share": "data", "path": f"file{index}"} for index in range(FILE_COUNT)]
+    return [session.administer("inspect", subject="RECORD", file=file).record.location_master
+            for file in files]
+
+
 def find_file_of_master(session, node_id):
-    for index in range(FILE_COUNT):
-        file = {"share": "data", "path": f"file{index}"}
-        record = session.administer("inspect", subject="RECORD", file=file).record
-        if record.location_master == node_id:
-            return index
-    raise RuntimeError(f"node_id={node_id} is the master of no file")
+    return list_master_ids(session).index(node_id)
 
 
 def collect_statuses(requests):
-    wait_until(lambda: all(request.done() for request in requests), 10, "the lock outcomes")
+    wait_until(lambda: all(request.done() for request in requests), 3, "the lock outcomes")
     statuses = set()
     for request in requests:
         try:
@@ -370,16 +384,23 @@ def collect_statuses(requests):
     return statuses
 
 
+def assert_only_silent_master_is_undecided(waiters, master_ids, live_master_status):
+    collect_statuses(waiters)
+    assert [collect_statuses([waiter]) for waiter in waiters] == [
+        {"FILE_NOT_AVAILABLE" if master_id == 2 else live_master_status}
+        for master_id in master_ids]
+
+
 @pytest.mark.parametrize("is_held", [True, False])
-def test_request_times_out_while_it_waits_for_a_bound(files, silence_node, is_held):
+def test_request_times_out_while_it_waits_for_a_bound(files, master_ids, silence_node, is_held):
     for _, _, silent in files:
         silent.lock(0, 1)
         if not is_held:
             silent.unlock(0, 1)
     silence_node()
     waiters = [other.lock_async(0, 1, timeout=0.1) for _, other, _ in files]
-    assert collect_statuses(waiters) == {
-        "FILE_NOT_AVAILABLE", "LOCK_NOT_GRANTED" if is_held else "SUCCESS"}
+    assert_only_silent_master_is_undecided(waiters, master_ids,
+                                           "LOCK_NOT_GRANTED" if is_held else "SUCCESS")
 
 
 def test_lock_command_times_out_without_claiming_a_conflict(
@@ -449,13 +470,13 @@ def test_cancel_ends_a_request_that_waits_for_a_bound(
         successor.result(10)
 
 
-def test_queued_waiter_times_out_after_its_master_has_become_silent(files, silence_node):
+def test_queued_waiter_times_out_after_its_master_has_become_silent(files, master_ids, silence_node):
     for _, _, silent in files:
         silent.lock(0, 1)
     waiters = [other.lock_async(0, 1, timeout=3) for _, other, _ in files]
     assert all(waiter.wait_until_queued(10) for waiter in waiters)
     silence_node()
-    assert "SUCCESS" not in collect_statuses(waiters)
+    assert_only_silent_master_is_undecided(waiters, master_ids, "LOCK_NOT_GRANTED")
 
 
 def test_handed_off_lock_keeps_its_order_among_waiters_in_a_takeover(start_cluster, connect):

@@ -14,8 +14,7 @@ HEADER = struct.Struct("<4sHHIHHIIQIIQ16s")
 ASYNC, RELATED, SIGNED = 0x2, 0x4, 0x8
 BYTES_PER_CREDIT = 1 << 16
 SHARED, EXCLUSIVE, UNLOCK, FAIL_IMMEDIATELY = 0x1, 0x2, 0x4, 0x10
-ACCESS_BITS = {"r": 0x1, "w": 0x2, "d": 0x10000, "q": 0x80, "m": 0x100, "p": 0x40000,
-               "*": 0x2000000}
+ACCESS_BITS = {"r": 0x1, "w": 0x2, "d": 0x10000, "m": 0x100, "p": 0x40000, "*": 0x2000000}
 SHARE_BITS = {"r": 0x1, "w": 0x2, "d": 0x4}
 EMPTY_BODY = struct.pack("<H2x", 4)
 

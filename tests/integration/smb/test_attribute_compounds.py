@@ -53,7 +53,7 @@ def test_answers_equal_those_of_a_handle(cluster, connect_smb, test_directory, n
     assert other_client.set_info(file_id, 13, b"\1") == Status.SUCCESS
 
     client = connect_smb(cluster)
-    requests = encode_requests(f"{test_directory}/{name}", "mq")
+    requests = encode_requests(f"{test_directory}/{name}", "m")
     execute_compound(client, requests)  # The first lookup can change the directory's access time.
     responses = execute_compound(client, requests)
     assert responses[0][0] == expected
@@ -66,7 +66,7 @@ def test_compound_costs_fewer_storage_calls_than_a_handle(start_slow_cluster, co
     cluster, storage = start_slow_cluster(1)
     (cluster.share_directory / "file").touch()
     client = connect_smb(cluster)
-    requests = encode_requests("file", "mq")
+    requests = encode_requests("file", "m")
     call_counts = []
     for suffix in ([(Command.ECHO, struct.pack("<H2x", 4))], []):
         storage.take_statistics()

@@ -78,7 +78,7 @@ def test_copy_needs_a_readable_source_of_the_same_session(cluster, connect_smb, 
 def test_other_node_sees_the_hole_of_a_sparse_file(cluster, connect_smb, path, content,
                                                    extended_attributes):
     writer, reader = connect_smb(cluster, 0), connect_smb(cluster, 1)
-    writer_id, reader_id = writer.open_file(path, "wm"), reader.open_file(path, "rq")
+    writer_id, reader_id = writer.open_file(path, "wm"), reader.open_file(path, "r")
     assert zero_range(writer, writer_id, MIB, 2 * MIB) == Status.SUCCESS
     assert list_allocated_ranges(reader, reader_id) == [(0, 3 * MIB)]
 

@@ -28,7 +28,7 @@ def test_other_nodes_see_stored_attributes(cluster, connect_smb, path, extended_
     creation_time = 130_000_000_000_000_001
     update = BASIC_INFORMATION.pack(creation_time, 0)
     assert writer.set_info(file_id, BASIC_CLASS, update) == Status.SUCCESS
-    information = reader.query_info(reader.open_file(path, "q"), BASIC_CLASS)
+    information = reader.query_info(reader.open_file(path, "r"), BASIC_CLASS)
     assert BASIC_INFORMATION.unpack(information) == (creation_time, READ_ONLY | HIDDEN | ARCHIVE)
 
 
@@ -43,13 +43,13 @@ def test_attributes_of_the_first_release_are_read(cluster, connect_smb, path, ex
     value = bytes.fromhex("08 02 11 00ca9a3b00000000")  # Hidden; created 1 s after the Unix epoch.
     os.setxattr(cluster.share_directory / path, "user.godwit.attributes", value)
     client = connect_smb(cluster)
-    information = client.query_info(client.open_file(path, "q"), BASIC_CLASS)
+    information = client.query_info(client.open_file(path, "r"), BASIC_CLASS)
     assert BASIC_INFORMATION.unpack(information) == (116_444_736_010_000_000, HIDDEN | ARCHIVE)
 
 
 def test_modification_sets_the_archive_attribute(cluster, connect_smb, path, extended_attributes):
     client = connect_smb(cluster)
-    file_id = client.open_file(path, "wmq")
+    file_id = client.open_file(path, "wm")
     os.utime(cluster.share_directory / path, (0, 0))
     client.set_info(file_id, BASIC_CLASS, BASIC_INFORMATION.pack(0, NORMAL))
     assert get_attributes(client, file_id) == NORMAL

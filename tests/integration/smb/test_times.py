@@ -25,7 +25,7 @@ def wide_timestamps(cluster, test_directory):
 
 def test_times_outside_1678_to_2262_survive(cluster, connect, connect_smb, path, wide_timestamps):
     client = connect_smb(cluster, 0)
-    file_id = client.open_file(path, "mq")
+    file_id = client.open_file(path, "m")
     with connect(cluster, 1).open("data", path, access="m") as file:
         file.set_info(access_time=YEAR_2300 + 1, modification_time=YEAR_2300)
         assert client.set_info(file_id, BASIC_CLASS, TIMES.pack(1, 0)) == Status.SUCCESS

@@ -470,7 +470,8 @@ def test_cancel_ends_a_request_that_waits_for_a_bound(
         successor.result(10)
 
 
-def test_queued_waiter_times_out_after_its_master_has_become_silent(files, master_ids, silence_node):
+def test_queued_waiter_times_out_after_its_master_has_become_silent(
+        files, master_ids, silence_node):
     for _, _, silent in files:
         silent.lock(0, 1)
     waiters = [other.lock_async(0, 1, timeout=3) for _, other, _ in files]

@@ -11,6 +11,13 @@ namespace {
 constexpr std::uint32_t kFirstPointer = 0x20000;
 constexpr std::uint32_t kSecondPointer = 0x20004;
 
+// A PosixFingerprint has kDigestFlag and 31 bits of the digest, or kTransitionFlag and two modes.
+constexpr std::uint32_t kDigestFlag = 1U << 31;
+constexpr std::uint32_t kTransitionFlag = 1U << 30;
+constexpr std::uint32_t kPreviousAclFlag = 1U << 29;
+constexpr std::uint32_t kPermissionBits = 0777;
+constexpr int kPreviousModeShift = 9;
+
 // The descriptor follows it in version 1.
 struct CommonPrefix {
   Le16 version;
@@ -82,6 +89,29 @@ PosixDigest ComputePosixDigest(const PosixPermissions& permissions) {
   return digest;
 }
 
+PosixFingerprint ComputeFingerprint(const PosixPermissions& permissions) {
+  const PosixDigest digest = ComputePosixDigest(permissions);
+  return PosixFingerprint{kDigestFlag | ReadStructure<Le32>(GetBytes(digest)).value()};
+}
+
+PosixFingerprint MakeTransitionFingerprint(std::uint32_t previous_mode, bool had_posix_acl,
+                                           std::uint32_t next_mode) {
+  return PosixFingerprint{kTransitionFlag | (had_posix_acl ? kPreviousAclFlag : 0) |
+                          (previous_mode & kPermissionBits) << kPreviousModeShift |
+                          (next_mode & kPermissionBits)};
+}
+
+bool NtaclHeader::MatchesPosix(const PosixPermissions& permissions) const {
+  if (digest) return *digest == ComputePosixDigest(permissions);
+  const std::uint32_t bits = ToInteger(fingerprint.value());
+  if ((bits & kDigestFlag) != 0) return fingerprint == ComputeFingerprint(permissions);
+  const std::uint32_t mode = permissions.acl.GetMode();
+  // A chmod back to the previous mode keeps the POSIX ACL that the change has added.
+  const bool has_new_acl = permissions.acl.mask && (bits & kPreviousAclFlag) == 0;
+  return mode == (bits & kPermissionBits) ||
+         (mode == (bits >> kPreviousModeShift & kPermissionBits) && !has_new_acl);
+}
+
 std::optional<NtaclHeader> DecodeNtaclHeader(std::string_view bytes) {
   const auto prefix = ReadStructure<CommonPrefix>(bytes);
   if (!prefix || prefix->version != prefix->repeated_version || prefix->pointer == 0) {
@@ -90,7 +120,10 @@ std::optional<NtaclHeader> DecodeNtaclHeader(std::string_view bytes) {
   constexpr std::size_t kVersion3Size = sizeof(CommonPrefix) + sizeof(Version3Fields);
   switch (prefix->version) {
     case 1:
-      return NtaclHeader{sizeof(CommonPrefix)};
+      if ((prefix->pointer & (kDigestFlag | kTransitionFlag)) == 0)
+        return NtaclHeader{sizeof(CommonPrefix)};
+      return NtaclHeader{.descriptor_offset = sizeof(CommonPrefix),
+                         .fingerprint = PosixFingerprint{prefix->pointer.value()}};
     case 2:
       return NtaclHeader{.descriptor_offset = sizeof(CommonPrefix) + kVersion2FieldsSize,
                          .has_unverifiable_digest = true};
@@ -117,9 +150,11 @@ std::optional<NtaclHeader> DecodeNtaclHeader(std::string_view bytes) {
 }
 
 std::string EncodeNtacl(const SecurityDescriptor& descriptor,
-                        const std::optional<PosixDigest>& digest) {
+                        const std::optional<PosixDigest>& digest,
+                        std::optional<PosixFingerprint> fingerprint) {
   const Le16 version = ToLe16(digest ? 4 : 1);
-  std::string prefix(GetBytes(CommonPrefix{version, version}));
+  const Le32 pointer = fingerprint && !digest ? ToInteger(*fingerprint) : kFirstPointer;
+  std::string prefix(GetBytes(CommonPrefix{version, version, pointer}));
   if (digest) {
     AppendStructure(prefix, Version3Fields{});
     prefix += kPosixAclDescription;

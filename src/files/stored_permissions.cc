@@ -64,14 +64,14 @@ bool ContradictsPrivateMode(const SecurityDescriptor& descriptor, const PosixPer
 }
 
 // A copy that keeps the descriptor but not the POSIX ACL turns the ACL's mask into rights of the
-// owning group, which nobody has granted, and loses the denials. Requires: header.digest.
+// owning group, which nobody has granted, and loses the denials.
+// Requires: header.IsVerifiable().
 bool HasLostPosixAcl(const access::NtaclHeader& header, const SecurityDescriptor& descriptor,
                      PosixPermissions posix) {
   const bool can_allow_more = (posix.acl.group & ~posix.acl.other) != 0 ||
                               (posix.acl.other != 0 && descriptor.dacl &&
                                std::ranges::any_of(*descriptor.dacl, &access::Ace::IsDenying));
-  if (posix.acl.mask || !can_allow_more || header.digest == access::ComputePosixDigest(posix))
-    return false;
+  if (posix.acl.mask || !can_allow_more || header.MatchesPosix(posix)) return false;
   const auto has_other_id = [](const std::optional<access::Sid>& sid, std::uint32_t id) {
     const auto stored_id = sid ? access::GetUnixId(*sid) : std::nullopt;
     return stored_id && stored_id->value != id;
@@ -86,9 +86,21 @@ bool HasLostPosixAcl(const access::NtaclHeader& header, const SecurityDescriptor
   if (std::ranges::none_of(access::GetEffectiveDacl(descriptor), needs_named_entry)) return false;
   for (std::uint32_t mode = 0; mode <= 0777; ++mode) {
     posix.acl = PosixAcl::FromMode(mode);
-    if (header.digest == access::ComputePosixDigest(posix)) return false;
+    if (header.MatchesPosix(posix)) return false;
   }
   return true;
+}
+
+// Returns true if `posix` is narrower than any that WritePermissions stores with `descriptor`.
+bool IsNarrowerThanProjection(const SecurityDescriptor& descriptor, const PosixPermissions& posix) {
+  const PosixAcl& acl = posix.acl;
+  access::PosixRights granted_rights = acl.group;
+  for (const auto& [id, rights] : acl.named_entries) granted_rights |= rights;
+  // The mapping of further SIDs can only widen it.
+  const std::uint32_t minimum_mode =
+      access::ProjectDescriptor(descriptor, nullptr, posix).acl.GetConservativeMode();
+  return acl.ApplyMask(granted_rights) != granted_rights ||
+         (minimum_mode & ~acl.GetMode() & 0066) != 0;
 }
 
 // Samba accesses the storage as the user, so the kernel applies a chmod that Samba cannot detect.
@@ -96,10 +108,11 @@ bool IsLimitedByPosix(std::string_view value, const FilePermissions& permissions
   const PosixPermissions& posix = permissions.posix;
   const auto header = access::DecodeNtaclHeader(value);
   if (!header) return false;
-  if (header->digest) return HasLostPosixAcl(*header, *permissions.descriptor, posix);
+  if (header->IsVerifiable()) return HasLostPosixAcl(*header, *permissions.descriptor, posix);
+  if (!header->has_unverifiable_digest)
+    return IsNarrowerThanProjection(*permissions.descriptor, posix);
   const std::uint32_t full_mode = posix.is_directory ? 0777 : 0666;
-  return header->has_unverifiable_digest &&
-         (posix.acl.GetConservativeMode() & full_mode) != full_mode;
+  return (posix.acl.GetConservativeMode() & full_mode) != full_mode;
 }
 
 // After a chmod, chown or setfacl on the storage, Samba uses the POSIX permissions, unless it is
@@ -108,7 +121,7 @@ bool IsSuperseded(const access::NtaclHeader& header, const SecurityDescriptor& d
                   const PosixPermissions& posix) {
   if (header.has_unverifiable_digest) return ContradictsPrivateMode(descriptor, posix);
   const bool is_unrestricted = (posix.acl.GetMode() & 0666) == 0666 && !posix.acl.mask;
-  if (!header.digest || is_unrestricted || *header.digest == access::ComputePosixDigest(posix) ||
+  if (!header.IsVerifiable() || is_unrestricted || header.MatchesPosix(posix) ||
       HasLostPosixAcl(header, descriptor, posix)) {
     return false;
   }
@@ -116,7 +129,7 @@ bool IsSuperseded(const access::NtaclHeader& header, const SecurityDescriptor& d
   const auto matches_with_bits = [&](std::uint32_t bits) {
     PosixPermissions previous = posix;
     previous.special_bits |= bits;
-    return *header.digest == access::ComputePosixDigest(previous);
+    return header.MatchesPosix(previous);
   };
   return posix.is_directory ||
          std::ranges::none_of(std::array{kSetGroupIdBit, kSetIdBits & ~kSetGroupIdBit, kSetIdBits},
@@ -168,9 +181,19 @@ access::DescriptorPointer DeriveDescriptor(const FilePermissions& permissions,
   return std::make_shared<SecurityDescriptor>(std::move(descriptor));
 }
 
-// Returns what the storage has afterwards.
+// Stores the descriptor so that it applies both before and after the file gets `next_mode`.
+SystemResult<> WriteTransitionalNtacl(const ExtendedAttributes& file,
+                                      const FilePermissions& permissions, std::uint32_t next_mode) {
+  const auto fingerprint = access::MakeTransitionFingerprint(file.GetMetadata().mode,
+                                                             file.HasKey(kAccessAclKey), next_mode);
+  return file.WriteValue(kNtaclKey,
+                         access::EncodeNtacl(*permissions.descriptor, std::nullopt, fingerprint));
+}
+
+// Returns what the storage has afterwards. `is_transitional`: it follows WriteTransitionalNtacl.
 SystemResult<PosixPermissions> WritePosixPermissions(const ExtendedAttributes& file,
-                                                     const FilePermissions& permissions) {
+                                                     const FilePermissions& permissions,
+                                                     bool is_transitional) {
   PosixPermissions posix = permissions.posix;
   FileSystem& file_system = file.GetFileSystem();
   SystemResult<FileMetadata> metadata = file.GetMetadata();
@@ -196,9 +219,14 @@ SystemResult<PosixPermissions> WritePosixPermissions(const ExtendedAttributes& f
   SystemResult<> result;
   if (!posix.acl.mask || !file.WriteValue(kAccessAclKey, access::EncodePosixAcl(posix.acl))) {
     posix.acl = PosixAcl::FromMode(posix.acl.GetConservativeMode());
+    const std::uint32_t mode = posix.acl.GetMode();
+    if (is_transitional && mode != permissions.posix.acl.GetMode() &&
+        mode != (metadata->mode & 0777)) {
+      result = WriteTransitionalNtacl(file, permissions, mode);
+    }
     // Without its ACL, the owning group would get the rights of the mask. So the mode comes first.
-    result = file_system.SetMode(file.GetFile(), (metadata->mode & ~0777U) | posix.acl.GetMode())
-                 .and_then([&] { return file.RemoveValue(kAccessAclKey); });
+    if (result) result = file_system.SetMode(file.GetFile(), (metadata->mode & ~0777U) | mode);
+    if (result) result = file.RemoveValue(kAccessAclKey);
   }
   if (result && clears_sticky_bit) {
     posix.special_bits &= ~kStickyBit;
@@ -215,14 +243,17 @@ SystemResult<PosixPermissions> WritePosixPermissions(const ExtendedAttributes& f
 // Writes the POSIX permissions, and then the descriptor again, with their digest.
 SystemResult<> CompleteDescriptor(const ExtendedAttributes& file, const char* key,
                                   const FilePermissions& permissions) {
-  const auto posix = WritePosixPermissions(file, permissions);
+  const auto posix = WritePosixPermissions(file, permissions, /*is_transitional=*/key == kNtaclKey);
   // Such a daemon relies on no POSIX permission, and may not own the file.
   if (!permissions.enforces_posix) return {};
   if (!posix) return Fail(posix.error());
   const SystemResult<> written = file.WriteValue(
       key, access::EncodeNtacl(*permissions.descriptor, access::ComputePosixDigest(*posix)));
-  // If the digest finds no space, kNtaclKey holds too, but a later chmod does not supersede it.
-  return key == kNtaclKey ? SystemResult<>() : written;
+  if (written || key != kNtaclKey) return written;
+  // A fingerprint needs no further space. If this fails too, the transitional one matches.
+  std::ignore = file.WriteValue(key, access::EncodeNtacl(*permissions.descriptor, std::nullopt,
+                                                         access::ComputeFingerprint(*posix)));
+  return {};
 }
 
 // For a daemon that runs as root, this establishes the conditions of IsTrusted.
@@ -290,12 +321,12 @@ SystemResult<FilePermissions> ReadPermissions(const ExtendedAttributes& file) {
 SystemResult<> WritePermissions(const ExtendedAttributes& file,
                                 const FilePermissions& permissions) {
   if (!permissions.is_stored) {
-    return WritePosixPermissions(file, permissions)
+    return WritePosixPermissions(file, permissions, /*is_transitional=*/false)
         .and_then([&](const PosixPermissions&) { return file.RemoveValue(kUnprivilegedNtaclKey); })
         .and_then([&] { return file.RemoveValue(kNtaclKey); });
   }
   const SystemResult<> written =
-      file.WriteValue(kNtaclKey, access::EncodeNtacl(*permissions.descriptor, std::nullopt));
+      WriteTransitionalNtacl(file, permissions, permissions.posix.acl.GetMode());
   if (written) return CompleteDescriptor(file, kNtaclKey, permissions);
   // NFS has only the user namespace, and so has a daemon without CAP_SYS_ADMIN.
   const bool is_refused = written.error() == errc::operation_not_permitted ||
@@ -384,8 +415,9 @@ SystemResult<bool> RestrictStoredTraversal(const ExtendedAttributes& file) {
   if (descriptor.dacl == previous_dacl) return false;
   if (!access::CanEncode(descriptor)) return Fail(errc::no_space_on_device);
   return file
-      .WriteValue(file.HasKey(kNtaclKey) ? kNtaclKey : kUnprivilegedNtaclKey,
-                  access::EncodeNtacl(descriptor, (*stored)->header.digest))
+      .WriteValue(
+          file.HasKey(kNtaclKey) ? kNtaclKey : kUnprivilegedNtaclKey,
+          access::EncodeNtacl(descriptor, (*stored)->header.digest, (*stored)->header.fingerprint))
       .map([] { return true; });
 }
 

@@ -83,12 +83,11 @@ def test_root_daemon_grants_nothing_from_an_attribute_that_a_writer_can_set(root
     path.chmod(mode)
     os.setxattr(path, "user.NTACL", encode_public_ntacl())
     assert root_site.list_readers("file") == ["hanna"]
+    path.chmod(0o666)
     os.setxattr(path, "security.NTACL", encode_public_ntacl())
     assert root_site.list_readers("file") == list(UIDS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="version 1 has no digest from which a node could detect a chmod")
 def test_chmod_supersedes_a_descriptor_of_version_1(root_site):
     root_site.create_file("hanna", "file")
     os.setxattr(root_site.directory / "file", "security.NTACL", encode_public_ntacl())

@@ -5,6 +5,7 @@ import re
 
 import pytest
 
+from godwit import AclEntry, Rights
 from permissions.samba_server import SHARE, run_samba
 from permissions.share_site import PASSWORD, SOURCE, UIDS, get_sid
 from smb.samba_programs import run_samba_program
@@ -117,6 +118,26 @@ def test_chmod_supersedes_sambas_descriptor(root_site, ignores_system_acls):
     assert root_site.list_readers("eng/document") == ["erik", "lena"]
     (root_site.directory / "eng/document").chmod(0o600)
     assert root_site.list_readers("eng/document") == ["lena"]
+
+
+def test_chmod_supersedes_a_descriptor_whose_digest_has_no_space(root_site):
+    site, path = root_site, root_site.directory / "file"
+    site.create_file("hanna", "file")
+    entries = [AclEntry(get_sid("hanna"), Rights.FULL), AclEntry(get_sid("erik"), Rights.READ)]
+    for index in range(150):  # ext4 has space for about 105.
+        entries.append(AclEntry(f"S-1-5-21-1-2-3-{1000 + index}", Rights.READ))
+        site.sessions["hanna"].set_acl(site.share, "file", entries)
+        if os.getxattr(path, "security.NTACL")[0] == 1:
+            break
+    else:
+        pytest.skip("the temporary directory has more space for extended attributes than ext4")
+    assert site.list_readers("file") == ["hanna", "erik"]
+    state_directory = site.cluster.directory.parent / f"samba-{site.share}"
+    with run_samba(state_directory, site.directory, ignores_system_acls=False) as address:
+        assert (Server(site, address).check_program("smbcacls", "hanna", "file", "--numeric") ==
+                site.run_smbcacls("hanna", "file"))
+    path.chmod(0o600)
+    assert site.list_readers("file") == ["hanna"]
 
 
 def test_chmod_takes_write_access_from_a_descriptor_without_digest(root_site):

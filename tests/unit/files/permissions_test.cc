@@ -277,6 +277,30 @@ TEST_F(PermissionsTest, DirectChmodSupersedesTheDescriptorUnlessItOpensTheFileTo
   EXPECT_EQ(bob.TryOpen("directory/plan", MakeOptions("w")), kAccessDenied);
 }
 
+// Each iteration fails the calls from `call_index` on: all, as a crash does, or only that one.
+TEST_F(PermissionsTest, DirectChmodSupersedesTheDescriptorOfAnIncompleteChange) {
+  for (const bool fails_later_calls : {true, false}) {
+    for (int call_index = 1, call_count = 2; call_index < call_count; ++call_index) {
+      const std::string path = fmt::format("directory/{}-{}", fails_later_calls, call_index);
+      SCOPED_TRACE(path);
+      ASSERT_EQ(alice.Create(path), kSuccess);
+      call_count = 0;
+      volume.SetFaultInjector([&](const FileCall& call) -> std::optional<simulation::FileFault> {
+        if (call.operation != FileOperation::kSetAttributes) return std::nullopt;
+        const int index = call_count++;
+        if (fails_later_calls ? index < call_index : index != call_index) return std::nullopt;
+        return simulation::FileFault{std::errc::no_space_on_device};
+      });
+      std::ignore = SetDacl(alice, path, {MakeAllowEntry(kEngineers, kFileRead)});
+      volume.SetFaultInjector(nullptr);
+      EXPECT_EQ(bob.TryOpen(path, MakeOptions("r")), kSuccess);
+      EXPECT_EQ(bob.TryOpen(path, MakeOptions("w")), kAccessDenied);
+      GetMetadata("/" + path).mode = 0600;
+      EXPECT_EQ(bob.TryOpen(path, MakeOptions("r")), kAccessDenied);
+    }
+  }
+}
+
 TEST_F(PermissionsTest, SaveKeepsThePermissionsOfTheReplacedFile) {
   const auto save_plan = [](Client& client) {
     ASSERT_EQ(client.Create("directory/temporary"), kSuccess);

@@ -13,6 +13,8 @@ using ValueMap = google::protobuf::Map<std::string, std::string>;
 
 constexpr Duration kMaxClockOffset = 1s;
 constexpr Duration kVolumeProbeTimeout = 20s;
+// A member starts on no further root of a batch after this time.
+constexpr Duration kBatchTime = kResponseTimeout / 3;
 constexpr char kMountRemedy[] =
     "mount the same storage at the same path on every node, with the options of docs/storage.md";
 
@@ -83,12 +85,38 @@ Task<Report> Doctor::FindProblems() {
   co_return report;
 }
 
-Task<Poll::Responses> Doctor::AskMembers(Message request, Duration timeout) {
-  Poll::Outcome outcome = co_await context_.AskMembers(std::move(request), timeout);
+Task<Poll::Responses> Doctor::AskMembers(Message request) {
+  co_return RecordOutcome(co_await context_.AskMembers(std::move(request)));
+}
+
+Poll::Responses Doctor::RecordOutcome(Poll::Outcome outcome) {
   for (const Member member : outcome.silent_members) examination_->silent_nodes.insert(member.id);
   std::erase_if(examination_->examined_nodes,
                 [&](NodeId node) { return !outcome.responses.contains(node); });
-  co_return std::move(outcome.responses);
+  return std::move(outcome.responses);
+}
+
+// Returns the merged diagnoses of all batches. `timeout` applies to each batch.
+Task<Poll::Responses> Doctor::CollectBatches(std::string* (Message::*get_root_key)(),
+                                             Duration timeout) {
+  std::map<NodeId, std::string> root_keys;
+  for (const Member member : context_.poll.GetView().members) root_keys[member.id] = "";
+  const auto make_request = [&](NodeId node) {
+    Message request;
+    if (root_keys.contains(node)) *(request.*get_root_key)() = root_keys.at(node);
+    return request;
+  };
+  Poll::Responses merged;
+  while (!root_keys.empty()) {
+    const auto responses = RecordOutcome(co_await context_.poll.AskMembers(make_request, timeout));
+    root_keys.clear();
+    for (const auto& [node, response] : responses) {
+      merged[node].MergeFrom(response);
+      const std::string& next_key = response.diagnosis().next_root_key();
+      if (!next_key.empty()) root_keys[node] = next_key;
+    }
+  }
+  co_return merged;
 }
 
 void Doctor::AddProblem(Problem::Check check, NodeId node, std::string description,
@@ -97,17 +125,28 @@ void Doctor::AddProblem(Problem::Check check, NodeId node, std::string descripti
       MakeProblem(check, node, std::move(description), std::move(remedy));
 }
 
-Task<proto::NodeDiagnosis> Doctor::DiagnoseNode() {
-  proto::NodeDiagnosis diagnosis;
-  if (diagnose_host_) diagnosis = co_await diagnose_host_();
-  for (const std::string& error :
-       co_await context_.identities.GetVolumes().RegisterNestedMounts()) {
-    *diagnosis.add_problems() =
-        MakeProblem(Problem::STORAGE, context_.environment.self.id,
-                    "cannot serve a volume inside a share: " + error, "repair or unmount it");
-  }
+Task<proto::NodeDiagnosis> Doctor::DiagnoseNode(std::string first_root_key) {
+  const Scheduler& scheduler = context_.environment.scheduler;
+  const Time end_time = scheduler.GetTime() + kBatchTime;
   identity::VolumeRegistry& volumes = context_.identities.GetVolumes();
-  for (identity::VolumeRoot& root : co_await volumes.ListServedRoots()) {
+  proto::NodeDiagnosis diagnosis;
+  if (first_root_key.empty()) {
+    if (diagnose_host_) diagnosis = co_await diagnose_host_();
+    for (const std::string& error : co_await volumes.RegisterNestedMounts()) {
+      *diagnosis.add_problems() =
+          MakeProblem(Problem::STORAGE, context_.environment.self.id,
+                      "cannot serve a volume inside a share: " + error, "repair or unmount it");
+    }
+  }
+  std::map<std::string, identity::VolumeRoot> roots;
+  for (const identity::VolumeRoot& root : co_await volumes.ListServedRoots()) {
+    if (std::string key = GetRootName(root); key >= first_root_key) roots[std::move(key)] = root;
+  }
+  for (auto& [key, root] : roots) {
+    if (key != roots.begin()->first && scheduler.GetTime() >= end_time) {
+      diagnosis.set_next_root_key(key);
+      break;
+    }
     // A registration, as after a restore, can change its ID. DiagnoseShare reports a failed one.
     if (!root.is_registered)
       root = (co_await volumes.ResolveRoot(root.share_name, root.path)).value_or(root);
@@ -127,15 +166,27 @@ Task<proto::NodeDiagnosis> Doctor::DiagnoseNode() {
   co_return diagnosis;
 }
 
-Task<proto::NodeDiagnosis> Doctor::ProbeVolumes() {
-  proto::NodeDiagnosis diagnosis;
-  std::set<std::uint32_t> probed_ids;
+Task<proto::NodeDiagnosis> Doctor::ProbeVolumes(std::string first_root_key) {
+  const Scheduler& scheduler = context_.environment.scheduler;
+  const Time end_time = scheduler.GetTime() + kBatchTime;
+  // The roots of one volume are adjacent, so a later batch does not probe that volume again.
+  std::map<std::string, identity::VolumeRoot> roots;
   for (const identity::VolumeRoot& root :
        co_await context_.identities.GetVolumes().ListServedRoots()) {
-    if (probed_ids.contains(root.file_system_id)) continue;
+    std::string key = fmt::format("{:08x} {}", root.file_system_id, GetRootName(root));
+    if (key >= first_root_key) roots[std::move(key)] = root;
+  }
+  proto::NodeDiagnosis diagnosis;
+  std::optional<std::uint32_t> probed_id;
+  for (const auto& [key, root] : roots) {
+    if (root.file_system_id == probed_id) continue;
+    if (key != roots.begin()->first && scheduler.GetTime() >= end_time) {
+      diagnosis.set_next_root_key(key);
+      break;
+    }
     // DiagnoseNode reports a directory that cannot be opened.
     if (!co_await context_.files.DiagnoseShare(GetRootTreeOptions(root), false)) continue;
-    probed_ids.insert(root.file_system_id);
+    probed_id = root.file_system_id;
     const auto probed = co_await context_.files.DiagnoseShare(GetRootTreeOptions(root), true);
     if (probed) continue;
     *diagnosis.add_problems() = MakeProblem(
@@ -147,19 +198,17 @@ Task<proto::NodeDiagnosis> Doctor::ProbeVolumes() {
 }
 
 Task<> Doctor::CheckVolumes() {
-  Message request;
-  request.set_probe_volumes(true);
   const Duration timeout =
       examination_->silent_nodes.empty() ? kVolumeProbeTimeout : kResponseTimeout;
-  for (const auto& [node, response] : co_await AskMembers(std::move(request), timeout)) {
+  for (const auto& [node, response] :
+       co_await CollectBatches(&Message::mutable_probe_volumes, timeout)) {
     examination_->report.mutable_problems()->MergeFrom(response.diagnosis().problems());
   }
 }
 
 Task<> Doctor::CheckDiagnoses() {
-  Message request;
-  request.set_diagnose(true);
-  const Poll::Responses responses = co_await AskMembers(std::move(request));
+  const Poll::Responses responses =
+      co_await CollectBatches(&Message::mutable_diagnose, kResponseTimeout);
   for (const auto& [node, response] : responses) {
     examination_->report.mutable_problems()->MergeFrom(response.diagnosis().problems());
     examination_->report.mutable_warnings()->MergeFrom(response.diagnosis().warnings());

@@ -27,9 +27,10 @@ class Doctor {
   // Must be called as soon as a member's answer to `read_clock` arrives.
   void HandleClockReading(NodeId node, WallTime reading);
 
-  // A member's answers to `diagnose`, `probe_volumes` and `write_challenge`.
-  Task<proto::NodeDiagnosis> DiagnoseNode();
-  Task<proto::NodeDiagnosis> ProbeVolumes();
+  // A member's answers to `diagnose`, `probe_volumes` and `write_challenge`. The first two examine
+  // one batch of roots, so that the number of shares cannot make a member miss the timeout.
+  Task<proto::NodeDiagnosis> DiagnoseNode(std::string first_root_key);
+  Task<proto::NodeDiagnosis> ProbeVolumes(std::string first_root_key);
   Task<cluster_log::LogResult<>> WriteChallenge(Member verifier);
 
  private:
@@ -41,7 +42,9 @@ class Doctor {
     std::map<NodeId, Duration> min_clock_offsets;
   };
 
-  Task<Poll::Responses> AskMembers(Message request, Duration timeout = kResponseTimeout);
+  Task<Poll::Responses> AskMembers(Message request);
+  Poll::Responses RecordOutcome(Poll::Outcome outcome);
+  Task<Poll::Responses> CollectBatches(std::string* (Message::*get_root_key)(), Duration timeout);
   Task<> CheckDiagnoses();
   Task<> CheckVolumes();
   Task<> CheckClocks();

@@ -76,9 +76,9 @@ Task<> Inspector::ServeRequest(NodeId sender, Message message) {
     const auto status = co_await ForceCloseLocally(context_, message.force_close());
     if (status) response.set_close_status(ToInteger(*status));
   } else if (message.has_diagnose()) {
-    *response.mutable_diagnosis() = co_await doctor_.DiagnoseNode();
+    *response.mutable_diagnosis() = co_await doctor_.DiagnoseNode(message.diagnose());
   } else if (message.has_probe_volumes()) {
-    *response.mutable_diagnosis() = co_await doctor_.ProbeVolumes();
+    *response.mutable_diagnosis() = co_await doctor_.ProbeVolumes(message.probe_volumes());
   } else if (message.has_node_action()) {
     const proto::NodeActionRequest& request = message.node_action();
     if (run_action_ && (!request.has_node_id() || request.node_id() == context_.GetNodeId())) {

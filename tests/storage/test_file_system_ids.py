@@ -2,7 +2,9 @@
 
 import concurrent.futures
 import errno
+import json
 import os
+import re
 import subprocess
 
 import pytest
@@ -355,7 +357,27 @@ def test_doctor_answers_for_a_thousand_shares(create_volume, start_cluster, conn
     for index in range(1000):
         (volume / str(index)).mkdir()
         session.administer("share_set", create=True, name=str(index), path=str(volume / str(index)))
-    assert cluster.run_cli("doctor", check=False).returncode == 0
+    result = cluster.run_cli("doctor", check=False)
+    assert result.returncode == 0, result.stdout
+
+
+def test_doctor_examines_every_share_on_slow_storage(
+        fuse_support, start_cluster, connect, exit_stack, tmp_path):
+    cluster = start_cluster(2)
+    storage = exit_stack.enter_context(SlowStorage(tmp_path / "backing", tmp_path / "mount"))
+    session = connect(cluster)
+    for index in range(100):
+        path = storage.mount_point / str(index)
+        path.mkdir()
+        session.administer("share_set", create=True, name=str(index), path=str(path))
+    for index in (0, 50, 99):
+        (storage.mount_point / str(index)).rename(storage.mount_point / f"moved{index}")
+    storage.set_delay(0.005)
+    report = json.loads(cluster.run_cli("doctor", "--json", check=False).stdout)
+    storage.set_delay(0)
+    assert sorted((problem["node"], re.findall(r'share "(\d+)"', problem["description"])[:1])
+                  for problem in report["problems"]) == [
+        (node_id, [name]) for node_id in (0, 1) for name in ("0", "50", "99")], report
 
 
 @pytest.mark.parametrize("has_same_root_inode", [False, True])

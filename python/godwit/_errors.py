@@ -141,4 +141,6 @@ def make_error(code: int, detail: str) -> Error:
         status = Status(code)
     except ValueError:
         return Error(f"status {code:#010x}: {detail}", code)
+    if status == Status.UNEXPECTED_IO_ERROR:
+        detail += " (a change may have been applied)"
     return _ERROR_TYPES.get(status, Error)(f"{status.name}: {detail}", status)

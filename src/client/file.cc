@@ -145,6 +145,7 @@ Task<Result<Time, Error>> File::ConfirmLease() const {
   const Time send_time = session_->GetLoop().GetTime();
   proto::Request request;
   request.mutable_echo()->set_relies_on_lease(true);
+  request.mutable_echo()->set_handle_id(handle_.id);
   const auto response = co_await Call(*session_, std::move(request), {.handle = handle_});
   if (is_closed_ && !IsLost()) co_return Fail(Error{Status::kFileClosed});
   co_return CheckResponse(response).map(

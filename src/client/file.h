@@ -54,8 +54,8 @@ class File {
   Call StartLock(LockOptions options) const;
   Task<Result<void, Error>> Unlock(std::uint64_t offset, std::uint64_t length) const;
 
-  // Returns a time until which the handle and its locks are valid, unless an administrator closes
-  // the handle. See EchoRequest.relies_on_lease for its cost.
+  // Returns a time until which the handle and its locks are valid. See
+  // EchoRequest.relies_on_lease for its cost.
   Task<Result<Time, Error>> ConfirmLease() const;
 
   Task<Result<proto::QueryInfoResponse, Error>> QueryInfo() const;

@@ -245,10 +245,10 @@ Result<FileInfo> GetVisibleInfo(const Tree& tree, const Location& location) {
 
 access::DescriptorPointer GetVisibleDescriptor(const Tree& tree, const FilePermissions& file) {
   const bool shows_own_owner = !file.is_stored && !file.enforces_posix;
-  if (!shows_own_owner && !file.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted)) {
-    return file.descriptor;
-  }
-  const auto descriptor = std::make_shared<SecurityDescriptor>(*file.descriptor);
+  // A program can copy these entries to the document's next version.
+  access::DescriptorPointer limited = GetLimitedDescriptor(tree, file);
+  if (!shows_own_owner && !limited->HasControl(SecurityDescriptor::kDaclDefaulted)) return limited;
+  const auto descriptor = std::make_shared<SecurityDescriptor>(*limited);
   descriptor->control &= ~SecurityDescriptor::kDaclDefaulted;
   if (shows_own_owner) descriptor->owner = GetOwnerSid(tree);
   return descriptor;
@@ -342,8 +342,7 @@ Result<std::optional<FilePermissions>> PlanNewPermissions(
 
 Result<FilePermissions> PlanPermissionUpdate(const Tree& tree, const FilePermissions& current,
                                              const access::DescriptorUpdate& update) {
-  const access::DescriptorPointer previous =
-      GetVisibleDescriptor(tree, ApplyPosixLimit(tree, current));
+  const access::DescriptorPointer previous = GetVisibleDescriptor(tree, current);
   auto descriptor = ApplyUpdate(*tree.token, *previous, update);
   if (!descriptor) return Fail(descriptor.error());
   if (*descriptor == *previous && !current.is_stored) return current;

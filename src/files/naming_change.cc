@@ -37,9 +37,15 @@ std::optional<FilePermissions> PlanTunnelledPermissions(TunnelCache& tunnels, co
       tunnels.FindPermissions(job.target.parent, job.new_name, job.tree.token->GetOptions().uid);
   if (!document) return std::nullopt;
   auto permissions = PlanSuccession(job.tree, job.source.permissions.value(), *document);
+  // The change time would also count the source's previous rename.
+  const auto is_recent = [&](FileTime time) {
+    return time > now - kMaxNewVersionAge && time < now + kMaxNewVersionAge;
+  };
+  const FileTime creation_time = GetCreationTime(job.source);
+  const auto document_time = tunnels.FindCreationTime(job.target.parent, job.new_name);
   const bool is_new_version =
-      now - job.source.metadata->change_time < kMaxNewVersionAge &&
-      GetCreationTime(job.source) > tunnels.FindCreationTime(job.target.parent, job.new_name);
+      document_time && creation_time > *document_time &&
+      (is_recent(creation_time) || is_recent(job.source.metadata->modification_time));
   if (!permissions || !is_new_version) return permissions;
   return PlanReplacement(job.tree, job.source, *document, job.target.parent.permissions.value());
 }

@@ -78,6 +78,7 @@ Task<Result<PathSnapshot>> FileService::TakeSnapshot(const Tree& tree, std::stri
       .info = ToFileInfo(file, location.attributes.value()),
       .handle = {.path = EscapeName(location.path.substr(tree.root->path.size()).erase(0, 1)),
                  .key = location.GetFileKey(),
+                 .file_id = GetFileId(GetIdentity(file)),
                  .access = *access,
                  .share = options.share,
                  .is_directory = IsDirectory(file),

@@ -132,8 +132,10 @@ Task<Status> FileService::SetPathDescriptor(const Tree& tree, std::string_view p
                                          session);
   }
   if (!location) co_return location.error();
-  if (!IsDirectory(*location->metadata) && location->metadata->type != FileType::kRegular)
+  if (tree.root->IsInSnapshots(location->path) ||
+      (!IsDirectory(*location->metadata) && location->metadata->type != FileType::kRegular)) {
     co_return Status::kInvalidDeviceRequest;
+  }
   if (update.values.dacl) {
     // A share's root has nothing to inherit, and an empty list would lock everybody out.
     if (inherits && location->is_root && update.values.dacl->empty()) {

@@ -17,7 +17,6 @@ bool IsTemporaryName(std::string_view name) {
 
 void TunnelCache::AddName(const Directory& directory, std::string_view name, FileTime creation_time,
                           std::optional<FilePermissions> permissions, std::uint32_t uid) {
-  if (IsTemporaryName(name)) return;
   const Key key = MakeKey(directory, name);
   Entry& entry = entries_[key];
   entry = {creation_time, std::move(permissions), uid, entry.addition_count + 1};
@@ -27,6 +26,7 @@ void TunnelCache::AddName(const Directory& directory, std::string_view name, Fil
 
 std::optional<FileTime> TunnelCache::FindCreationTime(const Directory& directory,
                                                       std::string_view name) {
+  if (IsTemporaryName(name)) return std::nullopt;
   RemoveExpiredNames();
   const auto entry = entries_.find(MakeKey(directory, name));
   return entry == entries_.end() ? std::nullopt : std::optional(entry->second.creation_time);

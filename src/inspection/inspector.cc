@@ -210,9 +210,9 @@ Task<sessions::AdminResult> Inspector::ForceClose(const sessions::User& administ
   Message message;
   *message.mutable_force_close()->mutable_request() = request;
   message.mutable_force_close()->set_administrator(administrator.name);
-  // The close of a session can wait for the end of a lease; see Session::RecordLeaseUse.
-  const Duration timeout = request.has_handle_id() ? kResponseTimeout : 2 * kResponseTimeout;
-  const auto answers = co_await AskAboutSessions(std::move(message), timeout, HasClosed);
+  // The close can wait for the end of a lease; see Session::RecordLeaseUse.
+  const auto answers =
+      co_await AskAboutSessions(std::move(message), 2 * kResponseTimeout, HasClosed);
   if (!answers) co_return FailRequest(Status::kRetry, "sessions are moving between nodes");
   const Poll::Outcome& outcome = *answers;
 

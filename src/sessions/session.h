@@ -313,6 +313,10 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Task<bool> PublishLeaseUse();
   // Returns the time for which the lease remains valid.
   Task<Duration> ConfirmLease();
+  // Returns true if the handle is closed, or an administrator is closing it.
+  bool IsClosing(HandleId handle_id) const {
+    return !handles_.contains(handle_id) || forced_handle_ids_.contains(handle_id);
+  }
   // Makes a forced close keep the handles until the present lease has ended.
   void RecordLeaseUse();
 
@@ -472,6 +476,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   std::uint32_t forced_save_count_ = 0;  // Forced closes of modified handles, in progress.
   Status forced_close_status_ = Status::kSuccess;
   bool has_ended_ = false;
+  bool has_moved_ = false;
   Time lease_use_end_time_{};  // Until then, the client can rely on a confirmation of the lease.
   bool relies_on_lease_ = false;
   bool is_force_closed_ = false;

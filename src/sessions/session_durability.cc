@@ -168,6 +168,15 @@ void Session::EndReplay(HandleId handle_id) {
 }
 
 Task<Status> Session::ForceClose(HandleId handle_id) {
+  Scheduler& scheduler = context_.environment.scheduler;
+  if (scheduler.GetTime() < lease_use_end_time_) {
+    const auto forced_id = forced_handle_ids_.insert(handle_id);
+    co_await SleepFor(scheduler, lease_use_end_time_ - scheduler.GetTime());
+    // A further confirmation must not precede the close.
+    while (is_quiesced_) co_await state_change_.Wait();
+    forced_handle_ids_.erase(forced_id);
+    if (!has_moved_ && FindHandle(handle_id) == nullptr) co_return Status::kSuccess;
+  }
   if (const auto entry = handles_.find(handle_id);
       entry != handles_.end() && entry->second.durable) {
     entry->second.durable->is_discarded = true;
@@ -187,7 +196,7 @@ Task<Status> Session::ForceClose(HandleId handle_id) {
   const files::Handle* handle = FindHandle(handle_id);
   const bool is_modified = handle != nullptr && handle->is_modified;
   // The save counts as a request for a limited time, so that a move normally awaits its outcome.
-  Timer move_delay(context_.environment.scheduler);
+  Timer move_delay(scheduler);
   if (is_modified) {
     ++forced_save_count_;
     ++request_count_;

@@ -246,6 +246,7 @@ void SessionTransfer::DiscardSession(Session& session, const std::string& new_se
   }
   session.trees_.clear();
   session.has_ended_ = true;
+  session.has_moved_ = true;
   // Without a link, the waiters that the discard ends send no response.
   ClientLink* const link = std::exchange(session.attachment_.link, nullptr);
   SetQuiesced(session, false);

@@ -113,7 +113,7 @@ class TreeUpdater {
           handled_names.erase(entry.name());
           continue;
         }
-        // A symbolic link or a special file has no ACL.
+        // A symbolic link or a special file has no ACL, and that of a snapshot is fixed.
         if (status == Status::kInvalidDeviceRequest) continue;
         if (!result) {
           if (auto reported = ReportError(result.error()); !reported) co_return reported;

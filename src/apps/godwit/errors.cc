@@ -17,6 +17,7 @@ struct StatusInfo {
 
 constexpr StatusInfo kStatusInfos[] = {
     {Status::kDiskFull, 1, "the storage is full"},
+    {Status::kUnexpectedIoError, 1, "the storage failed; a change may have been applied"},
     {Status::kDirectoryNotEmpty, 1, "the directory is not empty"},
     {Status::kFileIsADirectory, 1, "it is a directory"},
     {Status::kNotADirectory, 1, "it is not a directory"},

@@ -264,6 +264,8 @@ Task<Status> AnswerEcho(Session& session, Exchange& exchange) {
     co_return Status::kUnexpectedIoError;
   }
   const Duration remaining_time = co_await session.ConfirmLease();
+  const std::uint64_t handle_id = exchange.GetRequest().echo().handle_id();
+  if (handle_id != 0 && session.IsClosing(HandleId{handle_id})) co_return Status::kFileClosed;
   exchange.GetResponse().mutable_echo()->set_lease_remaining_ms(
       static_cast<std::uint32_t>(remaining_time / 1ms));
   co_return Status::kSuccess;

@@ -68,6 +68,25 @@ def test_command_ends_before_a_forced_close_releases_its_lock(cluster, shared_se
     assert (close.wait(), process.wait()) == (0, 7)
 
 
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_command_ends_before_a_forced_close_of_its_handle(start_cluster, connect, start_cli,
+                                                          is_moved):
+    cluster = start_cluster(2)
+    process = start_cli(cluster.config_path, "--node", "1", "lock", "data/lock", "--", *WORKER)
+    worker_pid = int(process.stdout.readline())
+    output = cluster.run_cli("who", "data/lock", "--json").stdout
+    [handle_id] = set(re.findall(r'"handle": ?"([^"]+)"', output))
+    with connect(cluster, 0).open("data", "lock", "rw", "rw") as handle:
+        close = start_cli(cluster.config_path, "--node", "0", "handle", "close", handle_id)
+        if is_moved:
+            log_path = cluster.directory / "nodes/1/godwitd.log"
+            wait_until(lambda: "force_close" in log_path.read_text())
+            cluster.run_cli("node", "drain", "1")
+        handle.lock(0, 1, timeout=30)
+        assert has_ended(worker_pid)
+    assert (close.wait(), process.wait()) == (0, 7)
+
+
 def test_resume_continues_a_process_that_its_parent_has_continued(proxy, start_cli,
                                                                   remote_directory):
     """The parent does so between the group's stop and its own, as an inner `godwit lock` can."""

@@ -1,5 +1,7 @@
 """`acl set --recursive` beside renames."""
 
+import pytest
+
 
 def test_file_that_moves_to_a_listed_directory_is_updated(start_slow_cluster, start_cli, connect):
     cluster, storage = start_slow_cluster(1)
@@ -15,3 +17,24 @@ def test_file_that_moves_to_a_listed_directory_is_updated(start_slow_cluster, st
     assert command.wait() == 0
     entries = session.get_acl("data", "released/plan").entries
     assert entries == session.get_acl("data", "released/old/other").entries
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no pass lists the file")
+def test_file_that_two_moves_hide_is_updated(start_slow_cluster, start_cli, connect):
+    cluster, storage = start_slow_cluster(1)
+    session = connect(cluster)
+    cluster.run_cli("acl", "set", "data", "allow:Everyone:full")
+    cluster.run_cli("mkdir", "-p", "data/a/b/c/d")
+    for path in ["a/b/c/other", "a/b/c/d/plan"]:
+        session.open("data", path, "w", disposition="create").close()
+    with storage.add_rule("setxattr", path="data/a/b/c/other", block=True) as first_rule:
+        command = start_cli(cluster.config_path, "acl", "set", "data", "-r", "allow:admin:full")
+        first_rule.wait_until_blocked()
+        session.rename("data", "a/b/c/d/plan", "a/b/plan")
+        session.open("data", "a/new", "w", disposition="create").close()
+        second_rule = storage.add_rule("setxattr", path="data/a/new", block=True)
+    with second_rule:
+        second_rule.wait_until_blocked()
+        session.rename("data", "a/b/plan", "plan")
+    assert command.wait() != 0 or (
+        session.get_acl("data", "plan").entries == session.get_acl("data", "a/new").entries)

@@ -13,12 +13,14 @@ import pytest
 import godwit
 from godwit import AclEntry, Rights
 from permissions.share_site import GID, PASSWORD, UIDS
+from permissions.test_acls import encode_public_ntacl
 from smb.leasing_client import LeasingClient
 from smb.raw_client import Command, Status, encode_contexts, encode_text
 from test_stored_formats import use_sample_password
 
 TEAM_ENTRIES = ["allow:admin:full", "allow:hanna:modify", "allow:erik:read"]
-FILE_EXECUTE, WRITE_DAC = 0x20, 0x40000
+FILE_EXECUTE, WRITE_ATTRIBUTES, WRITE_DAC = 0x20, 0x100, 0x40000
+BASIC_CLASS = 4
 
 
 def set_acl(site, path, *arguments, **options):
@@ -120,6 +122,35 @@ def test_save_that_keeps_a_backup_leaves_a_colleague_its_access(root_site):
     erik.rename(site.share, "plan", "plan.bak")
     erik.rename(site.share, "new", "plan")
     assert site.list_readers("plan") == ["hanna", "erik"]
+
+
+def test_exchange_of_names_gives_no_old_file_to_another_user(root_site, exit_stack):
+    site, hanna = root_site, root_site.sessions["hanna"]
+    set_acl(site, "", "allow:admin:full", "allow:hanna:modify", "allow:Everyone:read,write:none")
+    site.create_file("lena", "second")
+    set_acl(site, "second", "allow:hanna:modify", "allow:lena:full")
+    site.create_file("hanna", "first")
+    client = connect_smb(site, exit_stack, "hanna")
+    for name, age in [("second", 7200), ("first", 3600)]:
+        file_id = client.create_file(name, WRITE_ATTRIBUTES, 7)[1]
+        file_time = int(time.time() - age + 11644473600) * 10**7
+        times = struct.pack("<q8xq16x", file_time, file_time)
+        assert client.set_info(file_id, BASIC_CLASS, times) == Status.SUCCESS
+        client.close_file(file_id)
+    for names in [("first", "moved"), ("second", "first"), ("moved", "second")]:
+        hanna.rename(site.share, *names)
+    assert site.list_readers("second") == ["hanna"]
+
+
+@pytest.mark.parametrize("name", ["~plan", "plan.tmp"])
+def test_save_with_a_backup_keeps_a_document_with_a_temporary_name_private(site, name):
+    set_acl(site, "", *TEAM_ENTRIES)
+    site.create_file("hanna", name)
+    set_acl(site, name, "allow:hanna:full")
+    site.create_file("hanna", "new")
+    site.sessions["hanna"].rename(site.share, name, "backup")
+    site.sessions["hanna"].rename(site.share, "new", name)
+    assert site.list_readers(name) == ["hanna"]
 
 
 def test_name_of_a_file_of_the_shares_group_restricts_no_other_group(root_site):
@@ -228,6 +259,21 @@ def test_save_over_a_copy_without_posix_acl_keeps_its_readers(root_site):
     site.cluster.run_cli("share", "refresh", site.share)
     site.sessions["hanna"].rename(site.share, "new", "plan", replace=True)
     assert site.list_readers("plan") == ["hanna", "lena"]
+
+
+def test_copy_of_the_visible_entries_does_not_undo_a_chmod(root_site):
+    site, hanna = root_site, root_site.sessions["hanna"]
+    for name in ("plan", "new"):
+        site.create_file("hanna", name)
+    path = site.directory / "plan"
+    os.setxattr(path, "security.NTACL", encode_public_ntacl())
+    os.chown(path, -1, GID + 1)
+    path.chmod(0o640)
+    site.cluster.run_cli("share", "refresh", site.share)
+    readers = site.list_readers("plan")
+    assert "erik" not in readers
+    hanna.set_acl(site.share, "new", hanna.get_acl(site.share, "plan").entries)
+    assert site.list_readers("new") == readers
 
 
 def test_copy_without_posix_acl_keeps_a_denial(root_site):

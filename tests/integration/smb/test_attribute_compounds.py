@@ -4,7 +4,8 @@ import struct
 
 import pytest
 
-from smb.raw_client import HEADER, Command, Status, encode_create
+from smb.raw_client import (HEADER, Command, Status, decode_contexts, encode_contexts,
+                            encode_create, encode_text)
 
 RELATED_FILE_ID = b"\xff" * 16
 OPEN = 1
@@ -34,7 +35,7 @@ def execute_compound(client, requests):
                 responses[message_id] = (status, frame[HEADER.size:size].rstrip(b"\0"))
             frame = frame[size:]
     status, body = responses[message_ids[0]]
-    responses[message_ids[0]] = (status, body[:64])
+    responses[message_ids[0]] = (status, body[:64] + bytes(len(body[64:80])) + body[80:])
     return [responses[message_id] for message_id in message_ids]
 
 
@@ -73,3 +74,16 @@ def test_compound_costs_fewer_storage_calls_than_a_handle(start_slow_cluster, co
         execute_compound(client, requests + suffix)
         call_counts.append(storage.take_statistics().call_counts.total())
     assert call_counts[1] < call_counts[0] / 2, call_counts
+
+
+def test_file_id_context_equals_that_of_a_handle(cluster, connect_smb, path):
+    (cluster.share_directory / path).touch()
+    client = connect_smb(cluster, 0)
+    name = encode_text(path.replace("/", "\\"))
+    padded_name, contexts = name + bytes(-len(name) % 8), encode_contexts({"QFid": b""})
+    body = struct.pack("<H22xI4xII4xHHII", 57, 0x80, 7, OPEN, 120, len(name),
+                       120 + len(padded_name), len(contexts)) + padded_name + contexts
+    requests = [(Command.CREATE, body), *encode_requests(path, "")[1:]]
+    response = execute_compound(client, requests)[0][1]
+    expected = client.create_file(path, 0x80, 7, QFid=b"")[2]["QFid"]
+    assert decode_contexts(response[88:] + bytes(32))["QFid"] == expected

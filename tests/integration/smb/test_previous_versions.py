@@ -101,6 +101,15 @@ def test_clients_cannot_change_the_snapshot_directory(snapshot_cluster, connect)
     session.mkdir("team", "forged/.snapshots")
 
 
+def test_recursive_acl_change_skips_the_snapshot_directory(snapshot_cluster, connect):
+    session = connect(snapshot_cluster)
+    paths = [".snapshots", f".snapshots/{LABELS[1]}/plan"]
+    acls = [session.get_acl("data", path) for path in paths]
+    snapshot_cluster.run_cli("acl", "set", "data", "--recursive", "allow:admin:full")
+    assert [session.get_acl("data", path) for path in paths] == acls
+    assert len(session.get_acl("data", "plan").entries) == 1
+
+
 def test_share_without_snapshots_has_no_versions(cluster, connect_smb, path):
     client = connect_smb(cluster)
     assert list_versions(client, client.open_file(path)) == []

@@ -1,0 +1,11 @@
+# A save with a backup published a private document named `~NAME` or `NAME.tmp`
+
+**Found by** an independent tester (a model) of desktop use, by reading.
+
+**Cause.** A node remembered nothing of such a removed name, to save the cost of storing creation times.
+
+**Fix.** It remembers the permissions, and the next file with that name gets the intersection.
+
+**Cost.** One entry in memory for 15 s for each removed temporary name.
+
+**Test.** `test_save_with_a_backup_keeps_a_document_with_a_temporary_name_private`.

@@ -16,4 +16,4 @@
 | A silent node blocks a whole file that has over 1,024 ranges, or over 64 of one of its handles | Not shown. With 100 and 1,100 shared locks, idle for 12 or 23 s, none of 36 locks of another range waited for one paused node. A second failure was not tried |
 | Some failovers take 7 to 8 s | Within P3. With real processes, a node that lost only its FUSE mount had its lock released after 6.3 s |
 | A silent CephFS client that is no member blocks the cluster directory | Not changed. P1 forbids a release without a log entry, and the storage accepts none |
-| A paused virtual machine whose clock stops answers after it resumes | Reproduced, and open: `test_resumed_node_without_peers_and_storage_grants_nothing`. Until a message or a storage call returns, the node sees exactly what it would without the pause. Only a storage round trip before every answer would close that interval, which ends all local grants. A fence that powers the machine off prevents it |
+| A paused virtual machine whose clock stops answers after it resumes | [Reproduced](bug-paused-machine-grants-lock.md) |

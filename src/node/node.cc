@@ -234,10 +234,10 @@ Task<bool> Node::RenewLease() {
   constexpr Duration kPollInterval = 1ms;
   const Time min_expiry = environment_.scheduler.GetTime() + membership::kLeaseDuration;
   control_loop_.environment.scheduler.Post([this] { membership_.RequestRenewal(); });
-  while (lease_.IsValid() && lease_.GetExpiry() < min_expiry) {
+  while (!lease_.HasExpired() && lease_.GetExpiry() < min_expiry) {
     co_await SleepFor(environment_.scheduler, kPollInterval);
   }
-  co_return lease_.IsValid();
+  co_return !lease_.HasExpired();
 }
 
 // Membership starts at once, because its registration proves the previous incarnation's death.

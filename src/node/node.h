@@ -93,7 +93,7 @@ class Node {
 
   // Returns true if a request would be served without waiting for admission, a recovery or the
   // lease.
-  bool IsServing() const { return !records_.IsFrozen() && lease_.IsValid(); }
+  bool IsServing() const { return !records_.IsFrozen() && !lease_.HasExpired(); }
 
   Statistics GetStatistics();
   const cluster_log::View& GetView() const { return inspector_.GetView(); }

@@ -397,7 +397,7 @@ SessionPointer SessionManager::FindSession(SessionId id) const {
 
 bool SessionManager::IsMember() const { return view_.HasMember(context_.environment.self); }
 
-bool SessionManager::IsServing() const { return IsMember() && context_.lease.IsValid(); }
+bool SessionManager::IsServing() const { return IsMember() && !context_.lease.HasExpired(); }
 
 bool SessionManager::MayBeAlive(Member host, Generation generation) const {
   return view_.generation < generation || view_.HasMember(host) ||

@@ -1,5 +1,5 @@
-// Preloaded into a program, this can give it a wrong wall clock, a boot clock that omits pauses,
-// delayed reads, or storage on which other nodes do not see the data that a coherence check writes.
+// Preloaded into a program, this can give it a wrong wall clock, clocks that omit pauses, delayed
+// reads, or storage on which other nodes do not see the data that a coherence check writes.
 #define _GNU_SOURCE
 
 #include <pthread.h>
@@ -10,22 +10,29 @@
 #include <unistd.h>
 
 // A daemon reads the clock many times a second, so a longer gap is a pause.
-static int ReadClockWithoutPauses(struct timespec* time) {
+static int ReadClockWithoutPauses(clockid_t clock_id, struct timespec* time) {
   static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
   static time_t previous_seconds, paused_seconds;
   pthread_mutex_lock(&mutex);
-  const long result = syscall(SYS_clock_gettime, CLOCK_BOOTTIME, time);
-  const time_t gap = time->tv_sec - previous_seconds;
-  if (previous_seconds != 0 && gap > 2) paused_seconds += gap - 1;
-  previous_seconds = time->tv_sec;
+  const long result = syscall(SYS_clock_gettime, clock_id, time);
+  struct timespec boot_time;
+  syscall(SYS_clock_gettime, CLOCK_BOOTTIME, &boot_time);
+  const time_t gap = boot_time.tv_sec - previous_seconds;
+  if (previous_seconds != 0 && gap > 2) {
+    paused_seconds += gap - 1;
+    syscall(SYS_clock_gettime, clock_id, time);  // The first value can precede the pause.
+  }
+  previous_seconds = boot_time.tv_sec;
   time->tv_sec -= paused_seconds;
   pthread_mutex_unlock(&mutex);
   return (int)result;
 }
 
 int clock_gettime(clockid_t clock_id, struct timespec* time) {
-  if (clock_id == CLOCK_BOOTTIME && getenv("CLOCK_OMITS_PAUSES") != NULL) {
-    return ReadClockWithoutPauses(time);
+  const char* stopped_clocks = getenv("STOPPED_CLOCKS");
+  if (stopped_clocks != NULL && ((clock_id == CLOCK_BOOTTIME && strstr(stopped_clocks, "boot")) ||
+                                 (clock_id == CLOCK_REALTIME && strstr(stopped_clocks, "wall")))) {
+    return ReadClockWithoutPauses(clock_id, time);
   }
   const long result = syscall(SYS_clock_gettime, clock_id, time);
   const char* offset = getenv("CLOCK_OFFSET_SECONDS");

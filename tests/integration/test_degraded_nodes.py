@@ -100,18 +100,19 @@ def test_lock_command_outlasts_a_drain_on_a_full_volume(start_slow_cluster):
                     "--config", cluster.config_path, "--node", 1, "node", "drain", 0)
 
 
-@pytest.mark.parametrize("does_clock_stop", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the node cannot tell that its lease has ended"))])
+@pytest.mark.parametrize("stopped_clocks", ["", "boot", pytest.param(
+    "boot,wall", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="no clock of the node shows the pause"))])
 def test_resumed_node_without_peers_and_storage_grants_nothing(
-        start_slow_cluster, connect, faulty_environment, monkeypatch, exit_stack, does_clock_stop):
+        start_slow_cluster, connect, faulty_environment, monkeypatch, exit_stack, stopped_clocks):
     cluster, storage = start_slow_cluster(2, arguments=make_set_arguments(
         "cluster.fencing=command", 'cluster.fence_agent=["/bin/true"]',
         "1:testing.host_id=second", "testing.kill_timer=false"))
     cluster.stop()
     with monkeypatch.context() as patch:
-        if does_clock_stop:
+        if stopped_clocks:
             patch.setenv("LD_PRELOAD", faulty_environment["LD_PRELOAD"])
-            patch.setenv("CLOCK_OMITS_PAUSES", "1")
+            patch.setenv("STOPPED_CLOCKS", stopped_clocks)
         cluster.start_node(0)
     old_handle = connect(cluster, 0).open("data", "file", "rw", "rw", "create")
     cluster.pause_node(0)
@@ -122,7 +123,7 @@ def test_resumed_node_without_peers_and_storage_grants_nothing(
     with storage.add_rule(path="cluster/*", block=True):
         cluster.resume_node(0)
         pending = old_handle.lock_async(0, 1)
-        deadline = time.monotonic() + (10 if does_clock_stop else 1)
+        deadline = time.monotonic() + (10 if stopped_clocks else 1)
         while not pending.done() and time.monotonic() < deadline:
             time.sleep(0.02)
         assert not pending.done(), f"the second lock has result={pending.result()}"

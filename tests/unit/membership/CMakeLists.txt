@@ -8,6 +8,7 @@ godwit_add_test(membership
     link_fault_test.cc
     master_failure_test.cc
     mount_fencing_test.cc
+    node_lease_test.cc
     proof_of_death_test.cc
     random_fault_test.cc
     suspicion_test.cc

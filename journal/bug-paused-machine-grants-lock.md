@@ -1,0 +1,28 @@
+# A virtual machine whose clock had stopped granted a held lock
+
+**Found** by a review (a model) of the manual, and reproduced with real processes and a preloaded clock.
+
+**Symptom.** A node was paused, fenced without a power-off, and declared dead. After it resumed, it granted a lock that another
+node's client held, until it reached a peer or the storage.
+
+**Cause.** The lease was measured only on the boot clock, which had omitted the pause.
+
+**Fix.** Each check of the lease also compares the wall clock's offset from the boot clock with that of the last renewal. If it has grown
+by over 100 ms, answers wait for a renewal that began later. That renewal finds the revocation or the fence. Logons, health checks and
+the control loop ignore the step, so it refuses no request and evicts nobody.
+
+**Cost.** A second clock read per check. A forward step delays answers by up to two renewals, 0.5 s.
+
+**Still open** if both clocks omit the pause, also while a guest agent has yet to set the wall clock. No local fix exists. Take two runs that are
+equal until an instant T, at which the node has a valid lease. In one it is paused at T, declared dead and resumed; in the other it is not paused.
+In both, a client then requests a lock. The node's memory, clocks and input are equal, since an SMB request has no timestamp, so its answer is equal, and in the first run a
+grant is wrong. It must therefore read something outside the machine between each request and its answer:
+
+| Source | Why it is not used |
+|---|---|
+| The storage or the peers | A round trip per answer ends all local grants, and every stall of the storage would stop all answers at once |
+| The hypervisor's clock, as a PTP device | It needs a driver and a device that the systemd unit hides, and no such machine was available for a test |
+
+A fence that powers the machine off prevents the fault.
+
+**Tests.** `test_resumed_node_without_peers_and_storage_grants_nothing`: `[boot]` failed before, and `[boot,wall]` is an expected failure. `NodeLeaseTest`.

@@ -21,9 +21,25 @@ request tells a flush from a new write, or names the caching that the client had
 | A crash during a break left no record, and a stop forgot all | A withdrawn backup leaves the lease's key, and a stop hands the records over |
 | After a restart, the timeout left no change time, so writes to an unchanged file failed (a regression) | A placeholder reads it too |
 
-**Still open.** No node knows of the lease after a restart of all, or after the crash of the node that remembered it. And after a timeout with an
-unchanged file, another client can still save before the flush.
+**Second fix.** That design failed open. Testers (models) replaced a save after a restart of all nodes, after a crash of the node that
+remembered the lease, and by saving between the new open and its flush. A stale entry could also refuse valid writes. So the default is now
+to refuse, and memory can only admit:
 
-**Cost.** One round trip to all nodes for each such open. A program also gets `EIO` if it had no dirty page.
+- The upper half of the volatile file ID is a *cache tag*: zero without write caching, and else a hash of the file's inode, size and change time.
+  The reconnection presents it, so no node has to survive. A change time within 20 ms of the open proves nothing, unless the file is empty.
+- Nodes remember newer tags (`WriteCachingEnds`): the file's state at a handle's timeout, and zero once its client has acknowledged a break of
+  write caching. Without the latter, two clients that share a file would get `EIO` after every crash. A second node has that entry too.
+- If a tag matches, the new open gets write caching again, so a later save waits for the flush. If another client has the file open, the lease
+  keeps an invisible read caching, whose break starts the refusal.
+- A lease gains no write caching beside a handle whose tag may be zero.
 
-**Tests.** tests/integration/smb/test_lost_leases.py, and `test_dirty_page_of_a_lost_lease_replaces_no_saved_data` in tests/kernel.
+**Rejected.** A mark on the storage, which costs every save a call. A break as a barrier between old and new writes: a program's pending write
+precedes its acknowledgement, and Linux waits for that write.
+
+**Limit.** A new open that overtakes the client's own reconnections presents no tag.
+
+**Cost.** One round trip to all nodes for each failed reconnection with a tag, and one batched message for each acknowledged break. A program also gets
+`EIO` if it had no dirty page: after a restart of all nodes, if it has written to the file since its open. IDs of 0.2.0 count as outdated tags.
+
+**Tests.** tests/integration/smb/test_lost_leases.py, and `test_dirty_page_of_a_lost_lease_replaces_no_saved_data` and
+`test_dirty_page_after_a_restart_needs_an_unchanged_file` in tests/kernel.

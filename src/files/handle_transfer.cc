@@ -22,8 +22,8 @@ records::ScopedLock HandleTransfer::PinPath(std::string path) {
   return context_.barriers.PinPath(std::move(path), PathUse::kOpen);
 }
 
-Task<std::optional<FileTime>> HandleTransfer::ReadChangeTime(records::RecordKey key,
-                                                             std::string path) {
+Task<std::optional<FileInfo>> HandleTransfer::ReadFileInfo(records::RecordKey key,
+                                                           std::string path) {
   const auto metadata = co_await context_.storage.Run(
       MakePathJobKey(key.file_system_id, path), [&](FileSystem& file_system) {
         return file_system.OpenRoot(ToSystemPath(GetParentPath(path)))
@@ -33,7 +33,7 @@ Task<std::optional<FileTime>> HandleTransfer::ReadChangeTime(records::RecordKey 
             });
       });
   if (!metadata || metadata->inode != key.inode) co_return std::nullopt;
-  co_return FileTime(metadata->change_time);
+  co_return ToFileInfo(*metadata);
 }
 
 const TreeOptions& HandleTransfer::GetTreeOptions(const Handle& handle) {

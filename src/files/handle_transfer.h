@@ -32,7 +32,7 @@ class HandleTransfer {
   // Refuses the renames of the directories above `path`, for a handle that is open on no node.
   records::ScopedLock PinPath(std::string path);
   // For such a handle too. Returns nullopt unless the absolute `path` names the file `key`.
-  Task<std::optional<FileTime>> ReadChangeTime(records::RecordKey key, std::string path);
+  Task<std::optional<FileInfo>> ReadFileInfo(records::RecordKey key, std::string path);
 
   // These have the requirements of the corresponding methods of LockService.
   void ExportWaiter(const records::LockWait& wait, proto::handover::QueuedLock& state) const;

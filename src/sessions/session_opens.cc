@@ -4,6 +4,7 @@
 #include "files/open_rules.h"
 #include "records/leases/lease_breaker.h"
 #include "records/leases/lease_table.h"
+#include "sessions/durable/cache_tag.h"
 #include "sessions/durable/durable_table.h"
 #include "sessions/session.h"
 
@@ -79,9 +80,16 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
                   opened->maximal_access};
   AddHandle(file.handle_id, *opened->handle, tree_id, path.size());
   if (options.lease != nullptr) {
-    file.lease =
-        GetLeases().Grant({opened->handle->claim, ToInteger(file.handle_id)}, *options.lease);
+    const bool needs_lease =
+        opened->handle->claim->awaits_lease && !options.lease->lost_cache_tags.empty();
+    file.lease = GetLeases().Grant({opened->handle->claim, ToInteger(file.handle_id)},
+                                   *options.lease, HashFileState(file.info));
     GetDurableTable().StoreBackups(*opened->handle->claim);
+    // Only a lease can refuse the writes that the client has cached under the lost one.
+    if (needs_lease && !file.lease) {
+      std::ignore = co_await Close(file.handle_id);
+      co_return Fail(Status::kInvalidParameter);
+    }
   }
   co_return file;
 }

@@ -97,6 +97,24 @@ def test_dirty_page_of_a_lost_lease_replaces_no_saved_data(start_guests, start_c
     assert (cluster.share_directory / "file").read_text() == "new"
 
 
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_dirty_page_after_a_restart_needs_an_unchanged_file(start_guests, start_cluster, is_saved):
+    [guest] = start_guests(1)
+    cluster = start_cluster(1)
+    path = cluster.share_directory / "file"
+    path.write_text("0123456789")
+    mount_smb(guest, cluster)
+    writer = guest.start(WRITE_SCRIPT)
+    wait_until(lambda: "written" in writer.get_output(), 60)
+    cluster.stop()
+    if is_saved:
+        path.write_text("saved56789")
+    cluster.start()
+    (cluster.share_directory / "changed").touch()
+    outcome = writer.wait() == 0, path.read_text()
+    assert outcome == ((False, "saved56789") if is_saved else (True, "012345678X"))
+
+
 def test_failed_overwrite_of_a_replaced_file_changes_nothing(start_guests, start_cluster):
     [guest] = start_guests(1)
     cluster = start_cluster(2)

@@ -93,11 +93,21 @@ bool ClientConnection::IsCancelled(std::uint64_t message_id) const {
   return flag != cancel_flags_.end() && flag->second;
 }
 
-void ClientConnection::AddLostLease(const records::LeaseKey& key) {
-  // The client's next request for the file takes the key, so only concurrent ones add up.
+void ClientConnection::AddLostLease(const records::LeaseKey& key,
+                                    std::span<const std::uint32_t> cache_tags) {
+  // The client's next open of the file removes the key, so only concurrent ones add up.
   constexpr std::size_t kMaxLostLeaseCount = 1024;
+  constexpr std::size_t kMaxTagCount = 16;
   if (lost_leases_.size() == kMaxLostLeaseCount) lost_leases_.erase(lost_leases_.begin());
-  lost_leases_.insert(key);
+  std::vector<std::uint32_t>& tags = lost_leases_[key];
+  tags.insert(tags.begin(), cache_tags.begin(), cache_tags.end());
+  tags.resize(std::min(tags.size(), kMaxTagCount));
+}
+
+const std::vector<std::uint32_t>* ClientConnection::FindLostLease(
+    const records::LeaseKey& key) const {
+  const auto entry = lost_leases_.find(key);
+  return entry == lost_leases_.end() ? nullptr : &entry->second;
 }
 
 void ClientConnection::SendResponses(std::span<char> messages,

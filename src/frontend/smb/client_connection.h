@@ -5,7 +5,7 @@
 #include <memory>
 #include <string_view>
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 
 #include "frontend/smb/credit_window.h"
 #include "frontend/smb/smb_session.h"
@@ -85,10 +85,11 @@ class ClientConnection final
   void RemoveCancellableRequest(std::uint64_t message_id) { cancel_flags_.erase(message_id); }
   bool IsCancelled(std::uint64_t message_id) const;
 
-  // For a reconnection that has failed.
-  void AddLostLease(const records::LeaseKey& key);
-  // Returns true once after AddLostLease.
-  bool TakeLostLease(const records::LeaseKey& key) { return lost_leases_.erase(key) > 0; }
+  // For a reconnection that has failed. `cache_tags` adds to LeaseRequest::lost_cache_tags.
+  void AddLostLease(const records::LeaseKey& key, std::span<const std::uint32_t> cache_tags);
+  // Returns the cache tags, or null without AddLostLease.
+  const std::vector<std::uint32_t>* FindLostLease(const records::LeaseKey& key) const;
+  void RemoveLostLease(const records::LeaseKey& key) { lost_leases_.erase(key); }
 
   // See Transport::SendResponses.
   void SendResponses(std::span<char> messages, std::uint64_t encrypting_session_id);
@@ -130,7 +131,7 @@ class ClientConnection final
   boost::unordered_flat_map<std::uint64_t, SmbSessionPointer> sessions_;
   boost::unordered_flat_map<std::uint64_t, Callback> cancel_callbacks_;  // By MessageId.
   boost::unordered_flat_map<std::uint64_t, bool> cancel_flags_;          // Likewise.
-  absl::btree_set<records::LeaseKey> lost_leases_;
+  absl::btree_map<records::LeaseKey, std::vector<std::uint32_t>> lost_leases_;
   boost::intrusive::list<UnsentGrant, boost::intrusive::constant_time_size<false>> unsent_grants_;
 };
 

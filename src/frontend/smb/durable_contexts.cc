@@ -35,7 +35,8 @@ Result<Context> ReadContext(std::string_view data) {
 }
 
 sessions::ReconnectRequest MakeReconnectRequest(const FileId& file_id) {
-  return {.handle_id = sessions::HandleId{file_id.persistent_id.value()}};
+  return {.handle_id = sessions::HandleId{file_id.persistent_id.value()},
+          .cache_tag = static_cast<std::uint32_t>(file_id.volatile_id >> 32)};
 }
 
 }  // namespace

@@ -31,11 +31,8 @@ struct Exchange {
     const bool is_inherited =
         header.HasFlag(Header::kRelated) && chain.handle_id != Fail(Status::kFileClosed);
     if (!is_inherited) {
-      const sessions::HandleId handle_id{file_id.persistent_id.value()};
-      if (file_id.volatile_id != chain.session->GetFileId(handle_id).volatile_id) {
-        return Status::kFileClosed;
-      }
-      chain.handle_id = handle_id;
+      if (!chain.session->OwnsFileId(file_id)) return Status::kFileClosed;
+      chain.handle_id = sessions::HandleId{file_id.persistent_id.value()};
     }
     if (!chain.handle_id) return chain.handle_id.error();
     if (chain.snapshot) return Status::kSuccess;

@@ -1,9 +1,11 @@
 // CREATE and CLOSE.
 
+#include "files/open_rules.h"
 #include "files/stream_format.h"
 #include "frontend/smb/commands.h"
 #include "frontend/smb/create_contexts.h"
 #include "frontend/smb/file_summary.h"
+#include "sessions/durable/cache_tag.h"
 #include "sessions/durable/durable_service.h"
 
 namespace godwit::frontend::smb {
@@ -57,7 +59,7 @@ struct OpenExtras {
   CreateContexts contexts;
   std::optional<records::LeaseRequest> lease;
   Durability durability;
-  bool replaces_lost_handle = false;  // It follows a failed reconnection with its lease key.
+  bool replaces_lost_handle = false;  // Its success completes a failed reconnection.
 };
 
 Status ParseExtras(const Exchange& exchange, const CreateRequest& request, OpenExtras& extras) {
@@ -82,16 +84,49 @@ Status ParseExtras(const Exchange& exchange, const CreateRequest& request, OpenE
 }
 
 // Linux keeps its cached data and locks if it loses a lease without a break. So it gets caching
-// only if it will reconnect the handle at once, and none in the open that follows a failed
-// reconnection.
-void LimitCachingOfLinux(const Exchange& exchange, OpenExtras& extras) {
+// only if it will reconnect the handle at once. The open that follows a failed reconnection gets
+// none, unless FileLease::ResumeLostLease finds the cache valid.
+void LimitCachingOfLinux(const Exchange& exchange, const files::OpenOptions& options,
+                         OpenExtras& extras) {
   if (!extras.lease || !exchange.IsFromLinux()) return;
-  extras.lease->is_key_of_inode = true;
+  records::LeaseRequest& lease = *extras.lease;
+  lease.is_key_of_inode = true;
   const auto* durable = std::get_if<sessions::DurableRequest>(&extras.durability);
-  extras.replaces_lost_handle =
-      extras.lease->key && exchange.connection.TakeLostLease(*extras.lease->key);
-  if (extras.replaces_lost_handle || durable == nullptr || !durable->is_persistent)
-    extras.lease->caching = records::Caching::kNone;
+  const auto* cache_tags = lease.key ? exchange.connection.FindLostLease(*lease.key) : nullptr;
+  if (durable == nullptr || !durable->is_persistent) lease.caching = records::Caching::kNone;
+  if (cache_tags == nullptr) return;
+  const bool can_write = HasAny(files::GetAccessClasses(options.access), locking::Access::kWrite) ||
+                         HasAny(options.access, files::AccessMask::kMaximumAllowed);
+  extras.replaces_lost_handle = can_write || cache_tags->empty();
+  // A truncation also discards the client's cached pages.
+  if (can_write && !cache_tags->empty() && !files::IsTruncating(options.disposition)) {
+    lease.lost_cache_tags = *cache_tags;
+    lease.caching = lease.caching | records::Caching::kRead;
+  } else {
+    lease.caching = records::Caching::kNone;
+  }
+}
+
+Task<Result<sessions::OpenedFile>> ReconnectHandle(Exchange& exchange, std::string path,
+                                                   const sessions::ReconnectRequest& request) {
+  auto file = co_await exchange.GetCoreSession().Reconnect(exchange.chain.tree_id, path, request);
+  if (!request.lease_key || !exchange.IsFromLinux() || file) co_return file;
+  ClientConnection& connection = exchange.connection;
+  const auto cache_tags =
+      co_await connection.GetServer().sessions.GetDurableService().CollectCacheTags(
+          request.handle_id, request.cache_tag);
+  connection.AddLostLease(*request.lease_key, cache_tags);
+  co_return file;
+}
+
+std::uint32_t GetCacheTag(const Exchange& exchange, const sessions::OpenedFile& file) {
+  if (!exchange.IsFromLinux() || !file.lease || !file.lease->key)
+    return sessions::kNoWriteCachingTag;
+  const files::Handle* handle = exchange.GetCoreSession().FindHandle(file.handle_id);
+  if (handle == nullptr) return sessions::kNoWriteCachingTag;
+  return sessions::MakeCacheTag(
+      *handle->claim, file.info,
+      exchange.connection.GetServer().environment.scheduler.GetWallTime());
 }
 
 // Lets a CANCEL end the open's wait for a lease break.
@@ -122,14 +157,9 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
   const Status status = ParseExtras(exchange, request, extras);
   // A reconnection ignores the request's other fields.
   if (const auto* reconnect = std::get_if<sessions::ReconnectRequest>(&extras.durability)) {
-    const std::string name = DecodeUtf16(*encoded_path).value_or("");
-    auto file =
-        co_await exchange.GetCoreSession().Reconnect(exchange.chain.tree_id, name, *reconnect);
-    if (!file && reconnect->lease_key && exchange.IsFromLinux())
-      exchange.connection.AddLostLease(*reconnect->lease_key);
-    co_return file;
+    co_return co_await ReconnectHandle(exchange, DecodeUtf16(*encoded_path).value_or(""),
+                                       *reconnect);
   }
-  LimitCachingOfLinux(exchange, extras);
   // A forced drain is about to close this handle, which would lose its cached writes.
   if (extras.lease && !std::holds_alternative<sessions::DurableRequest>(extras.durability) &&
       exchange.connection.GetServer().sessions.GetDrainer().IsPreparing()) {
@@ -138,6 +168,7 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
   auto options = ParseOptions(request);
   if (!options) co_return Fail(options.error());
   if (status != Status::kSuccess) co_return Fail(status);
+  LimitCachingOfLinux(exchange, *options, extras);
   const CreateContexts& contexts = extras.contexts;
   if (contexts.descriptor) options->descriptor = &*contexts.descriptor;
   options->client_attributes = contexts.attributes;
@@ -169,11 +200,7 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
     if (snapshot.error() != Status::kRetry) co_return Fail(snapshot.error());
   }
   auto file = co_await OpenHandle(exchange, extras, file_path, *options);
-  if (file && extras.replaces_lost_handle) {
-    co_await exchange.connection.GetServer().sessions.GetDurableService().CheckLostLease(
-        *extras.lease->key, file->info.change_time);
-    std::ignore = co_await session.ConfirmLease();
-  }
+  if (file && extras.replaces_lost_handle) exchange.connection.RemoveLostLease(*extras.lease->key);
   co_return file;
 }
 
@@ -209,10 +236,11 @@ Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
   const auto* const durable = std::get_if<sessions::DurableRequest>(&extras.durability);
   if (durable != nullptr && durable->is_replay) LimitReplayedGrant(extras.lease, *opened);
   exchange.has_grant = opened->lease.has_value();
-  CreateResponse response{.oplock_level = ToInteger(ToOplockLevel(opened->lease)),
-                          .action = ToInteger(opened->action),
-                          .summary = SummarizeFile(opened->info),
-                          .file_id = chain.session->GetFileId(opened->handle_id)};
+  CreateResponse response{
+      .oplock_level = ToInteger(ToOplockLevel(opened->lease)),
+      .action = ToInteger(opened->action),
+      .summary = SummarizeFile(opened->info),
+      .file_id = chain.session->GetFileId(opened->handle_id, GetCacheTag(exchange, *opened))};
   CreateContextWriter writer;
   if (contexts.queries_maximal_access) writer.AppendMaximalAccess(opened->maximal_access);
   if (contexts.queries_file_id) AppendDiskId(exchange, writer);
@@ -243,8 +271,8 @@ Task<Status> ExecuteClose(Exchange& exchange, CloseRequest request) {
   }
   AppendStructure(exchange.output, response);
   if (exchange.chain.snapshot) co_return Status::kSuccess;
-  if (const files::Handle* handle = exchange.GetCoreSession().FindHandle(*exchange.chain.handle_id))
-    exchange.connection.GetServer().sessions.GetDurableService().HandleClose(*handle->claim);
+  exchange.connection.GetServer().sessions.GetDurableService().HandleClose(
+      *exchange.chain.handle_id);
   co_return co_await exchange.GetCoreSession().Close(*exchange.chain.handle_id);
 }
 

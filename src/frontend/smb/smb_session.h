@@ -58,9 +58,15 @@ struct SmbSession : boost::intrusive_ref_counter<SmbSession, boost::thread_unsaf
   // True from the end of the logon to the logoff, or to a logon that replaces this session.
   bool IsEstablished() const { return core && !core->HasEnded(); }
 
-  // Both halves must match, so an old FileId is refused unless 126 random bits are equal.
-  FileId GetFileId(sessions::HandleId handle_id) const {
-    return {ToInteger(handle_id), ToInteger(handle_id) ^ id};
+  // The upper half of the volatile ID is `cache_tag`; see sessions/durable/cache_tag.h.
+  FileId GetFileId(sessions::HandleId handle_id, std::uint32_t cache_tag = 0) const {
+    return {ToInteger(handle_id),
+            std::uint64_t{cache_tag} << 32 | static_cast<std::uint32_t>(ToInteger(handle_id) ^ id)};
+  }
+
+  // Returns false for the FileId of another session, even if this one has reconnected its handle.
+  bool OwnsFileId(const FileId& file_id) const {
+    return static_cast<std::uint32_t>(file_id.persistent_id ^ file_id.volatile_id ^ id) == 0;
   }
 
   std::optional<sessions::TreeId> FindTreeId(sessions::HandleId handle_id) const {

@@ -22,6 +22,7 @@ FileLease::FileLease(const LeaseRequest& request, Caching allowed)
 }
 
 Caching FileLease::GetEnforcedCaching() const {
+  if (lost_writes_ == LostWrites::kValid) return state_.caching | kRead;
   if (expired_ != kNone) return is_outdated_ ? kNone : kRead;
   // Write caching keeps it, so that the record still has it if the break expires.
   const bool has_ended =
@@ -30,7 +31,7 @@ Caching FileLease::GetEnforcedCaching() const {
 }
 
 void FileLease::Upgrade(Caching requested, Caching allowed) {
-  if (expired_ != kNone || is_superseded_ || refuses_writes_) return;
+  if (expired_ != kNone || is_superseded_ || lost_writes_ != LostWrites::kNone) return;
   // A lease without caching gets as much as a new one.
   if (state_.caching == kNone) requested = requested & allowed;
   requested = ReduceToValidState(requested, IsOplock());
@@ -42,7 +43,19 @@ void FileLease::Upgrade(Caching requested, Caching allowed) {
   if (state_.epoch) ++*state_.epoch;
 }
 
+void FileLease::ResumeLostLease(Caching requested, Caching allowed, bool is_unchanged) {
+  if (std::exchange(is_resumed_, true)) return;
+  if (!is_unchanged || !HasAny(allowed | GetEnforcedCaching(), kRead)) {
+    lost_writes_ = LostWrites::kOutdated;
+    return;
+  }
+  if (HasAny(requested & allowed, kWrite)) Upgrade(requested, allowed);
+  if (!HasAny(state_.caching, kWrite)) lost_writes_ = LostWrites::kValid;
+}
+
 std::optional<LeaseBreak> FileLease::Revoke(Caching revoked) {
+  if (lost_writes_ == LostWrites::kValid && HasAny(revoked, kRead))
+    lost_writes_ = LostWrites::kOutdated;
   if (expired_ != kNone && HasAny(revoked, kRead)) {
     is_outdated_ = true;
     return RevokeExpiredCaching();

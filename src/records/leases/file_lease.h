@@ -17,7 +17,8 @@ class FileLease {
   const LeaseState& GetState() const { return state_; }
   bool IsOplock() const { return !state_.key; }
   // Returns what others must wait for or break. That excludes read caching once its break has
-  // been sent, because nobody waits for that, and includes it from Expire to the next change.
+  // been sent, because nobody waits for that, and includes it from Expire or ResumeLostLease to the
+  // next change.
   Caching GetEnforcedCaching() const;
 
   // Changes the lease only if it can have all of `requested`, and loses nothing by that.
@@ -47,16 +48,26 @@ class FileLease {
   std::optional<LeaseBreak> AcknowledgeExpiry();
   bool HasExpired() const { return expired_ != Caching::kNone; }
   bool MayHaveCachedWrites() const {
-    return refuses_writes_ || HasAny(state_.caching | expired_, Caching::kWrite);
+    return lost_writes_ != LostWrites::kNone || HasAny(state_.caching | expired_, Caching::kWrite);
   }
   // Returns true if the client may still send writes that it cached before another's change.
   bool HasOutdatedWrites() const {
-    return refuses_writes_ || (is_outdated_ && HasAny(expired_, Caching::kWrite));
+    return lost_writes_ == LostWrites::kOutdated ||
+           (is_outdated_ && HasAny(expired_, Caching::kWrite));
   }
-  // Makes that true until the lease ends, for writes that were cached under an earlier lease.
-  void RefuseWrites() { refuses_writes_ = true; }
+
+  // For the open that replaces a handle whose lease was lost with write caching. Its client's
+  // cached writes are valid only while no other client changes the file. If the file
+  // `is_unchanged`, they get the protection of write caching again, or else are accepted until the
+  // next such change. Refused writes stay refused until the lease ends.
+  void ResumeLostLease(Caching requested, Caching allowed, bool is_unchanged);
+  // A reconnection has shown that the lease is not lost, so ResumeLostLease does nothing.
+  void MarkResumed() { is_resumed_ = true; }
 
  private:
+  // What the client may have cached under an earlier lease, and no write caching protects.
+  enum class LostWrites : std::uint8_t { kNone, kValid, kOutdated };
+
   LeaseBreak StartBreak(Caching retained);
   // Takes what the expired break has let the client retain.
   std::optional<LeaseBreak> RevokeExpiredCaching();
@@ -68,7 +79,8 @@ class FileLease {
   // What the client had when its break expired, until it acknowledges that.
   Caching expired_ = Caching::kNone;
   bool is_outdated_ = false;  // Another client has changed or locked the file since.
-  bool refuses_writes_ = false;
+  LostWrites lost_writes_ = LostWrites::kNone;
+  bool is_resumed_ = false;
   // From SupersedeBreak to the second acknowledgement. The lease gets no caching meanwhile, because
   // that acknowledgement would end its next break.
   bool is_superseded_ = false;

@@ -79,7 +79,8 @@ Task<> LeaseTable::WaitForClaim(RecordKey key) {
   }
 }
 
-std::optional<LeaseState> LeaseTable::Grant(LeaseHandle handle, const LeaseRequest& request) {
+std::optional<LeaseState> LeaseTable::Grant(LeaseHandle handle, const LeaseRequest& request,
+                                            std::uint32_t file_tag) {
   HandleClaim& claim = *handle.claim;
   if (!std::exchange(claim.awaits_lease, false)) return std::nullopt;
   LeasedFile& file = *FindFile(claim.file->key);
@@ -93,7 +94,14 @@ std::optional<LeaseState> LeaseTable::Grant(LeaseHandle handle, const LeaseReque
     return std::nullopt;
   }
   const Caching allowed = GetAllowedCaching(file, claim, request, entry);
-  if (entry != nullptr) {
+  if (!request.lost_cache_tags.empty()) {
+    if (entry == nullptr) entry = &AddLease(file, FileLease(request, kNone));
+    ChangeLease(*entry, [&](FileLease& lease) {
+      lease.ResumeLostLease(request.caching, allowed,
+                            std::ranges::count(request.lost_cache_tags, file_tag) > 0);
+      return std::nullopt;
+    });
+  } else if (entry != nullptr) {
     ChangeLease(*entry, [&](FileLease& lease) {
       lease.Upgrade(request.caching, allowed);
       return std::nullopt;
@@ -132,6 +140,13 @@ Caching LeaseTable::GetAllowedCaching(LeasedFile& file, const HandleClaim& handl
   if (own_entry != nullptr && std::ranges::any_of(own_entry->handles, &LeaseHandle::is_backed_up)) {
     allowed = allowed - kWrite;
   }
+  // The cache tag of an earlier handle says that it cannot cache writes.
+  const auto can_write = [](const LeaseHandle& other) {
+    return HasAny(other.claim->open.mode.access, locking::Access::kWrite);
+  };
+  if (own_entry != nullptr && request.is_key_of_inode &&
+      std::ranges::any_of(own_entry->handles, can_write))
+    allowed = allowed - kWrite;
   // As in Windows, an oplock and a handle lease exclude each other.
   if (!request.key && HasAny(file.GetEnforcedCaching(), kHandle)) return kNone;
   // A cached handle would outlast its name.

@@ -102,7 +102,9 @@ class LeaseTable {
 
   // Decides on the request of the handle's open. The caller answers the client without suspending,
   // so no notification precedes the answer. Returns nullopt if the handle gets no lease.
-  std::optional<LeaseState> Grant(LeaseHandle handle, const LeaseRequest& request);
+  // `file_tag` is that of the file's state, for `request.lost_cache_tags`.
+  std::optional<LeaseState> Grant(LeaseHandle handle, const LeaseRequest& request,
+                                  std::uint32_t file_tag = 0);
   // These two return the lease's caching, or fail as FileLease::Acknowledge describes. An unknown
   // key gives kObjectNameNotFound.
   Result<Caching> Acknowledge(const LeaseKey& key, Caching retained);

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/function.h"
 #include "base/ids.h"
@@ -35,6 +36,9 @@ struct LeaseRequest {
   bool is_reconnection = false;
   // The key names one file even after that is replaced, so the open may truncate no other.
   bool is_key_of_inode = false;
+  // Not empty if the client may send writes that it has cached under a lost lease. They are valid
+  // if the file's state has one of these tags; see sessions/durable/cache_tag.h.
+  std::vector<std::uint32_t> lost_cache_tags;
 };
 
 struct LeaseState {

@@ -1,6 +1,7 @@
 #include "sessions/durable/backup_sender.h"
 
 #include "records/leases/lease_adopter.h"
+#include "sessions/durable/cache_tag.h"
 
 namespace godwit::sessions {
 namespace {
@@ -13,7 +14,7 @@ constexpr std::size_t kMaxLockCount = 256;
 }  // namespace
 
 void BackupSender::Store(DurableHandle& handle) {
-  if (handle.cached_lease_node && !FindLostLeaseKey(handle)) RemoveCachedLeaseKey(handle);
+  StoreCachingEnd(handle);
   const std::optional<NodeId> target = CanStore(handle) ? FindBackupNode(handle) : std::nullopt;
   if (!target) return;
   std::erase(handle.backup_nodes, *target);
@@ -43,7 +44,6 @@ Task<> BackupSender::Synchronize(DurableHandlePointer handle) {
 Task<> BackupSender::Withdraw(DurableHandlePointer handle) {
   if (handle->claim == nullptr) co_return;
   ++handle->withdrawal_count;
-  StoreCachedLeaseKey(*handle);
   for (const NodeId node : handle->backup_nodes) AddChange(node, handle->GetId());
   co_await WaitForNodes(handle->backup_nodes);
   --handle->withdrawal_count;
@@ -54,22 +54,26 @@ Task<> BackupSender::Withdraw(DurableHandlePointer handle) {
 }
 
 void BackupSender::Abandon(DurableHandle& handle) {
-  if (handle.cached_lease_node) RemoveCachedLeaseKey(handle);
   for (const NodeId node : std::exchange(handle.backup_nodes, {})) AddChange(node, handle.GetId());
   if (handle.claim->lease != nullptr) LeaseTable::SetBackedUp(*handle.claim, false);
 }
 
-void BackupSender::StoreCachedLeaseKey(DurableHandle& handle) {
-  if (handle.cached_lease_node || handle.backup_nodes.empty()) return;
-  if (auto key = FindLostLeaseKey(handle)) {
-    handle.cached_lease_node = handle.backup_nodes.back();
-    AddChange(*handle.cached_lease_node, handle.GetId()).set_cached_lease_key(*std::move(key));
-  }
+void BackupSender::RemoveCachingEnd(DurableHandle& handle) {
+  caching_ends_.RemoveEnd(handle.GetId());
+  if (handle.caching_end_node)
+    AddChange(*handle.caching_end_node, handle.GetId()).set_is_cache_flushed(false);
 }
 
-void BackupSender::RemoveCachedLeaseKey(DurableHandle& handle) {
-  AddChange(*std::exchange(handle.cached_lease_node, std::nullopt), handle.GetId())
-      .set_cached_lease_key("");
+void BackupSender::StoreCachingEnd(DurableHandle& handle) {
+  if (handle.claim == nullptr || handle.caching_end_node || !handle.MayResendCachedWrites()) return;
+  if (MayHaveCachedWrites(*handle.claim)) {
+    handle.had_write_caching = true;
+  } else if (handle.had_write_caching) {
+    caching_ends_.AddEnd(handle.GetId(), kNoWriteCachingTag);
+    handle.caching_end_node = FindBackupNode(handle);
+    if (handle.caching_end_node)
+      AddChange(*handle.caching_end_node, handle.GetId()).set_is_cache_flushed(true);
+  }
 }
 
 bool BackupSender::CanStore(const DurableHandle& handle) const {

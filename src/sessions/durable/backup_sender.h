@@ -4,6 +4,7 @@
 
 #include "membership/member_poll.h"
 #include "sessions/durable/durable_handle.h"
+#include "sessions/durable/write_caching_ends.h"
 
 namespace godwit::sessions {
 
@@ -15,8 +16,9 @@ using DurablePoll = membership::MemberPoll<proto::durable::Message>;
 // restore too much, so whatever outdates it waits until it is replaced or withdrawn.
 class BackupSender {
  public:
-  BackupSender(Environment environment, files::FileService& files, DurablePoll& poll)
-      : environment_(environment), files_(files), poll_(poll) {}
+  BackupSender(Environment environment, files::FileService& files, DurablePoll& poll,
+               WriteCachingEnds& caching_ends)
+      : environment_(environment), files_(files), poll_(poll), caching_ends_(caching_ends) {}
 
   // Does nothing unless the handle can have a backup.
   void Store(DurableHandle& handle);
@@ -28,13 +30,14 @@ class BackupSender {
   Task<> Withdraw(DurableHandlePointer handle);
   // Does not wait, for a handle that its client closes.
   void Abandon(DurableHandle& handle);
+  // Undoes StoreCachingEnd, for a handle that its client will not reconnect.
+  void RemoveCachingEnd(DurableHandle& handle);
 
  private:
   bool CanStore(const DurableHandle& handle) const;
   std::optional<NodeId> FindBackupNode(const DurableHandle& handle) const;
-  // A handle without a backup leaves its lease's key there, while that may have cached writes.
-  void StoreCachedLeaseKey(DurableHandle& handle);
-  void RemoveCachedLeaseKey(DurableHandle& handle);
+  // Notes on this node and another that the handle's client has given up its write caching.
+  void StoreCachingEnd(DurableHandle& handle);
   // The changes of one iteration of the event loop share a message.
   proto::durable::Message::Backups::Change& AddChange(NodeId node, HandleId id);
   Task<> WaitForNodes(std::vector<NodeId> nodes);
@@ -43,6 +46,7 @@ class BackupSender {
   Environment environment_;
   files::FileService& files_;
   DurablePoll& poll_;
+  WriteCachingEnds& caching_ends_;
   std::map<NodeId, proto::durable::Message> batches_;
 };
 

@@ -1,6 +1,7 @@
 #include "sessions/durable/backup_store.h"
 
 #include "records/leases/lease_adopter.h"
+#include "sessions/durable/cache_tag.h"
 
 namespace godwit::sessions {
 namespace {
@@ -17,10 +18,12 @@ void BackupStore::ApplyChanges(NodeId origin, const proto::durable::Message::Bac
   Backups& backups = backups_[origin];
   for (const auto& change : batch.changes()) {
     const HandleId id{change.id()};
-    if (change.has_cached_lease_key()) {
-      cached_lease_keys_[origin].erase(id);
-      if (!change.cached_lease_key().empty())
-        cached_lease_keys_[origin][id] = change.cached_lease_key();
+    if (change.has_is_cache_flushed()) {
+      if (change.is_cache_flushed()) {
+        table_.GetCachingEnds().AddEnd(id, kNoWriteCachingTag);
+      } else {
+        table_.GetCachingEnds().RemoveEnd(id);
+      }
       continue;
     }
     if (const auto previous = backups.extract(id)) CountCreate(previous.mapped(), -1);
@@ -49,9 +52,6 @@ void BackupStore::DiscardBackups(HandleFilter filter) {
 void BackupStore::HandleDeadNodes(std::span<const NodeId> dead_nodes) {
   for (const NodeId node : dead_nodes) {
     const auto backups = backups_.extract(node);
-    for (const auto& [id, key] : std::exchange(cached_lease_keys_[node], {})) {
-      if (!backups || !backups.mapped().contains(id)) table_.GetLostLeases().AddLease(key);
-    }
     if (!backups) continue;
     std::map<std::string, proto::durable::Lease> shared_leases;  // By key.
     for (auto& [id, lease] : backups.mapped()) {
@@ -80,14 +80,7 @@ void BackupStore::CountCreate(const proto::durable::Lease& backup, int amount) {
 Task<> BackupStore::RestoreLease(proto::durable::Lease lease) {
   AddRetentionTime(lease, Time() - environment_.scheduler.GetTime());
   const std::vector<DurableHandlePointer> handles = table_.AddPlaceholders(lease);
-  if (handles.empty()) {
-    const bool is_present = table_.Find(HandleId{lease.handles(0).id()}) != nullptr;
-    if (!is_present && HasAny(DecodeLease(lease).caching, records::Caching::kWrite) &&
-        std::ranges::any_of(lease.handles(), MayResendCachedWrites)) {
-      table_.GetLostLeases().AddLease(lease.key());
-    }
-    co_return;
-  }
+  if (handles.empty()) co_return;
   records::HandleClaim& placeholder = *handles.front()->claim;
   const bool is_adopted =
       co_await files_.GetLockService().GetLeaseAdopter().AdoptFromDeadNode(placeholder);

@@ -30,7 +30,6 @@ class BackupStore {
   DurableTable& table_;
   // By origin, because a handle that moves has a backup from each of two nodes for a moment.
   std::map<NodeId, Backups> backups_;
-  std::map<NodeId, absl::btree_map<HandleId, std::string>> cached_lease_keys_;
   absl::btree_map<std::string, int> create_counts_;
   TaskScope tasks_;
 };

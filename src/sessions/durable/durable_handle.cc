@@ -96,15 +96,6 @@ records::LeaseState DecodeLease(const proto::durable::Lease& message) {
   return lease;
 }
 
-std::optional<std::string> FindLostLeaseKey(const DurableHandle& handle) {
-  const std::optional<records::LeaseState> lease = handle.GetLease();
-  if (!lease || !lease->key || !handle.claim->lease->lease.MayHaveCachedWrites() ||
-      !MayResendCachedWrites(handle.state)) {
-    return std::nullopt;
-  }
-  return std::string(GetBytes(*lease->key));
-}
-
 // See docs/storage.md: every other write is on the storage before it is acknowledged.
 bool CanLoseWrites(const files::Handle& handle) {
   return !handle.tree->root->mount.info.is_local && !handle.is_write_through &&

@@ -35,6 +35,12 @@ struct DurableHandle {
     return (state.timeout() != 0 || state.is_always_reconnected()) && !is_discarded &&
            !handle->stream;
   }
+  // Returns true if its client follows a failed reconnection with a new open, through which it
+  // sends what it has cached.
+  bool MayResendCachedWrites() const {
+    return state.is_always_reconnected() && claim->lease != nullptr &&
+           HasAny(claim->open.mode.access, locking::Access::kWrite);
+  }
   // Returns true if it would be kept, were its connection lost now.
   bool IsRestorable() const;
   // Returns false if only a forced drain keeps it. Requires: it has a lease.
@@ -68,7 +74,8 @@ struct DurableHandle {
 
   std::vector<NodeId> backup_nodes;  // Those that may have a copy. The last has the current one.
   int withdrawal_count = 0;          // In progress.
-  std::optional<NodeId> cached_lease_node;  // It has the handle's `cached_lease_key`.
+  bool had_write_caching = false;
+  std::optional<NodeId> caching_end_node;  // See BackupSender::StoreCachingEnd.
 
   // These exist while it has no connection.
   Time reconnection_deadline;  // See proto::durable::Handle::is_reconnection_awaited.
@@ -85,16 +92,6 @@ void EncodeLease(const DurableHandle& handle, proto::durable::Lease& message);
 records::LeaseState DecodeLease(const proto::durable::Lease& message);
 
 locking::ShareMode GetShareMode(const proto::durable::Handle& state);
-
-// Returns true if the handle's client follows a failed reconnection with a new open, through which
-// it sends what it has cached.
-inline bool MayResendCachedWrites(const proto::durable::Handle& state) {
-  return state.is_always_reconnected() &&
-         HasAny(GetShareMode(state).access, locking::Access::kWrite);
-}
-
-// Returns the key of the handle's lease, if the loss of the handle must add that to LostLeases.
-std::optional<std::string> FindLostLeaseKey(const DurableHandle& handle);
 
 // Returns true if the death of this host can lose the writes that `handle` has acknowledged.
 bool CanLoseWrites(const files::Handle& handle);

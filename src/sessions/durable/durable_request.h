@@ -28,6 +28,7 @@ struct DurableRequest {
 
 struct ReconnectRequest {
   HandleId handle_id{};
+  std::uint32_t cache_tag = 0;  // Of its FileId; see cache_tag.h.
   // Only the GUID that ends the create ID. If present, it must be the handle's.
   std::optional<std::string> create_guid;
   std::optional<records::LeaseKey> lease_key;

@@ -2,6 +2,7 @@
 
 #include "base/wire_structure.h"
 #include "records/leases/lease_adopter.h"
+#include "sessions/durable/cache_tag.h"
 
 namespace godwit::sessions {
 namespace {
@@ -75,33 +76,30 @@ Task<> DurableService::AnnounceClient(records::Guid client, std::string user_sid
   std::ignore = co_await poll_.AskMembers([&request](NodeId) { return request; }, kLocateTimeout);
 }
 
-Task<> DurableService::CheckLostLease(records::LeaseKey key, FileTime change_time) {
+Task<std::vector<std::uint32_t>> DurableService::CollectCacheTags(HandleId id,
+                                                                  std::uint32_t client_tag) {
+  if (client_tag == kNoWriteCachingTag) co_return std::vector<std::uint32_t>();
+  // DurableTable::CloseHandle may still be reading the file's state.
+  for (DurableHandlePointer handle = table_.Find(id);
+       handle && handle->is_discarded && handle->phase == Phase::kBusy; handle = table_.Find(id)) {
+    co_await SleepFor(environment_.scheduler, kAdoptionPollInterval);
+  }
   Message request;
-  request.set_lost_lease_key(std::string(GetBytes(key)));
+  request.set_lost_handle_id(ToInteger(id));
   const DurablePoll::Outcome outcome = co_await poll_.AskMembers(
       [&request](NodeId) { return request; }, std::nullopt, /*needs_lease=*/true);
+  std::vector<std::uint32_t> tags{client_tag};
   for (const auto& [node, response] : outcome.responses) {
-    if (!response.has_lost_lease()) continue;
-    const proto::durable::LostLease& lost = response.lost_lease();
-    if (lost.has_change_time() && lost.change_time() == SplitFileTime(change_time).nanoseconds)
-      continue;
-    if (const records::HandleClaim* handle = files_.GetLockService().GetLeases().FindHandle(key))
-      handle->lease->lease.RefuseWrites();
-    table_.GetLostLeases().AddLease(request.lost_lease_key());  // This handle can be lost too.
+    if (!response.has_cache_tag()) continue;
+    if (response.cache_tag() == kNoWriteCachingTag) co_return std::vector<std::uint32_t>();
+    tags.push_back(response.cache_tag());
   }
+  co_return tags;
 }
 
-void DurableService::HandleClose(const records::HandleClaim& handle) {
-  const auto can_write = [](const records::HandleClaim* claim) {
-    return HasAny(claim->open.mode.access, locking::Access::kWrite);
-  };
-  if (!can_write(&handle) ||
-      std::ranges::count_if(records::LeaseTable::GetHandles(handle), can_write,
-                            &records::LeaseHandle::claim) != 1 ||
-      !handle.lease->lease.HasOutdatedWrites())
-    return;
-  if (const auto key = records::LeaseTable::GetState(handle)->key)
-    table_.GetLostLeases().TakeLease(std::string(GetBytes(*key)));
+void DurableService::HandleClose(HandleId id) {
+  if (const DurableHandlePointer handle = table_.Find(id))
+    table_.GetBackups().RemoveCachingEnd(*handle);
 }
 
 Task<> DurableService::HandOverHandles(std::vector<NodeId> peers) {
@@ -112,9 +110,9 @@ Task<> DurableService::HandOverHandles(std::vector<NodeId> peers) {
     co_await SleepFor(scheduler, kAdoptionPollInterval);
 
   Message request;
-  table_.GetLostLeases().ExportLeases(*request.mutable_lost_leases());
+  table_.GetCachingEnds().ExportEnds(*request.mutable_write_caching_ends());
   const auto serving_nodes = poll_.GetView().GetServingNodes();
-  if (request.lost_leases().leases().empty() || serving_nodes.empty()) co_return;
+  if (request.write_caching_ends().ends().empty() || serving_nodes.empty()) co_return;
   std::ignore = co_await poll_.AskMembers(
       [&](NodeId node) { return node == *serving_nodes.begin() ? request : Message(); },
       kAdopterTimeout);
@@ -174,13 +172,12 @@ void DurableService::HandleMessage(NodeId sender, const Message& message) {
   if (message.has_adopt()) return tasks_.Spawn(ServeAdoption(sender, message));
   if (message.has_backups()) store_.ApplyChanges(sender, message.backups());
   if (message.has_returning_client()) table_.ExpectReconnections(message.returning_client());
-  for (const auto& lease : message.lost_leases().leases())
-    table_.GetLostLeases().AddLease(lease.key(), lease);
+  table_.GetCachingEnds().ImportEnds(message.write_caching_ends());
   Message::Response response;
   if (message.has_locate()) response = ServeLocate(sender, message.locate());
-  if (message.has_lost_lease_key()) {
-    if (auto lease = table_.GetLostLeases().TakeLease(message.lost_lease_key()))
-      *response.mutable_lost_lease() = *std::move(lease);
+  if (message.has_lost_handle_id()) {
+    if (const auto tag = table_.GetCachingEnds().FindCacheTag(HandleId{message.lost_handle_id()}))
+      response.set_cache_tag(*tag);
   }
   poll_.SendResponse(sender, message.request_id(), std::move(response));
 }

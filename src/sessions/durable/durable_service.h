@@ -34,11 +34,11 @@ class DurableService {
   // Calls DurableTable::ExpectReconnections on all members. A silent one delays it only briefly.
   Task<> AnnounceClient(records::Guid client, std::string user_sid);
 
-  // For the open that replaces a handle whose reconnection has failed. Refuses the writes of its
-  // lease if the client may have cached them before another client used the file.
-  Task<> CheckLostLease(records::LeaseKey key, FileTime change_time);
-  // Precedes a client's close. After that of a lease's last writer, no replacement is refused.
-  void HandleClose(const records::HandleClaim& handle);
+  // For a handle whose reconnection has failed. Returns the tags of the file's states in which its
+  // client's cached writes are valid, or none if it has no such writes. See cache_tag.h.
+  Task<std::vector<std::uint32_t>> CollectCacheTags(HandleId id, std::uint32_t client_tag);
+  // Precedes a client's close.
+  void HandleClose(HandleId id);
 
   // Has `peers` adopt the disconnected handles of this node, which is about to exit. A restoration
   // from their backups would race with other requests. Takes a limited time. This node adopts

@@ -7,6 +7,7 @@
 #include "files/handle.h"
 #include "files/handle_transfer.h"
 #include "records/codec.h"
+#include "sessions/durable/cache_tag.h"
 #include "sessions/durable/durable_request.h"
 
 namespace godwit::sessions {
@@ -86,9 +87,6 @@ void DurableTable::AwaitReconnection(DurableHandle& handle) {
 }
 
 void DurableTable::Remove(DurableHandle& handle) {
-  if (handle.is_discarded) {
-    if (auto key = FindLostLeaseKey(handle)) lost_leases_.AddLease(*std::move(key));
-  }
   path_pins_.erase(handle.GetId());
   backups_.Abandon(handle);
   EndReplay(handle);
@@ -119,8 +117,7 @@ void DurableTable::Connect(DurableHandle& handle, SessionId session) {
   handle.state.clear_is_reconnection_awaited();
   handle.reconnection_deadline = {};
   path_pins_.erase(handle.GetId());
-  // An earlier adoption can have failed.
-  if (const auto key = FindLostLeaseKey(handle)) lost_leases_.TakeLease(*key);
+  handle.claim->lease->lease.MarkResumed();
   handle.state.set_connection_count(handle.state.connection_count() + 1);
   backups_.Store(handle);
 }
@@ -250,9 +247,9 @@ void DurableTable::HandleChange(std::span<const NodeId> dead_nodes) {
   // The successor of a dead node has its ID, but not its backups.
   const auto is_dead = [&](NodeId node) { return std::ranges::count(dead_nodes, node) > 0; };
   for (const auto& [id, handle] : handles_) {
-    if (handle->cached_lease_node && is_dead(*handle->cached_lease_node))
-      handle->cached_lease_node.reset();
-    if (std::erase_if(handle->backup_nodes, is_dead) > 0) backups_.Store(*handle);
+    const bool has_lost_end = handle->caching_end_node && is_dead(*handle->caching_end_node);
+    if (has_lost_end) handle->caching_end_node.reset();
+    if (std::erase_if(handle->backup_nodes, is_dead) > 0 || has_lost_end) backups_.Store(*handle);
   }
 }
 
@@ -307,17 +304,14 @@ Task<> DurableTable::CloseHandle(DurableHandlePointer handle) {
   environment_.counters.Increment("durable.discarded");
   handle->is_discarded = true;
   co_await backups_.Withdraw(handle);
-  if (auto key = FindLostLeaseKey(*handle);
-      key && !handle->GetLease()->is_breaking && !handle->claim->lease->is_provisional) {
+  if (handle->MayResendCachedWrites() && MayHaveCachedWrites(*handle->claim) &&
+      !handle->GetLease()->is_breaking && !handle->claim->lease->is_provisional) {
     handle->UpdateState(files_);
-    const std::optional<FileTime> change_time =
-        co_await files::HandleTransfer(files_).ReadChangeTime(handle->claim->file->key,
-                                                              handle->state.stored_path());
-    if (change_time && HasAny(handle->GetLease()->caching, records::Caching::kWrite)) {
-      proto::durable::LostLease lease;
-      lease.set_change_time(SplitFileTime(*change_time).nanoseconds);
-      lost_leases_.AddLease(*std::move(key), lease);
-    }
+    const std::optional<files::FileInfo> file = co_await files::HandleTransfer(files_).ReadFileInfo(
+        handle->claim->file->key, handle->state.stored_path());
+    if (file && HasAny(handle->GetLease()->caching, records::Caching::kWrite) &&
+        !handle->claim->lease->lease.HasOutdatedWrites())
+      caching_ends_.AddEnd(handle->GetId(), HashFileState(*file));
   }
   if (handle->handle == nullptr) co_return RemovePlaceholder(*handle);
   files::Handle& open = *handle->handle;

@@ -7,7 +7,6 @@
 #include <absl/container/btree_map.h>
 
 #include "sessions/durable/backup_sender.h"
-#include "sessions/durable/lost_leases.h"
 
 namespace godwit::sessions {
 
@@ -15,10 +14,12 @@ namespace godwit::sessions {
 class DurableTable {
  public:
   DurableTable(Environment environment, files::FileService& files, DurablePoll& poll)
-      : environment_(environment), files_(files), backups_(environment, files, poll) {}
+      : environment_(environment),
+        files_(files),
+        backups_(environment, files, poll, caching_ends_) {}
 
   BackupSender& GetBackups() { return backups_; }
-  LostLeases& GetLostLeases() { return lost_leases_; }
+  WriteCachingEnds& GetCachingEnds() { return caching_ends_; }
   DurableHandlePointer Find(HandleId id) const;
   std::vector<HandleId> ListHandleIds() const;
 
@@ -88,12 +89,12 @@ class DurableTable {
 
   Environment environment_;
   files::FileService& files_;
+  WriteCachingEnds caching_ends_;
   BackupSender backups_;
   absl::btree_map<HandleId, DurableHandlePointer> handles_;
   absl::btree_map<std::string, HandleId> creates_;
   absl::btree_map<std::string, Time> reconnection_deadlines_;  // By client.
   std::map<HandleId, PathPin> path_pins_;
-  LostLeases lost_leases_;
   TaskScope tasks_;
 };
 

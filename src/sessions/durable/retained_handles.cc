@@ -4,6 +4,7 @@
 #include <map>
 
 #include "files/handle.h"
+#include "sessions/durable/cache_tag.h"
 #include "sessions/durable/durable_table.h"
 #include "sessions/session_manager.h"
 
@@ -11,11 +12,6 @@ namespace godwit::sessions {
 namespace {
 
 constexpr Duration kRequestPollInterval = 1ms;
-
-// Other clients must not overtake such writes.
-bool MayHaveCachedWrites(const records::HandleClaim& claim) {
-  return claim.lease != nullptr && claim.lease->lease.MayHaveCachedWrites();
-}
 
 // The handles of one lease are kept together. One that kept its caching could not reconnect beside
 // the others' locks, and the break that follows another's reconnection would close it.

@@ -2,29 +2,40 @@
 
 import os
 import struct
+import time
 
 import pytest
 
 from local_cluster import wait_until
-from smb.drain_helpers import run_set_up
 from smb.leasing_client import LinuxClient
 from smb.raw_client import UNLOCK, SigningClient, Status
 
 PERSISTENT_FLAG, OVERWRITE_IF = 0x2, 5
 
 
+def encode_persistent_request(timeout_ms=0):
+    return struct.pack("<II8x16s", timeout_ms, PERSISTENT_FLAG, os.urandom(16))
+
+
 class CachingLinuxClient(SigningClient, LinuxClient):
     def open_persistent(self, path, caching="RHW", timeout_ms=0):
-        context = struct.pack("<II8x16s", timeout_ms, PERSISTENT_FLAG, os.urandom(16))
-        handle = self.open_leased(path, caching, DH2Q=context)
+        handle = self.open_leased(path, caching, DH2Q=encode_persistent_request(timeout_ms))
         assert handle.caching == caching
         # This answer follows the handle's backup.
         assert self.lock_range(handle.file_id, flags=UNLOCK) == Status.RANGE_NOT_LOCKED
         return handle
 
-    def replace_lost_handle(self, path, handle):
+    def reopen_lost_handle(self, path, handle):
         assert self.reconnect_handle(path, handle).status == Status.OBJECT_NAME_NOT_FOUND
-        return self.open_leased(path, key=handle.key).file_id
+        return self.open_leased(path, key=handle.key, DH2Q=encode_persistent_request())
+
+    def replace_lost_handle(self, path, handle):
+        return self.reopen_lost_handle(path, handle).file_id
+
+
+def restart_cluster(cluster):
+    cluster.stop()
+    cluster.start()
 
 
 def save_file(client):
@@ -33,7 +44,7 @@ def save_file(client):
 
 
 @pytest.mark.parametrize("fault", ["disconnection", "unanswered_break", "crash", "crash_in_break",
-                                   "later_stop", "second_disconnection"])
+                                   "later_stop", "later_crash", "second_disconnection"])
 def test_cached_write_does_not_replace_a_later_save(fresh_cluster, connect_smb, fault):
     old_client, saver = (connect_smb(fresh_cluster, node, CachingLinuxClient) for node in (0, 1))
     handle = old_client.open_persistent("file")
@@ -48,9 +59,11 @@ def test_cached_write_does_not_replace_a_later_save(fresh_cluster, connect_smb, 
     save_file(saver)
     if fault == "later_stop":
         fresh_cluster.terminate_node(0)
+    elif fault == "later_crash":
+        fresh_cluster.kill_node(0)
     elif fault == "second_disconnection":
         client = connect_smb(fresh_cluster, 1, CachingLinuxClient)
-        client.replace_lost_handle("file", handle)
+        handle = client.reopen_lost_handle("file", handle)
         client.close()
 
     client = connect_smb(fresh_cluster, 2, CachingLinuxClient)
@@ -92,6 +105,8 @@ def test_write_after_the_handles_timeout_needs_an_unchanged_file(
         fresh_cluster, connect_smb, is_changed, has_crash):
     old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
     handle = old_client.open_persistent("file", timeout_ms=100)
+    assert old_client.write_data(handle.file_id, 0, b"own") == Status.SUCCESS
+    assert old_client.lock_range(handle.file_id, flags=UNLOCK) == Status.RANGE_NOT_LOCKED
     if has_crash:
         fresh_cluster.kill_node(0)
     client = connect_smb(fresh_cluster, int(has_crash), CachingLinuxClient,
@@ -104,14 +119,105 @@ def test_write_after_the_handles_timeout_needs_an_unchanged_file(
     assert status == (Status.UNEXPECTED_IO_ERROR if is_changed else Status.SUCCESS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node remembers the lost lease")
 def test_cached_write_does_not_replace_a_save_after_a_restart(start_cluster, connect_smb):
-    with run_set_up():
-        cluster = start_cluster(1)
-        handle = connect_smb(cluster, 0, CachingLinuxClient).open_persistent("file")
-        cluster.stop()
-        cluster.start()
-        save_file(connect_smb(cluster))
-        client = connect_smb(cluster, 0, CachingLinuxClient)
-        client.write_data(client.replace_lost_handle("file", handle), 0, b"old")
+    cluster = start_cluster(1)
+    handle = connect_smb(cluster, 0, CachingLinuxClient).open_persistent("file")
+    restart_cluster(cluster)
+    save_file(connect_smb(cluster))
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    client.write_data(client.replace_lost_handle("file", handle), 0, b"old")
     assert (cluster.share_directory / "file").read_bytes() == b"saved"
+
+
+def test_new_handle_admits_no_cached_write_after_a_refused_replacement(fresh_cluster, connect_smb):
+    old_client, saver = (connect_smb(fresh_cluster, node, CachingLinuxClient) for node in (0, 1))
+    handle = old_client.open_persistent("file")
+    old_client.close()
+    save_file(saver)
+    exclusive = saver.open_leased("file", share="")
+    client = connect_smb(fresh_cluster, 2, CachingLinuxClient)
+    assert client.reconnect_handle("file", handle).status == Status.OBJECT_NAME_NOT_FOUND
+    client.send_open("file", key=handle.key)
+    assert client.receive_open().status == Status.SHARING_VIOLATION
+    assert saver.close_file(exclusive.file_id) == Status.SUCCESS
+    file_id = client.open_leased("file", key=handle.key).file_id
+    assert client.write_data(file_id, 0, b"old") == Status.UNEXPECTED_IO_ERROR
+
+
+def lose_lease_of_unchanged_file(cluster, connect_smb):
+    path = cluster.share_directory / "file"
+    path.write_bytes(b"first")
+    wait_until(lambda: time.time() > path.stat().st_ctime + 0.05)
+    handle = connect_smb(cluster, 0, CachingLinuxClient).open_persistent("file")
+    restart_cluster(cluster)
+    return handle
+
+
+def test_save_after_the_replacement_waits_for_the_cached_write(start_cluster, connect_smb):
+    cluster = start_cluster(1)
+    handle = lose_lease_of_unchanged_file(cluster, connect_smb)
+    client, saver = (connect_smb(cluster, 0, CachingLinuxClient) for _ in range(2))
+    replacement = client.reopen_lost_handle("file", handle)
+    assert replacement.caching == "RHW"
+    saver.send_open("file")
+    notification = client.receive_break()
+    assert client.write_data(replacement.file_id, 0, b"old") == Status.SUCCESS
+    client.acknowledge_break(notification)
+    assert saver.write_data(saver.receive_open().file_id, 0, b"saved") == Status.SUCCESS
+    assert (cluster.share_directory / "file").read_bytes() == b"saved"
+
+
+@pytest.mark.parametrize("saver_node", [0, 1])
+def test_save_after_a_replacement_without_caching_refuses_the_cached_write(
+        start_cluster, connect_smb, saver_node):
+    cluster = start_cluster(2)
+    handle = lose_lease_of_unchanged_file(cluster, connect_smb)
+    saver = connect_smb(cluster, saver_node)
+    saver_file_id = saver.open_file("file")
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    replacement = client.reopen_lost_handle("file", handle)
+    assert replacement.caching == ""
+    assert client.write_data(replacement.file_id, 0, b"old") == Status.SUCCESS
+    assert saver.write_data(saver_file_id, 0, b"saved") == Status.SUCCESS
+    assert client.write_data(replacement.file_id, 0, b"old") == Status.UNEXPECTED_IO_ERROR
+    assert (cluster.share_directory / "file").read_bytes() == b"saved"
+
+
+def test_flush_through_one_replacement_refuses_no_other(start_cluster, connect_smb):
+    cluster = start_cluster(1)
+    old_client = connect_smb(cluster, 0, CachingLinuxClient)
+    first = old_client.open_persistent("file")
+    second = old_client.open_leased("file", key=first.key, DH2Q=encode_persistent_request())
+    restart_cluster(cluster)
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    for handle in (first, second):
+        file_id = client.replace_lost_handle("file", handle)
+        assert client.write_data(file_id, 0, b"old") == Status.SUCCESS
+
+
+@pytest.mark.parametrize("fault", ["disconnection", "crash", "stop", "rolling_restart"])
+def test_client_that_has_flushed_its_cache_continues_to_write(fresh_cluster, connect_smb, fault):
+    old_client, opener = (connect_smb(fresh_cluster, node, CachingLinuxClient) for node in (0, 1))
+    handle = old_client.open_persistent("file")
+    opener.send_open("file", disposition=OVERWRITE_IF)
+    old_client.acknowledge_break(old_client.receive_break())
+    assert opener.write_data(opener.receive_open().file_id, 0, b"saved") == Status.SUCCESS
+    if fault == "rolling_restart":
+        for node in (1, 2):
+            fresh_cluster.kill_node(node)
+            fresh_cluster.start_node(node)
+    assert old_client.write_data(handle.file_id, 0, b"own") == Status.SUCCESS
+    if fault == "stop":
+        fresh_cluster.terminate_node(0)
+    elif fault != "disconnection":
+        fresh_cluster.kill_node(0)
+    old_client.close()
+    client = connect_smb(fresh_cluster, 2, CachingLinuxClient)
+    assert client.write_data(client.replace_lost_handle("file", handle), 0, b"x") == Status.SUCCESS
+
+
+def test_lease_gains_no_write_caching_beside_a_handle_without_it(fresh_cluster, connect_smb):
+    client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
+    handle = client.open_persistent("file", "RH")
+    second = client.open_leased("file", key=handle.key, DH2Q=encode_persistent_request())
+    assert second.caching == "RH"

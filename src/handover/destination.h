@@ -17,6 +17,8 @@ class Destination {
 
   void HandleView();
   void HandleMessage(NodeId sender, const Message& message);
+  // For a node that will exit once it has no session.
+  void RefuseImports() { is_refusing_ = true; }
 
   // Returns the imported sessions that their source may still continue.
   std::set<sessions::SessionId> ListUnyieldedSessions() const;
@@ -43,6 +45,7 @@ class Destination {
   void EndTransfer(NodeId source);
 
   Context& context_;
+  bool is_refusing_ = false;
   std::map<NodeId, std::shared_ptr<Transfer>> transfers_;  // By source.
   TaskScope tasks_;
 };

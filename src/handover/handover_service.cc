@@ -27,6 +27,8 @@ constexpr std::size_t kMinRefusalCount = 3;
 // After so many failures, a refused session of a serving node no longer counts as a pending move.
 constexpr int kMaxPendingFailureCount = 3;
 constexpr int kMaxShortRoundFailureCount = 2;  // Such a round takes up to 2 s.
+// After more failures, which take about 2 s, a forced drain no longer keeps a session's address.
+constexpr int kMaxPinningFailureCount = 1;
 
 // Returns the ID of the transfer in which the latest of `refusals` occurred, or zero.
 std::uint64_t GetLatestTransferId(const Refusals* refusals) {
@@ -171,6 +173,7 @@ void HandoverService::PrepareToStop(Callback completion) {
   const bool has_joined = context_.view.HasMember(context_.self);
   if (!has_joined) return completion();
   is_stopping_ = true;
+  destination_.RefuseImports();
   stop_completion_ = std::move(completion);
   poll_timer_.Expire();
 }
@@ -181,8 +184,14 @@ bool HandoverService::IsPinned(const std::string& address) const {
                    dependencies_.sessions.GetDrainer().HasClosingConnection(address);
   dependencies_.sessions.VisitSessions([&](const Session& session) {
     const sessions::Attachment& attachment = session.GetAttachment();
-    is_pinned = is_pinned || ((is_leaving || !attachment.is_transferable) &&
-                              sessions::GetHost(attachment.server_address) == address);
+    // The disconnected SMB clients need the address before their retained handles expire.
+    const auto is_overridden = [&] {
+      return IsForced() && (attachment.link == nullptr ||
+                            source_.GetFailureCount(session) > kMaxPinningFailureCount);
+    };
+    is_pinned =
+        is_pinned || ((is_leaving || !attachment.is_transferable) &&
+                      sessions::GetHost(attachment.server_address) == address && !is_overridden());
   });
   return is_pinned;
 }

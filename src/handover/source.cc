@@ -160,7 +160,7 @@ Task<Moves> Source::TakeIdleSessions(Moves& moves, Time deadline, bool should_in
 Task<> Source::TransferSessions(Moves moves) {
   for (auto& [destination, sessions] : moves) {
     LimitTransferSize(sessions);
-    if (!context_.view.HasNode(destination)) {
+    if (!context_.view.GetServingNodes().contains(destination)) {
       ContinueSessions(sessions);
     } else if (!sessions.empty()) {
       CopySessions(destination, std::move(sessions));

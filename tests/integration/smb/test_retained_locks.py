@@ -1,6 +1,8 @@
 """A forced drain or a stop keeps the locks of the SMB handles that can reconnect."""
 
+import contextlib
 import functools
+import re
 import select
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,7 +15,7 @@ from smb.drain_helpers import RANGE, drain_node, open_and_lock, run_set_up, stop
 from smb.leasing_client import LeasingClient, LinuxClient
 from smb.raw_client import (EMPTY_BODY, EXCLUSIVE, UNLOCK, Command, Status, encode_lock,
                             encode_read, encode_write)
-from smb.samba_programs import get_credentials
+from smb.samba_programs import get_credentials, get_smb_address
 
 
 class MultiSessionClient(LeasingClient):
@@ -22,6 +24,15 @@ class MultiSessionClient(LeasingClient):
     @functools.cache
     def negotiate_dialect(self):
         return super().negotiate_dialect()
+
+
+def connect_at_public_address(cluster, smb_address):
+    text = cluster.config_path.read_text()
+    entry = re.search(f'"{re.escape(smb_address.split(":")[0])}:[0-9]+"', text).group()
+    path = cluster.directory / "one_address.toml"
+    path.write_text(re.sub(r"public_addresses = \[.*?\]", f"public_addresses = [{entry}]", text,
+                           flags=re.DOTALL))
+    return godwit.connect(path)
 
 
 def is_waiting(waiter):
@@ -324,6 +335,39 @@ def test_blocked_read_delays_no_other_reconnection(start_slow_cluster, connect_l
         start_forced_drain(cluster, old_client)
         assert client.reconnect_handle("idle", idle).status == Status.SUCCESS
     assert client.reconnect_handle("blocked", blocked).status == Status.SUCCESS
+
+
+@pytest.mark.parametrize("protocol", ["smb", "native"])
+def test_blocked_flush_does_not_keep_the_public_address(
+        start_slow_cluster, connect, connect_leasing, exit_stack, protocol):
+    cluster, storage = start_slow_cluster(3)
+    address = get_smb_address(cluster, 1)
+    old_client = connect_leasing(cluster, 1)
+    handle, waiter = open_and_lock(old_client, connect(cluster, 0), DHnQ=bytes(16))
+    executor = exit_stack.enter_context(ThreadPoolExecutor())
+    with storage.add_rule("fsync", path="data/other", block=True) as rule:
+        if protocol == "smb":
+            writer = connect_leasing(cluster, 1)
+            file_id = writer.open_durable("other", "RH").file_id
+            assert writer.lock_range(file_id) == writer.write_data(file_id, 0, b"x") == 0
+            writer.send_request(Command.FLUSH, b"\x18" + bytes(7) + file_id)
+        else:
+            session = exit_stack.enter_context(connect_at_public_address(cluster, address))
+            other_handle = session.open("data", "other", "w", disposition="create")
+            other_handle.write(0, b"x")
+            flush = executor.submit(other_handle.flush)
+        rule.wait_until_blocked()
+        drain = executor.submit(drain_node, cluster)
+        wait_until(lambda: address.split(":")[0] not in str(
+            cluster.get_node_status(1)["public_addresses"]), 12)
+        client = exit_stack.enter_context(contextlib.closing(LeasingClient(address)))
+        assert client.log_on(*get_credentials(cluster)) == client.connect_tree() == Status.SUCCESS
+        assert client.reconnect_handle("file", handle).status == Status.SUCCESS
+    drain.result()
+    assert is_waiting(waiter)
+    if protocol == "native":
+        flush.result()
+        other_handle.close()
 
 
 def test_lock_outlasts_a_write_to_another_file(start_slow_cluster, connect, connect_leasing):

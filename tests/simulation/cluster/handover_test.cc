@@ -119,6 +119,37 @@ TEST_F(HandoverTest, StoppingNodeExitsWithoutSessionsOrAddresses) {
   ExpectGrantsInOrder(true);
 }
 
+// The blocked write makes the idle sessions wait, so their round outlasts the destination's stop.
+TEST_F(HandoverTest, NodeAcceptsNoSessionBetweenItsStopAndItsExit) {
+  const auto write_file = [](ClientSession& session) -> Task<> {
+    co_await session.Start();
+    auto handle =
+        (co_await session.Open({.path = "other", .disposition = proto::OpenRequest::OPEN_IF}))
+            .value();
+    std::ignore = co_await session.Write(handle, 0, "data");
+  };
+  const auto stall = simulation_.StallStorage([](const FileCall& call) {
+    return call.operation == FileOperation::kWrite && call.path.ends_with("/other");
+  });
+  tasks_.Spawn(write_file(clients_.CreateSession(GetDaemon(kSource))));
+  simulation_.RunFor(1s);
+  DrainSource();
+  ASSERT_TRUE(
+      simulation_.RunUntil([&] { return cluster_.SumCounters()["handover.quiesced"] > 0; }));
+  Daemon& destination = GetDaemon(kDestination);
+  bool has_stopped = false;
+  destination.GetNode().PrepareToStop([&] { has_stopped = true; });
+  ASSERT_TRUE(simulation_.RunUntil([&] { return has_stopped; }));
+  ASSERT_EQ(cluster_.SumCounters()["handover.copied"], 0);
+  ASSERT_TRUE(
+      simulation_.RunUntil([&] { return cluster_.SumCounters()["handover.completed"] > 0; }));
+  EXPECT_EQ(destination.GetNode().GetSessionManager().GetSessionCount(), 0);
+  destination.Kill();
+  simulation_.EndStall(stall);
+  simulation_.RunFor(30s);
+  ExpectGrantsInOrder(true);
+}
+
 // A granted lock is answered only once it has broken the other nodes' read caching. Its repetition
 // after a reconnection would conflict with it, unless it has a sequence number or is undone.
 TEST_F(HandoverTest, RetainedHandleCanRepeatALockRequestThatAwaitedABreak) {

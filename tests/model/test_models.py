@@ -21,6 +21,13 @@ MUTATIONS = {
         "REGISTRATION_NOT_RETAINED", "INCOMPLETE_BOUNDS_USED", "BOUND_IGNORED",
         "OUTDATED_GRANT_ACCEPTED", "COMMIT_WITHOUT_RECOVERY",
         "OTHER_CONTRIBUTION_REPLACES_EVICTION"],
+    "unbounded": [
+        "SERVED_AT_EVICTION", "MISSING_BOUND_IS_EMPTY", "COMMIT_WITHOUT_BOUNDS",
+        "NOT_SERVED_BEFORE_FENCE"],
+    "withdrawal": [
+        "ORIGIN_DECIDES_WITHDRAWAL", "EXECUTED_OPERATION_WITHDRAWN", "WITHDRAWAL_NOT_REPEATED",
+        "DEFERRED_OPERATION_ERASED", "WITHDRAWN_OPERATION_REPEATED", "NOTICE_AWAITS_FENCE",
+        "NOTICE_OMITTED_AT_EVICTION", "CLOSE_DISCARDS_DELETION"],
     "delegation": [
         "NO_RECALL", "RETURN_WITHOUT_GRANT", "RELEASE_OVERTAKES_RETURN",
         "DELEGATION_SURVIVES_FREEZE"],
@@ -59,6 +66,8 @@ def run_verifier(directory, model, definitions):
     ("records", ["LOCK_COUNT=2", "EVICTION_COUNT=2"]),
     ("records", ["LOCK_COUNT=2", "WITHDRAWAL_COUNT=2"]),
     ("takeover", []),
+    ("unbounded", []),
+    ("withdrawal", []),
     ("delegation", []),
     ("hand_off", ["LOCK_COUNT=3", "EVENT_COUNT=2"]),
     ("hand_off", ["LOCK_COUNT=4", "EVENT_COUNT=1"]),

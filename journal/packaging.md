@@ -15,4 +15,4 @@ that builds an outside project with `g++` showed this.
 
 **The unit was checked by hand**, since the tests have no systemd: in a QEMU guest with a minimal
 Debian 12, with a second node in a network namespace and a mock fence agent, by running the code blocks
-of docs/operations.md. Repeat that after the daemon gains a system call or needs a capability.
+of docs/operations.md. `test_unit_sandbox.py` now applies its capabilities and system call filter in every test run.

@@ -24,13 +24,14 @@ def set_namespace(namespace_file):
 class NamespaceCluster(LocalCluster):
     """Requires root. From `start` to `stop`, the calling thread is the clients' host."""
 
-    def __init__(self, directory, subnet, public_interface="eth0"):
+    def __init__(self, directory, subnet, public_interface="eth0", command_prefix=()):
         """`subnet` is an address with a prefix length, and `{}` in place of the host number.
 
         With public_interface="eth1", each host has a second link, for its public addresses.
         """
         super().__init__(directory)
         self._subnet = subnet
+        self._command_prefix = command_prefix
         self._public_interface = public_interface
         self._namespace = f"godwit-{uuid.uuid4().hex[:8]}"
         self._cleanup = contextlib.ExitStack()
@@ -52,7 +53,7 @@ class NamespaceCluster(LocalCluster):
     def start_node(self, node_id):
         """Returns before the node is a member."""
         config_path = self._get_node_config_path(node_id)
-        command = ["ip", "netns", "exec", f"{self._namespace}-{node_id}"]
+        command = ["ip", "netns", "exec", f"{self._namespace}-{node_id}", *self._command_prefix]
         with config_path.with_suffix(".log").open("a") as log:
             process = subprocess.Popen(
                 [*command, get_program_path("godwitd"), "--config", config_path], stderr=log

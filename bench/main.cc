@@ -88,8 +88,10 @@ Target PrepareTarget(const CommandLine& command_line,
 
 // Returns false if the run has failed.
 bool PrintFindings(std::span<const Operation> history, const Workload& workload,
-                   const RunResult& run, const CheckResult& result) {
+                   const RunResult& run, const CheckResult& result,
+                   std::span<const Timestamp> recovery_times) {
   const auto is_unexpected_error = [&](const Operation& operation) {
+    if (operation.IsUndecidedWithoutRecovery(recovery_times)) return true;
     return operation.IsError() &&
            !(operation.status == Status::kSessionLost && workload.WillReconnect(operation.client));
   };
@@ -136,6 +138,7 @@ int MeasureWorkload(const CommandLine& command_line,
   const std::uint32_t client_count = workload.GetClientCount();
   PrintDiagnostic(fmt::format("preparing {} clients", client_count));
   History history;
+  const Timestamp start_time = Clock::now();
   const RunResult run =
       RunWorkload(workload, target, ChooseWorkerCount(command_line, client_count), history);
   const Measurement measurement{history.GetOperations(), run.measured_interval};
@@ -143,7 +146,11 @@ int MeasureWorkload(const CommandLine& command_line,
   PrintDiagnostic("checking the answers");
   CheckResult result = CheckHistory(measurement.history, workload);
   workload.AddViolations(measurement, result.violations);
-  const bool has_succeeded = PrintFindings(measurement.history, workload, run, result);
+  std::vector<Timestamp> recovery_times;
+  if (configuration && std::ranges::count(measurement.history, Status::kRetry, &Operation::status))
+    recovery_times = QueryRecoveryTimes(*configuration, start_time);
+  const bool has_succeeded =
+      PrintFindings(measurement.history, workload, run, result, recovery_times);
 
   boost::json::object report = SummarizeRequests(measurement);
   report["open_latency_ms"] = SummarizeOpens(measurement);

@@ -11,12 +11,10 @@ The scripts of eight earlier testers were lost. Their finds remain as the projec
 A reviewer (a model) found several beside the stricter ones. They are corrected: the [history checkers](second-review-of-checks-0.3.md), the
 [tests with two links](bug-client-link-evicts-node.md) and [one of a handover](bug-move-to-node-without-storage.md).
 
-Later reviewers (models) found these, which are not corrected yet.
+Later reviewers (models) found more, which [the third review](third-review-of-checks-0.3.md) corrected. This one is not corrected yet.
 
 | Check | Now accepts |
 |---|---|
-| `tests/fault/runner/recoveries.py` | All the time with an evicted node counts as a recovery |
-| `bench/history/operation.cc` | The retryable status after any lock's timeout, also without a silent node |
-| The simulator | A request that a move lost, if the server lists it as withdrawn; an administrator after the reboot of all hosts |
+| The simulator | An administrator after the reboot of all hosts |
 
 Leads of the withdrawal, from reading: a `set_info` of several fields, or a publication's restoration of delete-pending, may keep its session from moving.

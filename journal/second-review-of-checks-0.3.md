@@ -43,7 +43,9 @@ streams and locks of several ranges, which the `promises-*` scenarios add, and S
 | `test_lock_with_write_caching_ends_without_a_reconnection` | Too loose: it allowed 30 s for the manual's 14 s. It now allows 17 s |
 | The copy on network storage, the five blocked files, the traversal upgrade, the restore beside an unfenced node | As strict, with more cases |
 
-## What remains
+## What remained
+
+[The third review](third-review-of-checks-0.3.md) has the present state.
 
 | Entry | Verdict |
 |---|---|

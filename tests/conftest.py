@@ -6,6 +6,7 @@ import re
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 import uuid
 from pathlib import Path
@@ -80,6 +81,18 @@ def run_new_cluster(tmp_path_factory, exit_stack):
 def start_cluster(run_new_cluster):
     """A function that starts a cluster for this test alone; it takes LocalCluster's options."""
     return lambda node_count=3, **options: run_new_cluster(LocalCluster, node_count, **options)
+
+
+@pytest.fixture
+def memory_directory(exit_stack):
+    """A directory on tmpfs, for a cluster whose deadlines must not depend on the host's disk."""
+    return Path(exit_stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+
+
+@pytest.fixture
+def start_memory_cluster(memory_directory, exit_stack):
+    """A function that starts one 3-node cluster in `memory_directory`."""
+    return lambda: exit_stack.enter_context(run_cluster(memory_directory))
 
 
 @pytest.fixture

@@ -30,6 +30,15 @@ Result<proto::AdminResponse, std::string> SendAdminRequest(
   return *response;
 }
 
+proto::InspectResponse InspectRecoveries(const client::Configuration& configuration) {
+  proto::AdminRequest request;
+  request.mutable_inspect()->set_subject(proto::InspectRequest::RECOVERIES);
+  const auto response = SendAdminRequest(configuration, request);
+  if (response) return response->inspect();
+  PrintDiagnostic("the results lack the recoveries: " + response.error());
+  return {};
+}
+
 // Each node's own address, with the port of its SMB address, which may be a public one.
 std::vector<platform::Endpoint> FindSmbServers(const client::Configuration& configuration) {
   std::vector<platform::Endpoint> servers;
@@ -92,16 +101,10 @@ void RefreshShare(const client::Configuration& configuration) {
 
 boost::json::array QueryRecoveries(const client::Configuration& configuration,
                                    std::uint64_t generation) {
-  proto::AdminRequest request;
-  request.mutable_inspect()->set_subject(proto::InspectRequest::RECOVERIES);
-  const auto response = SendAdminRequest(configuration, request);
-  if (!response) {
-    PrintDiagnostic("the results lack the recoveries: " + response.error());
-    return {};
-  }
+  const proto::InspectResponse response = InspectRecoveries(configuration);
   const auto to_array = [](const auto& ids) { return boost::json::array(ids.begin(), ids.end()); };
   boost::json::array recoveries;
-  for (const auto& recovery : response->inspect().recoveries()) {
+  for (const auto& recovery : response.recoveries()) {
     if (recovery.generation() <= generation) continue;
     recoveries.push_back({{"removed_nodes", to_array(recovery.removed_node_ids())},
                           {"added_nodes", to_array(recovery.added_node_ids())},
@@ -109,6 +112,18 @@ boost::json::array QueryRecoveries(const client::Configuration& configuration,
                           {"frozen_ms", ToMilliseconds(recovery.frozen_us() * 1us)}});
   }
   return recoveries;
+}
+
+std::vector<Timestamp> QueryRecoveryTimes(const client::Configuration& configuration,
+                                          Timestamp start_time) {
+  const proto::InspectResponse response = InspectRecoveries(configuration);
+  const Timestamp unix_epoch = Clock::now() - std::chrono::system_clock::now().time_since_epoch();
+  std::vector<Timestamp> times;
+  for (const auto& recovery : response.recoveries()) {
+    const Timestamp time = unix_epoch + (recovery.end_time() + 1) * 1s;  // It was rounded down.
+    if (time >= start_time) times.push_back(time);
+  }
+  return times;
 }
 
 Callback MakeSignalSender(const client::Configuration& configuration,

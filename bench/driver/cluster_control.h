@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include <boost/json/array.hpp>
 
 #include "base/function.h"
 #include "bench/driver/connect.h"
+#include "bench/history/operation.h"
 #include "client/configuration.h"
 #include "godwit/proto/admin.pb.h"
 
@@ -22,6 +24,10 @@ void RefreshShare(const client::Configuration& configuration);
 // printed, because exiting would discard the run's other results.
 boost::json::array QueryRecoveries(const client::Configuration& configuration,
                                    std::uint64_t generation);
+
+// Returns when the recoveries since `start_time` ended, to within 1 s. A failure is only printed.
+std::vector<Timestamp> QueryRecoveryTimes(const client::Configuration& configuration,
+                                          Timestamp start_time);
 
 // Returns a function that sends `signal_number` to the process of `node`, which must be on this
 // host.

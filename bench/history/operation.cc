@@ -1,5 +1,6 @@
 #include "bench/history/operation.h"
 
+#include <algorithm>
 #include <array>
 
 #include "base/ids.h"
@@ -24,12 +25,20 @@ bool Operation::IsError() const {
     case Status::kAccessDenied:  // Otherwise the benchmark's user lacks a permission.
       return kind != OperationKind::kRead && kind != OperationKind::kWrite &&
              kind != OperationKind::kLock && kind != OperationKind::kRename;
-    case Status::kRetry:  // A lock's timeout can expire while a node is silent.
+    case Status::kRetry:  // Such a lock was not granted; see IsUndecidedWithoutRecovery.
       return kind != OperationKind::kLock || timeout_ms == 0 ||
              end_time < send_time + std::chrono::milliseconds(timeout_ms);
     default:
       return true;
   }
+}
+
+bool Operation::IsUndecidedWithoutRecovery(std::span<const Timestamp> recovery_times) const {
+  // A silence begins and ends with a recovery, and its node is declared dead within this time.
+  constexpr Duration kMaxSilence = 15s;
+  return status == Status::kRetry && std::ranges::none_of(recovery_times, [&](Timestamp time) {
+           return std::chrono::abs(time - end_time) <= kMaxSilence;
+         });
 }
 
 std::string_view GetKindName(OperationKind kind) {

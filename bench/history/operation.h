@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <limits>
+#include <span>
 #include <string_view>
 
 #include "base/status.h"
@@ -109,6 +110,9 @@ struct Operation {
   // Returns true unless the status is a success or a refusal. After an error, it is unknown
   // whether and when the request takes effect.
   bool IsError() const;
+
+  // Returns true for the retryable status if no node can have been silent at that time.
+  bool IsUndecidedWithoutRecovery(std::span<const Timestamp> recovery_times) const;
 
   bool IsPossiblyApplied() const { return IsSuccess() || IsError(); }
 };

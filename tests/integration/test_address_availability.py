@@ -102,12 +102,18 @@ def test_loss_of_the_link_that_answered_arp_for_the_peer_address_evicts_no_node(
     handle = connect(cluster, 1).open("data", "file", "rw", "rw", "create")
     handle.lock(0, 1)
     observer = connect(cluster, 0)
+    incarnation = observer.administer("cluster_status").nodes[1].incarnation
     cluster.resolve_peer_address_to_second_link(1)
     cluster.set_second_link_state(1, "down")
     wait_until(lambda: list_holders(cluster) in ([0], [2]), 15, "the move")
     # The view follows the assignment of the address.
     wait_until(lambda: observer.administer("cluster_status").nodes[1].state != "active", 5)
-    assert observer.administer("cluster_status").nodes[1].state == "unhealthy"
+    # The move precedes the eviction of a node that gets no packet, which takes at most 6 s.
+    deadline = time.monotonic() + 6
+    while time.monotonic() < deadline:
+        node = observer.administer("cluster_status").nodes[1]
+        assert (node.state, node.incarnation) == ("unhealthy", incarnation)
+        time.sleep(0.1)
     handle.unlock(0, 1)
 
 

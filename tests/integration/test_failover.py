@@ -107,23 +107,24 @@ def test_waiters_of_a_failed_node_leave_the_queue_and_shared_ones_are_granted_to
             pending_lock.handle.unlock(*CONTENDED_RANGE)
 
 
-def test_short_pause_costs_no_lock(fresh_cluster, connect):
-    failed_id, survivor_ids = choose_nodes(fresh_cluster)
-    generation = fresh_cluster.get_status()["generation"]
-    holder = open_file(connect(fresh_cluster, failed_id))
+def test_short_pause_costs_no_lock(start_memory_cluster, connect):
+    cluster = start_memory_cluster()
+    failed_id, survivor_ids = choose_nodes(cluster)
+    generation = cluster.get_status()["generation"]
+    holder = open_file(connect(cluster, failed_id))
     holder.lock(*CONTENDED_RANGE)
-    waiter = open_file(connect(fresh_cluster, survivor_ids[0])).lock_async(*CONTENDED_RANGE)
+    waiter = open_file(connect(cluster, survivor_ids[0])).lock_async(*CONTENDED_RANGE)
     assert waiter.wait_until_queued(timeout=30)
 
-    fresh_cluster.pause_node(failed_id)
+    cluster.pause_node(failed_id)
     time.sleep(2)
-    assert fresh_cluster.resume_node(failed_id)
+    assert cluster.resume_node(failed_id)
 
     holder.write(0, b"valid")
     assert not waiter.done()
     holder.unlock(*CONTENDED_RANGE)
     waiter.result(timeout=30)
-    assert fresh_cluster.get_status()["generation"] == generation
+    assert cluster.get_status()["generation"] == generation
 
 
 def test_resumed_node_does_not_apply_the_write_that_it_received_while_paused(

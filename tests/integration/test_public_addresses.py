@@ -20,14 +20,14 @@ SUBNETS = {"ipv4": "192.0.2.{}/24", "ipv6": "2001:db8::{}/64"}
 
 
 @pytest.fixture(params=["loopback", *SUBNETS])
-def address_cluster(request, start_cluster, exit_stack, tmp_path):
+def address_cluster(request, start_memory_cluster, exit_stack, memory_directory):
     """Three nodes that each hold their home address."""
     if request.param == "loopback":
-        cluster = start_cluster()
+        cluster = start_memory_cluster()
     else:
         if not NamespaceCluster.is_supported():
             pytest.skip("the interface backend needs root, to create network namespaces")
-        cluster = NamespaceCluster(tmp_path, SUBNETS[request.param])
+        cluster = NamespaceCluster(memory_directory, SUBNETS[request.param])
         exit_stack.callback(cluster.stop)
         exit_stack.callback(cluster.print_logs)
         cluster.start()

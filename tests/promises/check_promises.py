@@ -147,6 +147,7 @@ def record_history(arguments, directory):
                 raise RuntimeError(f"a load process has exitcode={process.exitcode}; expected 0")
         counters = cluster.sample_counters()
         cluster.record_false_suspicions()
+        cluster.record_held_addresses()
         if not failures:
             promise_load.record_final_values(cluster.config_path, directory / "final.history")
             failures += promise_load.check_movable_names(cluster.data_directory)
@@ -202,7 +203,10 @@ def check_history(arguments, directory):
         for target_report in pool.imap_unordered(check_one_target, targets):
             report.merge_report(target_report)
         detections = pool.map(check_one_mutation, mutation_indexes, 1)
-    detections.append(promise_mutations.detect_removed_faults(sessions))
+    detections.append(
+        promise_mutations.detect_removed_faults(sessions)
+        and promise_mutations.detect_removed_addresses(sessions, history.faults)
+    )
 
     def print_counts(title, values):
         print(

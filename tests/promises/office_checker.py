@@ -68,7 +68,7 @@ def check_leases(operations, report):
             caching &= retained if time <= each.answered or each is handle else 7
         for time, retained in handle.acknowledgements:
             enforced &= retained if time <= each.sent else 7
-        report.counts["lease states checked"] += 1
+        report.counts[f"{'oplock' if handle.is_oplock else 'lease'} states checked"] += 1
         for other in writes if caching & READ_CACHING else ():
             if (
                 start < other.sent

@@ -45,7 +45,7 @@ class OfficeRoles:
         return await self.other_session.submit_request(kind, target, **fields)[1]
 
     async def run_cacher(self):
-        """Keeps a durable handle with a lease, and reconnects it through a random node."""
+        """Keeps a durable handle with a lease or oplock, and reconnects it through any node."""
 
         def handle_break(flags, key, caching):
             if key == handle.lease_key:
@@ -55,14 +55,27 @@ class OfficeRoles:
                     self.random.choice([0, 0.005, 0.1]), acknowledge_break, handle, key, caching
                 )
 
+        def handle_oplock_break(file_id, caching):
+            if file_id != getattr(handle, "wire_handle", None):
+                return  # Its handle is closed.
+            needs_acknowledgement = handle.caching > 1 and not handle.breaks
+            handle_break(needs_acknowledgement, handle.lease_key, caching)
+
         def acknowledge_break(handle, key, caching):
             if not session.has_ended and not session.record.logoff:
                 if key == handle.lease_key:
                     handle.acknowledgements.append((monotonic(), caching))
-                session.submit_request("acknowledge", handle.target, lease_key=key, caching=caching)
+                is_oplock = handle.is_oplock and key == handle.lease_key
+                session.submit_request(
+                    "acknowledge",
+                    handle.target,
+                    lease_key=handle.wire_handle if is_oplock else key,
+                    is_oplock=is_oplock,
+                    caching=caching,
+                )
 
         session, self.node_id = self.session, self.random.randrange(self.context.node_count)
-        session.on_break = handle_break
+        session.on_break, session.on_oplock_break = handle_break, handle_oplock_break
         while self.is_running():
             previous = self.durable
             target = (
@@ -77,6 +90,7 @@ class OfficeRoles:
                 access=3,
                 share=previous.share if previous else self.random.choice([1, 7, 7]),
                 lease_key=previous.lease_key if previous else os.urandom(16),
+                is_oplock=previous.is_oplock if previous else self.draw_chance(0.3),
                 reconnects=previous,
                 breaks=[],
                 acknowledgements=[],

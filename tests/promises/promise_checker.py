@@ -97,10 +97,15 @@ def bound_sessions(sessions, faults, report):
             node_ids = fault.lethal_node_ids + (
                 fault.smb_node_ids if session.protocol == "smb" else ()
             )
-            if session.node_id in node_ids or may_be_moving and node_ids:
+            if session.protocol == "smb" and session.uses_public_address:
+                is_cause = node_ids and session.home_node_id in fault.address_ids
+            else:
+                is_cause = session.node_id in node_ids or may_be_moving and node_ids
+            if is_cause:
                 causes.append(fault)
         if not causes:
-            if logoff is None:  # After a logoff, a reset connection can lose only the answer.
+            # A node can report the session's end to an echo or a resume before the logoff's answer.
+            if not (logoff and (logoff.answered or "SESSION_DELETED" in session.loss_reason)):
                 report.add_violation("session_lost_without_fault", vars(session))
             session.min_end = min(session.min_end, session.lost if logoff else session.last_alive)
             session.death = session.lost

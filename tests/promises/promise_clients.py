@@ -75,6 +75,7 @@ class Operation:
     disposition = "OPEN"
     replace = False
     lease_key = reconnects = token = None
+    is_oplock = False  # A batch oplock instead of a lease; `lease_key` only identifies it.
     changes = observes = expects = ()  # See office_checker.py.
 
     def __repr__(self):
@@ -538,6 +539,7 @@ def compute_md4(data):
 
 
 SMB_HEADER = struct.Struct("<4sHHIHHIIQQQ16s")
+CACHING_BY_OPLOCK_LEVEL = {0: 0, 1: 1, 8: 5, 9: 7}
 SMB_DISPOSITIONS = ["SUPERSEDE", "OPEN", "CREATE", "OPEN_IF", "OVERWRITE", "OVERWRITE_IF"]
 
 
@@ -677,9 +679,10 @@ class SmbSession(Session):
                     if (operation.reconnects)
                     else (b"DH2Q", bytes(16) + operation.lease_key)
                 )
-                contexts = struct.pack(
+                lease = struct.pack(
                     "<IHH2xHI8s16sI36x", 80, 16, 4, 24, 52, b"RqLs", operation.lease_key, 7
                 )
+                contexts = b"" if operation.is_oplock else lease
                 contexts += (
                     struct.pack("<IHH2xHI8s", 0, 16, 4, 24, len(durable[1]), durable[0])
                     + durable[1]
@@ -687,12 +690,14 @@ class SmbSession(Session):
                 body += bytes(-len(body) % 8)
                 body = (
                     body[:3]
-                    + b"\xff"
+                    + (b"\x09" if operation.is_oplock else b"\xff")
                     + body[4:48]
                     + struct.pack("<II", 64 + len(body), len(contexts))
                     + body[56:]
                     + contexts
                 )
+        elif kind == "acknowledge" and operation.is_oplock:
+            command, body = 18, struct.pack("<HB5x16s", 24, operation.caching, operation.lease_key)
         elif kind == "acknowledge":
             command, body = 18, struct.pack(
                 "<H6x16sI8x", 36, operation.lease_key, operation.caching
@@ -738,6 +743,8 @@ class SmbSession(Session):
     def handle_frame(self, frame):
         header = SMB_HEADER.unpack_from(frame := self.decrypt_frame(frame))
         status, message_id = header[3], header[8]
+        if message_id == 2**64 - 1 and frame[64] == 24:  # The size of an oplock's break.
+            return self.on_oplock_break(frame[72:88], CACHING_BY_OPLOCK_LEVEL[frame[66]])
         if message_id == 2**64 - 1:
             return self.on_break(*struct.unpack_from("<I16s4xI", frame, 68))
         if status == 0x103 and message_id in self.calls:
@@ -747,7 +754,9 @@ class SmbSession(Session):
         if operation.kind == "open":
             operation.wire_handle, operation.was_created = frame[128:144], frame[68] == 2
             operation.size = int.from_bytes(frame[112:120], "little")
-            if operation.lease_key:
+            if operation.is_oplock:
+                operation.caching = CACHING_BY_OPLOCK_LEVEL[frame[66]]
+            elif operation.lease_key:
                 operation.caching = (
                     frame[frame.index(operation.lease_key, 152) + 16]
                     if b"RqLs" in frame[152:]

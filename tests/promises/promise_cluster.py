@@ -5,6 +5,7 @@ import ctypes
 import dataclasses
 import datetime
 import errno
+import itertools
 import json
 import os
 import re
@@ -127,6 +128,7 @@ class Fault:
     suspends_deadline: bool = False  # The 15 s of P3 count from `end`.
     end: float = float("inf")
     stop: float = float("inf")  # The killed process had exited by then.
+    address_ids: tuple = ()  # The home nodes of the public addresses that its nodes had.
 
 
 class Node:
@@ -343,14 +345,34 @@ class Cluster:
         self.faults.append(fault)
         return fault
 
+    def list_log_events(self, pattern):
+        """Returns (time, node ID, match of the group in `pattern`) in order of time."""
+        offset = time.monotonic() - time.time()
+        return sorted(
+            (datetime.datetime.fromisoformat(text).timestamp() + offset, node.id, group)
+            for node in self.nodes
+            for text, group in re.findall(
+                rf"^(\S+) \w+ node=\d+ {pattern}",
+                (node.directory / "godwitd.log").read_text(),
+                re.MULTILINE,
+            )
+        )
+
     def record_false_suspicions(self):
         """Records each logged suspicion outside all faults, because it causes a recovery."""
-        offset = time.monotonic() - time.time()
-        logs = "".join((node.directory / "godwitd.log").read_text() for node in self.nodes)
-        for text in re.findall(r"^(\S+) \w+ node=\d+ suspecting node ", logs, re.MULTILINE):
-            start = datetime.datetime.fromisoformat(text).timestamp() + offset
+        for start, _, _ in self.list_log_events(r"suspecting node (\d+)"):
             if not any(fault.start <= start <= fault.end for fault in self.faults):
                 self.faults.append(Fault("false suspicion", start, end=start))
+
+    def record_held_addresses(self):
+        takeovers = self.list_log_events(r"took public address (\S+)")
+        for fault, home in itertools.product(self.faults, self.nodes):
+            holder_ids = set()
+            for start, node_id, address in takeovers:
+                if address == get_public_host(home.id) and start <= min(fault.end, fault.stop):
+                    holder_ids = {node_id} if start < fault.start else holder_ids | {node_id}
+            if holder_ids & {*fault.lethal_node_ids, *fault.smb_node_ids}:
+                fault.address_ids += (home.id,)
 
     def add_rule(self, node, hook, rule):
         table = (

@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import dataclasses
 
 from promise_checker import Report, bound_sessions, check_target
 
@@ -193,4 +194,16 @@ def detect_removed_faults(sessions):
     report = Report()
     lost = [copy.copy(each) for each in sessions if each.lost and not each.logoff]
     bound_sessions(lost, [], report)
+    return len(report.violations) == len(lost)
+
+
+def detect_removed_addresses(sessions, faults):
+    """An SMB session at a public address must not end with a node that did not have it."""
+    report = Report()
+    lost = [
+        copy.copy(each)
+        for each in sessions
+        if each.lost and not each.logoff and each.protocol == "smb" and each.uses_public_address
+    ]
+    bound_sessions(lost, [dataclasses.replace(fault, address_ids=()) for fault in faults], report)
     return len(report.violations) == len(lost)

@@ -6,11 +6,36 @@
 namespace godwit::fault {
 namespace {
 
-// A drain or a failback is no fault, and can give these requests kRetry.
-bool MayMeetPlannedMove(const Operation& operation) {
+// A scope outlasts its use by up to 10 s, and an eviction follows the silence by up to 6 s.
+constexpr Duration kMaxBoundAge = 16s;
+
+// Whether a client of a node that `eviction` names may have left a bound on the file of `lock`.
+bool MayWaitForBound(const CheckContext& context, const Operation& lock, const Fault& eviction) {
+  const std::vector<Operation>& operations = context.history.operations;
+  for (OperationIndex index = 0; index < operations.size(); ++index) {
+    const Operation& open = operations[index];
+    if (open.kind != OperationKind::kOpen || open.object != lock.object) continue;
+    const Operation& connection = operations[open.connect_index];
+    if (open.connect_index != lock.connect_index && open.send_time < eviction.start_time &&
+        context.end_bounds[index].latest >= eviction.start_time - kMaxBoundAge &&
+        (connection.can_move || eviction.evicted_nodes.contains(connection.node) ||
+         eviction.evicted_nodes.contains(open.node))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool MayCauseRetry(const CheckContext& context, const Operation& operation, const Fault& fault) {
   using enum OperationKind;
-  return operation.kind == kConnect || operation.kind == kFindSession ||
-         operation.kind == kForceClose;
+  if (!fault.AffectsInterval(operation.send_time, operation.receive_time)) return false;
+  if (fault.is_move) {
+    return operation.kind == kConnect || operation.kind == kFindSession ||
+           operation.kind == kForceClose;
+  }
+  if (!fault.is_recovery) return true;
+  return operation.kind == kLock &&
+         (fault.evicted_nodes.empty() || MayWaitForBound(context, operation, fault));
 }
 
 bool IsStatusExpected(const CheckContext& context, const LostWriteRules& lost_writes,
@@ -18,9 +43,7 @@ bool IsStatusExpected(const CheckContext& context, const LostWriteRules& lost_wr
   const FaultSchedule& faults = context.faults;
   const Operation& connection = context.history.operations[operation.connect_index];
   const auto is_concurrent = [&](const Fault& fault) {
-    return fault.blocked_files.empty() &&
-           (!fault.is_recovery || operation.kind == OperationKind::kLock) &&
-           fault.AffectsInterval(operation.send_time, operation.receive_time);
+    return fault.IsInjected() && fault.AffectsInterval(operation.send_time, operation.receive_time);
   };
   switch (operation.status) {
     case Status::kSuccess:
@@ -31,7 +54,8 @@ bool IsStatusExpected(const CheckContext& context, const LostWriteRules& lost_wr
              std::ranges::any_of(faults, is_concurrent);
     case Status::kRetry:  // A blocking lock keeps its position until its timeout.
       if (operation.receive_time < GetEarliestTimeout(operation)) return false;
-      return MayMeetPlannedMove(operation) || std::ranges::any_of(faults, is_concurrent);
+      return std::ranges::any_of(
+          faults, [&](const Fault& fault) { return MayCauseRetry(context, operation, fault); });
     case Status::kCancelled:
       return operation.should_cancel;
     case Status::kBadNetworkName:
@@ -54,49 +78,7 @@ bool HasReachedFile(const Operation& read) {
          read.status == Status::kAccessDenied;
 }
 
-// Whether, kReleaseTimeout before its answer, `lock` overlapped a pending write without a lock,
-// directly or through pending locks that can precede it in the queue.
-bool IsBehindUnlockedWrite(const History& history, const Operation& lock) {
-  const Time time = lock.receive_time - kReleaseTimeout;
-  std::uint64_t delayed_slots = 0;
-  std::vector<std::uint64_t> lock_masks;
-  for (const Operation& other : history.operations) {
-    if (other.object != lock.object || other.first_send_time > time || other.receive_time < time) {
-      continue;
-    }
-    if (other.kind == OperationKind::kLock && other.send_time < lock.queue_time) {
-      lock_masks.push_back(other.GetSlotMask());
-    }
-    if (other.kind == OperationKind::kWritePadding && other.MayHaveEffect()) {
-      delayed_slots |= other.GetSlotMask();
-    }
-  }
-  for (std::uint64_t previous = 0; std::exchange(previous, delayed_slots) != delayed_slots;) {
-    for (const std::uint64_t mask : lock_masks) {
-      if ((mask & delayed_slots) != 0) delayed_slots |= mask;
-    }
-  }
-  return (lock.GetSlotMask() & delayed_slots) != 0;
-}
-
 }  // namespace
-
-bool MustWaitForEndOfFault(const History& history, const Operation& operation, const Fault& fault) {
-  // A connection to a particular node has to wait for its return.
-  if (operation.kind == OperationKind::kConnect) return fault.blocked_files.empty();
-  if (!fault.blocked_files.contains(FormatObject(operation.object))) return false;
-  switch (operation.kind) {
-    case OperationKind::kRead:
-    case OperationKind::kWrite:
-    case OperationKind::kWritePadding:
-    case OperationKind::kFlush:
-      return true;
-    case OperationKind::kLock:
-      return IsBehindUnlockedWrite(history, operation);
-    default:
-      return false;
-  }
-}
 
 bool IsAnswerLate(const CheckContext& context, OperationIndex index) {
   const Operation& operation = context.history.operations[index];
@@ -107,9 +89,9 @@ bool IsAnswerLate(const CheckContext& context, OperationIndex index) {
   for (const Fault& fault : context.faults) {
     if (fault.start_time > deadline) break;
     if (fault.clients.contains(process_name)) return false;
-    if (fault.is_recovery) continue;
-    const bool must_wait = MustWaitForEndOfFault(context.history, operation, fault);
-    if (!must_wait && !fault.blocked_files.empty()) continue;
+    if (!fault.IsInjected()) continue;
+    // A connection to a particular node has to wait for its return.
+    const bool must_wait = operation.kind == OperationKind::kConnect;
     const Time start_time = must_wait ? fault.end_time : fault.start_time;
     deadline = std::max(deadline, GetDeadline(context.faults, start_time, process_name));
   }

@@ -23,18 +23,12 @@ Report CheckHistory(const History& history, const FaultSchedule& faults) {
   const auto get_release_time = [&](const Operation& operation) {
     return end_bounds[operation.connect_index].latest;
   };
-  const auto may_reset_times = [&](Time start, Time end) {
-    return std::ranges::any_of(faults, [&](const Fault& fault) {
-      return fault.resets_times && fault.AffectsInterval(start, end);
-    });
-  };
   const auto get_unlink_deadline = [&](const Operation& /*deletion*/, Time close_time) {
     return GetUnlinkDeadline(faults, close_time);
   };
   for (const auto& [object, indices] : indices_by_object) {
     if (object.type == ObjectType::kTree) {
-      CheckTree(history.operations, indices,
-                {get_release_time, may_reset_times, get_unlink_deadline}, report);
+      CheckTree(history.operations, indices, {get_release_time, get_unlink_deadline}, report);
       continue;
     }
     if (object.type != ObjectType::kDatabaseKey) CheckLocks(context, indices);

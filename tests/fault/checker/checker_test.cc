@@ -282,7 +282,6 @@ TEST_F(CheckerTest, PlannedStopEndsOnlySmbSessions) {
 
 TEST_F(CheckerTest, OnlyFaultsOfItsOwnNodeExtendARequestsDeadline) {
   AddOperation(0, 10, 20'000, {.kind = kOpen, .object = kFile});
-  faults.push_back({.end_time = ToTime(60'000), .blocked_files = {"counter/0"}});
   faults.push_back({ToTime(10), ToTime(1000), {NodeId{0}}});
   faults.push_back({ToTime(10'000), ToTime(10'000), {NodeId{1}}});
   EXPECT_THAT(GetViolatedRules(), ElementsAre("late_release"));
@@ -327,54 +326,48 @@ TEST_F(CheckerTest, WaiterBehindLiveHolderHasNoDeadline) {
   EXPECT_THAT(GetViolatedRules(), ElementsAre("late_answer"));
 }
 
-TEST_F(CheckerTest, BlockedFileExcusesOnlyItsOwnDataRequestsUntilItsEnd) {
-  Operation& request = AddOperation(0, 10, 60'000, {.kind = kFlush});
-  faults.push_back(
-      {.start_time = ToTime(5), .end_time = ToTime(50'000), .blocked_files = {"counter/1"}});
-  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_answer"));
-  faults.back().blocked_files = {"counter/0"};
-  EXPECT_THAT(GetViolatedRules(), IsEmpty());
-  request.kind = kOpen;
-  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_answer"));
-  request.kind = kFlush;
-  request.receive_time = ToTime(66'000);
-  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_answer"));
+TEST_F(CheckerTest, RetryOfAConnectionOrForcedCloseNeedsAMoveOrAFault) {
+  for (const OperationKind kind : {kConnect, kFindSession, kForceClose}) {
+    Operation& request = AddOperation(kind == kConnect ? kSessionCount : 2, 10'000, 10'001,
+                                      {.kind = kind, .target_index = 0}, Status::kRetry);
+    faults = {{.end_time = ToTime(10), .is_move = true},
+              {.end_time = ToTime(20'000), .is_recovery = true}};
+    EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
+    faults[0].end_time = request.send_time;
+    EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  }
 }
 
-TEST_F(CheckerTest, BlockedFileExcusesLockOnlyBehindOverlappingWrite) {
-  faults.push_back(
-      {.start_time = ToTime(5), .end_time = ToTime(60'000), .blocked_files = {"counter/0"}});
-  Operation& transfer = AddOperation(0, 10, 60'000, {.kind = kRead});
-  AddLock(1, 20, 60'001);
-  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_answer"));
-  transfer.kind = kWritePadding;
-  EXPECT_THAT(GetViolatedRules(), IsEmpty());
-  transfer.slot = 1;
-  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_answer"));
-  transfer.slot = 0;
-  transfer.receive_time = ToTime(40'000);
-  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_answer"));
+TEST_F(CheckerTest, MoveExcusesNoRetryOrDelayOfAFileRequest) {
+  faults.push_back({.start_time = ToTime(10'000), .end_time = ToTime(20'000), .is_move = true});
+  AddOperation(0, 10, 20'000, {.kind = kFlush}, Status::kRetry);
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_answer", "unexpected_status"));
 }
 
-TEST_F(CheckerTest, BlockedFileExcusesLockOnlyBehindEarlierWaiters) {
-  faults.push_back(
-      {.start_time = ToTime(5), .end_time = ToTime(60'000), .blocked_files = {"counter/0"}});
-  AddOperation(0, 10, 60'000, {.kind = kWritePadding, .slot = 1});
-  Operation& wide_lock = AddWaiter(1, 20, 60'003);
-  wide_lock.slot_count = 2;
-  AddUnlock(wide_lock, 60'003);
-  AddUnlock(AddWaiter(2, 30, 60'003), 60'003);
+TEST_F(CheckerTest, EvictedNodeLeavesALockUndecidedOnlyIfItHasUsedTheFile) {
+  faults.push_back({.start_time = ToTime(30'000),
+                    .end_time = ToTime(50'000),
+                    .is_recovery = true,
+                    .evicted_nodes = {NodeId{2}}});
+  AddLock(1, 40'000, 40'001, Status::kRetry);
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
-  wide_lock.send_time = wide_lock.queue_time = ToTime(40);
-  EXPECT_THAT(GetViolatedRules(), ElementsAre("late_grant"));
-}
-
-TEST_F(CheckerTest, BlockedFileExcusesNoFailedConnection) {
-  faults.push_back({.start_time = ToTime(5), .end_time = ToTime(60'000)});
-  AddOperation(kSessionCount, 10, 11, {.kind = kConnect}, Status::kSessionLost);
-  EXPECT_THAT(GetViolatedRules(), IsEmpty());
-  faults.back().blocked_files = {"counter/0"};
+  GetOpen(2).object.number = 1;
   EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
+  GetOpen(2).object = kFile;
+  AddRequest(GetOpen(2), 10'000, {.kind = kClose});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("unexpected_status"));
+}
+
+TEST_F(CheckerTest, SmbSessionAtAPublicAddressEndsOnlyWithThatAddressesNode) {
+  Operation& connection = GetConnection(0);
+  connection.can_move = true;
+  connection.protocol = Protocol::kSmb;
+  connection.address_index = 2;
+  FailFirstNode(10);
+  faults[0].addresses = {0, 1};
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("session_lost_without_fault"));
+  faults[0].addresses = {0, 2};
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
 }
 
 TEST_F(CheckerTest, QueuedWaiterPrecedesLaterRequests) {

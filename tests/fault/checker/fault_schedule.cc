@@ -39,8 +39,10 @@ Fault ParseFault(const std::string& line) {
       for (const auto& name : value.as_array()) fault.clients.emplace(name.as_string());
     } else if (key == "delayed_clients") {
       for (const auto& name : value.as_array()) fault.delayed_clients.emplace(name.as_string());
-    } else if (key == "blocked_files") {
-      for (const auto& name : value.as_array()) fault.blocked_files.emplace(name.as_string());
+    } else if (key == "evicted_nodes") {
+      fault.evicted_nodes = ParseNodeIds(value);
+    } else if (key == "addresses") {
+      fault.addresses = boost::json::value_to<std::set<std::size_t>>(value);
     } else if (key == "extends_deadlines") {
       fault.extends_deadlines = value.as_bool();
     } else if (key == "causes_storage_errors") {
@@ -49,8 +51,8 @@ Fault ParseFault(const std::string& line) {
       fault.unmounts_share = value.as_bool();
     } else if (key == "is_recovery") {
       fault.is_recovery = value.as_bool();
-    } else if (key == "resets_times") {
-      fault.resets_times = value.as_bool();
+    } else if (key == "is_move") {
+      fault.is_move = value.as_bool();
     } else if (key != "name") {
       throw std::invalid_argument(fmt::format("unknown key {:?}", std::string(key)));
     }
@@ -66,9 +68,14 @@ bool Fault::AffectsInterval(Time start, Time end) const {
 }
 
 bool Fault::AffectsStorage(const Operation& connection, NodeId node) const {
-  const bool is_node_unknown =
-      connection.can_move && (connection.protocol == Protocol::kSmb || !connection.IsSuccessful());
-  return storage_nodes.empty() || is_node_unknown || storage_nodes.contains(node);
+  if (storage_nodes.empty()) return true;
+  if (!connection.can_move) return storage_nodes.contains(node);
+  if (connection.protocol == Protocol::kSmb) return AffectsAddress(connection);
+  return !connection.IsSuccessful() || storage_nodes.contains(node);
+}
+
+bool Fault::AffectsAddress(const Operation& connection) const {
+  return !addresses || addresses->contains(connection.address_index);
 }
 
 Result<FaultSchedule, std::string> ReadFaultSchedule(const std::filesystem::path& path) {
@@ -105,7 +112,7 @@ bool MayHaveStorageError(const FaultSchedule& faults, const Operation& connectio
 Time GetUnlinkDeadline(const FaultSchedule& faults, Time failure_time) {
   Time deadline = failure_time;
   for (const Fault& fault : faults) {
-    if (fault.is_recovery) continue;
+    if (!fault.IsInjected()) continue;
     // Any fault can delay the repetition, but only a storage error can make it necessary.
     if ((fault.causes_storage_errors || deadline > failure_time) && fault.start_time <= deadline) {
       deadline = std::max(deadline, fault.end_time + kReactionTime);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -21,6 +22,9 @@ struct Fault {
   bool AffectsInterval(Time start, Time end) const;
   // Whether it affects the storage of `node`, which has answered the session of `connection`.
   bool AffectsStorage(const Operation& connection, NodeId node) const;
+  // Whether one of its nodes may have had the public address of `connection`, which is over SMB.
+  bool AffectsAddress(const Operation& connection) const;
+  bool IsInjected() const { return !is_recovery && !is_move; }
 
   Time start_time;
   Time end_time;
@@ -28,14 +32,15 @@ struct Fault {
   std::set<std::string> clients;
   bool extends_deadlines = false;
   bool causes_storage_errors = false;
-  bool resets_times = false;
   bool unmounts_share = false;
-  std::set<std::string> blocked_files;
   std::set<std::string> delayed_clients;
   std::set<NodeId> smb_nodes;
   std::set<NodeId> storage_nodes;
   Time stop_time = kNever;
   bool is_recovery = false;
+  bool is_move = false;
+  std::set<NodeId> evicted_nodes;
+  std::optional<std::set<std::size_t>> addresses;
 };
 
 // Sorted by start time.

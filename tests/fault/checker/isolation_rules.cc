@@ -21,7 +21,7 @@ bool IsOwnFault(const CheckContext& context, OperationIndex index, const Fault& 
     return fault.stop_time == kNever && may_fail_node(operation.node);
   // The library may repeat a commit in a new session, on any node.
   return may_fail_node(connection.node) || may_fail_node(operation.node) ||
-         (connection.can_move && !fault.nodes.empty());
+         (connection.can_move && connection.protocol == Protocol::kNative && !fault.nodes.empty());
 }
 
 }  // namespace
@@ -35,9 +35,7 @@ bool IsOwnDeadlineMissed(const CheckContext& context, OperationIndex index, Time
   for (const Fault& fault : context.faults) {
     if (fault.start_time > deadline) break;
     if (fault.clients.contains(process_name)) return false;
-    if (MustWaitForEndOfFault(context.history, operation, fault)) {
-      deadline = std::max(deadline, GetDeadline(context.faults, fault.end_time, process_name));
-    } else if (IsOwnFault(context, index, fault)) {
+    if (IsOwnFault(context, index, fault)) {
       deadline = std::max(deadline, GetDeadline(context.faults, fault.start_time, process_name));
     }
   }

@@ -133,8 +133,9 @@ bool MayFailSessionNode(const FaultSchedule& faults, const Fault& fault,
   const bool is_smb = connection.protocol == Protocol::kSmb;
   if (!connection.can_move)
     return fault.nodes.contains(node) || (is_smb && fault.smb_nodes.contains(node));
-  // SMB does not tell a client which node has a public address.
-  if (is_smb) return !fault.nodes.empty() || !fault.smb_nodes.empty();
+  // An SMB session stays on the node that has its address.
+  if (is_smb)
+    return (!fault.nodes.empty() || !fault.smb_nodes.empty()) && fault.AffectsAddress(connection);
   // Failback moves a session to a node that has returned, possibly before its client notices.
   const auto has_returned = [&](NodeId destination) {
     return std::ranges::any_of(faults, [&](const Fault& earlier) {

@@ -22,9 +22,6 @@ void CheckAnswers(const CheckContext& context);
 // fault.
 bool IsAnswerLate(const CheckContext& context, OperationIndex index);
 
-// Whether the request cannot be answered until `fault` has ended.
-bool MustWaitForEndOfFault(const History& history, const Operation& operation, const Fault& fault);
-
 // Another node's failure delays no unrelated request, and extends no deadline.
 void CheckIsolation(const CheckContext& context);
 

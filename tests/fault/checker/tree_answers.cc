@@ -14,10 +14,6 @@ bool MayEqual(const std::optional<Field>& field, const Field& value) {
   return !field || field == value;
 }
 
-bool MayHaveTime(const FileState& file, std::uint16_t time) {
-  return MayEqual(file.time, time) || (file.may_have_storage_time && time == kStorageTime);
-}
-
 // Returns the entries that a request can have reached by starting at `entries`, which a rename
 // can move at any moment.
 std::vector<std::pair<const TreeState*, EntryIndex>> FollowRenames(
@@ -64,7 +60,7 @@ const char* CheckEntry(EntryIndex entry, const EntryInfo& info, bool has_letter_
   for (const auto& [state, location] : FollowRenames(entries, states)) {
     const EntryState& link = (*state)[location];
     if (MayEqual(link.file.size, info.size)) files_with_size.insert(link.identity);
-    if (MayHaveTime(link.file, info.time)) files_with_time.insert(link.identity);
+    if (MayEqual(link.file.time, info.time)) files_with_time.insert(link.identity);
     may_be_one_file |= link.may_be_other_file || (files_with_size.contains(link.identity) &&
                                                   files_with_time.contains(link.identity));
   }
@@ -81,7 +77,7 @@ const char* CheckHandleResult(const Operation& operation, const FileState& file)
   }
   if (operation.kind != kOpen) return nullptr;
   if (!MayEqual(file.size, operation.infos[0].size)) return "stale_size";
-  return MayHaveTime(file, operation.infos[0].time) ? nullptr : "stale_time";
+  return MayEqual(file.time, operation.infos[0].time) ? nullptr : "stale_time";
 }
 
 const char* CheckStatOrListing(const Operation& operation, std::span<const TreeState> states) {

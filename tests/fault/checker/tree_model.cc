@@ -51,7 +51,6 @@ void MergeField(std::optional<Field>& field, const std::optional<Field>& other) 
 void MergeFile(FileState& file, const FileState& other) {
   MergeField(file.size, other.size);
   MergeField(file.time, other.time);
-  file.may_have_storage_time |= other.may_have_storage_time;
   for (std::size_t slot = 0; slot < kTreeSlotCount; ++slot) {
     MergeField(file.slots[slot], other.slots[slot]);
   }
@@ -178,7 +177,6 @@ Status ApplyChange(const TreeChange& change, TreeState& tree) {
       return kSuccess;
     case OperationKind::kSetTime:
       file.time = operation.tree.time;
-      file.may_have_storage_time = false;
       UpdateFile(change, file, tree);
       return kSuccess;
     default:

@@ -16,7 +16,6 @@ namespace godwit::fault {
 struct FileState {
   std::optional<std::uint8_t> size;
   std::optional<std::uint16_t> time;
-  bool may_have_storage_time = false;  // Instead of `time`, because a fault can have reset that.
   std::array<std::optional<Value>, kTreeSlotCount> slots;
 
   friend auto operator<=>(const FileState&, const FileState&) = default;

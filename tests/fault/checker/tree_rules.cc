@@ -153,7 +153,6 @@ class TreeChecker {
       for (const TreeState& state : step.states)
         AddExtremeRemovals(operation.send_time, state, states);
     }
-    ApplyTimeResets(first_step, operation, states);
     if (const char* rule = CheckStatOrListing(operation, states)) {
       report_.AddViolation(rule, operation, GetLastChange(first_step));
     }
@@ -174,20 +173,6 @@ class TreeChecker {
 
   const Operation* GetLastChange(std::size_t step) const {
     return step == 0 ? nullptr : &operations_[steps_[step].index];
-  }
-
-  // Marks the times that a fault between `step` and the end of `operation` can have reset.
-  void ApplyTimeResets(std::size_t step, const Operation& operation,
-                       std::vector<TreeState>& states) const {
-    const Operation* change = GetLastChange(step);
-    if (change == nullptr || !faults_.may_reset_times(change->send_time, operation.receive_time))
-      return;
-    for (TreeState& state : states) {
-      for (EntryState& entry : state) {
-        if (entry.file.time && entry.file.time != kStorageTime)
-          entry.file.may_have_storage_time = true;
-      }
-    }
   }
 
   TreeChange DescribeChange(OperationIndex index) const {
@@ -236,7 +221,6 @@ class TreeChecker {
     std::vector<TreeState> states = steps_.back().states;
     if (operation.status == Status::kRetry) return states;
     AddRemovals(operation, states);
-    ApplyTimeResets(steps_.size() - 1, operation, states);
     const TreeChange change = DescribeChange(index);
     const bool is_conflict = IsHandleConflict(operation.status);
     const char* rule = is_conflict ? "refusal_without_cause" : "stale_name";

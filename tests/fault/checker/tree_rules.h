@@ -12,8 +12,6 @@ namespace godwit::fault {
 struct TreeFaults {
   // Returns the time by which the handles of the operation's session were released.
   absl::FunctionRef<Time(const Operation&)> get_release_time;
-  // Returns whether the storage can have reset a file's time to that of its last write.
-  absl::FunctionRef<bool(Time start, Time end)> may_reset_times;
   // Returns the time by which the name of `deletion` was unlinked, if its last close reported a
   // storage error at `close_time`.
   absl::FunctionRef<Time(const Operation& deletion, Time close_time)> get_unlink_deadline;

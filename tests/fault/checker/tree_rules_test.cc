@@ -56,18 +56,16 @@ class TreeRulesTest : public testing::Test {
     std::vector<OperationIndex> indices(operations_.size());
     std::iota(indices.begin(), indices.end(), 0);
     Report report;
-    CheckTree(
-        operations_, indices,
-        {[](const Operation&) { return Time(1s); }, [this](Time, Time) { return may_reset_times; },
-         [this](const Operation&, Time) { return unlink_deadline; }},
-        report);
+    CheckTree(operations_, indices,
+              {[](const Operation&) { return Time(1s); },
+               [this](const Operation&, Time) { return unlink_deadline; }},
+              report);
     std::vector<std::string_view> rules;
     rules.reserve(report.violations.size());
     for (const auto& [rule, entry] : report.violations) rules.push_back(rule);
     return rules;
   }
 
-  bool may_reset_times = false;
   Time unlink_deadline = kNever;
 
  private:
@@ -97,13 +95,9 @@ TEST_F(TreeRulesTest, TimeIsSharedByHardLinksAndEndsWithAWrite) {
   EXPECT_THAT(GetViolatedRules(), ElementsAre("stale_time"));
 }
 
-TEST_F(TreeRulesTest, TimeIsLostOnlyByAFaultThatResetsTimes) {
+TEST_F(TreeRulesTest, SavedTimeIsNeverLost) {
   AddChange({.kind = kSetTime, .tree = {.entry = kFirst, .time = 7}});
   AddStat(kFirst);
-  EXPECT_THAT(GetViolatedRules(), ElementsAre("stale_time"));
-  may_reset_times = true;
-  EXPECT_THAT(GetViolatedRules(), IsEmpty());
-  AddStat(kFirst, {.time = 6});
   EXPECT_THAT(GetViolatedRules(), ElementsAre("stale_time"));
 }
 

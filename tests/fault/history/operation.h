@@ -150,8 +150,9 @@ struct Operation {
   Time receive_time = kNever;
   Status status = Status::kPending;  // Until the final answer.
   NodeId node{};                     // The session's node at the time of the answer.
-  bool can_move = false;      // kConnect: it names no node, so failback can move the session.
-  bool is_unrelated = false;  // It conflicts with nothing that any other client has used.
+  bool can_move = false;           // kConnect: it names no node, so failback can move the session.
+  std::uint8_t address_index = 0;  // Of the public address of such a kConnect over SMB.
+  bool is_unrelated = false;       // It conflicts with nothing that any other client has used.
   Protocol protocol{};
   bool is_delete_on_close = false;    // kOpen.
   bool needs_fencing_tokens = false;  // kOpen: for itself and the locks of its handle.

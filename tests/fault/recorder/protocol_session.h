@@ -30,10 +30,11 @@ struct Request {
 struct Answer {
   Status status;
   NodeId node{};
-  HandleId handle_id;            // kOpen.
-  std::uint64_t session_id = 0;  // kFindSession; 0 if the answer names none.
-  std::optional<Value> value;    // kRead, kGet and kList.
-  Version fencing_token;         // kOpen and kLock.
+  std::uint8_t address_index = 0;  // See Operation.
+  HandleId handle_id;              // kOpen.
+  std::uint64_t session_id = 0;    // kFindSession; 0 if the answer names none.
+  std::optional<Value> value;      // kRead, kGet and kList.
+  Version fencing_token;           // kOpen and kLock.
   EntryInfos infos;
 };
 

@@ -84,6 +84,7 @@ RecordingSession::Outcome RecordingSession::SendAttempts(Operation operation, Ar
 void RecordingSession::RecordAnswer(const Answer& answer, Operation& record) {
   record.receive_time = context_.scheduler.GetTime();
   record.node = answer.node;
+  record.address_index = answer.address_index;
   record.value = answer.value.value_or(record.value);
   record.fencing_token = answer.fencing_token;
   record.infos = answer.infos;

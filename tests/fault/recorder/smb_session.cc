@@ -11,16 +11,6 @@ constexpr std::chrono::seconds kTcpUserTimeout = 6s;
 // The server sends a blocking lock's interim answer after 20 s even if it is not queued yet.
 constexpr Duration kMaxQueuingDelay = 19s;
 
-platform::Endpoint SelectNativeAddress(const client::Configuration& configuration,
-                                       std::optional<NodeId> node) {
-  const auto select_random = [](const auto& range) {
-    return *std::next(range.begin(), platform::GenerateRandomInteger() % range.size());
-  };
-  if (node) return configuration.node_addresses.at(*node);
-  return configuration.public_addresses.empty() ? select_random(configuration.node_addresses).second
-                                                : select_random(configuration.public_addresses);
-}
-
 }  // namespace
 
 Task<Answer> SmbSession::SendRequest(Request request) {
@@ -38,6 +28,7 @@ Task<Answer> SmbSession::SendRequest(Request request) {
                                                                         handle_interim_answer));
   }
   answer.node = node_.value_or(NodeId{});
+  answer.address_index = address_index_;
   co_return answer;
 }
 
@@ -49,8 +40,19 @@ Task<Status> SmbSession::ConnectShare() {
   co_return status == Status::kSessionLost ? Status::kRetry : status;
 }
 
-platform::Endpoint SmbSession::SelectServer() const {
-  const platform::Endpoint address = SelectNativeAddress(configuration_, node_);
+platform::Endpoint SmbSession::SelectNativeAddress() {
+  const auto select_random = [this](const auto& range) {
+    address_index_ = static_cast<std::uint8_t>(platform::GenerateRandomInteger() % range.size());
+    return *std::next(range.begin(), address_index_);
+  };
+  if (node_) return configuration_.node_addresses.at(*node_);
+  return configuration_.public_addresses.empty()
+             ? select_random(configuration_.node_addresses).second
+             : select_random(configuration_.public_addresses);
+}
+
+platform::Endpoint SmbSession::SelectServer() {
+  const platform::Endpoint address = SelectNativeAddress();
   return *platform::Endpoint::Parse(address.GetAddress(),
                                     port_ != 0 ? port_ : address.GetPort() + 1);
 }

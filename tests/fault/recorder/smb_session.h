@@ -19,13 +19,15 @@ class SmbSession final : public ProtocolSession {
 
  private:
   Task<Status> ConnectShare();
-  platform::Endpoint SelectServer() const;
+  platform::Endpoint SelectNativeAddress();
+  platform::Endpoint SelectServer();
 
   platform::EventLoop& loop_;
   const client::Configuration& configuration_;
   const std::string share_;
   const std::uint16_t port_;
   const std::optional<NodeId> node_;
+  std::uint8_t address_index_ = 0;
   std::optional<bench::SmbChannel> channel_;
 };
 

@@ -35,6 +35,7 @@ class Node:
         self.state_directory = directory / "state"
         self.control = create_control(directory / "control")
         self.exits = []  # (CLOCK_BOOTTIME in ns, code), except those with code 0 after SIGTERM.
+        self.exit_times = []  # Of all exits.
         self._command = [*command, "--config", directory / "godwitd.toml"]
         self._storage = storage
         self._environment = os.environ | {
@@ -106,6 +107,7 @@ class Node:
                     (self.directory / "pid.new").write_text(str(self._process.pid))
                     (self.directory / "pid.new").rename(self.directory / "pid")
                 code = self._process.wait()
+                self.exit_times.append(read_boot_clock())
                 if code != 0 or self._process is not self._terminated_process:
                     self.exits.append((read_boot_clock(), code))
                 if code not in self._storage.expected_exit_codes:

@@ -38,8 +38,6 @@ class Experiment:
         docs/fault-tests.md.
         """
         fault = {"name": name, "start_ns": read_boot_clock(), **flags}
-        if nodes and self.cluster.storage.resets_times_at_eviction:
-            fault["resets_times"] = True
         fault["clients"] = [client.name for client in clients]
         try:
             yield fault

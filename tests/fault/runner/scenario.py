@@ -13,9 +13,9 @@ from fence_agent import SLOW_FENCE_DELAY
 from .cluster import Cluster
 from .experiment import Experiment
 from .load import STOP_TIMEOUT, Load, LoadSize
+from .log_events import record_log_events
 from .network import LoopbackNetwork, NamespaceNetwork
 from .programs import PROGRAM_DIRECTORY, ScenarioFailure, run_command
-from .recoveries import record_recoveries
 from .storage import LocalStorage
 
 FENCE_AGENT = Path(__file__).resolve().parents[1] / "fence_agent.py"
@@ -88,8 +88,7 @@ def resolve_deadlock(experiment):
     deadlock = experiment.cluster.storage.find_deadlock()
     if deadlock:
         start_ns = experiment.cluster.storage.get_deadlock_start_time()
-        flags = {"start_ns": start_ns, "extends_deadlines": True, "resets_times": True}
-        with experiment.record_fault("deadlock", **flags):
+        with experiment.record_fault("deadlock", start_ns=start_ns, extends_deadlines=True):
             experiment.cluster.storage.restart_servers()
             experiment.cluster.wait_until_all_active()
     return deadlock
@@ -107,9 +106,10 @@ def record_history(scenario, directory, seed, settings):
     load = Load(directory, cluster.configuration_path, scenario.load_size, seed)
     fence_delay = SLOW_FENCE_DELAY if scenario.fencing == "slow" else 0
     experiment = Experiment(cluster, load, network, directory / "faults.jsonl", seed, fence_delay)
+    addresses = [network.get_public_address(node.id).partition("/")[0] for node in cluster.nodes]
     problems, deadlock = [], None
     with contextlib.ExitStack() as stack:
-        stack.enter_context(record_recoveries(cluster.nodes, directory / "faults.jsonl"))
+        stack.enter_context(record_log_events(cluster.nodes, addresses, directory / "faults.jsonl"))
         stack.callback(cluster.stop)
         stack.callback(load.stop, timeout=0)
         stack.callback(load.request_stop)

@@ -19,7 +19,6 @@ class LocalStorage(contextlib.ExitStack):
 
     settings = ()
     size = None
-    resets_times_at_eviction = False
     # Faults and fencing end a daemon only by SIGKILL.
     expected_exit_codes = (0, -signal.SIGKILL)
 
@@ -139,9 +138,6 @@ class DetachableStorage(FaultyStorage):
 class CephFs(MountedStorage):
     """A real CephFS with Ceph's defaults. Each host runs ceph-fuse, and reaches it by its link."""
 
-    # The metadata server then derives the time of each file that the client could write from its
-    # objects.
-    resets_times_at_eviction = True
     # A fenced daemon exits, because it needs a new mount.
     expected_exit_codes = (*MountedStorage.expected_exit_codes, 1)
 

@@ -20,6 +20,10 @@ def test_suite_has_the_expected_results(fresh_cluster, tmp_path, suite):
     matches = re.findall(r"^(success|failure|error|skip): (.+?)(?: \[)?$", output, re.MULTILINE)
     expected = {row["test"]: row["result"] for row in ROWS if row["suite"] == suite}
     assert {name: result for result, name in matches} == expected, output
+    # An expected failure must not hide an earlier one of the same test.
+    pattern = r"^(?:failure|skip): (.+) \[\n\W*source4/torture/smb2/(\w+\.c:\d+)"
+    assert dict(re.findall(pattern, output, re.MULTILINE)) == {
+        row["test"]: row["assertion"] for row in ROWS if row["suite"] == suite and row["assertion"]}
 
 
 def test_each_failure_is_documented():

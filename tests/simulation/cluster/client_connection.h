@@ -44,6 +44,7 @@ class ClientConnection final : sessions::ClientLink {
     Acquisition* acquisition = nullptr;
     bool is_started = false;
     std::optional<proto::Response> response;
+    Generation start_generation{};  // In which its node had last thawed.
   };
 
   void SendResponse(std::string_view head, std::string_view tail) override;
@@ -73,6 +74,7 @@ class ClientConnection final : sessions::ClientLink {
   void SendResume(NodeId node);
   Task<> ResumeMovedSession(Daemon& daemon);
   void AdoptMovedSession(Daemon& daemon, sessions::SessionPointer session);
+  bool IsDirectoryRename(const proto::Request& request) const;
   void RecordLossDuringMove(Daemon& reporter);
   void RecordAnswer(Acquisition& acquisition, Status status);
 

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "simulation/cluster/withdrawal_rule.h"
+
 namespace godwit::simulation {
 namespace {
 
@@ -140,6 +142,20 @@ TEST_F(LockHistoryTest, DetectsRepeatedFencingToken) {
   ExpectValid();
   second.fencing_token = first.fencing_token;
   ExpectViolation("fencing token");
+}
+
+TEST(WithdrawalRuleTest, NeedsAnUnfencedNodeOrABarrierAndNoInterimAnswer) {
+  DaemonHistory node;
+  const std::array nodes = {&node};
+  EXPECT_FALSE(MayBeWithdrawn({Generation{5}}, nodes));
+  EXPECT_TRUE(MayBeWithdrawn({.awaits_barrier = true}, nodes));
+  node.eviction_time = 1s;
+  EXPECT_TRUE(MayBeWithdrawn({Generation{5}}, nodes));
+  EXPECT_FALSE(MayBeWithdrawn({.has_interim_answer = true}, nodes));
+  node.death_time = 2s;
+  node.death_generation = Generation{5};
+  EXPECT_TRUE(MayBeWithdrawn({Generation{4}}, nodes));
+  EXPECT_FALSE(MayBeWithdrawn({Generation{5}}, nodes));
 }
 
 }  // namespace

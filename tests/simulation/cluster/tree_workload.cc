@@ -75,13 +75,12 @@ class TreeWorkload final : public Workload {
     const auto get_release_time = [this](const fault::Operation& operation) {
       return Time(session_histories_.at(operation.connect_index)->release_time);
     };
-    const auto may_reset_times = [](Time, Time) { return false; };
     const auto get_unlink_deadline = [this](const fault::Operation& deletion, Time /*close_time*/) {
       return Time(cluster_.GetShareFaults().FindRemovalTime(
           GetStoragePath(data_set_.GetRequestPath(deletion)),
           deletion.send_time.time_since_epoch()));
     };
-    const fault::TreeFaults faults{get_release_time, may_reset_times, get_unlink_deadline};
+    const fault::TreeFaults faults{get_release_time, get_unlink_deadline};
     fault::Report report;
     for (const auto& [tree, indices] : trees) {
       fault::CheckTree(operations, indices, faults, report);

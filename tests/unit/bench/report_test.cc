@@ -12,6 +12,16 @@ TEST(ReportTest, ComputesNearestRankPercentiles) {
             R"({"p50": 1000.000, "p99": 1980.000, "p999": 1998.000, "max": 2000.000})");
 }
 
+TEST(OperationTest, LockStaysUndecidedOnlyNearARecovery) {
+  const Operation lock{.end_time = Timestamp(100s),
+                       .timeout_ms = 100,
+                       .status = Status::kRetry,
+                       .kind = OperationKind::kLock};
+  EXPECT_TRUE(lock.IsUndecidedWithoutRecovery({}));
+  EXPECT_TRUE(lock.IsUndecidedWithoutRecovery(std::vector{Timestamp(84s), Timestamp(116s)}));
+  EXPECT_FALSE(lock.IsUndecidedWithoutRecovery(std::vector{Timestamp(103s)}));
+}
+
 TEST(ReportTest, MeasuresFromScheduledTimeToFirstAnswerAndExcludesTheWarmUp) {
   const auto make_lock = [](Duration scheduled_time) {
     const Timestamp time(scheduled_time);

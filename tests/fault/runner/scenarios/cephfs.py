@@ -73,7 +73,7 @@ def fence_live_node(experiment):
 @register_cephfs_scenario("cephfs-mds-restart")
 def restart_metadata_server(experiment):
     """The metadata server is down for 5 s; no session may end."""
-    with experiment.record_fault("restart", extends_deadlines=True, resets_times=True):
+    with experiment.record_fault("restart", extends_deadlines=True):
         experiment.cluster.storage.ceph.restart_mds(delay=5)
         os.listdir(experiment.cluster.storage.get_mount_point(0) / "data")
     experiment.wait_until_settled()

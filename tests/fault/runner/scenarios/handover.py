@@ -17,9 +17,10 @@ def drain_nodes(experiment):
     """A node is drained and enabled again, which must cost no session."""
     for node in experiment.iterate_targets():
         observer = experiment.choose_node(node)
-        experiment.cluster.run_cli(observer, "node", "drain", node.id)
-        time.sleep(1)
-        experiment.cluster.run_cli(observer, "node", "enable", node.id)
+        with experiment.record_fault("drain", is_move=True):
+            experiment.cluster.run_cli(observer, "node", "drain", node.id)
+            time.sleep(1)
+            experiment.cluster.run_cli(observer, "node", "enable", node.id)
 
 
 @register_scenario("drain-smb")
@@ -37,7 +38,8 @@ def drain_nodes_with_smb_sessions(experiment):
 def terminate_nodes(experiment):
     """Each node in turn gets SIGTERM and restarts, which must cost no session."""
     for node in experiment.nodes:
-        terminate_node(node)
+        with experiment.record_fault("SIGTERM", is_move=True):
+            terminate_node(node)
         experiment.wait_until_settled()
 
 

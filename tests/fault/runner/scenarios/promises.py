@@ -49,11 +49,20 @@ class PromiseScenario:
         return result.stdout.splitlines()[-1], problems
 
 
+RESTARTS = ("--episodes", "kill", "restart", "total_outage", "--packet-loss-probability=0")
+
 for scenario in (
     PromiseScenario(
         "promises-restarts",
         "A kill, a restart and a crash of all nodes, under leases and durable handles.",
-        ("--episodes", "kill", "restart", "total_outage", "--packet-loss-probability=0"),
+        RESTARTS,
+        is_quick=True,
+    ),
+    PromiseScenario(
+        "promises-streams-restarts",
+        "A kill, a restart and a crash of all nodes, on named streams.",
+        RESTARTS,
+        stream_name="stream",
         is_quick=True,
     ),
     PromiseScenario(

@@ -54,8 +54,9 @@ def drain_nodes_repeatedly(experiment):
     """Sessions move 40 times as they rename, delete and are closed; no other session may end."""
     for node in experiment.nodes * 10:
         observer = experiment.choose_node(node)
-        experiment.cluster.run_cli(observer, "node", "drain", node.id)
-        experiment.cluster.run_cli(observer, "node", "enable", node.id)
+        with experiment.record_fault("drain", is_move=True):
+            experiment.cluster.run_cli(observer, "node", "drain", node.id)
+            experiment.cluster.run_cli(observer, "node", "enable", node.id)
 
 
 @register_replacing_scenario(

@@ -1,0 +1,54 @@
+# Third review of the checks, before release 0.3
+
+A developer (a model) that had written none of these checks continued [the second review](second-review-of-checks-0.3.md).
+
+## Checks that had become looser
+
+| It accepted | Now | Shown to fail by |
+|---|---|---|
+| A lock's retryable error at any time with an evicted node | Outside faults and recoveries, only on a file that a client of that node had open in the 16 s before the eviction | `EvictedNodeLeavesALockUndecidedOnlyIfItHasUsedTheFile` |
+| The benchmark: that error after any lock's timeout | It fails the run, unless the cluster reports a recovery of that run within 15 s. A false suspicion is one, so the workload alone cannot tell | `LockStaysUndecidedOnlyNearARecovery` |
+| The simulator: any request that a move listed as withdrawn | None with an interim answer. It needs an unfenced node in the cluster log, or a directory's rename | `WithdrawalRuleTest` |
+| Beside a silent node, 10 s for a timeout, 20 s for a stop, and any mix of statuses | 3 s and 8 s. Each lock's status follows from its master | |
+| Seven SMB tests requested `FILE_READ_ATTRIBUTES` | They have their earlier access again | |
+
+A first version of the simulator's rule demanded an unfenced node. Seed 1039 showed that a move also withdraws a directory's rename that waits for its
+barrier, which the manual had omitted. That wait precedes every effect.
+
+## Allowances
+
+| Entry | Now |
+|---|---|
+| D75, `resets_times` | Removed. Every saved time must survive on CephFS |
+| D81, `blocked_files` | Removed. The runs on MooseFS with an [earlier release](fault-runs-0.2.md) needed it, and were not repeated |
+| D77 | In both checkers, an SMB session at a public address ends only with a node that had that address, according to the logs: `SmbSessionAtAPublicAddressEndsOnlyWithThatAddressesNode` and `detect_removed_addresses` |
+| D79 | A connection or a forced close gets the retryable error only during a fault, drain, restart or failback: `RetryOfAConnectionOrForcedCloseNeedsAMoveOrAFault` |
+| The independent check excused any loss after a logoff was sent | Only if that was answered, or a node has reported the session's end. A correct server reports that to a pipelined echo, which a run without any allowance showed |
+| D84 | Each expected failure or skip of smbtorture must occur at its recorded assertion, so it hides no earlier one |
+| J57 | Both tests keep their limits, and their clusters run on tmpfs, so a slow disk cannot cause a miss. That was not tried on a throttled disk |
+| J54 | Three in ten caching handles of the independent check now have a batch oplock, under the rules for leases |
+| J58 | A test applies the unit's capabilities and filters. It found [a bug](bug-unit-hides-quota.md) |
+
+What remains is missing coverage. None of it lets a checker accept an answer that it can see to be wrong.
+
+| Entry | Not covered |
+|---|---|
+| D84 | smbtorture 4.25, which Debian 12 lacks. Of the eight expected failures, Samba has seven, and none concerns a promise. Mounts and namespaces need root |
+| J54 | No history has break timeouts, previous versions, domain logons, NFS or the kernel's CephFS client |
+| J58 | The benchmark's writes have one of 255 values, and the coherence probe samples. Both history checkers write unique values |
+
+A native session that began at a public address can still end with any node that has returned. A failback can move it there before its client
+learns of that, so a correct server loses it with that node.
+
+## Reviewed changes
+
+| Change | Verdict |
+|---|---|
+| ea743e2, the rules | As strict or stricter. An unconfirmed forced close now bounds a session's release from the last such request instead of the first, which is right, since the first may have had no effect |
+| ea743e2, the deletion of `test_promises.py` | Weaker: `scripts/test` no longer ran streams under faults. Restored as `promises-streams-restarts` |
+| 25867e94 | A new test. It would also have passed if no open had waited, which it now excludes |
+| fc624916 | A new test, which replaces none |
+| 0cdcae93, the wait in the ARP test | Right, since the view follows the address. But with or without it, the test ended before an eviction was due. It now requires the same process to stay a member for 6 s |
+| 0cdcae93, the others | Stricter or new. One expected failure also accepted a failed set-up, which now raises another error |
+| `tests/conftest.py` since 0b22942 | Stricter: Ceph's deadlock skips only a timeout |
+| The lines removed from `tests/fault/checker` since 0b22942 | Each was an allowance, or the switch that confined the isolation rules to some scenarios. One rule became looser, for a reason: a name whose unlink failed can stay delete-pending until the errors end |

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <algorithm>
+#include <span>
+
+#include "simulation/cluster/daemon.h"
+
+namespace godwit::simulation {
+
+struct UnansweredRequest {
+  Generation start_generation{};  // In which its node had last thawed when it began.
+  bool has_interim_answer = false;
+  bool awaits_barrier = false;  // It is a directory's rename, or follows a withdrawn one.
+};
+
+// Returns true if a move may have withdrawn `request`, which then starts again at the destination.
+// That requires a rename barrier, or an evicted node that was not dead when the request began. A
+// request with an interim answer must keep its position instead.
+inline bool MayBeWithdrawn(const UnansweredRequest& request,
+                           std::span<const DaemonHistory* const> nodes) {
+  const auto was_unfenced = [&](const DaemonHistory* node) {
+    return node->eviction_time < node->death_time &&
+           (!node->death_generation || node->death_generation > request.start_generation);
+  };
+  return !request.has_interim_answer &&
+         (request.awaits_barrier || std::ranges::any_of(nodes, was_unfenced));
+}
+
+}  // namespace godwit::simulation

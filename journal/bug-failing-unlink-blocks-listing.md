@@ -1,10 +1,15 @@
-# A rename whose unlink keeps failing blocks its directory's listing (open)
+# A rename whose unlink kept failing blocked its directory's listing
 
-**Found by** an independent tester (a model) of the fixes of names, with an injected `EBUSY`.
+**Found by** an independent tester (a model) of the fixes of names, with an injected `EBUSY`. Both names and the listing gave an I/O error.
 
-**Cause.** A rename by link and unlink is undone only after a denial, because others may have seen its new name. Otherwise its intent blocks
-both names.
+**Cause.** A rename by link and unlink was undone only after a denial, because others may have seen its new name. Otherwise its intent blocked
+both names until the unlink succeeded.
 
-**Fix.** None was tried. The tester suggests undoing it after every definite error, now that opens wait for its name lock.
+**Fix.** After 12 failures, in about a second, the recovery removes the new name instead, if the storage confirms the old one and a second link. A failing change of case is abandoned in the
+same way. An open that has waited for the new name starts again: it would otherwise follow the file to its old name, and could truncate it.
 
-**Test.** `test_unlink_that_keeps_failing_leaves_the_directory_listable`, an expected failure.
+**Rejected.** Undoing in the request after a definite error covers neither `EIO` nor a crash between the calls.
+
+**Cost.** A stat can have seen the new name of a rename that is undone. If neither name can be removed, both still give an error.
+
+**Tests.** `test_unlink_that_keeps_failing_leaves_the_directory_listable` and `SaveUnderTheNewNameOfAnUndoneRenameKeepsTheSource`.

@@ -35,7 +35,8 @@ godwit_add_library(files
     handle_transfer.cc
     hidden_link_sweeper.cc
     hidden_links.cc
-    intents.cc
+    intent_reader.cc
+  intents.cc
     io.cc
     link_locator.cc
     link_names.cc

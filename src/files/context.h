@@ -14,6 +14,7 @@
 #include "files/file_service.h"
 #include "files/handle_table.h"
 #include "files/hidden_link_sweeper.h"
+#include "files/intent_reader.h"
 #include "files/link_locator.h"
 #include "files/member_poll.h"
 #include "files/modification_claims.h"
@@ -98,6 +99,7 @@ struct Context {
   DirectorySyncer directory_syncer{environment, storage};
   RenameBarriers barriers{environment, poll, roots, handles};
   HiddenLinkSweeper sweeper{*this};
+  IntentReader intent_reader{*this};
   NameRecovery name_recovery{*this};
   TaskScope orphan_removals;
 };

@@ -333,10 +333,7 @@ Task<Status> RestoreDeletion(Context& context, const proto::Intent& intent) {
   Status status = Status::kSuccess;
   {
     const records::ScopedLock lock = co_await LockIntents(context, key);
-    const auto stored =
-        co_await context.storage.Run(MakeClusterDirectoryJobKey(), [&](FileSystem& file_system) {
-          return ReadIntent(file_system, context.options.cluster_directory, intent);
-        });
+    const auto stored = co_await context.intent_reader.ReadIntent(intent);
     status = ToStatus(stored);
     if (stored && *stored) {
       context.environment.counters.Increment("files.restored_deletions");

@@ -216,6 +216,7 @@ class FileOpener {
 
   Task<Status> PrepareFile(Handle& handle) {
     if (IsNameTentative(handle)) {
+      source_path_ = context_.locks.FindLinkState(*handle.claim)->names.front().path;
       if (const Status status = co_await WaitForTentativeName(handle); status != Status::kSuccess)
         co_return status;
     }
@@ -350,8 +351,9 @@ class FileOpener {
     if (link == nullptr || link->names.empty()) co_return false;
     location_.CloseDescriptors();  // The permit covers one location.
     auto location = co_await context_.locator.FindLink(handle, mode);
-    if (location) location_.descriptor = std::move(location->descriptor);
-    co_return location.has_value();
+    if (!location || location->path == source_path_) co_return false;
+    location_.descriptor = std::move(location->descriptor);
+    co_return true;
   }
 
   static Status GetStatus(const Result<void>& result) {
@@ -365,6 +367,7 @@ class FileOpener {
   const OpenOptions requested_options_;
   const AccessMask access_limit_;
   const bool has_abandoned_handle_;  // The file had one before this attempt's record operation.
+  std::string source_path_;  // If IsNameTentative. The file has it if that rename is undone.
   std::vector<std::string> stream_names_;  // Of the streams that an overwrite removes.
 };
 

@@ -68,6 +68,8 @@ void FileService::HandleMessage(NodeId sender, const proto::FilesMessage& messag
   } else if (message.has_recover_names()) {
     context_->name_recovery.StartPass(*this);
     context_->poll.SendResponse(sender, message.request_id(), {});
+  } else if (message.has_read_intents()) {
+    context_->intent_reader.HandleRequest(sender, message);
   } else if (message.has_notification()) {
     context_->notifier.HandleMessage(sender, message.notification());
   } else if (message.has_write_loss()) {

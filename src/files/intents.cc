@@ -14,6 +14,9 @@ namespace {
 using std::errc;
 
 constexpr char kDirectoryName[] = "intents";
+constexpr char kReserveDirectoryName[] = "intent-reserve";
+constexpr int kReserveFileCount = 8;
+constexpr std::size_t kReserveFileSize = 4096;
 constexpr std::size_t kMaxIntentSize = 8 * (kMaxPathSize + 1);
 
 SystemResult<ScopedDescriptor> OpenDirectory(FileSystem& file_system, const std::string& path) {
@@ -26,15 +29,24 @@ SystemResult<ScopedDescriptor> OpenIntentDirectory(FileSystem& file_system,
   return OpenDirectory(file_system, JoinPath(cluster_directory, kDirectoryName));
 }
 
-SystemResult<> CreateIntentDirectory(FileSystem& file_system,
-                                     const std::string& cluster_directory) {
+SystemResult<ScopedDescriptor> OpenOrCreateDirectory(FileSystem& file_system,
+                                                     const std::string& cluster_directory,
+                                                     const std::string& name) {
+  const std::string path = JoinPath(cluster_directory, name);
+  if (auto opened = OpenDirectory(file_system, path); opened || !IsRemovalError(opened.error()))
+    return opened;
   return OpenDirectory(file_system, cluster_directory)
       .and_then([&](const ScopedDescriptor& parent) {
-        const auto created = file_system.CreateDirectory(*parent, kDirectoryName, 0700);
+        const auto created = file_system.CreateDirectory(*parent, name, 0700);
         // The call can fail although it took effect; see entry_jobs.h.
-        const bool exists = created || file_system.GetMetadataAt(*parent, kDirectoryName);
+        const bool exists = created || file_system.GetMetadataAt(*parent, name);
         return exists ? file_system.SyncFile(*parent) : created;
-      });
+      })
+      .and_then([&] { return OpenDirectory(file_system, path); });
+}
+
+std::string GetReserveFileName(NodeId node, int index) {
+  return fmt::format("{}.{}", ToInteger(node), index);
 }
 
 // Returns "" if the file is absent.
@@ -83,12 +95,7 @@ std::string GetIntentName(const proto::Intent& intent) {
 
 SystemResult<> WriteIntent(FileSystem& file_system, const std::string& cluster_directory,
                            const proto::Intent& intent) {
-  auto directory = OpenIntentDirectory(file_system, cluster_directory);
-  if (!directory && IsRemovalError(directory.error())) {
-    directory = CreateIntentDirectory(file_system, cluster_directory).and_then([&] {
-      return OpenIntentDirectory(file_system, cluster_directory);
-    });
-  }
+  const auto directory = OpenOrCreateDirectory(file_system, cluster_directory, kDirectoryName);
   if (!directory) return Fail(directory.error());
   const std::string name = GetIntentName(intent);
   const auto created = file_system.CreateFile(**directory, name, 0600);
@@ -116,11 +123,61 @@ SystemResult<> RemoveIntent(FileSystem& file_system, const std::string& cluster_
   return removed == Fail(errc::no_such_file_or_directory) ? SystemResult<>() : removed;
 }
 
-SystemResult<bool> HasIntent(FileSystem& file_system, const std::string& cluster_directory,
-                             const proto::Intent& intent) {
-  return ReadIntent(file_system, cluster_directory, intent).map([&](const auto& stored) {
-    return stored && EncodeIntent(*stored) == EncodeIntent(intent);
-  });
+SystemResult<> CreateIntentReserve(FileSystem& file_system, const std::string& cluster_directory,
+                                   NodeId node) {
+  const auto intents = OpenOrCreateDirectory(file_system, cluster_directory, kDirectoryName);
+  if (!intents) return Fail(intents.error());
+  const auto reserve = OpenOrCreateDirectory(file_system, cluster_directory, kReserveDirectoryName);
+  if (!reserve) return Fail(reserve.error());
+  const std::string content(kReserveFileSize, '\xff');  // Storage can keep zeros as a hole.
+  for (int index = 0; index < kReserveFileCount; ++index) {
+    const std::string name = GetReserveFileName(node, index);
+    const auto existing = file_system.GetMetadataAt(**reserve, name);
+    if (existing && existing->size > 0) continue;
+    // A rename uses no empty file, so this overwrites no intent.
+    const auto opened = existing ? file_system.OpenFile(**reserve, name, OpenMode::kWrite)
+                                 : file_system.CreateFile(**reserve, name, 0600);
+    if (!opened) return Fail(opened.error());
+    ScopedDescriptor file(file_system, *opened);
+    const auto written =
+        file_system.WriteFile(*file, 0, content).and_then([&] { return file.Close(); });
+    if (!written) return written;
+  }
+  return {};
+}
+
+SystemResult<> WriteIntentToReserve(FileSystem& file_system, const std::string& cluster_directory,
+                                    NodeId node, const proto::Intent& intent) {
+  // The failed write can have left its file.
+  if (const auto removed = RemoveIntent(file_system, cluster_directory, intent); !removed)
+    return removed;
+  const auto intents = OpenIntentDirectory(file_system, cluster_directory);
+  const auto reserve =
+      OpenDirectory(file_system, JoinPath(cluster_directory, kReserveDirectoryName));
+  const std::string content = EncodeIntent(intent);
+  for (int index = 0; intents && reserve && index < kReserveFileCount; ++index) {
+    const std::string name = GetReserveFileName(node, index);
+    const auto opened = file_system.OpenFile(**reserve, name, OpenMode::kWrite);
+    if (!opened) continue;
+    // The lock excludes this node's other renames until the link does.
+    const ScopedDescriptor file(file_system, *opened);
+    if (file_system.TryLockFile(*file) != true) continue;
+    const auto metadata = file_system.GetMetadata(*file);
+    if (!metadata || metadata->link_count != 1 || metadata->size == 0) continue;
+    return file_system.WriteFile(*file, 0, content)
+        .and_then([&] { return file_system.TruncateFile(*file, content.size()); })
+        .and_then([&] { return file_system.SyncFile(*file); })
+        .and_then(
+            [&] { return file_system.LinkFile(**reserve, name, **intents, GetIntentName(intent)); })
+        .and_then([&] { return file_system.SyncFile(**intents); });
+  }
+  return Fail(errc::no_space_on_device);
+}
+
+SystemResult<> CheckIntentDirectory(FileSystem& file_system, const std::string& cluster_directory) {
+  return OpenIntentDirectory(file_system, cluster_directory)
+      .and_then([&](const ScopedDescriptor& opened) { return file_system.GetMetadata(*opened); })
+      .map([](const FileMetadata&) {});
 }
 
 SystemResult<std::optional<proto::Intent>> ReadIntent(FileSystem& file_system,

@@ -26,9 +26,17 @@ SystemResult<> WriteIntent(FileSystem& file_system, const std::string& cluster_d
 SystemResult<> RemoveIntent(FileSystem& file_system, const std::string& cluster_directory,
                             const proto::Intent& intent);
 
-// Returns false if `intent` has been removed or replaced.
-SystemResult<bool> HasIntent(FileSystem& file_system, const std::string& cluster_directory,
-                             const proto::Intent& intent);
+// Each node has a *reserve* of preallocated files for the intents of its renames. Such an intent is
+// a second link of one, so its removal frees no space and makes that file available again.
+SystemResult<> CreateIntentReserve(FileSystem& file_system, const std::string& cluster_directory,
+                                   NodeId node);
+// Follows a WriteIntent that has found the volume full. Fails with no_space_on_device if every file
+// of the reserve is in use.
+SystemResult<> WriteIntentToReserve(FileSystem& file_system, const std::string& cluster_directory,
+                                    NodeId node, const proto::Intent& intent);
+
+// Fails unless the storage confirms that the directory of the intents exists.
+SystemResult<> CheckIntentDirectory(FileSystem& file_system, const std::string& cluster_directory);
 
 // Returns the stored intent that has the name of `intent`, unless its write has not completed.
 // Nothing has relied on that one.

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kMaxBlockingTime = 5s;
 // Most deletions turn out to be still pending within this time, and then their path is not read.
 constexpr Duration kPathReadDelay = 100ms;
+// A rename may be undone after this many failures to complete it, which take about a second.
+constexpr int kMaxCompletionFailureCount = 12;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 1s;
 
@@ -44,6 +46,15 @@ void NameRecovery::HandleView(FileService& service) {
   const auto is_live = [&poll](Member member) { return poll.IsLive(member); };
   if (live_members_.empty() || !std::ranges::all_of(live_members_, is_live)) StartPass(service);
   live_members_ = poll.GetLiveMembers();
+  if (std::exchange(needs_reserve_, false)) tasks_.Spawn(PrepareReserve());
+}
+
+// After a failure, the next view repeats it.
+Task<> NameRecovery::PrepareReserve() {
+  needs_reserve_ = !co_await context_.storage.Run([this](FileSystem& file_system) {
+    return CreateIntentReserve(file_system, context_.options.cluster_directory,
+                               context_.environment.self.id);
+  });
 }
 
 Task<> NameRecovery::RequestPass() {
@@ -65,9 +76,7 @@ Task<> NameRecovery::CompleteIntents(std::uint64_t pass_id) {
   std::set<std::string> started_names;
   for (const Backoff backoff(context_.environment.scheduler); pass_id == last_pass_id_;) {
     const Time start_time = context_.environment.scheduler.GetTime();
-    IntentList list = co_await context_.storage.Run([this](FileSystem& file_system) {
-      return ListIntents(file_system, context_.options.cluster_directory);
-    });
+    IntentList list = co_await context_.intent_reader.ListIntents();
     for (proto::Intent& intent : list.intents) {
       if (started_names.insert(GetIntentName(intent)).second)
         tasks_.Spawn(CompleteIntent(pass_id, std::move(intent)));
@@ -88,10 +97,7 @@ Task<> NameRecovery::CompleteIntents(std::uint64_t pass_id) {
 Task<> NameRecovery::NarrowBlock(proto::Intent intent, std::weak_ptr<Blocks> blocks) {
   co_await SleepFor(context_.environment.scheduler, kPathReadDelay);
   if (blocks.expired()) co_return;
-  const auto stored =
-      co_await context_.storage.Run(MakeClusterDirectoryJobKey(), [&](FileSystem& file_system) {
-        return ReadIntent(file_system, context_.options.cluster_directory, intent);
-      });
+  const auto stored = co_await context_.intent_reader.ReadIntent(intent);
   const std::shared_ptr<Blocks> held_blocks = blocks.lock();
   if (!stored || !held_blocks) co_return;
   held_blocks->locks.back() =
@@ -109,12 +115,15 @@ Task<> NameRecovery::CompleteIntent(std::uint64_t pass_id, proto::Intent intent)
     blocks->locks.push_back(context_.gate.BlockAncestors(blocks->step, ""));
     tasks_.Spawn(NarrowBlock(intent, blocks));
   }
+  int failure_count = 0;
   for (const Backoff backoff(context_.environment.scheduler); pass_id == last_pass_id_;) {
     const Time start_time = context_.environment.scheduler.GetTime();
-    const Status status = co_await (intent.has_rename() ? RecoverRename(context_, intent)
+    const bool can_undo = failure_count >= kMaxCompletionFailureCount;
+    const Status status = co_await (intent.has_rename() ? RecoverRename(context_, intent, can_undo)
                                                         : RestoreDeletion(context_, intent));
     if (status == Status::kSuccess) break;
     // kRetry is no failure: the step waits for another node, or for its fence.
+    if (status != Status::kRetry) ++failure_count;
     const bool should_refuse = status != Status::kRetry && !backoff.ShouldBlockRequests();
     if (!blocks->step.refusal_time && should_refuse) {
       context_.environment.logger.error("cannot complete intent={} yet: {}", GetIntentName(intent),

@@ -34,6 +34,7 @@ class NameRecovery {
     std::vector<records::ScopedLock> locks;
   };
 
+  Task<> PrepareReserve();
   Task<> NarrowBlock(proto::Intent intent, std::weak_ptr<Blocks> blocks);
   Task<> CompleteIntents(std::uint64_t pass_id);
   Task<> CompleteIntent(std::uint64_t pass_id, proto::Intent intent);
@@ -42,6 +43,7 @@ class NameRecovery {
   Context& context_;
   std::vector<Member> live_members_;
   std::uint64_t last_pass_id_ = 0;
+  bool needs_reserve_ = true;
   TaskScope tasks_;
 };
 

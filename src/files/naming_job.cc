@@ -124,9 +124,12 @@ SystemResult<> VerifyEntries(FileSystem& file_system, const NamingJob& job) {
 // Precedes the first of several calls, between which the node can fail.
 SystemResult<> StoreIntent(FileSystem& file_system, NamingJob& job) {
   job.has_intent = true;
-  return WriteIntent(file_system, job.cluster_directory, MakeRenameIntent(job))
-      .map_error(
-          [](errc error) { return ToStatus(error) == Status::kDiskFull ? error : errc::io_error; });
+  const proto::Intent intent = MakeRenameIntent(job);
+  SystemResult<> written = WriteIntent(file_system, job.cluster_directory, intent);
+  if (ToStatus(written) == Status::kDiskFull)
+    written = WriteIntentToReserve(file_system, job.cluster_directory, job.node, intent);
+  return written.map_error(
+      [](errc error) { return ToStatus(error) == Status::kDiskFull ? error : errc::io_error; });
 }
 
 SystemResult<> ChangeEntries(FileSystem& file_system, NamingJob& job) {

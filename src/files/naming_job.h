@@ -31,6 +31,7 @@ struct NamingJob {
 
   const Tree& tree;
   const std::string& cluster_directory;
+  NodeId node;  // The owner of the reserve for its intent.
   Location& source;
   Location& target;
   std::string new_name;  // Equivalent to the target's.

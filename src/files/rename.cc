@@ -375,6 +375,7 @@ class NamingAttempt {
   Task<Status> ChangeEntries() {
     NamingJob job{.tree = tree_,
                   .cluster_directory = context_.options.cluster_directory,
+                  .node = context_.environment.self.id,
                   .source = source_,
                   .target = target_,
                   .new_name = std::string(GetLastName(GetNewPath())),

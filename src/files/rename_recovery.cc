@@ -15,8 +15,9 @@ using std::errc;
 // The storage calls of RecoverRename. Each step acts only on the state between two calls.
 class RecoveryJob {
  public:
-  RecoveryJob(FileSystem& file_system, const proto::Intent& intent)
+  RecoveryJob(FileSystem& file_system, const proto::Intent& intent, bool can_undo)
       : file_system_(file_system),
+        can_undo_(can_undo),
         intent_(intent),
         rename_(intent.rename()),
         file_{intent.inode(), WallTime(Duration(intent.file().birth_time()))} {}
@@ -75,7 +76,20 @@ class RecoveryJob {
                entry->uid == file_system_.GetUserId()) {
       completed = RenameEntry(file_system_, source, target, file_, RenameMode::kReplace);
     }
+    if (!completed && can_undo_) completed = RemoveNewName(source, target, GetIdentity(*entry));
     return completed.and_then([&] { return file_system_.SyncFile(**directory); });
+  }
+
+  // Undoes the link or the placeholder, which is `linked_file`, if the file still has its old name.
+  SystemResult<> RemoveNewName(const EntryName& source, const EntryName& target,
+                               FileIdentity linked_file) {
+    const auto current = file_system_.GetMetadataAt(source.directory, source.name);
+    // The link count comes from the storage, even if this host has cached a removed name.
+    if (!current || GetIdentity(*current) != file_ ||
+        (linked_file == file_ && current->link_count < 2)) {
+      return Fail(errc::io_error);
+    }
+    return RemoveEntry(file_system_, target, linked_file, /*is_directory=*/false).map([](bool) {});
   }
 
   // Undoes the unlink of a target that no other file has replaced.
@@ -106,11 +120,15 @@ class RecoveryJob {
     auto has_old_case = RefersToFile(file_system_, target, file_);
     if (has_old_case == true) has_old_case = IsAbsent(target.directory, rename_.new_name());
     if (has_old_case != true) return has_old_case.map([](bool) {});
-    return RenameEntry(file_system_, target, {target.directory, rename_.new_name()}, file_,
-                       RenameMode::kNoReplace);
+    const auto renamed = RenameEntry(file_system_, target, {target.directory, rename_.new_name()},
+                                     file_, RenameMode::kNoReplace);
+    const bool keeps_case =
+        !renamed && can_undo_ && RefersToFile(file_system_, target, file_) == true;
+    return keeps_case ? SystemResult<>() : renamed;
   }
 
   FileSystem& file_system_;
+  const bool can_undo_;
   const proto::Intent& intent_;
   const proto::Intent::Rename& rename_;
   const FileIdentity file_;
@@ -139,7 +157,7 @@ proto::Intent MakeRenameIntent(const NamingJob& job) {
   return intent;
 }
 
-Task<Status> RecoverRename(Context& context, const proto::Intent& intent) {
+Task<Status> RecoverRename(Context& context, const proto::Intent& intent, bool can_undo) {
   const proto::Intent::Rename& rename = intent.rename();
   const std::string& source_path = intent.file().opened_path();
   const auto make_location = [&](const std::string& path, std::uint64_t parent_inode) {
@@ -153,10 +171,9 @@ Task<Status> RecoverRename(Context& context, const proto::Intent& intent) {
   for (const records::RecordKey key : std::set{source.GetNameKey(), target.GetNameKey()})
     name_locks.push_back(co_await context.locks.LockName(key));
   const std::string& cluster_directory = context.options.cluster_directory;
-  const SystemResult<bool> is_interrupted = co_await context.storage.Run(
-      MakeClusterDirectoryJobKey(),
-      [&](FileSystem& file_system) { return HasIntent(file_system, cluster_directory, intent); });
-  if (is_interrupted != true) co_return ToStatus(is_interrupted);
+  const auto stored = co_await context.intent_reader.ReadIntent(intent);
+  if (!stored || !*stored || (*stored)->SerializeAsString() != intent.SerializeAsString())
+    co_return ToStatus(stored);
 
   const auto tree = co_await ConnectRemovalTree(context, intent.file_system_id(), intent.file());
   if (!tree) co_return tree.error();
@@ -166,7 +183,7 @@ Task<Status> RecoverRename(Context& context, const proto::Intent& intent) {
       co_await context.claims.ClaimEntry(target.parent.GetKey(), rename.new_name())};
   const JobKey key = MakeFileJobKey(intent.file_system_id(), intent.inode());
   const SystemResult<> recovered = co_await context.storage.Run(key, [&](FileSystem& file_system) {
-    return RecoveryJob(file_system, intent).Run().and_then([&] {
+    return RecoveryJob(file_system, intent, can_undo).Run().and_then([&] {
       return RemoveIntent(file_system, cluster_directory, intent);
     });
   });

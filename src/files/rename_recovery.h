@@ -13,6 +13,7 @@ struct NamingJob;
 proto::Intent MakeRenameIntent(const NamingJob& job);
 
 // Completes or undoes a rename that has stopped between two storage calls, and removes its intent.
-Task<Status> RecoverRename(Context& context, const proto::Intent& intent);
+// With `can_undo`, the old name or letter case stays if the storage fails to change it.
+Task<Status> RecoverRename(Context& context, const proto::Intent& intent, bool can_undo);
 
 }  // namespace godwit::files

@@ -222,13 +222,34 @@ def test_file_that_is_replaced_through_two_shares_refuses_changes(fresh_cluster,
         assert get_status(handle.close) == "DELETE_PENDING"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a rename that cannot be completed keeps its names blocked")
-def test_unlink_that_keeps_failing_leaves_the_directory_listable(start_slow_cluster, connect):
-    cluster, storage = start_slow_cluster(1)
-    session = connect(cluster)
+@pytest.mark.parametrize("error", [errno.EBUSY, errno.EIO, errno.EDQUOT])
+def test_unlink_that_keeps_failing_leaves_the_directory_listable(start_slow_cluster, connect,
+                                                                 error):
+    cluster, storage = start_slow_cluster(2)
+    session, other = connect(cluster, 0), connect(cluster, 1)
     write_file(session, "draft", b"draft")
+    handle = other.open("data", "draft", "r", "rwd")
     storage.add_rule("rename", path="data/*", error=errno.EINVAL)
-    storage.add_rule("unlink", path="data/draft", error=errno.EBUSY)
-    get_status(session.rename, "data", "draft", "report")
-    assert get_status(session.listdir, "data") == "SUCCESS"
+    storage.add_rule("unlink", path="data/draft", error=error)
+    assert get_status(session.rename, "data", "draft", "report") == "UNEXPECTED_IO_ERROR"
+    assert session.listdir("data") == other.listdir("data") == ["draft"]
+    write_file(other, "report", b"report")
+    assert read_file(session, "draft") == b"draft"
+    wait_until(lambda: handle.stat().path == "draft")
+    assert not list_intents(cluster)
+
+
+def test_renames_with_intents_need_no_space_on_cluster_volume(site):
+    cluster, storage, session, interrupt_rename = site
+    reserve = cluster.directory / "storage/cluster/intent-reserve"
+    wait_until(lambda: sum(path.stat().st_size > 0 for path in reserve.glob("*")) == 3 * 8)
+    storage.add_rule("write", "create", path="cluster/intents/*", error=errno.ENOSPC)
+    write_file(session, "plan", b"old")
+    for name in ["PLAN", "Plan"] * 10:  # A replacement with a change of case has an intent.
+        write_file(session, "temporary", name.encode())
+        session.rename("data", "temporary", name, replace=True)
+        assert session.listdir("data") == [name]
+    storage.add_rule("rename", path="data/*", error=errno.EINVAL)
+    rule = storage.add_rule("link", path="data/final", block=True, after_effect=True)
+    interrupt_rename(rule, "Plan", "final")
+    assert session.listdir("data") == ["final"] and not list_intents(cluster)

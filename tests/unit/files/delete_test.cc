@@ -82,7 +82,9 @@ TEST_P(SemanticsTest, HardLinksShareLocksButNotDeletion) {
 TEST_F(FileClusterTest, OpenAwaitsTheOutcomeOfAnUnlink) {
   for (const Status expected : {kSuccess, kObjectNameNotFound}) {
     volume.SetFaultInjector([=](const FileCall& call) -> std::optional<simulation::FileFault> {
-      if (call.operation != FileOperation::kUnlink || expected != kSuccess) return std::nullopt;
+      if (call.operation != FileOperation::kUnlink || call.path != "/share/file" ||
+          expected != kSuccess)
+        return std::nullopt;
       return simulation::FileFault{};
     });
     const auto stall = StallCalls(0, FileOperation::kUnlink);

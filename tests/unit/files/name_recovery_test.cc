@@ -196,6 +196,87 @@ TEST(FailingRecoveryTest, NoSavePrecedesADeletionsRestoration) {
   }
 }
 
+TEST_P(NameRecoveryTest, NodeThatCannotReadTheIntentsServesRecoveredNames) {
+  InterruptAfterEachEvent([](int event_count) {
+    FileCluster cluster({}, /*seed=*/1, MountInfo{.type = "nfs4"});
+    cluster.volume.DisableNoReplaceRename();
+    cluster.volume.WriteFile("/share/deleted", "");
+    Client renamer = cluster.Connect(0);
+    OpenFile file = renamer.Open("deleted", "d");
+    EXPECT_EQ(cluster.simulation.RunTask(file.service.SetDeletePending(file.handle, true)),
+              kSuccess);
+    cluster.volume.SetFaultInjector([](const FileCall& call) {
+      const bool should_fail =
+          ToInteger(call.caller.id) == 1 && call.path.starts_with("/cluster/intents") &&
+          (call.operation == FileOperation::kList || call.operation == FileOperation::kRead);
+      return should_fail ? std::optional(simulation::FileFault{}) : std::nullopt;
+    });
+    const bool is_complete =
+        CrashDuringRequest(cluster, renamer.StartRename("file", "new"), event_count, GetParam());
+    Client reader = cluster.Connect(1);
+    EXPECT_EQ(reader.Create("directory/saved"), kSuccess);
+    EXPECT_NE(reader.TryOpen("deleted", MakeOptions("r")), kSuccess);
+    cluster.simulation.RunFor(2s);
+    EXPECT_THAT(reader.ListNames(""),
+                AnyOf(ElementsAre("directory", "file"), ElementsAre("directory", "new")));
+    EXPECT_EQ(reader.Create("deleted"), kSuccess);
+    cluster.volume.SetFaultInjector(nullptr);
+    cluster.simulation.RunFor(5s);
+    EXPECT_EQ(reader.Stat("deleted"), kSuccess);
+    ExpectNoLeftovers(cluster);
+    return is_complete;
+  });
+}
+
+TEST(SplitRenameTest, SaveUnderTheNewNameOfAnUndoneRenameKeepsTheSource) {
+  for (const bool does_renamer_crash : {false, true}) {
+    SCOPED_TRACE(does_renamer_crash);
+    FileCluster cluster;
+    cluster.volume.DisableNoReplaceRename();
+    Client renamer = cluster.Connect(0);
+    Client saver = cluster.Connect(1);
+    std::ignore = saver.Open("file", "r");  // The record then survives the renamer.
+    FailCalls(cluster.volume, FileOperation::kUnlink, "/share/file");
+    const auto stall = cluster.StallCalls(0, FileOperation::kUnlink);
+    const Future rename(renamer.StartRename("file", "report"));
+    cluster.RunUntilIdle();
+    Future open(saver.StartOpen("report", MakeOptions("w", "rwd", Disposition::kOverwriteIf)));
+    cluster.RunUntilIdle();
+    if (does_renamer_crash) {
+      cluster.CrashNode(0);
+      cluster.PublishView();
+    }
+    cluster.simulation.EndStall(stall);
+    cluster.simulation.RunFor(4s);
+    ASSERT_EQ(GetStatus(open.GetResult()), kSuccess);
+    EXPECT_EQ(cluster.volume.ReadFile("/share/report"), "");
+    EXPECT_EQ(cluster.volume.ReadFile("/share/file"), "old");
+  }
+}
+
+TEST_P(NameRecoveryTest, SaveOnNfsNeedsNoSpaceOnTheClusterVolume) {
+  InterruptAfterEachEvent([](int event_count) {
+    FileCluster cluster({}, /*seed=*/1, MountInfo{.type = "nfs4"});
+    cluster.volume.WriteFile("/share/temporary", "new");
+    Client saver = cluster.Connect(0);
+    cluster.RunUntilIdle();
+    cluster.volume.SetFaultInjector([](const FileCall& call) {
+      const bool should_fail =
+          call.operation == FileOperation::kWrite && call.path.starts_with("/cluster/intents/");
+      return should_fail ? std::optional(simulation::FileFault{std::errc::no_space_on_device})
+                         : std::nullopt;
+    });
+    const bool is_complete =
+        CrashDuringRequest(cluster, saver.StartRename("temporary", "FILE", /*can_replace=*/true),
+                           event_count, GetParam());
+    EXPECT_THAT(
+        cluster.Connect(1).ListNames(""),
+        AnyOf(ElementsAre("directory", "file", "temporary"), ElementsAre("directory", "FILE")));
+    ExpectNoLeftovers(cluster);
+    return is_complete;
+  });
+}
+
 // The test takes the NFS client's first step: it gives the target a temporary name.
 TEST(NfsTest, InterruptedSaveOverAFileInUseKeepsTheName) {
   FileCluster cluster({}, /*seed=*/1, MountInfo{.type = "nfs4"});

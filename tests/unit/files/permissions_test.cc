@@ -234,7 +234,7 @@ TEST_F(PermissionsTest, NewFileWhoseDescriptorIsNotStoredIsClosedBeforeItsRemova
             kSuccess);
   std::vector<int> open_counts;
   volume.SetFaultInjector([&](const FileCall& call) -> std::optional<simulation::FileFault> {
-    if (call.operation == FileOperation::kUnlink) {
+    if (call.operation == FileOperation::kUnlink && call.path.starts_with("/share")) {
       open_counts.push_back(volume.FindInode(call.path)->open_count);
     }
     if (call.operation != FileOperation::kSetAttributes) return std::nullopt;

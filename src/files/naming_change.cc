@@ -11,6 +11,10 @@ FileTime GetCreationTime(const Location& location) {
   return ToFileInfo(location.metadata.value(), location.attributes.value()).creation_time;
 }
 
+bool AreEqualInSmb(FileTime left, FileTime right) {
+  return ToWindowsTime(left) == ToWindowsTime(right);
+}
+
 bool IsRegularFile(const Location& location) {
   return location.metadata && location.metadata->type == FileType::kRegular;
 }
@@ -43,10 +47,14 @@ std::optional<FilePermissions> PlanTunnelledPermissions(TunnelCache& tunnels, co
   };
   const FileTime creation_time = GetCreationTime(job.source);
   const auto document_time = tunnels.FindCreationTime(job.target.parent, job.new_name);
+  if (!permissions || !document_time) return permissions;
+  // Files that were created within one tick of the storage's clock have equal times too.
+  const bool has_copied_time = AreEqualInSmb(creation_time, *document_time) &&
+                               !AreEqualInSmb(creation_time, job.source.metadata->birth_time);
   const bool is_new_version =
-      document_time && creation_time > *document_time &&
+      (creation_time > *document_time || has_copied_time) &&
       (is_recent(creation_time) || is_recent(job.source.metadata->modification_time));
-  if (!permissions || !is_new_version) return permissions;
+  if (!is_new_version) return permissions;
   return PlanReplacement(job.tree, job.source, *document, job.target.parent.permissions.value());
 }
 

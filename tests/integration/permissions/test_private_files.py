@@ -113,12 +113,21 @@ def test_save_that_deletes_the_document_first_keeps_it_private(site):
     assert site.list_readers("team/plan") == ["hanna"]
 
 
-def test_save_that_keeps_a_backup_leaves_a_colleague_its_access(root_site):
+@pytest.mark.parametrize("copies_creation_time", [False, True])
+def test_save_that_keeps_a_backup_leaves_a_colleague_its_access(root_site, exit_stack,
+                                                                copies_creation_time):
     site, erik = root_site, root_site.sessions["erik"]
     set_acl(site, "", "allow:Authenticated Users:modify")
     site.create_file("hanna", "plan")
     set_acl(site, "plan", "allow:hanna:full", "allow:erik:modify")
+    time.sleep(0.02)  # A tick of the kernel's clock for birth times.
     site.create_file("erik", "new")
+    if copies_creation_time:
+        client = connect_smb(site, exit_stack, "erik")
+        file_ids = [client.open_file("plan", "r"), client.open_file("new", "m")]
+        times = client.query_info(file_ids[0], BASIC_CLASS)[:8] + bytes(32)
+        assert client.set_info(file_ids[1], BASIC_CLASS, times) == Status.SUCCESS
+        assert [client.close_file(file_id) for file_id in file_ids] == [Status.SUCCESS] * 2
     erik.rename(site.share, "plan", "plan.bak")
     erik.rename(site.share, "new", "plan")
     assert site.list_readers("plan") == ["hanna", "erik"]

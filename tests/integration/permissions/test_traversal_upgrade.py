@@ -1,5 +1,6 @@
 """The upgrade step for `traverse` entries that release 0.2.0 passed on to files."""
 
+import errno
 import os
 import subprocess
 
@@ -63,3 +64,25 @@ def test_command_continues_after_a_read_only_snapshot(root_site, exit_stack):
     site.create_file("hanna", "new")
     entries = site.sessions["hanna"].get_acl(site.share, "new").entries
     assert [entry.principal for entry in entries] == ["hanna"]
+
+
+def test_command_takes_an_inherit_only_generic_right(root_site):
+    site = root_site
+    site.sessions["hanna"].mkdir(site.share, "team")
+    site.run_smbcacls("hanna", "team", "--set", "REVISION:1,ACL:S-1-1-0:0/0xb/0x20000000,"
+                      f"ACL:{get_sid('hanna')}:0/0x3/0x001f01ff")
+    site.cluster.run_cli("acl", "restrict-traversal", site.directory)
+    site.cluster.run_cli("share", "refresh", site.share)
+    site.create_file("hanna", "team/plan")
+    entries = site.sessions["hanna"].get_acl(site.share, "team/plan").entries
+    assert [entry.principal for entry in entries] == ["hanna"]
+
+
+def test_command_reports_a_failed_sync(start_slow_cluster, connect):
+    cluster, storage = start_slow_cluster(1)
+    flags = Inheritance.FILES | Inheritance.DIRECTORIES | Inheritance.INHERITED
+    connect(cluster).set_acl("data", "", [
+        AclEntry("admin", Rights.FULL), AclEntry("Everyone", Rights.EXECUTE, False, flags)])
+    with storage.add_rule("fsyncdir", path="data", error=errno.EIO):
+        result = cluster.run_cli("acl", "restrict-traversal", cluster.share_directory, check=False)
+    assert result.returncode == 1 and "failure_count=1," in result.stderr

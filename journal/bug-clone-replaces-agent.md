@@ -6,12 +6,13 @@ fencing model shows it, and so do real processes.
 
 **Cause.** To the peers, such a clone and a reboot look the same.
 
-**Fix.** Where an agent exists, a new boot is no proof on network storage. `process` fencing has no agent, and assumes one host.
+**Fix.** Where an agent exists, a new boot is no proof on network storage, unless both boots were on one physical machine: the same firmware
+UUID, and a processor that reports no hypervisor. `process` fencing has no agent, and assumes one host.
 
 **Failed attempts.** The first fix still trusted a new boot once all members had failed. The second let the rebooted hosts take turns with the agent,
-so the first powered off all others, and still could not start.
+so the first powered off all others, and still could not start. The third made them wait, so [no node returned](bug-no-start-after-power-loss.md).
 
-**Cost.** After a power loss of all hosts, the nodes wait for an administrator's `.dead` files. If the agent keeps failing, a reboot releases no lock; `confirm-dead` does.
+**Cost.** If the agent keeps failing, a virtual machine's reboot releases no lock; `confirm-dead` does.
 
 **Tests.** `test_clone_of_the_last_member_does_not_prove_its_death`, `ProofOfDeathTest.NewBootDoesNotReplaceTheAgentOfASurvivor`,
-`ProofOfDeathTest.NewBootsOfAllHostsWaitForAnAdministratorAndRunNoAgent`, which replaces a test of the opposite, and the mutation `REBOOT_REPLACES_AGENT`.
+`ProofOfDeathTest.CopyOfAPhysicalMachineIsNoReboot`, and the mutation `REBOOT_REPLACES_AGENT`.

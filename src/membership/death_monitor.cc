@@ -83,6 +83,7 @@ Task<> DeathMonitor::FindProofs(const Registration& registration) {
   for (const auto& [member, probe] : probes) {
     if (!observations_.contains(member)) continue;
     if (!probe.evidence) warning_.Log(context_, probe.evidence.error().message);
+    if (probe.evidence == DeathEvidence::kReboot) reboot_evidence_time_ = context_.GetTime();
     if (probe.evidence == DeathEvidence::kReboot || probe.has_client_lease)
       leases_.HandleFence(member);
     observations_.at(member).is_from_earlier_boot |= probe.evidence == DeathEvidence::kEarlierBoot;

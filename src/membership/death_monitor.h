@@ -30,6 +30,8 @@ class DeathMonitor {
   bool IsFromEarlierBoot(Member member) const {
     return observations_.at(member).is_from_earlier_boot;
   }
+  // Returns when a probe last found DeathEvidence::kReboot.
+  Time GetRebootEvidenceTime() const { return reboot_evidence_time_; }
 
  private:
   struct Observation {
@@ -50,6 +52,7 @@ class DeathMonitor {
   LeaseMonitor& leases_;
   Callback handle_death_;
   std::map<Member, Observation> observations_;
+  Time reboot_evidence_time_ = Time::min();
   PollTimer poll_timer_;
   ThrottledWarning warning_;
   TaskScope tasks_;

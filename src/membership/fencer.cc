@@ -21,6 +21,9 @@ constexpr Duration kNonMemberTurnInterval = 6s;
 // A non-member has no lease that would show its view to be current. After a pause, it would fence a
 // host whose next incarnation has joined meanwhile.
 constexpr Duration kMaxNonMemberViewAge = 2s;
+// After a power loss, the other hosts get this time to prove their own reboots.
+constexpr Duration kRebootGracePeriod = 5s;
+constexpr int kPowerOnAttemptCount = 3;
 constexpr Duration kWarningInterval = 10s;
 // A node that can still write renews its lease several times in this time.
 constexpr Duration kTestDuration = 1500ms;
@@ -38,7 +41,10 @@ void Fencer::HandleView() {
     if (target.eviction_time) continue;
     target.eviction_time = context_.GetTime();
     target.next_warning_time = context_.GetTime() + kWarningInterval;
+    target.should_power_on =
+        !was_member_ && context_.options.fencing_method == FencingMethod::kCommand;
   }
+  was_member_ = context_.IsMember();
 }
 
 void Fencer::HandleTick() {
@@ -54,6 +60,8 @@ void Fencer::HandleTick() {
           "`godwit node confirm-dead {0}` or create the file {1}",
           member.id, GetDeathFilePath(context_.options.cluster_directory, member));
     }
+    if (target.should_power_on && now < deaths_.GetRebootEvidenceTime() + kRebootGracePeriod)
+      continue;
     if (now >= *target.eviction_time + kAgentStartDelay || leases_.HasLeaseEnded(member)) {
       StartAgentIfDue(member, target);
     }
@@ -143,13 +151,7 @@ Task<Result<void, std::string>> Fencer::TestAgent(NodeId id) {
 
   context_.logger.warn("running the fence agent for node {}, as an administrator's test", id);
   const auto target = agent_target_ids_.insert(id);
-  Result<void, std::string> result;
-  WaitQueue completion(context_.scheduler);
-  context_.host.RunFenceAgent(member, view.GetMounts(member), [&](auto agent_result) {
-    result = std::move(agent_result);
-    completion.NotifyAll();
-  });
-  co_await completion.Wait();
+  const auto result = co_await RunAgentAction(AgentAction::kFence, member);
   agent_target_ids_.erase(target);
   if (!result) co_return Fail("the agent failed: " + result.error());
 
@@ -187,15 +189,16 @@ bool Fencer::IsResponsibleFor(Member member) const {
   }
   if (context_.options.fencing_method == FencingMethod::kCephFs)
     return member.id == context_.self.id;
-  if (log_follower_.GetStateTime() < context_.GetTime() - kMaxNonMemberViewAge) return false;
+  if (!IsViewRecent()) return false;
   const auto index =
       std::ranges::find(view.evicted, context_.self.id, &Member::id) - view.evicted.begin();
-  // After a power loss, the turns would only power off hosts that have just booted.
-  if (index < std::ssize(view.evicted) && deaths_.IsFromEarlierBoot(view.evicted[index]))
-    return false;
   return member.id != context_.self.id &&
          member == view.evicted[(index + 1) % view.evicted.size()] &&
          context_.GetTime() >= view_time_ + (index + 1) * kNonMemberTurnInterval;
+}
+
+bool Fencer::IsViewRecent() const {
+  return log_follower_.GetStateTime() >= context_.GetTime() - kMaxNonMemberViewAge;
 }
 
 // The backup is the working member with the lowest ID, apart from the master.
@@ -225,20 +228,71 @@ void Fencer::StartAgentIfDue(Member member, Target& target) {
 }
 
 Task<> Fencer::RunAgent(Member member) {
+  const bool should_power_on = targets_.at(member).should_power_on;
+  Result<void, std::string> result;
   if (!context_.IsMember() && context_.options.fencing_method == FencingMethod::kCommand) {
-    const auto is_needed = co_await context_.RunIncarnationJob(
-        [member](const Directory& directory) { return AnnounceAgent(directory, member); });
-    if (!is_needed) co_return HandleAgentResult(member, Fail(is_needed.error().message));
-    if (!*is_needed || !targets_.contains(member) || !IsResponsibleFor(member)) {
-      co_return HandleAgentResult(member, Fail("it was not started: the node's state has changed"));
+    result = co_await PrepareNonMemberAgent(member);
+  }
+  if (result) result = co_await RunAgentAction(AgentAction::kFence, member);
+  // A member's clients wait for the declaration of death. A non-member delays it, so that the next
+  // turn repeats both steps if this process ends before the host is on.
+  const bool is_member = context_.IsMember();
+  if (is_member) HandleAgentResult(member, result);
+  if (result && should_power_on) co_await PowerOnHost(member);
+  if (!is_member) HandleAgentResult(member, result);
+  agent_target_ids_.erase(agent_target_ids_.find(member.id));
+}
+
+Task<Result<void, std::string>> Fencer::PrepareNonMemberAgent(Member member) {
+  const std::vector<Member>& evicted = context_.GetView().evicted;
+  const auto predecessor = std::ranges::find(evicted, context_.self.id, &Member::id);
+  // After a power loss, the turns would otherwise only power off hosts that have just booted.
+  if (predecessor != evicted.end() && deaths_.IsFromEarlierBoot(*predecessor)) {
+    const auto checked = co_await RunAgentAction(AgentAction::kCheckPowerControl, member);
+    if (!checked) {
+      co_return Fail("it was not started, since it cannot power the host on: " + checked.error());
     }
   }
-  context_.host.RunFenceAgent(member, context_.GetView().GetMounts(member),
-                              std::bind_front(&Fencer::HandleAgentResult, this, member));
+  const auto is_needed = co_await context_.RunIncarnationJob(
+      [member](const Directory& directory) { return AnnounceAgent(directory, member); });
+  if (!is_needed) co_return Fail(is_needed.error().message);
+  if (!*is_needed || !targets_.contains(member) || !IsResponsibleFor(member)) {
+    co_return Fail("it was not started: the node's state has changed");
+  }
+  co_return {};
+}
+
+Task<> Fencer::PowerOnHost(Member member) {
+  auto result = co_await RunAgentAction(AgentAction::kCheckPowerControl, member);
+  for (int attempt_count = result ? kPowerOnAttemptCount : 0; attempt_count > 0; --attempt_count) {
+    // The reboot must not hit an admitted successor. Only a member's heartbeats delay its
+    // admission, so a non-member leaves this step to whoever has declared `member` dead.
+    while (!IsViewRecent()) co_await SleepFor(context_.scheduler, kTickInterval);
+    if (context_.is_stopped || context_.GetView().HasNode(member.id) ||
+        (!context_.IsMember() && !targets_.contains(member))) {
+      co_return;
+    }
+    result = co_await RunAgentAction(AgentAction::kReboot, member);
+    if (result) co_return context_.logger.info("powered on the host of node {}", member.id);
+    co_await SleepFor(context_.scheduler, kAgentRetryDelay);
+  }
+  context_.logger.warn("the fence agent cannot power on the host of node {}: {:?}", member.id,
+                       result.error());
+}
+
+Task<Result<void, std::string>> Fencer::RunAgentAction(AgentAction action, Member member) const {
+  Result<void, std::string> result;
+  WaitQueue completion(context_.scheduler);
+  context_.host.RunFenceAgent(action, member, context_.GetView().GetMounts(member),
+                              [&](auto agent_result) {
+                                result = std::move(agent_result);
+                                completion.NotifyAll();
+                              });
+  co_await completion.Wait();
+  co_return result;
 }
 
 void Fencer::HandleAgentResult(Member member, Result<void, std::string> result) {
-  agent_target_ids_.erase(agent_target_ids_.find(member.id));
   context_.counters.Increment(result ? "membership.fence_agent_success"
                                      : "membership.fence_agent_failure");
   const auto entry = targets_.find(member);

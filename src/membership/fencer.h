@@ -55,14 +55,21 @@ class Fencer {
     Time next_attempt_time = Time::min();  // Time::max() while an agent runs.
     Time next_warning_time;
     bool is_fenced = false;
+    // It was evicted before this node's admission, as after a power loss of all hosts. Its host may
+    // have booted since, and the cluster may have no other.
+    bool should_power_on = false;
     std::string error;
   };
 
   Task<cluster_log::LogResult<std::uint64_t>> ReadCounter(Member member) const;
   bool IsResponsibleFor(Member member) const;
+  bool IsViewRecent() const;
   bool IsBackupFor(Member member) const;
   void StartAgentIfDue(Member member, Target& target);
   Task<> RunAgent(Member member);
+  Task<Result<void, std::string>> PrepareNonMemberAgent(Member member);
+  Task<> PowerOnHost(Member member);
+  Task<Result<void, std::string>> RunAgentAction(AgentAction action, Member member) const;
   void HandleAgentResult(Member member, Result<void, std::string> result);
   void RecordFence(Member member);
 
@@ -74,6 +81,7 @@ class Fencer {
   Callback handle_fence_;
   std::map<Member, Target> targets_;  // The evicted nodes, and the members whose fencing has begun.
   Time view_time_;
+  bool was_member_ = false;  // In the previous view.
   std::multiset<NodeId> agent_target_ids_;
   TaskScope tasks_;
 };

@@ -18,6 +18,17 @@ struct ProcessIdentity {
   std::string boot_id;  // Unique to one boot of one kernel.
   std::uint32_t process_id = 0;
   std::string hardware_id;  // The firmware's UUID, which a copy of the disk lacks. Can be empty.
+  // `hardware_id` is that of a physical machine, which runs only one kernel at a time.
+  bool is_physical_machine = false;
+};
+
+enum class AgentAction : std::uint8_t {
+  kFence,
+  // Succeeds if the agent states that it can switch a host off and on. Affects no host.
+  kCheckPowerControl,
+  // Powers a fenced host on. The action "on" would be unsafe: an agent that only blocks a host's
+  // network unblocks it, and the old writes land.
+  kReboot,
 };
 
 struct ThreadActivity {
@@ -53,7 +64,7 @@ class Host {
   // Runs the fence agent against `target`, concurrently with any others. Calls `completion` once,
   // on the control loop, after the agent has exited or was killed at its configured timeout.
   // That timeout also applies while this process is stopped, and its exit kills the agent.
-  virtual void RunFenceAgent(Member target, const MountNames& mounts,
+  virtual void RunFenceAgent(AgentAction action, Member target, const MountNames& mounts,
                              FenceCompletion completion) = 0;
 
   virtual Duration GetFenceAgentTimeout() const = 0;

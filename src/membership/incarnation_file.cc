@@ -42,6 +42,7 @@ LogResult<> WriteHostFile(const Directory& directory, Member self,
   file.set_host_id(identity.host_id);
   file.set_boot_id(identity.boot_id);
   file.set_hardware_id(identity.hardware_id);
+  file.set_is_physical_machine(identity.is_physical_machine);
   const auto created = directory.CreateSyncedFile(GetHostFileName(self), file.SerializeAsString());
   if (!created) return Fail(created.error());
   return {};
@@ -59,6 +60,13 @@ LogResult<proto::HostFile> ReadHostFile(const Directory& directory, Member membe
 bool HasSameHost(const proto::HostFile& file, const ProcessIdentity& identity) {
   return file.host_id() == identity.host_id &&
          (file.hardware_id().empty() || file.hardware_id() == identity.hardware_id);
+}
+
+// A virtual machine's UUID proves nothing: a second hypervisor can start it while the first runs
+// it.
+bool HasSamePhysicalMachine(const proto::HostFile& file, const ProcessIdentity& identity) {
+  return file.is_physical_machine() && identity.is_physical_machine &&
+         file.hardware_id() == identity.hardware_id;
 }
 
 void AddEarlierBoot(const std::string& boot_id, Registration& registration) {
@@ -131,14 +139,17 @@ LogResult<DeathEvidence> InspectLock(const Directory& directory, Member target,
   const bool is_usable =
       is_same_kernel ? is_exit_proof || is_upgrade : IsFromEarlierBoot(*file, registration);
   if (!is_usable) return DeathEvidence::kNone;
-  // This host can be a clone whose original is cut off, with a write in its kernel.
-  if (!is_same_kernel && !is_upgrade && !registration.mount.is_local &&
-      registration.fencing_method != FencingMethod::kProcess) {
+  // Unless it is the same machine, this host can be a clone whose original is cut off, with a write
+  // in its kernel.
+  const bool may_be_clone = !is_same_kernel && !is_upgrade && !registration.mount.is_local &&
+                            registration.fencing_method != FencingMethod::kProcess;
+  if (may_be_clone && (registration.fencing_method == FencingMethod::kCephFs ||
+                       !HasSamePhysicalMachine(*file, registration.identity))) {
     return DeathEvidence::kEarlierBoot;
   }
   const auto is_free = IsLockFree(directory, target);
   if (!is_free) return Fail(is_free.error());
-  if (!*is_free) return DeathEvidence::kNone;
+  if (!*is_free) return may_be_clone ? DeathEvidence::kEarlierBoot : DeathEvidence::kNone;
   if (!is_same_kernel || !is_exit_proof) {
     // No second kernel has a local file system mounted.
     if (registration.mount.is_local) return DeathEvidence::kProof;

@@ -58,9 +58,9 @@ LogResult<bool> IsAgentAnnounced(const Directory& directory, Member target);
 
 enum class DeathEvidence : std::uint8_t {
   kNone,
-  kEarlierBoot,  // As kReboot, whatever its lock's state, where only a fence agent counts.
-  // Its lock is free, and its host seems to have rebooted. So does a clone of a host whose locks
-  // the storage has revoked. So this replaces neither the lease's end nor a fence agent.
+  kEarlierBoot,  // Of this host, or of its original if this is a clone. Only a fence agent counts.
+  // Its lock is free, and its host has rebooted: that is this physical machine, or the only host.
+  // This replaces the fence agent, but not the lease's end.
   kReboot,
   kProof,
 };

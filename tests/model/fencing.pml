@@ -129,7 +129,8 @@ end:
 
 /* A host with the node's identity and a new boot ID. After a real reboot no write is queued.
  * Assumed only under `process` fencing, which has one host and no agent: a node that has a clone,
- * and whose lock the storage has dropped, has no write in flight. */
+ * and whose lock the storage has dropped, has no write in flight. The same physical machine is the
+ * case of a real reboot without `has_agent`. */
 proctype StartSuccessor() {
   bool has_agent;
   if
@@ -174,6 +175,8 @@ end:
        last_renewal_time = read_time }
   /* The agent, before or after the eviction. The process goes on running. */
   :: d_step { !has_agent_succeeded -> is_fenced = true; has_agent_succeeded = true }
+  /* The agent's reboot ends the kernel before the host has access again. */
+  :: d_step { is_fenced -> is_running = false; write = NO_WRITE; is_fenced = false }
   /* The storage blocks the lease file, so the lease's end counts from the fence. */
   :: d_step { has_agent_succeeded && last_renewal_time == NEVER ->
        last_renewal_time = (MUTATION == FENCE_ENDS_LEASE_AT_ONCE -> 0 : time) }

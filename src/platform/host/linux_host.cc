@@ -28,6 +28,18 @@ std::string ReadSystemFile(const char* path) {
   return ReadFirstLine(file);
 }
 
+// Only x86 processors have these flags, so other machines count as virtual.
+bool IsPhysicalMachine(std::string_view hardware_id) {
+  // Many mainboards have this default.
+  constexpr std::string_view kPlaceholderId = "03000200-0400-0500-0006-000700080009";
+  if (hardware_id.empty() || hardware_id == kPlaceholderId) return false;
+  std::ifstream file("/proc/cpuinfo");
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with("flags")) return line.find(" hypervisor") == std::string::npos;
+  }
+  return false;
+}
+
 membership::ProcessIdentity ReadIdentity(const std::optional<std::string>& configured_host_id) {
   membership::ProcessIdentity identity{
       .host_id =
@@ -36,6 +48,7 @@ membership::ProcessIdentity ReadIdentity(const std::optional<std::string>& confi
       .process_id = static_cast<std::uint32_t>(getpid()),
       .hardware_id = ReadSystemFile("/sys/class/dmi/id/product_uuid")};
   GODWIT_CHECK(!identity.boot_id.empty(), "cannot read {}", kBootIdPath);
+  identity.is_physical_machine = IsPhysicalMachine(identity.hardware_id);
   if (configured_host_id) {
     identity.host_id = *configured_host_id;
     identity.boot_id += "/" + *configured_host_id;
@@ -94,10 +107,12 @@ void LinuxHost::IdentifyMounts(MountCompletion completion) {
   });
 }
 
-void LinuxHost::RunFenceAgent(Member target, const membership::MountNames& mounts,
-                              FenceCompletion completion) {
-  loop_.Post([this, target, mounts, completion = std::move(completion)]() mutable {
-    tasks_.Spawn(FenceNode(target.id, mounts, std::move(completion)));
+void LinuxHost::RunFenceAgent(membership::AgentAction action, Member target,
+                              const membership::MountNames& mounts, FenceCompletion completion) {
+  loop_.Post([this, action, target, mounts, completion = std::move(completion)]() mutable {
+    tasks_.Spawn(action == membership::AgentAction::kCheckPowerControl
+                     ? CheckPowerControl(std::move(completion))
+                     : RunAgentOnNode(action, target.id, mounts, std::move(completion)));
   });
 }
 
@@ -134,9 +149,27 @@ Task<> LinuxHost::WatchExit() {
   }
 }
 
-Task<> LinuxHost::FenceNode(NodeId target, membership::MountNames mounts,
-                            FenceCompletion completion) {
+// The input names no target, because a script may ignore the action. Of the standard agents, those
+// that act on the storage list "on" but not "reboot".
+Task<> LinuxHost::CheckPowerControl(FenceCompletion completion) {
+  ChildCommand command{.arguments = options_.fence_agent,
+                       .input = "action=metadata\n",
+                       .timeout = options_.fence_agent_timeout,
+                       .is_killed_at_exit = true};
+  const auto output = co_await launcher_.ReadCommandOutput(std::move(command));
+  if (!output) co_return completion(Fail(output.error()));
+  for (const std::string_view action : {"reboot", "on"}) {
+    const std::string element = fmt::format(R"(<action name="{}")", action);
+    if (output->find(element) != std::string::npos) continue;
+    co_return completion(Fail(fmt::format("its output for action=metadata lacks {}/>", element)));
+  }
+  completion({});
+}
+
+Task<> LinuxHost::RunAgentOnNode(membership::AgentAction action, NodeId target,
+                                 membership::MountNames mounts, FenceCompletion completion) {
   std::map<std::string, std::string> parameters = options_.fence_parameters[target];
+  if (action == membership::AgentAction::kReboot) parameters["action"] = "reboot";
   parameters.try_emplace("action", "off");
   parameters.try_emplace("nodename", fmt::format("{}", target));
   ChildCommand command{.arguments = options_.fence_agent,

@@ -64,8 +64,8 @@ class LinuxHost final : public membership::Host {
   Duration GetFenceAgentTimeout() const override { return options_.fence_agent_timeout; }
   // These two require that options.fence_agent is not empty.
   void IdentifyMounts(MountCompletion completion) override;
-  void RunFenceAgent(Member target, const membership::MountNames& mounts,
-                     FenceCompletion completion) override;
+  void RunFenceAgent(membership::AgentAction action, Member target,
+                     const membership::MountNames& mounts, FenceCompletion completion) override;
   void StopServing(Callback completion) override;
   [[noreturn]] void RestartProcess() override;
   [[noreturn]] void ExitProcess(const std::string& reason) override;
@@ -73,7 +73,9 @@ class LinuxHost final : public membership::Host {
  private:
   Task<> ReadMountNames(MountCompletion completion);
   Task<> WatchExit();
-  Task<> FenceNode(NodeId target, membership::MountNames mounts, FenceCompletion completion);
+  Task<> CheckPowerControl(FenceCompletion completion);
+  Task<> RunAgentOnNode(membership::AgentAction action, NodeId target,
+                        membership::MountNames mounts, FenceCompletion completion);
 
   HostOptions options_;
   EventLoop& loop_;

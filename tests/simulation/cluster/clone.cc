@@ -28,8 +28,8 @@ void Clone::IdentifyMounts(MountCompletion completion) {
   PostCallback(std::bind_front(std::move(completion), membership::MountNames{identity_.boot_id}));
 }
 
-void Clone::RunFenceAgent(Member /*target*/, const membership::MountNames& /*mounts*/,
-                          FenceCompletion completion) {
+void Clone::RunFenceAgent(membership::AgentAction /*action*/, Member /*target*/,
+                          const membership::MountNames& /*mounts*/, FenceCompletion completion) {
   PostCallback(
       std::bind_front(std::move(completion), Fail(std::string("the clone has no network"))));
 }

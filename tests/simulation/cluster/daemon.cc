@@ -107,22 +107,23 @@ void Daemon::IdentifyMounts(MountCompletion completion) {
       .Post(std::bind_front(std::move(completion), membership::MountNames{GetMountName()}));
 }
 
-void Daemon::RunFenceAgent(Member target, const membership::MountNames& mounts,
-                           FenceCompletion completion) {
+void Daemon::RunFenceAgent(membership::AgentAction action, Member target,
+                           const membership::MountNames& mounts, FenceCompletion completion) {
   Simulation& simulation = cluster_.GetSimulation();
   const Duration run_time = simulation.GetRandom().DrawDuration(10ms, 1500ms);
   const bool is_joiner = history_.admission_time == kNever;
-  simulation.Schedule(
-      run_time, [this, target, mounts, is_joiner, report = std::move(completion)]() mutable {
-        if (!process_.IsRunning()) return;
-        Result<void, std::string> result;
-        if (cluster_.IsFenceAgentFailing()) {
-          result = Fail(std::string("the power switch is unreachable"));
-        } else if (!cluster_.GetScenario().is_fence_agent_inert) {
-          mounts.empty() ? PowerOffTarget(target, is_joiner) : FenceMounts(mounts);
-        }
-        process_.GetEventLoop(Loop::kControl).Post(std::bind_front(std::move(report), result));
-      });
+  simulation.Schedule(run_time, [this, action, target, mounts, is_joiner,
+                                 report = std::move(completion)]() mutable {
+    if (!process_.IsRunning()) return;
+    Result<void, std::string> result;
+    if (cluster_.IsFenceAgentFailing()) {
+      result = Fail(std::string("the power switch is unreachable"));
+    } else if (action != membership::AgentAction::kCheckPowerControl &&
+               !cluster_.GetScenario().is_fence_agent_inert) {
+      mounts.empty() ? PowerOffTarget(target, is_joiner) : FenceMounts(mounts);
+    }
+    process_.GetEventLoop(Loop::kControl).Post(std::bind_front(std::move(report), result));
+  });
 }
 
 void Daemon::ExitProcess(const std::string& reason) {

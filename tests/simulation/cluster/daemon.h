@@ -54,8 +54,8 @@ class Daemon final : membership::Host {
   bool IsLinkUp() const override { return true; }
   void IdentifyMounts(MountCompletion completion) override;
   Duration GetFenceAgentTimeout() const override { return 2s; }
-  void RunFenceAgent(Member target, const membership::MountNames& mounts,
-                     FenceCompletion completion) override;
+  void RunFenceAgent(membership::AgentAction action, Member target,
+                     const membership::MountNames& mounts, FenceCompletion completion) override;
   // The process dies before its clean exit is complete.
   void StopServing(Callback /*completion*/) override { Kill(); }
   void RestartProcess() override { Kill(); }

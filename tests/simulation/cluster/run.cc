@@ -89,24 +89,14 @@ class Run {
   }
 
   // A crashed daemon on network storage must be fenced, and so must a clone that has taken over. No
-  // node can power off its own host, so a cluster of one node waits for an administrator. So does
-  // one whose unfenced nodes have all rebooted, or have been replaced by clones.
+  // node can power off its own host, so a cluster of one node waits for an administrator.
   bool NeedsAdministrator() {
     const auto has_recent_member = [this](Daemon& daemon) {
       const DaemonHistory& history = daemon.GetHistory();
       return history.admission_time != kNever &&
              history.stop_time > simulation_.GetTime() - kAdministratorDelay;
     };
-    const auto can_run_agent = [this](Daemon& daemon) {
-      const DaemonHistory& history = daemon.GetHistory();
-      return history.admission_time != kNever && !history.death_generation &&
-             std::ranges::any_of(cluster_.GetRunningDaemons(), [&](Daemon* successor) {
-               return successor->GetId() == daemon.GetId() &&
-                      successor->GetIdentity().boot_id == daemon.GetIdentity().boot_id;
-             });
-    };
-    return (cluster_.GetScenario().node_options.membership.node_ids.size() == 1 ||
-            std::ranges::none_of(cluster_.GetDaemons(), can_run_agent)) &&
+    return cluster_.GetScenario().node_options.membership.node_ids.size() == 1 &&
            (cluster_.GetScenario().has_network_storage || cluster_.HasAdmittedClone()) &&
            cluster_.GetFencingMethod() == membership::FencingMethod::kCommand &&
            simulation_.GetTime() > kAdministratorDelay &&

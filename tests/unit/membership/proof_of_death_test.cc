@@ -19,6 +19,27 @@ void StartWithFailingAgent(TestCluster& cluster, const MountInfo& mount) {
   cluster.StartAllNodes();
 }
 
+void UsePhysicalMachines(TestCluster& cluster) {
+  for (TestCluster::Node& node : cluster.nodes) {
+    node.identity.hardware_id = "UUID of " + node.identity.host_id;
+    node.identity.is_physical_machine = true;
+  }
+}
+
+// A host that the agent powers off stays off until the agent powers it on.
+void UsePowerSwitch(TestCluster& cluster, Duration boot_duration) {
+  cluster.fence_agent = [&cluster](Member target, Host::FenceCompletion completion) {
+    cluster.PowerOffNode(ToInteger(target.id));
+    completion({});
+  };
+  cluster.power_on_host = [&cluster, boot_duration](NodeId id) {
+    TestCluster::Node& node = cluster.nodes[ToInteger(id)];
+    cluster.Schedule(boot_duration, [&cluster, &node, id, boot_id = node.identity.boot_id] {
+      if (!node.is_supervised && node.identity.boot_id == boot_id) cluster.StartNode(ToInteger(id));
+    });
+  };
+}
+
 TEST(ProofOfDeathTest, FreeLockCountsOnlyWhereNoWriteOutlivesItsProcess) {
   struct TestCase {
     FencingMethod method;
@@ -105,6 +126,30 @@ TEST(ProofOfDeathTest, NewBootDoesNotReplaceTheAgentOfASurvivor) {
   EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 6s));
 }
 
+TEST(ProofOfDeathTest, RebootOfAPhysicalMachineReplacesTheAgentButNotTheLeaseEnd) {
+  TestCluster cluster(3, kCommand);
+  UsePhysicalMachines(cluster);
+  StartWithFailingAgent(cluster, kKernelMount);
+  cluster.PowerOffNode(2);
+  cluster.StartNode(2);
+  cluster.RunFor(kLeaseDuration);
+  EXPECT_EQ(cluster.GetCount("membership.proof_of_death"), 0);
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 6s));
+}
+
+TEST(ProofOfDeathTest, CopyOfAPhysicalMachineIsNoReboot) {
+  for (const bool is_physical_copy : {true, false}) {
+    TestCluster cluster(3, kCommand);
+    UsePhysicalMachines(cluster);
+    StartWithFailingAgent(cluster, kKernelMount);
+    cluster.PowerOffNode(2);
+    if (is_physical_copy) cluster.nodes[2].identity.hardware_id = "copy";
+    cluster.nodes[2].identity.is_physical_machine = is_physical_copy;
+    cluster.StartNode(2);
+    EXPECT_FALSE(cluster.WaitForMembers({0, 1, 2}, 30s));
+  }
+}
+
 TEST(ProofOfDeathTest, RebootOfTheOnlyHostDoesNotReplaceTheLeaseEnd) {
   TestCluster cluster(3, kProcess);
   StartWithFailingAgent(cluster, kFuseMount);
@@ -170,9 +215,56 @@ TEST(ProofOfDeathTest, ClusterThatTheFirstVersionStoppedStartsWithoutAnAgent) {
   }
 }
 
-TEST(ProofOfDeathTest, NewBootsOfAllHostsWaitForAnAdministratorAndRunNoAgent) {
+TEST(ProofOfDeathTest, PhysicalMachinesStartAfterAPowerLossWithoutAnAgent) {
+  for (const int node_count : {1, 3}) {
+    TestCluster cluster(node_count, kCommand);
+    UsePhysicalMachines(cluster);
+    StartWithFailingAgent(cluster, kKernelMount);
+    const NodeIndexes indexes = MakeRange(0, node_count);
+    for (const int index : indexes) cluster.PowerOffNode(index);
+    for (const int index : indexes) {
+      cluster.StartNode(index);
+      cluster.RunFor(2s);
+    }
+    EXPECT_TRUE(cluster.WaitForMembers(indexes, 7s));
+    EXPECT_EQ(cluster.GetCount("membership.fence_agent_failure"), 0);
+  }
+}
+
+TEST(ProofOfDeathTest, AllHostsServeAfterAPowerLossIfTheAgentControlsPower) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    const int node_count = 2 + static_cast<int>(seed % 4);
+    TestCluster cluster(node_count, kCommand, seed);
+    if (cluster.GetRandom().DrawBool(0.3)) UsePhysicalMachines(cluster);
+    UsePowerSwitch(cluster, cluster.GetRandom().DrawDuration(0s, 30s));
+    cluster.StartAllNodes();
+    const NodeIndexes indexes = MakeRange(0, node_count);
+    for (const int index : indexes) cluster.PowerOffNode(index);
+    for (const int index : indexes) {
+      cluster.Schedule(cluster.GetRandom().DrawDuration(0s, 20s),
+                       [&cluster, index] { cluster.power_on_host(static_cast<NodeId>(index)); });
+    }
+    EXPECT_TRUE(cluster.WaitForMembers(indexes, 180s));
+  }
+}
+
+TEST(ProofOfDeathTest, HostThatFailsBesideMembersIsNotPoweredOn) {
+  TestCluster cluster(3, kCommand);
+  UsePowerSwitch(cluster, 1s);
+  cluster.StartAllNodes();
+  cluster.PowerOffNode(2);
+  cluster.RunFor(30s);
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1}, 1s));
+}
+
+// Each may be a clone, and a host that the agent powered off would stay off.
+TEST(ProofOfDeathTest, VirtualMachinesWithoutPowerControlWaitForAnAdministrator) {
   TestCluster cluster(3, kCommand);
   StartWithFailingAgent(cluster, kKernelMount);
+  cluster.fence_agent = [](Member target, Host::FenceCompletion) {
+    ADD_FAILURE() << "the agent powered off node " << ToInteger(target.id);
+  };
   const std::vector<Member> members = cluster.latest_view.members;
   for (const int index : {0, 1, 2}) cluster.PowerOffNode(index);
   for (const int index : {0, 1, 2}) cluster.StartNode(index);
@@ -182,7 +274,6 @@ TEST(ProofOfDeathTest, NewBootsOfAllHostsWaitForAnAdministratorAndRunNoAgent) {
     cluster.GetVolume().WriteFile(GetDeathFilePath(kClusterDirectory, member), "");
   }
   EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 7s));
-  EXPECT_EQ(cluster.GetCount("membership.fence_agent_failure"), 0);
 }
 
 TEST(ProofOfDeathTest, MembersBootIsRecognizedAfterManyBootsWithoutAnAdmission) {

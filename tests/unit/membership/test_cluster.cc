@@ -54,15 +54,22 @@ void TestDaemon::IdentifyMounts(MountCompletion completion) {
                                                        GetDefaultMounts(process.GetMember()))));
 }
 
-void TestDaemon::RunFenceAgent(Member target, const MountNames& mounts,
+void TestDaemon::RunFenceAgent(AgentAction action, Member target, const MountNames& mounts,
                                FenceCompletion completion) {
   if (cluster_.nodes[index_].options.fencing_method == FencingMethod::kCephFs) {
     EXPECT_EQ(mounts, GetDefaultMounts(target));
   }
-  cluster_.fence_agent(
-      target, [this, completion = std::move(completion)](const auto& result) mutable {
+  auto post_result =
+      [this, completion = std::move(completion)](const Result<void, std::string>& result) mutable {
         process.GetEventLoop(Loop::kControl).Post(std::bind_front(std::move(completion), result));
-      });
+      };
+  if (action == AgentAction::kFence) return cluster_.fence_agent(target, std::move(post_result));
+  if (!cluster_.power_on_host) return post_result(Fail("unknown action"));
+  if (action == AgentAction::kReboot) {
+    cluster_.PowerOffNode(ToInteger(target.id));
+    cluster_.power_on_host(target.id);
+  }
+  post_result({});
 }
 
 void TestDaemon::StopServing(Callback completion) {

@@ -30,7 +30,8 @@ class TestDaemon final : public Host {
   bool IsLinkUp() const override { return is_link_up; }
   void IdentifyMounts(MountCompletion completion) override;
   Duration GetFenceAgentTimeout() const override { return 10s; }
-  void RunFenceAgent(Member target, const MountNames& mounts, FenceCompletion completion) override;
+  void RunFenceAgent(AgentAction action, Member target, const MountNames& mounts,
+                     FenceCompletion completion) override;
   void StopServing(Callback completion) override;
   void RestartProcess() override { process.Kill(); }
   void ExitProcess(const std::string& reason) override;
@@ -99,6 +100,7 @@ class TestCluster : public simulation::Simulation {
   bool has_kill_timer = true;
   bool completes_recoveries = true;
   Function<void(Member target, Host::FenceCompletion)> fence_agent;
+  Function<void(NodeId)> power_on_host;  // If it is empty, the agent has no power control.
 
  private:
   friend class TestDaemon;

@@ -27,13 +27,14 @@ struct TestHost {
 };
 
 // Returns the error of fencing node 3, or "success".
-std::string RunAgent(std::vector<std::string> agent, Duration timeout = 60s) {
+std::string RunAgent(std::vector<std::string> agent, Duration timeout = 60s,
+                     membership::AgentAction action = membership::AgentAction::kFence) {
   TestHost test({.fence_agent = std::move(agent),
                  .fence_agent_timeout = timeout,
                  .fence_parameters = {{NodeId{3}, {{"plug", "a b; $c"}}}}});
   std::string outcome;
   test.host.RunFenceAgent(
-      {NodeId{3}, Incarnation{1}}, {"first"},
+      action, {NodeId{3}, Incarnation{1}}, {"first"},
       [&](Result<void, std::string> result) { outcome = result ? "success" : result.error(); });
   EXPECT_EQ(outcome, "");
   EXPECT_TRUE(RunUntil(test.loop, [&] { return !outcome.empty(); }));
@@ -46,6 +47,17 @@ TEST(FenceAgentTest, ReceivesItsParametersOnStandardInput) {
   EXPECT_EQ(
       RunAgent({"/bin/sh", "-c", "cat; exit 7"}),
       R"("/bin/sh" exited with status=7; output="action=off\nnodename=3\nplug=a b; $c\nmount=first\n")");
+}
+
+TEST(FenceAgentTest, ControlsPowerOnlyIfItsMetadataListsRebootAndOn) {
+  const auto check_agent = [](const std::string& script) {
+    return RunAgent({"/bin/sh", "-c", script}, 60s, membership::AgentAction::kCheckPowerControl);
+  };
+  EXPECT_EQ(check_agent(R"(echo '<action name="on" automatic="0"/><action name="reboot" />')"),
+            "success");
+  EXPECT_THAT(check_agent(R"(echo '<action name="on" automatic="1"/><action name="off" />')"),
+              HasSubstr("reboot"));
+  EXPECT_THAT(check_agent("cat; exit 1"), HasSubstr(R"(output="action=metadata\n")"));
 }
 
 TEST(FenceAgentTest, DoesNotInheritTheUmask) {

@@ -1,0 +1,99 @@
+"""All hosts lose power and boot again, under `command` fencing on network storage."""
+
+import json
+import subprocess
+import uuid
+
+import pytest
+
+from local_cluster import get_program_path, wait_until
+
+NODE_IDS = (0, 1, 2)
+
+# The agent only stores each request, and succeeds when the test has carried it out.
+AGENT_SCRIPT = """
+eval "$(cat)"
+if [ "$action" = metadata ]; then exec echo '<action name="on"/> <action name="reboot"/>'; fi
+request="$1/$action.$nodename.$$"
+touch "$request"
+while [ -e "$request" ]; do sleep 0.05; done
+"""
+
+BOOT_SCRIPT = """
+mount --bind boot_id /proc/sys/kernel/random/boot_id && mount --bind cpuinfo /proc/cpuinfo &&
+mount -t tmpfs tmpfs /sys/class && mkdir -p /sys/class/dmi/id &&
+cp product_uuid /sys/class/dmi/id && exec "$0" --config godwitd.toml 2>> godwitd.log
+"""
+
+
+class Hosts:
+    """Runs each node with a firmware UUID and processor flags, and a new boot ID at each start."""
+
+    def __init__(self, cluster, request_directory, processor_flags):
+        self.fenced_ids = set()
+        self._cluster = cluster
+        self._request_directory = request_directory
+        self._processes = {}
+        for node_id in NODE_IDS:
+            (self._get_directory(node_id) / "product_uuid").write_text(f"{uuid.uuid4()}\n")
+            (self._get_directory(node_id) / "cpuinfo").write_text(f"flags\t: {processor_flags}\n")
+
+    def power_on(self, *node_ids):
+        for node_id in node_ids:
+            (self._get_directory(node_id) / "boot_id").write_text(f"{uuid.uuid4()}\n")
+            self._processes[node_id] = subprocess.Popen(
+                ["unshare", "--mount", "sh", "-c", BOOT_SCRIPT, get_program_path("godwitd")],
+                cwd=self._get_directory(node_id))
+
+    def power_off(self, *node_ids):
+        processes = [self._processes.pop(key) for key in node_ids if key in self._processes]
+        for process in processes:
+            process.kill()
+        for process in processes:
+            process.wait()
+
+    def wait_until_active(self):
+        def are_all_nodes_active():
+            self._execute_requests()
+            result = self._cluster.run_cli("--timeout", 1, "status", "--json", check=False)
+            nodes = json.loads(result.stdout)["nodes"] if result.stdout else []
+            return [node["state"] for node in nodes] == ["active"] * len(NODE_IDS)
+
+        wait_until(are_all_nodes_active, 90)
+
+    def _execute_requests(self):
+        for path in self._request_directory.iterdir():
+            action, node_id, _ = path.name.split(".")
+            self.fenced_ids.add(int(node_id))
+            self.power_off(int(node_id))
+            if action == "reboot":
+                self.power_on(int(node_id))
+            path.unlink()
+
+    def _get_directory(self, node_id):
+        return self._cluster.directory / "nodes" / str(node_id)
+
+
+@pytest.mark.parametrize("is_virtual", [False, True])
+def test_all_nodes_return_after_a_power_loss(start_slow_cluster, tmp_path, exit_stack, is_virtual):
+    """Only a power cycle excludes that a virtual machine is a clone whose original still runs."""
+    agent_path, request_directory = tmp_path / "agent", tmp_path / "requests"
+    agent_path.write_text(AGENT_SCRIPT if is_virtual else "exit 1")
+    request_directory.mkdir()
+    agent = ["/bin/sh", str(agent_path), str(request_directory)]
+    cluster, _ = start_slow_cluster(len(NODE_IDS), arguments=[
+        "--set", "cluster.fencing=command", "--set", f"cluster.fence_agent={json.dumps(agent)}"])
+    cluster.stop()
+    hosts = Hosts(cluster, request_directory, "fpu hypervisor" if is_virtual else "fpu")
+    exit_stack.callback(hosts.power_off, *NODE_IDS)
+    hosts.power_on(*NODE_IDS)
+    hosts.wait_until_active()
+    with cluster.connect() as session, session.open("data", "file", "w", "", "create") as handle:
+        handle.write(0, b"saved")
+
+    hosts.power_off(*NODE_IDS)
+    hosts.power_on(*NODE_IDS)
+    hosts.wait_until_active()
+    assert hosts.fenced_ids == (set(NODE_IDS) if is_virtual else set())
+    with cluster.connect() as session, session.open("data", "file", "r", "") as handle:
+        assert handle.read(0, 10) == b"saved"

@@ -442,7 +442,7 @@ void SessionManager::SendLeaseBreak(std::span<const records::LeaseHandle> handle
 
 // Counting intervals, instead of reading the clock, also excludes a pause of the process.
 void SessionManager::AdvanceServingClock() {
-  if (IsServing() && !dependencies_.is_frozen())
+  if (IsMember() && context_.lease.IsValid() && !dependencies_.is_frozen())
     serving_time_ += kServingClockInterval / (is_lagging_ && is_lagging_() ? kLagTimeoutFactor : 1);
   while (!expiry_queue_.empty() && expiry_queue_.begin()->first <= serving_time_) {
     const auto entry = sessions_.find(expiry_queue_.begin()->second);

@@ -92,6 +92,14 @@ TEST_F(SessionManagerTest, StopsTimeoutAndRefusesLogonWhileSuspended) {
   ExpectReleaseAfter(10s);
 }
 
+TEST_F(SessionManagerTest, StopsTimeoutWhileAClockStepDelaysTheResume) {
+  manager.DetachSession(*session);
+  simulation.GetHostClock(environment.self.id).wall_offset += 1s;
+  simulation.RunFor(30s);
+  RenewLease();
+  ExpectReleaseAfter(10s);
+}
+
 TEST_F(SessionManagerTest, ResumeClosesPreviousConnection) {
   FakeLink new_link;
   manager.AttachSession(*session, {.link = &new_link});

@@ -9,7 +9,8 @@ node's client held, until it reached a peer or the storage.
 
 **Fix.** Each check of the lease also compares the wall clock's offset from the boot clock with that of the last renewal. If it has grown
 by over 100 ms, answers wait for a renewal that began later. That renewal finds the revocation or the fence. Logons, health checks and
-the control loop ignore the step, so it refuses no request and evicts nobody.
+the control loop ignore the step, so it refuses no request and evicts nobody. The resume timeout stops meanwhile; the simulator
+showed that repeated steps otherwise ended a detached session.
 
 **Cost.** A second clock read per check. A forward step delays answers by up to two renewals, 0.5 s.
 

@@ -11,7 +11,10 @@ namespace {
 
 // Never returns zero.
 std::uint64_t HashOnVolume(std::uint32_t file_system_id, const auto& value) {
-  std::size_t hash = file_system_id;
+  // A seed is only added to the value, so as one, `file_system_id` would make nearby inodes
+  // collide.
+  std::size_t hash = 0;
+  boost::hash_combine(hash, file_system_id);
   boost::hash_combine(hash, value);
   return hash | 1;
 }

@@ -49,6 +49,23 @@ TEST_F(ThreadPoolStorageTest, BlockedJobsDelayNoOther) {
   EXPECT_TRUE(WaitForCompletions(kBlockedJobCount + 1));
 }
 
+TEST_F(ThreadPoolStorageTest, BlockedFileDelaysNoNeighboringInodeOfAnotherVolume) {
+  std::promise<void> release;
+  const std::shared_future<void> released = release.get_future();
+  const auto run_job = [this](JobKey key, Storage::Job job) -> Task<> {
+    co_await storage.Run(key, std::move(job));
+    ++completion_count;
+  };
+  TaskScope tasks;
+  constexpr int kBlockedJobCount = Storage::kMaxJobsPerFile;
+  for (int index = 0; index < kBlockedJobCount; ++index)
+    tasks.Spawn(run_job(MakeFileJobKey(2, 100), [released](FileSystem&) { released.wait(); }));
+  tasks.Spawn(run_job(MakeFileJobKey(1, 101), [](FileSystem&) {}));
+  EXPECT_TRUE(WaitForCompletions(1));
+  release.set_value();
+  EXPECT_TRUE(WaitForCompletions(kBlockedJobCount + 1));
+}
+
 TEST_F(ThreadPoolStorageTest, ShortJobsPrecedeQueuedLongOnes) {
   ThreadPoolStorage one_thread(loop, nullptr, /*max_thread_count=*/1);
   std::string order;

@@ -16,6 +16,10 @@ caching, which makes the client send its locks and read from the server. Mounts 
 **Rejected.** A break on the new connection cannot help: the client sends its cached locks with the old file ID, and ignores the error.
 Withholding write caching would turn 8 requests for 2,000 small writes into 2,000, and leave the stale reads.
 
+**Gap.** Another tester (a model) let a share mode refuse the open that follows the failed reconnection. Linux then kept its lease, read stale pages, and
+wrote one back through a later open. Now the connection remembers the key until an open succeeds, and each failure sends a break, which
+costs no lock that the client still has. Test: `test_cache_is_discarded_if_a_share_mode_refuses_the_reopen`.
+
 **Cost.** One round trip to all nodes for each of Linux's tree connects. No caching with SMB 2 or `nopersistenthandles`.
 
 **Limit.** While it has no connection, and until its reopen, the client still uses the lease. No message can reach it then.

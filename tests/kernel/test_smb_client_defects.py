@@ -79,6 +79,23 @@ def test_cache_of_a_lost_lease_is_discarded(start_guests, start_cluster, connect
     assert (reader.wait(), reader.get_output().split()) == (0, ["old", "new"])
 
 
+def test_cache_is_discarded_if_a_share_mode_refuses_the_reopen(start_guests, start_cluster, connect):
+    [guest] = start_guests(1)
+    cluster = start_cluster(3)
+    (cluster.share_directory / "file").write_text("old")
+    mount_smb(guest, cluster, 0, public=True)
+    session = connect(cluster, 1)
+    reader = guest.start(READ_SCRIPT)
+    wait_until(lambda: "old" in reader.get_output(), 60)
+    cluster.pause_node(0)
+    with session.open("data", "file", "rw", "") as handle:
+        handle.write(0, b"new")
+        (cluster.share_directory / "saved").touch()
+        guest.run("until test -e /mnt/smb/saved; do sleep 0.2; done; sleep 2")  # For the reopen.
+    (cluster.share_directory / "changed").touch()
+    assert (reader.wait(), reader.get_output().split()) == (0, ["old", "new"])
+
+
 def test_dirty_page_of_a_lost_lease_replaces_no_saved_data(start_guests, start_cluster, connect):
     [guest] = start_guests(1)
     cluster = start_cluster(3)

@@ -95,6 +95,8 @@ class ClientConnection final
   void SendResponses(std::span<char> messages, std::uint64_t encrypting_session_id);
   // The same without a copy.
   void SendResponses(Buffer&& messages, std::uint64_t encrypting_session_id);
+  void SendLeaseBreak(SessionId session_id, sessions::HandleId handle_id,
+                      const records::LeaseBreak& notification) override;
   void UpdateFlowControl() override;
 
   // Both may destroy this object.
@@ -107,8 +109,6 @@ class ClientConnection final
   void HandleBufferChange() override { UpdateFlowControl(); }
   void HandleClosed(std::string_view protocol_error) override;
   void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
-  void SendLeaseBreak(SessionId session_id, sessions::HandleId handle_id,
-                      const records::LeaseBreak& notification) override;
   void HandleDetached() override { Reset(); }
   void HandleDrained(Callback on_closed) override;
   void HandleEnded() override;

@@ -59,6 +59,7 @@ struct OpenExtras {
   CreateContexts contexts;
   std::optional<records::LeaseRequest> lease;
   Durability durability;
+  bool has_lost_lease = false;        // A reconnection with its lease key has failed.
   bool replaces_lost_handle = false;  // Its success completes a failed reconnection.
 };
 
@@ -95,6 +96,7 @@ void LimitCachingOfLinux(const Exchange& exchange, const files::OpenOptions& opt
   const auto* cache_tags = lease.key ? exchange.connection.FindLostLease(*lease.key) : nullptr;
   if (durable == nullptr || !durable->is_persistent) lease.caching = records::Caching::kNone;
   if (cache_tags == nullptr) return;
+  extras.has_lost_lease = true;
   const bool can_write = HasAny(files::GetAccessClasses(options.access), locking::Access::kWrite) ||
                          HasAny(options.access, files::AccessMask::kMaximumAllowed);
   extras.replaces_lost_handle = can_write || cache_tags->empty();
@@ -107,6 +109,12 @@ void LimitCachingOfLinux(const Exchange& exchange, const files::OpenOptions& opt
   }
 }
 
+// Without the response to a successful open, only a break tells Linux that its lease is lost.
+void EndCachingOfLinux(const Exchange& exchange, const records::LeaseKey& key) {
+  exchange.connection.SendLeaseBreak(exchange.GetCoreSession().GetId(), {},
+                                     {{key, records::Caching::kAll}, records::Caching::kNone});
+}
+
 Task<Result<sessions::OpenedFile>> ReconnectHandle(Exchange& exchange, std::string path,
                                                    const sessions::ReconnectRequest& request) {
   auto file = co_await exchange.GetCoreSession().Reconnect(exchange.chain.tree_id, path, request);
@@ -116,6 +124,8 @@ Task<Result<sessions::OpenedFile>> ReconnectHandle(Exchange& exchange, std::stri
       co_await connection.GetServer().sessions.GetDurableService().CollectCacheTags(
           request.handle_id, request.cache_tag);
   connection.AddLostLease(*request.lease_key, cache_tags);
+  // No open follows any other status.
+  if (file.error() != Status::kObjectNameNotFound) EndCachingOfLinux(exchange, *request.lease_key);
   co_return file;
 }
 
@@ -200,6 +210,7 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
     if (snapshot.error() != Status::kRetry) co_return Fail(snapshot.error());
   }
   auto file = co_await OpenHandle(exchange, extras, file_path, *options);
+  if (!file && extras.has_lost_lease) EndCachingOfLinux(exchange, *extras.lease->key);
   if (file && extras.replaces_lost_handle) exchange.connection.RemoveLostLease(*extras.lease->key);
   co_return file;
 }

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from local_cluster import wait_until
-from smb.leasing_client import LinuxClient
+from smb.leasing_client import Break, LinuxClient
 from smb.raw_client import UNLOCK, SigningClient, Status
 
 PERSISTENT_FLAG, OVERWRITE_IF = 0x2, 5
@@ -139,6 +139,7 @@ def test_new_handle_admits_no_cached_write_after_a_refused_replacement(fresh_clu
     assert client.reconnect_handle("file", handle).status == Status.OBJECT_NAME_NOT_FOUND
     client.send_open("file", key=handle.key)
     assert client.receive_open().status == Status.SHARING_VIOLATION
+    assert client.take_breaks() == [Break(handle.key, "RHW", "", False)]
     assert saver.close_file(exclusive.file_id) == Status.SUCCESS
     file_id = client.open_leased("file", key=handle.key).file_id
     assert client.write_data(file_id, 0, b"old") == Status.UNEXPECTED_IO_ERROR

@@ -18,7 +18,7 @@ Withholding write caching would turn 8 requests for 2,000 small writes into 2,00
 
 **Gap.** Another tester (a model) let a share mode refuse the open that follows the failed reconnection. Linux then kept its lease, read stale pages, and
 wrote one back through a later open. Now the connection remembers the key until an open succeeds, and each failure sends a break, which
-costs no lock that the client still has. Test: `test_cache_is_discarded_if_a_share_mode_refuses_the_reopen`.
+costs no lock that the client still has. Test: `test_refused_reopen_discards_the_cache`.
 
 **Cost.** One round trip to all nodes for each of Linux's tree connects. No caching with SMB 2 or `nopersistenthandles`.
 

@@ -79,7 +79,7 @@ def test_cache_of_a_lost_lease_is_discarded(start_guests, start_cluster, connect
     assert (reader.wait(), reader.get_output().split()) == (0, ["old", "new"])
 
 
-def test_cache_is_discarded_if_a_share_mode_refuses_the_reopen(start_guests, start_cluster, connect):
+def test_refused_reopen_discards_the_cache(start_guests, start_cluster, connect):
     [guest] = start_guests(1)
     cluster = start_cluster(3)
     (cluster.share_directory / "file").write_text("old")

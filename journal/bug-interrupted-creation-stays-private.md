@@ -1,12 +1,16 @@
-# A file whose creator's node died stayed private (open for directories)
+# A file or directory whose creator's node died stayed private
 
 **Found by** a review (by a model) of the journal, and then reproduced. The client repeated its save through another node, and nobody else could read the document.
+Nobody could use such a directory.
 
-**Cause.** A new entry has mode 0600 until its inherited permissions are stored, and the repeated open found an existing file.
+**Cause.** A new entry has mode 0600 until its inherited permissions are stored, and the repeated open found an existing entry.
 
-**Fix.** An open that can create and write completes an empty file of its own user that has that mode and the creation marker.
+**Fix.** An open that can create and write completes an empty file of its own user that has that mode and the creation marker. A new directory now has the sticky bit too, which tells it from
+one that was made private on the storage. Any open by its owner completes it under its name lock, also a creation that then reports the collision. If the daemon owns it, only a repeated creation does.
 
-**Still open.** A directory has no marker, so it cannot be told from one that was made private on the storage. A daemon that does not run as root
-knows no owner of such a file, and does not complete it either.
+**Cost.** One more `chmod` for each new directory that inherits a descriptor.
 
-**Test.** `test_repeated_creation_inherits_permissions`; its case of a directory is an expected failure.
+**Kept private.** A directory whose creator has requested a descriptor gets no marker, because the inherited one could be wider. A daemon that does not run as root
+knows no owner of such a file, and does not complete it.
+
+**Tests.** `test_repeated_creation_inherits_permissions`, `CreatorCompletesItsInterruptedDirectory` and `DirectoryThatIsMadePrivateOnTheStorageStaysPrivate`.

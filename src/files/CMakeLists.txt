@@ -15,6 +15,7 @@ godwit_add_library(files
     deletion_request.cc
     descriptor_budget.cc
     descriptor_cache.cc
+    directory_completion.cc
     directory_descriptors.cc
     directory_lister.cc
     directory_syncer.cc

@@ -136,13 +136,17 @@ SystemResult<ExtendedAttributes> CompleteFile(FileSystem& file_system, const Loc
 }  // namespace
 
 SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, const Tree& tree,
-                           bool is_directory, std::span<const ClientAttribute> client_attributes,
-                           Location& location) {
+                           const OpenOptions& options, Location& location) {
+  const bool is_directory = options.kind == FileKind::kDirectory;
   const FilePermissions& parent = location.parent.permissions.value();
   std::uint32_t mode = GetInheritedMode(parent, is_directory);
   if (location.permissions) {
     mode =
         is_directory || parent.enforces_posix ? kIncompleteMode : kUnprivilegedIncompleteFileMode;
+    // Inherited permissions could be wider than a descriptor that the creator has requested.
+    const bool only_inherits = options.descriptor == nullptr ||
+                               options.descriptor->parts == access::DescriptorParts::kNone;
+    if (is_directory && only_inherits) mode = kDirectoryMarkerMode;
   }
   std::optional<Credentials> credentials = tree.options.credentials;
   const Credentials owner = GetNewOwner(tree, parent);
@@ -172,7 +176,7 @@ SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, co
   const auto metadata = file_system.GetMetadata(*opened);
   if (!metadata) return Fail(std::errc::io_error);  // Any other error denies that the entry exists.
   location.metadata = *metadata;
-  return StoreInitialAttributes(file_system, client_attributes, location);
+  return StoreInitialAttributes(file_system, options.client_attributes, location);
 }
 
 Result<EntryValue> CompleteEntry(FileSystem& file_system, DescriptorCloser& closer,

@@ -13,8 +13,7 @@ namespace godwit::files {
 // `location.permissions` if they are present, and otherwise GetInheritedMode. A directory gets them
 // here. A file has the creation marker, and gets them from CompleteEntry.
 SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, const Tree& tree,
-                           bool is_directory, std::span<const ClientAttribute> client_attributes,
-                           Location& location);
+                           const OpenOptions& options, Location& location);
 
 // Follows the grant: stores a file's permissions, clears its creation marker, and applies `update`.
 // Opens the entry again if `location` has lost its descriptor.

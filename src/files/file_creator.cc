@@ -117,8 +117,7 @@ class FileCreator {
 
     const SystemResult<> created = co_await context_.storage.Run(
         GetJobKey(), JobLength::kShort, [this](FileSystem& file_system) {
-          return CreateEntry(file_system, context_.closer, tree_, is_directory_,
-                             options_.client_attributes, location_);
+          return CreateEntry(file_system, context_.closer, tree_, options_, location_);
         });
     co_await ReportNameChange(context_, tree_,
                               {.new_path = location_.path, .is_directory = is_directory_},
@@ -157,8 +156,7 @@ class FileCreator {
             return RemoveEntry(file_system, GetEntryName(location_),
                                GetIdentity(*location_.metadata), is_directory_)
                 .and_then([&](bool) {
-                  return CreateEntry(file_system, context_.closer, tree_, is_directory_,
-                                     options_.client_attributes, location_);
+                  return CreateEntry(file_system, context_.closer, tree_, options_, location_);
                 });
           });
       if (created == Fail(std::errc::directory_not_empty))
@@ -176,7 +174,8 @@ class FileCreator {
     }
   }
 
-  // A new directory has no marker, so it can already have handles, but none that can conflict.
+  // A new directory has lost its marker, so it can already have handles, but none that can
+  // conflict.
   Task<bool> HasHandleOfRemovedFile() {
     using locking::Access;
     const Status status = co_await context_.locks.ProbeOpen(
@@ -228,7 +227,7 @@ class FileCreator {
   // change of the mode.
   Task<Result<EntryValue>> CompleteFile() { return RunCompletionJob(PlanAttributes()); }
 
-  // A directory has no marker, so other handles can already change its attributes.
+  // A directory has lost its marker, so other handles can already change its attributes.
   Task<Result<EntryValue>> CompleteDirectory() {
     attempt_.name_lock.reset();
     const std::optional<AttributeUpdate> update = PlanAttributes();

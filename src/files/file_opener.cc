@@ -71,7 +71,7 @@ class FileOpener {
         !CanAddEntry(tree_, location_.parent, /*is_directory=*/false)) {
       request.mode.share = request.mode.share | Access::kRead;
     }
-    // A directory has no creation marker, so any open that can conflict waits for its creator. No
+    // A directory loses its marker early, so any open that can conflict waits for its creator. No
     // record has a value for it before that creator's open is granted.
     if (IsDirectory(*location_.metadata) && request.mode.access != Access::kNone &&
         !location_.is_root && !attempt_.name_lock && attempt_.HasReadStorage()) {

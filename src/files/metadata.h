@@ -38,6 +38,11 @@ inline bool IsDirectory(const FileMetadata& file) { return file.type == FileType
 inline bool HasCreationMarker(const FileMetadata& file) {
   return file.type == FileType::kRegular && (file.mode & kCreationMarker) != 0;
 }
+// A new directory has this mode until it has the permissions that it inherits.
+inline constexpr std::uint32_t kDirectoryMarkerMode = kIncompleteMode | kStickyBit;
+inline bool HasDirectoryMarker(const FileMetadata& file) {
+  return IsDirectory(file) && (file.mode & ~kSetIdBits) == kDirectoryMarkerMode;
+}
 // A modification by root keeps these bits, so such a file is modified with the user's credentials.
 // Other files are not, because changing credentials takes microseconds.
 inline bool HasSetIdBit(const FileMetadata& file) { return (file.mode & kSetIdBits) != 0; }

@@ -110,6 +110,10 @@ Task<Result<OpenResult>> RunAttempt(OpenAttempt& attempt, const std::string& pat
   }
   operation.ReservePath(attempt.location.path);
   if (!attempt.location.metadata) co_return co_await CreateNewFile(attempt);
+  if (attempt.name_lock && HasDirectoryMarker(*attempt.location.metadata)) {
+    const Status completion_status = co_await CompleteInterruptedDirectory(attempt);
+    if (completion_status != Status::kSuccess) co_return Fail(completion_status);
+  }
   operation.BeginOpen(attempt.location.GetFileKey());
   co_return co_await OpenExistingFile(attempt, access_limit);
 }

@@ -48,6 +48,10 @@ struct OpenAttempt {
 // The handle gets no right outside `access_limit`. Requires: the entry exists.
 Task<Result<OpenResult>> OpenExistingFile(OpenAttempt& attempt, AccessMask access_limit);
 
+// Stores the inherited permissions of a directory whose creator has failed, if this user is that
+// creator, and updates the attempt's location. Requires: HasDirectoryMarker, and the name lock.
+Task<Status> CompleteInterruptedDirectory(OpenAttempt& attempt);
+
 // Requires: the entry is absent. If the disposition can create it, its name is locked exclusively.
 Task<Result<OpenResult>> CreateNewFile(OpenAttempt& attempt);
 

@@ -212,8 +212,10 @@ SystemResult<PosixPermissions> WritePosixPermissions(const ExtendedAttributes& f
       return Fail(changed.error());
     }
   }
-  const bool clears_sticky_bit = permissions.enforces_posix && posix.is_directory &&
-                                 !posix.IsStickyDirectory() && (metadata->mode & kStickyBit) != 0;
+  const bool clears_sticky_bit =
+      permissions.enforces_posix
+          ? posix.is_directory && !posix.IsStickyDirectory() && (metadata->mode & kStickyBit) != 0
+          : HasDirectoryMarker(*metadata);
   posix.special_bits = GetSpecialBits(*metadata);
 
   SystemResult<> result;

@@ -8,10 +8,7 @@ import pytest
 from name_helpers import get_status
 
 
-@pytest.mark.parametrize("operation", [
-    "create",
-    pytest.param("mkdir", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="a directory has no creation marker"))])
+@pytest.mark.parametrize("operation", ["create", "mkdir"])
 def test_repeated_creation_inherits_permissions(start_slow_cluster, connect, operation):
     def create_entry(session, path):
         session.open("data", path, "w", "rwd", "open_if", directory=operation == "mkdir").close()

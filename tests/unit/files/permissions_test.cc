@@ -262,6 +262,52 @@ TEST_F(PermissionsTest, OthersWaitForTheDescriptorOfANewEntry) {
   EXPECT_EQ(GetStatus(opened.GetResult()), kSuccess);
 }
 
+// The creator's node crashes after each of its events.
+TEST_F(PermissionsTest, CreatorCompletesItsInterruptedDirectory) {
+  ASSERT_EQ(SetDacl(alice, "directory", {MakeAllowEntry(kEngineers, kFileAll, Ace::kInheritable)}),
+            kSuccess);
+  const TreeOptions options{.root_path = "/share", .credentials = Credentials{1001, 2001}};
+  Client survivor = Connect(2, options);
+  bool is_complete = false;
+  for (int event_count = 0; !is_complete; ++event_count) {
+    const std::string path = fmt::format("directory/{}", event_count);
+    SCOPED_TRACE(path);
+    Client creator = Connect(0, options);
+    Future creation(creator.service.CreateDirectory(*creator.tree, path));
+    int remaining_count = event_count;
+    ASSERT_TRUE(simulation.RunUntil([&] { return creation.IsReady() || remaining_count-- == 0; }));
+    is_complete = creation.IsReady();
+    CrashNode(0);
+    StartNode(0);
+    PublishView();
+    RunUntilIdle();
+    if (!volume.FindInode("/share/" + path)) continue;
+    std::ignore = bob.Create(path + "/early");  // This caches the incomplete directory.
+    if (event_count % 2 == 0) {
+      EXPECT_EQ(survivor.TryOpen(path, MakeOptions("r")), kSuccess);
+    } else {
+      EXPECT_EQ(simulation.RunTask(survivor.service.CreateDirectory(*survivor.tree, path)),
+                kObjectNameCollision);
+    }
+    EXPECT_EQ(bob.Create(path + "/file"), kSuccess);
+    EXPECT_EQ(GetMetadata("/" + path).mode & 0777, 0770);
+    EXPECT_EQ(GetDescriptor(bob, path).owner, kAlice);
+  }
+}
+
+TEST_F(PermissionsTest, DirectoryThatIsMadePrivateOnTheStorageStaysPrivate) {
+  ASSERT_EQ(SetDacl(alice, "directory", {MakeAllowEntry(kEngineers, kFileAll, Ace::kInheritable)}),
+            kSuccess);
+  ASSERT_EQ(simulation.RunTask(alice.service.CreateDirectory(*alice.tree, "directory/new")),
+            kSuccess);
+  EXPECT_EQ(GetMetadata("/directory/new").mode, 0770);
+  GetMetadata("/directory/new").mode = 0600;
+  ExpireCaches();
+  EXPECT_EQ(simulation.RunTask(alice.service.CreateDirectory(*alice.tree, "directory/new")),
+            kObjectNameCollision);
+  EXPECT_EQ(bob.Create("directory/new/file"), kAccessDenied);
+}
+
 TEST_F(PermissionsTest, UndecodableDescriptorDeniesAccess) {
   volume.FindInode("/share/directory/plan")->extended_attributes["security.NTACL"] = "corrupt";
   EXPECT_EQ(alice.TryOpen("directory/plan", MakeOptions("r")), kAccessDenied);

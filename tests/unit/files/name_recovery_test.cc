@@ -417,6 +417,7 @@ TEST_F(FileClusterTest, RecoveryThatWaitsForAnotherNodeFailsNoRequest) {
         first.StartOpen(std::to_string(index), MakeOptions("r", "rwd", Disposition::kOpen)));
   }
   simulation.RunFor(10s);
+  ASSERT_TRUE(std::ranges::any_of(opens, [](auto& open) { return !open.IsReady(); }));
   CrashNode(1);
   PublishView();
   simulation.RunFor(3s);

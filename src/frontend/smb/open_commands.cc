@@ -111,8 +111,11 @@ void LimitCachingOfLinux(const Exchange& exchange, const files::OpenOptions& opt
 
 // Without the response to a successful open, only a break tells Linux that its lease is lost.
 void EndCachingOfLinux(const Exchange& exchange, const records::LeaseKey& key) {
-  exchange.connection.SendLeaseBreak(exchange.GetCoreSession().GetId(), {},
-                                     {{key, records::Caching::kAll}, records::Caching::kNone});
+  // Linux ignores a break unless its epoch is newer than that of the lease, which is unknown.
+  constexpr std::uint16_t kEpoch = INT16_MAX;
+  exchange.connection.SendLeaseBreak(
+      exchange.GetCoreSession().GetId(), {},
+      {{key, records::Caching::kAll, kEpoch}, records::Caching::kNone});
 }
 
 Task<Result<sessions::OpenedFile>> ReconnectHandle(Exchange& exchange, std::string path,

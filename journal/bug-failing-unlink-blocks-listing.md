@@ -8,8 +8,12 @@ both names until the unlink succeeded.
 **Fix.** After 12 failures, in about a second, the recovery removes the new name instead, if the storage confirms the old one and a second link. A failing change of case is abandoned in the
 same way. An open that has waited for the new name starts again: it would otherwise follow the file to its old name, and could truncate it.
 
+**Failed attempt.** At first that open was kept only from the old name. An independent tester (a model) of the fix renamed the file again, and the open followed it there and
+overwrote it. Such an open now follows no rename.
+
 **Rejected.** Undoing in the request after a definite error covers neither `EIO` nor a crash between the calls.
 
 **Cost.** A stat can have seen the new name of a rename that is undone. If neither name can be removed, both still give an error.
 
-**Tests.** `test_unlink_that_keeps_failing_leaves_the_directory_listable` and `SaveUnderTheNewNameOfAnUndoneRenameKeepsTheSource`.
+**Tests.** `test_unlink_that_keeps_failing_leaves_the_directory_listable`, `SaveUnderTheNewNameOfAnUndoneRenameKeepsTheSource` and
+`OpenOfAnUndoneNameDoesNotFollowALaterRename`.

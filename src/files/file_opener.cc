@@ -216,7 +216,7 @@ class FileOpener {
 
   Task<Status> PrepareFile(Handle& handle) {
     if (IsNameTentative(handle)) {
-      source_path_ = context_.locks.FindLinkState(*handle.claim)->names.front().path;
+      was_name_tentative_ = true;
       if (const Status status = co_await WaitForTentativeName(handle); status != Status::kSuccess)
         co_return status;
     }
@@ -348,12 +348,11 @@ class FileOpener {
   // link has no other name, or no longer exists.
   Task<bool> FollowRename(const Handle& handle, OpenMode mode) {
     const locking::LinkState* link = context_.locks.FindLinkState(*handle.claim);
-    if (link == nullptr || link->names.empty()) co_return false;
+    if (link == nullptr || link->names.empty() || was_name_tentative_) co_return false;
     location_.CloseDescriptors();  // The permit covers one location.
     auto location = co_await context_.locator.FindLink(handle, mode);
-    if (!location || location->path == source_path_) co_return false;
-    location_.descriptor = std::move(location->descriptor);
-    co_return true;
+    if (location) location_.descriptor = std::move(location->descriptor);
+    co_return location.has_value();
   }
 
   static Status GetStatus(const Result<void>& result) {
@@ -367,7 +366,8 @@ class FileOpener {
   const OpenOptions requested_options_;
   const AccessMask access_limit_;
   const bool has_abandoned_handle_;  // The file had one before this attempt's record operation.
-  std::string source_path_;  // If IsNameTentative. The file has it if that rename is undone.
+  // If that rename is undone, the file has never had the requested name.
+  bool was_name_tentative_ = false;
   std::vector<std::string> stream_names_;  // Of the streams that an overwrite removes.
 };
 

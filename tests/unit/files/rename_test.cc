@@ -455,5 +455,33 @@ TEST_F(OvertakenOpenTest, GrantAfterTheRenameRefusesNoReplacement) {
             kSuccess);
 }
 
+// The overwrite of "report" verifies its lookup only after the file has got a third name.
+TEST_F(FileClusterTest, OpenOfAnUndoneNameDoesNotFollowALaterRename) {
+  volume.DisableNoReplaceRename();
+  volume.SetFaultInjector([](const FileCall& call) {
+    const bool should_fail = call.operation == FileOperation::kUnlink && call.path == "/share/file";
+    return should_fail ? std::optional(simulation::FileFault{}) : std::nullopt;
+  });
+  const auto unlink_stall = StallCalls(0, FileOperation::kUnlink);
+  const Future rename(first.StartRename("file", "report"));
+  RunUntilIdle();
+  Future open(second.StartOpen("report", MakeOptions("w", "rwd", Disposition::kOverwriteIf)));
+  RunUntilIdle();
+  const auto open_stall = simulation.StallStorage([](const FileCall& call) {
+    return ToInteger(call.caller.id) == 1 && call.operation == FileOperation::kOpen &&
+           call.path == "/share/report";
+  });
+  simulation.EndStall(unlink_stall);
+  simulation.RunFor(4s);
+  volume.SetFaultInjector(nullptr);
+  ASSERT_EQ(first.Rename("file", "final"), kSuccess);
+  ASSERT_FALSE(open.IsReady());
+  simulation.EndStall(open_stall);
+  RunUntilIdle();
+  EXPECT_EQ(GetStatus(open.GetResult()), kSuccess);
+  EXPECT_EQ(volume.ReadFile("/share/final"), "old");
+  EXPECT_EQ(volume.ReadFile("/share/report"), "");
+}
+
 }  // namespace
 }  // namespace godwit::files

@@ -10,6 +10,7 @@
 #include "files/open_attempt.h"
 #include "files/open_jobs.h"
 #include "files/open_rules.h"
+#include "records/leases/lease_table.h"
 
 namespace godwit::files {
 namespace {
@@ -31,6 +32,7 @@ class FileCreator {
   Task<Result<OpenResult>> Run() {
     const auto access = CheckNewFile(tree_, location_, options_);
     if (!access) co_return Fail(access.error());
+    if (IsLeaseKeyUsed()) co_return Fail(Status::kInvalidParameter);
     attempt_.options.access = *access;
     auto permissions = PlanNewPermissions(tree_, location_.parent.permissions.value(),
                                           is_directory_, options_.descriptor);
@@ -49,7 +51,9 @@ class FileCreator {
     // The file exists now, so neither kRetry nor a conflict status would be true.
     if (!grant) co_return Fail(Status::kUnexpectedIoError);
     Handle& handle = attempt_.AddHandle(*grant->claim);
-    auto value = co_await (is_directory_ ? CompleteDirectory() : CompleteFile());
+    Result<EntryValue> value = Fail(Status::kInvalidParameter);
+    if (!is_lease_key_refused_)
+      value = co_await (is_directory_ ? CompleteDirectory() : CompleteFile());
     if (!value) {
       // The name lock has kept other opens away from the new file.
       if (!is_directory_)
@@ -70,6 +74,12 @@ class FileCreator {
  private:
   JobKey GetJobKey() const {
     return MakeDirectoryJobKey(tree_.options.file_system_id, location_.parent.metadata.inode);
+  }
+
+  // The record refuses a key that belongs to another file, but only once the new one exists.
+  bool IsLeaseKeyUsed() const {
+    const records::LeaseRequest* lease = options_.lease;
+    return lease != nullptr && lease->key && context_.locks.GetLeases().FindFileKey(*lease->key);
   }
 
   Task<Status> ClaimEntry() {
@@ -191,13 +201,21 @@ class FileCreator {
     request.lease.wait = nullptr;  // This loop polls.
     records::ScopedLock reuse_lock;
     AttemptSequence attempts(context_, kReusedInodeTimeout);
-    auto grant = co_await context_.locks.Open(location_.GetFileKey(), request);
+    const auto open_record = [&]() -> Task<Result<records::OpenGrant>> {
+      auto result = co_await context_.locks.Open(location_.GetFileKey(), request);
+      if (result || result.error() != Status::kInvalidParameter) co_return result;
+      // Another open has taken the lease key since. Removing the new file needs a handle.
+      is_lease_key_refused_ = true;
+      request.lease.request = nullptr;
+      co_return co_await context_.locks.Open(location_.GetFileKey(), request);
+    };
+    auto grant = co_await open_record();
     while (!grant && (repeats_conflicts || grant.error() == Status::kRetry) &&
            attempts.ShouldRepeat(grant.error())) {
       if (attempts.IsFirstAttempt())
         reuse_lock = co_await context_.locks.LockName(GetInodeReuseLockKey(location_));
       co_await attempts.WaitForNextAttempt();
-      grant = co_await context_.locks.Open(location_.GetFileKey(), request);
+      grant = co_await open_record();
     }
     // A deleted file whose close is in progress keeps its last path in the record.
     if (grant && context_.locks.FindLinkState(*grant->claim) != nullptr) {
@@ -263,6 +281,7 @@ class FileCreator {
   const OpenOptions& options_;
   Location& location_;
   const bool is_directory_;
+  bool is_lease_key_refused_ = false;
   EntryClaim claim_;
   records::ScopedLock addition_lock_;
 };

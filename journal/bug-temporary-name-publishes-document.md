@@ -9,3 +9,6 @@
 **Cost.** One entry in memory for 15 s for each removed temporary name.
 
 **Test.** `test_save_with_a_backup_keeps_a_document_with_a_temporary_name_private`.
+
+**Regression.** A user could then not delete a file whose predecessor had no stored descriptor, because the intersection lacked `delete`. The user now
+keeps that right (`test_user_can_delete_a_file_that_took_the_name_of_one_without_a_descriptor`). A reviewer (a model) found it with the benchmark's test.

@@ -157,8 +157,9 @@ std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermis
   SecurityDescriptor descriptor = *GetVisibleDescriptor(tree, source);
   descriptor.control |= SecurityDescriptor::kDaclProtected;
   descriptor.dacl = RestrictDacl(target_dacl, own_dacl, *tree.token, identities);
-  // The user's rights can come from different groups in the two lists.
-  const AccessMask own_access = GetOwnAccess(tree, source) & GetOwnAccess(tree, target);
+  // The user's rights can come from different groups in the two lists. The user could delete
+  // `target`, perhaps by a rule that does not apply to a stored descriptor.
+  const AccessMask own_access = GetOwnAccess(tree, source) & (GetOwnAccess(tree, target) | kDelete);
   if (!HasAll(access::GetGrantedAccess(*tree.token, descriptor), own_access)) {
     descriptor.dacl->push_back({.access = own_access, .sid = GetOwnerSid(tree)});
   }

@@ -162,6 +162,18 @@ def test_save_with_a_backup_keeps_a_document_with_a_temporary_name_private(site,
     assert site.list_readers(name) == ["hanna"]
 
 
+@pytest.mark.parametrize("name", ["plan", "plan.tmp"])
+def test_user_can_delete_a_file_that_took_the_name_of_one_without_a_descriptor(root_site, name):
+    site, hanna = root_site, root_site.sessions["hanna"]
+    site.create_file("hanna", name)
+    set_acl(site, "", "allow:Authenticated Users:modify")
+    site.create_file("hanna", "new")
+    hanna.delete(site.share, name)
+    hanna.rename(site.share, "new", name)
+    hanna.delete(site.share, name)
+    assert not (site.directory / name).exists()
+
+
 def test_name_of_a_file_of_the_shares_group_restricts_no_other_group(root_site):
     site, hanna = root_site, root_site.sessions["hanna"]
     for name, gid in [("older", GID + 1), ("plan", GID)]:

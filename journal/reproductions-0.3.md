@@ -11,10 +11,6 @@ The scripts of eight earlier testers were lost. Their finds remain as the projec
 A reviewer (a model) found several beside the stricter ones. They are corrected: the [history checkers](second-review-of-checks-0.3.md), the
 [tests with two links](bug-client-link-evicts-node.md) and [one of a handover](bug-move-to-node-without-storage.md).
 
-Later reviewers (models) found more, which [the third review](third-review-of-checks-0.3.md) corrected. This one is not corrected yet.
-
-| Check | Now accepts |
-|---|---|
-| The simulator | An administrator after the reboot of all hosts |
+Later reviewers (models) found more, which [the third review](third-review-of-checks-0.3.md) corrected. The simulator's call of an administrator is [strict again](bug-no-start-after-power-loss.md).
 
 Leads of the withdrawal, from reading: a `set_info` of several fields, or a publication's restoration of delete-pending, may keep its session from moving.

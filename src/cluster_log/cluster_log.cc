@@ -11,6 +11,40 @@
 namespace godwit::cluster_log {
 namespace {
 
+constexpr std::size_t kReserveFileCount = 32;
+constexpr std::string_view kFailoverReserveDirectory = "failover-reserve";
+// For the eviction, the lease's end, the death, the addresses, and a proposal that loses.
+constexpr std::size_t kFailoverFileCountPerMember = 5;
+
+// Each of these steps occurs once per incarnation, whereas modes and addresses can change without
+// limit.
+bool IsFailoverStep(const ClusterState& base, const ClusterState& state) {
+  const auto is_reassigned_after_failure = [&](const auto& entry) {
+    const auto successor = state.addresses.find(entry.first);
+    return !base.view.HasMember(entry.second) &&
+           (successor == state.addresses.end() || successor->second != entry.second);
+  };
+  return !std::ranges::includes(state.view.members, base.view.members) ||
+         !std::ranges::includes(state.view.evicted, base.view.evicted) ||
+         (base.view.CanEvictedNodeAnswer() && !state.view.CanEvictedNodeAnswer()) ||
+         std::ranges::any_of(base.addresses, is_reassigned_after_failure);
+}
+
+LogResult<StagedFile> StageState(FileSystem& file_system, std::string_view cluster_directory,
+                                 const ClusterState& base, const ClusterState& state) {
+  const std::string content = EncodeState({base.index, base.view.generation}, state);
+  auto file = StagedFile::Create(file_system, cluster_directory, content);
+  if (file || file.error().code != LogErrorCode::kDiskFull) return file;
+  auto reserved_file =
+      StagedFile::CreateFromReserve(file_system, cluster_directory, kReserveDirectory, content);
+  if (reserved_file || reserved_file.error().code != LogErrorCode::kDiskFull ||
+      !IsFailoverStep(base, state)) {
+    return reserved_file;
+  }
+  return StagedFile::CreateFromReserve(file_system, cluster_directory, kFailoverReserveDirectory,
+                                       content);
+}
+
 LogError DescribeSupersededState(LogIndex latest_index) {
   return {LogErrorCode::kConflict,
           fmt::format("the log has a later state: index={}", latest_index)};
@@ -146,11 +180,7 @@ LogResult<ClusterState> ClusterLog::AppendAddresses(const ClusterState& base,
 // A stream of batches cannot starve this: each batch needs two syncs, and a retry here needs none.
 LogResult<ClusterState> ClusterLog::AppendState(const ClusterState& base, ClusterState state,
                                                 const std::atomic<bool>& is_withdrawn) {
-  const std::string content = EncodeState({base.index, base.view.generation}, state);
-  auto staged = StagedFile::Create(file_system_, cluster_directory_, content);
-  const auto file = !staged && staged.error().code == LogErrorCode::kDiskFull
-                        ? StagedFile::CreateFromReserve(file_system_, cluster_directory_, content)
-                        : std::move(staged);
+  const auto file = StageState(file_system_, cluster_directory_, base, state);
   if (!file) return Fail(file.error());
   for (state.index = base.index;;) {
     const auto cursor =
@@ -199,8 +229,13 @@ LogResult<> ClusterLog::PublishEntry(const StagedFile& file, LogIndex index) {
   return Fail(DescribeCompactedEntry(LogErrorCode::kOutcomeUnknown, index, *snapshot_index));
 }
 
-LogResult<> ClusterLog::ReplenishReserve() {
-  return StagedFile::ReplenishReserve(file_system_, cluster_directory_);
+LogResult<> ClusterLog::ReplenishReserve(std::size_t member_count) {
+  auto replenished =
+      StagedFile::ReplenishReserve(file_system_, cluster_directory_, kFailoverReserveDirectory,
+                                   kFailoverFileCountPerMember * member_count);
+  if (!replenished) return replenished;
+  return StagedFile::ReplenishReserve(file_system_, cluster_directory_, kReserveDirectory,
+                                      kReserveFileCount);
 }
 
 LogResult<> ClusterLog::SyncEntries() {

@@ -9,8 +9,7 @@
 namespace godwit::cluster_log {
 namespace {
 
-// A failover appends about three states. One with 300 members and as many addresses fits a file.
-constexpr LogIndex kReserveFileCount = 32;
+// A state with 300 members and as many addresses fits a file.
 constexpr std::size_t kReserveFileSize = std::size_t{16} << 10;
 
 // Exclusive creation makes a temporary name unique; the hash only makes collisions rare.
@@ -36,20 +35,21 @@ LogResult<StagedFile> StagedFile::Create(FileSystem& file_system,
 
 LogResult<StagedFile> StagedFile::CreateFromReserve(FileSystem& file_system,
                                                     std::string_view cluster_directory,
+                                                    std::string_view reserve_name,
                                                     std::string_view content) {
-  const auto reserve = Directory::Open(file_system, cluster_directory, kReserveDirectory);
+  const auto reserve = Directory::Open(file_system, cluster_directory, reserve_name);
   const auto indexes = reserve.and_then(&Directory::ListIndexes);
   for (const LogIndex index : indexes.value_or(std::vector<LogIndex>())) {
     auto directory = Directory::Open(file_system, cluster_directory, kTemporaryDirectory);
     if (!directory) return Fail(directory.error());
-    const std::string reserve_name = std::to_string(index);
-    std::string name = fmt::format("{:016x}.reserve.{}", HashContent(content), index);
-    if (!file_system.LinkFile(reserve->GetDescriptor(), reserve_name, directory->GetDescriptor(),
+    const std::string file_name = std::to_string(index);
+    std::string name = fmt::format("{:016x}.{}.{}", HashContent(content), reserve_name, index);
+    if (!file_system.LinkFile(reserve->GetDescriptor(), file_name, directory->GetDescriptor(),
                               name)) {
       continue;
     }
     StagedFile file(std::move(*directory), std::move(name));
-    reserve->DiscardFile(reserve_name);
+    reserve->DiscardFile(file_name);
     const auto is_written = file.OverwriteIfUnshared(content);
     if (!is_written) return Fail(is_written.error());
     if (*is_written) return file;
@@ -60,12 +60,13 @@ LogResult<StagedFile> StagedFile::CreateFromReserve(FileSystem& file_system,
 }
 
 LogResult<> StagedFile::ReplenishReserve(FileSystem& file_system,
-                                         std::string_view cluster_directory) {
-  const auto reserve = Directory::OpenOrCreate(file_system, cluster_directory, kReserveDirectory);
+                                         std::string_view cluster_directory,
+                                         std::string_view reserve_name, std::size_t file_count) {
+  const auto reserve = Directory::OpenOrCreate(file_system, cluster_directory, reserve_name);
   const auto indexes = reserve.and_then(&Directory::ListIndexes);
   if (!indexes) return Fail(indexes.error());
   const std::string content(kReserveFileSize, '\xff');  // Storage can keep zeros as a hole.
-  for (LogIndex index = 0; index < kReserveFileCount; ++index) {
+  for (LogIndex index = 0; index < file_count; ++index) {
     if (std::ranges::binary_search(*indexes, index)) continue;
     const auto file = Create(file_system, cluster_directory, content);
     if (!file) return Fail(file.error());

@@ -13,14 +13,16 @@ class StagedFile {
   static LogResult<StagedFile> Create(FileSystem& file_system, std::string_view cluster_directory,
                                       std::string_view content);
 
-  // Like Create, but overwrites a file of the reserve, which needs no free space. Fails with
-  // kDiskFull if none is left.
+  // Like Create, but overwrites a file of the subdirectory `reserve_name`, which needs no free
+  // space. Fails with kDiskFull if none is left.
   static LogResult<StagedFile> CreateFromReserve(FileSystem& file_system,
                                                  std::string_view cluster_directory,
+                                                 std::string_view reserve_name,
                                                  std::string_view content);
 
-  // Creates the files of the reserve that are missing. Safe on several nodes at once.
-  static LogResult<> ReplenishReserve(FileSystem& file_system, std::string_view cluster_directory);
+  // Creates the missing ones of `file_count` files. Safe on several nodes at once.
+  static LogResult<> ReplenishReserve(FileSystem& file_system, std::string_view cluster_directory,
+                                      std::string_view reserve_name, std::size_t file_count);
 
   StagedFile(StagedFile&& other) noexcept;
   ~StagedFile();

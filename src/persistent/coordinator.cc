@@ -305,12 +305,17 @@ Task<> Coordinator::CompactLog() {
 }
 
 Task<> Coordinator::ReplenishReserve() {
-  const auto replenished = co_await context_.storage.Run([this](FileSystem& file_system) {
-    return ClusterLog(file_system, context_.cluster_directory).ReplenishReserve();
-  });
-  if (replenished) co_return;
-  context_.environment.logger.warn("cannot reserve space for views: {}",
-                                   replenished.error().message);
+  // Members can join during the job, and their view starts no second one.
+  std::size_t member_count = 0;
+  while (member_count < context_.view.members.size() && context_.view.AreEvictedNodesFenced()) {
+    member_count = context_.view.members.size();
+    const auto replenished = co_await context_.storage.Run([&](FileSystem& file_system) {
+      return ClusterLog(file_system, context_.cluster_directory).ReplenishReserve(member_count);
+    });
+    if (replenished) continue;
+    co_return context_.environment.logger.warn("cannot reserve space for views: {}",
+                                               replenished.error().message);
+  }
 }
 
 }  // namespace godwit::persistent

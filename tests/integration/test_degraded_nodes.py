@@ -75,12 +75,12 @@ def test_a_refusing_node_is_restarted_at_growing_intervals(start_cluster, connec
     connect(cluster).mkdir("data", "directory")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every view uses up a reserved file")
 def test_changes_of_mode_on_a_full_volume_leave_room_for_a_failover(start_slow_cluster, connect):
     cluster, storage = start_slow_cluster()
     connect(cluster, 1).open("data", "file", "rw", "rw", "create").lock(0, 1)
     waiter = connect(cluster, 0).open("data", "file", "rw", "rw").lock_async(0, 1)
     reserve = storage.backing_directory / "cluster/reserve"
+    wait_until(lambda: len(list(reserve.glob("*"))) == 32)
     with storage.add_rule("create", path="cluster/temporary/*", error=errno.ENOSPC):
         with contextlib.suppress(subprocess.TimeoutExpired):  # The last command waits for space.
             for command in ["drain", "enable"] * 20:

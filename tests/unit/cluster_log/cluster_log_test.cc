@@ -325,7 +325,7 @@ TEST_F(ClusterLogTest, ReadsABatchWhoseHeaderIsAbsentOrDamaged) {
 }
 
 TEST_F(ClusterLogTest, AppendsStatesFromTheReserveWhileTheVolumeIsFull) {
-  ASSERT_TRUE(log_.ReplenishReserve());
+  ASSERT_TRUE(log_.ReplenishReserve(/*member_count=*/1));
   const std::size_t reserve_size = ListNames("reserve").size();
   InjectFault(FileOperation::kCreate, "/temporary", {std::errc::no_space_on_device});
   EXPECT_EQ(GetErrorCode(log_.AppendBatch(2, kGeneration, "a")), kDiskFull);
@@ -335,12 +335,42 @@ TEST_F(ClusterLogTest, AppendsStatesFromTheReserveWhileTheVolumeIsFull) {
   }
   EXPECT_EQ(GetErrorCode(log_.AppendView(state_, view_)), kDiskFull);
   volume_.SetFaultInjector(nullptr);
-  ASSERT_TRUE(log_.ReplenishReserve());
+  ASSERT_TRUE(log_.ReplenishReserve(/*member_count=*/1));
   EXPECT_EQ(ListNames("reserve").size(), reserve_size);
 }
 
+TEST_F(ClusterLogTest, OnlyFailoversUseTheFailoverReserve) {
+  constexpr int kMemberCount = 24;
+  View view;
+  AddressAssignment addresses;
+  for (int id = 0; id < kMemberCount; ++id) {
+    view.members.push_back({static_cast<NodeId>(id), Incarnation{1}});
+    addresses[std::to_string(id)] = view.members.back();
+  }
+  state_ = log_.AppendAddresses(log_.AppendView(state_, view).value(), addresses).value();
+  ASSERT_TRUE(log_.ReplenishReserve(kMemberCount));
+  InjectFault(FileOperation::kCreate, "/temporary", {std::errc::no_space_on_device});
+  while (const auto state = log_.AppendView(state_, view)) state_ = *state;
+
+  while (view.members.size() > 1) {
+    const Member member = view.members.back();
+    addresses[std::to_string(ToInteger(member.id))] = view.members.front();
+    EXPECT_EQ(GetErrorCode(log_.AppendAddresses(state_, addresses)), kDiskFull);
+    view.members.pop_back();
+    view.evicted = {member};
+    state_ = log_.AppendView(state_, view).value();
+    view.have_evicted_leases_ended = true;
+    state_ = log_.AppendView(state_, view).value();
+    view.evicted.clear();
+    view.have_evicted_leases_ended = false;
+    state_ = log_.AppendView(state_, view).value();
+    state_ = log_.AppendAddresses(state_, addresses).value();
+    EXPECT_EQ(GetErrorCode(log_.AppendView(state_, view)), kDiskFull);
+  }
+}
+
 TEST_F(ClusterLogTest, ConcurrentWritersDoNotShareAFileOfTheReserve) {
-  ASSERT_TRUE(log_.ReplenishReserve());
+  ASSERT_TRUE(log_.ReplenishReserve(/*member_count=*/1));
   InjectFault(FileOperation::kCreate, "/temporary", {std::errc::no_space_on_device});
   std::deque<Future<LogResult<ClusterState>>> appends;
   for (int count = 0; count < 4; ++count) {

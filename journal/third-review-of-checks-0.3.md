@@ -52,3 +52,19 @@ learns of that, so a correct server loses it with that node.
 | 0cdcae93, the others | Stricter or new. One expected failure also accepted a failed set-up, which now raises another error |
 | `tests/conftest.py` since 0b22942 | Stricter: Ceph's deadlock skips only a timeout |
 | The lines removed from `tests/fault/checker` since 0b22942 | Each was an allowance, or the switch that confined the isolation rules to some scenarios. One rule became looser, for a reason: a name whose unlink failed can stay delete-pending until the errors end |
+
+## Runs
+
+All had new seeds, at load averages of 50 to 80 on 32 cores.
+
+| Run | Result |
+|---|---|
+| `--quick`, twice with the final rules | 40 of 40 passed |
+| `cephfs-*`, three times | 6 of 6 passed |
+| 66 further scenarios, once | 65 passed. `isolation-staggered-failures` had one `late_release`, of 18 s |
+| The three long `promises-*`, once | `promises-fuse` had an answer after 15.1 s, during two pauses with the 8 s agent |
+| The simulator, CI's 3,000 seeds and 4,000 from 31000001 | No failure |
+
+Both failures are [the wait for two failed nodes](bug-request-waits-for-two-failed-nodes.md). An earlier `--quick` failed twice: by the rule for
+logoffs without any allowance, and in `client-stops-reading`, whose paused recorder died, probably with the shell that had started the run. Five
+later runs of that scenario passed.

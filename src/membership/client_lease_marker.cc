@@ -16,6 +16,11 @@ Task<bool> ClientLeaseMarker::CreateFile() {
   co_return true;
 }
 
+Task<> ClientLeaseMarker::Withdraw() {
+  removal_time_ = environment_.scheduler.GetTime();
+  if (is_published_) std::ignore = co_await mutex_.RunWithPermit(TryRemoveFile());
+}
+
 Task<> ClientLeaseMarker::RemoveFileWhenUnused() {
   do {
     co_await SleepFor(environment_.scheduler, removal_time_ - environment_.scheduler.GetTime());

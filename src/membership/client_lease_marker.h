@@ -23,6 +23,8 @@ class ClientLeaseMarker {
 
   // Returns true once the file exists. It then does for at least kLeaseDuration.
   Task<bool> Publish() { return mutex_.RunWithPermit(CreateFile()); }
+  // Removes the file now. Requires: this node has no session, and will get none.
+  Task<> Withdraw();
   bool IsPublished() const { return is_published_; }
 
  private:

@@ -77,13 +77,15 @@ class MemberPoll {
     co_return (co_await AskMembers([&request](NodeId) { return request; }, std::nullopt)).responses;
   }
 
-  // Returns nullopt if the node is declared dead before it has responded.
-  Task<std::optional<Response>> AskMember(NodeId node, Message request) {
+  // Returns nullopt if the node is declared dead before it has responded; for `needs_lease`, see
+  // AskMembers.
+  Task<std::optional<Response>> AskMember(NodeId node, Message request, bool needs_lease = false) {
     const auto member = std::ranges::find(live_members_, node, &Member::id);
-    if (member == live_members_.end()) co_return std::nullopt;
+    if (member == live_members_.end() || !IsAwaited(*member, needs_lease)) co_return std::nullopt;
     request.set_request_id(++last_request_id_);
     const auto poll = polls_.try_emplace(last_request_id_, scheduler_).first;
     poll->second.outcome.silent_members = {*member};
+    poll->second.needs_lease = needs_lease;
     send_(node, std::move(request));
     co_await poll->second.completion.Wait();
     Responses responses = std::move(polls_.extract(poll).mapped().outcome.responses);

@@ -155,6 +155,17 @@ void Node::AddNode(NodeId id, const Options& options) {
   if (options.smb.port) administration_.SetSmbAddress(id, options.smb.fixed_addresses.at(id));
 }
 
+// The destinations of its sessions have taken over what this node has confirmed of its lease.
+void Node::PrepareToStop(Callback completion) {
+  const auto complete_stop = [](Node& node, Callback callback) -> Task<> {
+    if (node.sessions_.GetSessionCount() == 0) co_await node.client_lease_marker_.Withdraw();
+    callback();
+  };
+  handover_.PrepareToStop([this, complete_stop, callback = std::move(completion)]() mutable {
+    tasks_.Spawn(complete_stop(*this, std::move(callback)));
+  });
+}
+
 void Node::HandleView(const cluster_log::View& view) {
   dispatcher_.SetView(view);
   recovery_.HandleView(view);

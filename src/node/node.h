@@ -84,7 +84,7 @@ class Node {
 
   // See HandoverService.
   void SetHealthy(bool is_healthy) { handover_.SetHealthy(is_healthy); }
-  void PrepareToStop(Callback completion) { handover_.PrepareToStop(std::move(completion)); }
+  void PrepareToStop(Callback completion);
 
   // Membership calls this. It is public so that the simulator can add false suspicions.
   void HandleSuspicion(std::vector<Member> suspects) {

@@ -94,13 +94,14 @@ proto::durable::Message::Backups::Change& BackupSender::AddChange(NodeId node, H
   return change;
 }
 
-// Each node answers an empty batch after those that precede it.
+// Each node answers an empty batch after those that precede it. An evicted node's copies do not
+// matter: it is no member of a view in which this node is dead, so it restores none.
 Task<> BackupSender::WaitForNodes(std::vector<NodeId> nodes) {
   for (const NodeId node : nodes) {
     proto::durable::Message batch;
     if (auto queued = batches_.extract(node)) batch = std::move(queued.mapped());
     batch.mutable_backups();
-    std::ignore = co_await poll_.AskMember(node, std::move(batch));
+    std::ignore = co_await poll_.AskMember(node, std::move(batch), /*needs_lease=*/true);
   }
 }
 

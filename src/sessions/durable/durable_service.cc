@@ -190,8 +190,9 @@ DurableHandlePointer DurableService::FindHandle(const Message::Locate& query) co
 Task<Status> DurableService::FetchHandle(const Message::Locate& query) {
   Message request;
   *request.mutable_locate() = query;
-  DurablePoll::Outcome outcome =
-      co_await poll_.AskMembers([&request](NodeId) { return request; }, kLocateTimeout);
+  // If an evicted node has a handle that can be restored, the node with the backup says so.
+  DurablePoll::Outcome outcome = co_await poll_.AskMembers([&request](NodeId) { return request; },
+                                                           kLocateTimeout, /*needs_lease=*/true);
   if (FindHandle(query)) co_return Status::kSuccess;
   bool is_pending = !outcome.silent_members.empty();
   for (auto& [node, response] : outcome.responses) {

@@ -115,3 +115,14 @@ def test_resume_continues_a_process_that_its_parent_has_continued(proxy, start_c
             proxy.reset_connections()
         assert process.stdout.readline()
         wait_until(lambda: "T" not in map(get_process_state, [worker_pid, leader_pid]))
+
+
+def test_stopped_node_does_not_await_the_lease_of_a_moved_command(start_cluster, start_cli):
+    cluster = start_cluster()
+    process = start_cli(cluster.config_path, "--node", "1", "lock", "data/lock", "--", *WORKER)
+    worker_pid = int(process.stdout.readline())
+    incarnations = cluster.directory / "storage/cluster/incarnations"
+    assert list(incarnations.glob("1.*.client-lease"))
+    cluster.terminate_node(1)
+    assert not list(incarnations.glob("1.*.client-lease"))
+    assert list(incarnations.glob("*.client-lease")) and not has_ended(worker_pid)

@@ -178,7 +178,9 @@ Task<Result<ScopedLock>> LockService::BeginChange(HandleClaim& handle, ScopedLoc
     --file.change_count;
     leases_.NoteCompletedChange(file, id);
   });
-  const auto broken = co_await BreakReadCaching(file.key, MakeRevocation(handle, kAll, kRead));
+  Revocation revocation = MakeRevocation(handle, kAll, kRead);
+  if (!revocation.own_key) revocation.own_key = leases_.FindTruncationKey(handle);
+  const auto broken = co_await BreakReadCaching(file.key, revocation);
   if (!broken) co_return Fail(broken.error());
   co_return change;
 }

@@ -56,6 +56,8 @@ void LeaseTable::PrepareGrant(HandleClaim& handle, const LeaseRequest& request, 
   LeasedFile& file = FindOrCreateFile(key);
   handle.awaits_lease = true;
   ++file.request_count;
+  if (request.key && handle.intent == OpenIntent::kTruncation)
+    file.truncation_keys[&handle] = *request.key;
   const Time now = environment_.scheduler.GetTime();
   if (is_delegated) RetainClaim(file);
   const Caching requested = request.caching;
@@ -79,12 +81,20 @@ Task<> LeaseTable::WaitForClaim(RecordKey key) {
   }
 }
 
+std::optional<LeaseKey> LeaseTable::FindTruncationKey(const HandleClaim& handle) const {
+  if (!handle.awaits_lease) return std::nullopt;
+  const auto& keys = FindFile(handle.file->key)->truncation_keys;
+  const auto entry = keys.find(&handle);
+  return entry == keys.end() ? std::nullopt : std::optional(entry->second);
+}
+
 std::optional<LeaseState> LeaseTable::Grant(LeaseHandle handle, const LeaseRequest& request,
                                             std::uint32_t file_tag) {
   HandleClaim& claim = *handle.claim;
   if (!std::exchange(claim.awaits_lease, false)) return std::nullopt;
   LeasedFile& file = *FindFile(claim.file->key);
   --file.request_count;
+  file.truncation_keys.erase(&claim);
   const auto known = request.key ? leases_by_key_.find(*request.key) : leases_by_key_.end();
   LeaseEntry* entry = known == leases_by_key_.end() ? nullptr : known->second;
   // The key can belong to a replaced file, or a concurrent open can have used it for another.
@@ -211,6 +221,7 @@ void LeaseTable::RemoveHandle(HandleClaim& handle) {
   if (!handle.awaits_lease && handle.lease == nullptr) return;
   LeasedFile& file = *FindFile(handle.file->key);
   if (std::exchange(handle.awaits_lease, false)) --file.request_count;
+  file.truncation_keys.erase(&handle);
   if (LeaseEntry* entry = std::exchange(handle.lease, nullptr)) {
     const auto member = std::ranges::find(entry->handles, &handle, &LeaseHandle::claim);
     file.backup_count -= int{member->is_backed_up};

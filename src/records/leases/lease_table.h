@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <list>
+#include <map>
 #include <memory>
 #include <span>
 
@@ -53,7 +54,8 @@ struct LeasedFile {
   int oplock_count = 0;         // Of those with any caching.
   int backup_count = 0;         // Of the handles that are backed up.
   int placeholder_count = 0;
-  int request_count = 0;       // The opens in progress that will ask for a lease.
+  int request_count = 0;  // The opens in progress that will ask for a lease.
+  std::map<const HandleClaim*, LeaseKey> truncation_keys;  // Of those opens that truncate.
   bool may_have_locks = true;  // False only if no handle of this node has or awaits a lock.
   // An open under a delegation takes no message, so the claim is kept for the next one until then.
   Time retention_end;
@@ -159,6 +161,8 @@ class LeaseTable {
   // Precedes the open's operation, so that the request for the claim shares its batch.
   void PrepareGrant(HandleClaim& handle, const LeaseRequest& request, bool is_delegated);
   Task<> WaitForClaim(RecordKey key);
+  // Returns the key that the handle's open requests, while that is in progress and truncates.
+  std::optional<LeaseKey> FindTruncationKey(const HandleClaim& handle) const;
   // Ends the handle's request or its share in a lease. Does nothing if it has neither.
   void RemoveHandle(HandleClaim& handle);
   void NoteLockRequest(const RecordKey& key);

@@ -46,6 +46,14 @@ def test_open_follows_the_flush_of_cached_writes(holder, other, path):
     assert (response.status, response.body[48:56]) == (Status.SUCCESS, struct.pack("<Q", 6))
 
 
+@pytest.mark.parametrize("caching", ["RHW", "RH"])
+def test_overwrite_does_not_break_its_own_lease(holder, path, caching):
+    handle = holder.open_leased(path, caching)
+    assert holder.write_data(handle.file_id, 0, b"old") == Status.SUCCESS
+    second = holder.open_leased(path, caching, key=handle.key, disposition=OVERWRITE)
+    assert (second.caching, holder.take_breaks()) == (caching, [])
+
+
 def test_native_client_breaks_a_lease(cluster, connect, holder, path):
     handle = holder.open_leased(path)
     session = connect(cluster, 1)

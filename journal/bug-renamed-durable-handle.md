@@ -13,3 +13,7 @@ sends its backup again, without waiting.
 **Cost.** One round trip for each such handle in a rename, and one more message for each durable handle of version 2 that is used.
 
 **Test.** `test_renamed_handle_survives_its_node` in tests/integration/smb/test_durable_state.py.
+
+**Gaps** that another independent tester (a model) found: a crash also lost the handle after a rename through a handle of its lease that was not durable,
+and after its deletion had been cancelled. Only a durable handle's own change updated the backups, and nothing stored one that the deletion had withdrawn. Both requests now
+wait for the backups of the whole lease. Tests: `test_handle_that_a_plain_sibling_has_renamed_survives_its_node` and `test_undeleted_handle_survives_its_node`.

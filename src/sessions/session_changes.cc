@@ -1,6 +1,7 @@
 // The methods of Session whose changes of files the audit log records.
 
 #include "audit/descriptions.h"
+#include "sessions/durable/durable_table.h"
 #include "sessions/session.h"
 
 namespace godwit::sessions {
@@ -9,9 +10,14 @@ using files::FileService;
 
 Task<Status> Session::SetDeletePending(HandleId handle_id, bool is_delete_pending) {
   audit::Event event = MakeEvent(is_delete_pending ? "delete" : "cancel_delete", handle_id);
-  co_return RecordChange(
+  const Status status = RecordChange(
       std::move(event),
       co_await CallOnHandle(handle_id, &FileService::SetDeletePending, is_delete_pending));
+  // The deletion has withdrawn the backups.
+  if (const files::Handle* handle = FindHandle(handle_id);
+      handle != nullptr && !is_delete_pending && status == Status::kSuccess)
+    co_await GetDurableTable().SynchronizeBackups(*handle->claim);
+  co_return status;
 }
 
 Task<Status> Session::DeletePath(TreeId tree_id, std::string_view path) {
@@ -37,7 +43,12 @@ Task<Status> Session::AddName(HandleId handle_id, NewName name) {
   const Status status =
       co_await CallOnHandle(handle_id, method, name.path, name.can_replace, tree->get());
   if (cancellation) std::ignore = RecordChange(*std::move(cancellation), status);
-  co_return RecordChange(std::move(event), status);
+  const Status reported_status = RecordChange(std::move(event), status);
+  // Other handles of its lease can be durable, although this one is not.
+  if (const files::Handle* handle = FindHandle(handle_id);
+      handle != nullptr && !IsWithdrawn(status))
+    co_await GetDurableTable().UpdateBackups(*handle->claim);
+  co_return reported_status;
 }
 
 Task<Status> Session::AddName(TreeId tree_id, std::string_view path, NewName name) {

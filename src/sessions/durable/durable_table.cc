@@ -62,6 +62,15 @@ void DurableTable::StoreBackups(const records::HandleClaim& claim) {
   }
 }
 
+Task<> DurableTable::SynchronizeBackups(const records::HandleClaim& claim) {
+  std::vector<DurableHandlePointer> handles;
+  for (const records::LeaseHandle& member : LeaseTable::GetHandles(claim)) {
+    DurableHandlePointer handle = Find(HandleId{member.id});
+    if (handle && !member.is_backed_up) handles.push_back(std::move(handle));
+  }
+  for (const DurableHandlePointer& handle : handles) co_await backups_.Synchronize(handle);
+}
+
 Task<> DurableTable::WithdrawBackups(const records::HandleClaim& claim) {
   std::vector<DurableHandlePointer> handles;
   for (const records::LeaseHandle& member : LeaseTable::GetHandles(claim)) {

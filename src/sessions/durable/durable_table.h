@@ -34,6 +34,8 @@ class DurableTable {
   DurableHandlePointer AddHandle(proto::durable::Handle state, files::Handle& handle);
   // Stores the backups of the lease's handles, after a change of the lease.
   void StoreBackups(const records::HandleClaim& claim);
+  // The same, but completes when they have arrived.
+  Task<> SynchronizeBackups(const records::HandleClaim& claim);
   Task<> WithdrawBackups(const records::HandleClaim& claim);
   // Completes when the backups of the lease's handles have their paths and fixed times.
   Task<> UpdateBackups(const records::HandleClaim& claim);

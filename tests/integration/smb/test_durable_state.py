@@ -9,7 +9,7 @@ import pytest
 from local_cluster import wait_until
 from smb.raw_client import EMPTY_BODY, UNLOCK, Command, Status, encode_text, encode_write
 
-BASIC_CLASS, RENAME_CLASS = 4, 10
+BASIC_CLASS, RENAME_CLASS, DISPOSITION_CLASS = 4, 10, 13
 WINDOWS_TIME, UNIX_TIME = 130000000000000000, 1355526400
 # With so many files, each node is the location master of some.
 PATHS = [f"file-{index}" for index in range(12)]
@@ -88,6 +88,28 @@ def test_renamed_handle_survives_its_node(fresh_cluster, connect_leasing):
     fresh_cluster.kill_node(0)
     client = connect_leasing(fresh_cluster, 1)
     assert {client.reconnect_handle(*entry).status for entry in handles} == {Status.SUCCESS}
+
+
+def test_handle_that_a_plain_sibling_has_renamed_survives_its_node(fresh_cluster, connect_leasing):
+    old_client = connect_leasing(fresh_cluster, 0)
+    handle = old_client.open_durable("file.new")
+    renamer = old_client.open_leased("file.new", key=handle.key, access="d")
+    name = encode_text("file")
+    information = struct.pack("<16xI", len(name)) + name
+    assert old_client.set_info(renamer.file_id, RENAME_CLASS, information) == Status.SUCCESS
+    fresh_cluster.kill_node(0)
+    client = connect_leasing(fresh_cluster, 1)
+    assert client.reconnect_handle("file", handle).status == Status.SUCCESS
+
+
+def test_undeleted_handle_survives_its_node(fresh_cluster, connect_leasing):
+    old_client = connect_leasing(fresh_cluster, 0)
+    handle = old_client.open_durable("file", access="rwd")
+    for is_pending in (b"\1", b"\0"):
+        assert old_client.set_info(handle.file_id, DISPOSITION_CLASS, is_pending) == Status.SUCCESS
+    fresh_cluster.kill_node(0)
+    client = connect_leasing(fresh_cluster, 1)
+    assert client.reconnect_handle("file", handle).status == Status.SUCCESS
 
 
 @pytest.mark.parametrize("has_crash", [False, True])

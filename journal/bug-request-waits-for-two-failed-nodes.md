@@ -31,8 +31,12 @@ A narrowing after another node's use also omitted the master's own held waiters,
 failed, because a waiter keeps its position until its node's death. The retryable error does not help, because clients repeat the request. An exact answer needs the
 master's own clients' grants to be replicated, which was not tried.
 
+Removing such a waiter is also unsafe: the first node can have handed the lock off to it, and P1 then needs the second fence. If both nodes hold a
+shared lock, no design avoids the two waits, and P3 and P4 allow them. They are avoidable only where the second node has no grant.
+
 **Cost.** During an absence, a file that was idle for 1 to 2 s needs a round trip at its next use.
 
 **Tests.** `test_refusal_by_a_live_holder_does_not_wait_for_a_silent_node`, `IsolationTest.OpenThatALiveHandleRefusesDoesNotWaitForABound` and
 `IsolationTest.RequestThatWaitsForOneNodeDoesNotWaitForTheUnusedScopeOfTheNext`.
 For the second fix, `SecondFailureTest` and `IsolationTest.RefusalNeedsNoConfirmationByAnEvictedNode`. The scenario has no `unmet_rule` any more.
+`test_request_waits_for_only_the_first_of_two_failed_nodes` is an expected failure.

@@ -14,10 +14,9 @@ A new file whose inode number has a record that waits for the fence is created a
 
 **Failed attempts.** The retryable status for a write: its repetition could follow its handle's unlock or close.
 
-**Still open.** A request that has changed a record or the storage when the other node becomes silent must tell that node, and cannot be withdrawn.
-Neither can the clearing of delete-pending, which first removes the intent. No undo was tried: `test_session_moves_although_its_undeletion_waits_for_a_silent_node`.
+**Requests that have had an effect** needed [another fix](bug-request-with-effect-costs-session.md).
 
 **Cost.** A timer for each request that waits for a master. Not measured.
 
 **Tests.** `test_session_moves_although_its_request_waits_for_a_silent_node`, `test_new_file_does_not_wait_for_the_record_of_its_inode_number` and
-`test_move_keeps_the_order_of_requests_behind_a_waiting_append`.
+`test_move_keeps_the_order_of_requests_behind_a_waiting_append`. `tests/model/withdrawal.pml` was written after the code, and found no fault.

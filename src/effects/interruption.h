@@ -22,6 +22,9 @@ struct Interruption {
   Function<bool()> is_requested;
   // Returns true if an earlier request has been withdrawn and will be repeated. Can be null.
   Function<bool()> has_withdrawn_predecessor;
+  // Returns true if the session would end unless it moves, so that a request which has had an
+  // effect should fail instead of waiting. Can be null.
+  Function<bool()> is_urgent;
 };
 
 // While it exists, calls `on_request` at intervals if `interruption` is requested. The first call
@@ -99,6 +102,22 @@ Task<Result<Value>> AwaitInterruptibly(Task<Value> task) {
   }
   if (!state->result.has_value()) co_return Result<Value>(tl::unexpect, Status::kWithdrawn);
   co_return *std::move(state->result);
+}
+
+// The same for a wait that follows an effect of the request. Only an urgent interruption ends it,
+// and the result is then kUnexpectedIoError: the outcome is unknown.
+template <typename Value>
+Task<Result<Value>> AwaitUnlessUrgent(Task<Value> task) {
+  Interruption* const interruption = co_await GetInterruption();
+  std::optional<Interruption> urgent;
+  if (interruption != nullptr && interruption->is_urgent) {
+    urgent.emplace(interruption->scheduler, interruption->abandoned_tasks,
+                   [interruption] { return interruption->is_urgent(); });
+  }
+  Result<Value> result =
+      co_await AwaitInterruptibly(std::move(task)).WithInterruption(urgent ? &*urgent : nullptr);
+  if (!result) co_return Result<Value>(tl::unexpect, Status::kUnexpectedIoError);
+  co_return result;
 }
 
 }  // namespace godwit

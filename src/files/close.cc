@@ -158,6 +158,22 @@ Task<Status> SyncBeforeClose(Context& context, Handle& handle) {
   co_return co_await CheckFileIsNamed(context, handle);
 }
 
+// Closes the handle in its record, and removes the link's names if it is the last. With
+// `is_deleted`, that can wait for the death of a node that may have the file open.
+Task<Status> CloseClaim(Context& context, std::unique_ptr<Handle> handle, bool is_deleted) {
+  RenameBarriers::Operation operation(context.barriers);
+  operation.ReservePath(GetCandidatePaths(*handle, nullptr).front());
+  const Status status =
+      co_await context.locks.Close(*handle->claim, [&](const locking::LinkState& link) {
+        is_deleted = true;
+        return RemoveNames(context, *handle, link);
+      });
+  // The storage frees a file's space when its last descriptor is closed.
+  if (is_deleted) co_await context.closer.WaitForEarlierCloses();
+  if (handle->is_abandoned) context.abandoned.RemoveHandle(GetFileKey(*handle));
+  co_return status;
+}
+
 }  // namespace
 
 bool IsShareRoot(Context& context, const Handle& handle) {
@@ -197,8 +213,10 @@ Task<Status> FileService::SetDeletePending(Handle& handle, bool is_delete_pendin
     co_return co_await DeleteLink(*this, *context_, handle, DeletionAcknowledgement::kImmediate);
   if (!CanRemoveName(handle)) co_return Status::kAccessDenied;
   const HandleTable::Call call(context_->handles, handle);
+  const bool had_set_delete_pending = handle.has_set_delete_pending;
   handle.has_set_delete_pending = false;
   const Status status = co_await CancelDeletion(*context_, handle);
+  if (status == Status::kWithdrawn) handle.has_set_delete_pending = had_set_delete_pending;
   if (status != Status::kSuccess || handle.is_directory || handle.is_special_file) co_return status;
   co_return co_await SyncUndeletedFile(*context_, handle);
 }
@@ -242,25 +260,26 @@ Task<Status> FileService::Close(Handle& handle, Interruption* interruption) {
   if (handle.is_modified && sync_status == Status::kSuccess) sync_status = handle.sync_status;
   context.lost_writes.RemoveHandle(handle);
   context.modifications.ReleaseClaims(handle);
-  const std::unique_ptr<Handle> owner = context.handles.ExtractHandle(handle);
-  RenameBarriers::Operation operation(context.barriers);
-  operation.ReservePath(GetCandidatePaths(handle, nullptr).front());
-  const locking::LinkState* own_link = context.locks.FindLinkState(*handle.claim);
-  bool is_deleted = own_link != nullptr && own_link->NeedsUnlink();
-  const Status unlink_status =
-      co_await context.locks.Close(*handle.claim, [&](const locking::LinkState& link) {
-        is_deleted = true;
-        return RemoveNames(context, handle, link);
-      });
-  // The storage frees a file's space when its last descriptor is closed.
-  if (is_deleted) co_await context.closer.WaitForEarlierCloses();
-  if (handle.is_abandoned) context.abandoned.RemoveHandle(GetFileKey(handle));
+  const bool has_set_delete_pending = handle.has_set_delete_pending;
+  const locking::LinkState* link = context.locks.FindLinkState(*handle.claim);
+  const bool needs_unlink = link != nullptr && link->NeedsUnlink();
+  // No client knows a hidden name, so its removal need not precede the answer.
+  const Status pending_status =
+      needs_unlink && link->is_delete_pending ? Status::kUnexpectedIoError : Status::kSuccess;
+  if (interruption == nullptr) interruption = co_await GetInterruption();
+  Task<Status> close = CloseClaim(context, context.handles.ExtractHandle(handle), needs_unlink);
+  Status unlink_status = Status::kSuccess;
+  if (needs_unlink) {
+    unlink_status = (co_await AwaitUnlessUrgent(std::move(close)).WithInterruption(interruption))
+                        .value_or(pending_status);
+  } else {
+    unlink_status = co_await close;
+  }
 
   if (sync_status != Status::kSuccess) co_return sync_status;
   if (delete_status == Status::kSuccess) delete_status = unlink_status;
-  const bool is_ignored =
-      delete_status == Status::kObjectNameNotFound ||
-      (delete_status == Status::kDirectoryNotEmpty && !handle.has_set_delete_pending);
+  const bool is_ignored = delete_status == Status::kObjectNameNotFound ||
+                          (delete_status == Status::kDirectoryNotEmpty && !has_set_delete_pending);
   co_return is_ignored ? Status::kSuccess : delete_status;
 }
 

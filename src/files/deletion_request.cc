@@ -200,12 +200,13 @@ Task<Status> RequestDeletion(Context& context, Handle& handle,
     handle.is_only_deleter = is_only_open && !was_pending;
     if (status != Status::kSuccess || handle.is_only_deleter) co_return status;
   }
-  if (!locks.intent_lock && deletion.is_withdrawable) {
-    auto lock = co_await AwaitInterruptibly(LockIntents(context, GetFileKey(handle)));
+  if (!locks.intent_lock) {
+    const auto await_lock = deletion.is_withdrawable ? AwaitInterruptibly<records::ScopedLock>
+                                                     : AwaitUnlessUrgent<records::ScopedLock>;
+    auto lock = co_await await_lock(LockIntents(context, GetFileKey(handle)));
     if (!lock) co_return lock.error();
     locks.intent_lock = *std::move(lock);
   }
-  if (!locks.intent_lock) locks.intent_lock = co_await LockIntents(context, GetFileKey(handle));
   const Status status = co_await UpdateDeletion(context, handle, std::move(deletion));
   if (status != Status::kSuccess) co_return status;
   // Additions and renames now fail, and StoreDeletion can wait for a name lock.

@@ -1,6 +1,7 @@
 #include "files/naming_change.h"
 
 #include "effects/concurrent_tasks.h"
+#include "effects/interruption.h"
 #include "files/access_rules.h"
 #include "files/entry_jobs.h"
 
@@ -99,9 +100,12 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
         PlanTunnelledPermissions(context.tunnels, job, context.environment.scheduler.GetWallTime());
   job.unlinks_target_first = job.is_replacing && job.target.metadata->link_count > 1 &&
                              HidesOtherLinksOfReplacedFiles(job.tree.root->mount.info);
-  records::ScopedLock attribute_lock;
-  if (job.creation_time || job.source_permissions)
-    attribute_lock = co_await context.locks.LockName(GetAttributeLockKey(GetFileKey(handle)));
+  Result<records::ScopedLock> attribute_lock;
+  if (job.creation_time || job.source_permissions) {
+    attribute_lock = co_await AwaitInterruptibly(
+        context.locks.LockName(GetAttributeLockKey(GetFileKey(handle))));
+  }
+  if (!attribute_lock) co_return attribute_lock.error();
   context.modifications.ReleaseClaims(handle);  // It would overlap the source's.
   std::vector<EntryClaim> claims = co_await ClaimEntries(context, job);
   for (Directory* parent : {&job.source.parent, &job.target.parent}) {

@@ -515,6 +515,7 @@ Task<Status> FileService::PublishFile(Handle& handle, std::string_view new_path,
   handle.is_publishing = true;
   bool needs_deletion = GetHandleInfo(handle).is_delete_pending;
   Status status = co_await SetDeletePending(handle, false);
+  if (status == Status::kWithdrawn) needs_deletion = false;  // It is still delete-pending.
   if (status == Status::kSuccess) {
     status = co_await AddName(*this, *context_, handle,
                               {.tree = *caller,
@@ -523,10 +524,14 @@ Task<Status> FileService::PublishFile(Handle& handle, std::string_view new_path,
                                .can_replace_open_file = false});
     if (status == Status::kSuccess || status == Status::kUnexpectedIoError) needs_deletion = false;
   }
-  if (needs_deletion &&
-      co_await SetDeletePending(handle, true).WithInterruption(nullptr) == Status::kCannotDelete &&
-      !handle.is_directory && !handle.stream) {
-    // The file has become read-only while it was delete-pending.
+  const bool is_file = !handle.is_directory && !handle.stream;
+  // SetDeletePending refuses a file that has become read-only while it was delete-pending. After a
+  // withdrawal, its lease breaks could wait for a fence.
+  if (needs_deletion && !(is_file && status == Status::kWithdrawn)) {
+    const Status restored = co_await SetDeletePending(handle, true).WithInterruption(nullptr);
+    needs_deletion = is_file && restored == Status::kCannotDelete;
+  }
+  if (needs_deletion) {
     handle.has_set_delete_pending = true;
     std::ignore =
         co_await RequestDeletion(*context_, handle, DeletionAcknowledgement::kImmediate, {})

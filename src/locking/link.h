@@ -63,6 +63,9 @@ struct LinkUpdate {
   std::string removal_target;    // Counts only with `is_delete_pending`.
   bool is_removed = false;       // Delete-pending ends because the name no longer exists.
   bool is_withdrawable = false;  // It is its request's first effect; see Interruption.
+  // It waits for the death of an evicted node that has the file open. Without this, an update that
+  // cannot be withdrawn waits only for the end of that node's lease.
+  bool awaits_fence = false;
 };
 
 }  // namespace godwit::locking

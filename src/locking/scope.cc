@@ -51,6 +51,14 @@ void CoalesceRanges(Scope& scope, RangeMode mode) {
 
 }  // namespace
 
+Scope Scope::MakeUnlimited() {
+  Scope scope{.has_link_state = true,
+              .caching = Caching::kAll | Caching::kResize | Caching::kPlaceholder};
+  scope.AddOpen({Access::kAll | Access::kStream, Access::kNone});
+  scope.AddUnlimitedRange(RangeMode::kExclusive);
+  return scope;
+}
+
 void Scope::AddOpen(ShareMode added) {
   has_open = true;
   if (added.access != Access::kNone) mode = {mode.access | added.access, mode.share & added.share};

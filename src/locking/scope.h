@@ -13,6 +13,9 @@ namespace godwit::locking {
 // An upper bound on what one node holds or awaits in one file's LockTable. Its size is limited, so
 // adding to it can make it cover more than was added.
 struct Scope {
+  // Returns the scope that covers every other.
+  static Scope MakeUnlimited();
+
   void AddOpen(ShareMode added);
   void AddEntry(const OpenEntry& entry);
   // Beyond a few ranges, those of one mode are replaced by an aligned block that contains them.

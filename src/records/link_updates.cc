@@ -68,6 +68,7 @@ Task<Status> LockService::ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUp
   Interruption* interruption = nullptr;
   if (update.is_withdrawable) interruption = co_await GetInterruption();
   message.set_is_withdrawable(interruption != nullptr);
+  message.set_passes_ended_leases(interruption == nullptr && !update.awaits_fence);
   EncodeAll(update.names, *message.mutable_names());
 
   const bool is_name_ending = update.is_delete_pending.value_or(false) || update.names.size() > 1;
@@ -77,7 +78,7 @@ Task<Status> LockService::ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUp
     epoch = router_.GetEpoch();
     if (is_only_open != nullptr) *is_only_open = result.is_only_open();
     if (is_name_ending) StartHandleBreak(handle, result);
-    links_.StartPropagation(handle, result);
+    links_.StartPropagation(handle, result, update.awaits_fence);
   };
   const Status status =
       co_await router_.ExecuteInterruptibly(key, std::move(operation), handle_result)
@@ -88,7 +89,8 @@ Task<Status> LockService::ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUp
   }
   const bool is_propagated = co_await links_.WaitUntilPropagated(handle.open.id, epoch);
   if (!is_propagated && FindLinkState(handle) != nullptr) {
-    std::ignore = co_await ExecuteLinkUpdate(handle, {}, /*needs_backup=*/false);
+    locking::LinkUpdate repetition{.awaits_fence = update.awaits_fence};
+    std::ignore = co_await ExecuteLinkUpdate(handle, std::move(repetition), /*needs_backup=*/false);
   }
   if (needs_backup) co_await CompleteBackups(key);
   verifier_.RemovePendingRequest(request_id);
@@ -108,8 +110,9 @@ Task<> LockService::CloseAdoptedHandle(HandleClaim& handle) {
   // A client's close that the takeover repeats must come first. Otherwise this handle would get the
   // duty to unlink, and that close would be acknowledged while the name still exists.
   // The update also gives the deletion to the other handles, which its dead origin may not have
-  // done.
-  std::ignore = co_await UpdateLinkBeforeClose(handle, {});
+  // done. This claim keeps the deletion until each evicted opener, which may lack it, is dead.
+  locking::LinkUpdate update{.awaits_fence = true};
+  std::ignore = co_await UpdateLinkBeforeClose(handle, std::move(update));
   co_await CloseOrphanedHandle(handle);
 }
 

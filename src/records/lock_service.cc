@@ -1,5 +1,7 @@
 #include "records/lock_service.h"
 
+#include <algorithm>
+
 #include "effects/interruption.h"
 #include "records/leases/lease_breaker.h"
 #include "records/origin/claim_table.h"
@@ -162,6 +164,8 @@ bool LockService::HasAbsentNode() const { return router_.HasAbsentNode(); }
 
 bool LockService::HasEvictedNode() const { return router_.HasEvictedNode(); }
 
+bool LockService::IsFenceLate() const { return router_.IsFenceLate(); }
+
 Task<Status> LockService::ProbeOpen(RecordKey key, OpenRequest request) {
   const ProbeResult probe = co_await ExecuteProbe(
       router_, verifier_, key, request, claims_.AllocateIds(1), /*verifies_blocker=*/true);
@@ -208,16 +212,27 @@ Task<Status> LockService::Close(HandleClaim& handle,
   wire::Operation close;
   close.set_close(id);
   bool is_retained = false;
+  bool has_evicted_opener = false;
   const Status status =
       co_await router_.Execute(key, std::move(close), [&](const wire::OperationResult& result) {
         is_retained = result.has_retained_state();
         if (is_retained) {
           handle.open.state = static_cast<OpenState>(result.retained_state());
           claims_.StoreLink(*handle.file, Decode(result.link_state()));
+          has_evicted_opener = std::ranges::any_of(result.opener_nodes(), [this](auto node) {
+            return router_.IsEvicted(static_cast<NodeId>(node));
+          });
         } else {
           claims_.RemoveHandle(handle);
         }
       });
+  // An evicted opener may not know the deletion, so a takeover could find it in no other claim.
+  if (has_evicted_opener && handle.open.state == OpenState::kClosing &&
+      FindLinkState(handle)->is_delete_pending) {
+    co_await CompleteBackups(key);
+    orphan_tasks_->Spawn(CloseAdoptedHandle(handle));
+    co_return status;
+  }
   if (is_retained) co_return co_await CompleteClose(handle, std::move(unlink));
   if (is_replacing) router_.ReturnRecord(key);  // As for a removed file.
   co_return status;
@@ -239,8 +254,9 @@ Task<Status> LockService::CompleteClose(HandleClaim& handle,
     is_removed = status == Status::kSuccess || status == Status::kObjectNameNotFound;
     // Otherwise another closing handle could restore the deletion in a recovery, and apply it to a
     // new file with the same name and inode.
-    std::ignore =
-        co_await UpdateLink(handle, {.is_delete_pending = false, .is_removed = is_removed});
+    locking::LinkUpdate update{
+        .is_delete_pending = false, .is_removed = is_removed, .awaits_fence = true};
+    std::ignore = co_await UpdateLink(handle, std::move(update));
   }
   claims_.RemoveHandle(handle);
   // While the record has the entry, every later update of the link waits for this too.

@@ -166,6 +166,7 @@ class LockService {
   // Returns true while a wait can last until a fence, which can fail for any time.
   bool HasEvictedNode() const;
   bool HasAbsentNode() const;  // Also true before the eviction.
+  bool IsFenceLate() const;    // Only true once the evicted nodes' leases have ended.
   // For Interruption::abandoned_tasks. Requires: SetOrphanRemover was called.
   TaskScope& GetBackgroundTasks() { return *orphan_tasks_; }
   LeaseTable& GetLeases() { return leases_; }
@@ -179,10 +180,10 @@ class LockService {
   // Locks exclusively, or fails instead of waiting.
   Task<Result<ScopedLock>> TryLockName(RecordKey key, locking::ByteRange range = kNameLock.range);
 
-  // Completes when every node that has the file open knows the update, and two nodes know a
-  // deletion. Fails with kDeletePending if it adds a name to a delete-pending link, with kRetry
-  // while another link with that name is being removed, and with kOtherLinkConflict while one is
-  // open.
+  // Completes when every node that has the file open and a lease knows the update, and two nodes
+  // know a deletion. Fails with kDeletePending if it adds a name to a delete-pending link, with
+  // kRetry while another link with that name is being removed, and with kOtherLinkConflict while
+  // one is open.
   Task<Status> UpdateLink(HandleClaim& handle, locking::LinkUpdate update);
   // The same if Close follows before the client is answered. The last handle then needs no witness.
   // Sets `is_only_open` if the link had no other handle at the update.

@@ -172,29 +172,31 @@ void Recovery::HandleMarker(NodeId sender, records::Epoch epoch) {
   ServeTakeovers();
   if (!awaited_masters_.empty() || !buckets.IsActivated()) return;
   if (std::exchange(recovered_epoch_, buckets.GetEpoch()) == buckets.GetEpoch()) return;
-  wire::RecoveryMessage message;
-  message.set_is_recovered(true);
-  SendMessage(GetCommitter(), std::move(message));
+  // After a commit, the present nodes' contributions would count as an unbounded node's bounds.
+  if (std::ranges::all_of(takeovers_,
+                          [](const auto& entry) { return entry.second.unbounded_nodes.empty(); })) {
+    wire::RecoveryMessage message;
+    message.set_is_recovered(true);
+    SendMessage(GetCommitter(), std::move(message));
+  }
   if (start_time_ && buckets.GetMasters().size() == view_.members.size() &&
       (view_.AreEvictedNodesFenced() || history_.empty())) {
     FinishRecovery();
   }
 }
 
-// Bounds that were complete stay valid for a served takeover when their node returns: that node
-// obtains nothing here before its marker.
 void Recovery::ServeTakeovers() {
-  const auto is_bounded = [this](NodeId node) { return records_.GetBounds().IsComplete(node); };
   std::optional<std::pair<records::Epoch, records::Presence>> latest;
   for (auto entry = takeovers_.begin(); entry != takeovers_.end();) {
     auto& [epoch, takeover] = *entry;
     const std::set<NodeId>& nodes = takeover.awaited_nodes;
-    if (takeover.omitted_node_count ? nodes.size() < takeover.omitted_node_count
-                                    : std::ranges::all_of(nodes, is_bounded)) {
+    if (UpdateOmittedNodes(takeover)) {
       if (!latest) StartStep(Step::kQueue);
       latest = {epoch, takeover.presence};
-      takeover.omitted_node_count = nodes.size();
-      records_.GetLocationMaster().ServeTakeover(epoch, {nodes.begin(), nodes.end()});
+      records_.GetLocationMaster().ServeTakeover(epoch, {nodes.begin(), nodes.end()},
+                                                 takeover.unbounded_nodes);
+      if (!takeover.unbounded_nodes.empty())
+        environment_.counters.Increment("recovery.served_without_bounds");
       if (!nodes.empty()) environment_.counters.Increment("recovery.served_with_bounds");
     }
     entry = nodes.empty() ? takeovers_.erase(entry) : std::next(entry);
@@ -203,6 +205,27 @@ void Recovery::ServeTakeovers() {
   StartStep(Step::kThaw);
   records_.ActivatePresence(latest->first, latest->second);
   if (!awaited_masters_.empty()) StartStep(Step::kMerge);
+}
+
+// Bounds that were complete stay valid for a served takeover when their node returns: that node
+// obtains nothing here before its marker.
+bool Recovery::UpdateOmittedNodes(Takeover& takeover) const {
+  const std::set<NodeId>& nodes = takeover.awaited_nodes;
+  const auto is_bounded = [this](NodeId node) { return records_.GetBounds().IsComplete(node); };
+  if (!takeover.omitted_node_count) {
+    // Until its lease has ended, the previous master could refuse a request for a lock whose
+    // release this node has acknowledged.
+    const auto can_omit = [&](NodeId node) {
+      return is_bounded(node) || records_.GetBuckets().HasLeaseEnded(node);
+    };
+    if (!std::ranges::all_of(nodes, can_omit)) return false;
+    takeover.unbounded_nodes = nodes;
+  }
+  const std::size_t erased_count = std::erase_if(takeover.unbounded_nodes, [&](NodeId node) {
+    return !nodes.contains(node) || is_bounded(node);
+  });
+  return std::exchange(takeover.omitted_node_count, nodes.size()) != nodes.size() ||
+         erased_count > 0;
 }
 
 void Recovery::FinishRecovery() {

@@ -37,6 +37,8 @@ struct RecoverySummary {
 
 // Rebuilds the buckets that each change of the BucketMap moves to this node. Such a *takeover* is
 // served once it has, for each participant, its marker or its complete bounds, whatever else fails.
+// An evicted node without either is *unbounded* once its lease has ended: it may hold anything, so
+// the takeover grants nothing, but executes releases and adoptions.
 //
 // A node has *recovered* in an epoch when it also has every master's marker of that epoch. Once all
 // have, the recovery master *commits* the epoch, and the nodes discard what they have retained. It
@@ -83,6 +85,7 @@ class Recovery {
     records::Presence presence;
     std::set<NodeId> awaited_nodes;                 // Those whose markers it lacks.
     std::optional<std::size_t> omitted_node_count;  // When it was last served.
+    std::set<NodeId> unbounded_nodes;               // Among the omitted ones.
   };
 
   void StartEpoch();
@@ -93,6 +96,8 @@ class Recovery {
   void HandleProgress(NodeId sender, const wire::RecoveryMessage& message);
   void HandleMarker(NodeId sender, records::Epoch epoch);
   void ServeTakeovers();
+  // Returns true if `takeover` can be served for the first time, or with fewer restrictions.
+  bool UpdateOmittedNodes(Takeover& takeover) const;
   void FinishRecovery();
   // Returns the members to evict when the recovery makes no progress.
   std::set<NodeId> FindStalledMembers() const;

@@ -70,6 +70,13 @@ Task<Status> CloseHandles(Context& context, std::vector<ClosingHandle> handles) 
   co_return first_error;
 }
 
+Task<Status> CloseHandlesInOrder(Context& context, std::vector<ClosingHandle> first_handles,
+                                 std::vector<ClosingHandle> last_handles) {
+  const Status first_status = co_await CloseHandles(context, std::move(first_handles));
+  const Status last_status = co_await CloseHandles(context, std::move(last_handles));
+  co_return first_status != Status::kSuccess ? first_status : last_status;
+}
+
 bool HasCurrentRoot(const files::Tree& tree, const Environment& environment) {
   return tree.root->IsCurrent(environment.scheduler.GetTime(), tree.options.max_cache_age);
 }
@@ -372,8 +379,15 @@ Task<Status> Session::CloseOrphanedHandles(std::vector<HandleId> handle_ids, Clo
   });
   std::vector<ClosingHandle> deleting_handles(handles.begin(), others.begin());
   handles.erase(handles.begin(), others.begin());
-  statuses.push_back(co_await CloseHandles(context_, std::move(deleting_handles)));
-  statuses.push_back(co_await CloseHandles(context_, std::move(handles)));
+  // A deletion can wait for a fence, and the disconnection of a tree must not prevent a move.
+  const InterruptionCondition is_urgent = [this] { return IsMoveUrgent(); };
+  Interruption interruption = MakeInterruption(is_urgent);
+  const bool can_move = attachment_.is_transferable && !has_ended_;
+  Task<Status> closes =
+      CloseHandlesInOrder(context_, std::move(deleting_handles), std::move(handles));
+  statuses.push_back((co_await AwaitUnlessUrgent(std::move(closes))
+                          .WithInterruption(can_move ? &interruption : nullptr))
+                         .value_or(Status::kUnexpectedIoError));
   const auto failure =
       std::ranges::find_if(statuses, [](Status each) { return each != Status::kSuccess; });
   const Status status = failure == statuses.end() ? Status::kSuccess : *failure;

@@ -179,6 +179,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   void InterruptBreakWaits();
   // For a move. Requires: the session is quiesced, unless `withdrawals` is kNone.
   void SetWithdrawals(Withdrawals withdrawals) { withdrawals_ = withdrawals; }
+  // Returns true if a request that cannot be withdrawn should fail; see Interruption::is_urgent.
+  bool IsMoveUrgent() const;
   // For a request that has failed with kWithdrawn, which gets no response. If the session moves,
   // the destination executes the client's repetition. Otherwise the caller repeats the request.
   Task<> WaitForRepetition(RequestId request_id);

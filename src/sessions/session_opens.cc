@@ -47,7 +47,8 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
     operation.Complete();
   }
   if (opened && native_options.is_temporary) {
-    const Status status = co_await context_.files.SetDeletePending(*opened->handle, true);
+    const Status status =
+        co_await RunWithdrawable(context_.files.SetDeletePending(*opened->handle, true), tree_id);
     // Without its intent, as on a full volume, the file remains only after a crash of all nodes.
     if (status != Status::kSuccess &&
         !context_.files.GetHandleInfo(*opened->handle).is_delete_pending) {

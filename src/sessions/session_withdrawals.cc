@@ -17,7 +17,15 @@ Interruption Session::MakeInterruption(const InterruptionCondition& condition) {
   return {.scheduler = context_.environment.scheduler,
           .abandoned_tasks = locks.GetBackgroundTasks(),
           .is_requested = [&locks, &condition] { return locks.HasEvictedNode() && condition(); },
-          .has_withdrawn_predecessor = [this] { return !withdrawn_request_ids_.empty(); }};
+          .has_withdrawn_predecessor = [this] { return !withdrawn_request_ids_.empty(); },
+          .is_urgent = [this] { return IsMoveUrgent(); }};
+}
+
+bool Session::IsMoveUrgent() const {
+  const bool is_urgent =
+      withdrawals_ == Withdrawals::kAll && context_.files.GetLockService().IsFenceLate();
+  if (is_urgent) context_.environment.counters.Increment("sessions.urgent_interruptions");
+  return is_urgent;
 }
 
 }  // namespace godwit::sessions

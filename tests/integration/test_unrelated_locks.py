@@ -14,6 +14,9 @@ from administration.helpers import make_set_arguments, open_file
 from local_cluster import wait_until
 
 FILE_COUNT = 24  # Each node is the master of some.
+FOUR_NODE_ARGUMENTS = make_set_arguments(  # Nodes 2 and 3 cannot be fenced.
+    "testing.kill_timer=false", "cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]',
+    "2:testing.host_id=other", "3:testing.host_id=third")
 
 
 @pytest.fixture
@@ -270,6 +273,17 @@ def test_session_moves_although_its_request_waits_for_a_silent_node(
         assert names == WAITING_REQUESTS[request.kind][1].split(), request.directory
 
 
+def test_session_returns_after_a_restart_beside_an_unfenced_node(
+        unfenceable_cluster, connect, files, silence_node):
+    session = connect(unfenceable_cluster, 1)
+    handle = open_file(session, "file0")
+    handle.lock(0, 1)
+    silence_node()
+    unfenceable_cluster.run_cli("--node", 0, "node", "restart", 1, timeout=60)
+    wait_until(lambda: session.node_id == 1, 10, "the failback")
+    handle.unlock(0, 1)
+
+
 def test_move_keeps_the_order_of_requests_behind_a_waiting_append(
         unfenceable_cluster, connect, files, executor, silence_node):
     session = connect(unfenceable_cluster, 1)
@@ -294,17 +308,107 @@ def test_move_keeps_the_order_of_requests_behind_a_waiting_append(
     assert reader.read(0, 9) == b"abc"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a request that has had an effect cannot be withdrawn")
 def test_session_moves_although_its_undeletion_waits_for_a_silent_node(
         unfenceable_cluster, connect, executor, silence_node):
-    open_file(connect(unfenceable_cluster, 2), "deleted", share_mode="rwd")
-    handle = open_file(connect(unfenceable_cluster, 1), "deleted", "d", "rwd")
-    handle.set_info(is_delete_pending=True)
+    silent, session = connect(unfenceable_cluster, 2), connect(unfenceable_cluster, 1)
+    names = [f"deleted{index}" for index in range(FILE_COUNT)]
+    handles = [open_file(session, name, "d", "rwd") for name in names]
+    for name, handle in zip(names, handles):
+        open_file(silent, name, share_mode="rwd")
+        handle.set_info(is_delete_pending=True)
     silence_node()
-    if wait([executor.submit(handle.set_info, is_delete_pending=False)], timeout=1).done:
-        raise RuntimeError("the request did not wait for the silent node")
+    outcomes = [executor.submit(handle.set_info, is_delete_pending=False) for handle in handles]
     stop_node_1(unfenceable_cluster)
+    confirm_death(unfenceable_cluster)
+    for outcome, handle in zip(outcomes, handles):
+        outcome.result(20)
+        handle.close()
+    assert set(names) <= set(session.listdir("data"))
+
+
+def has_unknown_outcome(outcome):
+    return getattr(outcome.exception(20), "status", None) == godwit.Status.UNEXPECTED_IO_ERROR
+
+
+@pytest.mark.parametrize("kind", ["rename", "replace", "delete", "delete_on_close"])
+def test_session_moves_although_a_node_becomes_silent_during_its_change(
+        unfenceable_cluster, connect, executor, exit_stack, kind):
+    silent, session = connect(unfenceable_cluster, 2), connect(unfenceable_cluster, 1)
+    locked_handle = open_file(session, "locked")
+    locked_handle.lock(0, 1)
+    directories = [f"directory{index}" for index in range(FILE_COUNT)]
+    for directory in directories:
+        session.mkdir("data", directory)
+        open_file(session, f"{directory}/own").close()
+        open_file(session, f"{directory}/shared").close()
+        open_file(silent, f"{directory}/shared", share_mode="rwd")
+    unfenceable_cluster.pause_node(2)
+    exit_stack.callback(unfenceable_cluster.resume_node, 2)
+    change, expected_names = WAITING_REQUESTS[kind]
+    outcomes = [executor.submit(change, session, directory, None) for directory in directories]
+    wait_for_eviction(connect(unfenceable_cluster, 0), 2)
+    stop_node_1(unfenceable_cluster)
+    locked_handle.unlock(0, 1)
+    confirm_death(unfenceable_cluster)
+    for directory, outcome in zip(directories, outcomes):
+        if has_unknown_outcome(outcome) and "delete" in kind:
+            continue  # Its close waited for a lock of the name, so the outcome is unknown.
+        outcome.result()
+        wait_until(lambda path=directory: sorted(["held", *session.listdir("data", path)]) ==
+                   expected_names.split(), 10, directory)
+
+
+def prepare_close_beside_reader(session, silent, path):
+    handle = open_file(session, path, "rd", "rwd")
+    open_file(silent, path, "r", "rwd")
+    handle.set_info(is_delete_pending=True)
+    return handle.close
+
+
+def prepare_close_after_save(session, silent, path):
+    open_file(silent, path).close()  # Node 2 may still hold the lock of the name.
+    handle = open_file(session, path, "rd", "rwd")
+    handle.set_info(is_delete_pending=True)
+    return handle.close
+
+
+def prepare_disconnection(session, silent, path):
+    open_file(silent, path, share_mode="rwd")
+    session.open("data", path, "d", "rwd", delete_on_close=True)
+    return lambda: session.disconnect_tree("data")
+
+
+def prepare_update_of_two_fields(session, silent, path):
+    handle = open_file(session, path, "rwd", "rwd")
+    open_file(silent, path, "r", "rwd")
+    return lambda: handle.set_info(is_read_only=False, is_delete_pending=True)
+
+
+@pytest.mark.parametrize("prepare_request", [
+    prepare_close_beside_reader, prepare_close_after_save, prepare_disconnection,
+    prepare_update_of_two_fields])
+def test_stop_fails_a_request_that_cannot_be_withdrawn_and_moves_its_session(
+        unfenceable_cluster, connect, executor, silence_node, tmp_path, prepare_request):
+    (tmp_path / "other").mkdir()
+    unfenceable_cluster.run_cli("share", "add", "other", tmp_path / "other", "--write=*")
+    silent = connect(unfenceable_cluster, 2)
+    sessions = [connect(unfenceable_cluster, 1) for _ in range(FILE_COUNT)]
+    locked_handles = [session.open("other", "locked", "rw", "rw", "open_if") for session in sessions]
+    for offset, handle in enumerate(locked_handles):
+        handle.lock(offset, 1)
+    requests = [prepare_request(session, silent, f"deleted{index}")
+                for index, session in enumerate(sessions)]
+    silence_node()
+    outcomes = [executor.submit(request) for request in requests]
+    assert wait(outcomes, timeout=1).not_done
+    stop_node_1(unfenceable_cluster)
+    for offset, (handle, outcome) in enumerate(zip(locked_handles, outcomes)):
+        handle.unlock(offset, 1)
+        assert has_unknown_outcome(outcome) or outcome.result() is None
+    confirm_death(unfenceable_cluster)
+    if prepare_request in (prepare_close_beside_reader, prepare_close_after_save):
+        wait_until(lambda: not any(unfenceable_cluster.share_directory.glob("deleted*")), 10,
+                   "the acknowledged deletions")
 
 
 def test_new_file_does_not_wait_for_the_record_of_its_inode_number(
@@ -323,9 +427,7 @@ def test_new_file_does_not_wait_for_the_record_of_its_inode_number(
 @pytest.fixture
 def two_silent_masters(start_cluster, connect, exit_stack):
     """(four nodes of which 2 and 3 are silent, handles of node 0, their files' masters)."""
-    cluster = start_cluster(4, arguments=make_set_arguments(
-        "testing.kill_timer=false", "cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]',
-        "2:testing.host_id=other", "3:testing.host_id=third"))
+    cluster = start_cluster(4, arguments=FOUR_NODE_ARGUMENTS)
     session = connect(cluster, 0)
     handles = [open_file(session, f"file{index}") for index in range(FILE_COUNT)]
     master_ids = list_master_ids(session)
@@ -337,13 +439,64 @@ def two_silent_masters(start_cluster, connect, exit_stack):
     return cluster, handles, master_ids
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="no node serves the buckets of two nodes that fail together")
 def test_session_moves_while_two_masters_are_silent(two_silent_masters, connect):
-    cluster, *_ = two_silent_masters
-    pid = connect(cluster, 1).administer("cluster_status").nodes[0].pid
+    cluster, handles, _ = two_silent_masters
+    waiters = [handle.lock_async(0, 1) for handle in handles]
+    observer = connect(cluster, 1)
+    pid = observer.administer("cluster_status").nodes[0].pid
     os.kill(pid, signal.SIGTERM)
     wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 8, "the move and the exit")
+    for node_id in (2, 3):
+        cluster.run_cli("--node", 1, "node", "confirm-dead", node_id)
+    for index, (handle, waiter) in enumerate(zip(handles, waiters)):
+        waiter.result(20)
+        with pytest.raises(godwit.LockNotGranted):
+            open_file(observer, f"file{index}").lock(0, 1)
+        handle.unlock(0, 1)
+
+
+def test_session_moves_during_its_publication_while_two_masters_are_silent(
+        two_silent_masters, exit_stack):
+    cluster, *_ = two_silent_masters
+    # Half of all records are served, so the commands wait at different steps.
+    directories = [cluster.share_directory / f"directory{index}" for index in range(80)]
+    executor = exit_stack.enter_context(ThreadPoolExecutor(len(directories)))
+    outcomes = []
+    for directory in directories:
+        directory.mkdir()
+        outcomes.append(executor.submit(cluster.run_cli, "--node", 1, "--timeout", 60, "put",
+                                        __file__, f"data/{directory.name}/document"))
+    assert wait(outcomes, timeout=5).not_done
+    try:
+        stop_node_1(cluster)
+    finally:
+        for node_id in (2, 3):
+            cluster.run_cli("--node", 0, "node", "confirm-dead", node_id)
+    for directory, outcome in zip(directories, outcomes):
+        outcome.result()
+        assert os.listdir(directory) == ["document"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a waiter keeps its position until its node is declared dead")
+def test_request_waits_for_only_the_first_of_two_failed_nodes(start_cluster, connect, exit_stack):
+    cluster = start_cluster(4, arguments=FOUR_NODE_ARGUMENTS)
+    observer = connect(cluster, 0)
+    for index in range(FILE_COUNT):
+        open_file(observer, f"file{index}")
+    index = next(index for index, node_id in enumerate(list_master_ids(observer)) if node_id < 2)
+    holder, *waiters = (open_file(connect(cluster, node_id), f"file{index}") for node_id in (2, 3, 0))
+    holder.lock(0, 1)
+    for waiter in waiters:
+        request = waiter.lock_async(0, 1)
+        if not request.wait_until_queued(10):
+            raise RuntimeError("a request was not queued")
+    for node_id in (2, 3):
+        cluster.pause_node(node_id)
+        exit_stack.callback(cluster.resume_node, node_id)
+        wait_for_eviction(observer, node_id)
+    confirm_death(cluster)
+    wait_until(request.done, 5, "the grant")
 
 
 def test_request_times_out_while_two_masters_are_silent(two_silent_masters, connect):

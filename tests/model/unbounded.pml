@@ -2,13 +2,14 @@
  * A takeover without complete bounds (src/recovery/recovery.h).
  *
  * A master and its witness are cut off together, and only they know the locks of the master's own
- * clients. A survivor holds one lock there, and releases it through the new master. Another requests
- * a second lock, which the old master can give its own client for as long as its lease lasts. The
- * old master and its witness are evicted, lose their leases and die at any steps. A late announcement
- * can raise the old master's counter, which starts its absence again with the current holders.
+ * clients. A survivor holds one lock there, and releases it through the new master. Another
+ * requests a second lock, which the old master can give its own client for as long as its lease
+ * lasts. The old master and its witness are evicted, lose their leases and die at any steps. A late
+ * announcement can raise the old master's counter, which starts its absence again with the current
+ * holders.
  *
- * Checked: the second lock has one holder; the old master refuses no request for a lock whose release
- * was acknowledged; and the release ends without a fence. takeover.pml has the suspicions.
+ * Checked: the second lock has one holder; the old master refuses no request for a lock whose
+ * release was acknowledged; and the release ends without a fence. takeover.pml has the suspicions.
  *
  * Each value of MUTATION removes one rule, and must make the check fail.
  */
@@ -55,7 +56,8 @@ active proctype Survivors() {
   :: atomic { silent_state == LEASE_ENDED && can_fence ->
        silent_state = DEAD; silent_holds_lock = false }
   :: atomic { !is_serving && CAN_OMIT -> is_serving = true; is_unbounded = true }
-  :: atomic { is_unbounded && (silent_state == DEAD || are_bounds_complete) -> is_unbounded = false }
+  :: atomic { is_unbounded && (silent_state == DEAD || are_bounds_complete) ->
+       is_unbounded = false }
   :: atomic { is_serving && !is_release_acknowledged -> is_release_acknowledged = true }
   :: atomic { is_serving && !survivor_holds_lock &&
               (!is_unbounded || MUTATION == MISSING_BOUND_IS_EMPTY) ->

@@ -1,15 +1,17 @@
 /*
- * The withdrawal of a link update and a probe (src/records/origin/router.h), and the end of an update
- * that its master has executed (src/records/origin/link_propagator.h).
+ * The withdrawal of a link update and a probe (src/records/origin/router.h), and the end of an
+ * update that its master has executed (src/records/origin/link_propagator.h).
  *
  * An origin sends both operations in one batch; the update sets delete-pending. Its session can be
  * interrupted at any step. Another node has the file open, and becomes silent, is evicted and loses
  * its lease at any steps. It is never fenced. The bucket moves up to MOVE_COUNT times, and each new
- * master defers its work for any time. After an acknowledged deletion, the origin closes its handle.
+ * master defers its work for any time. After an acknowledged deletion, the origin closes its
+ * handle.
  *
- * Checked: a withdrawn operation has no effect; each operation gets one result, which is its own; an
- * interrupted request ends without a fence; no node with a lease lacks an acknowledged deletion; and
- * some claim that a takeover can use has it. Not modelled: other openers, backups, several batches.
+ * Checked: a withdrawn operation has no effect; each operation gets one result, which is its own;
+ * an interrupted request ends without a fence; no node with a lease lacks an acknowledged deletion;
+ * and some claim that a takeover can use has it. Not modelled: other openers, backups, several
+ * batches.
  *
  * Each value of MUTATION removes one rule, and must make the check fail.
  */
@@ -43,7 +45,7 @@ mtype = { UNSENT, SENT, DEFERRED, SUSPENDED, EXECUTED, WITHDRAWN,
 
 /* The batch has a bit for each operation that is not withdrawn. A move discards the messages. */
 chan requests = [4] of { mtype, byte };
-chan replies = [6] of { mtype, byte, mtype, byte };  /* Index, outcome, and the operation answered. */
+chan replies = [6] of { mtype, byte, mtype, byte };  /* Index, outcome and operation. */
 
 /* The origin. */
 mtype origin_state[OPERATION_COUNT] = UNSENT;
@@ -157,7 +159,8 @@ inline MoveBucket() {
 
 #define CAN_WITHDRAW(each) (is_interrupted && !has_sent_withdrawal[each] && \
                             (origin_state[each] == UNSENT || IS_PENDING(each)))
-#define HAS_WITHDRAWN_EFFECT(each) (origin_state[each] == WITHDRAWN && master_state[each] == EXECUTED)
+#define HAS_WITHDRAWN_EFFECT(each) \
+  (origin_state[each] == WITHDRAWN && master_state[each] == EXECUTED)
 
 active proctype Cluster() {
   do
@@ -171,8 +174,8 @@ active proctype Cluster() {
   :: d_step { !is_serving -> is_serving = true }
   :: d_step { move_count < MOVE_COUNT -> MoveBucket() }
   :: d_step { opener_state < LEASE_ENDED -> opener_state++ }
-  :: d_step { origin_state[UPDATE] == EXECUTED && opener_state == PRESENT && !opener_knows_deletion ->
-       opener_knows_deletion = true }
+  :: d_step { origin_state[UPDATE] == EXECUTED && opener_state == PRESENT &&
+              !opener_knows_deletion -> opener_knows_deletion = true }
   :: d_step { origin_state[UPDATE] == EXECUTED && !is_acknowledged &&
               (opener_knows_deletion || OMITS_NOTICE) ->
        is_acknowledged = true; assert(opener_knows_deletion || opener_state == LEASE_ENDED) }

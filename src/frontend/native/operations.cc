@@ -211,17 +211,22 @@ Task<Status> SetInfo(Session& session, const proto::SetInfoRequest& request) {
   }
   // A step that follows an effect is repeated by itself, instead of the whole request.
   bool has_effect = request.has_size();
+  const auto must_repeat_step = [&] {
+    if (status != Status::kWithdrawn || !has_effect) return false;
+    if (session.IsMoveUrgent()) status = Status::kUnexpectedIoError;
+    return status == Status::kWithdrawn;
+  };
   if (status == Status::kSuccess &&
       (update.access_time || update.modification_time || update.is_read_only.has_value())) {
     do {
       status = co_await session.CallOnHandle(handle_id, &FileService::SetAttributes, update);
-    } while (status == Status::kWithdrawn && has_effect);
+    } while (must_repeat_step());
     has_effect = true;
   }
   if (status == Status::kSuccess && request.has_is_delete_pending()) {
     do {
       status = co_await session.SetDeletePending(handle_id, request.is_delete_pending());
-    } while (status == Status::kWithdrawn && has_effect);
+    } while (must_repeat_step());
   }
   co_return status;
 }

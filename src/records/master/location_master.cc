@@ -125,15 +125,19 @@ std::optional<NodeId> LocationMaster::FindUser(const RecordKey& key) const {
   return entry == migrations_.end() ? std::nullopt : std::optional(entry->second.user);
 }
 
+std::optional<NodeId> LocationMaster::RecallRecord(const RecordKey& key) {
+  const auto entry = migrations_.find(key);
+  if (entry == migrations_.end()) return std::nullopt;
+  if (!std::exchange(entry->second.is_recalled, true)) {
+    Encode(key, *outbox_.GetMessage(entry->second.user).add_recalled_records());
+    environment_.counters.Increment("records.record_recalls");
+  }
+  return entry->second.user;
+}
+
 Record* LocationMaster::PrepareRecord(const RecordKey& key, bool has_waiter) {
   if (!IsServing(key)) return nullptr;
-  if (const auto entry = migrations_.find(key); entry != migrations_.end()) {
-    if (!std::exchange(entry->second.is_recalled, true)) {
-      Encode(key, *outbox_.GetMessage(entry->second.user).add_recalled_records());
-      environment_.counters.Increment("records.record_recalls");
-    }
-    if (buckets_.IsPresent(entry->second.user)) return nullptr;
-  }
+  if (const auto user = RecallRecord(key); user && buckets_.IsPresent(*user)) return nullptr;
   if (has_waiter && pause_detector_.IsInReorderWindow()) {
     environment_.counters.Increment("records.sorted_after_pause");
     return nullptr;
@@ -206,6 +210,7 @@ wire::OperationResult LocationMaster::ExecuteOperation(const RecordKey& key, Rec
   if (!HasAny(caching, locking::Caching::kAll) || !HasBound(key)) {
     wire::OperationResult result = data_master_.ExecuteOperation(key, record, operation);
     if (!result.ended_waiter_ids().empty()) AdoptHeldWaiters(key, operation.adopt(), result);
+    if (result.is_only_open() && HasBound(key)) result.set_is_only_open(false);
     return result;
   }
   // A lease is optional, so its request gets nothing instead of waiting for the bound's node.
@@ -217,6 +222,7 @@ wire::OperationResult LocationMaster::ExecuteOperation(const RecordKey& key, Rec
 void LocationMaster::ResumeSuspendedOperations(const RecordKey& key) {
   const auto operations = suspended_.find(key);
   if (operations == suspended_.end()) return;
+  RecallRecord(key);  // The late report of an omitted node can have made that node its user.
   Record& record = store_.FindOrCreate(key);
   if (!record.table.IsComplete() || record.table.IsThrottled()) {
     return data_master_.ScheduleWork(key);

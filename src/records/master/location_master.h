@@ -82,9 +82,10 @@ class LocationMaster {
   void MergeOwnClaims(const FileClaims& file);
   void MergeOwnWaiter(const RecordKey& key, locking::RangeRequest waiter);
   // Queues the waiters by position, and serves all that does not conflict with the bounds of
-  // `omitted_nodes`, whose reports are missing. Is repeated with fewer, until there are none. The
-  // caller then resumes all work.
-  void ServeTakeover(Epoch epoch, std::vector<NodeId> omitted_nodes);
+  // `omitted_nodes`, whose reports are missing. Those in `unbounded_nodes` may hold anything. Is
+  // repeated with fewer, until there are none. The caller then resumes all work.
+  void ServeTakeover(Epoch epoch, std::vector<NodeId> omitted_nodes,
+                     std::set<NodeId> unbounded_nodes);
   bool IsServing(const RecordKey& key) const;
 
  private:
@@ -109,6 +110,7 @@ class LocationMaster {
   struct Takeover {
     std::vector<RestoredWaiter> waiters;               // Those that ServeTakeover has not seen.
     std::optional<std::vector<NodeId>> omitted_nodes;  // Absent until it is served.
+    std::set<NodeId> unbounded_nodes;
     // Restored waiters that conflict with a bound, or with one another. An omitted node can have an
     // earlier position.
     std::map<RecordKey, locking::WaiterQueue> held_waiters;
@@ -146,6 +148,8 @@ class LocationMaster {
                         wire::OperationResult& result);
   void RetainScopes(const RecordKey& key, const Record& record);
 
+  // Recalls a migrated record once, and returns its user.
+  std::optional<NodeId> RecallRecord(const RecordKey& key);
   // Returns null if work on the record must be deferred, and then starts what it waits for.
   Record* PrepareRecord(const RecordKey& key, bool has_waiter);
   // These return true if the operation waits for another node, and then ask that where possible.

@@ -214,9 +214,11 @@ void LocationMaster::MergeOwnWaiter(const RecordKey& key, locking::RangeRequest 
   MergeClaims(key, {.waiters = {std::move(waiter)}});
 }
 
-void LocationMaster::ServeTakeover(Epoch epoch, std::vector<NodeId> omitted_nodes) {
+void LocationMaster::ServeTakeover(Epoch epoch, std::vector<NodeId> omitted_nodes,
+                                   std::set<NodeId> unbounded_nodes) {
   Takeover& takeover = takeovers_.at(epoch);
   takeover.omitted_nodes = std::move(omitted_nodes);
+  takeover.unbounded_nodes = std::move(unbounded_nodes);
   for (auto& [key, contents] : takeover.yielded_claims.TakeDecidedClaims(*takeover.omitted_nodes)) {
     MergeClaims(key, std::move(contents));
   }
@@ -280,6 +282,8 @@ std::optional<NodeId> LocationMaster::FindBound(const RecordKey& key, BoundFilte
   const Takeover* takeover = FindTakeover(key);
   if (takeover == nullptr) return std::nullopt;
   for (const NodeId node : takeover->omitted_nodes.value()) {
+    if (takeover->unbounded_nodes.contains(node) && is_match(node, locking::Scope::MakeUnlimited()))
+      return node;
     const locking::Scope* bound = bounds_.FindScope(node, key);
     if (bound != nullptr && is_match(node, *bound)) return node;
   }
@@ -295,6 +299,7 @@ std::optional<NodeId> LocationMaster::FindConflictingBound(const RecordKey& key,
                                                            const Record& record,
                                                            const wire::Operation& operation) const {
   return FindBound(key, [&](NodeId node, const locking::Scope& bound) {
+    if (operation.update_link().passes_ended_leases() && buckets_.HasLeaseEnded(node)) return false;
     return operation.has_adopt()
                ? node == GetOrigin(locking::EntryId{operation.adopt().previous_id()})
                : HasBoundConflict(bound, operation, record.table.GetOpens());

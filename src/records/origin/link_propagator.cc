@@ -5,7 +5,7 @@
 namespace godwit::records {
 
 void LinkPropagator::StartPropagation(const HandleClaim& handle,
-                                      const wire::OperationResult& result) {
+                                      const wire::OperationResult& result, bool awaits_fence) {
   if (!result.has_link_state()) return;
   const locking::LinkState state = Decode(result.link_state());
   if (claims_.StoreLink(*handle.file, state).is_propagated) return;
@@ -18,6 +18,10 @@ void LinkPropagator::StartPropagation(const HandleClaim& handle,
   }
   for (const NodeId node : nodes) {
     if (node == environment_.self.id || !buckets_.IsParticipant(node)) continue;
+    if (!awaits_fence && buckets_.HasLeaseEnded(node)) {
+      environment_.counters.Increment("records.link_notices_omitted");
+      continue;
+    }
     wire::LinkNotice& notice = *outbox_.GetMessage(node).add_link_notices();
     Encode(handle.file->key, *notice.mutable_key());
     *notice.mutable_state() = result.link_state();

@@ -32,8 +32,10 @@ class LinkPropagator {
 
   // Stores the link state in `result`, if it has any, and sends it to the other nodes unless they
   // are known to have it. An open does this too: its grant may depend on an update whose own
-  // origin fails before it has told everyone.
-  void StartPropagation(const HandleClaim& handle, const wire::OperationResult& result);
+  // origin fails before it has told everyone. Without `awaits_fence`, it omits the nodes whose
+  // leases have ended: those never act on their claims or report them again.
+  void StartPropagation(const HandleClaim& handle, const wire::OperationResult& result,
+                        bool awaits_fence = false);
 
   // Returns false if a change of the BucketMap has interrupted the propagation that was started in
   // `epoch`. The caller then starts another, with the record's current state.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/check.h"
 #include "effects/interruption.h"
 #include "effects/wait_queue.h"
 #include "records/protocol/operation_scope.h"
@@ -88,11 +89,13 @@ void Router::Withdraw(RecordKey key, locking::EntryId id) {
   withdrawal.set_request_id(ToInteger(id));
 }
 
+// The master's notice precedes its reply to the batch, and is sent once.
 void Router::CompleteWithdrawal(const RecordKey& key, locking::EntryId id) {
-  PendingOperation& pending =
-      *std::ranges::find(queues_.at(key).operations, id, GetPendingRequestId);
-  MarkWithdrawn(pending.operation);
-  std::exchange(pending.handler, nullptr)(MakeCancelledResult());
+  std::vector<PendingOperation>& operations = queues_.at(key).operations;
+  const auto pending = std::ranges::find(operations, id, GetPendingRequestId);
+  GODWIT_CHECK(pending != operations.end(), "the withdrawn request id={} is not pending", id);
+  MarkWithdrawn(pending->operation);
+  std::exchange(pending->handler, nullptr)(MakeCancelledResult());
 }
 
 void Router::HandleReplies(NodeId sender, const wire::RecordMessage& message) {

@@ -65,8 +65,10 @@ class Router {
   bool HasUnansweredRelease(const RecordKey& key, locking::EntryId owner) const;
 
   bool IsParticipant(NodeId node) const { return buckets_.IsParticipant(node); }
+  bool IsEvicted(NodeId node) const { return buckets_.IsEvicted(node); }
   bool HasAbsentNode() const { return buckets_.HasAbsentNode(); }
   bool HasEvictedNode() const { return buckets_.HasEvictedNode(); }
+  bool IsFenceLate() const { return buckets_.IsFenceLate(); }
   Epoch GetEpoch() const { return buckets_.GetEpoch(); }
 
  private:

@@ -87,6 +87,10 @@ class BucketMap {
   bool IsPresent(NodeId node) const { return presence_.IsPresent(node); }
   bool HasAbsentNode() const { return masters_.size() < participants_.size(); }
   bool HasEvictedNode() const { return !view_.evicted.empty(); }
+  bool IsEvicted(NodeId node) const { return IsParticipant(node) && !IsMember(node); }
+  // Returns true if the evicted nodes can answer no client, although they are not fenced yet.
+  bool IsFenceLate() const { return HasEvictedNode() && view_.have_evicted_leases_ended; }
+  bool HasLeaseEnded(NodeId node) const { return IsFenceLate() && IsEvicted(node); }
   // Returns the present members, in ascending order.
   std::span<const NodeId> GetMasters() const { return masters_; }
 

@@ -81,9 +81,10 @@ bool HasBoundConflict(const Scope& bound, const wire::Operation& operation,
                           static_cast<Caching>(operation.probe().conflicting_caching()));
     case wire::Operation::kUpdateLink:
       return bound.has_open || bound.has_link_state || HasAny(bound.caching, Caching::kHandle);
-    case wire::Operation::kClose:  // It must know whether it is the last.
-      return bound.has_open &&
-             std::ranges::any_of(opens.GetLinkStates(), &locking::LinkState::NeedsUnlink);
+    case wire::Operation::kClose: {  // It must know whether it is the last.
+      const locking::LinkState* link = opens.FindLinkState(locking::EntryId{operation.close()});
+      return bound.has_open && link != nullptr && link->NeedsUnlink();
+    }
     case wire::Operation::kAcquire:
       return HasRangeConflict(bound, operation.acquire());
     case wire::Operation::kAcquireCaching:  // Any other request gets nothing instead of waiting.

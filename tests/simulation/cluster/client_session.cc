@@ -336,7 +336,12 @@ Task<proto::Response> ClientSession::Call(Request request, Acquisition* acquisit
   if (request.has_close()) replaceable_files_.erase(request.close().handle_id());
   const bool has_injected_error = IsStorageError(GetStatus(response)) &&
                                   cluster_.GetShareFaults().HasErrorSince(error_start_time);
-  if (!IsLost() && !has_injected_error && !is_replaced &&
+  // Beside a late fence, a forced move fails a deletion that it cannot withdraw.
+  const bool is_interrupted =
+      GetStatus(response) == Status::kUnexpectedIoError &&
+      (request.has_close() || request.has_remove() || request.has_tree_disconnect()) &&
+      cluster_.SumCounters().contains("sessions.urgent_interruptions");
+  if (!IsLost() && !has_injected_error && !is_replaced && !is_interrupted &&
       !IsPossibleStatus(type, GetStatus(response))) {
     cluster_.ReportViolation(fmt::format("a request has an impossible status: request={} status={}",
                                          Request::descriptor()->FindFieldByNumber(type)->name(),

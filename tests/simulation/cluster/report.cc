@@ -81,6 +81,7 @@ constexpr std::string_view kRequiredCounters[] = {
     "records.vacuumed",
     "recovery.returns",
     "recovery.served_with_bounds",
+    "recovery.served_without_bounds",
     "recovery.stalled",
     "sessions.expired",
     "sessions.imported_lock_outcomes",

@@ -108,6 +108,37 @@ TEST_F(IsolationTest, TakeoverWaitsForAnUnfencedNodeWhoseClaimsNobodyKnows) {
   EXPECT_TRUE(open.GetResult());
 }
 
+// The master and its witness fail together, so no survivor knows the master's own locks.
+TEST_F(IsolationTest, TakeoverWithoutBoundsReleasesAfterTheLeasesEndAndGrantsNothing) {
+  constexpr locking::RangeLock kOtherLock{{100, 1}, locking::RangeMode::kExclusive};
+  SelectKeyOf(3);
+  const Handle holder = Open(1);
+  ASSERT_TRUE(TryLock(holder));
+  Waiter& waiter = StartWaiter(Open(2));
+  const Handle silent = Open(3);
+  ASSERT_TRUE(simulation.RunTask(silent.service.Lock(silent.claim, {&kOtherLock, 1})));
+  EvictNode(3);
+  EvictNode(kSilentNode);
+  Future unlock(holder.service.Unlock(holder.claim, kLock.range));
+  Future lock(holder.service.Lock(holder.claim, {&kOtherLock, 1}));
+  PublishView();
+  EXPECT_FALSE(unlock.IsReady());
+
+  const auto commit_count = GetCounters(0).GetCount("recovery.commits");
+  have_evicted_leases_ended = true;
+  PublishView();
+  EXPECT_TRUE(unlock.IsReady());
+  EXPECT_EQ(GetCounters(0).GetCount("recovery.commits"), commit_count);
+  for (const int node : {kSilentNode, 3}) {
+    EXPECT_FALSE(lock.IsReady());
+    EXPECT_EQ(waiter.GetStatus(), Status::kPending);
+    CrashNode(node);
+    PublishView();
+  }
+  EXPECT_TRUE(lock.GetResult());
+  EXPECT_EQ(waiter.GetStatus(), Status::kSuccess);
+}
+
 TEST_F(IsolationTest, UnfencedMasterDelaysOnlyTheKeysThatItHasUsed) {
   SelectKeyOf(kSilentNode);
   const records::RecordKey used_key = key;
@@ -304,6 +335,55 @@ TEST_F(IsolationTest, MigratedRecordIsServedWhileItsLocationMasterIsUnfenced) {
   CrashNode(kLocationMaster);
   Recover();
   EXPECT_FALSE(TryLock(Open(3)));
+}
+
+// The parameter is the file's master.
+class EvictedOpenerTest : public IsolationTest, public testing::WithParamInterface<int> {};
+
+TEST_P(EvictedOpenerTest, DeletionIsAcknowledgedAtTheLeasesEndAndSurvivesUntilTheDeath) {
+  SelectKeyOf(GetParam());
+  Open(kSilentNode);
+  const int node = ToInteger(GetRecords(0).GetBuckets().ListSuccessors(key, NodeId{4}, 4).back());
+  const Handle handle = Open(node);
+  EvictNode(kSilentNode);
+  bool is_only_open = true;
+  Future update(handle.service.UpdateLinkBeforeClose(handle.claim, {.is_delete_pending = true},
+                                                     &is_only_open));
+  PublishView();
+  EXPECT_FALSE(update.IsReady());
+  have_evicted_leases_ended = true;
+  PublishView();
+  ASSERT_TRUE(update.IsReady());
+  EXPECT_FALSE(is_only_open);
+
+  const Future close(StartClose(handle));
+  RunUntilIdle();
+  CrashNode(GetLocationMaster(node));  // With the record, which has the deletion.
+  PublishView();
+  EXPECT_EQ(unlink_count, 0);
+  CrashNode(kSilentNode);
+  Recover();
+  EXPECT_EQ(unlink_count, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(, EvictedOpenerTest, testing::Values(0, 4));
+
+TEST_F(IsolationTest, RecordInALateReportIsRecalledForTheOperationsThatWaitedForItsBound) {
+  const auto ranks_silent_node_second = [this] {
+    return GetRecords(0).GetBuckets().ListSuccessors(key, NodeId{0}, 1)[0] == NodeId{kSilentNode};
+  };
+  while (ranks_silent_node_second()) SelectKeyOf(kLocationMaster);
+  Open(kSilentNode, kDenyAll);
+  ASSERT_TRUE(IsDataMaster(kSilentNode));
+  SilenceNode(kSilentNode);
+  SilenceNode(kLocationMaster);
+  Future probe(GetRecords(2).GetLockService().ProbeOpen(key, {kDenyAll}));
+  RunUntilIdle();
+  ASSERT_FALSE(probe.IsReady());
+  ResumeNode(kSilentNode);
+  RunUntilIdle();
+  ASSERT_TRUE(probe.IsReady());
+  EXPECT_EQ(probe.GetResult(), Status::kSharingViolation);
 }
 
 TEST_F(IsolationTest, LinkUpdateDoesNotWaitForADeadOpener) {

@@ -90,7 +90,8 @@ class RecordCluster : public testing::Test {
   std::optional<SessionId> session;  // For the next Open.
   int record_message_count = 0;
   int unlink_count = 0;
-  Options recovery_options;  // For the next StartNode.
+  bool have_evicted_leases_ended = false;  // For the next view.
+  Options recovery_options;                // For the next StartNode.
   std::vector<NodeId> eviction_requests;
 
  private:

@@ -88,11 +88,15 @@ void HandoverService::HandleView(const cluster_log::View& view) {
   poll_timer_.Expire();
 }
 
-void HandoverService::HandleThaw() {
+void HandoverService::ScheduleFailback() {
   if (const auto start_time = std::exchange(join_start_time_, std::nullopt)) {
     const Time now = context_.scheduler.GetTime();
     failback_time_ = now + std::min(kFailbackDelayFactor * (now - *start_time), kMaxFailbackDelay);
   }
+}
+
+void HandoverService::HandleThaw() {
+  ScheduleFailback();
   if (tasks_.IsEmpty()) tasks_.Spawn(RunMoves());
   poll_timer_.Expire();
 }
@@ -253,6 +257,7 @@ Task<> HandoverService::RunMoves() {
     co_await poll_timer_.WaitFor(is_idle ? kIdlePollInterval : kBusyPollInterval);
     is_idle = false;
     if (!context_.buckets.IsActivated()) continue;  // An adoption could wait for a takeover.
+    if (context_.buckets.IsFenceLate()) ScheduleFailback();  // No thaw precedes the fence.
     RequestOwnMode();
     // The failures of a refused failback would put its session behind every busy one.
     if (std::exchange(was_serving, placement_.IsServing()) != placement_.IsServing())

@@ -59,6 +59,8 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   std::string GetClientAddress(NodeId node) const override;
 
  private:
+  // Lets the sessions return soon, if a node has joined since the last call.
+  void ScheduleFailback();
   Task<> RunMoves();
   Moves PlanMoves();
   // Returns `preferred`, or another node if that has refused a session that must leave this one.

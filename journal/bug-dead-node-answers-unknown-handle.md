@@ -6,4 +6,4 @@
 
 **Fix.** The native front end checks the lease before it.
 
-**Test.** That seed, which passes now. It has no directed test.
+**Test.** `HandoverTest.NodeWithoutALeaseDoesNotAnswerARequestForAnUnknownHandle`.

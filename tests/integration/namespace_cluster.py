@@ -64,6 +64,11 @@ class NamespaceCluster(LocalCluster):
     def set_link_state(self, node_id, state):
         run_ip(f"-n {self._namespace} link set port{node_id} {state}")
 
+    def drop_tcp_packets(self, sender_id, recipient_id):
+        """Heartbeats use UDP, and continue."""
+        address = self._subnet.format(10 + recipient_id).partition("/")[0]
+        run_ip(f"-n {self._namespace}-{sender_id} rule add to {address} ipproto tcp blackhole")
+
     def set_second_link_state(self, node_id, state):
         run_ip(f"-n {self._namespace} link set second{node_id} {state}")
 

@@ -258,6 +258,53 @@ TEST_F(HandoverTest, FailbackIsDelayedByTenTimesTheRejoinsFreeze) {
   ExpectGrantsInOrder(true);
 }
 
+// The rounds of a busy session double to 16 s, and a stop has 30 s.
+TEST_F(HandoverTest, BusySessionsRoundDoesNotPostponeTheDisconnectionsOfAStop) {
+  constexpr sessions::TreeId kTreeId{1};
+  struct IdleLink : sessions::ClientLink {
+    void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
+    void HandleDetached() override {}
+  } link;
+  node::Node& source = GetDaemon(kSource).GetNode();
+  sessions::SessionManager& manager = source.GetSessionManager();
+  const sessions::SessionPointer busy_session = manager.ListSessions().front();
+  const sessions::Session::RequestScope request(*busy_session);
+  sessions::SessionPointer smb_session;
+  const auto lock_file = [&]() -> Task<> {
+    const auto user = co_await manager.Authenticate({kUserName}, kPassword);
+    smb_session =
+        manager.CreateSession(user.value(), {.link = &link, .is_transferable = false}).value();
+    std::ignore = co_await smb_session->ConnectTree(kTreeId, kShareName);
+    const files::OpenOptions options{.access = files::AccessMask::kReadData,
+                                     .disposition = files::Disposition::kCreate};
+    const auto opened = co_await smb_session->Open(kTreeId, "locked", options);
+    const files::LockElement element{
+        {0, 1}, files::LockElement::kExclusive | files::LockElement::kFailImmediately};
+    EXPECT_TRUE(co_await smb_session->ChangeLocks(opened.value().handle_id, {&element, 1}));
+  };
+  simulation_.RunTask(lock_file());
+  DrainSource();
+  ASSERT_TRUE(
+      simulation_.RunUntil([&] { return cluster_.SumCounters()["handover.quiesced"] == 5; }));
+  source.PrepareToStop([] {});
+  simulation_.RunFor(15s);  // The round in progress takes 8 s, and the SMB client gets 5 s.
+  EXPECT_TRUE(smb_session->HasEnded());
+}
+
+TEST_F(HandoverTest, NodeWithoutALeaseDoesNotAnswerARequestForAnUnknownHandle) {
+  const auto stall = simulation_.StallStorage([](const FileCall&) { return true; });
+  ASSERT_TRUE(simulation_.RunUntil([&] { return !GetDaemon(kSource).GetNode().IsServing(); }));
+  proto::Request request;
+  request.mutable_flush()->set_handle_id(1);
+  Future response(queue_.front().session.Call(request));
+  simulation_.RunFor(1s);
+  EXPECT_FALSE(response.IsReady());
+  simulation_.EndStall(stall);
+  simulation_.RunFor(5s);
+  ASSERT_TRUE(response.IsReady());
+  EXPECT_EQ(Status{response.GetResult().status()}, Status::kFileClosed);
+}
+
 TEST_F(HandoverTest, SpreadsManySessionsOverAllServingNodes) {
   StartIdleSessions(kSource, 300);
   DrainSource();

@@ -1,0 +1,74 @@
+"""The order of lock requests whose master fails. The expected failures are known issues."""
+
+import time
+
+import godwit
+import pytest
+
+from administration.helpers import open_file
+from namespace_cluster import NamespaceCluster
+
+MASTER_ID = 2
+REQUEST_INTERVAL = 0.3  # Far more than the 50 ms within which requests are concurrent.
+
+
+@pytest.fixture
+def hosts(exit_stack, tmp_path):
+    if not NamespaceCluster.is_supported():
+        pytest.skip("the test needs root, to create network namespaces")
+    cluster = NamespaceCluster(tmp_path, "192.0.2.{}/24")
+    exit_stack.callback(cluster.stop)
+    exit_stack.callback(cluster.print_logs)
+    cluster.start()
+    return cluster
+
+
+@pytest.fixture
+def handles(hosts, connect):
+    """Handles of nodes 0, 1 and 1, of a file whose master is MASTER_ID."""
+    sessions = [connect(hosts, node_id) for node_id in (0, 1, 1)]
+    for index in range(100):
+        handles = [open_file(session, f"file{index}") for session in sessions]
+        file = {"share": "data", "path": f"file{index}"}
+        report = sessions[0].administer("inspect", subject="RECORD", file=file)
+        if report.record.location_master == MASTER_ID:
+            return handles
+    raise RuntimeError(f"node_id={MASTER_ID} is the master of no file")
+
+
+def is_granted(request):
+    try:
+        request.result(20)
+    except godwit.LockNotGranted:
+        return False
+    return True
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="only the failed master knew the position of the earlier request")
+def test_request_keeps_its_order_although_its_interim_answer_is_lost(hosts, handles):
+    earlier, holder, later = handles
+    holder.lock(0, 1)
+    hosts.drop_tcp_packets(MASTER_ID, 0)
+    earlier_request = earlier.lock_async(0, 1, timeout=15)
+    time.sleep(REQUEST_INTERVAL)
+    if not later.lock_async(0, 1).wait_until_queued(10):
+        raise RuntimeError("the later request was not queued")
+    hosts.set_link_state(MASTER_ID, "down")
+    holder.unlock(0, 1)
+    assert is_granted(earlier_request)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a delegate learns of another node's request only from the master")
+def test_delegate_grants_nothing_ahead_of_a_request_at_its_silent_master(hosts, handles):
+    delegate, requester, _ = handles
+    for _ in range(100):
+        delegate.lock(0, 1)
+        delegate.unlock(0, 1)
+    delegate.lock(0, 1)
+    hosts.drop_tcp_packets(MASTER_ID, 0)
+    requester.lock_async(0, 1)
+    time.sleep(REQUEST_INTERVAL)
+    delegate.unlock(0, 1)
+    assert not is_granted(delegate.lock_async(0, 1, timeout=0))

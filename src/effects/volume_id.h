@@ -32,6 +32,9 @@ struct RootPaths {
   std::set<std::string, std::less<>> nested_volumes;  // Mount points inside shares.
 };
 
+// Maps the path of a share's root to each that it has in another mount, and each of those back.
+using RootAliases = std::multimap<std::string, std::string, std::less<>>;
+
 // Asks every node which of `file_system_ids` its clients use on the device of a directory.
 struct VolumeUseQuery {
   std::string path;

@@ -102,6 +102,7 @@ struct Context {
   IntentReader intent_reader{*this};
   NameRecovery name_recovery{*this};
   TaskScope orphan_removals;
+  TaskScope change_reports;
 };
 
 }  // namespace godwit::files

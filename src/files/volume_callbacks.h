@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "files/share_directory.h"
@@ -30,6 +31,11 @@ struct VolumeCallbacks {
       [](std::string) -> Task<SystemResult<std::set<std::string>>> {
     co_return std::set<std::string>();
   };
+
+  // Usually completes at once. Returns null if no alias is known.
+  std::function<Task<std::shared_ptr<const RootAliases>>(std::uint32_t file_system_id)>
+      find_root_aliases =
+          [](std::uint32_t) -> Task<std::shared_ptr<const RootAliases>> { co_return nullptr; };
 };
 
 }  // namespace godwit::files

@@ -190,4 +190,26 @@ SystemResult<std::set<std::string>> ListAliases(FileSystem& file_system, const s
   return aliases;
 }
 
+SystemResult<RootAliases> ListRootAliases(FileSystem& file_system,
+                                          std::span<const VolumeRoot> roots) {
+  const auto mounts = file_system.ListMounts();
+  if (!mounts) return Fail(mounts.error());
+  std::map<std::uint64_t, VolumeRoot> roots_by_mount;
+  for (const VolumeRoot& root : roots)
+    roots_by_mount.emplace(FindMount(*mounts, root.path).id, root);
+  RootAliases table;
+  if (roots_by_mount.size() <= 1) return table;
+  std::vector<VolumeRoot> representatives;
+  for (const auto& [id, root] : roots_by_mount) representatives.push_back(root);
+  for (const VolumeRoot& root : roots) {
+    const auto aliases = ListAliases(file_system, root.path, representatives);
+    if (!aliases) return Fail(aliases.error());
+    for (const std::string& alias : *aliases) {
+      table.emplace(root.path, alias);
+      table.emplace(alias, root.path);
+    }
+  }
+  return table;
+}
+
 }  // namespace godwit::identity

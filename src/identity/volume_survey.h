@@ -47,6 +47,10 @@ RequestResult<std::optional<VolumeRoot>> FindSecondMount(FileSystem& file_system
                                                          std::span<const VolumeRoot> candidates,
                                                          std::uint64_t probe_id);
 
+// Requires: `roots` are on one file system.
+SystemResult<RootAliases> ListRootAliases(FileSystem& file_system,
+                                          std::span<const VolumeRoot> roots);
+
 // Returns the paths that the directory at `path` has in the other mounts of `roots`, which are on
 // its file system.
 SystemResult<std::set<std::string>> ListAliases(FileSystem& file_system, const std::string& path,

@@ -5,6 +5,7 @@ import struct
 import pytest
 
 from smb.raw_client import Command, Status, encode_close
+from volume_mounts import bind_directory, mount_tmpfs
 
 ADDED, REMOVED, MODIFIED, RENAMED_FROM, RENAMED_TO = range(1, 6)
 NAME_FILTER, SIZE_FILTER = 0x3, 0x8
@@ -55,6 +56,27 @@ def test_recursive_watch_gets_the_changes_of_another_node(cluster, connect, conn
         (ADDED, "plans"), (ADDED, "plans\\Größe"), (RENAMED_FROM, "plans\\Größe"),
         (RENAMED_TO, "plans\\b"), (REMOVED, "plans\\b"),
     ]
+
+
+@pytest.mark.parametrize("watched_share, watched_path, share, path, expected_path", [
+    ("outer", "team", "inner", "new", "new"),
+    ("outer", "", "inner", "new", "team\\new"),
+    ("inner", "", "outer", "team/new", "new"),
+])
+def test_watch_gets_the_changes_through_another_mount(
+        fuse_support, start_cluster, connect, connect_smb, exit_stack, tmp_path,
+        watched_share, watched_path, share, path, expected_path):
+    cluster = start_cluster(2)
+    volume = mount_tmpfs(exit_stack, tmp_path / "outer")
+    (volume / "team").mkdir()
+    bind_directory(exit_stack, volume / "team", tmp_path / "inner")
+    for name in ("outer", "inner"):
+        cluster.run_cli("share", "add", name, tmp_path / name, "--write=admin")
+    watcher = connect_smb(cluster, 0)
+    assert watcher.connect_tree(watched_share) == Status.SUCCESS
+    start_watch(watcher, watched_path, is_recursive=True)
+    connect(cluster, 1).open(share, path, disposition="create").close()
+    assert decode_events(watcher.receive_response()) == [(ADDED, expected_path)]
 
 
 def test_filter_selects_writes(cluster, connect_smb, test_directory, path):

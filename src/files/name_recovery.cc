@@ -15,8 +15,8 @@ namespace {
 constexpr Duration kMaxBlockingTime = 5s;
 // Most deletions turn out to be still pending within this time, and then their path is not read.
 constexpr Duration kPathReadDelay = 100ms;
-// A rename may be undone after this many failures to complete it, which take about a second.
-constexpr int kMaxCompletionFailureCount = 12;
+// After this time, a rename may be undone if two attempts have failed to complete it.
+constexpr Duration kCompletionTimeout = 1s;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 1s;
 
@@ -30,10 +30,9 @@ class Backoff {
   Task<> WaitForNextAttempt() const {
     co_await SleepFor(scheduler_, std::clamp(GetElapsedTime() / 2, kMinRetryDelay, kMaxRetryDelay));
   }
-
- private:
   Duration GetElapsedTime() const { return scheduler_.GetTime() - start_time_; }
 
+ private:
   Scheduler& scheduler_;
   Time start_time_;
 };
@@ -115,15 +114,15 @@ Task<> NameRecovery::CompleteIntent(std::uint64_t pass_id, proto::Intent intent)
     blocks->locks.push_back(context_.gate.BlockAncestors(blocks->step, ""));
     tasks_.Spawn(NarrowBlock(intent, blocks));
   }
-  int failure_count = 0;
+  bool has_failed = false;
   for (const Backoff backoff(context_.environment.scheduler); pass_id == last_pass_id_;) {
     const Time start_time = context_.environment.scheduler.GetTime();
-    const bool can_undo = failure_count >= kMaxCompletionFailureCount;
+    const bool can_undo = has_failed && backoff.GetElapsedTime() >= kCompletionTimeout;
     const Status status = co_await (intent.has_rename() ? RecoverRename(context_, intent, can_undo)
                                                         : RestoreDeletion(context_, intent));
     if (status == Status::kSuccess) break;
     // kRetry is no failure: the step waits for another node, or for its fence.
-    if (status != Status::kRetry) ++failure_count;
+    if (status != Status::kRetry) has_failed = true;
     const bool should_refuse = status != Status::kRetry && !backoff.ShouldBlockRequests();
     if (!blocks->step.refusal_time && should_refuse) {
       context_.environment.logger.error("cannot complete intent={} yet: {}", GetIntentName(intent),

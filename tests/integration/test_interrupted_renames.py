@@ -239,6 +239,21 @@ def test_unlink_that_keeps_failing_leaves_the_directory_listable(start_slow_clus
     assert not list_intents(cluster)
 
 
+def test_slow_storage_does_not_postpone_the_undo_of_a_rename(start_slow_cluster, connect):
+    cluster, storage = start_slow_cluster(1)
+    session = connect(cluster)
+    write_file(session, "draft", b"draft")
+    storage.add_rule("rename", path="data/*", error=errno.EINVAL)
+    with storage.add_rule("unlink", path="data/draft", error=errno.EBUSY) as failures:
+        # The recovery's first attempt takes over 1 s, so its second one undoes the rename.
+        with storage.add_rule("fsyncdir", path="data", block=True) as delay:
+            assert get_status(session.rename, "data", "draft", "report") == "UNEXPECTED_IO_ERROR"
+            delay.wait_until_blocked()
+            time.sleep(1)
+        assert session.listdir("data") == ["draft"]
+        assert failures.get_fault_count() == 3
+
+
 def test_renames_with_intents_need_no_space_on_cluster_volume(site):
     cluster, storage, session, interrupt_rename = site
     reserve = cluster.directory / "storage/cluster/intent-reserve"

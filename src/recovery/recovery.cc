@@ -180,7 +180,7 @@ void Recovery::HandleMarker(NodeId sender, records::Epoch epoch) {
     SendMessage(GetCommitter(), std::move(message));
   }
   if (start_time_ && buckets.GetMasters().size() == view_.members.size() &&
-      (view_.AreEvictedNodesFenced() || history_.empty())) {
+      (!view_.CanEvictedNodeAnswer() || history_.empty())) {
     FinishRecovery();
   }
 }

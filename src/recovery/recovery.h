@@ -43,7 +43,7 @@ struct RecoverySummary {
 // A node has *recovered* in an epoch when it also has every master's marker of that epoch. Once all
 // have, the recovery master *commits* the epoch, and the nodes discard what they have retained. It
 // evicts the members that prevent this. A *recovery* lasts from a settled view until this node has
-// recovered in a settled view with all members present.
+// recovered with all members present, in a view whose evicted nodes, if any, have no lease.
 class Recovery {
  public:
   struct Handlers {

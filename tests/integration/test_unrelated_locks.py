@@ -14,7 +14,7 @@ from administration.helpers import make_set_arguments, open_file
 from local_cluster import wait_until
 
 FILE_COUNT = 24  # Each node is the master of some.
-FOUR_NODE_ARGUMENTS = make_set_arguments(  # Nodes 2 and 3 cannot be fenced.
+TWO_HOST_ARGUMENTS = make_set_arguments(  # Nodes 2 and 3 cannot be fenced.
     "testing.kill_timer=false", "cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]',
     "2:testing.host_id=other", "3:testing.host_id=third")
 
@@ -284,6 +284,18 @@ def test_session_returns_after_a_restart_beside_an_unfenced_node(
     handle.unlock(0, 1)
 
 
+def test_client_of_a_dead_node_is_answered_while_another_node_is_unfenced(
+        start_cluster, connect, exit_stack):
+    cluster = start_cluster(5, arguments=TWO_HOST_ARGUMENTS)
+    session = connect(cluster, 4, timeout=15)
+    session.mkdir("data", "directory")
+    pid = cluster.get_node_status(4)["pid"]
+    cluster.pause_node(2)
+    exit_stack.callback(cluster.resume_node, 2)
+    os.kill(pid, signal.SIGKILL)  # Its death starts a recovery before the eviction of node 2.
+    assert session.stat("data", "directory").is_directory
+
+
 def test_move_keeps_the_order_of_requests_behind_a_waiting_append(
         unfenceable_cluster, connect, files, executor, silence_node):
     session = connect(unfenceable_cluster, 1)
@@ -427,7 +439,7 @@ def test_new_file_does_not_wait_for_the_record_of_its_inode_number(
 @pytest.fixture
 def two_silent_masters(start_cluster, connect, exit_stack):
     """(four nodes of which 2 and 3 are silent, handles of node 0, their files' masters)."""
-    cluster = start_cluster(4, arguments=FOUR_NODE_ARGUMENTS)
+    cluster = start_cluster(4, arguments=TWO_HOST_ARGUMENTS)
     session = connect(cluster, 0)
     handles = [open_file(session, f"file{index}") for index in range(FILE_COUNT)]
     master_ids = list_master_ids(session)
@@ -480,7 +492,7 @@ def test_session_moves_during_its_publication_while_two_masters_are_silent(
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="a waiter keeps its position until its node is declared dead")
 def test_request_waits_for_only_the_first_of_two_failed_nodes(start_cluster, connect, exit_stack):
-    cluster = start_cluster(4, arguments=FOUR_NODE_ARGUMENTS)
+    cluster = start_cluster(4, arguments=TWO_HOST_ARGUMENTS)
     observer = connect(cluster, 0)
     for index in range(FILE_COUNT):
         open_file(observer, f"file{index}")

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "files/cached_descriptor.h"
+#include "files/handle.h"
+
 namespace godwit::handover {
 namespace {
 
@@ -29,6 +32,7 @@ constexpr int kMaxPendingFailureCount = 3;
 constexpr int kMaxShortRoundFailureCount = 2;  // Such a round takes up to 2 s.
 // After more failures, which take about 2 s, a forced drain no longer keeps a session's address.
 constexpr int kMaxPinningFailureCount = 1;
+constexpr int kMaxBusyFailureCount = 1;  // The second round withdraws the requests that it can.
 
 // Returns the ID of the transfer in which the latest of `refusals` occurred, or zero.
 std::uint64_t GetLatestTransferId(const Refusals* refusals) {
@@ -36,6 +40,15 @@ std::uint64_t GetLatestTransferId(const Refusals* refusals) {
   if (refusals == nullptr) return id;
   for (const auto& [node, refusal] : *refusals) id = std::max(id, refusal.transfer_id);
   return id;
+}
+
+// Returns true while a slow request or a sync keeps `session` from becoming idle.
+bool IsBusy(Session& session) {
+  return session.GetRequestWindow().HasSlowRequests() ||
+         std::ranges::any_of(session.ListHandleIds(), [&](sessions::HandleId id) {
+           const auto& descriptor = session.FindHandle(id)->cached_descriptor;
+           return descriptor && descriptor->is_syncing;
+         });
 }
 
 std::optional<NodeId> FindDestination(const Placement& placement, const Session& session) {
@@ -277,8 +290,9 @@ Task<> HandoverService::RunMoves() {
       if (is_stopping_ && close_count_ == 0 && !std::exchange(has_handed_over_handles, true))
         tasks_.Spawn(hand_over_handles(*this));
     }
-    Moves moves = PlanMoves();
-    is_idle = ReportProgress(!moves.empty());
+    auto [moves, has_busy_session] = PlanMoves();
+    is_idle = ReportProgress(!moves.empty() || has_busy_session);
+    if (moves.empty() && has_busy_session) continue;
     const bool is_early = join_start_time_ || context_.scheduler.GetTime() < failback_time_;
     if (moves.empty() || (placement_.IsServing() && is_early)) {
       planned_counts_.clear();
@@ -297,15 +311,21 @@ Task<> HandoverService::RunMoves() {
 }
 
 // A round has only sessions with the fewest failures, so one that cannot move keeps no other back.
-Moves HandoverService::PlanMoves() {
+HandoverService::Plan HandoverService::PlanMoves() {
+  Plan plan;
   std::map<int, std::vector<std::pair<Session*, NodeId>>> candidates;  // By failure count.
   dependencies_.sessions.VisitSessions([&](Session& session) {
-    if (const auto destination = FindDestination(placement_, session)) {
-      candidates[source_.GetFailureCount(session)].emplace_back(&session, *destination);
+    const auto destination = FindDestination(placement_, session);
+    if (!destination) return;
+    const int failure_count = source_.GetFailureCount(session);
+    // A round delays its sessions' unlocks and grants, and a serving node need not move them now.
+    if (placement_.IsServing() && failure_count > kMaxBusyFailureCount && IsBusy(session)) {
+      plan.has_busy_session = true;
+    } else {
+      candidates[failure_count].emplace_back(&session, *destination);
     }
   });
-  Moves moves;
-  if (candidates.empty()) return moves;
+  if (candidates.empty()) return plan;
   std::size_t handle_count = 0;
   for (const auto& [session, destination] : candidates.begin()->second) {
     if (handle_count >= kRoundHandleCount) break;
@@ -314,9 +334,9 @@ Moves HandoverService::PlanMoves() {
     handle_count += session->GetHandleCount();
     const NodeId preferred =
         is_spread ? *placement_.SelectServingPeer(ToInteger(session->GetId())) : destination;
-    moves[AvoidRefusingNodes(*session, preferred)].emplace_back(session);
+    plan.moves[AvoidRefusingNodes(*session, preferred)].emplace_back(session);
   }
-  return moves;
+  return plan;
 }
 
 // The nodes that have not refused the session come first, and then each is tried again in turn.

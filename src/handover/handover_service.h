@@ -59,10 +59,15 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   std::string GetClientAddress(NodeId node) const override;
 
  private:
+  struct Plan {
+    Moves moves;                    // Of the next round.
+    bool has_busy_session = false;  // Its move is postponed.
+  };
+
   // Lets the sessions return soon, if a node has joined since the last call.
   void ScheduleFailback();
   Task<> RunMoves();
-  Moves PlanMoves();
+  Plan PlanMoves();
   // Returns `preferred`, or another node if that has refused a session that must leave this one.
   NodeId AvoidRefusingNodes(const sessions::Session& session, NodeId preferred);
   // Returns true if every session has moved.

@@ -67,6 +67,7 @@ class RequestWindow {
   void SetUser(std::shared_ptr<NodeBudget> budget, const identity::User& user);
 
   bool HasRequests() const { return request_bytes_ > 0; }
+  bool HasSlowRequests() const { return slow_load_.request_count > 0; }
   // Returns true if the front end must stop reading.
   bool IsFull() const;
   // Returns the unsent output beyond which it must stop too.

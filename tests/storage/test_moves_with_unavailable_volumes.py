@@ -48,6 +48,29 @@ def test_blocked_share_keeps_only_its_own_handles_from_moving(start_slow_cluster
     archive_handle.close()
 
 
+@pytest.mark.parametrize("is_flushed", [True, False])
+def test_failback_does_not_keep_delaying_a_session_with_a_blocked_file(
+    start_slow_cluster, connect, is_flushed
+):
+    cluster, storage = start_slow_cluster()
+    session = connect(cluster, 1)
+    blocked_handle = open_exclusively(session, "data")
+    handle = session.open("data", "database", "rw", "rw", "create")
+    assert drain_node(cluster, 1) == 0
+    with ThreadPoolExecutor() as executor:
+        with storage.add_rule("fsync", path="data/model", block=True):
+            blocked_handle.write(0, b"new")
+            flush = executor.submit(blocked_handle.flush if is_flushed else session.echo)
+            cluster.run_cli("--timeout", 1, "node", "enable", 1, check=False)
+            deadline = time.monotonic() + 10  # The fourth round would take 4 s.
+            while (start_time := time.monotonic()) < deadline:
+                handle.lock(0, 1)
+                handle.unlock(0, 1)
+                assert time.monotonic() - start_time < 3.5
+        flush.result()
+    wait_until(lambda: get_node_id(session) == 1, 10, "the failback")
+
+
 @pytest.fixture
 def archive_cluster(mount_slow_storage, start_mounted_cluster):
     """A cluster with the share `archive`, and each node's SlowStorage."""

@@ -200,6 +200,7 @@ SystemResult<RootAliases> ListRootAliases(FileSystem& file_system,
   RootAliases table;
   if (roots_by_mount.size() <= 1) return table;
   std::vector<VolumeRoot> representatives;
+  representatives.reserve(roots_by_mount.size());
   for (const auto& [id, root] : roots_by_mount) representatives.push_back(root);
   for (const VolumeRoot& root : roots) {
     const auto aliases = ListAliases(file_system, root.path, representatives);

@@ -22,7 +22,11 @@ lease file that does not advance, a free lock, and an address that nobody else a
 fails over. Only the agent separates the two cases, by ending the original or else the machine that asks. So no automatic start is safe for virtual machines whose agent cannot
 power them on, or for a cluster of one. Those still wait for the `.dead` files.
 
+**Corrections.** An independent tester (a model) found two faults. LXC and systemd-nspawn give each start of a container a new boot ID, which counted as a
+physical reboot although the kernel had not ended; now the boot ID must come from procfs. And after a failed `reboot` a node went on to power off the next host; now it
+repeats the action and takes no further turn. Each other node still takes one, so an agent whose `reboot` always fails leaves half of the hosts off, until it works or one is powered on.
+
 **Cost.** Virtual machines boot twice. A physical machine is recognized only on x86, and a hypervisor that hides itself and duplicates a UUID defeats that.
 
-**Tests.** `test_all_nodes_return_after_a_power_loss`, whose two cases failed before. `ProofOfDeathTest.RebootOfAPhysicalMachineReplacesTheAgentButNotTheLeaseEnd` restores the
+**Tests.** `test_all_nodes_return_after_a_power_loss`, whose cases each failed before their fix, and `ProofOfDeathTest.ClusterStartsOnceTheAgentPowersHostsOnAgain`. `ProofOfDeathTest.RebootOfAPhysicalMachineReplacesTheAgentButNotTheLeaseEnd` restores the
 test that the fix for clones had reversed. The simulator again calls an administrator only for a cluster of one node.

@@ -23,7 +23,8 @@ constexpr Duration kNonMemberTurnInterval = 6s;
 constexpr Duration kMaxNonMemberViewAge = 2s;
 // After a power loss, the other hosts get this time to prove their own reboots.
 constexpr Duration kRebootGracePeriod = 5s;
-constexpr int kPowerOnAttemptCount = 3;
+// A member stops after these, because its agent delays the target's admission.
+constexpr int kMemberPowerOnAttemptCount = 10;
 constexpr Duration kWarningInterval = 10s;
 // A node that can still write renews its lease several times in this time.
 constexpr Duration kTestDuration = 1500ms;
@@ -190,6 +191,9 @@ bool Fencer::IsResponsibleFor(Member member) const {
   if (context_.options.fencing_method == FencingMethod::kCephFs)
     return member.id == context_.self.id;
   if (!IsViewRecent()) return false;
+  // No further host is powered off while this node has yet to power one on.
+  if (std::ranges::any_of(agent_target_ids_, [&](NodeId id) { return id != member.id; }))
+    return false;
   const auto index =
       std::ranges::find(view.evicted, context_.self.id, &Member::id) - view.evicted.begin();
   return member.id != context_.self.id &&
@@ -234,12 +238,21 @@ Task<> Fencer::RunAgent(Member member) {
     result = co_await PrepareNonMemberAgent(member);
   }
   if (result) result = co_await RunAgentAction(AgentAction::kFence, member);
-  // A member's clients wait for the declaration of death. A non-member delays it, so that the next
-  // turn repeats both steps if this process ends before the host is on.
+  // A member's clients wait for the declaration of death. A non-member delays it for one attempt,
+  // so that the next turn repeats both steps if this process ends before the host is on.
   const bool is_member = context_.IsMember();
   if (is_member) HandleAgentResult(member, result);
-  if (result && should_power_on) co_await PowerOnHost(member);
+  bool is_host_off = result && should_power_on && co_await CanPowerOn(member);
+  // Whoever else has declared it dead also powers it on, and may admit its successor meanwhile.
+  if (!is_member && !targets_.contains(member)) is_host_off = false;
+  if (is_host_off) is_host_off = !co_await PowerOnHost(member);
   if (!is_member) HandleAgentResult(member, result);
+  for (int attempt_count = 1;
+       is_host_off && (!context_.IsMember() || attempt_count < kMemberPowerOnAttemptCount);
+       ++attempt_count) {
+    co_await SleepFor(context_.scheduler, kAgentRetryDelay);
+    is_host_off = !co_await PowerOnHost(member);
+  }
   agent_target_ids_.erase(agent_target_ids_.find(member.id));
 }
 
@@ -262,22 +275,26 @@ Task<Result<void, std::string>> Fencer::PrepareNonMemberAgent(Member member) {
   co_return {};
 }
 
-Task<> Fencer::PowerOnHost(Member member) {
-  auto result = co_await RunAgentAction(AgentAction::kCheckPowerControl, member);
-  for (int attempt_count = result ? kPowerOnAttemptCount : 0; attempt_count > 0; --attempt_count) {
-    // The reboot must not hit an admitted successor. Only a member's heartbeats delay its
-    // admission, so a non-member leaves this step to whoever has declared `member` dead.
-    while (!IsViewRecent()) co_await SleepFor(context_.scheduler, kTickInterval);
-    if (context_.is_stopped || context_.GetView().HasNode(member.id) ||
-        (!context_.IsMember() && !targets_.contains(member))) {
-      co_return;
-    }
-    result = co_await RunAgentAction(AgentAction::kReboot, member);
-    if (result) co_return context_.logger.info("powered on the host of node {}", member.id);
-    co_await SleepFor(context_.scheduler, kAgentRetryDelay);
-  }
+Task<bool> Fencer::CanPowerOn(Member member) const {
+  const auto result = co_await RunAgentAction(AgentAction::kCheckPowerControl, member);
+  if (result) co_return true;
   context_.logger.warn("the fence agent cannot power on the host of node {}: {:?}", member.id,
                        result.error());
+  co_return false;
+}
+
+Task<bool> Fencer::PowerOnHost(Member member) const {
+  // The reboot must not hit an admitted successor.
+  while (!IsViewRecent()) co_await SleepFor(context_.scheduler, kTickInterval);
+  if (context_.is_stopped || context_.GetView().HasNode(member.id)) co_return true;
+  const auto result = co_await RunAgentAction(AgentAction::kReboot, member);
+  if (result) {
+    context_.logger.info("powered on the host of node {}", member.id);
+  } else {
+    context_.logger.error("powering on the host of node {} failed: {:?}", member.id,
+                          result.error());
+  }
+  co_return result.has_value();
 }
 
 Task<Result<void, std::string>> Fencer::RunAgentAction(AgentAction action, Member member) const {

@@ -68,7 +68,9 @@ class Fencer {
   void StartAgentIfDue(Member member, Target& target);
   Task<> RunAgent(Member member);
   Task<Result<void, std::string>> PrepareNonMemberAgent(Member member);
-  Task<> PowerOnHost(Member member);
+  Task<bool> CanPowerOn(Member member) const;
+  // Returns false if a further attempt is needed.
+  Task<bool> PowerOnHost(Member member) const;
   Task<Result<void, std::string>> RunAgentAction(AgentAction action, Member member) const;
   void HandleAgentResult(Member member, Result<void, std::string> result);
   void RecordFence(Member member);

@@ -20,7 +20,7 @@ while [ -e "$request" ]; do sleep 0.05; done
 """
 
 BOOT_SCRIPT = """
-mount --bind boot_id /proc/sys/kernel/random/boot_id && mount --bind cpuinfo /proc/cpuinfo &&
+mount --bind "$1" /proc/sys/kernel/random/boot_id && mount --bind cpuinfo /proc/cpuinfo &&
 mount -t tmpfs tmpfs /sys/class && mkdir -p /sys/class/dmi/id &&
 cp product_uuid /sys/class/dmi/id && exec "$0" --config godwitd.toml 2>> godwitd.log
 """
@@ -29,11 +29,15 @@ cp product_uuid /sys/class/dmi/id && exec "$0" --config godwitd.toml 2>> godwitd
 class Hosts:
     """Runs each node with a firmware UUID and processor flags, and a new boot ID at each start."""
 
-    def __init__(self, cluster, request_directory, processor_flags):
+    def __init__(self, cluster, request_directory, host_type):
         self.fenced_ids = set()
         self._cluster = cluster
         self._request_directory = request_directory
         self._processes = {}
+        # Each read of that file gives a new UUID. A container's boot ID is an ordinary file.
+        self._boot_id_path = (
+            "boot_id" if host_type == "container" else "/proc/sys/kernel/random/uuid")
+        processor_flags = "fpu hypervisor" if host_type == "virtual" else "fpu"
         for node_id in NODE_IDS:
             (self._get_directory(node_id) / "product_uuid").write_text(f"{uuid.uuid4()}\n")
             (self._get_directory(node_id) / "cpuinfo").write_text(f"flags\t: {processor_flags}\n")
@@ -42,8 +46,8 @@ class Hosts:
         for node_id in node_ids:
             (self._get_directory(node_id) / "boot_id").write_text(f"{uuid.uuid4()}\n")
             self._processes[node_id] = subprocess.Popen(
-                ["unshare", "--mount", "sh", "-c", BOOT_SCRIPT, get_program_path("godwitd")],
-                cwd=self._get_directory(node_id))
+                ["unshare", "--mount", "sh", "-c", BOOT_SCRIPT, get_program_path("godwitd"),
+                 self._boot_id_path], cwd=self._get_directory(node_id))
 
     def power_off(self, *node_ids):
         processes = [self._processes.pop(key) for key in node_ids if key in self._processes]
@@ -74,17 +78,18 @@ class Hosts:
         return self._cluster.directory / "nodes" / str(node_id)
 
 
-@pytest.mark.parametrize("is_virtual", [False, True])
-def test_all_nodes_return_after_a_power_loss(start_slow_cluster, tmp_path, exit_stack, is_virtual):
-    """Only a power cycle excludes that a virtual machine is a clone whose original still runs."""
+@pytest.mark.parametrize("host_type", ["physical", "virtual", "container"])
+def test_all_nodes_return_after_a_power_loss(start_slow_cluster, tmp_path, exit_stack, host_type):
+    """A virtual machine may be a clone whose original runs, and a container's kernel may too."""
+    needs_agent = host_type != "physical"
     agent_path, request_directory = tmp_path / "agent", tmp_path / "requests"
-    agent_path.write_text(AGENT_SCRIPT if is_virtual else "exit 1")
+    agent_path.write_text(AGENT_SCRIPT if needs_agent else "exit 1")
     request_directory.mkdir()
     agent = ["/bin/sh", str(agent_path), str(request_directory)]
     cluster, _ = start_slow_cluster(len(NODE_IDS), arguments=[
         "--set", "cluster.fencing=command", "--set", f"cluster.fence_agent={json.dumps(agent)}"])
     cluster.stop()
-    hosts = Hosts(cluster, request_directory, "fpu hypervisor" if is_virtual else "fpu")
+    hosts = Hosts(cluster, request_directory, host_type)
     exit_stack.callback(hosts.power_off, *NODE_IDS)
     hosts.power_on(*NODE_IDS)
     hosts.wait_until_active()
@@ -94,6 +99,6 @@ def test_all_nodes_return_after_a_power_loss(start_slow_cluster, tmp_path, exit_
     hosts.power_off(*NODE_IDS)
     hosts.power_on(*NODE_IDS)
     hosts.wait_until_active()
-    assert hosts.fenced_ids == (set(NODE_IDS) if is_virtual else set())
+    assert hosts.fenced_ids == (set(NODE_IDS) if needs_agent else set())
     with cluster.connect() as session, session.open("data", "file", "r", "") as handle:
         assert handle.read(0, 10) == b"saved"

@@ -4,6 +4,8 @@
 #include <sstream>
 #include <thread>
 
+#include <linux/magic.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include "base/check.h"
@@ -33,6 +35,10 @@ bool IsPhysicalMachine(std::string_view hardware_id) {
   // Many mainboards have this default.
   constexpr std::string_view kPlaceholderId = "03000200-0400-0500-0006-000700080009";
   if (hardware_id.empty() || hardware_id == kPlaceholderId) return false;
+  // LXC and systemd-nspawn mount a new boot ID at each start of a container, on the same kernel.
+  struct statfs file_system{};
+  if (statfs(kBootIdPath, &file_system) != 0 || file_system.f_type != PROC_SUPER_MAGIC)
+    return false;
   std::ifstream file("/proc/cpuinfo");
   for (std::string line; std::getline(file, line);) {
     if (line.starts_with("flags")) return line.find(" hypervisor") == std::string::npos;

@@ -249,6 +249,31 @@ TEST(ProofOfDeathTest, AllHostsServeAfterAPowerLossIfTheAgentControlsPower) {
   }
 }
 
+TEST(ProofOfDeathTest, ClusterStartsOnceTheAgentPowersHostsOnAgain) {
+  for (const int node_count : {2, 3, 6}) {
+    SCOPED_TRACE(fmt::format("node_count={}", node_count));
+    TestCluster cluster(node_count, kCommand);
+    UsePowerSwitch(cluster, 20s);
+    cluster.StartAllNodes();
+    cluster.is_reboot_failing = true;
+    const Generation generation = cluster.latest_view.generation;
+    const NodeIndexes indexes = MakeRange(0, node_count);
+    for (const int index : indexes) cluster.PowerOffNode(index);
+    for (const int index : indexes) cluster.StartNode(index);
+    cluster.RunFor(200s);
+    EXPECT_GE(std::ranges::count(cluster.nodes, true, &TestCluster::Node::is_supervised),
+              node_count / 2);
+    cluster.is_reboot_failing = false;
+    EXPECT_TRUE(cluster.RunUntil(
+        [&] {
+          return !cluster.latest_view.members.empty() &&
+                 cluster.latest_view.AreEvictedNodesFenced() &&
+                 cluster.latest_view.generation > generation;
+        },
+        60s));
+  }
+}
+
 TEST(ProofOfDeathTest, HostThatFailsBesideMembersIsNotPoweredOn) {
   TestCluster cluster(3, kCommand);
   UsePowerSwitch(cluster, 1s);

@@ -66,6 +66,7 @@ void TestDaemon::RunFenceAgent(AgentAction action, Member target, const MountNam
   if (action == AgentAction::kFence) return cluster_.fence_agent(target, std::move(post_result));
   if (!cluster_.power_on_host) return post_result(Fail("unknown action"));
   if (action == AgentAction::kReboot) {
+    if (cluster_.is_reboot_failing) return post_result(Fail("failed"));
     cluster_.PowerOffNode(ToInteger(target.id));
     cluster_.power_on_host(target.id);
   }

@@ -101,6 +101,7 @@ class TestCluster : public simulation::Simulation {
   bool completes_recoveries = true;
   Function<void(Member target, Host::FenceCompletion)> fence_agent;
   Function<void(NodeId)> power_on_host;  // If it is empty, the agent has no power control.
+  bool is_reboot_failing = false;
 
  private:
   friend class TestDaemon;

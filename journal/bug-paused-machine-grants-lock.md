@@ -7,12 +7,14 @@ node's client held, until it reached a peer or the storage.
 
 **Cause.** The lease was measured only on the boot clock, which had omitted the pause.
 
-**Fix.** Each check of the lease also compares the wall clock's offset from the boot clock with that of the last renewal. If it has grown
-by over 100 ms, answers wait for a renewal that began later. That renewal finds the revocation or the fence. Logons, health checks and
-the control loop ignore the step, so it refuses no request and evicts nobody. The resume timeout stops meanwhile; the simulator
-showed that repeated steps otherwise ended a detached session.
+**Fix.** A renewal notes both clocks, and the lease ends when either has advanced by 3 s. Answers then wait for the next renewal, which finds
+the revocation or the fence. Logons, health checks and the control loop ignore the wall clock, so a step refuses no request and evicts nobody. The resume
+timeout stops meanwhile; the simulator showed that repeated steps otherwise ended a detached session.
 
-**Cost.** A second clock read per check. A forward step delays answers by up to two renewals, 0.5 s.
+**Failed attempt.** Any forward step of 100 ms invalidated the lease, for up to three renewals. An independent tester (a model) showed that one
+of 200 ms then ended the command of `godwit lock` on slow storage.
+
+**Cost.** A second clock read per check. A forward step of over 2 s delays answers by up to two renewals. If each storage call takes 0.3 s, that still ends such a command.
 
 **Still open** if both clocks omit the pause, also while a guest agent has yet to set the wall clock. No local fix exists. Take two runs that are
 equal until an instant T, at which the node has a valid lease. In one it is paused at T, declared dead and resumed; in the other it is not paused.

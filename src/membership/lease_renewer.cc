@@ -45,6 +45,7 @@ Task<> LeaseRenewer::RenewPeriodically() {
 // LeaseMonitor relies on this order: note the time, reveal the counter, read the revocation.
 Task<> LeaseRenewer::RenewLease() {
   const Time expiry = context_.GetTime() + kLeaseDuration;
+  const WallTime wall_expiry = context_.scheduler.GetWallTime() + kLeaseDuration;
   ++counter_;
   handlers_.announce_counter();
   // While CephFS's metadata server restarts, a node whose client has the capabilities for its lease
@@ -69,7 +70,7 @@ Task<> LeaseRenewer::RenewLease() {
   if (log_follower_.HasReadFailed()) co_return;
   if (context_.is_stopped || !context_.IsMember() || context_.GetTime() >= expiry) co_return;
   ArmKillTimer(expiry + kKillDelay);
-  handlers_.handle_lease(expiry);
+  handlers_.handle_lease(expiry, wall_expiry);
 }
 
 void LeaseRenewer::ArmKillTimer(Time deadline) {

@@ -16,7 +16,7 @@ class LeaseRenewer {
  public:
   struct Handlers {
     Callback announce_counter;  // A renewal begins.
-    Function<void(Time expiry)> handle_lease;
+    Function<void(Time expiry, WallTime wall_expiry)> handle_lease;
     Function<void(std::string_view reason)> handle_loss;  // No renewal can succeed again.
   };
 

@@ -52,7 +52,7 @@ Membership::Membership(Environment environment, Options options, Storage& storag
       mounts_(context_),
       lease_renewer_(context_, detector_, log_follower_,
                      {.announce_counter = [this] { BroadcastHeartbeat(); },
-                      .handle_lease = [this](Time expiry) { HandleLease(expiry); },
+                      .handle_lease = std::bind_front(&Membership::HandleLease, this),
                       .handle_loss = [this](std::string_view reason) { RestartProcess(reason); }}),
       election_(context_, detector_, deaths_, leases_, fencer_, admission_, log_follower_),
       tick_timer_(environment.scheduler),
@@ -288,11 +288,11 @@ void Membership::HandleViewAnnouncement(const proto::MembershipMessage& message)
   HandleState(std::get<ClusterState>(std::move(linked->entry.content)));
 }
 
-void Membership::HandleLease(Time expiry) {
+void Membership::HandleLease(Time expiry, WallTime wall_expiry) {
   const bool had_lease = context_.HasLease();
   if (!had_lease && context_.lease_expiry != Time::min()) election_.HandleSuspensionEnd();
   context_.lease_expiry = expiry;
-  listener_.handle_lease(expiry);
+  listener_.handle_lease(expiry, wall_expiry);
   if (!had_lease) BroadcastHeartbeat();
   election_.ProposeIfDue();
 }

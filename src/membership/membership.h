@@ -33,8 +33,8 @@ struct Listener {
   // Receives every view in order, from the one that admits this incarnation to the last one that
   // has it as a member.
   Function<void(const cluster_log::View&)> handle_view;
-  // Receives the lease's new expiry, after the view that admits this incarnation.
-  Function<void(Time expiry)> handle_lease;
+  // Receives the lease's new expiry by both clocks, after the view that admits this incarnation.
+  Function<void(Time expiry, WallTime wall_expiry)> handle_lease;
   // Receives each change of whether any member is overloaded.
   Function<void(bool is_overloaded)> handle_overload;
   // Receives each change of the other members that are suspected of being silent; see
@@ -107,7 +107,7 @@ class Membership {
   void HandleState(cluster_log::ClusterState state);
   void AnnounceView(const cluster_log::ClusterState& previous_state);
   void HandleViewAnnouncement(const proto::MembershipMessage& message);
-  void HandleLease(Time expiry);
+  void HandleLease(Time expiry, WallTime wall_expiry);
   void HandleMessage(Member sender, std::string_view payload);
   void HandleHeartbeat(Member sender, const proto::MembershipMessage& message);
   void HandleViewRequest(Generation generation, const proto::ViewRequest& request);

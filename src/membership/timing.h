@@ -17,9 +17,6 @@ inline constexpr Duration kLeaseDuration = 3s;
 inline constexpr Duration kKillDelay = 250ms;      // From the lease's end to the kill timer.
 inline constexpr Duration kFencingMargin = 500ms;  // From the lease's end until peers rely on it.
 static_assert(kKillDelay < kFencingMargin);
-// A smaller forward step of the wall clock does not invalidate the lease.
-inline constexpr Duration kClockStepTolerance = 100ms;
-static_assert(kClockStepTolerance < kKillDelay);
 
 // After the first timeout a peer does not count toward a side of a partition, and after the second
 // it is evictable.

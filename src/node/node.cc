@@ -188,10 +188,10 @@ membership::Listener Node::CreateMembershipListener(ReliableTransport& transport
   listener.handle_view = [this](const cluster_log::View& view) {
     environment_.scheduler.Post([this, view] { HandleView(view); });
   };
-  listener.handle_lease = [this](Time expiry) {
+  listener.handle_lease = [this](Time expiry, WallTime wall_expiry) {
     control_loop_.extend_storage_lease(expiry);
-    environment_.scheduler.Post([this, expiry] {
-      lease_.ExtendTo(expiry);
+    environment_.scheduler.Post([this, expiry, wall_expiry] {
+      lease_.ExtendTo(expiry, wall_expiry);
       addresses_.HandleLeaseRenewal();
     });
   };

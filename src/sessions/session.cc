@@ -305,8 +305,9 @@ Task<Duration> Session::ConfirmLease() {
 
 void Session::RecordLeaseUse() {
   constexpr Duration kClientReactionTime = 500ms;
-  lease_use_end_time_ = context_.environment.scheduler.GetTime() +
-                        context_.lease.GetRemainingTime() + kClientReactionTime;
+  lease_use_end_time_ =
+      std::max(context_.environment.scheduler.GetTime(), context_.lease.GetExpiry()) +
+      kClientReactionTime;
 }
 
 Task<AdminResult> Session::Administer(const proto::AdminRequest& request) {

@@ -18,7 +18,7 @@ Clone::Clone(Simulation& simulation, NodeId host, NodeId original,
       membership_(ReplaceNodeId(process_.GetEnvironment(), original), options,
                   process_.GetStorage(), *this, *this, process_.GetEventLoop(),
                   {.handle_view = [](const cluster_log::View&) {},
-                   .handle_lease = [](Time) {},
+                   .handle_lease = [](Time, WallTime) {},
                    .handle_overload = [](bool) {},
                    .handle_suspicion = [](const auto&) {}}) {
   PostCallback([this] { membership_.Start(); });

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "membership/timing.h"
 #include "simulation/process.h"
 
 namespace godwit::membership {
@@ -11,10 +12,9 @@ class NodeLeaseTest : public testing::Test {
  protected:
   NodeLeaseTest() { RenewLease(); }
 
-  Time GetNextExpiry() { return process_.GetEventLoop().GetTime() + kLeaseDuration; }
   void RenewLease() {
-    simulation_.RunFor(kRenewalInterval);
-    lease_.ExtendTo(GetNextExpiry());
+    const Scheduler& scheduler = process_.GetEventLoop();
+    lease_.ExtendTo(scheduler.GetTime() + kLeaseDuration, scheduler.GetWallTime() + kLeaseDuration);
   }
   void StepWallClock(Duration step) { simulation_.GetHostClock(NodeId{0}).wall_offset += step; }
 
@@ -23,15 +23,15 @@ class NodeLeaseTest : public testing::Test {
   NodeLease lease_{process_.GetEventLoop()};
 };
 
-TEST_F(NodeLeaseTest, ForwardStepInvalidatesTheLeaseUntilALaterRenewal) {
-  const Time expiry_of_earlier_renewal = GetNextExpiry();
+TEST_F(NodeLeaseTest, ForwardStepShortensTheLeaseUntilTheNextRenewal) {
   StepWallClock(1s);
+  EXPECT_TRUE(lease_.IsValid());
+  EXPECT_EQ(lease_.GetRemainingTime(), kLeaseDuration - 1s);
+  StepWallClock(kLeaseDuration - 1s);
   EXPECT_FALSE(lease_.IsValid());
   EXPECT_FALSE(lease_.HasExpired());
-  lease_.ExtendTo(expiry_of_earlier_renewal);
-  EXPECT_FALSE(lease_.IsValid());
   RenewLease();
-  EXPECT_TRUE(lease_.IsValid());
+  EXPECT_EQ(lease_.GetRemainingTime(), kLeaseDuration);
 }
 
 TEST_F(NodeLeaseTest, BackwardStepNeitherEndsNorExtendsTheLease) {
@@ -44,7 +44,7 @@ TEST_F(NodeLeaseTest, BackwardStepNeitherEndsNorExtendsTheLease) {
 TEST_F(NodeLeaseTest, EarlierBackwardStepDoesNotHideAForwardStep) {
   StepWallClock(-3600s);
   RenewLease();
-  StepWallClock(1s);
+  StepWallClock(kLeaseDuration);
   EXPECT_FALSE(lease_.IsValid());
 }
 

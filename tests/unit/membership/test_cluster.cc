@@ -25,7 +25,7 @@ NodeIndexes MakeRange(int begin, int end) {
 
 TestDaemon::TestDaemon(TestCluster& cluster, int index)
     : process(cluster, static_cast<NodeId>(index)), cluster_(cluster), index_(index) {
-  const auto handle_lease = [this](Time expiry) {
+  const auto handle_lease = [this](Time expiry, WallTime /*wall_expiry*/) {
     lease_expiry_ = expiry;
     cluster_.CheckLeases();
   };

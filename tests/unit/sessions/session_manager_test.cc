@@ -94,7 +94,7 @@ TEST_F(SessionManagerTest, StopsTimeoutAndRefusesLogonWhileSuspended) {
 
 TEST_F(SessionManagerTest, StopsTimeoutWhileAClockStepDelaysTheResume) {
   manager.DetachSession(*session);
-  simulation.GetHostClock(environment.self.id).wall_offset += 1s;
+  lease.ExtendTo(lease.GetExpiry(), /*wall_expiry=*/environment.scheduler.GetWallTime());
   simulation.RunFor(30s);
   RenewLease();
   ExpectReleaseAfter(10s);

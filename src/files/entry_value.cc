@@ -41,6 +41,8 @@ std::string EncodeInfo(const EntryValue& value) {
   return info.SerializeAsString();
 }
 
+}  // namespace
+
 std::string EncodePermissions(const FilePermissions& permissions) {
   const access::PosixPermissions& posix = permissions.posix;
   proto::EntryPermissions message;
@@ -75,8 +77,6 @@ FilePermissions DecodePermissions(const std::string& encoding) {
           .enforces_posix = message.enforces_posix(),
           .is_limited_by_posix = message.is_limited_by_posix()};
 }
-
-}  // namespace
 
 bool IsCacheable(const FileMetadata& file) {
   return (IsDirectory(file) || file.link_count <= 1) && !file.is_mount_point;

@@ -28,6 +28,10 @@ struct EntryValue {
 // on another volume.
 bool IsCacheable(const FileMetadata& file);
 
+// Requires: access::CanEncode(*permissions.descriptor).
+std::string EncodePermissions(const FilePermissions& permissions);
+FilePermissions DecodePermissions(const std::string& encoding);
+
 names::Value EncodeEntryValue(const EntryValue& value);
 
 // Decodes each distinct set of permissions once: a tree of millions of files has few.

@@ -143,4 +143,6 @@ void HandleTransfer::DiscardHandle(Handle& handle) {
   context_.locks.DiscardClaim(*handle.claim);
 }
 
+TunnelCache& HandleTransfer::GetTunnelCache() { return context_.tunnels; }
+
 }  // namespace godwit::files

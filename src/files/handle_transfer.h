@@ -1,6 +1,7 @@
 #pragma once
 
 #include "files/file_service.h"
+#include "files/tunnel_cache.h"
 #include "godwit/proto/handover.pb.h"
 
 namespace godwit::files {
@@ -43,6 +44,8 @@ class HandleTransfer {
   Task<Status> AdoptHandle(Handle& handle);
   void DiscardHandle(Handle& handle);
   static void CompleteAdoption(Handle& handle);
+
+  TunnelCache& GetTunnelCache();
 
  private:
   Context& context_;

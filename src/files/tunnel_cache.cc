@@ -1,12 +1,19 @@
 #include "files/tunnel_cache.h"
 
+#include <ranges>
+
+#include "files/entry_value.h"
 #include "files/names.h"
+#include "records/codec.h"
 
 namespace godwit::files {
 namespace {
 
 constexpr Duration kLifetime = 15s;  // As on NTFS.
 constexpr std::size_t kMaxNameCount = 1 << 16;
+// These bound one message. A save in progress needs only a recent name.
+constexpr std::size_t kMaxExportCount = 4096;
+constexpr std::size_t kMaxExportByteCount = 4 << 20;
 
 // Applications reuse such names in every save. Storing a time that nobody sees would cost calls.
 bool IsTemporaryName(std::string_view name) {
@@ -17,28 +24,77 @@ bool IsTemporaryName(std::string_view name) {
 
 void TunnelCache::AddName(const Directory& directory, std::string_view name, FileTime creation_time,
                           std::optional<FilePermissions> permissions, std::uint32_t uid) {
-  const Key key = MakeKey(directory, name);
-  Entry& entry = entries_[key];
-  entry = {creation_time, std::move(permissions), uid, entry.addition_count + 1};
-  expiries_.emplace_back(scheduler_.GetTime() + kLifetime, key);
-  RemoveExpiredNames();
+  AddEntry(MakeKey(directory, name),
+           {creation_time, std::move(permissions), uid, scheduler_.GetTime() + kLifetime});
 }
 
 std::optional<FileTime> TunnelCache::FindCreationTime(const Directory& directory,
                                                       std::string_view name) {
-  if (IsTemporaryName(name)) return std::nullopt;
-  RemoveExpiredNames();
-  const auto entry = entries_.find(MakeKey(directory, name));
-  return entry == entries_.end() ? std::nullopt : std::optional(entry->second.creation_time);
+  const Entry* entry = IsTemporaryName(name) ? nullptr : FindEntry(MakeKey(directory, name));
+  return entry == nullptr ? std::nullopt : std::optional(entry->creation_time);
 }
 
 std::optional<FilePermissions> TunnelCache::FindPermissions(const Directory& directory,
                                                             std::string_view name,
                                                             std::uint32_t uid) {
+  const Entry* entry = FindEntry(MakeKey(directory, name));
+  if (entry == nullptr || entry->uid != uid) return std::nullopt;
+  return entry->permissions;
+}
+
+void TunnelCache::ExportNames(std::uint64_t& exported_count,
+                              proto::handover::RemovedNames& message) {
   RemoveExpiredNames();
-  const auto entry = entries_.find(MakeKey(directory, name));
-  if (entry == entries_.end() || entry->second.uid != uid) return std::nullopt;
-  return entry->second.permissions;
+  const std::size_t count = std::min({added_count_ - std::exchange(exported_count, added_count_),
+                                      expiries_.size(), kMaxExportCount});
+  std::size_t byte_count = 0;
+  for (const auto& [time, key] : expiries_ | std::views::reverse | std::views::take(count)) {
+    if (byte_count >= kMaxExportByteCount) break;
+    const Entry& entry = entries_.at(key);
+    proto::handover::RemovedNames::Name& name = *message.add_names();
+    records::Encode(key.first, *name.mutable_directory());
+    name.set_hash(key.second);
+    const SplitTime creation_time = SplitFileTime(entry.creation_time);
+    name.set_creation_time(creation_time.nanoseconds);
+    name.set_creation_time_extra_seconds(creation_time.extra_seconds);
+    if (entry.permissions && CanEncode(*entry.permissions->descriptor))
+      name.set_permissions(EncodePermissions(*entry.permissions));
+    name.set_uid(entry.uid);
+    name.set_remaining_time((entry.expiry_time - scheduler_.GetTime()).count());
+    byte_count += name.permissions().size();
+  }
+}
+
+void TunnelCache::ImportNames(const proto::handover::RemovedNames& message) {
+  for (const proto::handover::RemovedNames::Name& name : message.names()) {
+    const Key key{records::Decode(name.directory()), name.hash()};
+    Entry entry{
+        .creation_time = JoinFileTime({.nanoseconds = name.creation_time(),
+                                       .extra_seconds = name.creation_time_extra_seconds()}),
+        .uid = name.uid(),
+        .expiry_time = scheduler_.GetTime() + Duration(name.remaining_time())};
+    const Entry* known = FindEntry(key);
+    if (known != nullptr && known->expiry_time >= entry.expiry_time) continue;
+    if (!name.permissions().empty()) entry.permissions = DecodePermissions(name.permissions());
+    AddEntry(key, std::move(entry));
+  }
+}
+
+void TunnelCache::AddEntry(const Key& key, Entry entry) {
+  Entry& stored = entries_[key];
+  entry.addition_count = stored.addition_count + 1;
+  stored = std::move(entry);
+  expiries_.emplace_back(stored.expiry_time, key);
+  ++added_count_;
+  RemoveExpiredNames();
+}
+
+// An imported entry can expire before those that precede it in `expiries_`.
+const TunnelCache::Entry* TunnelCache::FindEntry(const Key& key) {
+  RemoveExpiredNames();
+  const auto entry = entries_.find(key);
+  const bool is_valid = entry != entries_.end() && entry->second.expiry_time > scheduler_.GetTime();
+  return is_valid ? &entry->second : nullptr;
 }
 
 // Another directory can get the inode number. Without birth times, only its path differs.

@@ -8,13 +8,14 @@
 #include "base/file_time.h"
 #include "effects/scheduler.h"
 #include "files/location.h"
+#include "godwit/proto/handover.pb.h"
 
 namespace godwit::files {
 
 // Remembers the creation times of the files whose names this node has recently removed, so that a
 // file that takes such a name gets that time too (MS-FSA 2.1.1.2). A document then keeps its
-// creation time through a save by rename, all of whose steps one node executes. So do its
-// permissions, for the user who removed the name.
+// creation time through a save by rename. So do its permissions, for the user who removed the name.
+// The entries follow the clients in a planned move.
 class TunnelCache {
  public:
   explicit TunnelCache(Scheduler& scheduler) : scheduler_(scheduler) {}
@@ -25,6 +26,11 @@ class TunnelCache {
   std::optional<FilePermissions> FindPermissions(const Directory& directory, std::string_view name,
                                                  std::uint32_t uid);
 
+  // Appends the latest names after the first `exported_count` that this cache has ever had, and
+  // advances that count.
+  void ExportNames(std::uint64_t& exported_count, proto::handover::RemovedNames& message);
+  void ImportNames(const proto::handover::RemovedNames& message);
+
  private:
   using Key = std::pair<records::RecordKey, std::uint64_t>;  // See MakeKey.
 
@@ -32,15 +38,19 @@ class TunnelCache {
     FileTime creation_time;
     std::optional<FilePermissions> permissions;
     std::uint32_t uid = 0;
+    Time expiry_time;
     std::size_t addition_count = 0;  // Its elements in `expiries_`.
   };
 
   static Key MakeKey(const Directory& directory, std::string_view name);
+  void AddEntry(const Key& key, Entry entry);
+  const Entry* FindEntry(const Key& key);
   void RemoveExpiredNames();
 
   Scheduler& scheduler_;
   std::map<Key, Entry> entries_;
   std::deque<std::pair<Time, Key>> expiries_;
+  std::uint64_t added_count_ = 0;  // Of the elements that `expiries_` has ever had.
 };
 
 }  // namespace godwit::files

@@ -26,6 +26,8 @@ void Destination::HandleMessage(NodeId sender, const Message& message) {
     tasks_.Spawn(AnswerCommit(sender, transfer, ImportSessions(*transfer, message.commit())));
   } else if (message.has_adopt()) {
     AdoptSessions(sender);
+  } else if (message.has_removed_names()) {
+    context_.transfer.GetTunnelCache().ImportNames(message.removed_names());
   } else if (message.has_release() || message.has_abort()) {
     EndTransfer(sender);
   }

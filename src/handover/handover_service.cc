@@ -201,16 +201,20 @@ bool HandoverService::IsPinned(const std::string& address) const {
                    dependencies_.sessions.GetDrainer().HasClosingConnection(address);
   dependencies_.sessions.VisitSessions([&](const Session& session) {
     const sessions::Attachment& attachment = session.GetAttachment();
-    // The disconnected SMB clients need the address before their retained handles expire.
-    const auto is_overridden = [&] {
-      return IsForced() && (attachment.link == nullptr ||
-                            source_.GetFailureCount(session) > kMaxPinningFailureCount);
-    };
-    is_pinned =
-        is_pinned || ((is_leaving || !attachment.is_transferable) &&
-                      sessions::GetHost(attachment.server_address) == address && !is_overridden());
+    is_pinned = is_pinned || ((is_leaving || !attachment.is_transferable) &&
+                              sessions::GetHost(attachment.server_address) == address &&
+                              !MustYieldAddress(session));
   });
   return is_pinned;
+}
+
+// The disconnected SMB clients need their address before their retained handles expire.
+bool HandoverService::MustYieldAddress(const Session& session) const {
+  const sessions::Attachment& attachment = session.GetAttachment();
+  return IsForced() &&
+         disconnected_addresses_.contains(sessions::GetHost(attachment.server_address)) &&
+         (attachment.link == nullptr || source_.HasEvictedDestination(session) ||
+          source_.GetFailureCount(session) > kMaxPinningFailureCount);
 }
 
 bool HandoverService::DrainAddress(const std::string& address) {
@@ -226,9 +230,13 @@ NodeId HandoverService::GetHomeNode(std::string_view server_address) const {
   return placement_.GetHomeNode(server_address);
 }
 
-std::optional<NodeId> HandoverService::FindRedirectTarget(std::string_view server_address) const {
+std::optional<NodeId> HandoverService::FindRedirectTarget(std::string_view server_address,
+                                                          bool is_transferable) const {
   const std::uint64_t hash = context_.scheduler.GetTime().time_since_epoch() / 1us;
-  const auto target = placement_.FindDestination(GetHomeNode(server_address), server_address, hash);
+  // An SMB client cannot follow a redirect, so its logon cancels the failback of its address.
+  std::optional<NodeId> target;
+  if (is_transferable || !placement_.IsServing())
+    target = placement_.FindDestination(GetHomeNode(server_address), server_address, hash);
   // A connection without a session has not kept its address from being released.
   if (target || !dependencies_.addresses.IsElsewhere(sessions::GetHost(server_address)))
     return target;
@@ -278,6 +286,7 @@ Task<> HandoverService::RunMoves() {
     sessions::SessionDrainer& drainer = dependencies_.sessions.GetDrainer();
     if (!IsForced()) {
       force_start_time_.reset();
+      disconnected_addresses_.clear();
       drainer.CancelPreparation();
     } else {
       force_start_time_ = force_start_time_.value_or(context_.scheduler.GetTime());
@@ -285,8 +294,11 @@ Task<> HandoverService::RunMoves() {
     const bool is_preparing = IsForced() && !drainer.PrepareDisconnections();
     if (IsForced() && !is_preparing) {
       for (const SessionPointer& session : drainer.DisconnectSessions()) {
+        disconnected_addresses_.insert(sessions::GetHost(session->GetAttachment().server_address));
         tasks_.Spawn(CloseSession(session));
       }
+      // An SMB client can reconnect through any node.
+      for (const NodeId peer : placement_.ListServingPeers()) source_.SendRemovedNames(peer);
       if (is_stopping_ && close_count_ == 0 && !std::exchange(has_handed_over_handles, true))
         tasks_.Spawn(hand_over_handles(*this));
     }
@@ -365,6 +377,14 @@ Task<bool> HandoverService::ExecuteMoves(Moves moves) {
     context_.logger.warn("cannot hand over the session of user={:?} client={}: it is too large",
                          session->GetUser().name, session->GetAttachment().client_address);
     if (IsForced()) tasks_.Spawn(CloseSession(session));
+  }
+  const std::string own_address = context_.GetClientAddress(context_.self.id);
+  for (const auto& [session, previous_id] : previous_refusal_ids) {
+    const sessions::Attachment& attachment = session->GetAttachment();
+    if (attachment.link != nullptr && MustYieldAddress(*session) &&
+        sessions::GetHost(attachment.server_address) != sessions::GetHost(own_address)) {
+      attachment.link->RedirectClient(own_address);
+    }
   }
   if (IsForced() && force_start_time_ &&
       context_.scheduler.GetTime() >= *force_start_time_ + kForcedCloseDelay) {

@@ -54,7 +54,8 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   bool DrainAddress(const std::string& address) override;
 
   NodeId GetHomeNode(std::string_view server_address) const override;
-  std::optional<NodeId> FindRedirectTarget(std::string_view server_address) const override;
+  std::optional<NodeId> FindRedirectTarget(std::string_view server_address,
+                                           bool is_transferable) const override;
   std::optional<NodeId> FindMovedSession(sessions::SessionId id) const override;
   std::string GetClientAddress(NodeId node) const override;
 
@@ -73,6 +74,8 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   // Returns true if every session has moved.
   Task<bool> ExecuteMoves(Moves moves);
   bool IsForced() const;
+  // Returns true if the session's public address leaves this node without waiting for it.
+  bool MustYieldAddress(const sessions::Session& session) const;
   // Closes the handles that keep other nodes from accepting the session.
   void CloseRefusedHandles(const sessions::SessionPointer& session);
   Task<> CloseHandle(sessions::SessionPointer session, sessions::HandleId handle_id);
@@ -99,7 +102,8 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   std::set<NodeId> announced_nodes_;
   std::optional<Time> join_start_time_;  // Until the thaw.
   Time failback_time_ = Time::min();
-  std::optional<Time> force_start_time_;  // While IsForced.
+  std::optional<Time> force_start_time_;          // While IsForced.
+  std::set<std::string> disconnected_addresses_;  // Of the SMB sessions closed since then.
   bool is_healthy_ = true;
   bool is_stopping_ = false;
   Callback stop_completion_;

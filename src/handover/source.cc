@@ -186,6 +186,7 @@ void Source::LimitTransferSize(SessionList& sessions) {
 }
 
 void Source::CopySessions(NodeId destination, SessionList sessions) {
+  SendRemovedNames(destination);
   Message message;
   for (const SessionPointer& session : sessions) {
     for (auto& part : context_.transfer.ExportSession(*session)) {
@@ -199,9 +200,26 @@ void Source::CopySessions(NodeId destination, SessionList sessions) {
   context_.counters.Increment("handover.copied");
 }
 
+void Source::SendRemovedNames(NodeId node) {
+  const Member member = *std::ranges::find(context_.view.members, node, &Member::id);
+  Message message;
+  context_.transfer.GetTunnelCache().ExportNames(sent_name_counts_[member],
+                                                 *message.mutable_removed_names());
+  if (!message.removed_names().names().empty())
+    context_.SendMessage(node, transfer_id_, std::move(message));
+}
+
+bool Source::HasEvictedDestination(const sessions::Session& session) const {
+  return std::ranges::any_of(transfers_, [&](const auto& entry) {
+    return !context_.view.HasNode(entry.first) &&
+           std::ranges::count(entry.second.sessions, &session, &SessionPointer::get) > 0;
+  });
+}
+
 Task<> Source::WaitForDecisions() {
   const Time deadline = context_.scheduler.GetTime() + kCommitTimeout;
-  while (!transfers_.empty()) {
+  const auto is_awaited = [this](const auto& entry) { return context_.view.HasNode(entry.first); };
+  while (std::ranges::any_of(transfers_, is_awaited)) {
     co_await poll_timer_.WaitFor(kCommitTimeout);
     if (context_.scheduler.GetTime() < deadline) continue;
     for (const NodeId destination : ListDestinations()) {
@@ -211,6 +229,8 @@ Task<> Source::WaitForDecisions() {
 }
 
 void Source::HandleView() {
+  std::erase_if(sent_name_counts_,
+                [this](const auto& entry) { return !context_.view.HasMember(entry.first); });
   for (const NodeId destination : ListDestinations()) {
     if (transfers_.at(destination).state != State::kYielded) {
       if (!context_.view.GetServingNodes().contains(destination)) AbortTransfer(destination);

@@ -35,6 +35,12 @@ class Source {
   // With `is_forced`, their requests that wait for an unfenced node can get kRetry.
   Task<SessionList> MoveSessions(Moves moves, bool is_forced);
 
+  // Sends the names that `node` needs to continue the saves of this node's clients.
+  void SendRemovedNames(NodeId node);
+  // Returns true if `session` is yielded to an evicted node. It stays quiesced until that node's
+  // death, and other transfers proceed.
+  bool HasEvictedDestination(const sessions::Session& session) const;
+
   // Ends the transfers to dead nodes.
   void HandleView();
   void HandleMessage(NodeId sender, const Message& message);
@@ -88,6 +94,7 @@ class Source {
   std::uint64_t transfer_id_ = 0;  // Of all transfers of the latest MoveSessions call.
   std::map<NodeId, Transfer> transfers_;
   std::map<NodeId, Probe> probes_;
+  std::map<Member, std::uint64_t> sent_name_counts_;
   SessionList oversized_sessions_;
   std::map<sessions::SessionId, Refusals> refusals_;
   std::map<sessions::SessionId, int> failure_counts_;

@@ -75,6 +75,7 @@ class Node {
   Node(ControlLoop control_loop, const RecordLoop& record_loop, const Options& options);
 
   sessions::SessionManager& GetSessionManager() { return sessions_; }
+  records::RecordManager& GetRecordManager() { return records_; }
   audit::AuditLog& GetAuditLog() { return audit_log_; }
   void FlushReplica(Callback completion) { databases_.FlushReplica(std::move(completion)); }
   identity::IdentityService& GetIdentityService() { return identities_; }

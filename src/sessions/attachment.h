@@ -40,6 +40,8 @@ class ClientLink {
 
   // The session, which no longer refers to this link, can be resumed at `server_address`.
   virtual void HandleMoved(const std::string& /*server_address*/) {}
+  // Asks the client to resume its session, which stays on this node, at `server_address`.
+  virtual void RedirectClient(const std::string& /*server_address*/) {}
 };
 
 struct Attachment {

@@ -17,7 +17,8 @@ class RedirectResolver {
   virtual NodeId GetHomeNode(std::string_view server_address) const = 0;
 
   // Returns the node on which a new session must start instead of this one, if any.
-  virtual std::optional<NodeId> FindRedirectTarget(std::string_view server_address) const = 0;
+  virtual std::optional<NodeId> FindRedirectTarget(std::string_view server_address,
+                                                   bool is_transferable) const = 0;
 
   // Returns the node that had the session in the latest recovery, if its client may hold another
   // node's resume token. The result is complete while this node is thawed.

@@ -149,7 +149,8 @@ std::size_t SessionManager::GetMaxTicketSize() const {
 Result<SessionPointer> SessionManager::CreateSession(User user, Attachment attachment,
                                                      std::optional<SessionId> id) {
   const RedirectResolver& redirect_resolver = *dependencies_.redirect_resolver;
-  if (!IsServing() || redirect_resolver.FindRedirectTarget(attachment.server_address)) {
+  if (!IsServing() ||
+      redirect_resolver.FindRedirectTarget(attachment.server_address, attachment.is_transferable)) {
     return Fail(Status::kRetry);
   }
   const auto refuse_logon = [&](std::string_view cause, Status status) {
@@ -239,7 +240,7 @@ Task<SessionPointer> SessionManager::FindSettledSession(SessionId id) {
 
 std::string SessionManager::GetRedirectForSetup(std::string_view server_address) const {
   const std::optional<NodeId> node =
-      dependencies_.redirect_resolver->FindRedirectTarget(server_address);
+      dependencies_.redirect_resolver->FindRedirectTarget(server_address, /*is_transferable=*/true);
   return node ? dependencies_.redirect_resolver->GetClientAddress(*node) : "";
 }
 

@@ -28,6 +28,8 @@ class SessionTransfer {
   explicit SessionTransfer(SessionManager& manager)
       : manager_(manager), handles_(manager.context_.files) {}
 
+  files::TunnelCache& GetTunnelCache() { return handles_.GetTunnelCache(); }
+
   // The source's steps, in order.
 
   // Returns the roots of the session's handles, which a destination must be able to open.

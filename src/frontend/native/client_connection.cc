@@ -98,7 +98,8 @@ void ClientConnection::HandleClosed(const platform::CloseReason& reason) {
                                                       has_disconnected);
   }
   if (reason.kind == Kind::kProtocolError) return ResetAfterProtocolError(reason.message);
-  if (!session_ || reason.kind != Kind::kOrderly || is_resume_unconfirmed_) return Reset();
+  if (!session_ || reason.kind != Kind::kOrderly || is_resume_unconfirmed_ || is_redirected_)
+    return Reset();
   server_.sessions.AbandonSession(*session_);
   Close();
 }
@@ -127,6 +128,11 @@ void ClientConnection::HandleMoved(const std::string& server_address) {
   server_.sessions.GetMessenger().AddMovedClient(IdentifyClient(*moved_session_));
   has_overflowed_ = false;
   close_timer_.Cancel();
+  RedirectClient(server_address);
+}
+
+void ClientConnection::RedirectClient(const std::string& server_address) {
+  is_redirected_ = true;
   proto::Response notice;
   SetRedirect(server_address, notice);
   SendResponse(notice.SerializeAsString(), {});

@@ -55,6 +55,7 @@ class ClientConnection final
   void HandleDetached() override;
   void UpdateFlowControl() override;
   void HandleMoved(const std::string& server_address) override;
+  void RedirectClient(const std::string& server_address) override;
 
   void HandleRequest(RequestPointer decoded);
   // Pauses reading, and runs `handler` once the session is no longer quiesced, or has moved.
@@ -102,6 +103,7 @@ class ClientConnection final
   bool has_overflowed_ = false;
   bool is_changing_session_ = false;    // No other request starts meanwhile.
   bool is_resume_unconfirmed_ = false;  // The client has sent nothing since its resume.
+  bool is_redirected_ = false;          // The client's close is then no logoff.
 };
 
 using ClientConnectionPointer = boost::intrusive_ptr<ClientConnection>;

@@ -37,8 +37,8 @@ void LeaseAdopter::HandleDeadNodes(std::span<const NodeId> dead_nodes) {
 void LeaseAdopter::UpdateWatches(const RecordKey& key, Record* record) {
   for (auto [entry, end] = watches_.equal_range(key); entry != end; ++entry) {
     Watch& watch = entry->second;
-    watch.has_conflict |=
-        record == nullptr || ConflictsWithOrphanedLease(*record, self_, watch.caching, watch.mode);
+    watch.has_conflict |= record == nullptr || has_bound_(key) ||
+                          ConflictsWithOrphanedLease(*record, self_, watch.caching, watch.mode);
   }
 }
 

@@ -17,8 +17,11 @@ class LeaseAdopter {
  public:
   using ChangeHandler = Function<void(std::span<const NodeId> dead_nodes)>;
 
-  LeaseAdopter(NodeId self, LeaseTable& table, const BucketMap& buckets)
-      : self_(self), table_(table), buckets_(buckets) {}
+  using KeyPredicate = Function<bool(const RecordKey&)>;
+
+  // `has_bound` returns true if an absent node may have entries that the key's record lacks.
+  LeaseAdopter(NodeId self, LeaseTable& table, const BucketMap& buckets, KeyPredicate has_bound)
+      : self_(self), table_(table), buckets_(buckets), has_bound_(std::move(has_bound)) {}
 
   // Returns the node that will be the key's location master if this node dies.
   std::optional<NodeId> FindBackupNode(const RecordKey& key) const;
@@ -52,6 +55,7 @@ class LeaseAdopter {
   NodeId self_;
   LeaseTable& table_;
   const BucketMap& buckets_;
+  KeyPredicate has_bound_;
   ChangeHandler handle_change_;
   std::multimap<RecordKey, Watch> watches_;
 };

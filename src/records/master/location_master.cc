@@ -207,7 +207,9 @@ wire::OperationResult LocationMaster::ExecuteOperation(const RecordKey& key, Rec
     registrations_.WithdrawUnclaimedScope(key);
   if (RemoveHeldWaiter(key, operation)) return MakeCancelledResult();
   const auto caching = static_cast<locking::Caching>(operation.acquire_caching().caching());
-  if (!HasAny(caching, locking::Caching::kAll) || !HasBound(key)) {
+  // An adoption has its own proof that nothing conflicts; see LeaseAdopter.
+  if (!HasAny(caching, locking::Caching::kAll) || operation.acquire_caching().is_adoption() ||
+      !HasBound(key)) {
     wire::OperationResult result = data_master_.ExecuteOperation(key, record, operation);
     if (!result.ended_waiter_ids().empty()) AdoptHeldWaiters(key, operation.adopt(), result);
     if (result.is_only_open() && HasBound(key)) result.set_is_only_open(false);

@@ -88,6 +88,8 @@ class LocationMaster {
                      std::set<NodeId> unbounded_nodes);
   bool IsServing(const RecordKey& key) const;
 
+  bool HasBound(const RecordKey& key) const;
+
  private:
   struct Migration {
     Time time;
@@ -124,7 +126,6 @@ class LocationMaster {
   std::optional<NodeId> FindBound(const RecordKey& key, BoundFilter is_match) const;
   std::optional<NodeId> FindConflictingBound(const RecordKey& key, const Record& record,
                                              const wire::Operation& operation) const;
-  bool HasBound(const RecordKey& key) const;
   bool CanWaitForDeath(const RecordKey& key) const {
     return buckets_.HasAbsentNode() || HasBound(key);
   }

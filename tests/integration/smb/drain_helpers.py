@@ -1,10 +1,23 @@
 """Set-up for the tests of forced drains and stops of node 1."""
 
 import contextlib
+import re
 
+import godwit
 from smb.raw_client import Status
 
 RANGE = (0, 10)
+
+
+def connect_at_public_address(cluster, smb_address):
+    """Returns a native session whose client knows no other address."""
+    text = cluster.config_path.read_text()
+    entry = re.search(f'"{re.escape(smb_address.split(":")[0])}:[0-9]+"', text).group()
+    path = cluster.directory / "one_address.toml"
+    text = re.sub(r"public_addresses = \[.*?\]", f"public_addresses = [{entry}]", text,
+                  flags=re.DOTALL)
+    path.write_text(text.partition("[[nodes]]")[0])
+    return godwit.connect(path)
 
 
 def stop_node(cluster):

@@ -2,7 +2,7 @@
 
 import contextlib
 import functools
-import re
+import json
 import select
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +11,8 @@ import pytest
 
 import godwit
 from local_cluster import wait_until
-from smb.drain_helpers import RANGE, drain_node, open_and_lock, run_set_up, stop_node
+from smb.drain_helpers import (RANGE, connect_at_public_address, drain_node, open_and_lock,
+                               run_set_up, stop_node)
 from smb.leasing_client import LeasingClient, LinuxClient
 from smb.raw_client import (EMPTY_BODY, EXCLUSIVE, UNLOCK, Command, Status, encode_lock,
                             encode_read, encode_write)
@@ -26,13 +27,12 @@ class MultiSessionClient(LeasingClient):
         return super().negotiate_dialect()
 
 
-def connect_at_public_address(cluster, smb_address):
-    text = cluster.config_path.read_text()
-    entry = re.search(f'"{re.escape(smb_address.split(":")[0])}:[0-9]+"', text).group()
-    path = cluster.directory / "one_address.toml"
-    path.write_text(re.sub(r"public_addresses = \[.*?\]", f"public_addresses = [{entry}]", text,
-                           flags=re.DOTALL))
-    return godwit.connect(path)
+def get_server_address(cluster, node_id):
+    """Returns the address of the only session on `node_id`."""
+    output = cluster.run_cli("--node", 0, "session", "list", "--json").stdout
+    [address] = [session["server_address"] for session in json.loads(output)["sessions"]
+                 if session["node"] == node_id]
+    return address
 
 
 def is_waiting(waiter):
@@ -368,6 +368,30 @@ def test_blocked_flush_does_not_keep_the_public_address(
     if protocol == "native":
         flush.result()
         other_handle.close()
+
+
+@pytest.mark.parametrize("has_smb_client", [False, True])
+def test_busy_session_keeps_a_connection_to_its_node(
+        start_slow_cluster, connect_leasing, exit_stack, has_smb_client):
+    cluster, storage = start_slow_cluster(3)
+    address = get_smb_address(cluster, 1)
+    if has_smb_client:
+        connect_leasing(cluster, 1)
+    session = exit_stack.enter_context(connect_at_public_address(cluster, address))
+    handle = session.open("data", "file", "w", disposition="create")
+    handle.write(0, b"x")
+    executor = exit_stack.enter_context(ThreadPoolExecutor())
+    with storage.add_rule("fsync", path="data/file", block=True) as rule:
+        flush = executor.submit(handle.flush)
+        rule.wait_until_blocked()
+        cluster.run_cli("--timeout", 6, "node", "drain", 1, "--force", check=False)
+        host = address.split(":")[0]
+        assert (host in str(cluster.get_node_status(1)["public_addresses"])) != has_smb_client
+        # It has resumed at its node's own address, which its configuration lacks.
+        wait_until(lambda: (host in get_server_address(cluster, 1)) != has_smb_client, 20)
+        assert get_server_address(cluster, 1)
+    flush.result()
+    handle.close()
 
 
 def test_lock_outlasts_a_write_to_another_file(start_slow_cluster, connect, connect_leasing):

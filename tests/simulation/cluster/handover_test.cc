@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "files/handle.h"
+#include "records/leases/lease_adopter.h"
 #include "sessions/session_manager.h"
 #include "simulation/cluster/clients.h"
 
@@ -205,16 +206,24 @@ TEST_F(HandoverTest, RetainedHandleCanRepeatALockRequestThatAwaitedABreak) {
         kTreeId, "cached", {.handle_id = holder.handle_id, .lease_key = holder.lease.key});
     for (const bool is_unlock : {false, true, true}) co_await change_lock(holder, is_unlock);
   };
-  Daemon& reader_node = GetDaemon(kThirdNode);
   LeaseHolder reader;
   std::array<LeaseHolder, 2> holders{{{.sequence = {}}, {.sequence = {1, 1}}}};
   simulation_.GetVolume().WriteFile(GetStoragePath("cached"), "");
   for (LeaseHolder& holder : holders) tasks_.Spawn(open_file(source, holder));
   simulation_.RunFor(1s);
-  tasks_.Spawn(open_file(reader_node.GetNode().GetSessionManager(), reader));
+  // The held link must delay only the break, and not the record's master or the handles' backups.
+  const auto backup_node =
+      GetDaemon(kSource)
+          .GetNode()
+          .GetRecordManager()
+          .GetLockService()
+          .GetLeaseAdopter()
+          .FindBackupNode(holders[0].session->FindHandle(holders[0].handle_id)->claim->file->key);
+  const NodeId reader_node = backup_node == kThirdNode ? kFourthNode : kThirdNode;
+  tasks_.Spawn(open_file(GetDaemon(reader_node).GetNode().GetSessionManager(), reader));
   simulation_.RunFor(1s);
 
-  simulation_.GetNetwork().HoldLink(kThirdNode, kSource);
+  simulation_.GetNetwork().HoldLink(reader_node, kSource);
   for (LeaseHolder& holder : holders) tasks_.Spawn(change_lock(holder, /*is_unlock=*/false));
   simulation_.RunFor(500ms);
   for (const LeaseHolder& holder : holders) {
@@ -225,7 +234,7 @@ TEST_F(HandoverTest, RetainedHandleCanRepeatALockRequestThatAwaitedABreak) {
     tasks_.Spawn(close_session(session->GetId()));
   for (LeaseHolder& holder : holders) tasks_.Spawn(repeat_request(holder));
   simulation_.RunFor(500ms);
-  simulation_.GetNetwork().ReleaseLink(kThirdNode, kSource);
+  simulation_.GetNetwork().ReleaseLink(reader_node, kSource);
   simulation_.RunFor(5s);
   for (const LeaseHolder& holder : holders) {
     EXPECT_THAT(holder.statuses,
@@ -552,6 +561,37 @@ constexpr std::array<std::string_view, 8> kSteps = {"quiesced", "copied",  "prep
                                                     "imported", "yielded", "adopted",  "completed"};
 
 // The parameters are the step, the node that fails at it, and whether it is paused or killed.
+// The blocked write keeps one session out of the first round.
+TEST_F(UnfencedHandoverTest, LaterRoundsDoNotWaitForTheDeathOfADestination) {
+  Status status = Status::kPending;
+  const auto write_file = [&](ClientSession& session) -> Task<> {
+    co_await session.Start();
+    auto handle =
+        (co_await session.Open({.path = "other", .disposition = proto::OpenRequest::OPEN_IF}))
+            .value();
+    status = co_await session.Write(handle, 0, "data");
+  };
+  const auto stall = simulation_.StallStorage([](const FileCall& call) {
+    return call.operation == FileOperation::kWrite && call.path.ends_with("/other");
+  });
+  tasks_.Spawn(write_file(clients_.CreateSession(GetDaemon(kSource))));
+  simulation_.RunFor(1s);
+  cluster_.FailFenceAgentFor(1000s);
+  bool has_failed = false;
+  cluster_.SetFaultHooks({.handle_counter = [&](Daemon&, std::string_view counter) {
+    if (counter == "handover.yielded" && !std::exchange(has_failed, true))
+      GetDaemon(kDestination).GetProcess().Pause();
+  }});
+  DrainSource();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return has_failed; }));
+  cluster_.SetFaultHooks({});
+  simulation_.EndStall(stall);
+  simulation_.RunFor(10s);
+  EXPECT_EQ(status, Status::kSuccess);
+  EXPECT_EQ(cluster_.SumCounters()["handover.destination_lost"], 0);
+  EXPECT_EQ(cluster_.SumCounters()["handover.completed"], 1);
+}
+
 class HandoverFailureTest
     : public HandoverTest,
       public testing::WithParamInterface<std::tuple<std::string_view, NodeId, bool>> {};

@@ -90,7 +90,8 @@ struct FakeLink : ClientLink {
 
 struct FakeRedirectResolver final : RedirectResolver {
   NodeId GetHomeNode(std::string_view /*server_address*/) const override { return {}; }
-  std::optional<NodeId> FindRedirectTarget(std::string_view /*server_address*/) const override {
+  std::optional<NodeId> FindRedirectTarget(std::string_view /*server_address*/,
+                                           bool /*is_transferable*/) const override {
     return std::nullopt;
   }
   std::optional<NodeId> FindMovedSession(SessionId /*id*/) const override { return std::nullopt; }

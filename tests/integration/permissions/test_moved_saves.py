@@ -1,0 +1,46 @@
+"""A save keeps a document private if its client reaches another node between two of its steps."""
+
+import pytest
+
+from godwit import AclEntry, Rights
+from smb.samba_programs import get_smb_address, run_smbclient
+
+
+@pytest.fixture
+def documents_cluster(start_cluster, connect):
+    """Everybody can read `new`, and only the administrator can read `plan`."""
+    cluster = start_cluster()
+    session = connect(cluster, 0)
+    session.set_acl("data", "", [AclEntry("admin", Rights.FULL), AclEntry("Everyone", Rights.READ)])
+    for name in ("plan", "new"):
+        session.open("data", name, "w", disposition="create").close()
+    session.set_acl("data", "plan", [AclEntry("admin", Rights.FULL)])
+    return cluster
+
+
+def list_principals(session):
+    return [entry.principal for entry in session.get_acl("data", "plan").entries]
+
+
+@pytest.mark.parametrize("keeps_backup", [True, False])
+def test_session_moves_during_a_save(documents_cluster, connect, keeps_backup):
+    session = connect(documents_cluster, 1)
+    if keeps_backup:
+        session.rename("data", "plan", "plan.bak")
+    else:
+        session.delete("data", "plan")
+    documents_cluster.run_cli("node", "drain", 1)
+    session.rename("data", "new", "plan")
+    assert list_principals(session) == ["admin"]
+
+
+@pytest.mark.parametrize("action", ["terminate_node", pytest.param(
+    "kill_node", marks=pytest.mark.xfail(strict=True, raises=AssertionError,
+                                         reason="only that node knew the document's entries"))])
+def test_smb_client_reconnects_during_a_save(documents_cluster, connect, action):
+    run_smbclient(documents_cluster, "rename plan plan.bak",
+                  address=get_smb_address(documents_cluster, 1))
+    getattr(documents_cluster, action)(1)
+    run_smbclient(documents_cluster, "rename new plan",
+                  address=get_smb_address(documents_cluster, 2))
+    assert list_principals(connect(documents_cluster, 0)) == ["admin"]

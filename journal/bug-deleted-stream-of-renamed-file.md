@@ -18,3 +18,7 @@ for an attribute, and an outdated mark would delete a stream.
 
 **Tests.** `test_deleted_stream_of_a_renamed_file_disappears_with_its_node` in `test_stream_conflicts.py`, which expected the rename to succeed, and
 `test_deletion_during_rename_has_the_new_path` and `test_deletion_outlasts_its_hard_link_and_its_node` in `test_stream_deletions.py`.
+
+**Over quota.** Another tester (a model) found that a deletion without space for its hidden link gave `UNEXPECTED_IO_ERROR`, and still took effect. It now gives
+`DISK_FULL` and changes nothing. A success without the link would bring the bug above back, and removing the data at once would break the other handles and an undeletion.
+An open with delete-on-close needs no link if it is the stream's only handle. Test: `test_deletion_without_space_for_its_hidden_link_changes_nothing`.

@@ -128,16 +128,27 @@ Task<Status> CreateStreamLink(Context& context, const Handle& handle) {
                                 path)
             .map([](const ScopedDescriptor&) {});
       });
-  co_return linked ? Status::kSuccess : Status::kUnexpectedIoError;
+  const Status status = ToStatus(linked);
+  co_return linked || status == Status::kDiskFull ? status : Status::kUnexpectedIoError;
 }
 
 Task<Status> StoreStreamDeletion(Context& context, Handle& handle, const Location& location) {
   proto::Intent intent = MakeStreamIntent(GetStreamKey(handle, handle.stream->name));
   *intent.mutable_file() = DescribeStream(handle, location.path);
-  Status status =
-      co_await context.locks.UpdateLink(*handle.stream->claim, MakeStreamDeletion(intent.file()));
+  records::HandleClaim& claim = *handle.stream->claim;
+  const locking::LinkState* link = context.locks.FindLinkState(claim);
+  const bool was_pending = link != nullptr && link->is_delete_pending;
+  // This precedes the link, which the HiddenLinkSweeper would otherwise take for an orphan.
+  Status status = co_await context.locks.UpdateLink(claim, MakeStreamDeletion(intent.file()));
   if (status == Status::kSuccess && !handle.is_directory && location.metadata->link_count > 1)
     status = co_await CreateStreamLink(context, handle);
+  if (status == Status::kDiskFull) {
+    // Any other status would deny that the stream is being deleted.
+    locking::LinkUpdate update{.is_delete_pending = false};
+    if (was_pending ||
+        co_await context.locks.UpdateLink(claim, std::move(update)) != Status::kSuccess)
+      co_return Status::kUnexpectedIoError;
+  }
   co_return status == Status::kSuccess ? co_await WriteDeletionIntent(context, intent) : status;
 }
 

@@ -163,6 +163,21 @@ def test_restored_deletion_precedes_open_through_other_link(start_slow_cluster, 
     assert opening.result(10) in (Status.OBJECT_NAME_NOT_FOUND, Status.DELETE_PENDING)
 
 
+@pytest.mark.parametrize("error", [errno.EDQUOT, errno.ENOSPC])
+def test_deletion_without_space_for_its_hidden_link_changes_nothing(
+        start_slow_cluster, connect_smb, error):
+    cluster, storage = start_slow_cluster(1)
+    client = connect_smb(cluster)
+    write_stream(client, "plan:notes")
+    with cluster.connect(0) as session:
+        session.link("data", "plan", "link")
+    file_id = client.open_file("plan:notes", "d")
+    with storage.add_rule("mkdir", path="data/*", error=error):
+        assert client.set_info(file_id, DISPOSITION_CLASS, b"\1") == Status.DISK_FULL
+        assert client.close_file(file_id) == Status.SUCCESS
+    assert client.try_open("plan:notes", "r", disposition=OPEN) == Status.SUCCESS
+
+
 @pytest.mark.parametrize("end", ["crash", "crash_of_all", "close", "cancellation"])
 def test_deletion_outlasts_its_hard_link_and_its_node(fresh_cluster, connect_smb, end):
     deleter, holder = connect_smb(fresh_cluster, 0), connect_smb(fresh_cluster, 1)

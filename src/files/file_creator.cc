@@ -10,6 +10,7 @@
 #include "files/open_attempt.h"
 #include "files/open_jobs.h"
 #include "files/open_rules.h"
+#include "records/leases/lease_breaker.h"
 #include "records/leases/lease_table.h"
 
 namespace godwit::files {
@@ -124,6 +125,8 @@ class FileCreator {
       status = co_await SyncNameOfEmptyParent(context_.storage, tree_, location_);
     if (status == Status::kSuccess) status = co_await attempt_.OpenParent();
     if (status != Status::kSuccess) co_return status;
+    if (context_.locks.GetLeaseBreaker().IsSessionEnding(options_.session))
+      co_return Status::kCancelled;
 
     const SystemResult<> created = co_await context_.storage.Run(
         GetJobKey(), JobLength::kShort, [this](FileSystem& file_system) {

@@ -14,6 +14,7 @@
 #include "files/open_rules.h"
 #include "files/stream_format.h"
 #include "files/streams.h"
+#include "records/leases/lease_breaker.h"
 
 namespace godwit::files {
 namespace {
@@ -115,6 +116,10 @@ class FileOpener {
     return CheckExistingFile(tree_, location_, requested_options_).map([this](AccessMask access) {
       return access & access_limit_;
     });
+  }
+
+  bool IsSessionEnding() const {
+    return context_.locks.GetLeaseBreaker().IsSessionEnding(attempt_.options.session);
   }
 
   FileInfo GetInfo() const { return ToFileInfo(*location_.metadata, location_.attributes.value()); }
@@ -244,6 +249,8 @@ class FileOpener {
     if (status == Status::kSuccess && may_complete && IsRepeatedCreation())
       status = co_await CompleteCreation(handle);
     if (status == Status::kSuccess && is_truncating) status = co_await CheckStreamsClosed(handle);
+    if (status == Status::kSuccess && options.is_delete_on_close && IsSessionEnding())
+      co_return Status::kCancelled;
     const bool needs_tracking =
         can_write && NeedsModificationTracking(*location_.metadata, location_.attributes.value());
     if (status != Status::kSuccess || (!is_truncating && !needs_tracking && !needs_creation_time))
@@ -253,6 +260,7 @@ class FileOpener {
     if (is_truncating && HasAny(options.share, Access::kWrite))
       end_lock = co_await AwaitInterruptibly(LockEndOfFile(context_.locks, GetFileKey(handle)));
     if (!end_lock) co_return end_lock.error();
+    if (is_truncating && IsSessionEnding()) co_return Status::kCancelled;
     co_return co_await context_.modifications.RunModification(
         handle, Modification::kAttributes,
         context_.storage.Run(GetJobKey(), [&](FileSystem& file_system) {

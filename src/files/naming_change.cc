@@ -4,6 +4,7 @@
 #include "effects/interruption.h"
 #include "files/access_rules.h"
 #include "files/entry_jobs.h"
+#include "records/leases/lease_breaker.h"
 
 namespace godwit::files {
 namespace {
@@ -118,6 +119,9 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
   }
 
   const records::ScopedLock suspension = co_await CloseDescriptorsOfRemovedName(context, job);
+  if (context.locks.GetLeaseBreaker().IsSessionEnding(
+          records::LockService::GetSession(*handle.claim)))
+    co_return Status::kCancelled;
   // A call that fails may have changed the name, which is then not synced.
   const bool was_name_durable = std::exchange(handle.is_name_durable, false);
   std::optional<EntryValue> value = GetMovedValue(claims[0], job);

@@ -10,6 +10,7 @@
 #include "files/open_rules.h"
 #include "files/stream_format.h"
 #include "files/streams.h"
+#include "records/leases/lease_breaker.h"
 
 namespace godwit::files {
 namespace {
@@ -89,6 +90,9 @@ class StreamOpenAttempt {
                     .name = stored_ ? stored_->name : std::string(options_.stream_name),
                     .access = options_.access & kStreamRights,
                     .share = options_.share});
+    if ((action != CreateAction::kOpened || options_.is_delete_on_close) &&
+        context_.locks.GetLeaseBreaker().IsSessionEnding(options_.session))
+      co_return Fail(Status::kCancelled);
     if (action != CreateAction::kOpened) {
       if (const Status status = co_await StoreEmptyStream(); status != Status::kSuccess)
         co_return Fail(status);

@@ -429,7 +429,9 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   DurableTable& GetDurableTable() const;
   void AddDurableHandle(HandleId handle_id, proto::durable::Handle state);
   Task<Result<OpenedFile>> ReplayCreate(TreeId tree_id, const files::OpenOptions& options,
-                                        const std::string& create_id);
+                                        const std::string& create_id, bool awaits_create);
+  Task<Result<OpenedFile>> ExecuteDurableOpen(TreeId tree_id, std::string_view path,
+                                              files::OpenOptions options, DurableRequest request);
   // Takes a busy handle. Gives it back, and fails, unless `status` is kSuccess.
   Task<Result<OpenedFile>> ConnectHandle(TreeId tree_id, std::shared_ptr<DurableHandle> handle,
                                          Status status);

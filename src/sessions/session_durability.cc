@@ -75,11 +75,34 @@ Task<Result<OpenedFile>> Session::OpenDurable(TreeId tree_id, std::string_view p
                                               files::OpenOptions options, DurableRequest request) {
   // All guests have the empty SID, so one could take another's handle.
   if (user_.sid.empty()) co_return co_await Open(tree_id, path, options);
+  if (request.create_id.empty() || !request.is_replay)
+    co_return co_await ExecuteDurableOpen(tree_id, path, options, std::move(request));
+  auto file = co_await ReplayCreate(tree_id, options, request.create_id, /*awaits_create=*/false);
+  if (file != Fail(Status::kObjectNameNotFound)) co_return file;
+  file = co_await ExecuteDurableOpen(tree_id, path, options, request);
+  if (file != Fail(Status::kObjectNameCollision) && file != Fail(Status::kSharingViolation))
+    co_return file;
+  // The cause can be its first execution, which another node's storage has delayed.
+  file = co_await ReplayCreate(tree_id, options, request.create_id, /*awaits_create=*/true);
+  if (file != Fail(Status::kObjectNameNotFound)) co_return file;
+  co_return co_await ExecuteDurableOpen(tree_id, path, options, std::move(request));
+}
+
+Task<Result<OpenedFile>> Session::ExecuteDurableOpen(TreeId tree_id, std::string_view path,
+                                                     files::OpenOptions options,
+                                                     DurableRequest request) {
   DurableTable& table = GetDurableTable();
   const bool can_be_replayed = !request.create_id.empty();
-  if (can_be_replayed && request.is_replay) {
-    auto replayed = co_await ReplayCreate(tree_id, options, request.create_id);
-    if (replayed != Fail(Status::kObjectNameNotFound)) co_return replayed;
+  // The session's end removes its trees.
+  const auto tree = trees_.find(tree_id);
+  if (tree == trees_.end()) co_return Fail(Status::kNetworkNameDeleted);
+  proto::durable::Handle state;
+  state.set_share(tree->second.share);
+  records::LeaseRequest lease;
+  if (can_be_replayed && options.lease != nullptr) {
+    lease = *options.lease;
+    lease.is_replayable = true;
+    options.lease = &lease;
   }
   if (can_be_replayed) {
     if (table.FindCreate(request.create_id)) {
@@ -94,14 +117,17 @@ Task<Result<OpenedFile>> Session::OpenDurable(TreeId tree_id, std::string_view p
   if (HasHandleCaching(opened->lease)) opened->durable_timeout = SelectTimeout(request.timeout);
   if (!opened->durable_timeout && !can_be_replayed && !request.is_always_reconnected)
     co_return opened;
-  proto::durable::Handle state;
   state.set_is_creator(opened->action == files::CreateAction::kCreated);
   state.set_is_always_reconnected(request.is_always_reconnected);
   state.set_timeout(opened->durable_timeout.value_or(Duration{}).count());
   if (can_be_replayed) state.set_replay_action(ToInteger(opened->action));
   state.set_create_id(std::move(request.create_id));
   AddDurableHandle(opened->handle_id, std::move(state));
-  co_return opened;
+  if (!has_ended_) co_return opened;
+  std::vector<HandleId> handle_ids{opened->handle_id};
+  std::ignore = co_await CloseOrphanedHandles(std::move(handle_ids), CloseMode::kUnconfirmed,
+                                              DurableHandles::kKeep);
+  co_return Fail(Status::kNetworkNameDeleted);
 }
 
 Task<Result<OpenedFile>> Session::Reconnect(TreeId tree_id, std::string_view path,
@@ -225,13 +251,13 @@ void Session::AddDurableHandle(HandleId handle_id, proto::durable::Handle state)
   state.set_user_sid(user_.sid);
   state.set_user_name(user_.name);
   state.set_is_domain_user(user_.domain_groups != nullptr);
-  state.set_share(GetShareName(handle_id));
+  if (state.share().empty()) state.set_share(GetShareName(handle_id));
   entry.durable = GetDurableTable().AddHandle(std::move(state), *entry.handle);
 }
 
 // Fails with kObjectNameNotFound if the create has left no handle.
 Task<Result<OpenedFile>> Session::ReplayCreate(TreeId tree_id, const files::OpenOptions& options,
-                                               const std::string& create_id) {
+                                               const std::string& create_id, bool awaits_create) {
   const std::optional<HandleId> known_id = GetDurableTable().FindCreate(create_id);
   if (known_id == HandleId{}) co_return Fail(Status::kRetry);
   const auto check_lease = [&](const DurableHandle& handle) {
@@ -250,6 +276,7 @@ Task<Result<OpenedFile>> Session::ReplayCreate(TreeId tree_id, const files::Open
   } else {
     DurableService::Message::Locate query;
     query.set_create_id(create_id);
+    query.set_awaits_create(awaits_create);
     query.set_user_sid(user_.sid);
     const auto acquired = co_await context_.durable_service->AcquireHandle(std::move(query));
     if (!acquired) {

@@ -71,7 +71,9 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
     if (!is_connected) co_return Fail(Status::kNetworkNameDeleted);
     co_return Fail(pending.interruption.value_or(Status::kCancelled));
   }
-  if (!is_connected) {
+  const bool is_kept =
+      has_ended_ && !is_force_closed_ && options.lease != nullptr && options.lease->is_replayable;
+  if (!is_connected && !is_kept) {
     context_.environment.counters.Increment("sessions.opens_after_disconnect");
     context_.files.AbandonHandle(*opened->handle);
     std::ignore = co_await context_.files.Close(*opened->handle);

@@ -47,6 +47,11 @@ class LeaseBreaker {
   void CancelWaits(SessionId session);
   // Cancels the session's current and later waits, or stops doing so.
   void SetSessionEnding(SessionId session, bool is_ending);
+  // A request of such a session must start no change of a file. Its client gets no answer, and may
+  // since have repeated the request and saved the file through another session.
+  bool IsSessionEnding(std::optional<SessionId> session) const {
+    return session && ending_sessions_.contains(*session);
+  }
   // Lets CancelWaits and the session's end cancel `wait`, until the result is called.
   Callback RegisterWait(BreakWait& wait);
 

@@ -36,6 +36,8 @@ struct LeaseRequest {
   bool is_reconnection = false;
   // The key names one file even after that is replaced, so the open may truncate no other.
   bool is_key_of_inode = false;
+  // The open is durable and can be replayed, so it completes even after its connection is lost.
+  bool is_replayable = false;
   // Not empty if the client may send writes that it has cached under a lost lease. They are valid
   // if the file's state has one of these tags; see sessions/durable/cache_tag.h.
   std::vector<std::uint32_t> lost_cache_tags;

@@ -21,7 +21,9 @@ constexpr Duration kHandOverTimeout = 6s;
 constexpr Duration kAdopterTimeout = 1s;
 
 Status CheckAvailable(const DurableHandle& handle, const std::string& user_sid) {
-  if (handle.phase == Phase::kConnected) return kHandleConnected;
+  // Its session has ended, and a write of that could still follow those of a new open.
+  if (handle.phase == Phase::kConnected)
+    return handle.is_discarded ? Status::kPending : kHandleConnected;
   if (handle.is_discarded) return Status::kObjectNameNotFound;
   if (handle.state.user_sid() != user_sid) return Status::kAccessDenied;
   return handle.phase == Phase::kBusy ? Status::kPending : Status::kSuccess;
@@ -249,7 +251,8 @@ DurableService::Message::Response DurableService::ServeLocate(NodeId sender,
     if (const Status refusal = locate_retained_handle_(sender, query);
         refusal != Status::kSuccess) {
       status = refusal;
-    } else if (!store_.HasBackup(query)) {
+    } else if (!store_.HasBackup(query) &&
+               !(query.awaits_create() && table_.FindCreate(query.create_id()))) {
       return response;
     }
   } else if (sender != environment_.self.id && !handle->is_discarded) {

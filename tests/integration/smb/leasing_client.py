@@ -47,7 +47,7 @@ class LeasingClient(RawClient):
         return breaks
 
     def send_open(self, path, caching="RHW", access="rw", share="rwd", disposition=3, key=None,
-                  oplock_level=LEASE, **contexts):
+                  oplock_level=LEASE, flags=0, **contexts):
         if oplock_level == LEASE:
             lease = struct.pack("<16sI12x", key or os.urandom(16), encode_caching(caching))
             contexts["RqLs"] = lease
@@ -57,7 +57,8 @@ class LeasingClient(RawClient):
         masks = sum(map(ACCESS_BITS.get, access)), sum(map(SHARE_BITS.get, share))
         body = struct.pack("<HxB20xI4xII4xHHII", 57, oplock_level, *masks, disposition, 120,
                            len(name), 120 + len(padded_name), len(encoded))
-        self.send_request(Command.CREATE, body + padded_name + encoded)
+        self.send_frame(
+            self.encode_request(Command.CREATE, body + padded_name + encoded, flags=flags))
 
     def receive_final_response(self):
         while (response := self.receive_response()).status == Status.PENDING:

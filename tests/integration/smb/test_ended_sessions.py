@@ -1,0 +1,98 @@
+"""A request that outlasts its connection changes nothing that its client has saved since."""
+
+import os
+import struct
+
+import pytest
+
+from local_cluster import wait_until
+from smb.leasing_client import LeasingClient
+from smb.raw_client import Command, SigningClient, Status, encode_create, encode_read, encode_text
+
+OPEN, CREATE, OVERWRITE_IF = 1, 2, 5
+DELETE_ON_CLOSE, RENAME_CLASS = 0x1000, 10
+REPLAY_FLAG = 0x20000000
+
+
+class ReplayingClient(SigningClient, LeasingClient):
+    pass
+
+
+def encode_deleting_open(path):
+    body = encode_create(path, "d", disposition=OPEN)
+    return body[:40] + struct.pack("<I", DELETE_ON_CLOSE) + body[44:]
+
+
+def save_file(client, path):
+    file_id = client.open_file(path, disposition=OVERWRITE_IF)
+    assert client.write_data(file_id, 0, b"saved") == client.close_file(file_id) == Status.SUCCESS
+
+
+def read_file(client, path):
+    file_id = client.open_file(path, "r", disposition=OPEN)
+    return client.execute_request(Command.READ, encode_read(file_id, 100)).body[16:]
+
+
+@pytest.mark.parametrize("suffix", ["", ":stream"])
+@pytest.mark.parametrize("is_deletion", [False, True])
+def test_late_open_does_not_destroy_a_later_save(
+        start_slow_cluster, extended_attributes, connect_smb, is_deletion, suffix):
+    """The late open blocks on a symbolic link, which the save does not use."""
+    cluster, storage = start_slow_cluster(2)
+    (cluster.share_directory / "link").symlink_to(".")
+    old_client = connect_smb(cluster, 0)
+    save_file(old_client, f"file{suffix}")
+    old_client.open_file("locked", share="")
+    late_path = f"link/file{suffix}"
+    with storage.add_rule("readlink", path="data/link", block=True) as rule:
+        old_client.send_request(Command.CREATE, encode_deleting_open(late_path) if is_deletion else
+                                encode_create(late_path, disposition=OVERWRITE_IF))
+        rule.wait_until_blocked()
+        client = connect_smb(cluster, 1, previous_session_id=old_client.session_id)
+        save_file(client, f"file{suffix}")
+    # The session's handles are closed after its requests have ended.
+    wait_until(lambda: client.try_open("locked") == Status.SUCCESS)
+    assert read_file(client, f"file{suffix}") == b"saved"
+
+
+def test_late_rename_does_not_replace_a_later_save(start_slow_cluster, connect_smb):
+    cluster, storage = start_slow_cluster(2)
+    (cluster.share_directory / "link").symlink_to(".")
+    old_client = connect_smb(cluster, 0)
+    old_client.open_file("locked", share="")
+    file_id = old_client.open_file("file.new", "rwd")
+    name = encode_text("link\\file")
+    information = struct.pack("<?15xI", True, len(name)) + name
+    with storage.add_rule("readlink", path="data/link", block=True) as rule:
+        old_client.send_request(Command.SET_INFO, struct.pack(
+            "<HBBIH6x16s", 33, 1, RENAME_CLASS, len(information), 96, file_id) + information)
+        rule.wait_until_blocked()
+        client = connect_smb(cluster, 1, previous_session_id=old_client.session_id)
+        save_file(client, "file")
+    wait_until(lambda: client.try_open("locked") == Status.SUCCESS)
+    assert read_file(client, "file") == b"saved"
+
+
+@pytest.mark.parametrize("node_id, is_blocked_at_replay", [(0, False), (1, False), (1, True)])
+def test_replay_finds_the_file_that_its_first_execution_has_created(
+        start_slow_cluster, connect_smb, node_id, is_blocked_at_replay):
+    cluster, storage = start_slow_cluster(2)
+    (cluster.share_directory / "plans").mkdir()
+    (cluster.share_directory / "plans").chmod(0o777)
+    old_client = connect_smb(cluster, 0, ReplayingClient)
+    old_client.open_file("locked", share="")
+    options = {"disposition": CREATE, "key": os.urandom(16), "DH2Q": bytes(16) + os.urandom(16)}
+    with storage.add_rule("create", path="data/plans/file", block=True) as rule:
+        old_client.send_open("plans/file", **options)
+        rule.wait_until_blocked()
+        client = connect_smb(cluster, node_id, ReplayingClient,
+                             previous_session_id=old_client.session_id)
+        if is_blocked_at_replay:
+            client.send_open("plans/file", flags=REPLAY_FLAG, **options)
+            assert client.receive_response().status == Status.PENDING
+    if not is_blocked_at_replay:
+        wait_until(lambda: client.try_open("locked") == Status.SUCCESS)
+        client.send_open("plans/file", flags=REPLAY_FLAG, **options)
+    handle = client.receive_open()
+    assert (handle.status, handle.caching) == (Status.SUCCESS, "RHW")
+    assert client.write_data(handle.file_id, 0, b"saved") == Status.SUCCESS

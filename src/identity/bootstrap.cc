@@ -58,10 +58,12 @@ Task<RequestResult<>> BootstrapCluster(const Dependencies& dependencies, Registr
     records.PutRecord(kAllocator, "",
                       CreateAllocator(GenerateDomainSid(dependencies.cryptography)));
     RequestResult<> result = SetUser(records, user, verifier);
+    std::vector<VolumeRoot> roots;
     for (const auto& [share, directory, root] : shares) {
       if (result) result = CreateShare(records, share, directory);
-      if (result) PutRegisteredRoot(records, root, registry.GenerateRandomId());
+      roots.push_back(root);
     }
+    if (result && !roots.empty()) PutRegisteredRoots(records, roots, registry.GenerateRandomId());
     return result;
   });
 }

@@ -24,6 +24,9 @@ struct Dependencies {
   // Fails with the cause if a node gives no answer. Empty if the nodes serve no files.
   std::function<Task<Result<VolumeUse, std::string>>(VolumeUseQuery)> find_volume_use;
   std::string snapshot_directory;  // Relative to each share's directory. Can be empty.
+  // Completes in a later generation, or returns false after a timeout. Empty like
+  // `find_volume_use`.
+  std::function<Task<bool>()> advance_generation;
 };
 
 // For a job on a share's directory, of which clients can cause any number.

@@ -1,6 +1,7 @@
 #include "identity/volume_records.h"
 
 #include <algorithm>
+#include <map>
 
 #include <absl/strings/escaping.h>
 
@@ -21,6 +22,40 @@ std::uint64_t GetCurrentEpoch(const Records& records) {
   const auto state = records.FindRecord(kVolumeState, "");
   return state && state->revision() == ReadAllocator(records).volume_revision() ? state->epoch()
                                                                                 : 0;
+}
+
+void UpdateBindings(const Records& records, const std::vector<VolumeRoot>& registered_roots,
+                    proto::IdAllocator& allocator) {
+  std::set<std::uint64_t> recorded_ids;
+  for (const VolumeRoot& root : ListVolumeRoots(records)) recorded_ids.insert(root.volume.id);
+  std::map<std::uint64_t, std::uint32_t> ids;
+  for (const proto::VolumeBinding& binding : allocator.volume_bindings()) {
+    if (recorded_ids.contains(binding.volume_id()))
+      ids[binding.volume_id()] = binding.file_system_id();
+  }
+  for (const VolumeRoot& root : registered_roots) {
+    if (root.volume.id != 0) ids[root.volume.id] = root.file_system_id;
+  }
+  allocator.clear_volume_bindings();
+  for (const auto& [volume_id, file_system_id] : ids) {
+    proto::VolumeBinding& binding = *allocator.add_volume_bindings();
+    binding.set_volume_id(volume_id);
+    binding.set_file_system_id(file_system_id);
+  }
+}
+
+void PutRootEntry(Records& records, const VolumeRoot& root, std::uint64_t epoch) {
+  proto::ShareEntry entry;
+  if (!root.IsNested()) entry = records.FindRecord(kShares, root.share_name).value();
+  entry.set_path(root.path);
+  entry.set_file_system_id(root.file_system_id);
+  entry.set_volume_id(root.volume.id);
+  entry.set_colocated_path(root.volume.colocated_path);
+  entry.set_is_mount_point(root.is_mount_point);
+  entry.set_is_second_mount(root.is_second_mount);
+  entry.set_registration_epoch(epoch);
+  if (root.IsNested()) return records.PutRecord(kNestedVolumes, GetNestedRecordName(root), entry);
+  records.PutRecord(kShares, root.share_name, entry);
 }
 
 }  // namespace
@@ -53,7 +88,15 @@ std::set<std::uint32_t> ListIssuedFileSystemIds(const Records& records) {
   return {allocator.file_system_ids().begin(), allocator.file_system_ids().end()};
 }
 
-void PutRegisteredRoot(Records& records, const VolumeRoot& root, std::uint64_t revision) {
+bool HasUnchangedId(const Records& records, const VolumeRoot& root) {
+  const auto allocator = records.FindRecord(kAllocator, "").value_or(proto::IdAllocator());
+  return std::ranges::any_of(allocator.volume_bindings(), [&](const proto::VolumeBinding& binding) {
+    return binding.volume_id() == root.volume.id && binding.file_system_id() == root.file_system_id;
+  });
+}
+
+void PutRegisteredRoots(Records& records, const std::vector<VolumeRoot>& roots,
+                        std::uint64_t revision) {
   const std::uint64_t epoch = GetCurrentEpoch(records);
   proto::VolumeState state;
   state.set_epoch(epoch == 0 ? revision : epoch);
@@ -62,21 +105,13 @@ void PutRegisteredRoot(Records& records, const VolumeRoot& root, std::uint64_t r
 
   proto::IdAllocator allocator = ReadAllocator(records);
   allocator.set_volume_revision(revision);
-  if (std::ranges::count(allocator.file_system_ids(), root.file_system_id) == 0)
-    allocator.add_file_system_ids(root.file_system_id);
+  for (const VolumeRoot& root : roots) {
+    if (std::ranges::count(allocator.file_system_ids(), root.file_system_id) == 0)
+      allocator.add_file_system_ids(root.file_system_id);
+  }
+  UpdateBindings(records, roots, allocator);
   records.PutRecord(kAllocator, "", allocator);
-
-  proto::ShareEntry entry;
-  if (!root.IsNested()) entry = records.FindRecord(kShares, root.share_name).value();
-  entry.set_path(root.path);
-  entry.set_file_system_id(root.file_system_id);
-  entry.set_volume_id(root.volume.id);
-  entry.set_colocated_path(root.volume.colocated_path);
-  entry.set_is_mount_point(root.is_mount_point);
-  entry.set_is_second_mount(root.is_second_mount);
-  entry.set_registration_epoch(state.epoch());
-  if (root.IsNested()) return records.PutRecord(kNestedVolumes, GetNestedRecordName(root), entry);
-  records.PutRecord(kShares, root.share_name, entry);
+  for (const VolumeRoot& root : roots) PutRootEntry(records, root, state.epoch());
 }
 
 void DeleteNestedRoot(Records& records, const VolumeRoot& root) {

@@ -47,8 +47,13 @@ std::vector<VolumeRoot> ListVolumeRoots(const Records& records);
 // Returns every ID that this cluster has ever registered.
 std::set<std::uint32_t> ListIssuedFileSystemIds(const Records& records);
 
-// `revision` is random and not zero. Requires: the share of `root` exists.
-void PutRegisteredRoot(Records& records, const VolumeRoot& root, std::uint64_t revision);
+// Returns true if the directory of `root` was last registered with its present ID, and has had a
+// record ever since. A restore has then changed nothing about that ID.
+bool HasUnchangedId(const Records& records, const VolumeRoot& root);
+
+// `revision` is random and not zero. Requires: the shares of `roots` exist.
+void PutRegisteredRoots(Records& records, const std::vector<VolumeRoot>& roots,
+                        std::uint64_t revision);
 void DeleteNestedRoot(Records& records, const VolumeRoot& root);
 
 }  // namespace godwit::identity

@@ -244,10 +244,11 @@ Task<RequestResult<>> VolumeRegistry::CommitRegistration(const Registration& reg
                                                          const FileMetadata& directory,
                                                          Registry::Change change) {
   while (true) {
+    const Records stored_records = co_await registry_.ReadRecords();
     IdSelection selection{.mode = registration.mode,
                           .subject = registration.root,
                           .requested_id = registration.requested_id,
-                          .issued_ids = ListIssuedFileSystemIds(co_await registry_.ReadRecords())};
+                          .issued_ids = ListIssuedFileSystemIds(stored_records)};
     const std::vector<VolumeRoot> roots = GetRoots();
     const std::optional<VolumeRoot> previous = FindRoot(selection.subject);
     const bool is_outdated =
@@ -263,6 +264,7 @@ Task<RequestResult<>> VolumeRegistry::CommitRegistration(const Registration& reg
     if (previous) {
       selection.subject.file_system_id = previous->file_system_id;
       selection.subject.is_second_mount = previous->is_second_mount;
+      selection.has_unchanged_id = HasUnchangedId(stored_records, *previous);
     }
     if (previous && previous->is_registered) {
       const auto located = co_await LocateRoot(*previous);
@@ -281,8 +283,7 @@ Task<RequestResult<>> VolumeRegistry::CommitRegistration(const Registration& reg
           if (has_changed) return {};
           if (auto changed = change(records); !changed) return changed;
           if (!selected) return Fail(selected.error());
-          const std::uint64_t revision = registry_.GenerateRandomId();
-          for (const VolumeRoot& root : *selected) PutRegisteredRoot(records, root, revision);
+          PutRegisteredRoots(records, *selected, registry_.GenerateRandomId());
           return {};
         });
     if (!has_changed) co_return result;
@@ -320,7 +321,26 @@ Task<RequestResult<std::vector<VolumeRoot>>> VolumeRegistry::SelectRoots(
     if (!found) co_return Fail(found.error());
     selection.second_mount = *std::move(found);
   }
-  co_return selection.SelectRoots();
+  auto roots = selection.SelectRoots();
+  if (roots && selection.MayReplaceId(roots->front().file_system_id) && !IsSnapshot(subject) &&
+      !co_await AdvanceGeneration(directory.device)) {
+    co_return FailRequest(Status::kRetry,
+                          "cannot give path={:?} a new file system ID: no new view was appended",
+                          subject.path);
+  }
+  co_return roots;
+}
+
+// The records under a new ID start again at low sequence numbers, so only a later generation keeps
+// their files' fencing tokens increasing. A registration whose commit keeps failing needs only one.
+Task<bool> VolumeRegistry::AdvanceGeneration(std::uint64_t device) {
+  const std::uint64_t version = dependencies_.databases.GetReservedVersion();
+  if (!dependencies_.advance_generation || advanced_devices_.contains({version, device}))
+    co_return true;
+  if (!co_await dependencies_.advance_generation()) co_return false;
+  std::erase_if(advanced_devices_, [version](const auto& entry) { return entry.first < version; });
+  advanced_devices_.emplace(version, device);
+  co_return true;
 }
 
 Task<RequestResult<std::optional<VolumeRoot>>> VolumeRegistry::FindSecondMountWithTimeout(

@@ -74,6 +74,7 @@ class VolumeRegistry {
                                            const FileMetadata& directory, Registry::Change change);
   Task<RequestResult<std::vector<VolumeRoot>>> SelectRoots(IdSelection selection,
                                                            const FileMetadata& directory);
+  Task<bool> AdvanceGeneration(std::uint64_t device);
   Task<RequestResult<std::optional<VolumeRoot>>> FindSecondMountWithTimeout(
       VolumeRoot subject, std::vector<VolumeRoot> candidates);
   // Fails if clients of any node still use the ID of `root` on a volume that it has replaced.
@@ -88,6 +89,8 @@ class VolumeRegistry {
   std::optional<std::uint64_t> cached_version_;
   std::shared_ptr<const std::vector<VolumeRoot>> roots_;      // Jobs share it.
   std::map<std::uint32_t, std::uint64_t> confirmed_devices_;  // By ID; see CheckOtherNodes.
+  // The reserved version and the device of each AdvanceGeneration that has succeeded.
+  std::set<std::pair<std::uint64_t, std::uint64_t>> advanced_devices_;
   RootPaths root_paths_;
   std::map<std::uint32_t, std::shared_ptr<const RootAliases>> root_aliases_;  // By ID.
   std::optional<std::vector<VolumeRoot>> examined_roots_;  // By RegisterInBackground.

@@ -131,6 +131,10 @@ RequestResult<VolumeRoot> SelectSubjectId(const IdSelection& selection) {
     // Without a volume ID, this node cannot know that it has the right directory.
     if (is_unused && root.volume.id == 0) id = stored_id;
     if (!id && (is_unused || HasSecondMount(selection, stored_id))) id = stored_id;
+    if (!id && selection.has_unchanged_id &&
+        !selection.use.ids_on_other_devices.contains(stored_id)) {
+      id = stored_id;
+    }
     // An earlier release did not record whether the administrator chose such an ID.
     const SurveyedRoot* other = FindOnOtherDevice(root, stored_id, selection.survey);
     if (!id && other != nullptr) id = stored_id;
@@ -165,6 +169,14 @@ std::set<std::uint32_t> IdSelection::ListUnprovenIds() const {
       mode == RegistrationMode::kConfirmed && !issued_ids.contains(subject.file_system_id);
   if (mode != RegistrationMode::kAdopted && (is_upgrade || HasRegisteredNeighbor(*this))) return {};
   return issued_ids;
+}
+
+bool IdSelection::MayReplaceId(std::uint32_t id) const {
+  std::set<std::uint32_t> retired_ids = issued_ids;
+  for (const VolumeRoot& root : other_roots) {
+    if (root.is_registered) retired_ids.erase(root.file_system_id);
+  }
+  return !issued_ids.contains(id) && !retired_ids.empty();
 }
 
 std::vector<VolumeRoot> IdSelection::ListSecondMountCandidates() const {

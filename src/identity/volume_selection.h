@@ -30,11 +30,15 @@ struct IdSelection {
   // those that its confirmation confirms too.
   RequestResult<std::vector<VolumeRoot>> SelectRoots() const;
 
+  // Returns true if `id` is new, and the subject's files may have had another one.
+  bool MayReplaceId(std::uint32_t id) const;
+
   RegistrationMode mode = RegistrationMode::kNew;
   VolumeRoot subject;  // With the ID of its record, if it has one.
   // The subject's record is registered and describes its directory, so clients can connect.
   bool is_served = false;
-  bool is_local = false;  // Its file system cannot have a second device.
+  bool has_unchanged_id = false;  // See HasUnchangedId.
+  bool is_local = false;          // Its file system cannot have a second device.
   std::optional<std::uint32_t> requested_id;
   std::vector<VolumeRoot> other_roots;
   std::set<std::uint32_t> issued_ids;

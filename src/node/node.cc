@@ -85,11 +85,11 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
                   .evict_member = std::bind_front(&Node::RequestEviction, this)},
                  options.persistent),
       database_administration_(environment_.scheduler, databases_),
-      identities_({environment_, record_loop.storage, databases_, record_loop.cryptography,
-                   options.membership.cluster_directory, options.membership.node_ids.size() == 1,
-                   record_loop.domain_backend,
-                   std::bind_front(&files::FileService::FindVolumeUse, &files_),
-                   options.files.snapshot_directory}),
+      identities_(
+          {environment_, record_loop.storage, databases_, record_loop.cryptography,
+           options.membership.cluster_directory, options.membership.node_ids.size() == 1,
+           record_loop.domain_backend, std::bind_front(&files::FileService::FindVolumeUse, &files_),
+           options.files.snapshot_directory, std::bind_front(&Node::AdvanceGeneration, this)}),
       names_(environment_, record_loop.storage, records_.GetBuckets(), lease_,
              dispatcher_.ConnectModule<names::wire::NamesMessage>(PeerEnvelope::NAMES, &names_),
              files::MatchPattern, options.names),
@@ -250,6 +250,18 @@ Task<bool> Node::RenewLease() {
     co_await SleepFor(environment_.scheduler, kPollInterval);
   }
   co_return !lease_.HasExpired();
+}
+
+Task<bool> Node::AdvanceGeneration() {
+  constexpr Duration kPollInterval = 20ms;
+  constexpr Duration kTimeout = 5s;
+  const Time deadline = environment_.scheduler.GetTime() + kTimeout;
+  const Generation generation = records_.GetBuckets().GetGeneration();
+  while (thawed_generation_ <= generation && environment_.scheduler.GetTime() < deadline) {
+    control_loop_.environment.scheduler.Post([=, this] { membership_.RequestNewView(generation); });
+    co_await SleepFor(environment_.scheduler, kPollInterval);
+  }
+  co_return thawed_generation_ > generation;
 }
 
 // Membership starts at once, because its registration proves the previous incarnation's death.

@@ -112,6 +112,7 @@ class Node {
   recovery::Recovery::Handlers CreateRecoveryHandlers();
   handover::HandoverService::Dependencies CreateHandoverDependencies();
   Task<bool> RenewLease();
+  Task<bool> AdvanceGeneration();
   Task<> JoinCluster();
   Task<> ApplyBootstrap(identity::Bootstrap bootstrap);
   void RequestEviction(Generation generation, NodeId member);

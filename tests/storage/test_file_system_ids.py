@@ -104,6 +104,32 @@ def test_a_restore_keeps_the_ids_of_open_files(create_volume, start_cluster, con
             assert get_outcome(open_exclusively, connect(cluster, 1), share) == "SHARING_VIOLATION"
 
 
+@pytest.mark.parametrize("is_restore", [True, False])
+def test_fencing_tokens_increase_after_a_new_registration(
+        create_volume, start_cluster, tmp_path, is_restore):
+    volume = create_volume("first", "jobs", "other")
+    cluster = start_cluster(2)
+    add_share(cluster, "jobs", volume / "jobs")
+    cluster.run_cli("db", "backup", tmp_path / "backup")
+    add_share(cluster, "other", volume / "other")
+
+    def read_token():
+        output = cluster.run_cli("lock", "jobs/file", "--", "printenv", "GODWIT_FENCING_TOKEN")
+        return tuple(map(int, output.stdout.split(":")))
+
+    token = max(read_token() for _ in range(10))
+    earlier_id = get_file_system_ids(cluster)["jobs"]
+    if is_restore:
+        cluster.run_cli("db", "restore", tmp_path / "backup", "--with-identities")
+    else:
+        cluster.run_cli("share", "remove", "jobs")
+        cluster.run_cli("share", "remove", "other")
+        add_share(cluster, "jobs", volume / "jobs")
+    assert read_token() > token
+    # A disconnected durable handle has the ID in its key, although no node uses the share.
+    assert not is_restore or get_file_system_ids(cluster)["jobs"] == earlier_id
+
+
 def test_a_copy_on_another_volume_is_refused_until_it_is_adopted(
         create_volume, start_cluster, connect, exit_stack):
     first, second = create_volume("first", "hr", "public"), create_volume("second", "public")

@@ -405,7 +405,8 @@ def test_stop_fails_a_request_that_cannot_be_withdrawn_and_moves_its_session(
     unfenceable_cluster.run_cli("share", "add", "other", tmp_path / "other", "--write=*")
     silent = connect(unfenceable_cluster, 2)
     sessions = [connect(unfenceable_cluster, 1) for _ in range(FILE_COUNT)]
-    locked_handles = [session.open("other", "locked", "rw", "rw", "open_if") for session in sessions]
+    locked_handles = [session.open("other", "locked", "rw", "rw", "open_if")
+                      for session in sessions]
     for offset, handle in enumerate(locked_handles):
         handle.lock(offset, 1)
     requests = [prepare_request(session, silent, f"deleted{index}")
@@ -497,7 +498,8 @@ def test_request_waits_for_only_the_first_of_two_failed_nodes(start_cluster, con
     for index in range(FILE_COUNT):
         open_file(observer, f"file{index}")
     index = next(index for index, node_id in enumerate(list_master_ids(observer)) if node_id < 2)
-    holder, *waiters = (open_file(connect(cluster, node_id), f"file{index}") for node_id in (2, 3, 0))
+    holder, *waiters = (open_file(connect(cluster, node_id), f"file{index}")
+                        for node_id in (2, 3, 0))
     holder.lock(0, 1)
     for waiter in waiters:
         request = waiter.lock_async(0, 1)

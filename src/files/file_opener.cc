@@ -124,12 +124,15 @@ class FileOpener {
 
   FileInfo GetInfo() const { return ToFileInfo(*location_.metadata, location_.attributes.value()); }
 
+  // Unlike the path, it is equal in all mounts.
+  locking::NameHash GetLinkHash() const { return location_.GetLinkHash(*location_.metadata); }
+
   JobKey GetJobKey() const {
     return MakeFileJobKey(tree_.options.file_system_id, location_.metadata->inode);
   }
 
   Task<Status> RefuseCreation() {
-    const records::OpenRequest request{.name = location_.GetLinkHash(*location_.metadata)};
+    const records::OpenRequest request{.name = GetLinkHash()};
     const Status status = co_await context_.locks.ProbeOpen(location_.GetFileKey(), request);
     co_return co_await VerifyRefusal(
         request, status == Status::kSuccess ? Status::kObjectNameCollision : status);
@@ -183,15 +186,16 @@ class FileOpener {
   bool IsNameTentative(const Handle& handle) const {
     const locking::LinkState* link = context_.locks.FindLinkState(*handle.claim);
     return !handle.is_directory && location_.metadata->link_count > 1 && link != nullptr &&
-           link->names.size() > 1 && link->names.back().path == location_.path;
+           link->names.size() > 1 && link->names.back().hash == GetLinkHash();
   }
 
   Task<Status> WaitForTentativeName(const Handle& handle) {
     const auto lock = co_await AwaitInterruptibly(
         context_.locks.LockName(location_.GetNameKey(), locking::RangeMode::kShared));
     if (!lock) co_return lock.error();
-    const auto paths = GetCandidatePaths(handle, context_.locks.FindLinkState(*handle.claim));
-    co_return std::ranges::count(paths, location_.path) > 0 ? Status::kSuccess : Status::kRetry;
+    const auto names = GetCandidateNames(handle, context_.locks.FindLinkState(*handle.claim));
+    const bool has_name = std::ranges::count(names, GetLinkHash(), &locking::LinkName::hash) > 0;
+    co_return has_name ? Status::kSuccess : Status::kRetry;
   }
 
   // Returns true if this user's creation of the file has died before it stored the permissions.

@@ -109,6 +109,9 @@ Task<> NameRecovery::CompleteIntent(std::uint64_t pass_id, proto::Intent intent)
   if (intent.has_rename()) {
     blocks->locks.push_back(context_.gate.BlockPath(blocks->step, intent.file().opened_path()));
     blocks->locks.push_back(context_.gate.BlockPath(blocks->step, intent.rename().target_path()));
+    // Another mount has other paths, and a save through it must not precede the removal of a name.
+    if (!intent.rename().is_replacing())
+      blocks->locks.push_back(context_.gate.BlockFile(blocks->step, GetFileKey(intent)));
   } else {
     blocks->locks.push_back(context_.gate.BlockFile(blocks->step, GetFileKey(intent)));
     blocks->locks.push_back(context_.gate.BlockAncestors(blocks->step, ""));

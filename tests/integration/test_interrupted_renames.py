@@ -2,12 +2,13 @@
 
 import errno
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from local_cluster import wait_until
 from name_helpers import get_status, list_intents, read_file, write_file
+from volume_mounts import bind_directory
 
 
 @pytest.fixture
@@ -237,6 +238,34 @@ def test_unlink_that_keeps_failing_leaves_the_directory_listable(start_slow_clus
     assert read_file(session, "draft") == b"draft"
     wait_until(lambda: handle.stat().path == "draft")
     assert not list_intents(cluster)
+
+
+@pytest.mark.parametrize("blocked_operation, blocked_path", [
+    ("unlink", "data/draft"), ("fsyncdir", "data")], ids=["request", "recovery"])
+def test_save_through_another_mount_follows_the_undo_of_a_rename(
+        start_slow_cluster, connect, exit_stack, tmp_path, blocked_operation, blocked_path):
+    cluster, storage = start_slow_cluster(2)
+    bind_directory(exit_stack, cluster.share_directory, tmp_path / "alias")
+    cluster.run_cli("share", "add", "alias", tmp_path / "alias", "--write=admin")
+    renamer, saver = connect(cluster, 0), connect(cluster, 1)
+    write_file(renamer, "draft", b"draft")
+    assert saver.listdir("alias") == ["draft"]
+
+    def save_report():
+        with saver.open("alias", "report", "w", "rwd", "overwrite_if") as handle:
+            handle.write(0, b"saved")
+
+    storage.add_rule("rename", path="data/*", error=errno.EINVAL)
+    delay = storage.add_rule(blocked_operation, path=blocked_path, block=True, error=errno.EBUSY)
+    storage.add_rule("unlink", path="data/draft", error=errno.EBUSY)
+    with ThreadPoolExecutor() as executor:
+        with delay:
+            executor.submit(get_status, renamer.rename, "data", "draft", "report")
+            delay.wait_until_blocked()
+            save = executor.submit(save_report)
+            wait([save], timeout=0.5)
+        save.result(20)
+    assert [read_file(renamer, name) for name in ("draft", "report")] == [b"draft", b"saved"]
 
 
 def test_slow_storage_does_not_postpone_the_undo_of_a_rename(start_slow_cluster, connect):

@@ -8,6 +8,9 @@ Nobody could use such a directory.
 **Fix.** An open that can create and write completes an empty file of its own user that has that mode and the creation marker. A new directory now has the sticky bit too, which tells it from
 one that was made private on the storage. Any open by its owner completes it under its name lock, also a creation that then reports the collision. If the daemon owns it, only a repeated creation does.
 
+**Failed attempt.** At first the mode alone was the marker. An independent tester (a model) gave it to a sticky directory with `chmod go-rwx,u-x`, and its owner's open published it.
+The directory must now be empty, and have no superseded descriptor.
+
 **Cost.** One more `chmod` for each new directory that inherits a descriptor.
 
 **Kept private.** A directory whose creator has requested a descriptor gets no marker, because the inherited one could be wider. A daemon that does not run as root

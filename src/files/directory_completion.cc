@@ -38,7 +38,10 @@ SystemResult<std::pair<FileMetadata, FilePermissions>> StorePermissions(
   if (!attributes) return Fail(attributes.error());
   if (!IsSameFile(attributes->GetMetadata(), *location.metadata)) return Fail(kStaleFileError);
   // Another open can have completed it, and a client can have set other permissions since.
-  if (HasDirectoryMarker(attributes->GetMetadata())) {
+  // A symbolic chmod can give the marker's mode to a directory that was complete.
+  const bool is_superseded = attributes->HasDescriptor() && !location.permissions.value().is_stored;
+  if (HasDirectoryMarker(attributes->GetMetadata()) && !is_superseded &&
+      file_system.IsDirectoryEmpty(*directory) == true) {
     attributes = WritePermissions(*attributes, permissions)
                      .and_then([&] { return file_system.SyncFile(*directory); })
                      .and_then([&] { return attributes->ListAgain(); });

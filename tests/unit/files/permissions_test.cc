@@ -301,11 +301,19 @@ TEST_F(PermissionsTest, DirectoryThatIsMadePrivateOnTheStorageStaysPrivate) {
   ASSERT_EQ(simulation.RunTask(alice.service.CreateDirectory(*alice.tree, "directory/new")),
             kSuccess);
   EXPECT_EQ(GetMetadata("/directory/new").mode, 0770);
-  GetMetadata("/directory/new").mode = 0600;
-  ExpireCaches();
-  EXPECT_EQ(simulation.RunTask(alice.service.CreateDirectory(*alice.tree, "directory/new")),
-            kObjectNameCollision);
-  EXPECT_EQ(bob.Create("directory/new/file"), kAccessDenied);
+  const auto expect_private = [&](std::uint32_t mode) {
+    GetMetadata("/directory/new").mode = mode;
+    ExpireCaches();
+    EXPECT_EQ(simulation.RunTask(alice.service.CreateDirectory(*alice.tree, "directory/new")),
+              kObjectNameCollision);
+    EXPECT_EQ(bob.Create("directory/new/file"), kAccessDenied);
+    EXPECT_EQ(GetMetadata("/directory/new").mode, mode);
+  };
+  expect_private(0600);
+  expect_private(01600);
+  volume.FindInode("/share/directory/new")->extended_attributes.clear();
+  volume.WriteFile("/share/directory/new/document", "");
+  expect_private(01600);
 }
 
 TEST_F(PermissionsTest, UndecodableDescriptorDeniesAccess) {

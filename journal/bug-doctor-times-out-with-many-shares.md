@@ -12,3 +12,6 @@ An earlier fix had only made each share cheaper.
 **Cost.** Beside a silent node, each further batch takes 3 s.
 
 **Test.** `test_doctor_examines_every_share_on_slow_storage`. The intermittent failure's own output was not kept, so that this was its cause is an inference.
+
+A tester (a model) then showed that one blocked share hid all of a node's findings, so that `doctor` printed `ok storage`. The host's findings, which name that share,
+now have a batch of their own (`test_doctor_names_a_blocked_share`).

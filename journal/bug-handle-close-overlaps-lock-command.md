@@ -9,3 +9,6 @@
 **Cost.** That close takes about 3.5 s, and any `handle close` waits 6 s instead of 3 s for a silent node.
 
 **Test.** `test_command_ends_before_a_forced_close_of_its_handle`.
+
+**Regression.** A tester (a model) stopped the holder's node during that wait, and the command answered "not found" for an open handle. A query of sessions is now
+repeated if a node has left without an answer, and is incomplete if it then finds nothing (that test's case `stop`).

@@ -5,6 +5,7 @@
 #include "access/intersection.h"
 #include "access/posix_mapping.h"
 #include "files/share_roots.h"
+#include "files/stored_permissions.h"
 
 namespace godwit::files {
 namespace {
@@ -103,6 +104,12 @@ FilePermissions ApplyPosixLimit(const Tree& tree, FilePermissions file) {
   return file;
 }
 
+PosixAcl GetInheritedPosixAcl(const FilePermissions& parent) {
+  const std::uint32_t mode = GetInheritedMode(parent, /*is_directory=*/false);
+  const auto& default_acl = parent.posix.default_acl;
+  return default_acl ? default_acl->ApplyCreationMode(mode) : PosixAcl::FromMode(mode);
+}
+
 bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions& parent) {
   if (file.is_stored != parent.is_stored) return false;
   if (file.is_stored) {
@@ -112,10 +119,7 @@ bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions&
                                   *parent.descriptor, {false, *descriptor.owner, *descriptor.group})
                                   .dacl;
   }
-  const std::uint32_t mode = GetInheritedMode(parent, /*is_directory=*/false);
-  const auto& default_acl = parent.posix.default_acl;
-  return file.posix.acl ==
-         (default_acl ? default_acl->ApplyCreationMode(mode) : PosixAcl::FromMode(mode));
+  return file.posix.acl == GetInheritedPosixAcl(parent);
 }
 
 // Returns true if a save would give `target` to an owner who is neither its own nor the user.
@@ -283,6 +287,22 @@ std::optional<FilePermissions> PlanSuccession(const Tree& tree, const FilePermis
   if (source.is_stored && !source.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted))
     return std::nullopt;
   return IntersectPermissions(tree, source, ApplyPosixLimit(tree, predecessor));
+}
+
+std::optional<FilePermissions> PlanRecreation(const Tree& tree, const FilePermissions& parent,
+                                              std::optional<FilePermissions> planned,
+                                              const FilePermissions& document) {
+  if (!planned) {
+    const Credentials owner = GetNewOwner(tree, parent);
+    planned = {.posix = {.uid = owner.uid, .gid = owner.gid, .acl = GetInheritedPosixAcl(parent)},
+               .enforces_posix = parent.enforces_posix};
+    planned->descriptor = DeriveDescriptor(*planned, {});
+  }
+  if (!PlanSuccession(tree, *planned, document)) return std::nullopt;
+  Location source;
+  source.metadata = FileMetadata{.link_count = 1};
+  source.permissions = std::move(planned);
+  return PlanReplacement(tree, source, document, parent);
 }
 
 bool CanTraverse(const Tree& tree, const FilePermissions& directory) {

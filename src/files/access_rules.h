@@ -43,6 +43,12 @@ access::DescriptorPointer GetLimitedDescriptor(const Tree& tree, const FilePermi
 std::optional<FilePermissions> PlanSuccession(const Tree& tree, const FilePermissions& source,
                                               const FilePermissions& predecessor);
 
+// Returns the permissions that a new file must get instead of `planned`, the result of
+// PlanNewPermissions, if it is the next version of `document` and they would allow more.
+std::optional<FilePermissions> PlanRecreation(const Tree& tree, const FilePermissions& parent,
+                                              std::optional<FilePermissions> planned,
+                                              const FilePermissions& document);
+
 // As in Samba, the owner in a stored descriptor needs no entry for it.
 bool CanTraverse(const Tree& tree, const FilePermissions& directory);
 

@@ -73,8 +73,9 @@ Task<> RememberCreationTime(Context& context, const Handle& handle, FileTime cre
   if (handle.is_directory || handle.is_special_file) co_return;
   const auto location = co_await context.locator.ReadLink(handle, /*uses_cache=*/true);
   if (!location) co_return;
-  context.tunnels.AddName(location->parent, location->GetName(), creation_time,
-                          location->permissions, handle.tree->token->GetOptions().uid);
+  context.tunnels.AddName(
+      location->parent, location->GetName(),
+      {creation_time, location->permissions, handle.tree->token->GetOptions().uid});
 }
 
 // A file that was removed directly keeps its inode number only while it has a descriptor. The

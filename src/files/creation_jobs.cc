@@ -110,7 +110,8 @@ SystemResult<ExtendedAttributes> CompleteFile(FileSystem& file_system, const Loc
   SystemResult<> completed;
   if (!location.permissions) {
     completed = file_system.SetMode(file, metadata.mode & ~kCreationMarker);
-  } else if (TryCompleteNewPermissions(file_system, file, metadata, has_inherited_acl,
+  } else if (location.permissions->is_stored &&
+             TryCompleteNewPermissions(file_system, file, metadata, has_inherited_acl,
                                        *location.permissions)) {
     permissions = location.permissions;
   } else {

@@ -39,6 +39,7 @@ class FileCreator {
                                           is_directory_, options_.descriptor);
     if (!permissions) co_return Fail(permissions.error());
     location_.permissions = *std::move(permissions);
+    ContinueRenamedDocument();
     if (const Status status = co_await AddEntry(); status != Status::kSuccess)
       co_return Fail(status);
     const AccessMask maximal_access =
@@ -75,6 +76,20 @@ class FileCreator {
  private:
   JobKey GetJobKey() const {
     return MakeDirectoryJobKey(tree_.options.file_system_id, location_.parent.metadata.inode);
+  }
+
+  // An editor can rename the document to a backup, and then create its next version.
+  void ContinueRenamedDocument() {
+    const bool only_inherits = options_.descriptor == nullptr ||
+                               options_.descriptor->parts == access::DescriptorParts::kNone;
+    if (is_directory_ || !only_inherits) return;
+    const TunnelCache::Predecessor* document = context_.tunnels.FindRenamedDocument(
+        location_.parent, location_.GetName(), tree_.token->GetOptions().uid);
+    if (document == nullptr) return;
+    if (auto permissions = PlanRecreation(tree_, location_.parent.permissions.value(),
+                                          location_.permissions, document->permissions.value())) {
+      location_.permissions = std::move(permissions);
+    }
   }
 
   // The record refuses a key that belongs to another file, but only once the new one exists.

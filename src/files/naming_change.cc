@@ -39,25 +39,26 @@ std::optional<FilePermissions> PlanTunnelledPermissions(TunnelCache& tunnels, co
       job.source.parent.GetKey() != job.target.parent.GetKey()) {
     return std::nullopt;
   }
-  const auto document =
-      tunnels.FindPermissions(job.target.parent, job.new_name, job.tree.token->GetOptions().uid);
-  if (!document) return std::nullopt;
-  auto permissions = PlanSuccession(job.tree, job.source.permissions.value(), *document);
+  const TunnelCache::Predecessor* document =
+      tunnels.FindDocument(job.target.parent, job.new_name, job.tree.token->GetOptions().uid);
+  if (document == nullptr) return std::nullopt;
+  auto permissions =
+      PlanSuccession(job.tree, job.source.permissions.value(), document->permissions.value());
+  if (!permissions) return std::nullopt;
   // The change time would also count the source's previous rename.
   const auto is_recent = [&](FileTime time) {
     return time > now - kMaxNewVersionAge && time < now + kMaxNewVersionAge;
   };
   const FileTime creation_time = GetCreationTime(job.source);
-  const auto document_time = tunnels.FindCreationTime(job.target.parent, job.new_name);
-  if (!permissions || !document_time) return permissions;
   // Files that were created within one tick of the storage's clock have equal times too.
-  const bool has_copied_time = AreEqualInSmb(creation_time, *document_time) &&
+  const bool has_copied_time = AreEqualInSmb(creation_time, document->creation_time) &&
                                !AreEqualInSmb(creation_time, job.source.metadata->birth_time);
   const bool is_new_version =
-      (creation_time > *document_time || has_copied_time) &&
+      (creation_time > document->creation_time || has_copied_time) &&
       (is_recent(creation_time) || is_recent(job.source.metadata->modification_time));
   if (!is_new_version) return permissions;
-  return PlanReplacement(job.tree, job.source, *document, job.target.parent.permissions.value());
+  return PlanReplacement(job.tree, job.source, document->permissions.value(),
+                         job.target.parent.permissions.value());
 }
 
 // Returns the claims of the source, of the new name, and of the target if that has another case.
@@ -142,8 +143,10 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
     if (value) claims[1].SetValue(*value);
     if (!job.is_hard_link) claims[0].SetAbsent();
     if (!job.is_hard_link && IsRegularFile(job.source)) {
-      context.tunnels.AddName(job.source.parent, job.source.GetName(), GetCreationTime(job.source),
-                              job.source.permissions, job.tree.token->GetOptions().uid);
+      context.tunnels.AddName(job.source.parent, job.source.GetName(),
+                              {GetCreationTime(job.source), job.source.permissions,
+                               job.tree.token->GetOptions().uid, /*is_renamed=*/true});
+      if (!job.source_permissions) context.tunnels.AddTransitName(job.target.parent, job.new_name);
     }
   } else if (IsRemovalError(changed.error())) {
     context.directory_descriptors.DiscardDescriptor(job.source.parent.path);

@@ -168,19 +168,6 @@ access::DescriptorPointer DecodeNtacl(const ExtendedAttributes& file, std::strin
   return IsTrusted(file, *header) ? descriptor : DeriveOwnerOnlyDescriptor(permissions.posix);
 }
 
-access::DescriptorPointer DeriveDescriptor(const FilePermissions& permissions,
-                                           const FileMetadata& file) {
-  SecurityDescriptor descriptor = access::DeriveDescriptor(permissions.posix);
-  if (!permissions.enforces_posix) {
-    const std::uint8_t flags = permissions.posix.is_directory ? access::Ace::kInheritable : 0;
-    descriptor.dacl = {
-        {.flags = flags, .access = AccessMask::kFileAll, .sid = access::kEveryoneSid}};
-    if (HasCreationMarker(file) && (file.mode & 0777) == kUnprivilegedIncompleteFileMode)
-      descriptor.dacl->clear();
-  }
-  return std::make_shared<SecurityDescriptor>(std::move(descriptor));
-}
-
 // Stores the descriptor so that it applies both before and after the file gets `next_mode`.
 SystemResult<> WriteTransitionalNtacl(const ExtendedAttributes& file,
                                       const FilePermissions& permissions, std::uint32_t next_mode) {
@@ -291,6 +278,19 @@ SystemResult<std::optional<StoredDescriptor>> ReadStoredDescriptor(const Extende
 }
 
 }  // namespace
+
+access::DescriptorPointer DeriveDescriptor(const FilePermissions& permissions,
+                                           const FileMetadata& file) {
+  SecurityDescriptor descriptor = access::DeriveDescriptor(permissions.posix);
+  if (!permissions.enforces_posix) {
+    const std::uint8_t flags = permissions.posix.is_directory ? access::Ace::kInheritable : 0;
+    descriptor.dacl = {
+        {.flags = flags, .access = AccessMask::kFileAll, .sid = access::kEveryoneSid}};
+    if (HasCreationMarker(file) && (file.mode & 0777) == kUnprivilegedIncompleteFileMode)
+      descriptor.dacl->clear();
+  }
+  return std::make_shared<SecurityDescriptor>(std::move(descriptor));
+}
 
 // WritePermissions replaces the attribute before and after it changes the POSIX permissions. A read
 // that overlaps it can combine the digest of one state with the permissions of the other, so a

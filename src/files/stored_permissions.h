@@ -54,4 +54,8 @@ SystemResult<bool> AdoptDescriptor(const ExtendedAttributes& file);
 // have that flag. Returns true if it has changed the descriptor.
 SystemResult<bool> RestrictStoredTraversal(const ExtendedAttributes& file);
 
+// Returns the descriptor of a file that has none stored.
+access::DescriptorPointer DeriveDescriptor(const FilePermissions& permissions,
+                                           const FileMetadata& file);
+
 }  // namespace godwit::files

@@ -22,10 +22,16 @@ bool IsTemporaryName(std::string_view name) {
 
 }  // namespace
 
-void TunnelCache::AddName(const Directory& directory, std::string_view name, FileTime creation_time,
-                          std::optional<FilePermissions> permissions, std::uint32_t uid) {
-  AddEntry(MakeKey(directory, name),
-           {creation_time, std::move(permissions), uid, scheduler_.GetTime() + kLifetime});
+void TunnelCache::AddName(const Directory& directory, std::string_view name,
+                          Predecessor predecessor) {
+  const Key key = MakeKey(directory, name);
+  if (const Entry* entry = FindEntry(key); entry != nullptr && entry->is_transit) return;
+  AddEntry(key, {std::move(predecessor), scheduler_.GetTime() + kLifetime});
+}
+
+void TunnelCache::AddTransitName(const Directory& directory, std::string_view name) {
+  if (!IsTemporaryName(name)) return;
+  AddEntry(MakeKey(directory, name), {{}, scheduler_.GetTime() + kLifetime, /*is_transit=*/true});
 }
 
 std::optional<FileTime> TunnelCache::FindCreationTime(const Directory& directory,
@@ -34,12 +40,19 @@ std::optional<FileTime> TunnelCache::FindCreationTime(const Directory& directory
   return entry == nullptr ? std::nullopt : std::optional(entry->creation_time);
 }
 
-std::optional<FilePermissions> TunnelCache::FindPermissions(const Directory& directory,
-                                                            std::string_view name,
-                                                            std::uint32_t uid) {
+const TunnelCache::Predecessor* TunnelCache::FindDocument(const Directory& directory,
+                                                          std::string_view name,
+                                                          std::uint32_t uid) {
   const Entry* entry = FindEntry(MakeKey(directory, name));
-  if (entry == nullptr || entry->uid != uid) return std::nullopt;
-  return entry->permissions;
+  return entry != nullptr && entry->permissions && entry->uid == uid ? entry : nullptr;
+}
+
+const TunnelCache::Predecessor* TunnelCache::FindRenamedDocument(const Directory& directory,
+                                                                 std::string_view name,
+                                                                 std::uint32_t uid) {
+  const Predecessor* document =
+      IsTemporaryName(name) ? nullptr : FindDocument(directory, name, uid);
+  return document != nullptr && document->is_renamed ? document : nullptr;
 }
 
 void TunnelCache::ExportNames(std::uint64_t& exported_count,
@@ -60,6 +73,8 @@ void TunnelCache::ExportNames(std::uint64_t& exported_count,
     if (entry.permissions && CanEncode(*entry.permissions->descriptor))
       name.set_permissions(EncodePermissions(*entry.permissions));
     name.set_uid(entry.uid);
+    name.set_is_renamed(entry.is_renamed);
+    name.set_is_transit(entry.is_transit);
     name.set_remaining_time((entry.expiry_time - scheduler_.GetTime()).count());
     byte_count += name.permissions().size();
   }
@@ -68,11 +83,12 @@ void TunnelCache::ExportNames(std::uint64_t& exported_count,
 void TunnelCache::ImportNames(const proto::handover::RemovedNames& message) {
   for (const proto::handover::RemovedNames::Name& name : message.names()) {
     const Key key{records::Decode(name.directory()), name.hash()};
+    const FileTime creation_time = JoinFileTime(
+        {.nanoseconds = name.creation_time(), .extra_seconds = name.creation_time_extra_seconds()});
     Entry entry{
-        .creation_time = JoinFileTime({.nanoseconds = name.creation_time(),
-                                       .extra_seconds = name.creation_time_extra_seconds()}),
-        .uid = name.uid(),
-        .expiry_time = scheduler_.GetTime() + Duration(name.remaining_time())};
+        {.creation_time = creation_time, .uid = name.uid(), .is_renamed = name.is_renamed()},
+        scheduler_.GetTime() + Duration(name.remaining_time()),
+        name.is_transit()};
     const Entry* known = FindEntry(key);
     if (known != nullptr && known->expiry_time >= entry.expiry_time) continue;
     if (!name.permissions().empty()) entry.permissions = DecodePermissions(name.permissions());

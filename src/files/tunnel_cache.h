@@ -20,11 +20,26 @@ class TunnelCache {
  public:
   explicit TunnelCache(Scheduler& scheduler) : scheduler_(scheduler) {}
 
-  void AddName(const Directory& directory, std::string_view name, FileTime creation_time,
-               std::optional<FilePermissions> permissions, std::uint32_t uid);
+  // The file that had a name.
+  struct Predecessor {
+    FileTime creation_time;
+    std::optional<FilePermissions> permissions;
+    std::uint32_t uid = 0;  // Of the user who removed the name.
+    bool is_renamed = false;
+  };
+
+  void AddName(const Directory& directory, std::string_view name, Predecessor predecessor);
+  // Notes that a file has got the name by a rename that was no save. If the name is a temporary
+  // one, that file then counts as no document.
+  void AddTransitName(const Directory& directory, std::string_view name);
   std::optional<FileTime> FindCreationTime(const Directory& directory, std::string_view name);
-  std::optional<FilePermissions> FindPermissions(const Directory& directory, std::string_view name,
-                                                 std::uint32_t uid);
+  // Returns null unless the user has removed the name, and its file's permissions are known. The
+  // result is valid until the next call.
+  const Predecessor* FindDocument(const Directory& directory, std::string_view name,
+                                  std::uint32_t uid);
+  // The same for a file that is created, which continues only a document that was renamed.
+  const Predecessor* FindRenamedDocument(const Directory& directory, std::string_view name,
+                                         std::uint32_t uid);
 
   // Appends the latest names after the first `exported_count` that this cache has ever had, and
   // advances that count.
@@ -34,11 +49,9 @@ class TunnelCache {
  private:
   using Key = std::pair<records::RecordKey, std::uint64_t>;  // See MakeKey.
 
-  struct Entry {
-    FileTime creation_time;
-    std::optional<FilePermissions> permissions;
-    std::uint32_t uid = 0;
+  struct Entry : Predecessor {
     Time expiry_time;
+    bool is_transit = false;
     std::size_t addition_count = 0;  // Its elements in `expiries_`.
   };
 

@@ -15,6 +15,7 @@ constexpr Duration kMaxClockOffset = 1s;
 constexpr Duration kVolumeProbeTimeout = 20s;
 // A member starts on no further root of a batch after this time.
 constexpr Duration kBatchTime = kResponseTimeout / 3;
+constexpr char kMinRootKey[] = "!";
 constexpr char kMountRemedy[] =
     "mount the same storage at the same path on every node, with the options of docs/storage.md";
 
@@ -131,7 +132,12 @@ Task<proto::NodeDiagnosis> Doctor::DiagnoseNode(std::string first_root_key) {
   identity::VolumeRegistry& volumes = context_.identities.GetVolumes();
   proto::NodeDiagnosis diagnosis;
   if (first_root_key.empty()) {
+    // It names a blocked volume, on which the next batch would stay without an answer.
     if (diagnose_host_) diagnosis = co_await diagnose_host_();
+    diagnosis.set_next_root_key(kMinRootKey);
+    co_return diagnosis;
+  }
+  if (first_root_key == kMinRootKey) {
     for (const std::string& error : co_await volumes.RegisterNestedMounts()) {
       *diagnosis.add_problems() =
           MakeProblem(Problem::STORAGE, context_.environment.self.id,

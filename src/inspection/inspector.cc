@@ -159,8 +159,11 @@ Task<std::optional<Poll::Outcome>> Inspector::AskAboutSessions(
     Message request, Duration timeout, bool (*is_conclusive)(const Message::Response&)) {
   for (int poll_count = 0; poll_count < kMaxSessionPollCount; ++poll_count) {
     auto earlier_counts = departure_counts_;
+    const std::vector<Member> members = context_.poll.GetView().members;
     Poll::Outcome outcome = co_await context_.AskMembers(request, timeout);
-    bool may_have_missed = false;
+    // A node can hand its sessions over and exit before it answers.
+    bool may_have_missed = std::ranges::any_of(
+        members, [&](Member member) { return !outcome.responses.contains(member.id); });
     bool is_final = !outcome.silent_members.empty();
     for (const auto& [node, response] : outcome.responses) {
       may_have_missed |= response.departure_count() != earlier_counts[node];
@@ -211,6 +214,7 @@ Task<sessions::AdminResult> Inspector::ForceClose(const sessions::User& administ
   *message.mutable_force_close()->mutable_request() = request;
   message.mutable_force_close()->set_administrator(administrator.name);
   // The close can wait for the end of a lease; see Session::RecordLeaseUse.
+  const std::vector<Member> members = context_.poll.GetView().members;
   const auto answers =
       co_await AskAboutSessions(std::move(message), 2 * kResponseTimeout, HasClosed);
   if (!answers) co_return FailRequest(Status::kRetry, "sessions are moving between nodes");
@@ -225,12 +229,15 @@ Task<sessions::AdminResult> Inspector::ForceClose(const sessions::User& administ
                           "it is closed, but a storage operation failed: status={}",
                           GetStatusName(status));
   }
-  if (outcome.silent_members.empty()) {
-    co_return Fail(sessions::AdminError{Status::kObjectNameNotFound});
+  // A node that has left meanwhile can have closed the target.
+  std::set<NodeId> silent_nodes;
+  for (const Member member : outcome.silent_members) silent_nodes.insert(member.id);
+  for (const Member member : members) {
+    if (!context_.poll.IsLive(member)) silent_nodes.insert(member.id);
   }
-  for (const Member member : outcome.silent_members) {
-    result.mutable_force_close()->add_silent_node_ids(ToInteger(member.id));
-  }
+  if (silent_nodes.empty()) co_return Fail(sessions::AdminError{Status::kObjectNameNotFound});
+  for (const NodeId node : silent_nodes)
+    result.mutable_force_close()->add_silent_node_ids(ToInteger(node));
   co_return result;
 }
 

@@ -406,6 +406,15 @@ def test_doctor_examines_every_share_on_slow_storage(
         (node_id, [name]) for node_id in (0, 1) for name in ("0", "50", "99")], report
 
 
+def test_doctor_names_a_blocked_share(fuse_support, start_cluster, exit_stack, tmp_path):
+    cluster = start_cluster(1)
+    storage = exit_stack.enter_context(SlowStorage(tmp_path / "backing", tmp_path / "mount"))
+    add_share(cluster, "cad", storage.mount_point)
+    with storage.add_rule(block=True):
+        output = cluster.run_cli("doctor", check=False).stdout
+    assert "FAIL  storage" in output and 'share "cad" gave no answer' in output
+
+
 @pytest.mark.parametrize("has_same_root_inode", [False, True])
 def test_a_copy_on_network_storage_does_not_get_the_id_of_open_files(
         fuse_support, start_cluster, connect, exit_stack, tmp_path, has_same_root_inode):

@@ -68,9 +68,9 @@ def test_command_ends_before_a_forced_close_releases_its_lock(cluster, shared_se
     assert (close.wait(), process.wait()) == (0, 7)
 
 
-@pytest.mark.parametrize("is_moved", [False, True])
+@pytest.mark.parametrize("move", [None, "drain", "stop"])
 def test_command_ends_before_a_forced_close_of_its_handle(start_cluster, connect, start_cli,
-                                                          is_moved):
+                                                          move):
     cluster = start_cluster(2)
     process = start_cli(cluster.config_path, "--node", "1", "lock", "data/lock", "--", *WORKER)
     worker_pid = int(process.stdout.readline())
@@ -78,10 +78,10 @@ def test_command_ends_before_a_forced_close_of_its_handle(start_cluster, connect
     [handle_id] = set(re.findall(r'"handle": ?"([^"]+)"', output))
     with connect(cluster, 0).open("data", "lock", "rw", "rw") as handle:
         close = start_cli(cluster.config_path, "--node", "0", "handle", "close", handle_id)
-        if is_moved:
+        if move:
             log_path = cluster.directory / "nodes/1/godwitd.log"
             wait_until(lambda: "force_close" in log_path.read_text())
-            cluster.run_cli("node", "drain", "1")
+            cluster.run_cli("node", "drain", "1") if move == "drain" else cluster.terminate_node(1)
         handle.lock(0, 1, timeout=30)
         assert has_ended(worker_pid)
     assert (close.wait(), process.wait()) == (0, 7)

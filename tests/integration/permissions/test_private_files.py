@@ -113,24 +113,25 @@ def test_save_that_deletes_the_document_first_keeps_it_private(site):
     assert site.list_readers("team/plan") == ["hanna"]
 
 
+@pytest.mark.parametrize("name", ["plan", "~plan"])
 @pytest.mark.parametrize("copies_creation_time", [False, True])
 def test_save_that_keeps_a_backup_leaves_a_colleague_its_access(root_site, exit_stack,
-                                                                copies_creation_time):
+                                                                copies_creation_time, name):
     site, erik = root_site, root_site.sessions["erik"]
     set_acl(site, "", "allow:Authenticated Users:modify")
-    site.create_file("hanna", "plan")
-    set_acl(site, "plan", "allow:hanna:full", "allow:erik:modify")
+    site.create_file("hanna", name)
+    set_acl(site, name, "allow:hanna:full", "allow:erik:modify")
     time.sleep(0.02)  # A tick of the kernel's clock for birth times.
     site.create_file("erik", "new")
     if copies_creation_time:
         client = connect_smb(site, exit_stack, "erik")
-        file_ids = [client.open_file("plan", "r"), client.open_file("new", "m")]
+        file_ids = [client.open_file(name, "r"), client.open_file("new", "m")]
         times = client.query_info(file_ids[0], BASIC_CLASS)[:8] + bytes(32)
         assert client.set_info(file_ids[1], BASIC_CLASS, times) == Status.SUCCESS
         assert [client.close_file(file_id) for file_id in file_ids] == [Status.SUCCESS] * 2
-    erik.rename(site.share, "plan", "plan.bak")
-    erik.rename(site.share, "new", "plan")
-    assert site.list_readers("plan") == ["hanna", "erik"]
+    erik.rename(site.share, name, "backup")
+    erik.rename(site.share, "new", name)
+    assert site.list_readers(name) == ["hanna", "erik"]
 
 
 def test_exchange_of_names_gives_no_old_file_to_another_user(root_site, exit_stack):
@@ -172,6 +173,48 @@ def test_user_can_delete_a_file_that_took_the_name_of_one_without_a_descriptor(r
     hanna.rename(site.share, "new", name)
     hanna.delete(site.share, name)
     assert not (site.directory / name).exists()
+
+
+@pytest.mark.parametrize("user", ["hanna", "erik"])
+@pytest.mark.parametrize("has_descriptor", [True, False])
+def test_save_that_creates_the_document_again_keeps_it_private(site, has_descriptor, user):
+    if has_descriptor:
+        set_acl(site, "", "allow:Authenticated Users:modify")
+    site.create_file("hanna", "plan")
+    set_acl(site, "plan", "allow:hanna:full", "allow:erik:modify")
+    session = site.sessions[user]
+    for _ in range(2):
+        session.rename(site.share, "plan", "plan~")
+        site.create_file(user, "plan")
+        session.delete(site.share, "plan~")
+        assert site.list_readers("plan") == ["hanna", "erik"]
+    session.delete(site.share, "plan")
+    site.create_file(user, "plan")
+    assert site.list_readers("plan") == ["hanna", "erik", "lena"]
+
+
+def test_save_that_creates_the_document_again_keeps_its_mode(root_site):
+    site, path = root_site, root_site.directory / "plan"
+    site.create_file("hanna", "plan")
+    path.chmod(0o600)
+    site.cluster.run_cli("share", "refresh", site.share)
+    site.sessions["hanna"].rename(site.share, "plan", "plan~")
+    site.create_file("hanna", "plan")
+    assert site.list_readers("plan") == ["hanna"]
+    assert path.stat().st_mode & 0o7777 == 0o600 and "security.NTACL" not in os.listxattr(path)
+
+
+def test_temporary_name_passes_no_restriction_to_another_file(root_site):
+    site, hanna = root_site, root_site.sessions["hanna"]
+    set_acl(site, "", "allow:Authenticated Users:modify")
+    for name in ("private", "shared"):
+        site.create_file("hanna", name)
+    set_acl(site, "private", "allow:hanna:full")
+    for name in ("private", "shared"):
+        hanna.rename(site.share, name, "case.tmp")
+        hanna.rename(site.share, "case.tmp", name.upper())
+    assert site.list_readers("PRIVATE") == ["hanna"]
+    assert site.list_readers("SHARED") == ["hanna", "erik", "lena"]
 
 
 def test_name_of_a_file_of_the_shares_group_restricts_no_other_group(root_site):
@@ -295,6 +338,24 @@ def test_copy_of_the_visible_entries_does_not_undo_a_chmod(root_site):
     assert "erik" not in readers
     hanna.set_acl(site.share, "new", hanna.get_acl(site.share, "plan").entries)
     assert site.list_readers("new") == readers
+
+
+def test_visible_entries_keep_a_group_that_authenticated_users_include(root_site):
+    site, group, path = root_site, f"group-{root_site.share}", root_site.directory / "plan"
+    site.cluster.run_cli("group", "add", group, "--gid", GID + 78)
+    site.cluster.run_cli("group", "add-member", group, "erik")
+    for name in ("plan", "new"):
+        site.create_file("hanna", name)
+    everyone, authenticated_users = (bytes.fromhex("0101" + text) for text in (
+        "00000000000100000000", "0000000000050b000000"))
+    ntacl = encode_public_ntacl().replace(everyone, authenticated_users)
+    os.setxattr(path, "security.NTACL", ntacl)
+    os.chown(path, -1, GID + 78)
+    path.chmod(0o660)
+    site.cluster.run_cli("share", "refresh", site.share)
+    hanna = site.sessions["hanna"]
+    hanna.set_acl(site.share, "new", hanna.get_acl(site.share, "plan").entries)
+    assert site.list_readers("new") == site.list_readers("plan") == ["hanna", "erik"]
 
 
 def test_copy_without_posix_acl_keeps_a_denial(root_site):

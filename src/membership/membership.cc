@@ -17,6 +17,7 @@ using cluster_log::LogErrorCode;
 using cluster_log::View;
 
 constexpr Duration kCleanExitTimeout = 1s;
+constexpr std::size_t kMaxAnnouncementCount = 16;
 
 std::string FormatNodeIds(const std::vector<Member>& members) {
   std::vector<unsigned> ids;
@@ -277,6 +278,8 @@ void Membership::AnnounceView(const ClusterState& previous_state) {
   proto::MembershipMessage message;
   message.mutable_view_announcement()->set_entry(cluster_log::EncodeState(
       {previous_state.index, previous_state.view.generation}, context_.state));
+  announcements_[previous_view.generation] = context_.EncodeMessage(message);
+  if (announcements_.size() > kMaxAnnouncementCount) announcements_.erase(announcements_.begin());
   BroadcastMessage(std::move(message));
 }
 
@@ -344,6 +347,11 @@ void Membership::HandleMessage(Member sender, std::string_view payload) {
 
 void Membership::HandleHeartbeat(Member sender, const proto::MembershipMessage& message) {
   if (detector_.HandleHeartbeat(sender, message)) {
+    // A member whose storage is blocked cannot read a view whose announcement it has missed, and
+    // would stall the recovery for as long as an outage postpones its eviction.
+    const auto announcement = announcements_.find(Generation{message.generation()});
+    if (announcement != announcements_.end())
+      context_.transport.Send(sender.id, announcement->second);
     leases_.HandleAnnouncement(sender, message.heartbeat().lease_counter());
     return fencer_.HandleHeartbeat(message.heartbeat());
   }

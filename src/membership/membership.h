@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -141,6 +142,8 @@ class Membership {
   Timer restart_timer_;
   Time next_heartbeat_time_;
   MoveProgress move_progress_;
+  // This node's latest announcements, by the generation that precedes each.
+  std::map<Generation, std::string> announcements_;
   bool is_ready_to_join_ = true;
   bool is_any_member_overloaded_ = false;
   ThrottledWarning warning_;

@@ -332,5 +332,20 @@ TEST_P(ElectionTest, CompletedRecoveryWithdrawsAnEvictionThatTheStorageHasDelaye
   ExpectSurvivors(all_, 5s);
 }
 
+TEST(AnnouncementTest, MemberThatCannotReadTheLogReceivesALostAnnouncementAgain) {
+  TestCluster cluster(3);
+  cluster.StartAllNodes();
+  const int master = ToInteger(cluster.latest_view.recovery_master);
+  const int member = (master + 1) % 3;
+  cluster.StallStorage(static_cast<NodeId>(member));
+  cluster.CutLinks({master}, {member});
+  cluster.CrashNode((master + 2) % 3);
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.latest_view.members.size() == 2; }, 500ms));
+  cluster.RunFor(50ms);
+  cluster.RestoreLinks();
+  EXPECT_TRUE(
+      cluster.RunUntil([&] { return cluster.GetDaemon(member).view == cluster.latest_view; }, 1s));
+}
+
 }  // namespace
 }  // namespace godwit::membership

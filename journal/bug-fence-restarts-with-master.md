@@ -12,7 +12,9 @@ Starting the second agent at the master's failure would be too late: 7 + 8 s.
 **Cost.** An agent that needs over 0.75 s runs twice, concurrently, and the readmission waits for both. If both of those
 members fail, the agent still starts again. That is open (`test_failure_of_both_fencing_members_does_not_postpone_the_release`):
 only an agent on every member closes it. That was tried and undone: a power switch that queues its commands then delayed the next
-node's fence, whose release took 17.8 s instead of 7.4 s.
+node's fence, whose release took 17.8 s instead of 7.4 s. No variant of it was built, for these reasons. To survive N failures just before the agent succeeds, N + 1 agents must
+already run, so a third only moves the limit. Killing the others at the first success does not withdraw a command that a switch has queued, which could then
+power off the readmitted host.
 
 **Test.** `test_masters_failure_during_a_slow_fence_does_not_postpone_the_release`,
 `MasterFailureTest.SlowFenceSurvivesTheMastersFailureAtAnyTime`.

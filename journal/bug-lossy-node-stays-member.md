@@ -11,4 +11,15 @@ With a threshold of 3 s within 8 s, a request still took 15.1 s, because the bus
 an independent tester (a model) got healthy nodes evicted by downloads on a slow link, and by equal loss on all links. Lost locks are worse than
 a late answer, so that was undone. A fix has to judge the record link itself.
 
-**Test.** `tests/promises/check_promises.py --episodes heavy_packet_loss` shows it in some runs.
+Faster retransmission costs no lock, so it was measured on the peer sockets, with five nodes and one run of 40 s each. The table has the longest request on a healthy node.
+
+| Input loss of one node | Unchanged | `TCP_THIN_LINEAR_TIMEOUTS` | Also `TCP_RTO_MIN_US` of 20 ms |
+|---|--:|--:|--:|
+| 20% | 2.2 s | 2.4 s | 0.4 s |
+| 30% | 5.5 s | 4.8 s | 1.7 s |
+| 45%, which evicted the node | 5.1 s | 8.8 s | 6.1 s |
+
+Only the second option helps. It needs Linux 6.15 and bounds nothing, so it was not adopted.
+
+**Tests.** `test_node_with_slow_peer_links_delays_no_other_nodes_request_beyond_15_s`, an expected failure, replaces the retransmissions by a fixed delay.
+`tests/promises/check_promises.py --episodes heavy_packet_loss` shows it with real loss in some runs.

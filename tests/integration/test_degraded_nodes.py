@@ -5,6 +5,7 @@ import errno
 import subprocess
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -155,6 +156,22 @@ def test_a_peer_connection_that_delivers_nothing_is_replaced(fresh_cluster, peer
     session.commit("test", put={b"key": b"value"})
     assert any(relay.has_dropped_response for relay in peer_proxies[0].relays)
     assert fresh_cluster.get_status()["generation"] == generation
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a silent link evicts a node")
+def test_node_with_slow_peer_links_delays_no_other_nodes_request_beyond_15_s(
+        fresh_cluster, peer_proxies, connect, exit_stack):
+    """Each message waits 1 s, as for two retransmissions. Node 2 masters a third of the path."""
+    path = "/".join(["d"] * 150)
+    (fresh_cluster.share_directory / path).mkdir(parents=True)
+    executor = exit_stack.enter_context(ThreadPoolExecutor())
+    session = connect(fresh_cluster, 0)
+    for relay in (relay for proxy in peer_proxies for relay in proxy.relays):
+        relay.delay = 1
+        exit_stack.callback(setattr, relay, "delay", 0)
+    request = executor.submit(session.stat, "data", path)
+    wait_until(request.done, LOCK_RELEASE_TIMEOUT, "the stat")
+    request.result()
 
 
 def test_a_node_without_peer_links_is_evicted_and_stays_out(fresh_cluster, peer_proxies, connect):

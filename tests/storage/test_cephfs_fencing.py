@@ -10,7 +10,7 @@ import godwit
 import pytest
 
 from ceph_storage import CEPHFS_AGENT
-from local_cluster import wait_until
+from local_cluster import LOCK_RELEASE_TIMEOUT, wait_until
 
 # Below the 60 s after which Ceph itself gives up on a silent client.
 GRANT_TIMEOUT = 45
@@ -179,3 +179,19 @@ def test_the_agent_has_systemd_replace_a_fenced_mount(ceph, mount_client, tmp_pa
     assert (tmp_path / "commands").read_text().splitlines() == [
         f"umount --namespace=1 --lazy --no-canonicalize {mount_point}",
         f"systemctl start {mount_point}"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a member's mount is fenced")
+def test_a_silent_reader_of_the_cluster_directory_delays_no_release(
+        start_ceph_cluster, ceph, connect, tmp_path, exit_stack):
+    cluster = start_ceph_cluster(3)
+    _, _, request = queue_waiter(cluster, connect, 1)
+    client = "reader" + os.urandom(4).hex()
+    ceph.mount_client(client, tmp_path / client)
+    exit_stack.callback(ceph.unmount_client, client)
+    for name in ("temporary", "log"):
+        os.listdir(tmp_path / client / cluster.storage_directories[0].name / "cluster" / name)
+    os.kill(ceph.get_client_pid(client), signal.SIGSTOP)
+    exit_stack.callback(os.kill, ceph.get_client_pid(client), signal.SIGCONT)
+    cluster.kill_node(1)
+    wait_until(request.done, LOCK_RELEASE_TIMEOUT, "the release")

@@ -46,6 +46,7 @@ class Relay:
     def __init__(self, client, server, start_delay):
         self.is_reset = False
         self.is_suspended = False  # It then forwards nothing, not even a close.
+        self.delay = 0  # In seconds, before each read.
         self.drops_responses = False
         self.has_dropped_response = False
         self._server = server
@@ -69,6 +70,7 @@ class Relay:
             if self.is_suspended:
                 time.sleep(0.005)
                 return True
+            time.sleep(self.delay)
             if not (data := source.recv(65536)):
                 return False
             if source is self._server and self.drops_responses:

@@ -146,7 +146,8 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
       context.tunnels.AddName(job.source.parent, job.source.GetName(),
                               {GetCreationTime(job.source), job.source.permissions,
                                job.tree.token->GetOptions().uid, /*is_renamed=*/true});
-      if (!job.source_permissions) context.tunnels.AddTransitName(job.target.parent, job.new_name);
+      if (!job.source_permissions && !job.is_replacing)
+        context.tunnels.AddTransitName(job.target.parent, job.new_name, job.source.permissions);
     }
   } else if (IsRemovalError(changed.error())) {
     context.directory_descriptors.DiscardDescriptor(job.source.parent.path);

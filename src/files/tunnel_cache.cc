@@ -25,13 +25,20 @@ bool IsTemporaryName(std::string_view name) {
 void TunnelCache::AddName(const Directory& directory, std::string_view name,
                           Predecessor predecessor) {
   const Key key = MakeKey(directory, name);
-  if (const Entry* entry = FindEntry(key); entry != nullptr && entry->is_transit) return;
+  const Entry* entry = FindEntry(key);
+  if (entry != nullptr && entry->is_transit && entry->permissions && predecessor.permissions &&
+      *entry->permissions->descriptor == *predecessor.permissions->descriptor) {
+    return;
+  }
   AddEntry(key, {std::move(predecessor), scheduler_.GetTime() + kLifetime});
 }
 
-void TunnelCache::AddTransitName(const Directory& directory, std::string_view name) {
+void TunnelCache::AddTransitName(const Directory& directory, std::string_view name,
+                                 std::optional<FilePermissions> permissions) {
   if (!IsTemporaryName(name)) return;
-  AddEntry(MakeKey(directory, name), {{}, scheduler_.GetTime() + kLifetime, /*is_transit=*/true});
+  AddEntry(MakeKey(directory, name), {{.permissions = std::move(permissions)},
+                                      scheduler_.GetTime() + kLifetime,
+                                      /*is_transit=*/true});
 }
 
 std::optional<FileTime> TunnelCache::FindCreationTime(const Directory& directory,
@@ -44,7 +51,9 @@ const TunnelCache::Predecessor* TunnelCache::FindDocument(const Directory& direc
                                                           std::string_view name,
                                                           std::uint32_t uid) {
   const Entry* entry = FindEntry(MakeKey(directory, name));
-  return entry != nullptr && entry->permissions && entry->uid == uid ? entry : nullptr;
+  return entry != nullptr && !entry->is_transit && entry->permissions && entry->uid == uid
+             ? entry
+             : nullptr;
 }
 
 const TunnelCache::Predecessor* TunnelCache::FindRenamedDocument(const Directory& directory,

@@ -30,8 +30,9 @@ class TunnelCache {
 
   void AddName(const Directory& directory, std::string_view name, Predecessor predecessor);
   // Notes that a file has got the name by a rename that was no save. If the name is a temporary
-  // one, that file then counts as no document.
-  void AddTransitName(const Directory& directory, std::string_view name);
+  // one, that file counts as no document until its permissions change.
+  void AddTransitName(const Directory& directory, std::string_view name,
+                      std::optional<FilePermissions> permissions);
   std::optional<FileTime> FindCreationTime(const Directory& directory, std::string_view name);
   // Returns null unless the user has removed the name, and its file's permissions are known. The
   // result is valid until the next call.

@@ -155,7 +155,8 @@ def test_exchange_of_names_gives_no_old_file_to_another_user(root_site, exit_sta
 @pytest.mark.parametrize("name", ["~plan", "plan.tmp"])
 def test_save_with_a_backup_keeps_a_document_with_a_temporary_name_private(site, name):
     set_acl(site, "", *TEAM_ENTRIES)
-    site.create_file("hanna", name)
+    site.create_file("hanna", "first")
+    site.sessions["hanna"].rename(site.share, "first", name)
     set_acl(site, name, "allow:hanna:full")
     site.create_file("hanna", "new")
     site.sessions["hanna"].rename(site.share, name, "backup")

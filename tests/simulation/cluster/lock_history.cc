@@ -111,6 +111,13 @@ bool IsEarlierWaiter(const Acquisition& waiter, const Acquisition& request) {
       waiter.session->member != request.session->member) {
     return false;
   }
+  // A master had queued `request` well before the later recovery that `waiter` needed, so the
+  // recovery during `request` can have been that of other buckets.
+  if (request.answer_generation < waiter.answer_generation &&
+      request.queued_time <
+          std::min(waiter.queued_time, waiter.answer_time) - kArrivalOrderTolerance) {
+    return false;
+  }
   // Both were stuck behind the same failure, and a recovery queued them.
   const auto has_awaited_recovery = [](const Acquisition& entry) {
     return entry.timeout != Duration::zero() && entry.status != Status::kRetry &&

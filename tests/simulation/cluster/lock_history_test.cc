@@ -121,6 +121,24 @@ TEST_F(LockHistoryTest, DetectsUnansweredWaiterOvertakenUnlessItsNodeWasAbsent) 
   ExpectViolation("overtook a waiter");
 }
 
+TEST_F(LockHistoryTest, DetectsUnansweredWaiterOvertakenUnlessItNeededALaterRecovery) {
+  Acquisition& waiter = AddRequest(kExclusiveLock, 1s);
+  waiter.answer_time = 10s;
+  Acquisition& request = AddRequest(kExclusiveLock, 3s);
+  request.release_request_time = 5s;
+  waiter.timeout = request.timeout = kNever;
+  request.answer_generation = Generation{1};
+  waiter.answer_generation = Generation{2};
+  ExpectViolation("overtook a waiter");  // Neither had an interim answer.
+  request.queued_time = 3s;
+  ExpectValid();
+  waiter.queued_time = 3s + 10ms;
+  ExpectViolation("overtook a waiter");
+  waiter.queued_time = kNever;
+  waiter.answer_generation = Generation{1};
+  ExpectViolation("overtook a waiter");
+}
+
 TEST_F(LockHistoryTest, DetectsWaiterOvertakenThroughALaterLock) {
   Acquisition& first = AddRequest(kSharedLock, 0s);
   Acquisition& waiter = AddRequest(kExclusiveLock, 2s, Status::kPending);

@@ -168,8 +168,9 @@ class FileCreator {
       const bool is_used = grant ? grant->may_have_other_open : grant.error() != Status::kRetry;
       if (!can_reject || !is_used) co_return grant;
       if (grant) {
-        const records::ScopedLock reuse_lock =
-            co_await context_.locks.LockName(GetInodeReuseLockKey(location_));
+        // It only keeps the close from waiting for an adopted deletion, which can be abandoned too.
+        const auto reuse_lock =
+            co_await AwaitUnlessUrgent(context_.locks.LockName(GetInodeReuseLockKey(location_)));
         std::ignore = co_await attempt_.service.Close(attempt_.AddHandle(*grant->claim));
       }
       const bool is_withdrawn = !grant && grant.error() == Status::kWithdrawn;
@@ -217,7 +218,7 @@ class FileCreator {
   Task<Result<records::OpenGrant>> OpenRecord(bool repeats_conflicts) {
     records::OpenRequest request = attempt_.MakeRecordRequest(GetAccessClasses(options_.access));
     request.lease.wait = nullptr;  // This loop polls.
-    records::ScopedLock reuse_lock;
+    Result<records::ScopedLock> reuse_lock;
     AttemptSequence attempts(context_, kReusedInodeTimeout);
     const auto open_record = [&]() -> Task<Result<records::OpenGrant>> {
       auto result = co_await context_.locks.Open(location_.GetFileKey(), request);
@@ -230,9 +231,12 @@ class FileCreator {
     auto grant = co_await open_record();
     while (!grant && (repeats_conflicts || grant.error() == Status::kRetry) &&
            attempts.ShouldRepeat(grant.error())) {
-      if (attempts.IsFirstAttempt())
-        reuse_lock = co_await context_.locks.LockName(GetInodeReuseLockKey(location_));
-      co_await attempts.WaitForNextAttempt();
+      if (attempts.IsFirstAttempt()) {
+        reuse_lock =
+            co_await AwaitInterruptibly(context_.locks.LockName(GetInodeReuseLockKey(location_)));
+      }
+      if (!reuse_lock || !co_await attempts.WaitForNextAttempt())
+        co_return Fail(Status::kWithdrawn);
       grant = co_await open_record();
     }
     // A deleted file whose close is in progress keeps its last path in the record.
@@ -267,12 +271,13 @@ class FileCreator {
   Task<Result<EntryValue>> CompleteDirectory() {
     attempt_.name_lock.reset();
     const std::optional<AttributeUpdate> update = PlanAttributes();
-    records::ScopedLock attribute_lock;
-    if (update)
-      attribute_lock =
-          co_await context_.locks.LockName(GetAttributeLockKey(location_.GetFileKey()));
+    Result<records::ScopedLock> attribute_lock;
+    if (update) {
+      attribute_lock = co_await AwaitUnlessUrgent(
+          context_.locks.LockName(GetAttributeLockKey(location_.GetFileKey())));
+    }
     // Any other status would deny that the directory exists.
-    if (co_await attempt_.OpenParent() != Status::kSuccess ||
+    if (!attribute_lock || co_await attempt_.OpenParent() != Status::kSuccess ||
         !co_await context_.directory_syncer.SyncNames(location_.parent)) {
       co_return Fail(Status::kUnexpectedIoError);
     }

@@ -166,6 +166,27 @@ TEST(DeletionTest, AdoptedDeletionSparesANewFileWithTheSameNameAndInodeNumber) {
   }
 }
 
+TEST(DeletionTest, CreationRejectsTheInodeNumberOfADirectoryThatAnUnfencedNodeIsRemoving) {
+  for (int silent_id = 0; silent_id < FileCluster::kNodeCount; ++silent_id) {
+    SCOPED_TRACE(silent_id);
+    FileCluster cluster;
+    Client deleter = cluster.Connect(silent_id);
+    Client creator = cluster.Connect((silent_id + 1) % FileCluster::kNodeCount);
+    OpenFile deleted = deleter.Open("directory", kDeleteOnClose);
+    ASSERT_EQ(creator.TryOpen("directory"), kSuccess);  // The record returns to its master.
+    cluster.StallCalls(silent_id, FileOperation::kSync);
+    const Future close(deleted.service.Close(deleted.handle));
+    cluster.RunUntilIdle();
+    ASSERT_EQ(cluster.volume.FindInode("/share/directory"), nullptr);
+    cluster.PublishView(silent_id, /*has_lease_ended=*/true);
+    Future creation(creator.service.CreateDirectory(*creator.tree, "new"));
+    cluster.simulation.RunFor(2s);
+    ASSERT_TRUE(creation.IsReady());
+    EXPECT_EQ(creation.GetResult(), kSuccess);
+    EXPECT_EQ(creator.GetCount("files.rejected_inodes"), 1);
+  }
+}
+
 TEST_F(FileClusterTest, SurvivorKeepsAnotherFileThatHasTakenTheName) {
   Client survivor = Connect(1);
   Connect(0).Open("file", "r");

@@ -36,10 +36,21 @@ to refuse, and memory can only admit:
 **Rejected.** A mark on the storage, which costs every save a call. A break as a barrier between old and new writes: a program's pending write
 precedes its acknowledgement, and Linux waits for that write.
 
-**Limit.** A new open that overtakes the client's own reconnections presents no tag.
+**Gaps** that an independent tester (a model) found in that fix, with the kernel's client:
 
-**Cost.** One round trip to all nodes for each failed reconnection with a tag, and one batched message for each acknowledged break. A program also gets
-`EIO` if it had no dirty page: after a restart of all nodes, if it has written to the file since its open. IDs of 0.2.0 count as outdated tags.
+| Gap | Fix |
+|---|---|
+| A program's new open overtook the kernel's reconnections. It presents no tag, and the old page went through it | On a connection whose logon names a previous session, opens with a lease wait until no reconnection has run for 1 s |
+| After a clean restart, a logger got `EIO`, because its own writes had outdated its tag (a regression) | A stopping node with a valid lease stores its tags in the cluster directory |
+| The same after another client had only read the file | A handle that a break closes leaves a tag too |
+| A reader on the same mount prolonged the refusal | It ends with the lease's last writer |
+
+**Still open.** Linux does not say when its reconnections have ended, so one that pauses for over 1 s can still be overtaken. A node's memory of lost keys would
+narrow that, but fails open as the first fix did. And a crash without a backup leaves only the tag of the open, so a program that has written since gets `EIO`.
+Both have expected failures.
+
+**Cost.** One round trip to all nodes for each failed reconnection with a tag, and one batched message for each acknowledged break. After a failover, a Linux
+client's new opens wait 1 s longer. A stop takes up to 0.5 s longer. IDs of 0.2.0 count as outdated tags.
 
 **Tests.** tests/integration/smb/test_lost_leases.py, and `test_dirty_page_of_a_lost_lease_replaces_no_saved_data` and
 `test_dirty_page_after_a_restart_needs_an_unchanged_file` in tests/kernel.

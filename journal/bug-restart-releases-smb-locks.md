@@ -38,6 +38,9 @@ this client never sends. So each remaining choice fails:
 | Wait for the unlock | That is `drain` without `--force`. SIGTERM must exit within 30 s |
 | Move the connection, with its keys and requests | It would work, and is a new feature |
 
+The list is complete: once the process has exited, the lock is either released, or kept for a client that has no request with which to use or release it. The first
+breaks P2, and the second must end by a timeout, which breaks it later. So only the last two choices keep P2, and `drain` without `--force` before the stop is one of them.
+
 **Cost.** If the client does not reconnect, such a handle's locks and share mode last 14 s longer, also against its own
 user's next open. With write caching, every other open of the file waits that long. A forced drain takes up to 6 s longer.
 

@@ -36,6 +36,12 @@ Task<std::optional<FileInfo>> HandleTransfer::ReadFileInfo(records::RecordKey ke
   co_return ToFileInfo(*metadata);
 }
 
+Storage& HandleTransfer::GetStorage() const { return context_.storage; }
+
+const std::string& HandleTransfer::GetClusterDirectory() const {
+  return context_.options.cluster_directory;
+}
+
 const TreeOptions& HandleTransfer::GetTreeOptions(const Handle& handle) {
   return handle.tree->options;
 }

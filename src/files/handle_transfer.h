@@ -34,6 +34,9 @@ class HandleTransfer {
   records::ScopedLock PinPath(std::string path);
   // For such a handle too. Returns nullopt unless the absolute `path` names the file `key`.
   Task<std::optional<FileInfo>> ReadFileInfo(records::RecordKey key, std::string path);
+  // For the files in which a stopping node describes such handles.
+  Storage& GetStorage() const;
+  const std::string& GetClusterDirectory() const;
 
   // These have the requirements of the corresponding methods of LockService.
   void ExportWaiter(const records::LockWait& wait, proto::handover::QueuedLock& state) const;

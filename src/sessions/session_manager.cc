@@ -376,6 +376,14 @@ Task<> SessionManager::HandOverDurableHandles(std::vector<NodeId> peers) {
   return durable_service_->HandOverHandles(std::move(peers));
 }
 
+void SessionManager::StoreCachingEnds(Callback completion) {
+  const auto store_ends = [](SessionManager& manager, Callback callback) -> Task<> {
+    co_await manager.durable_service_->StoreCachingEnds(manager.context_.lease);
+    callback();
+  };
+  tasks_.Spawn(store_ends(*this, std::move(completion)));
+}
+
 std::vector<SessionPointer> SessionManager::ListSessions() const {
   std::vector<SessionPointer> sessions;
   sessions.reserve(sessions_.size());

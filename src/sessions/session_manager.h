@@ -117,6 +117,8 @@ class SessionManager {
   DurableService& GetDurableService() { return *durable_service_; }
   // See DurableService::HandOverHandles.
   Task<> HandOverDurableHandles(std::vector<NodeId> peers);
+  // See DurableService::StoreCachingEnds.
+  void StoreCachingEnds(Callback completion);
 
   // Returns the sessions that have not ended, in ID order.
   std::vector<SessionPointer> ListSessions() const;

@@ -211,9 +211,11 @@ class Daemon {
   }
 
   void StopRecordLoop() {
-    // After a rollback of the storage, only replicas have the latest commits.
-    node_.FlushReplica(
-        [this] { node_.GetAuditLog().EndSegment([this] { record_.events.Stop(); }); });
+    node_.GetSessionManager().StoreCachingEnds([this] {
+      // After a rollback of the storage, only replicas have the latest commits.
+      node_.FlushReplica(
+          [this] { node_.GetAuditLog().EndSegment([this] { record_.events.Stop(); }); });
+    });
   }
 
   void HandleSignals() {

@@ -27,6 +27,7 @@ ClientConnection::ClientConnection(ServerContext& server, ConnectionId id,
                   .server_address = transport_->GetSocket().GetLocalEndpoint().ToString(),
                   .is_transferable = false},
       reset_timer_(server.environment.scheduler),
+      reconnection_phase_(server.environment.scheduler),
       negotiation_(server.options, server.sessions.GetMaxTicketSize() > 0),
       request_window_(server.sessions.GetSlowRequestMonitor(),
                       server.sessions.GetLimits().max_request_count, kMaxRequestBytes) {

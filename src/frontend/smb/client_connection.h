@@ -8,6 +8,7 @@
 #include <absl/container/btree_map.h>
 
 #include "frontend/smb/credit_window.h"
+#include "frontend/smb/reconnection_phase.h"
 #include "frontend/smb/smb_session.h"
 #include "frontend/smb/transport.h"
 #include "sessions/session_manager.h"
@@ -85,6 +86,7 @@ class ClientConnection final
   void RemoveCancellableRequest(std::uint64_t message_id) { cancel_flags_.erase(message_id); }
   bool IsCancelled(std::uint64_t message_id) const;
 
+  ReconnectionPhase& GetReconnectionPhase() { return reconnection_phase_; }
   // For a reconnection that has failed. `cache_tags` adds to LeaseRequest::lost_cache_tags.
   void AddLostLease(const records::LeaseKey& key, std::span<const std::uint32_t> cache_tags);
   // Returns the cache tags, or null without AddLostLease.
@@ -124,6 +126,7 @@ class ClientConnection final
   bool has_authenticated_ = false;
   Timer reset_timer_;  // Pending without an authenticated session, or after an overflow or a drain.
   bool has_overflowed_ = false;
+  ReconnectionPhase reconnection_phase_;
   Negotiation negotiation_;
   CreditWindow credit_window_;
   const std::uint64_t async_id_mask_ = platform::GenerateRandomInteger();

@@ -120,6 +120,7 @@ void EndCachingOfLinux(const Exchange& exchange, const records::LeaseKey& key) {
 
 Task<Result<sessions::OpenedFile>> ReconnectHandle(Exchange& exchange, std::string path,
                                                    const sessions::ReconnectRequest& request) {
+  const ReconnectionPhase::Request phase_request(exchange.connection.GetReconnectionPhase());
   auto file = co_await exchange.GetCoreSession().Reconnect(exchange.chain.tree_id, path, request);
   if (!request.lease_key || !exchange.IsFromLinux() || file) co_return file;
   ClientConnection& connection = exchange.connection;
@@ -130,6 +131,17 @@ Task<Result<sessions::OpenedFile>> ReconnectHandle(Exchange& exchange, std::stri
   // No open follows any other status.
   if (file.error() != Status::kObjectNameNotFound) EndCachingOfLinux(exchange, *request.lease_key);
   co_return file;
+}
+
+// Linux reconnects in the background, so a program's open can arrive first with the key of a lost
+// lease. The client would then keep its old pages, and send them through that handle.
+Task<> WaitForReconnections(const Exchange& exchange, records::LeaseKey key) {
+  constexpr Duration kPollInterval = 10ms;
+  ClientConnection& connection = exchange.connection;
+  if (connection.FindLostLease(key) != nullptr) co_return;  // This open is part of them.
+  while (connection.GetReconnectionPhase().IsActive() && !exchange.GetCoreSession().HasEnded()) {
+    co_await SleepFor(connection.GetServer().environment.scheduler, kPollInterval);
+  }
 }
 
 std::uint32_t GetCacheTag(const Exchange& exchange, const sessions::OpenedFile& file) {
@@ -173,6 +185,8 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
     co_return co_await ReconnectHandle(exchange, DecodeUtf16(*encoded_path).value_or(""),
                                        *reconnect);
   }
+  if (extras.lease && extras.lease->key && exchange.connection.GetReconnectionPhase().IsActive())
+    co_await WaitForReconnections(exchange, *extras.lease->key);
   // A forced drain is about to close this handle, which would lose its cached writes.
   if (extras.lease && !std::holds_alternative<sessions::DurableRequest>(extras.durability) &&
       exchange.connection.GetServer().sessions.GetDrainer().IsPreparing()) {
@@ -182,6 +196,8 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
   if (!options) co_return Fail(options.error());
   if (status != Status::kSuccess) co_return Fail(status);
   LimitCachingOfLinux(exchange, *options, extras);
+  std::optional<ReconnectionPhase::Request> phase_request;
+  if (extras.has_lost_lease) phase_request.emplace(exchange.connection.GetReconnectionPhase());
   const CreateContexts& contexts = extras.contexts;
   if (contexts.descriptor) options->descriptor = &*contexts.descriptor;
   options->client_attributes = contexts.attributes;

@@ -59,6 +59,7 @@ Task<Status> EstablishSession(Exchange& exchange, const SessionSetupRequest& req
   auto core = co_await CreateCoreSession(connection, session.id, *step.user);
   if (!core) co_return core.error();
   session.core = std::move(*core);
+  session.has_predecessor = request.previous_session_id.value() != 0;
   // A guest's key is no secret. But if the server requires signing, Linux verifies it for a guest
   // too.
   if (!step.session_key.empty()) {

@@ -86,7 +86,8 @@ struct SmbSession : boost::intrusive_ref_counter<SmbSession, boost::thread_unsaf
   sessions::SessionPointer core;                 // Null until the logon is complete.
   std::unique_ptr<Authenticator> authenticator;  // Between two steps of a logon.
   PreauthHash preauth_hash;
-  bool has_keys = false;  // The Transport has them. A guest can have none.
+  bool has_keys = false;         // The Transport has them. A guest can have none.
+  bool has_predecessor = false;  // Its logon has named a previous session.
   bool requires_signing = false;
   bool requires_encryption = false;
   // Random, because a client can send a lost session's TreeId with the new SessionId.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "base/status.h"
 #include "records/leases/lease_types.h"
@@ -59,8 +60,13 @@ class FileLease {
   // For the open that replaces a handle whose lease was lost with write caching. Its client's
   // cached writes are valid only while no other client changes the file. If the file
   // `is_unchanged`, they get the protection of write caching again, or else are accepted until the
-  // next such change. Refused writes stay refused until the lease ends.
+  // next such change. Refused writes stay refused until ForgetLostWrites.
   void ResumeLostLease(Caching requested, Caching allowed, bool is_unchanged);
+  // Undoes that when the lease's last writer leaves. Its close has flushed or dropped the writes,
+  // or else its replacement is checked again.
+  void ForgetLostWrites() {
+    if (std::exchange(lost_writes_, LostWrites::kNone) != LostWrites::kNone) is_resumed_ = false;
+  }
   // A reconnection has shown that the lease is not lost, so ResumeLostLease does nothing.
   void MarkResumed() { is_resumed_ = true; }
 

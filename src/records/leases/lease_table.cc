@@ -15,6 +15,10 @@ constexpr std::size_t kMaxHandleCountPerLease = 1024;
 // A client can delay its acknowledgement until its own write completes, which may wait in turn.
 constexpr Duration kMaxReadBreakDelay = 1s;
 
+bool CanWrite(const LeaseHandle& handle) {
+  return HasAny(handle.claim->open.mode.access, locking::Access::kWrite);
+}
+
 bool IsAffected(const LeaseEntry& entry, const Revocation& revocation) {
   const LeaseState& state = entry.lease.GetState();
   const auto conflicts = [&](const LeaseHandle& handle) {
@@ -151,11 +155,8 @@ Caching LeaseTable::GetAllowedCaching(LeasedFile& file, const HandleClaim& handl
     allowed = allowed - kWrite;
   }
   // The cache tag of an earlier handle says that it cannot cache writes.
-  const auto can_write = [](const LeaseHandle& other) {
-    return HasAny(other.claim->open.mode.access, locking::Access::kWrite);
-  };
   if (own_entry != nullptr && request.is_key_of_inode &&
-      std::ranges::any_of(own_entry->handles, can_write))
+      std::ranges::any_of(own_entry->handles, CanWrite))
     allowed = allowed - kWrite;
   // As in Windows, an oplock and a handle lease exclude each other.
   if (!request.key && HasAny(file.GetEnforcedCaching(), kHandle)) return kNone;
@@ -230,6 +231,11 @@ void LeaseTable::RemoveHandle(HandleClaim& handle) {
       file.CountLease(entry->lease, -1);
       if (const auto& key = entry->lease.GetState().key) leases_by_key_.erase(*key);
       file.leases.erase(entry->position);
+    } else if (std::ranges::none_of(entry->handles, CanWrite)) {
+      ChangeLease(*entry, [](FileLease& lease) {
+        lease.ForgetLostWrites();
+        return std::nullopt;
+      });
     }
   }
   UpdateFile(file);

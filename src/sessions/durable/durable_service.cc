@@ -1,8 +1,11 @@
 #include "sessions/durable/durable_service.h"
 
 #include "base/wire_structure.h"
+#include "effects/concurrent_tasks.h"
+#include "files/handle_transfer.h"
 #include "records/leases/lease_adopter.h"
 #include "sessions/durable/cache_tag.h"
+#include "sessions/durable/caching_end_files.h"
 
 namespace godwit::sessions {
 namespace {
@@ -17,6 +20,7 @@ constexpr Duration kAcquisitionTimeout = 30s;
 constexpr int kMaxRequestedAdoptionCount = 64;
 constexpr Duration kAdoptionPollInterval = 1ms;
 constexpr Duration kHandOverTimeout = 6s;
+constexpr Duration kStoreTimeout = 500ms;  // A third of the time in which SIGINT ends the daemon.
 // After this time without an answer, a peer's handles are offered to the others.
 constexpr Duration kAdopterTimeout = 1s;
 
@@ -92,11 +96,65 @@ Task<std::vector<std::uint32_t>> DurableService::CollectCacheTags(HandleId id,
       [&request](NodeId) { return request; }, std::nullopt, /*needs_lease=*/true);
   std::vector<std::uint32_t> tags{client_tag};
   for (const auto& [node, response] : outcome.responses) {
-    if (!response.has_cache_tag()) continue;
-    if (response.cache_tag() == kNoWriteCachingTag) co_return std::vector<std::uint32_t>();
-    tags.push_back(response.cache_tag());
+    if (response.has_cache_tag()) tags.push_back(response.cache_tag());
   }
+  if (!stored_tags_ && tags.size() == 1) co_await LoadCachingEnds();
+  if (stored_tags_) {
+    for (auto [entry, end] = stored_tags_->equal_range(id); entry != end; ++entry)
+      tags.push_back(entry->second);
+  }
+  if (std::ranges::count(tags, kNoWriteCachingTag) > 0) tags.clear();
   co_return tags;
+}
+
+Task<> DurableService::LoadCachingEnds() {
+  const files::HandleTransfer transfer(files_);
+  const auto stored = co_await transfer.GetStorage().Run(
+      MakeClusterDirectoryJobKey(),
+      [directory = transfer.GetClusterDirectory()](FileSystem& file_system) {
+        return ReadCachingEndFiles(file_system, directory);
+      });
+  if (!stored) co_return;
+  stored_tags_.emplace();
+  for (const auto& end : stored->ends()) stored_tags_->emplace(HandleId{end.id()}, end.cache_tag());
+}
+
+Task<> DurableService::StoreCachingEnds(const membership::NodeLease& lease) {
+  const Time deadline = environment_.scheduler.GetTime() + kStoreTimeout;
+  tasks_.Spawn(RecordAndWriteCachingEnds(lease));
+  while (is_writing_ends_ && environment_.scheduler.GetTime() < deadline)
+    co_await SleepFor(environment_.scheduler, kAdoptionPollInterval);
+}
+
+// The last node exits with its clients' handles.
+Task<> DurableService::RecordAndWriteCachingEnds(const membership::NodeLease& lease) {
+  is_writing_ends_ = true;
+  std::vector<Task<bool>> recordings;
+  const auto record_end = [](DurableTable& table, DurableHandlePointer handle) -> Task<bool> {
+    co_await table.RecordCachingEnd(std::move(handle));
+    co_return true;
+  };
+  for (const HandleId id : table_.ListHandleIds())
+    recordings.push_back(record_end(table_, table_.Find(id)));
+  if (!recordings.empty())
+    std::ignore = co_await RunConcurrently(environment_.scheduler, std::move(recordings));
+  proto::durable::WriteCachingEnds ends;
+  table_.GetCachingEnds().ExportEnds(ends);
+  // Once this node is declared dead, a file's state can include another client's save.
+  if (!ends.ends().empty() && lease.IsValid()) {
+    const files::HandleTransfer transfer(files_);
+    const SystemResult<> written = co_await transfer.GetStorage().Run(
+        MakeClusterDirectoryJobKey(),
+        [ends = std::move(ends), node = environment_.self.id,
+         directory = transfer.GetClusterDirectory()](FileSystem& file_system) {
+          return WriteCachingEndFile(file_system, directory, node, ends);
+        });
+    if (!written) {
+      environment_.logger.warn("cannot store the states of Linux clients' cached files: {}",
+                               std::make_error_code(written.error()).message());
+    }
+  }
+  is_writing_ends_ = false;
 }
 
 void DurableService::HandleClose(HandleId id) {

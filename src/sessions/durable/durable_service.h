@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "membership/node_lease.h"
 #include "sessions/durable/backup_store.h"
 
 namespace godwit::sessions {
@@ -45,6 +46,9 @@ class DurableService {
   // no handle afterwards.
   Task<> HandOverHandles(std::vector<NodeId> peers);
 
+  // Precedes this node's exit; see caching_end_files.h. Takes a limited time.
+  Task<> StoreCachingEnds(const membership::NodeLease& lease);
+
   // Ends the handles and the backups on this node that `filter` selects.
   void DiscardHandles(HandleFilter filter) {
     table_.DiscardHandles(filter);
@@ -61,6 +65,8 @@ class DurableService {
     Time progress_time;
   };
 
+  Task<> RecordAndWriteCachingEnds(const membership::NodeLease& lease);
+  Task<> LoadCachingEnds();
   DurableHandlePointer FindHandle(const Message::Locate& query) const;
   // Returns kSuccess if the handle may be here now, and kPending if the attempt must be repeated.
   Task<Status> FetchHandle(const Message::Locate& query);
@@ -84,6 +90,9 @@ class DurableService {
   std::map<NodeId, Adopter> adopters_;
   int served_adoption_count_ = 0;  // In progress.
   bool is_stopping_ = false;
+  bool is_writing_ends_ = false;
+  // The cache tags that nodes had stored when this one first needed them.
+  std::optional<std::multimap<HandleId, std::uint32_t>> stored_tags_;
   TaskScope tasks_;
 };
 

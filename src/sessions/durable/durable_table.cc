@@ -309,19 +309,26 @@ Task<> DurableTable::SettleHandle(DurableHandlePointer handle) {
   backups_.Relocate(*handle);
 }
 
+// During a break, the request that has started it still waits.
+Task<> DurableTable::RecordCachingEnd(DurableHandlePointer handle) {
+  const auto may_have_writes = [&handle] {
+    return handle->claim != nullptr && handle->MayResendCachedWrites() &&
+           MayHaveCachedWrites(*handle->claim) && !handle->claim->lease->is_provisional;
+  };
+  if (!may_have_writes()) co_return;
+  handle->UpdateState(files_);
+  const WallTime start_time = environment_.scheduler.GetWallTime();
+  const std::optional<files::FileInfo> file = co_await files::HandleTransfer(files_).ReadFileInfo(
+      handle->claim->file->key, handle->state.stored_path());
+  if (file && may_have_writes())
+    caching_ends_.AddEnd(handle->GetId(), MakeCacheTag(*handle->claim, *file, start_time));
+}
+
 Task<> DurableTable::CloseHandle(DurableHandlePointer handle) {
   environment_.counters.Increment("durable.discarded");
   handle->is_discarded = true;
   co_await backups_.Withdraw(handle);
-  if (handle->MayResendCachedWrites() && MayHaveCachedWrites(*handle->claim) &&
-      !handle->GetLease()->is_breaking && !handle->claim->lease->is_provisional) {
-    handle->UpdateState(files_);
-    const std::optional<files::FileInfo> file = co_await files::HandleTransfer(files_).ReadFileInfo(
-        handle->claim->file->key, handle->state.stored_path());
-    if (file && HasAny(handle->GetLease()->caching, records::Caching::kWrite) &&
-        !handle->claim->lease->lease.HasOutdatedWrites())
-      caching_ends_.AddEnd(handle->GetId(), HashFileState(*file));
-  }
+  co_await RecordCachingEnd(handle);
   if (handle->handle == nullptr) co_return RemovePlaceholder(*handle);
   files::Handle& open = *handle->handle;
   Remove(*handle);

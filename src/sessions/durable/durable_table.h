@@ -61,6 +61,8 @@ class DurableTable {
   // Requires: it has a placeholder, and no backup.
   void RemovePlaceholder(DurableHandle& handle);
 
+  // Adds the file's present state to the WriteCachingEnds, for a handle that is about to be lost.
+  Task<> RecordCachingEnd(DurableHandlePointer handle);
   // Closes the handle unless it has a connection. Calls no other module before it returns.
   void Discard(HandleId id);
   // Keeps the handles that `filter` selects from reconnecting.

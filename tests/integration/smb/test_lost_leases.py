@@ -7,6 +7,7 @@ import time
 import pytest
 
 from local_cluster import wait_until
+from smb.drain_helpers import run_set_up
 from smb.leasing_client import Break, LinuxClient
 from smb.raw_client import UNLOCK, SigningClient, Status
 
@@ -215,6 +216,86 @@ def test_client_that_has_flushed_its_cache_continues_to_write(fresh_cluster, con
     old_client.close()
     client = connect_smb(fresh_cluster, 2, CachingLinuxClient)
     assert client.write_data(client.replace_lost_handle("file", handle), 0, b"x") == Status.SUCCESS
+
+
+def test_new_open_waits_for_the_reconnections_that_it_has_overtaken(fresh_cluster, connect_smb):
+    old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
+    handle = old_client.open_persistent("file")
+    old_client.close()
+    save_file(connect_smb(fresh_cluster, 1))
+    client = connect_smb(fresh_cluster, 2, CachingLinuxClient,
+                         previous_session_id=old_client.session_id)
+    client.send_open("file", key=handle.key, DH2Q=encode_persistent_request())
+    client.send_open("file", key=handle.key, DHnC=handle.file_id)
+    assert client.receive_open().status == Status.OBJECT_NAME_NOT_FOUND
+    file_id = client.receive_open().file_id
+    assert client.write_data(file_id, 0, b"old") == Status.UNEXPECTED_IO_ERROR
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new open presents no cache tag")
+def test_new_open_replaces_no_save_before_a_late_reconnection(fresh_cluster, connect_smb):
+    with run_set_up():
+        old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
+        handle = old_client.open_persistent("file")
+        old_client.close()
+        save_file(connect_smb(fresh_cluster, 1))
+        client = connect_smb(fresh_cluster, 2, CachingLinuxClient,
+                             previous_session_id=old_client.session_id)
+        client.write_data(client.open_leased("file", key=handle.key).file_id, 0, b"old")
+    assert (fresh_cluster.share_directory / "file").read_bytes() == b"saved"
+
+
+def open_written_file(client, cluster):
+    handle = client.open_persistent("file")
+    assert client.write_data(handle.file_id, 0, b"own") == Status.SUCCESS
+    wait_until(lambda: time.time() > (cluster.share_directory / "file").stat().st_ctime + 0.05)
+    return handle
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_only_writer_continues_after_a_clean_restart(
+        start_cluster, connect_smb, node_count, is_saved):
+    cluster = start_cluster(node_count)
+    handle = open_written_file(connect_smb(cluster, 0, CachingLinuxClient), cluster)
+    restart_cluster(cluster)
+    if is_saved:
+        save_file(connect_smb(cluster))
+    client = connect_smb(cluster, node_count - 1, CachingLinuxClient)
+    status = client.write_data(client.replace_lost_handle("file", handle), 0, b"old")
+    assert status == (Status.UNEXPECTED_IO_ERROR if is_saved else Status.SUCCESS)
+
+
+@pytest.mark.parametrize("fault", ["disconnection", pytest.param("crash", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no node knows the file's state at the crash"))])
+def test_only_writer_continues_after_a_lost_lease(start_cluster, connect_smb, fault):
+    with run_set_up():
+        cluster = start_cluster(1)
+        old_client = connect_smb(cluster, 0, CachingLinuxClient)
+        handle = open_written_file(old_client, cluster)
+        if fault == "crash":
+            cluster.kill_node(0)
+            restart_cluster(cluster)
+        reader = connect_smb(cluster, previous_session_id=old_client.session_id)
+        assert reader.close_file(reader.open_file("file", "r")) == Status.SUCCESS
+        client = connect_smb(cluster, 0, CachingLinuxClient)
+        status = client.write_data(client.replace_lost_handle("file", handle), 0, b"old")
+    assert status == Status.SUCCESS
+
+
+def test_reader_does_not_prolong_the_refusal(fresh_cluster, connect_smb):
+    old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
+    handle = old_client.open_persistent("file")
+    old_client.close()
+    save_file(connect_smb(fresh_cluster, 1))
+    client = connect_smb(fresh_cluster, 2, CachingLinuxClient)
+    for _ in range(2):  # The lost lease had two writers.
+        file_id = client.replace_lost_handle("file", handle)
+        client.open_leased("file", key=handle.key, access="r")
+        assert client.write_data(file_id, 0, b"old") == Status.UNEXPECTED_IO_ERROR
+        assert client.close_file(file_id) == Status.SUCCESS
+    file_id = client.open_leased("file", key=handle.key).file_id
+    assert client.write_data(file_id, 0, b"new") == Status.SUCCESS
 
 
 def test_lease_gains_no_write_caching_beside_a_handle_without_it(fresh_cluster, connect_smb):

@@ -1,0 +1,51 @@
+#include "sessions/durable/caching_end_files.h"
+
+#include <fmt/format.h>
+
+namespace godwit::sessions {
+namespace {
+
+constexpr std::string_view kNamePrefix = "caching-ends.";
+constexpr std::size_t kMaxFileSize = 4 << 20;
+
+}  // namespace
+
+SystemResult<> WriteCachingEndFile(FileSystem& file_system, const std::string& cluster_directory,
+                                   NodeId node, const proto::durable::WriteCachingEnds& ends) {
+  const auto opened = file_system.OpenRoot(cluster_directory);
+  if (!opened) return Fail(opened.error());
+  const ScopedDescriptor directory(file_system, *opened);
+  const std::string name = fmt::format("{}{}", kNamePrefix, ToInteger(node));
+  std::ignore = file_system.UnlinkFile(*directory, name);
+  const auto created = file_system.CreateFile(*directory, name, 0600);
+  if (!created) return Fail(created.error());
+  const ScopedDescriptor file(file_system, *created);
+  return file_system.WriteFile(*file, 0, ends.SerializeAsString())
+      .and_then([&] { return file_system.SyncFile(*file); })
+      .and_then([&] { return file_system.SyncFile(*directory); });
+}
+
+SystemResult<proto::durable::WriteCachingEnds> ReadCachingEndFiles(
+    FileSystem& file_system, const std::string& cluster_directory) {
+  const auto opened = file_system.OpenRoot(cluster_directory);
+  if (!opened) return Fail(opened.error());
+  const ScopedDescriptor directory(file_system, *opened);
+  const auto entries = file_system.ListDirectory(*directory);
+  if (!entries) return Fail(entries.error());
+  proto::durable::WriteCachingEnds all_ends;
+  std::string buffer(kMaxFileSize, '\0');
+  for (const DirectoryEntry& entry : *entries) {
+    if (!entry.name.starts_with(kNamePrefix)) continue;
+    const auto size =
+        file_system.OpenFile(*directory, entry.name, OpenMode::kRead)
+            .and_then([&](Descriptor file) {
+              return file_system.ReadFile(*ScopedDescriptor(file_system, file), 0, buffer);
+            });
+    if (!size) return Fail(size.error());
+    proto::durable::WriteCachingEnds ends;
+    if (ends.ParseFromArray(buffer.data(), static_cast<int>(*size))) all_ends.MergeFrom(ends);
+  }
+  return all_ends;
+}
+
+}  // namespace godwit::sessions

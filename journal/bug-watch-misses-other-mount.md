@@ -4,9 +4,12 @@
 
 **Cause.** Watches match by absolute path.
 
-**Fix.** A node reports a change under each path that it has in the mounts of its file system's shares. It finds them as [a directory's rename does](bug-rename-through-second-mount.md), with the same limit,
-once after each change of the shares. A watch overflows if it would need the permissions of a directory that only its own mount has.
+**Fix.** In the background, a node overflows the watches of each other path that a change has in the mounts of its file system's shares. It finds those paths for every batch of changes,
+as [a directory's rename does](bug-rename-through-second-mount.md), with the same limit.
 
-**Cost.** The first reported change after that reads the mount table.
+**Failed attempt.** At first the request reported events under those paths, from a cached table. An independent tester (a model) of that fix showed that a rename above a bind mount's source
+then leaked the names of a private directory, that a blocked second mount stalled writes through the first, and that a mount which came late was missed.
 
-**Test.** `test_watch_gets_the_changes_through_another_mount`.
+**Cost.** While watches exist and files change, a node reads the mount table once a second for each file system with several shares, and every 200 ms for one with several mounts. A blocked mount delays these overflows.
+
+**Tests.** `test_change_through_another_mount_overflows_a_watch` and the three that follow it.

@@ -3,6 +3,7 @@ godwit_add_library(files
     access_rules.cc
     activity_profiler.cc
     addition_locks.cc
+    alias_notifier.cc
     attempt_sequence.cc
     attributes.cc
     change_reports.cc

@@ -22,42 +22,22 @@ Task<notification::Descriptors> ReadAncestors(Context& context, const Tree& tree
   co_return descriptors;
 }
 
-// Returns the paths that `path` has in the other mounts of its file system, each with the number of
-// its ancestors that those mounts share.
-Task<std::map<std::string, std::size_t>> FindAliases(Context& context, std::uint32_t file_system_id,
-                                                     std::string_view path) {
-  std::map<std::string, std::size_t> aliases;
-  const auto roots = co_await context.options.volumes.find_root_aliases(file_system_id);
-  if (!roots || roots->empty()) co_return aliases;
-  std::size_t depth = 0;
-  for (std::string_view root = path; !root.empty(); root = GetParentPath(root), ++depth) {
-    for (auto [alias, end] = roots->equal_range(root); alias != end; ++alias)
-      aliases[alias->second + std::string(path.substr(root.size()))] = depth;
-  }
-  co_return aliases;
-}
-
-Task<> OverflowDirectory(Context& context, std::uint32_t file_system_id, std::string path) {
-  context.notifier.OverflowDirectory(EscapeName(path));
-  for (const auto& [alias, depth] : co_await FindAliases(context, file_system_id, path))
-    context.notifier.OverflowDirectory(EscapeName(alias));
-}
-
 // `change.path` is what follows the escaped form of `path`.
 Task<> ReportChange(Context& context, const Tree& tree, std::string_view path,
                     notification::Change change) {
   if (IsInternalName(GetLastName(GetParentPath(path)))) co_return;
-  auto paths = co_await FindAliases(context, tree.options.file_system_id, path);
-  paths[std::string(path)] = path.size();
-  for (const auto& [reported_path, ancestor_count] : paths) {
-    if (ancestor_count == 0) continue;  // A mount point keeps its name.
-    notification::Change reported = change;
-    reported.path.insert(0, EscapeName(reported_path));
-    const auto read_ancestors = [&](std::size_t count) {
-      return ReadAncestors(context, tree, path, std::min(count, ancestor_count));
-    };
-    co_await context.notifier.ReportChange(std::move(reported), read_ancestors);
-  }
+  context.alias_notifier.AddChange(tree.options.file_system_id, path, change.filter);
+  change.path.insert(0, EscapeName(path));
+  const auto read_ancestors = [&](std::size_t count) {
+    return ReadAncestors(context, tree, path, count);
+  };
+  co_await context.notifier.ReportChange(std::move(change), read_ancestors);
+}
+
+void OverflowDirectory(Context& context, const Tree& tree, std::string_view path) {
+  context.notifier.OverflowDirectory(EscapeName(path));
+  context.alias_notifier.AddChange(tree.options.file_system_id, path, Filter::kNone,
+                                   /*is_directory_removed=*/true);
 }
 
 }  // namespace
@@ -70,15 +50,12 @@ Task<> ReportNameChange(Context& context, const Tree& tree, NameChange change, S
   const auto [old_path, new_path, is_directory] = change;
   const Filter filter = is_directory ? Filter::kDirectoryName : Filter::kFileName;
   // The directory's own watches find its new path when they overflow.
-  const std::uint32_t file_system_id = tree.options.file_system_id;
-  if (is_directory && !old_path.empty())
-    co_await OverflowDirectory(context, file_system_id, std::string(old_path));
+  if (is_directory && !old_path.empty()) OverflowDirectory(context, tree, old_path);
 
   if (status != Status::kSuccess) {
     for (const std::string_view path : {old_path, new_path}) {
       context.notifier.ReportUncertainChange({.filter = filter, .path = EscapeName(path)});
-      for (const auto& [alias, depth] : co_await FindAliases(context, file_system_id, path))
-        context.notifier.ReportUncertainChange({.filter = filter, .path = EscapeName(alias)});
+      context.alias_notifier.AddChange(tree.options.file_system_id, path, filter);
     }
     co_return;
   }
@@ -131,8 +108,7 @@ Task<> ReportStreamChange(Context& context, const Handle& handle, std::string_vi
 
 void ReportDeletePending(Context& context, const Handle& handle) {
   if (!handle.is_directory || !context.notifier.HasSubscribers()) return;
-  context.change_reports.Spawn(OverflowDirectory(context, handle.tree->options.file_system_id,
-                                                 GetStoredPath(context, handle)));
+  OverflowDirectory(context, *handle.tree, GetStoredPath(context, handle));
 }
 
 void ReportClose(Context& context, const Handle& handle) {

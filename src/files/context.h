@@ -4,6 +4,7 @@
 
 #include "files/abandoned_handles.h"
 #include "files/activity_profiler.h"
+#include "files/alias_notifier.h"
 #include "files/change_reports.h"
 #include "files/deletion.h"
 #include "files/descriptor_cache.h"
@@ -60,6 +61,7 @@ struct Context {
                                     *message.mutable_notification() = std::move(content);
                                     poll.SendMessage(recipient, std::move(message));
                                   }};
+  AliasNotifier alias_notifier{environment.scheduler, notifier, options.volumes};
   ActivityProfiler profiler{environment.scheduler, locks};
   DescriptorBudget budget{environment,
                           options.max_idle_descriptor_count + options.operation_descriptor_count,
@@ -102,7 +104,6 @@ struct Context {
   IntentReader intent_reader{*this};
   NameRecovery name_recovery{*this};
   TaskScope orphan_removals;
-  TaskScope change_reports;
 };
 
 }  // namespace godwit::files

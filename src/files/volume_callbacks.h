@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <memory>
 #include <string>
 
 #include "files/share_directory.h"
@@ -32,10 +31,9 @@ struct VolumeCallbacks {
     co_return std::set<std::string>();
   };
 
-  // Usually completes at once. Returns null if no alias is known.
-  std::function<Task<std::shared_ptr<const RootAliases>>(std::uint32_t file_system_id)>
-      find_root_aliases =
-          [](std::uint32_t) -> Task<std::shared_ptr<const RootAliases>> { co_return nullptr; };
+  // Reads the storage, and so can block.
+  std::function<Task<SystemResult<RootAliases>>(std::uint32_t file_system_id)> find_root_aliases =
+      [](std::uint32_t) -> Task<SystemResult<RootAliases>> { co_return RootAliases(); };
 };
 
 }  // namespace godwit::files

@@ -23,10 +23,8 @@ std::optional<std::uint32_t> GetRequestedId(const proto::ShareSetRequest& reques
 const std::vector<VolumeRoot>& VolumeRegistry::GetRoots() {
   const std::uint64_t version = dependencies_.databases.GetReservedVersion();
   if (std::exchange(cached_version_, version) == version) return *roots_;
-  std::vector<VolumeRoot> roots = ListVolumeRoots(Records(dependencies_.databases.GetStore()));
-  if (roots_ && *roots_ == roots) return *roots_;
-  roots_ = std::make_shared<std::vector<VolumeRoot>>(std::move(roots));
-  root_aliases_.clear();
+  roots_ = std::make_shared<std::vector<VolumeRoot>>(
+      ListVolumeRoots(Records(dependencies_.databases.GetStore())));
   root_paths_ = {};
   for (const VolumeRoot& root : *roots_)
     (root.IsNested() ? root_paths_.nested_volumes : root_paths_.shares).insert(root.path);
@@ -383,26 +381,15 @@ Task<SystemResult<std::set<std::string>>> VolumeRegistry::FindAliases(std::strin
       [&](FileSystem& file_system) { return ListAliases(file_system, path, roots); });
 }
 
-Task<std::shared_ptr<const RootAliases>> VolumeRegistry::FindRootAliases(
-    std::uint32_t file_system_id) {
-  GetRoots();
-  if (const auto cached = root_aliases_.find(file_system_id); cached != root_aliases_.end())
-    co_return cached->second;
-  const auto all_roots = roots_;
+Task<SystemResult<RootAliases>> VolumeRegistry::FindRootAliases(std::uint32_t file_system_id) {
   std::vector<VolumeRoot> roots;
-  std::ranges::copy_if(*all_roots, std::back_inserter(roots), [&](const VolumeRoot& root) {
+  std::ranges::copy_if(GetRoots(), std::back_inserter(roots), [&](const VolumeRoot& root) {
     return root.file_system_id == file_system_id;
   });
-  SystemResult<RootAliases> listed;
-  if (roots.size() > 1) {
-    listed = co_await dependencies_.storage.Run(
-        MakeRootJobKey(roots.front().path),
-        [&](FileSystem& file_system) { return ListRootAliases(file_system, roots); });
-  }
-  if (!listed) co_return nullptr;
-  const auto aliases = std::make_shared<const RootAliases>(*std::move(listed));
-  if (roots_ == all_roots) root_aliases_[file_system_id] = aliases;
-  co_return aliases;
+  if (roots.size() <= 1) co_return RootAliases();
+  co_return co_await dependencies_.storage.Run(
+      MakeRootJobKey(roots.front().path),
+      [&](FileSystem& file_system) { return ListRootAliases(file_system, roots); });
 }
 
 bool VolumeRegistry::IsSnapshot(const VolumeRoot& root) {

@@ -38,8 +38,7 @@ class VolumeRegistry {
 
   // Returns the other paths under which shares reach the directory at `path`, through other mounts.
   Task<SystemResult<std::set<std::string>>> FindAliases(std::string path);
-  // Reads the storage only once after each change of the roots. Returns null after an error.
-  Task<std::shared_ptr<const RootAliases>> FindRootAliases(std::uint32_t file_system_id);
+  Task<SystemResult<RootAliases>> FindRootAliases(std::uint32_t file_system_id);
 
   // Returns the causes for the mounts inside the shares that it cannot register.
   Task<std::vector<std::string>> RegisterNestedMounts();
@@ -92,7 +91,6 @@ class VolumeRegistry {
   // The reserved version and the device of each AdvanceGeneration that has succeeded.
   std::set<std::pair<std::uint64_t, std::uint64_t>> advanced_devices_;
   RootPaths root_paths_;
-  std::map<std::uint32_t, std::shared_ptr<const RootAliases>> root_aliases_;  // By ID.
   std::optional<std::vector<VolumeRoot>> examined_roots_;  // By RegisterInBackground.
   bool is_examining_ = false;
   std::set<std::string> resolving_paths_;

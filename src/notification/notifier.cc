@@ -117,6 +117,12 @@ void Notifier::OverflowDirectory(std::string_view path) {
                                 [&](NodeId node) { OverflowSubscription(node, directory); });
 }
 
+void Notifier::OverflowAllWatches() {
+  channels_.OverflowAll();
+  for (auto& [id, peer] : peers_) peer.outbox.AddTotalOverflow();
+  ScheduleSending();
+}
+
 void Notifier::OverflowSubscription(NodeId node, PathHash directory) {
   if (node == environment_.self.id) return channels_.OverflowDirectory(directory);
   peers_.at(node).outbox.AddOverflow(directory);

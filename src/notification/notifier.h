@@ -49,6 +49,8 @@ class Notifier {
   // Overflows the watches of the directory at `path` itself, on all nodes.
   void OverflowDirectory(std::string_view path);
 
+  void OverflowAllWatches();  // On all nodes.
+
   // For changes that have bypassed the cluster.
   void OverflowLocalWatches() { channels_.OverflowAll(); }
 

@@ -1,14 +1,16 @@
 """CHANGE_NOTIFY, with the watching and the changing client on different nodes."""
 
 import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+import godwit
 from smb.raw_client import Command, Status, encode_close
 from volume_mounts import bind_directory, mount_tmpfs
 
 ADDED, REMOVED, MODIFIED, RENAMED_FROM, RENAMED_TO = range(1, 6)
-NAME_FILTER, SIZE_FILTER = 0x3, 0x8
+NAME_FILTER, SIZE_FILTER, SECURITY_FILTER = 0x3, 0x8, 0x100
 
 
 def encode_notify(file_id, change_filter=NAME_FILTER, is_recursive=False, max_output_size=4096):
@@ -58,25 +60,68 @@ def test_recursive_watch_gets_the_changes_of_another_node(cluster, connect, conn
     ]
 
 
-@pytest.mark.parametrize("watched_share, watched_path, share, path, expected_path", [
-    ("outer", "team", "inner", "new", "new"),
-    ("outer", "", "inner", "new", "team\\new"),
-    ("inner", "", "outer", "team/new", "new"),
-])
-def test_watch_gets_the_changes_through_another_mount(
-        fuse_support, start_cluster, connect, connect_smb, exit_stack, tmp_path,
-        watched_share, watched_path, share, path, expected_path):
+@pytest.fixture
+def bind_site(fuse_support, start_cluster, connect, connect_smb, exit_stack, tmp_path):
+    """(a session, a function that starts a watch). `inner` is a bind mount of outer/all/team."""
     cluster = start_cluster(2)
     volume = mount_tmpfs(exit_stack, tmp_path / "outer")
-    (volume / "team").mkdir()
-    bind_directory(exit_stack, volume / "team", tmp_path / "inner")
+    (volume / "all/team").mkdir(parents=True)
+    bind_directory(exit_stack, volume / "all/team", tmp_path / "inner")
     for name in ("outer", "inner"):
         cluster.run_cli("share", "add", name, tmp_path / name, "--write=admin")
-    watcher = connect_smb(cluster, 0)
-    assert watcher.connect_tree(watched_share) == Status.SUCCESS
-    start_watch(watcher, watched_path, is_recursive=True)
-    connect(cluster, 1).open(share, path, disposition="create").close()
-    assert decode_events(watcher.receive_response()) == [(ADDED, expected_path)]
+
+    def watch_directory(share, path, **options):
+        watcher = connect_smb(cluster, 0)
+        assert watcher.connect_tree(share) == Status.SUCCESS
+        start_watch(watcher, path, **options)
+        return watcher
+
+    return connect(cluster, 1), watch_directory
+
+
+@pytest.mark.parametrize("watched_share, watched_path, share, path", [
+    ("outer", "all/team", "inner", "new"),
+    ("outer", "", "inner", "new"),
+    ("inner", "", "outer", "all/team/new"),
+])
+def test_change_through_another_mount_overflows_a_watch(bind_site, watched_share, watched_path,
+                                                        share, path):
+    session, watch_directory = bind_site
+    watcher = watch_directory(watched_share, watched_path, is_recursive=True)
+    session.mkdir(share, path)
+    assert watcher.receive_response().status == Status.NOTIFY_ENUM_DIR
+
+
+def test_change_of_a_mounted_directory_overflows_its_parents_watch(bind_site):
+    session, watch_directory = bind_site
+    watcher = watch_directory("outer", "all", change_filter=SECURITY_FILTER)
+    session.set_acl("inner", "", [godwit.AclEntry("admin", godwit.Rights.FULL)])
+    assert watcher.receive_response().status == Status.NOTIFY_ENUM_DIR
+
+
+def test_watch_of_a_bind_mount_follows_a_rename_above_its_source(bind_site):
+    session, watch_directory = bind_site
+    watcher = watch_directory("inner", "")
+    session.mkdir("outer", "all/team/first")
+    assert watcher.receive_response().status == Status.NOTIFY_ENUM_DIR
+    session.rename("outer", "all", "archive")
+    watcher = watch_directory("inner", "")
+    session.mkdir("outer", "archive/team/second")
+    assert watcher.receive_response().status == Status.NOTIFY_ENUM_DIR
+
+
+def test_blocked_mount_delays_no_change_through_another(
+        mount_slow_storage, start_cluster, connect, connect_smb, exit_stack):
+    cluster = start_cluster(1)
+    storages = {name: mount_slow_storage() for name in ("first", "second")}
+    for name, storage in storages.items():
+        (storage.mount_point / "cad").mkdir(exist_ok=True)
+        cluster.run_cli("share", "add", name, storage.mount_point / "cad", "--write=admin")
+    session = connect(cluster)
+    assert session.listdir("first") == []
+    start_watch(connect_smb(cluster), "")
+    with ThreadPoolExecutor() as executor, storages["second"].add_rule(block=True):
+        executor.submit(session.mkdir, "first", "new").result(20)
 
 
 def test_filter_selects_writes(cluster, connect_smb, test_directory, path):

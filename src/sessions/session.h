@@ -418,8 +418,6 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
                                             const records::BreakWait* break_wait = nullptr);
   Task<Result<files::TreePointer>> FindTree(TreeId tree_id);
   Task<> WaitForTreeConnect(TreeId tree_id);
-  Task<bool> WouldCreateFileForUsedKey(const files::Tree& tree, std::string_view path,
-                                       const files::OpenOptions& options);
   void CancelBreakWaits(TreeId tree_id);
   // Returns false if the handle is closing, or the session has no connection.
   bool SendLeaseBreak(HandleId handle_id, const records::LeaseBreak& notification) const;

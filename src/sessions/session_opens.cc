@@ -32,8 +32,8 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
     if (!options.stream_name.empty()) deletion->path.append(":").append(options.stream_name);
     if (options.is_delete_on_close) deletion->detail = "on close";
   }
-  Result<files::OpenResult> opened = Fail(Status::kInvalidParameter);
-  if (!co_await WouldCreateFileForUsedKey(**tree, path, options)) {
+  Result<files::OpenResult> opened;
+  {
     ShareStatistics::Operation operation = StartOperation(tree_id, options.break_wait);
     const auto is_cancelled = [&] {
       return pending.break_wait->IsCancelled() || !trees_.contains(tree_id);
@@ -95,17 +95,6 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
     }
   }
   co_return file;
-}
-
-// The record refuses a key that belongs to another file, but only once a new file exists.
-Task<bool> Session::WouldCreateFileForUsedKey(const files::Tree& tree, std::string_view path,
-                                              const files::OpenOptions& options) {
-  if (options.lease == nullptr || !options.lease->key || !files::CanCreate(options.disposition) ||
-      !GetLeases().FindFileKey(*options.lease->key)) {
-    co_return false;
-  }
-  const auto info = co_await context_.files.StatPath(tree, path);
-  co_return !info && info.error() == Status::kObjectNameNotFound;
 }
 
 void Session::CancelOpen(RequestId request_id) {

@@ -268,6 +268,27 @@ def test_save_through_another_mount_follows_the_undo_of_a_rename(
     assert [read_file(renamer, name) for name in ("draft", "report")] == [b"draft", b"saved"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the recovery blocks only the directories of its own mount")
+def test_directory_rename_through_another_mount_follows_a_recovery(
+        start_slow_cluster, connect, exit_stack, tmp_path):
+    try:
+        cluster, storage = start_slow_cluster(1)
+        bind_directory(exit_stack, cluster.share_directory, tmp_path / "alias")
+        cluster.run_cli("share", "add", "alias", tmp_path / "alias", "--write=admin")
+        session = connect(cluster)
+        session.mkdir("data", "project")
+        write_file(session, "project/draft", b"draft")
+        storage.add_rule("rename", path="data/project/*", error=errno.EINVAL)
+        with storage.add_rule("unlink", path="data/project/*", error=errno.EBUSY):
+            get_status(session.rename, "data", "project/draft", "project/report")
+            status = get_status(session.rename, "alias", "project", "archive")
+        wait_until(lambda: not list_intents(cluster))
+    except AssertionError as error:
+        raise RuntimeError("the set-up failed") from error
+    assert len(session.listdir("data", "archive" if status == "SUCCESS" else "project")) == 1
+
+
 def test_slow_storage_does_not_postpone_the_undo_of_a_rename(start_slow_cluster, connect):
     cluster, storage = start_slow_cluster(1)
     session = connect(cluster)

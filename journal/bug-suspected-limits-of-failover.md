@@ -14,6 +14,7 @@
 | A paused client whose probe port is blocked loses its locks 10 minutes after a move | Reproduced with real processes, a stop of its node and a rule that drops the probe: another client got the lock after 662 s; without the rule it was still held after 781 s. No fix is possible. No packet distinguishes it from a vanished client, whose locks must end |
 | A cycle of waiters through a third session is not detected | Shown on three nodes: all three waited for 16 s, until a cancel. No promise is broken: each waits for a live client's lock or an earlier waiter, and its timeout applies. Overtaking a waiter would break P3 |
 | A silent node blocks a whole file that has over 1,024 ranges, or over 64 of one of its handles | Not shown. With 100 and 1,100 shared locks, idle for 12 or 23 s, none of 36 locks of another range waited for one paused node. A second failure was not tried |
+| An SMB session that cannot end keeps a stopping node from handing the other durable handles over | True by the code, but no loss was shown. With a write blocked throughout the stop, 24 handles of another session, and in two other runs one that shares nothing, reconnected after the exit. An earlier handover was tried and dropped, because its test passed without it |
 | Some failovers take 7 to 8 s | Within P3. With real processes, a node that lost only its FUSE mount had its lock released after 6.3 s |
 | A silent CephFS client that is no member blocks the cluster directory | [Reproduced, and open](bug-silent-cephfs-reader.md) |
 | A paused virtual machine whose clock stops answers after it resumes | [Reproduced](bug-paused-machine-grants-lock.md) |

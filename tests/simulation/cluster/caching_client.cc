@@ -59,12 +59,12 @@ void CachingClient::HandleDetached() {
       daemon_->GetProcess().GetCounters(Loop::kRecord).GetCounts().contains("durable.retained")) {
     is_retained_ = true;
   }
-  // It also withdraws the break of a locked handle with write caching.
+  // It also withdraws the break of a handle with write caching.
   if (const files::Handle* handle =
           IsConnected() && session_ ? session_->FindHandle(handle_id_) : nullptr) {
     const auto lease = records::LeaseTable::GetState(*handle->claim);
-    is_break_withdrawn_ = cache_.break_time != kNever && handle->claim->HasLocks() && lease &&
-                          !lease->is_breaking && HasAny(lease->caching, Caching::kWrite);
+    is_break_withdrawn_ = cache_.break_time != kNever && lease && !lease->is_breaking &&
+                          HasAny(lease->caching, Caching::kWrite);
   }
   LoseConnection();
 }

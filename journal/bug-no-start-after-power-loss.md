@@ -30,3 +30,6 @@ repeats the action and takes no further turn. Each other node still takes one, s
 
 **Tests.** `test_all_nodes_return_after_a_power_loss`, whose cases each failed before their fix, and `ProofOfDeathTest.ClusterStartsOnceTheAgentPowersHostsOnAgain`. `ProofOfDeathTest.RebootOfAPhysicalMachineReplacesTheAgentButNotTheLeaseEnd` restores the
 test that the fix for clones had reversed. The simulator again calls an administrator only for a cluster of one node.
+
+**A third correction.** A tester (a model) showed that a `reboot` that took effect but exceeded the agent's timeout was repeated before its host had booted, for ever.
+After a timeout, a non-member now doubles its delay (`ProofOfDeathTest.RebootThatTimesOutLeavesItsHostTimeToBoot`).

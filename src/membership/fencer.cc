@@ -25,6 +25,9 @@ constexpr Duration kMaxNonMemberViewAge = 2s;
 constexpr Duration kRebootGracePeriod = 5s;
 // A member stops after these, because its agent delays the target's admission.
 constexpr int kMemberPowerOnAttemptCount = 10;
+// A reboot that has timed out can have taken effect, and its repetition would interrupt the boot.
+// So a non-member, which never stops, doubles its delay up to this.
+constexpr Duration kMaxPowerOnRetryDelay = 600s;
 constexpr Duration kWarningInterval = 10s;
 // A node that can still write renews its lease several times in this time.
 constexpr Duration kTestDuration = 1500ms;
@@ -247,13 +250,29 @@ Task<> Fencer::RunAgent(Member member) {
   if (!is_member && !targets_.contains(member)) is_host_off = false;
   if (is_host_off) is_host_off = !co_await PowerOnHost(member);
   if (!is_member) HandleAgentResult(member, result);
+  Duration retry_delay = kAgentRetryDelay;
   for (int attempt_count = 1;
        is_host_off && (!context_.IsMember() || attempt_count < kMemberPowerOnAttemptCount);
        ++attempt_count) {
-    co_await SleepFor(context_.scheduler, kAgentRetryDelay);
+    co_await SleepUnlessAdmitted(member.id, retry_delay);
+    const Duration timeout = context_.host.GetFenceAgentTimeout();
+    const Time deadline = context_.GetTime() + timeout;
     is_host_off = !co_await PowerOnHost(member);
+    retry_delay = context_.GetTime() >= deadline && !context_.IsMember()
+                      ? std::clamp(2 * retry_delay, std::min(timeout, kMaxPowerOnRetryDelay),
+                                   kMaxPowerOnRetryDelay)
+                      : kAgentRetryDelay;
   }
   agent_target_ids_.erase(agent_target_ids_.find(member.id));
+}
+
+// A member's pending action would delay the target's admission.
+Task<> Fencer::SleepUnlessAdmitted(NodeId target, Duration duration) const {
+  const Time end_time = context_.GetTime() + duration;
+  do {
+    co_await SleepFor(context_.scheduler, kAgentRetryDelay);
+  } while (context_.GetTime() < end_time && !context_.IsMember() &&
+           !context_.GetView().HasNode(target));
 }
 
 Task<Result<void, std::string>> Fencer::PrepareNonMemberAgent(Member member) {

@@ -69,6 +69,8 @@ class Fencer {
   Task<> RunAgent(Member member);
   Task<Result<void, std::string>> PrepareNonMemberAgent(Member member);
   Task<bool> CanPowerOn(Member member) const;
+  // Returns early once this node or `target` is a member.
+  Task<> SleepUnlessAdmitted(NodeId target, Duration duration) const;
   // Returns false if a further attempt is needed.
   Task<bool> PowerOnHost(Member member) const;
   Task<Result<void, std::string>> RunAgentAction(AgentAction action, Member member) const;

@@ -249,6 +249,19 @@ TEST(ProofOfDeathTest, AllHostsServeAfterAPowerLossIfTheAgentControlsPower) {
   }
 }
 
+TEST(ProofOfDeathTest, RebootThatTimesOutLeavesItsHostTimeToBoot) {
+  TestCluster cluster(2, kCommand);
+  UsePowerSwitch(cluster, 60s);
+  cluster.StartAllNodes();
+  cluster.is_reboot_timing_out = true;
+  const Generation generation = cluster.latest_view.generation;
+  for (const int index : {0, 1}) cluster.PowerOffNode(index);
+  for (const int index : {0, 1}) cluster.StartNode(index);
+  const cluster_log::View& view = cluster.latest_view;
+  EXPECT_TRUE(cluster.RunUntil(
+      [&] { return view.generation > generation && view.members.size() == 2; }, 900s));
+}
+
 TEST(ProofOfDeathTest, ClusterStartsOnceTheAgentPowersHostsOnAgain) {
   for (const int node_count : {2, 3, 6}) {
     SCOPED_TRACE(fmt::format("node_count={}", node_count));

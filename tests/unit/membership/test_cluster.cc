@@ -69,6 +69,12 @@ void TestDaemon::RunFenceAgent(AgentAction action, Member target, const MountNam
     if (cluster_.is_reboot_failing) return post_result(Fail("failed"));
     cluster_.PowerOffNode(ToInteger(target.id));
     cluster_.power_on_host(target.id);
+    if (cluster_.is_reboot_timing_out) {
+      cluster_.Schedule(GetFenceAgentTimeout(), [post_result = std::move(post_result)]() mutable {
+        post_result(Fail("timed out"));
+      });
+      return;
+    }
   }
   post_result({});
 }

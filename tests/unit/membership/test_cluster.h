@@ -102,6 +102,7 @@ class TestCluster : public simulation::Simulation {
   Function<void(Member target, Host::FenceCompletion)> fence_agent;
   Function<void(NodeId)> power_on_host;  // If it is empty, the agent has no power control.
   bool is_reboot_failing = false;
+  bool is_reboot_timing_out = false;  // It takes effect all the same.
 
  private:
   friend class TestDaemon;

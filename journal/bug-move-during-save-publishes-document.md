@@ -6,6 +6,8 @@
 
 **Fix.** A node sends its recently removed names to a destination before each transfer, and to all serving nodes in a stop or forced drain. After a crash between the two steps they are still lost. That is open: it would take a replica of each removed name, acknowledged before the removal is.
 
-**Cost.** One message of at most 4,096 names for each transfer.
+**Cost.** About 50 bytes for each name and destination.
+
+**Correction.** A second tester (a model) showed that the first fix sent only the latest 4,096 names, and none to the restarted node, to which the address returns. Both are sent now.
 
 **Test.** `tests/integration/permissions/test_moved_saves.py`, with an expected failure for the crash.

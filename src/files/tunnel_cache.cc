@@ -1,7 +1,8 @@
 #include "files/tunnel_cache.h"
 
-#include <ranges>
+#include <absl/container/flat_hash_map.h>
 
+#include "base/progress.h"
 #include "files/entry_value.h"
 #include "files/names.h"
 #include "records/codec.h"
@@ -11,8 +12,8 @@ namespace {
 
 constexpr Duration kLifetime = 15s;  // As on NTFS.
 constexpr std::size_t kMaxNameCount = 1 << 16;
-// These bound one message. A save in progress needs only a recent name.
-constexpr std::size_t kMaxExportCount = 4096;
+// These bound one message.
+constexpr int kMaxExportCount = 4096;
 constexpr std::size_t kMaxExportByteCount = 4 << 20;
 
 // Applications reuse such names in every save. Storing a time that nobody sees would cost calls.
@@ -67,29 +68,44 @@ const TunnelCache::Predecessor* TunnelCache::FindRenamedDocument(const Directory
 void TunnelCache::ExportNames(std::uint64_t& exported_count,
                               proto::handover::RemovedNames& message) {
   RemoveExpiredNames();
-  const std::size_t count = std::min({added_count_ - std::exchange(exported_count, added_count_),
-                                      expiries_.size(), kMaxExportCount});
+  const std::uint64_t expired_count = added_count_ - expiries_.size();
+  absl::flat_hash_map<std::string, std::uint32_t> permissions_indexes;
   std::size_t byte_count = 0;
-  for (const auto& [time, key] : expiries_ | std::views::reverse | std::views::take(count)) {
-    if (byte_count >= kMaxExportByteCount) break;
-    const Entry& entry = entries_.at(key);
+  for (exported_count = std::max(exported_count, expired_count);
+       exported_count < added_count_ && message.names_size() < kMaxExportCount &&
+       byte_count < kMaxExportByteCount;
+       ++exported_count) {
+    CountBulkStep();
+    const Key& key = expiries_[exported_count - expired_count].second;
+    Entry& entry = entries_.at(key);
     proto::handover::RemovedNames::Name& name = *message.add_names();
     records::Encode(key.first, *name.mutable_directory());
     name.set_hash(key.second);
     const SplitTime creation_time = SplitFileTime(entry.creation_time);
     name.set_creation_time(creation_time.nanoseconds);
     name.set_creation_time_extra_seconds(creation_time.extra_seconds);
-    if (entry.permissions && CanEncode(*entry.permissions->descriptor))
-      name.set_permissions(EncodePermissions(*entry.permissions));
+    std::string& encoding = entry.encoded_permissions;
+    if (encoding.empty() && entry.permissions && CanEncode(*entry.permissions->descriptor))
+      encoding = EncodePermissions(*entry.permissions);
+    const auto [index, is_new] =
+        permissions_indexes.try_emplace(encoding, message.permissions_size());
+    if (is_new) {
+      message.add_permissions(encoding);
+      byte_count += encoding.size();
+    }
+    name.set_permissions_index(index->second);
     name.set_uid(entry.uid);
     name.set_is_renamed(entry.is_renamed);
     name.set_is_transit(entry.is_transit);
     name.set_remaining_time((entry.expiry_time - scheduler_.GetTime()).count());
-    byte_count += name.permissions().size();
   }
 }
 
 void TunnelCache::ImportNames(const proto::handover::RemovedNames& message) {
+  std::vector<std::optional<FilePermissions>> permissions;
+  for (const std::string& encoding : message.permissions())
+    permissions.push_back(encoding.empty() ? std::nullopt
+                                           : std::optional(DecodePermissions(encoding)));
   for (const proto::handover::RemovedNames::Name& name : message.names()) {
     const Key key{records::Decode(name.directory()), name.hash()};
     const FileTime creation_time = JoinFileTime(
@@ -100,7 +116,7 @@ void TunnelCache::ImportNames(const proto::handover::RemovedNames& message) {
         name.is_transit()};
     const Entry* known = FindEntry(key);
     if (known != nullptr && known->expiry_time >= entry.expiry_time) continue;
-    if (!name.permissions().empty()) entry.permissions = DecodePermissions(name.permissions());
+    entry.permissions = permissions.at(name.permissions_index());
     AddEntry(key, std::move(entry));
   }
 }

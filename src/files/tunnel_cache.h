@@ -42,8 +42,8 @@ class TunnelCache {
   const Predecessor* FindRenamedDocument(const Directory& directory, std::string_view name,
                                          std::uint32_t uid);
 
-  // Appends the latest names after the first `exported_count` that this cache has ever had, and
-  // advances that count.
+  // Appends a bounded number of the names after the first `exported_count` that this cache has ever
+  // had, and advances that count.
   void ExportNames(std::uint64_t& exported_count, proto::handover::RemovedNames& message);
   void ImportNames(const proto::handover::RemovedNames& message);
 
@@ -53,7 +53,8 @@ class TunnelCache {
   struct Entry : Predecessor {
     Time expiry_time;
     bool is_transit = false;
-    std::size_t addition_count = 0;  // Its elements in `expiries_`.
+    std::string encoded_permissions;  // Since its first export.
+    std::size_t addition_count = 0;   // Its elements in `expiries_`.
   };
 
   static Key MakeKey(const Directory& directory, std::string_view name);

@@ -98,6 +98,11 @@ void HandoverService::HandleView(const cluster_log::View& view) {
   source_.HandleView();
   AnnounceMovedSessions(has_death);
   AnnounceClientAddress(previous_view);
+  // The SMB clients of a node that has restarted return to it.
+  for (const Member member : view.members) {
+    if (member != context_.self && !previous_view.HasMember(member))
+      source_.SendRemovedNames(member.id);
+  }
   poll_timer_.Expire();
 }
 

@@ -202,11 +202,13 @@ void Source::CopySessions(NodeId destination, SessionList sessions) {
 
 void Source::SendRemovedNames(NodeId node) {
   const Member member = *std::ranges::find(context_.view.members, node, &Member::id);
-  Message message;
-  context_.transfer.GetTunnelCache().ExportNames(sent_name_counts_[member],
-                                                 *message.mutable_removed_names());
-  if (!message.removed_names().names().empty())
+  while (true) {
+    Message message;
+    context_.transfer.GetTunnelCache().ExportNames(sent_name_counts_[member],
+                                                   *message.mutable_removed_names());
+    if (message.removed_names().names().empty()) return;
     context_.SendMessage(node, transfer_id_, std::move(message));
+  }
 }
 
 bool Source::HasEvictedDestination(const sessions::Session& session) const {

@@ -5,6 +5,7 @@
 #include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -37,6 +38,12 @@ int clock_gettime(clockid_t clock_id, struct timespec* time) {
   const long result = syscall(SYS_clock_gettime, clock_id, time);
   const char* offset = getenv("CLOCK_OFFSET_SECONDS");
   if (clock_id == CLOCK_REALTIME && offset != NULL) time->tv_sec += atoi(offset);
+  // The size of this file is a further offset in seconds, which a test can change.
+  const char* step_path = getenv("CLOCK_STEP_FILE");
+  struct stat step_file;
+  if (clock_id == CLOCK_REALTIME && step_path != NULL && stat(step_path, &step_file) == 0) {
+    time->tv_sec += step_file.st_size;
+  }
   return (int)result;
 }
 

@@ -2,6 +2,8 @@
 
 import contextlib
 import errno
+import os
+import signal
 import subprocess
 import time
 import tomllib
@@ -12,7 +14,9 @@ import pytest
 import godwit
 from administration.helpers import make_set_arguments
 from local_cluster import LOCK_RELEASE_TIMEOUT, get_program_path, wait_until
+from name_helpers import get_status
 from protocol.tcp_proxy import TcpProxy
+from smb.drain_helpers import run_set_up
 
 
 def test_start_on_unmounted_storage_fails_at_once_and_names_the_path(start_cluster):
@@ -76,20 +80,67 @@ def test_a_refusing_node_is_restarted_at_growing_intervals(start_cluster, connec
     connect(cluster).mkdir("data", "directory")
 
 
+@contextlib.contextmanager
+def exhaust_reserve(cluster, storage):
+    """Fills the cluster directory's volume, and changes the mode of node 2 until that waits."""
+    reserve = storage.backing_directory / "cluster/reserve"
+    wait_until(lambda: len(list(reserve.glob("*"))) == 32)
+    with storage.add_rule("create", path="cluster/temporary/*", error=errno.ENOSPC):
+        for command in ["drain", "enable"] * 40:
+            # A command takes up to three files, so the last ones can wait for space.
+            file_count = len(list(reserve.iterdir()))
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                cluster.run_cli("--node", 0, "node", command, 2, check=file_count > 5,
+                                timeout=60 if file_count > 5 else 2)
+            if file_count == 0:
+                break
+        assert file_count == 0
+        yield
+
+
 def test_changes_of_mode_on_a_full_volume_leave_room_for_a_failover(start_slow_cluster, connect):
     cluster, storage = start_slow_cluster()
     connect(cluster, 1).open("data", "file", "rw", "rw", "create").lock(0, 1)
     waiter = connect(cluster, 0).open("data", "file", "rw", "rw").lock_async(0, 1)
-    reserve = storage.backing_directory / "cluster/reserve"
-    wait_until(lambda: len(list(reserve.glob("*"))) == 32)
-    with storage.add_rule("create", path="cluster/temporary/*", error=errno.ENOSPC):
-        with contextlib.suppress(subprocess.TimeoutExpired):  # The last command waits for space.
-            for command in ["drain", "enable"] * 20:
-                timeout = 60 if len(list(reserve.iterdir())) > 1 else 2
-                cluster.run_cli("--node", 0, "node", command, 2, timeout=timeout)
+    with exhaust_reserve(cluster, storage):
         cluster.kill_node(1)
         wait_until(waiter.done, LOCK_RELEASE_TIMEOUT, "the release")
     waiter.result()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a handover needs a new view")
+def test_stop_keeps_locks_after_the_reserve_is_exhausted(start_slow_cluster, connect):
+    with run_set_up():
+        cluster, storage = start_slow_cluster()
+        connect(cluster, 1).open("data", "file", "rw", "rw", "create").lock(0, 1)
+        handle = connect(cluster, 0).open("data", "file", "rw", "rw")
+        pid = cluster.get_node_status(1)["pid"]
+        with exhaust_reserve(cluster, storage):
+            os.kill(pid, signal.SIGTERM)
+            wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 60, "the exit")
+        wait_until(lambda: 1 not in cluster.get_active_node_ids())
+    assert get_status(handle.lock, 0, 1) == "LOCK_NOT_GRANTED"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the step looks like a pause")
+def test_lock_command_outlasts_a_clock_step_on_slow_storage(
+        start_slow_cluster, faulty_environment, monkeypatch, exit_stack, tmp_path):
+    step_path = tmp_path / "step"
+    with run_set_up():
+        with monkeypatch.context() as patch:
+            patch.setenv("LD_PRELOAD", faulty_environment["LD_PRELOAD"])
+            patch.setenv("CLOCK_STEP_FILE", str(step_path))
+            cluster, storage = start_slow_cluster(1)
+        command = exit_stack.enter_context(subprocess.Popen(
+            [get_program_path("godwit"), "--config", cluster.config_path, "lock", "data/file", "--",
+             "sh", "-c", "echo started; read line"], stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        assert command.stdout.readline() == b"started\n"
+    storage.set_delay(0.35)
+    exit_stack.callback(storage.set_delay, 0)
+    for offset_seconds in (0, 60, 120, 180):
+        step_path.write_bytes(bytes(offset_seconds))
+        time.sleep(3.3)
+        assert command.poll() is None, f"offset_seconds={offset_seconds}"
 
 
 def test_lock_command_outlasts_a_drain_on_a_full_volume(start_slow_cluster):

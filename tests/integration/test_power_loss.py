@@ -7,8 +7,7 @@ import uuid
 import pytest
 
 from local_cluster import get_program_path, wait_until
-
-NODE_IDS = (0, 1, 2)
+from smb.drain_helpers import run_set_up
 
 # The agent only stores each request, and succeeds when the test has carried it out.
 AGENT_SCRIPT = """
@@ -31,14 +30,15 @@ class Hosts:
 
     def __init__(self, cluster, request_directory, host_type):
         self.fenced_ids = set()
-        self._cluster = cluster
+        self.node_ids = range(cluster.node_count)
+        self.cluster = cluster
         self._request_directory = request_directory
         self._processes = {}
         # Each read of that file gives a new UUID. A container's boot ID is an ordinary file.
         self._boot_id_path = (
             "boot_id" if host_type == "container" else "/proc/sys/kernel/random/uuid")
         processor_flags = "fpu hypervisor" if host_type == "virtual" else "fpu"
-        for node_id in NODE_IDS:
+        for node_id in self.node_ids:
             (self._get_directory(node_id) / "product_uuid").write_text(f"{uuid.uuid4()}\n")
             (self._get_directory(node_id) / "cpuinfo").write_text(f"flags\t: {processor_flags}\n")
 
@@ -56,14 +56,14 @@ class Hosts:
         for process in processes:
             process.wait()
 
-    def wait_until_active(self):
+    def wait_until_active(self, timeout=90):
         def are_all_nodes_active():
             self._execute_requests()
-            result = self._cluster.run_cli("--timeout", 1, "status", "--json", check=False)
+            result = self.cluster.run_cli("--timeout", 1, "status", "--json", check=False)
             nodes = json.loads(result.stdout)["nodes"] if result.stdout else []
-            return [node["state"] for node in nodes] == ["active"] * len(NODE_IDS)
+            return [node["state"] for node in nodes] == ["active"] * len(self.node_ids)
 
-        wait_until(are_all_nodes_active, 90)
+        wait_until(are_all_nodes_active, timeout)
 
     def _execute_requests(self):
         for path in self._request_directory.iterdir():
@@ -75,30 +75,54 @@ class Hosts:
             path.unlink()
 
     def _get_directory(self, node_id):
-        return self._cluster.directory / "nodes" / str(node_id)
+        return self.cluster.directory / "nodes" / str(node_id)
+
+
+@pytest.fixture
+def start_hosts(start_slow_cluster, tmp_path, exit_stack):
+    """A function (node_count, host_type, agent_script) that returns Hosts with active nodes."""
+
+    def start(node_count, host_type, agent_script):
+        agent_path, request_directory = tmp_path / "agent", tmp_path / "requests"
+        agent_path.write_text(agent_script)
+        request_directory.mkdir()
+        agent = json.dumps(["/bin/sh", str(agent_path), str(request_directory)])
+        cluster, _ = start_slow_cluster(node_count, arguments=[
+            "--set", "cluster.fencing=command", "--set", f"cluster.fence_agent={agent}"])
+        cluster.stop()
+        hosts = Hosts(cluster, request_directory, host_type)
+        exit_stack.callback(hosts.power_off, *hosts.node_ids)
+        hosts.power_on(*hosts.node_ids)
+        hosts.wait_until_active()
+        return hosts
+
+    return start
 
 
 @pytest.mark.parametrize("host_type", ["physical", "virtual", "container"])
-def test_all_nodes_return_after_a_power_loss(start_slow_cluster, tmp_path, exit_stack, host_type):
+def test_all_nodes_return_after_a_power_loss(start_hosts, host_type):
     """A virtual machine may be a clone whose original runs, and a container's kernel may too."""
     needs_agent = host_type != "physical"
-    agent_path, request_directory = tmp_path / "agent", tmp_path / "requests"
-    agent_path.write_text(AGENT_SCRIPT if needs_agent else "exit 1")
-    request_directory.mkdir()
-    agent = ["/bin/sh", str(agent_path), str(request_directory)]
-    cluster, _ = start_slow_cluster(len(NODE_IDS), arguments=[
-        "--set", "cluster.fencing=command", "--set", f"cluster.fence_agent={json.dumps(agent)}"])
-    cluster.stop()
-    hosts = Hosts(cluster, request_directory, host_type)
-    exit_stack.callback(hosts.power_off, *NODE_IDS)
-    hosts.power_on(*NODE_IDS)
-    hosts.wait_until_active()
+    hosts = start_hosts(3, host_type, AGENT_SCRIPT if needs_agent else "exit 1")
+    cluster = hosts.cluster
     with cluster.connect() as session, session.open("data", "file", "w", "", "create") as handle:
         handle.write(0, b"saved")
 
-    hosts.power_off(*NODE_IDS)
-    hosts.power_on(*NODE_IDS)
+    hosts.power_off(*hosts.node_ids)
+    hosts.power_on(*hosts.node_ids)
     hosts.wait_until_active()
-    assert hosts.fenced_ids == (set(NODE_IDS) if needs_agent else set())
+    assert hosts.fenced_ids == (set(hosts.node_ids) if needs_agent else set())
     with cluster.connect() as session, session.open("data", "file", "r", "") as handle:
         assert handle.read(0, 10) == b"saved"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each machine may be a clone")
+@pytest.mark.parametrize("node_count, agent_script", [
+    (3, AGENT_SCRIPT.replace('<action name="reboot"/>', "")), (1, AGENT_SCRIPT)],
+    ids=["agent_without_reboot", "one_node"])
+def test_virtual_machines_return_without_a_power_cycle(start_hosts, node_count, agent_script):
+    with run_set_up():
+        hosts = start_hosts(node_count, "virtual", agent_script)
+    hosts.power_off(*hosts.node_ids)
+    hosts.power_on(*hosts.node_ids)
+    hosts.wait_until_active(30)

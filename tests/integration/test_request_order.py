@@ -45,11 +45,12 @@ def is_granted(request):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="only the failed master knew the position of the earlier request")
-def test_request_keeps_its_order_although_its_interim_answer_is_lost(hosts, handles):
+                   reason="no survivor knows a position of the earlier request")
+@pytest.mark.parametrize("link", [(MASTER_ID, 0), (0, MASTER_ID)], ids=["answer", "request"])
+def test_request_keeps_its_order_although_its_interim_answer_is_lost(hosts, handles, link):
     earlier, holder, later = handles
     holder.lock(0, 1)
-    hosts.drop_tcp_packets(MASTER_ID, 0)
+    hosts.drop_tcp_packets(*link)
     earlier_request = earlier.lock_async(0, 1, timeout=15)
     time.sleep(REQUEST_INTERVAL)
     if not later.lock_async(0, 1).wait_until_queued(10):

@@ -12,6 +12,7 @@ import pytest
 
 from administration.helpers import make_set_arguments, open_file
 from local_cluster import wait_until
+from smb.drain_helpers import run_set_up
 
 FILE_COUNT = 24  # Each node is the master of some.
 TWO_HOST_ARGUMENTS = make_set_arguments(  # Nodes 2 and 3 cannot be fenced.
@@ -320,16 +321,24 @@ def test_move_keeps_the_order_of_requests_behind_a_waiting_append(
     assert reader.read(0, 9) == b"abc"
 
 
+@pytest.mark.parametrize("is_evicted", [False, True])
 def test_session_moves_although_its_undeletion_waits_for_a_silent_node(
-        unfenceable_cluster, connect, executor, silence_node):
+        unfenceable_cluster, connect, executor, silence_node, exit_stack, is_evicted):
     silent, session = connect(unfenceable_cluster, 2), connect(unfenceable_cluster, 1)
     names = [f"deleted{index}" for index in range(FILE_COUNT)]
     handles = [open_file(session, name, "d", "rwd") for name in names]
     for name, handle in zip(names, handles):
         open_file(silent, name, share_mode="rwd")
         handle.set_info(is_delete_pending=True)
-    silence_node()
+    if is_evicted:
+        silence_node()
+    else:
+        unfenceable_cluster.pause_node(2)
+        exit_stack.callback(unfenceable_cluster.resume_node, 2)
     outcomes = [executor.submit(handle.set_info, is_delete_pending=False) for handle in handles]
+    if not is_evicted:  # They wait until the silent node's lease has ended.
+        assert wait(outcomes, timeout=0.5).not_done
+        wait_for_eviction(connect(unfenceable_cluster, 0), 2)
     stop_node_1(unfenceable_cluster)
     confirm_death(unfenceable_cluster)
     for outcome, handle in zip(outcomes, handles):
@@ -422,6 +431,28 @@ def test_stop_fails_a_request_that_cannot_be_withdrawn_and_moves_its_session(
     if prepare_request in (prepare_close_beside_reader, prepare_close_after_save):
         wait_until(lambda: not any(unfenceable_cluster.share_directory.glob("deleted*")), 10,
                    "the acknowledged deletions")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a request that has had an effect cannot be withdrawn")
+@pytest.mark.parametrize("is_stopped", [True, False], ids=["stop", "drain"])
+def test_close_of_a_deleted_file_survives_a_move_beside_a_silent_node(
+        unfenceable_cluster, connect, executor, silence_node, is_stopped):
+    silent, session = connect(unfenceable_cluster, 2), connect(unfenceable_cluster, 1)
+    closes = [prepare_close_beside_reader(session, silent, f"deleted{index}")
+              for index in range(FILE_COUNT)]
+    silence_node()
+    outcomes = [executor.submit(close) for close in closes]
+    wait(outcomes, timeout=1)
+    if is_stopped:
+        with run_set_up():
+            stop_node_1(unfenceable_cluster)
+    else:
+        unfenceable_cluster.run_cli("--node", 0, "--timeout", 8, "node", "drain", 1, check=False)
+    has_moved = is_stopped or session.node_id == 0
+    with run_set_up():
+        confirm_death(unfenceable_cluster)
+    assert has_moved and not any(map(has_unknown_outcome, outcomes))
 
 
 def test_new_file_does_not_wait_for_the_record_of_its_inode_number(

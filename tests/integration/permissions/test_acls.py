@@ -69,11 +69,12 @@ def test_administrator_repairs_an_undecodable_descriptor(site):
     assert site.list_readers("file") == ["hanna"]
 
 
-def encode_public_ntacl():
-    """Returns version 1 of the attribute, with full control for Everyone."""
+def encode_public_ntacl(mode=None):
+    """Returns version 1 with full control for Everyone, and the fingerprint of `mode`, if any."""
+    pointer = 0x20000 if mode is None else 1 << 30 | mode << 9 | mode
     entry = struct.pack("<BBHI", 0, 0, 20, Rights.FULL) + bytes.fromhex("010100000000000100000000")
     acl = struct.pack("<HHI", 2, 8 + len(entry), 1) + entry
-    return struct.pack("<HHI", 1, 1, 0x20000) + struct.pack("<HH4I", 1, 0x8004, 0, 0, 0, 28) + acl
+    return struct.pack("<HHI", 1, 1, pointer) + struct.pack("<HH4I", 1, 0x8004, 0, 0, 0, 28) + acl
 
 
 @pytest.mark.parametrize("mode", [0o600, 0o622, 0o666])
@@ -81,10 +82,9 @@ def test_root_daemon_grants_nothing_from_an_attribute_that_a_writer_can_set(root
     path = root_site.directory / "file"
     root_site.create_file("hanna", "file")
     path.chmod(mode)
-    os.setxattr(path, "user.NTACL", encode_public_ntacl())
+    os.setxattr(path, "user.NTACL", encode_public_ntacl(mode))
     assert root_site.list_readers("file") == ["hanna"]
-    path.chmod(0o666)
-    os.setxattr(path, "security.NTACL", encode_public_ntacl())
+    os.setxattr(path, "security.NTACL", encode_public_ntacl(mode))
     assert root_site.list_readers("file") == list(UIDS)
 
 

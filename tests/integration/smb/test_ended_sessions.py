@@ -2,12 +2,15 @@
 
 import os
 import struct
+import time
 
 import pytest
 
 from local_cluster import wait_until
+from smb.drain_helpers import run_set_up
 from smb.leasing_client import LeasingClient
-from smb.raw_client import Command, SigningClient, Status, encode_create, encode_read, encode_text
+from smb.raw_client import (Command, SigningClient, Status, encode_create, encode_read, encode_text,
+                            encode_write)
 
 OPEN, CREATE, OVERWRITE_IF = 1, 2, 5
 DELETE_ON_CLOSE, RENAME_CLASS = 0x1000, 10
@@ -71,6 +74,30 @@ def test_late_rename_does_not_replace_a_later_save(start_slow_cluster, connect_s
         save_file(client, "file")
     wait_until(lambda: client.try_open("locked") == Status.SUCCESS)
     assert read_file(client, "file") == b"saved"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write ignores its session's end")
+def test_late_write_does_not_replace_a_later_save(start_slow_cluster, connect_smb):
+    """The late write waits for a blocked read of its node."""
+    with run_set_up():
+        cluster, storage = start_slow_cluster(2)
+        old_client = connect_smb(cluster, 0)
+        save_file(old_client, "file")
+        old_client.open_file("locked", share="")
+        file_id = old_client.open_file("file")
+        with storage.add_rule("read", path="data/file", block=True, max_count=1) as rule:
+            old_client.send_request(Command.READ, encode_read(file_id, 100))
+            rule.wait_until_blocked()
+            time.sleep(3)  # A node notices a blocked call within 2 s.
+            old_client.send_request(Command.WRITE, encode_write(file_id, 0, b"stale"))
+            assert old_client.receive_response().status == Status.PENDING
+            assert old_client.receive_response().status == Status.PENDING
+            client = connect_smb(cluster, 1, previous_session_id=old_client.session_id)
+            file_id = client.open_file("file")
+            assert client.write_data(file_id, 0, b"newer") == Status.SUCCESS
+            assert client.close_file(file_id) == Status.SUCCESS
+        wait_until(lambda: client.try_open("locked") == Status.SUCCESS)
+    assert read_file(client, "file") == b"newer"
 
 
 @pytest.mark.parametrize("node_id, is_blocked_at_replay", [(0, False), (1, False), (1, True)])

@@ -45,7 +45,8 @@ def save_file(client):
 
 
 @pytest.mark.parametrize("fault", ["disconnection", "unanswered_break", "crash", "crash_in_break",
-                                   "later_stop", "later_crash", "second_disconnection"])
+                                   "later_stop", "later_crash", "second_disconnection",
+                                   "lost_reopen_response"])
 def test_cached_write_does_not_replace_a_later_save(fresh_cluster, connect_smb, fault):
     old_client, saver = (connect_smb(fresh_cluster, node, CachingLinuxClient) for node in (0, 1))
     handle = old_client.open_persistent("file")
@@ -62,9 +63,11 @@ def test_cached_write_does_not_replace_a_later_save(fresh_cluster, connect_smb, 
         fresh_cluster.terminate_node(0)
     elif fault == "later_crash":
         fresh_cluster.kill_node(0)
-    elif fault == "second_disconnection":
+    elif fault in ("second_disconnection", "lost_reopen_response"):
         client = connect_smb(fresh_cluster, 1, CachingLinuxClient)
-        handle = client.reopen_lost_handle("file", handle)
+        replacement = client.reopen_lost_handle("file", handle)
+        if fault == "second_disconnection":
+            handle = replacement
         client.close()
 
     client = connect_smb(fresh_cluster, 2, CachingLinuxClient)
@@ -102,12 +105,14 @@ def test_client_without_write_caching_continues_to_write(fresh_cluster, connect_
 
 @pytest.mark.parametrize("has_crash", [False, True])
 @pytest.mark.parametrize("is_changed", [False, True])
+@pytest.mark.parametrize("has_written", [False, True])
 def test_write_after_the_handles_timeout_needs_an_unchanged_file(
-        fresh_cluster, connect_smb, is_changed, has_crash):
+        fresh_cluster, connect_smb, has_written, is_changed, has_crash):
     old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
     handle = old_client.open_persistent("file", timeout_ms=100)
-    assert old_client.write_data(handle.file_id, 0, b"own") == Status.SUCCESS
-    assert old_client.lock_range(handle.file_id, flags=UNLOCK) == Status.RANGE_NOT_LOCKED
+    if has_written:
+        assert old_client.write_data(handle.file_id, 0, b"own") == Status.SUCCESS
+        assert old_client.lock_range(handle.file_id, flags=UNLOCK) == Status.RANGE_NOT_LOCKED
     if has_crash:
         fresh_cluster.kill_node(0)
     client = connect_smb(fresh_cluster, int(has_crash), CachingLinuxClient,

@@ -8,6 +8,7 @@
 
 **Cost.** About 50 bytes for each name and destination.
 
-**Correction.** A second tester (a model) showed that the first fix sent only the latest 4,096 names, and none to the restarted node, to which the address returns. Both are sent now.
+**Correction.** A second tester (a model) showed that the first fix sent only the latest 4,096 names, and none to the restarted node, to which the address returns. Both are sent now
+(`TunnelCacheTest.ExportsEveryNameOnceAndKeepsItsExpiry`, `test_smb_client_returns_to_its_restarted_node`).
 
 **Test.** `tests/integration/permissions/test_moved_saves.py`, with an expected failure for the crash.

@@ -3,6 +3,7 @@
 import pytest
 
 from godwit import AclEntry, Rights
+from local_cluster import wait_until
 from smb.samba_programs import get_smb_address, run_smbclient
 
 
@@ -32,6 +33,16 @@ def test_session_moves_during_a_save(documents_cluster, connect, keeps_backup):
     documents_cluster.run_cli("node", "drain", 1)
     session.rename("data", "new", "plan")
     assert list_principals(session) == ["admin"]
+
+
+def test_smb_client_returns_to_its_restarted_node(documents_cluster, connect):
+    address = get_smb_address(documents_cluster, 1)
+    run_smbclient(documents_cluster, "rename plan plan.bak", address=address)
+    documents_cluster.terminate_node(1)
+    documents_cluster.start_node(1)
+    wait_until(lambda: get_smb_address(documents_cluster, 1) == address)
+    run_smbclient(documents_cluster, "rename new plan", address=address)
+    assert list_principals(connect(documents_cluster, 0)) == ["admin"]
 
 
 @pytest.mark.parametrize("action", ["terminate_node", pytest.param(

@@ -1,3 +1,4 @@
+#include "files/tunnel_cache.h"
 #include "unit/files/file_cluster.h"
 
 namespace godwit::files {
@@ -19,6 +20,30 @@ FileTime GetCreationTime(Client& client, std::string_view path) {
   return client.simulation.RunTask(client.service.StatPath(*client.tree, path))
       .value()
       .creation_time;
+}
+
+TEST(TunnelCacheTest, ExportsEveryNameOnceAndKeepsItsExpiry) {
+  constexpr int kNameCount = 10'000;
+  simulation::Simulation simulation;
+  simulation::Process process(simulation, NodeId{0});
+  TunnelCache source(process.GetEventLoop());
+  TunnelCache destination(process.GetEventLoop());
+  const Directory directory{.path = "/share"};
+  for (int index = 0; index < kNameCount; ++index)
+    source.AddName(directory, fmt::to_string(index), {.creation_time = kCreationTime});
+  simulation.RunFor(10s);
+  std::uint64_t exported_count = 0;
+  int name_count = 0;
+  for (int message_count = 0; message_count < 10; ++message_count) {
+    proto::handover::RemovedNames message;
+    source.ExportNames(exported_count, message);
+    name_count += message.names_size();
+    destination.ImportNames(message);
+  }
+  EXPECT_EQ(name_count, kNameCount);
+  EXPECT_EQ(destination.FindCreationTime(directory, "0"), FileTime(kCreationTime));
+  simulation.RunFor(6s);
+  EXPECT_EQ(destination.FindCreationTime(directory, "0"), std::nullopt);
 }
 
 TEST_P(SemanticsTest, CreationTimeSurvivesEachKindOfSave) {

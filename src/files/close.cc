@@ -227,8 +227,9 @@ void FileService::AbandonHandle(Handle& handle) {
   context_->abandoned.AddHandle(GetFileKey(handle));
 }
 
-Task<Status> FileService::Close(Handle& handle, Interruption* interruption) {
+Task<Status> FileService::Close(Handle& handle, Interruption* interruption, bool is_withdrawable) {
   Context& context = *context_;
+  Interruption* const withdrawal = is_withdrawable ? interruption : nullptr;
   handle.is_closing = true;
   const auto withdraw_close = [&handle] {
     handle.is_closing = false;
@@ -236,7 +237,7 @@ Task<Status> FileService::Close(Handle& handle, Interruption* interruption) {
   };
   if (handle.call_count > 0) {
     while (handle.call_count > 0) co_await context.handles.WaitForProgress();
-    if (HasWithdrawnPredecessor(interruption)) co_return withdraw_close();
+    if (HasWithdrawnPredecessor(withdrawal)) co_return withdraw_close();
   }
 
   ReportClose(context, handle);
@@ -245,7 +246,7 @@ Task<Status> FileService::Close(Handle& handle, Interruption* interruption) {
 
   Status delete_status = Status::kSuccess;
   if (handle.is_delete_on_close) {
-    delete_status = co_await DeleteOnClose(*this, context, handle).WithInterruption(interruption);
+    delete_status = co_await DeleteOnClose(*this, context, handle).WithInterruption(withdrawal);
     if (delete_status == Status::kWithdrawn) co_return withdraw_close();
     if (!handle.is_directory && !handle.is_abandoned) {
       std::ignore = co_await context.locks.BreakHandleLeases(*handle.claim, /*is_closing=*/true);

@@ -95,9 +95,11 @@ class FileService {
   // Waits for the handle's other calls, except pending locks, which fail with kRangeNotLocked.
   // Syncs a written or created file. The handle is closed even if the status is an error.
   // Requires: no call on the handle starts after this one.
-  // With an `interruption`, which requires that the handle has no stream, it can fail with
-  // kWithdrawn. The handle then remains open.
-  Task<Status> Close(Handle& handle, Interruption* interruption = nullptr);
+  // An urgent `interruption` leaves the removal of a deleted file's name to the background.
+  // With `is_withdrawable`, which requires that the handle has no stream, `interruption` can also
+  // make it fail with kWithdrawn. The handle then remains open.
+  Task<Status> Close(Handle& handle, Interruption* interruption = nullptr,
+                     bool is_withdrawable = false);
 
   // Announces a Close whose status no client will receive. It confirms no data as saved, so it
   // syncs only writes that this host has cached. Until it completes, this node's opens of the file

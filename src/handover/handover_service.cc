@@ -27,6 +27,8 @@ constexpr Duration kMaxFailbackDelay = 500ms;
 // so many nodes, or all, have refused their session. It is half of a stop's timeout.
 constexpr Duration kForcedCloseDelay = 15s;
 constexpr std::size_t kMinRefusalCount = 3;
+// From then on, a close in progress no longer delays the other sessions' durable handles in a stop.
+constexpr Duration kCloseTimeout = 10s;
 // After so many failures, a refused session of a serving node no longer counts as a pending move.
 constexpr int kMaxPendingFailureCount = 3;
 constexpr int kMaxShortRoundFailureCount = 2;  // Such a round takes up to 2 s.
@@ -273,6 +275,7 @@ Task<> HandoverService::RunMoves() {
   bool is_idle = false;
   bool was_serving = false;
   bool has_handed_over_handles = false;
+  bool has_close_timed_out = false;
   const auto hand_over_handles = [](HandoverService& service) -> Task<> {
     ++service.close_count_;
     co_await service.dependencies_.sessions.HandOverDurableHandles(
@@ -306,6 +309,11 @@ Task<> HandoverService::RunMoves() {
       for (const NodeId peer : placement_.ListServingPeers()) source_.SendRemovedNames(peer);
       if (is_stopping_ && close_count_ == 0 && !std::exchange(has_handed_over_handles, true))
         tasks_.Spawn(hand_over_handles(*this));
+      if (is_stopping_ && !has_handed_over_handles &&
+          context_.scheduler.GetTime() >= *force_start_time_ + kCloseTimeout &&
+          !std::exchange(has_close_timed_out, true)) {
+        tasks_.Spawn(hand_over_handles(*this));
+      }
     }
     auto [moves, has_busy_session] = PlanMoves();
     is_idle = ReportProgress(!moves.empty() || has_busy_session);

@@ -42,7 +42,8 @@ bool DeletesAtClose(const Context& context, const files::Handle& handle) {
 }
 
 // Returns the first error.
-Task<Status> CloseHandles(Context& context, std::vector<ClosingHandle> handles) {
+Task<Status> CloseHandles(Context& context, std::vector<ClosingHandle> handles,
+                          Interruption* interruption) {
   Status first_error = Status::kSuccess;
   std::size_t running_count = 0;
   WaitQueue completion(context.environment.scheduler);
@@ -53,7 +54,7 @@ Task<Status> CloseHandles(Context& context, std::vector<ClosingHandle> handles) 
       co_await table.GetBackups().Withdraw(closing.durable);
       table.Remove(*closing.durable);
     }
-    const Status status = co_await context.files.Close(*closing.handle);
+    const Status status = co_await context.files.Close(*closing.handle, interruption);
     if (first_error == Status::kSuccess) first_error = status;
     --running_count;
     completion.NotifyAll();
@@ -71,9 +72,11 @@ Task<Status> CloseHandles(Context& context, std::vector<ClosingHandle> handles) 
 }
 
 Task<Status> CloseHandlesInOrder(Context& context, std::vector<ClosingHandle> first_handles,
-                                 std::vector<ClosingHandle> last_handles) {
-  const Status first_status = co_await CloseHandles(context, std::move(first_handles));
-  const Status last_status = co_await CloseHandles(context, std::move(last_handles));
+                                 std::vector<ClosingHandle> last_handles,
+                                 Interruption* interruption) {
+  const Status first_status =
+      co_await CloseHandles(context, std::move(first_handles), interruption);
+  const Status last_status = co_await CloseHandles(context, std::move(last_handles), interruption);
   co_return first_status != Status::kSuccess ? first_status : last_status;
 }
 
@@ -222,7 +225,9 @@ Task<Status> Session::Close(HandleId handle_id, bool is_withdrawable) {
   if (DeletesAtClose(context_, handle)) deletion.emplace(handle_changes_);
   const InterruptionCondition is_moving = [this] { return withdrawals_ != Withdrawals::kNone; };
   Interruption interruption = MakeInterruption(is_moving);
-  Status status = co_await context_.files.Close(handle, is_withdrawable ? &interruption : nullptr);
+  const bool is_interruptible = is_withdrawable || !attachment_.is_transferable;
+  Status status = co_await context_.files.Close(handle, is_interruptible ? &interruption : nullptr,
+                                                is_withdrawable);
   if (IsWithdrawn(status) && trees_.contains(tree_id)) {
     AddHandle(handle_id, handle, tree_id, context_.files.GetHandleInfo(handle).path.size());
     AdjustLockCount(handle_id, lock_count);
@@ -384,8 +389,10 @@ Task<Status> Session::CloseOrphanedHandles(std::vector<HandleId> handle_ids, Clo
   const InterruptionCondition is_urgent = [this] { return IsMoveUrgent(); };
   Interruption interruption = MakeInterruption(is_urgent);
   const bool can_move = attachment_.is_transferable && !has_ended_;
+  // A session that cannot move ends with its node, so its syncs must not be left to the background.
   Task<Status> closes =
-      CloseHandlesInOrder(context_, std::move(deleting_handles), std::move(handles));
+      CloseHandlesInOrder(context_, std::move(deleting_handles), std::move(handles),
+                          attachment_.is_transferable ? nullptr : &interruption);
   statuses.push_back((co_await AwaitUnlessUrgent(std::move(closes))
                           .WithInterruption(can_move ? &interruption : nullptr))
                          .value_or(Status::kUnexpectedIoError));

@@ -479,6 +479,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Status forced_close_status_ = Status::kSuccess;
   bool has_ended_ = false;
   bool has_moved_ = false;
+  std::optional<Time> drain_time_;  // When a stop or a forced drain disconnected it.
   Time lease_use_end_time_{};  // Until then, the client can rely on a confirmation of the lease.
   bool relies_on_lease_ = false;
   bool is_force_closed_ = false;

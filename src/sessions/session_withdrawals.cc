@@ -22,8 +22,11 @@ Interruption Session::MakeInterruption(const InterruptionCondition& condition) {
 }
 
 bool Session::IsMoveUrgent() const {
-  const bool is_urgent =
-      withdrawals_ == Withdrawals::kAll && context_.files.GetLockService().IsFenceLate();
+  constexpr Duration kDrainTimeout = 2s;
+  const bool is_drain_late =
+      drain_time_ && context_.environment.scheduler.GetTime() >= *drain_time_ + kDrainTimeout;
+  const bool is_urgent = (withdrawals_ == Withdrawals::kAll || is_drain_late) &&
+                         context_.files.GetLockService().IsFenceLate();
   if (is_urgent) context_.environment.counters.Increment("sessions.urgent_interruptions");
   return is_urgent;
 }

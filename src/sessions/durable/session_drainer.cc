@@ -70,6 +70,7 @@ std::vector<SessionPointer> SessionDrainer::DisconnectSessions() {
   std::vector<ClientLink*> links;
   std::map<ClientLink*, std::vector<SessionPointer>> sessions_by_link;
   for (const SessionPointer& session : sessions) {
+    session->drain_time_ = manager_.context_.environment.scheduler.GetTime();
     ClientLink* const link = std::exchange(session->attachment_.link, nullptr);
     if (link == nullptr) continue;
     if (!sessions_by_link.contains(link)) links.push_back(link);

@@ -1,5 +1,9 @@
 """A file that the storage blocks stops neither its connection nor the client's credits."""
 
+import os
+import signal
+import time
+
 import pytest
 
 from smb.raw_client import (
@@ -124,3 +128,21 @@ def test_tree_connect_to_a_blocked_share_fails_before_clients_time_out(slow_clus
     with storage.add_rule(path="archive*", block=True):
         assert client.connect_tree("archive") == Status.FILE_NOT_AVAILABLE
     assert client.connect_tree("archive") == Status.SUCCESS
+
+
+def test_blocked_close_keeps_no_other_sessions_durable_handle_from_its_handover(
+        start_slow_cluster, connect_leasing):
+    cluster, storage = start_slow_cluster(3)
+    writer, client = connect_leasing(cluster, 1), connect_leasing(cluster, 1)
+    file_id = writer.open_file("blocked")
+    handle = client.open_durable("locked", "RHW")
+    for offset in range(300):  # A backup has fewer locks, so only a handover preserves them.
+        assert client.lock_range(handle.file_id, offset * 10) == Status.SUCCESS
+    pid = cluster.get_node_status(1)["pid"]
+    with storage.add_rule("fsync", path="data/blocked", block=True) as rule:
+        assert writer.write_data(file_id, 0, b"data") == Status.SUCCESS
+        os.kill(pid, signal.SIGTERM)
+        rule.wait_until_blocked()
+        time.sleep(20)  # The handover starts after 10 s, and the node would exit after 30 s.
+        os.kill(pid, signal.SIGKILL)
+    assert connect_leasing(cluster, 0).reconnect_handle("locked", handle).status == Status.SUCCESS

@@ -231,12 +231,16 @@ Task<> RenameBarriers::CheckUse(Member sender, std::uint64_t request_id, std::st
   while (true) {
     PathUse use =
         roots_.HasRootAtOrBelow(directory) ? PathUse::kOpen : handles_.FindUseBelow(directory);
+    bool has_pin = false;
     for (const auto& [path, pinned_use] : pinned_paths_) {
-      if (IsBelow(path, directory)) use = std::max(use, pinned_use);
+      if (!IsBelow(path, directory)) continue;
+      use = std::max(use, pinned_use);
+      has_pin = true;
     }
     response.set_is_in_use(use == PathUse::kOpen);
     if (use == PathUse::kOpen || !poll_.IsLive(sender)) break;
-    if (HasEvictedUse(directory)) {
+    // The close of a pinned orphan can wait for a fence, so that wait precedes the barrier too.
+    if (HasEvictedUse(directory) || (has_pin && !poll_.GetView().evicted.empty())) {
       co_await SleepFor(environment_.scheduler, kEvictedUsePollInterval);
       continue;
     }

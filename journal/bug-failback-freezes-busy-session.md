@@ -12,3 +12,15 @@
 **Cost.** None. The two rounds still delay the session by 0.5 and 1 s, and a drain's rounds are unchanged.
 
 **Test.** `test_failback_does_not_keep_delaying_a_session_with_a_blocked_file`.
+
+## Beside an unfenced node
+
+**Found by** an independent tester (a model) of planned moves, after [failbacks had been enabled there](bug-failback-waits-for-fence.md). A blocking lock
+request without a queue position caused the same delays, and `godwit node enable` failed until the fence.
+
+**Cause.** A lock request never counts as slow, and a failback does not withdraw it. The postponed move counted as pending.
+
+**Fix.** While a node is absent, such a request makes its session busy. Once the evicted nodes' leases have ended, no command waits for a postponed move.
+
+**Tests.** `test_failback_does_not_keep_delaying_a_session_whose_lock_request_waits` and
+`test_enable_does_not_wait_for_a_session_that_waits_for_the_fence`.

@@ -44,9 +44,9 @@ std::uint64_t GetLatestTransferId(const Refusals* refusals) {
   return id;
 }
 
-// Returns true while a slow request or a sync keeps `session` from becoming idle.
+// Returns true while a slow request, a silent node or a sync keeps `session` from becoming idle.
 bool IsBusy(Session& session) {
-  return session.GetRequestWindow().HasSlowRequests() ||
+  return session.GetRequestWindow().HasSlowRequests() || session.HasUndecidedLockRequest() ||
          std::ranges::any_of(session.ListHandleIds(), [&](sessions::HandleId id) {
            const auto& descriptor = session.FindHandle(id)->cached_descriptor;
            return descriptor && descriptor->is_syncing;
@@ -335,6 +335,12 @@ Task<> HandoverService::RunMoves() {
   }
 }
 
+// A round delays its sessions' unlocks and grants, and a serving node need not move them now.
+bool HandoverService::IsMovePostponed(Session& session) const {
+  return placement_.IsServing() && source_.GetFailureCount(session) > kMaxBusyFailureCount &&
+         IsBusy(session);
+}
+
 // A round has only sessions with the fewest failures, so one that cannot move keeps no other back.
 HandoverService::Plan HandoverService::PlanMoves() {
   Plan plan;
@@ -342,12 +348,10 @@ HandoverService::Plan HandoverService::PlanMoves() {
   dependencies_.sessions.VisitSessions([&](Session& session) {
     const auto destination = FindDestination(placement_, session);
     if (!destination) return;
-    const int failure_count = source_.GetFailureCount(session);
-    // A round delays its sessions' unlocks and grants, and a serving node need not move them now.
-    if (placement_.IsServing() && failure_count > kMaxBusyFailureCount && IsBusy(session)) {
+    if (IsMovePostponed(session)) {
       plan.has_busy_session = true;
     } else {
-      candidates[failure_count].emplace_back(&session, *destination);
+      candidates[source_.GetFailureCount(session)].emplace_back(&session, *destination);
     }
   });
   if (candidates.empty()) return plan;
@@ -477,13 +481,15 @@ void HandoverService::RequestOwnMode() {
 
 bool HandoverService::ReportProgress(bool has_sessions_to_move) {
   // A session that its destination keeps refusing is safe on a serving node, as is its address.
+  // So is one that can stay busy until a fence, which can fail for any time.
   std::set<std::string> refused_addresses;
   if (has_sessions_to_move && placement_.IsServing()) {
     has_sessions_to_move = false;
-    dependencies_.sessions.VisitSessions([&](const Session& session) {
+    dependencies_.sessions.VisitSessions([&](Session& session) {
       if (!FindDestination(placement_, session)) return;
-      if (source_.FindRefusals(session) != nullptr &&
-          source_.GetFailureCount(session) > kMaxPendingFailureCount) {
+      const bool is_refused = source_.FindRefusals(session) != nullptr &&
+                              source_.GetFailureCount(session) > kMaxPendingFailureCount;
+      if (is_refused || (context_.buckets.IsFenceLate() && IsMovePostponed(session))) {
         refused_addresses.insert(sessions::GetHost(session.GetAttachment().server_address));
       } else {
         has_sessions_to_move = true;

@@ -68,6 +68,7 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   // Lets the sessions return soon, if a node has joined since the last call.
   void ScheduleFailback();
   Task<> RunMoves();
+  bool IsMovePostponed(sessions::Session& session) const;
   Plan PlanMoves();
   // Returns `preferred`, or another node if that has refused a session that must leave this one.
   NodeId AvoidRefusingNodes(const sessions::Session& session, NodeId preferred);

@@ -218,6 +218,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   void CancelLock(RequestId request_id);
   // Returns the lock requests in progress whose `on_queued` has run.
   std::vector<RequestId> GetQueuedRequests() const;
+  // Returns true while a node is absent and a blocking lock request has no queue position.
+  bool HasUndecidedLockRequest() const;
   // Returns true for a lock request that another node started. The client repeats it, and the front
   // end passes it to ChangeLocks, which continues it.
   bool HasImportedRequest(RequestId request_id) const;

@@ -1,5 +1,7 @@
 // The methods of Session that withdraw requests which would otherwise wait for a fence.
 
+#include <algorithm>
+
 #include "sessions/session.h"
 
 namespace godwit::sessions {
@@ -19,6 +21,13 @@ Interruption Session::MakeInterruption(const InterruptionCondition& condition) {
           .is_requested = [&locks, &condition] { return locks.HasEvictedNode() && condition(); },
           .has_withdrawn_predecessor = [this] { return !withdrawn_request_ids_.empty(); },
           .is_urgent = [this] { return IsMoveUrgent(); }};
+}
+
+bool Session::HasUndecidedLockRequest() const {
+  return context_.files.GetLockService().HasAbsentNode() &&
+         std::ranges::any_of(waiters_, [](const auto& entry) {
+           return !entry.second.is_queued && !entry.second.outcome;
+         });
 }
 
 bool Session::IsMoveUrgent() const {

@@ -29,3 +29,7 @@ follow its deletions. No lock is lost by either.
 **Tests.** `test_session_moves_although_its_undeletion_waits_for_a_silent_node`, `test_session_moves_although_a_node_becomes_silent_during_its_change`,
 `test_stop_fails_a_request_that_cannot_be_withdrawn_and_moves_its_session`, `test_session_moves_during_its_publication_while_two_masters_are_silent` and
 `EvictedOpenerTest`. The first no longer requires that the undeletion waits, and now checks its result.
+
+**The independent check** rejected that error, as an independent tester (a model) of planned moves reported. It states no outcome, so no promise is broken. The
+checker now allows it for a native deletion, or a close of a file that the load deletes, if a stop or forced drain of the session's node and a failing fence
+agent both overlap the request. It then treats the deletion as unanswered. A mutation shows that the status is reported otherwise.

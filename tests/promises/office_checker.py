@@ -4,6 +4,7 @@ the registers that it writes and reads in `changes` and `observes`."""
 import bisect
 import collections
 import itertools
+from types import SimpleNamespace
 
 INFINITY = float("inf")
 READ_CACHING, WRITE_CACHING = 1, 4
@@ -95,10 +96,16 @@ def check_leases(operations, report):
                 report.add_violation("open_beside_lease", handle, other, each)
 
 
-def check_target(target, operations, report):
+def check_target(target, operations, interrupted_deletions, report):
     writes, reads = collections.defaultdict(list), collections.defaultdict(list)
     is_leased = target.startswith("office/leased")
     for each in operations:
+        if each in interrupted_deletions:  # Like an unanswered one, it may have taken effect.
+            session = SimpleNamespace(max_end=interrupted_deletions[each])
+            write = SimpleNamespace(sent=each.sent, answered=None, session=session)
+            for name in each.changes:
+                writes[name].append((write, each.changes[name]))
+            continue
         if each.expects and each.status not in (None, "RETRY"):
             report.counts[f"statuses checked in {target[:12]}"] += 1
             if each.status not in each.expects:

@@ -179,13 +179,15 @@ class OfficeRoles:
             await self.sleep_up_to(0.08)
             name, other = self.random.sample(NAMES, 2)
             if self.draw_chance(0.25):
-                await execute(
+                removal = await execute(
                     "remove",
                     target,
                     path=f"{target}/{name}",
                     changes={name: None},
                     expects=("SUCCESS", "NAME_NOT_FOUND"),
                 )
+                if removal.status == "UNEXPECTED_IO_ERROR":
+                    await asyncio.sleep(15)  # The name can be delete-pending until a fence.
             elif handle := await self.open_file(
                 target,
                 7,
@@ -279,6 +281,8 @@ class OfficeRoles:
                             expected = ("SUCCESS",)
                         await asyncio.sleep(self.random.uniform(0, 0.3))
                 await self.close_file(handle)
+                if handle.close.status == "UNEXPECTED_IO_ERROR" and expected == ("NAME_NOT_FOUND",):
+                    expected += ("SUCCESS",)  # The name can be delete-pending until a fence.
             finally:
                 if expected and self.session.has_ended:
                     asyncio.create_task(self.check_name_later(path, expected))

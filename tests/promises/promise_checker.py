@@ -524,7 +524,35 @@ def check_ranges(operations, faults, end_time, report):
                 )
 
 
-def check_statuses(operations, faults, end_time, report):
+def may_remove_name(operation):
+    if operation.kind != "close":
+        return operation.kind == "remove"
+    is_temporary = operation.handle.path.endswith(".temporary")
+    return is_temporary or operation.target.startswith(("markers", "office/deleted"))
+
+
+def find_interrupted_deletions(operations, faults):
+    """Returns the latest time of the effect of each deletion whose outcome is unknown, because its
+    node was stopped or drained by force while a fence agent failed; see docs/maintenance.md."""
+    deadlines = {}
+    for operation in operations:
+        if (
+            operation.status != "UNEXPECTED_IO_ERROR"
+            or operation.session.protocol != "native"
+            or not may_remove_name(operation)
+        ):
+            continue
+        concurrent_faults = list_concurrent_faults(operation, faults)
+        outage_ends = [fault.end for fault in concurrent_faults if fault.name == "failing agent"]
+        if outage_ends and any(
+            fault.is_handover and set(fault.smb_node_ids) & set(operation.node_ids)
+            for fault in concurrent_faults
+        ):
+            deadlines[operation] = max(outage_ends) + RELEASE_DEADLINE
+    return deadlines
+
+
+def check_statuses(operations, faults, end_time, interrupted_deletions, report):
     suspensions = [(fault.start, fault.end) for fault in faults if fault.suspends_deadline]
     for operation in operations:
         kind, status, handle = operation.kind, operation.status, operation.handle
@@ -544,7 +572,7 @@ def check_statuses(operations, faults, end_time, report):
             report.add_violation("unexpected_status", operation)
         if status in (None, "SUCCESS", "RETRY") or status in EXPECTED_FAILURES.get(kind, ()):
             continue
-        if (operation.target or "").startswith("office"):
+        if (operation.target or "").startswith("office") or operation in interrupted_deletions:
             continue
         releases = [
             each
@@ -726,10 +754,12 @@ def check_target(target, operations, faults, end_time):
     """Requires `bound_sessions`."""
     report = Report()
     operations = [each for each in operations if not is_refused_by_log(each, faults)]
-    check_statuses(operations, faults, end_time, report)
+    interrupted_deletions = find_interrupted_deletions(operations, faults)
+    report.notes += [("interrupted_deletion", str(each)) for each in interrupted_deletions]
+    check_statuses(operations, faults, end_time, interrupted_deletions, report)
     office_checker.check_tokens(operations, report)
     if target and target.startswith("office"):
-        office_checker.check_target(target, operations, report)
+        office_checker.check_target(target, operations, interrupted_deletions, report)
         if target.startswith("office/leased"):
             check_share_modes(operations, report)
     elif target is not None:

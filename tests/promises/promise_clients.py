@@ -71,6 +71,7 @@ class Operation:
 
     queued = answered = status = handle = close = cancel_sent = section = value = None
     timeout = 0
+    node_ids = ()  # Those of its session when it was sent, and when it was answered.
     delete_on_close = is_directory = write_through = fencing_tokens = False
     disposition = "OPEN"
     replace = False
@@ -205,7 +206,7 @@ class Session:
         if kind != "echo":
             self.context.operations.append(operation)
         future = asyncio.get_running_loop().create_future()
-        operation.sent = monotonic()
+        operation.sent, operation.node_ids = monotonic(), (self.record.node_id,)
         self.send_operation(operation)
         self.calls[operation.wire_id] = operation, future
         return operation, future
@@ -236,6 +237,7 @@ class Session:
             return self.end_session("SESSION_DELETED")
         del self.calls[wire_id]
         operation.answered, operation.status = now, name
+        operation.node_ids += (self.record.node_id,)
         if not future.done():
             future.set_result(operation)
         if status == 0 and operation.kind in ("open", "lock", "read", "write", "get"):

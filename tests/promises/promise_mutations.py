@@ -125,6 +125,7 @@ MUTATIONS = [
     ),
     ("unexpected_status", "chain", refuse_granted("lock", "RETRY")),
     ("unexpected_status", "chain", refuse_granted("unlock", "RANGE_NOT_LOCKED")),
+    ("unexpected_status", "markers", refuse_granted("close", "UNEXPECTED_IO_ERROR")),
     ("written_data_lost", "chain", repeat_old_value("read")),
     ("late_write", "chain", apply_write_late),
     ("commit_not_visible", "keys", repeat_old_value("get")),

@@ -10,5 +10,6 @@
 
 **Test.** `test_copy_of_the_visible_entries_does_not_undo_a_chmod`.
 
-**Regression.** A tester (a model) found that the limited entries omitted a group that had its rights through `Authenticated Users`. The intersection now counts that
-principal for every account but a guest's (`test_visible_entries_keep_a_group_that_authenticated_users_include`).
+**Open.** The limited entries omit a group that has its rights through `Authenticated Users`, so a copy of them locks it out
+(`test_visible_entries_keep_a_group_that_authenticated_users_include`). Counting that principal for every Unix ID was tried and undone: a tester (a model)
+showed that guests can have such an ID, and then read a saved document. It also made saves with a backup drop that principal (`test_save_with_a_backup_keeps_authenticated_users`).

@@ -5,11 +5,6 @@
 #include "access/posix_mapping.h"
 
 namespace godwit::access {
-namespace {
-
-constexpr std::uint32_t kGuestId = 65534;
-
-}  // namespace
 
 Acl RestrictDacl(const Acl& dacl, const Acl& limit, const Token& user,
                  const IdentityMap* identities) {
@@ -40,12 +35,7 @@ Acl RestrictDacl(const Acl& dacl, const Acl& limit, const Token& user,
   }
   for (Ace ace : dacl) {
     if (const Sid account = get_account(ace.sid); !ace.IsDenying() && account != own_account) {
-      // A guest has no Unix ID but its anonymous one and the share's GID.
-      const std::optional<UnixId> id = GetUnixId(account);
-      const bool is_authenticated = id && account != share_group && id->value != kGuestId;
-      ace.access &= (is_authenticated ? grants[kAuthenticatedUsersSid] | grants[kUsersSid]
-                                      : AccessMask::kNone) |
-                    (ace.sid == share_group ? AccessMask::kNone : grants[account]) |
+      ace.access &= (ace.sid == share_group ? AccessMask::kNone : grants[account]) |
                     share_group_access | grants[kEveryoneSid];
     }
     if (ace.access != AccessMask::kNone) result.push_back(std::move(ace));

@@ -110,18 +110,6 @@ PosixAcl GetInheritedPosixAcl(const FilePermissions& parent) {
   return default_acl ? default_acl->ApplyCreationMode(mode) : PosixAcl::FromMode(mode);
 }
 
-bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions& parent) {
-  if (file.is_stored != parent.is_stored) return false;
-  if (file.is_stored) {
-    const SecurityDescriptor& descriptor = *file.descriptor;
-    return descriptor.owner && descriptor.group &&
-           descriptor.dacl == access::InheritDescriptor(
-                                  *parent.descriptor, {false, *descriptor.owner, *descriptor.group})
-                                  .dacl;
-  }
-  return file.posix.acl == GetInheritedPosixAcl(parent);
-}
-
 // Returns true if a save would give `target` to an owner who is neither its own nor the user.
 bool HasThirdOwner(const Tree& tree, const FilePermissions& source, const FilePermissions& target) {
   return (source.is_stored || source.enforces_posix) && !IsDescriptorOwner(tree, source) &&
@@ -175,6 +163,18 @@ std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermis
 }
 
 }  // namespace
+
+bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions& parent) {
+  if (file.is_stored != parent.is_stored) return false;
+  if (file.is_stored) {
+    const SecurityDescriptor& descriptor = *file.descriptor;
+    return descriptor.owner && descriptor.group &&
+           descriptor.dacl == access::InheritDescriptor(
+                                  *parent.descriptor, {false, *descriptor.owner, *descriptor.group})
+                                  .dacl;
+  }
+  return file.posix.acl == GetInheritedPosixAcl(parent);
+}
 
 bool OwnsFilesOfRoot(const Tree& tree) { return IsOwner(tree, 0); }
 
@@ -292,6 +292,7 @@ std::optional<FilePermissions> PlanSuccession(const Tree& tree, const FilePermis
 std::optional<FilePermissions> PlanRecreation(const Tree& tree, const FilePermissions& parent,
                                               std::optional<FilePermissions> planned,
                                               const FilePermissions& document) {
+  if (!HasAll(GetOwnAccess(tree, document), kReadData | kWriteData)) return std::nullopt;
   if (!planned) {
     const Credentials owner = GetNewOwner(tree, parent);
     planned = {.posix = {.uid = owner.uid, .gid = owner.gid, .acl = GetInheritedPosixAcl(parent)},

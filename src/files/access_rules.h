@@ -38,6 +38,9 @@ access::DescriptorPointer GetVisibleDescriptor(const Tree& tree, const FilePermi
 // Returns a descriptor that by itself grants other users no more than `file` does.
 access::DescriptorPointer GetLimitedDescriptor(const Tree& tree, const FilePermissions& file);
 
+// Returns true if `file` has the permissions that `parent` passes on.
+bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions& parent);
+
 // Returns the permissions that `source` must get, if any, before it takes the name that
 // `predecessor` has just lost. That need not be a save, so they allow nothing new.
 std::optional<FilePermissions> PlanSuccession(const Tree& tree, const FilePermissions& source,

@@ -83,9 +83,9 @@ class FileCreator {
     const bool only_inherits = options_.descriptor == nullptr ||
                                options_.descriptor->parts == access::DescriptorParts::kNone;
     if (is_directory_ || !only_inherits) return;
-    const TunnelCache::Predecessor* document = context_.tunnels.FindRenamedDocument(
+    const TunnelCache::Predecessor* document = context_.tunnels.FindDocument(
         location_.parent, location_.GetName(), tree_.token->GetOptions().uid);
-    if (document == nullptr) return;
+    if (document == nullptr || !document->has_backup) return;
     if (auto permissions = PlanRecreation(tree_, location_.parent.permissions.value(),
                                           location_.permissions, document->permissions.value())) {
       location_.permissions = std::move(permissions);

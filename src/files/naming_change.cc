@@ -143,9 +143,11 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
     if (value) claims[1].SetValue(*value);
     if (!job.is_hard_link) claims[0].SetAbsent();
     if (!job.is_hard_link && IsRegularFile(job.source)) {
-      context.tunnels.AddName(job.source.parent, job.source.GetName(),
-                              {GetCreationTime(job.source), job.source.permissions,
-                               job.tree.token->GetOptions().uid, /*is_renamed=*/true});
+      context.tunnels.AddName(
+          job.source.parent, job.source.GetName(),
+          {GetCreationTime(job.source), job.source.permissions, job.tree.token->GetOptions().uid,
+           job.source.parent.GetKey() == job.target.parent.GetKey() &&
+               TunnelCache::IsBackupName(job.new_name)});
       if (!job.source_permissions && !job.is_replacing)
         context.tunnels.AddTransitName(job.target.parent, job.new_name, job.source.permissions);
     }

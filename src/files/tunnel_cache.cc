@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/progress.h"
+#include "files/access_rules.h"
 #include "files/entry_value.h"
 #include "files/names.h"
 #include "records/codec.h"
@@ -23,14 +24,25 @@ bool IsTemporaryName(std::string_view name) {
 
 }  // namespace
 
+bool TunnelCache::IsBackupName(std::string_view name) {
+  return name.ends_with('~') || FoldName(name).ends_with(".BAK");
+}
+
 void TunnelCache::AddName(const Directory& directory, std::string_view name,
                           Predecessor predecessor) {
   const Key key = MakeKey(directory, name);
   const Entry* entry = FindEntry(key);
-  if (entry != nullptr && entry->is_transit && entry->permissions && predecessor.permissions &&
-      *entry->permissions->descriptor == *predecessor.permissions->descriptor) {
+  const bool has_same_descriptor =
+      entry != nullptr && entry->permissions && predecessor.permissions &&
+      *entry->permissions->descriptor == *predecessor.permissions->descriptor;
+  // A file has only passed through the name, or an editor repeats the creation of a new version.
+  if (has_same_descriptor && !predecessor.has_backup &&
+      (entry->is_transit || (entry->has_backup && entry->uid == predecessor.uid))) {
     return;
   }
+  predecessor.has_inherited_permissions =
+      predecessor.permissions && directory.permissions &&
+      HasInheritedPermissions(*predecessor.permissions, *directory.permissions);
   AddEntry(key, {std::move(predecessor), scheduler_.GetTime() + kLifetime});
 }
 
@@ -52,17 +64,13 @@ const TunnelCache::Predecessor* TunnelCache::FindDocument(const Directory& direc
                                                           std::string_view name,
                                                           std::uint32_t uid) {
   const Entry* entry = FindEntry(MakeKey(directory, name));
-  return entry != nullptr && !entry->is_transit && entry->permissions && entry->uid == uid
-             ? entry
-             : nullptr;
-}
-
-const TunnelCache::Predecessor* TunnelCache::FindRenamedDocument(const Directory& directory,
-                                                                 std::string_view name,
-                                                                 std::uint32_t uid) {
-  const Predecessor* document =
-      IsTemporaryName(name) ? nullptr : FindDocument(directory, name, uid);
-  return document != nullptr && document->is_renamed ? document : nullptr;
+  if (entry == nullptr || entry->is_transit || !entry->permissions || entry->uid != uid)
+    return nullptr;
+  // The removed file has missed a change of the directory's entries, which can be a revocation.
+  const bool is_outdated =
+      entry->has_inherited_permissions &&
+      !HasInheritedPermissions(*entry->permissions, directory.permissions.value());
+  return is_outdated ? nullptr : entry;
 }
 
 void TunnelCache::ExportNames(std::uint64_t& exported_count,
@@ -95,7 +103,8 @@ void TunnelCache::ExportNames(std::uint64_t& exported_count,
     }
     name.set_permissions_index(index->second);
     name.set_uid(entry.uid);
-    name.set_is_renamed(entry.is_renamed);
+    name.set_has_backup(entry.has_backup);
+    name.set_has_inherited_permissions(entry.has_inherited_permissions);
     name.set_is_transit(entry.is_transit);
     name.set_remaining_time((entry.expiry_time - scheduler_.GetTime()).count());
   }
@@ -110,10 +119,12 @@ void TunnelCache::ImportNames(const proto::handover::RemovedNames& message) {
     const Key key{records::Decode(name.directory()), name.hash()};
     const FileTime creation_time = JoinFileTime(
         {.nanoseconds = name.creation_time(), .extra_seconds = name.creation_time_extra_seconds()});
-    Entry entry{
-        {.creation_time = creation_time, .uid = name.uid(), .is_renamed = name.is_renamed()},
-        scheduler_.GetTime() + Duration(name.remaining_time()),
-        name.is_transit()};
+    Entry entry{{.creation_time = creation_time,
+                 .uid = name.uid(),
+                 .has_backup = name.has_backup(),
+                 .has_inherited_permissions = name.has_inherited_permissions()},
+                scheduler_.GetTime() + Duration(name.remaining_time()),
+                name.is_transit()};
     const Entry* known = FindEntry(key);
     if (known != nullptr && known->expiry_time >= entry.expiry_time) continue;
     entry.permissions = permissions.at(name.permissions_index());

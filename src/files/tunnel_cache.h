@@ -24,9 +24,12 @@ class TunnelCache {
   struct Predecessor {
     FileTime creation_time;
     std::optional<FilePermissions> permissions;
-    std::uint32_t uid = 0;  // Of the user who removed the name.
-    bool is_renamed = false;
+    std::uint32_t uid = 0;    // Of the user who removed the name.
+    bool has_backup = false;  // It was renamed to a backup's name in the same directory.
+    bool has_inherited_permissions = false;  // AddName sets this.
   };
+
+  static bool IsBackupName(std::string_view name);
 
   void AddName(const Directory& directory, std::string_view name, Predecessor predecessor);
   // Notes that a file has got the name by a rename that was no save. If the name is a temporary
@@ -38,9 +41,6 @@ class TunnelCache {
   // result is valid until the next call.
   const Predecessor* FindDocument(const Directory& directory, std::string_view name,
                                   std::uint32_t uid);
-  // The same for a file that is created, which continues only a document that was renamed.
-  const Predecessor* FindRenamedDocument(const Directory& directory, std::string_view name,
-                                         std::uint32_t uid);
 
   // Appends a bounded number of the names after the first `exported_count` that this cache has ever
   // had, and advances that count.

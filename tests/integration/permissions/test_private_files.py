@@ -14,6 +14,7 @@ import godwit
 from godwit import AclEntry, Rights
 from permissions.share_site import GID, PASSWORD, UIDS
 from permissions.test_acls import encode_public_ntacl
+from smb.drain_helpers import run_set_up
 from smb.leasing_client import LeasingClient
 from smb.raw_client import Command, Status, encode_contexts, encode_text
 from test_stored_formats import use_sample_password
@@ -191,7 +192,58 @@ def test_save_that_creates_the_document_again_keeps_it_private(site, has_descrip
         assert site.list_readers("plan") == ["hanna", "erik"]
     session.delete(site.share, "plan")
     site.create_file(user, "plan")
+    assert site.list_readers("plan") == ["hanna", "erik"]
+
+
+@pytest.mark.parametrize("new_name", [None, "plan.released", "archive/plan~"])
+def test_creation_continues_no_document_without_a_backup(root_site, new_name):
+    site, hanna = root_site, root_site.sessions["hanna"]
+    set_acl(site, "", "allow:Authenticated Users:modify")
+    hanna.mkdir(site.share, "archive")
+    site.create_file("hanna", "plan")
+    set_acl(site, "plan", "allow:hanna:full")
+    hanna.rename(site.share, "plan", new_name) if new_name else hanna.delete(site.share, "plan")
+    site.create_file("hanna", "plan")
     assert site.list_readers("plan") == ["hanna", "erik", "lena"]
+
+
+@pytest.mark.parametrize("is_created", [True, False])
+def test_reused_name_keeps_no_revoked_entry(root_site, is_created):
+    site, hanna = root_site, root_site.sessions["hanna"]
+    entries = ["allow:admin:full", "allow:hanna:modify", "allow:Everyone:read:none"]
+    for index, reader in enumerate(["erik", "lena"]):
+        set_acl(site, "", *entries, f"allow:{reader}:read", "--recursive")
+        time.sleep(0.02)  # A tick of the kernel's clock for birth times.
+        site.create_file("hanna", "export" if is_created else "new")
+        if not is_created:
+            hanna.rename(site.share, "new", "export")
+        hanna.rename(site.share, "export", f"export-{index}")
+    assert site.list_readers("export-1") == ["hanna", "lena"]
+
+
+@pytest.mark.parametrize("backup_name", ["plan.bak", "~WRL0001.tmp"])
+def test_save_with_a_backup_keeps_authenticated_users(root_site, backup_name):
+    site, hanna = root_site, root_site.sessions["hanna"]
+    set_acl(site, "", "allow:admin:full", "allow:hanna:modify", "allow:erik:modify",
+            "allow:Everyone:read:none")
+    site.create_file("hanna", "plan")
+    set_acl(site, "plan", "allow:admin:full", "allow:Authenticated Users:modify")
+    time.sleep(0.02)  # A tick of the kernel's clock for birth times.
+    site.create_file("hanna", "new")
+    hanna.rename(site.share, "plan", backup_name)
+    hanna.rename(site.share, "new", "plan")
+    assert site.list_readers("plan") == ["hanna", "erik", "lena"]
+
+
+def test_save_keeps_a_document_private_that_has_just_got_a_temporary_name(root_site):
+    site, hanna = root_site, root_site.sessions["hanna"]
+    set_acl(site, "", "allow:Authenticated Users:modify")
+    site.create_file("hanna", "plan")
+    set_acl(site, "plan", "allow:hanna:full")
+    hanna.rename(site.share, "plan", "~plan")
+    hanna.rename(site.share, "~plan", "~plan~")
+    site.create_file("hanna", "~plan")
+    assert site.list_readers("~plan") == ["hanna"]
 
 
 def test_save_that_creates_the_document_again_keeps_its_mode(root_site):
@@ -341,6 +393,7 @@ def test_copy_of_the_visible_entries_does_not_undo_a_chmod(root_site):
     assert site.list_readers("new") == readers
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a guest can be in that group")
 def test_visible_entries_keep_a_group_that_authenticated_users_include(root_site):
     site, group, path = root_site, f"group-{root_site.share}", root_site.directory / "plan"
     site.cluster.run_cli("group", "add", group, "--gid", GID + 78)
@@ -356,7 +409,9 @@ def test_visible_entries_keep_a_group_that_authenticated_users_include(root_site
     site.cluster.run_cli("share", "refresh", site.share)
     hanna = site.sessions["hanna"]
     hanna.set_acl(site.share, "new", hanna.get_acl(site.share, "plan").entries)
-    assert site.list_readers("new") == site.list_readers("plan") == ["hanna", "erik"]
+    with run_set_up():
+        assert site.list_readers("plan") == ["hanna", "erik"]
+    assert site.list_readers("new") == ["hanna", "erik"]
 
 
 def test_copy_without_posix_acl_keeps_a_denial(root_site):

@@ -14,3 +14,11 @@ that binding keeps its ID. Where files may get a new ID nevertheless, the regist
 **Cost.** About 13 bytes per share in the allocator. Once some volume has lost its last share, the first share of each further volume costs one view.
 
 **Test.** `test_fencing_tokens_increase_after_a_new_registration`; both cases failed before.
+
+## A requested change of the ID
+
+Another independent tester (a model) saw tokens go from 3:10 to 3:2 after `share set --adopt-directory --file-system-id`, on a volume with a second share
+and on a second mount. The registration obtained a new view only for an unissued ID while another one was retired. It now also does whenever a record
+of the device changes its ID, and when a device without a share joins an existing ID while another one is retired. Each such command costs one view.
+
+**Test.** `test_fencing_tokens_increase_after_a_requested_change_of_the_id`; all three cases failed before.

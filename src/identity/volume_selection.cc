@@ -172,11 +172,21 @@ std::set<std::uint32_t> IdSelection::ListUnprovenIds() const {
 }
 
 bool IdSelection::MayReplaceId(std::uint32_t id) const {
+  const auto is_replaced = [&](const VolumeRoot& root) {
+    return root.file_system_id != id && issued_ids.contains(root.file_system_id);
+  };
+  const auto is_corrected = [&](const SurveyedRoot& other) {
+    return mode == RegistrationMode::kAdopted && other.is_on_same_device && is_replaced(other.root);
+  };
+  if (is_replaced(subject) || std::ranges::any_of(survey, is_corrected)) return true;
+
   std::set<std::uint32_t> retired_ids = issued_ids;
   for (const VolumeRoot& root : other_roots) {
     if (root.is_registered) retired_ids.erase(root.file_system_id);
   }
-  return !issued_ids.contains(id) && !retired_ids.empty();
+  // A second mount can join an existing ID after the removal of its last share.
+  const bool is_new_device = mode == RegistrationMode::kNew && !HasRegisteredNeighbor(*this);
+  return (is_new_device || !issued_ids.contains(id)) && !retired_ids.empty();
 }
 
 std::vector<VolumeRoot> IdSelection::ListSecondMountCandidates() const {

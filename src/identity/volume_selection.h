@@ -30,7 +30,7 @@ struct IdSelection {
   // those that its confirmation confirms too.
   RequestResult<std::vector<VolumeRoot>> SelectRoots() const;
 
-  // Returns true if `id` is new, and the subject's files may have had another one.
+  // Returns true if the subject's files may have had an ID other than `id`.
   bool MayReplaceId(std::uint32_t id) const;
 
   RegistrationMode mode = RegistrationMode::kNew;

@@ -35,6 +35,11 @@ def open_exclusively(session, share, path="file"):
     return session.open(share, path, "rw", share_mode="")
 
 
+def read_token(cluster):
+    output = cluster.run_cli("lock", "jobs/file", "--", "printenv", "GODWIT_FENCING_TOKEN")
+    return tuple(map(int, output.stdout.split(":")))
+
+
 def test_a_missing_directory_lends_its_id_to_no_other_volume(
         create_volume, start_cluster, connect):
     first, second = create_volume("first", "hr"), create_volume("second", "public")
@@ -112,12 +117,7 @@ def test_fencing_tokens_increase_after_a_new_registration(
     add_share(cluster, "jobs", volume / "jobs")
     cluster.run_cli("db", "backup", tmp_path / "backup")
     add_share(cluster, "other", volume / "other")
-
-    def read_token():
-        output = cluster.run_cli("lock", "jobs/file", "--", "printenv", "GODWIT_FENCING_TOKEN")
-        return tuple(map(int, output.stdout.split(":")))
-
-    token = max(read_token() for _ in range(10))
+    token = max(read_token(cluster) for _ in range(10))
     earlier_id = get_file_system_ids(cluster)["jobs"]
     if is_restore:
         cluster.run_cli("db", "restore", tmp_path / "backup", "--with-identities")
@@ -125,9 +125,33 @@ def test_fencing_tokens_increase_after_a_new_registration(
         cluster.run_cli("share", "remove", "jobs")
         cluster.run_cli("share", "remove", "other")
         add_share(cluster, "jobs", volume / "jobs")
-    assert read_token() > token
+    assert read_token(cluster) > token
     # A disconnected durable handle has the ID in its key, although no node uses the share.
     assert not is_restore or get_file_system_ids(cluster)["jobs"] == earlier_id
+
+
+@pytest.mark.parametrize("change", ["new_id", "adopted_second_mount", "added_second_mount"])
+def test_fencing_tokens_increase_after_a_requested_change_of_the_id(
+        fuse_support, tmp_path, exit_stack, start_cluster, change):
+    mounts = [exit_stack.enter_context(SlowStorage(tmp_path / "backing", tmp_path / name))
+              .mount_point for name in ("first", "second")]
+    cluster = start_cluster(2)
+    for name in ("jobs", "other"):
+        (mounts[0] / name).mkdir()
+    add_share(cluster, "other", mounts[0] / "other", "--file-system-id=10")
+    if change == "new_id":
+        add_share(cluster, "jobs", mounts[0] / "jobs")
+    else:
+        add_share(cluster, "jobs", mounts[1] / "jobs", "--file-system-id=20")
+
+    token = max(read_token(cluster) for _ in range(10))
+    if change == "added_second_mount":
+        cluster.run_cli("share", "remove", "jobs")
+        add_share(cluster, "jobs", mounts[1] / "jobs", "--file-system-id=10")
+    else:
+        cluster.run_cli("share", "set", "jobs", "--adopt-directory",
+                        f"--file-system-id={20 if change == 'new_id' else 10}")
+    assert read_token(cluster) > token
 
 
 def test_a_copy_on_another_volume_is_refused_until_it_is_adopted(

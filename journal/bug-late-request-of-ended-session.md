@@ -21,3 +21,18 @@ another client may have seen.
 **Cost.** A replay that fails with a conflict is executed twice.
 
 **Tests.** tests/integration/smb/test_ended_sessions.py.
+
+## Deletions, the overwrite's job and kept handles
+
+Another independent tester (a model) found these.
+
+- **A killed `godwit rm` deleted a save that followed the end of its session.** A removal by path, and a request to make a file or stream delete-pending,
+  had no check. They now have it, after their locks and before the record's update. A handle with delete-on-close is exempt, because its open was answered.
+- **An overwrite truncated a later save.** Its job stored attributes between the check and the truncation. The truncation is now the first call of a second
+  job, after another check, which costs each overwrite one more job. The tester's own case remains: the `getxattr` that it blocks is the kernel's, inside
+  `ftruncate` (the thread's `/proc/PID/task/TID/syscall` shows that). Such a call cannot be recalled. The overwrite was never answered, and both opens shared
+  writing, so the order "save, then overwrite" explains the result. Excluding it would stop every writer of a file for one blocked call of another node.
+- **A regression: `SHARING_VIOLATION` for 60 s, or a refused reconnection,** from the kept handle of a late open, whose lease no open with the same key
+  breaks. A handle is now kept only for the disposition `CREATE`, whose second execution would fail.
+
+**Tests.** tests/integration/smb/test_late_deletions.py: five cases failed before, and the blocked truncation is an expected failure.

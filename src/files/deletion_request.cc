@@ -8,9 +8,19 @@
 #include "files/mount_session.h"
 #include "files/stream_format.h"
 #include "files/streams.h"
+#include "records/leases/lease_breaker.h"
 
 namespace godwit::files {
 namespace {
+
+// Returns true if a deletion through `handle` must not begin, because its session has ended before
+// the answer. An open with delete-on-close has had its answer.
+bool IsDeletionAbandoned(Context& context, const Handle& handle) {
+  if (handle.is_delete_on_close || (handle.stream && handle.stream->is_delete_on_close))
+    return false;
+  return context.locks.GetLeaseBreaker().IsSessionEnding(
+      records::LockService::GetSession(*handle.claim));
+}
 
 proto::Intent MakeIntent(records::RecordKey key, locking::NameHash name) {
   proto::Intent intent;
@@ -201,6 +211,7 @@ Task<Status> RequestDeletion(Context& context, Handle& handle,
     if (handle.is_bound_to_name && !handle.is_directory)
       name_lock = co_await LockOpenedName(context, handle);
     if (!name_lock) co_return name_lock.error();
+    if (IsDeletionAbandoned(context, handle)) co_return Status::kCancelled;
     const locking::LinkState* link = context.locks.FindLinkState(*handle.claim);
     const bool was_pending = link != nullptr && link->is_delete_pending;
     bool is_only_open = false;
@@ -218,6 +229,8 @@ Task<Status> RequestDeletion(Context& context, Handle& handle,
     if (!lock) co_return lock.error();
     locks.intent_lock = *std::move(lock);
   }
+  if (deletion.is_withdrawable && IsDeletionAbandoned(context, handle))
+    co_return Status::kCancelled;
   const Status status = co_await UpdateDeletion(context, handle, std::move(deletion));
   if (status != Status::kSuccess) co_return status;
   // Additions and renames now fail, and StoreDeletion can wait for a name lock.
@@ -280,6 +293,9 @@ Task<Status> RequestStreamDeletion(Context& context, Handle& handle,
       path = location->path;
       if (std::exchange(key, location->GetNameKey()) == location->GetNameKey() &&
           !context.gate.IsBlocked(path)) {
+        if (acknowledgement == DeletionAcknowledgement::kImmediate &&
+            IsDeletionAbandoned(context, handle))
+          co_return Status::kCancelled;
         co_return co_await StoreStreamDeletion(context, handle, *location);
       }
     }

@@ -266,13 +266,22 @@ class FileOpener {
     if (!end_lock) co_return end_lock.error();
     if (is_truncating && IsSessionEnding()) co_return Status::kCancelled;
     co_return co_await context_.modifications.RunModification(
-        handle, Modification::kAttributes,
-        context_.storage.Run(GetJobKey(), [&](FileSystem& file_system) {
-          if (needs_creation_time) StoreCreationTime(file_system, location_);
-          if (is_truncating) return OverwriteFile(file_system, tree_, options, location_);
-          return needs_tracking ? StartModificationTracking(file_system, location_)
-                                : Status::kSuccess;
-        }));
+        handle, Modification::kAttributes, ModifyFile(needs_creation_time, needs_tracking));
+  }
+
+  Task<Status> ModifyFile(bool needs_creation_time, bool needs_tracking) {
+    const bool is_truncating = IsTruncating(attempt_.options.disposition);
+    const Status status = co_await context_.storage.Run(GetJobKey(), [&](FileSystem& file_system) {
+      if (needs_creation_time) StoreCreationTime(file_system, location_);
+      if (is_truncating) return PrepareOverwrite(file_system, tree_, attempt_.options, location_);
+      return needs_tracking ? StartModificationTracking(file_system, location_) : Status::kSuccess;
+    });
+    if (status != Status::kSuccess || !is_truncating) co_return status;
+    // The truncation is the first call of its job, so no slow call separates it from this check.
+    if (IsSessionEnding()) co_return Status::kCancelled;
+    co_return co_await context_.storage.Run(GetJobKey(), [&](FileSystem& file_system) {
+      return RemoveContent(file_system, tree_, location_);
+    });
   }
 
   // An overwrite removes the streams. The attribute lock keeps them from being opened meanwhile.

@@ -91,8 +91,8 @@ Result<bool> RefreshLocation(FileSystem& file_system, DescriptorCloser& closer, 
   return true;
 }
 
-Status OverwriteFile(FileSystem& file_system, const Tree& tree, const OpenOptions& options,
-                     Location& location) {
+Status PrepareOverwrite(FileSystem& file_system, const Tree& tree, const OpenOptions& options,
+                        Location& location) {
   const Descriptor file = *location.descriptor;
   // Overwriting must not remove these attributes (MS-FSA 2.1.5.1.2).
   const DosAttributes required =
@@ -122,6 +122,11 @@ Status OverwriteFile(FileSystem& file_system, const Tree& tree, const OpenOption
   if (const auto cleared = ClearExplicitTime(file_system, tree.root->mount.info, file); !cleared)
     return ToStatus(cleared);
   location.attributes->explicit_time.reset();
+  return Status::kSuccess;
+}
+
+Status RemoveContent(FileSystem& file_system, const Tree& tree, Location& location) {
+  const Descriptor file = *location.descriptor;
   if (HasSetIdBit(*location.metadata)) file_system.SetCredentials(tree.options.credentials);
   const SystemResult<> truncated = file_system.TruncateFile(file, 0);
   file_system.SetCredentials(std::nullopt);

@@ -24,9 +24,10 @@ Status VerifyName(FileSystem& file_system, const Location& location);
 Result<bool> RefreshLocation(FileSystem& file_system, DescriptorCloser& closer, const Tree& tree,
                              OpenMode mode, bool rereads_descriptor, Location& location);
 
-// These three change the open file of `location`, and update its metadata and attributes.
-Status OverwriteFile(FileSystem& file_system, const Tree& tree, const OpenOptions& options,
-                     Location& location);
+// These four change the open file of `location`, and update its metadata and attributes.
+Status PrepareOverwrite(FileSystem& file_system, const Tree& tree, const OpenOptions& options,
+                        Location& location);
+Status RemoveContent(FileSystem& file_system, const Tree& tree, Location& location);
 void StoreCreationTime(FileSystem& file_system, Location& location);
 Status StartModificationTracking(FileSystem& file_system, Location& location);
 

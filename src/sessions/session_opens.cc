@@ -50,8 +50,10 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
     const Status status =
         co_await RunWithdrawable(context_.files.SetDeletePending(*opened->handle, true), tree_id);
     // Without its intent, as on a full volume, the file remains only after a crash of all nodes.
-    if (status != Status::kSuccess &&
-        !context_.files.GetHandleInfo(*opened->handle).is_delete_pending) {
+    if (status == Status::kCancelled && has_ended_) {
+      opened->handle->is_delete_on_close = true;  // Its close follows below.
+    } else if (status != Status::kSuccess &&
+               !context_.files.GetHandleInfo(*opened->handle).is_delete_pending) {
       std::ignore = co_await context_.files.Close(*opened->handle);
       std::ignore = co_await context_.files.DeletePath(**tree, path);
       opened = Fail(status);
@@ -71,8 +73,10 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
     if (!is_connected) co_return Fail(Status::kNetworkNameDeleted);
     co_return Fail(pending.interruption.value_or(Status::kCancelled));
   }
-  const bool is_kept =
-      has_ended_ && !is_force_closed_ && options.lease != nullptr && options.lease->is_replayable;
+  // A replay would collide with this file. It can execute any other open again.
+  const bool is_kept = has_ended_ && !is_force_closed_ && options.lease != nullptr &&
+                       options.lease->is_replayable &&
+                       options.disposition == files::Disposition::kCreate;
   if (!is_connected && !is_kept) {
     context_.environment.counters.Increment("sessions.opens_after_disconnect");
     context_.files.AbandonHandle(*opened->handle);

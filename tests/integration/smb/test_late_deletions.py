@@ -1,0 +1,94 @@
+"""What an ended session still has to delete, truncate or close spares a later session's files."""
+
+import os
+import struct
+import subprocess
+
+import pytest
+
+from local_cluster import get_program_path, wait_until
+from smb.drain_helpers import run_set_up
+from smb.raw_client import Command, Status, encode_create
+from smb.test_ended_sessions import OVERWRITE_IF, ReplayingClient, read_file, save_file
+
+DISPOSITION_CLASS, HIDDEN = 13, 2
+
+
+def test_late_removal_does_not_delete_a_later_save(start_slow_cluster, connect_smb, exit_stack):
+    cluster, storage = start_slow_cluster(2)
+    (cluster.share_directory / "link").symlink_to(".")
+    client = connect_smb(cluster, 1)
+    save_file(client, "file")
+
+    def get_session_count():
+        return len(cluster.run_cli("--node=1", "session", "list").stdout.splitlines())
+
+    with storage.add_rule("readlink", path="data/link", block=True) as rule:
+        process = exit_stack.enter_context(subprocess.Popen([
+            get_program_path("godwit"), "--config", cluster.config_path, "--node=0", "rm",
+            "data/link/file"]))
+        exit_stack.callback(process.kill)
+        rule.wait_until_blocked()
+        session_count = get_session_count()
+        process.kill()
+        wait_until(lambda: get_session_count() < session_count)
+        save_file(client, "file")
+    cluster.terminate_node(0)  # The stop waits for the request.
+    assert read_file(client, "file") == b"saved"
+
+
+@pytest.mark.parametrize("path", ["file", "file:stream"])
+def test_late_disposition_does_not_delete_a_later_save(start_slow_cluster, connect_smb, path):
+    cluster, storage = start_slow_cluster(2)
+    old_client = connect_smb(cluster, 0)
+    old_client.open_file("locked", share="")
+    file_id = old_client.open_file(path, "rwd")
+    with storage.add_rule("getattr", path="data/file", block=True, max_count=1) as rule:
+        old_client.send_request(Command.SET_INFO, struct.pack(
+            "<HBBIH6x16s?", 33, 1, DISPOSITION_CLASS, 1, 96, file_id, True))
+        rule.wait_until_blocked()
+        client = connect_smb(cluster, 1, previous_session_id=old_client.session_id)
+        save_file(client, path)
+    wait_until(lambda: client.try_open("locked") == Status.SUCCESS)
+    assert read_file(client, path) == b"saved"
+
+
+@pytest.mark.parametrize("operation", ["setxattr", pytest.param("setattr", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a storage call cannot be recalled"))])
+def test_blocked_overwrite_does_not_truncate_a_later_save(
+        mount_slow_storage, start_mounted_cluster, connect_smb, operation):
+    """`setxattr` stores the overwrite's attributes, and `setattr` is its truncation."""
+    with run_set_up():
+        storages = [mount_slow_storage() for _ in range(2)]
+        cluster = start_mounted_cluster([storage.mount_point for storage in storages], [
+            "cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]'])
+        save_file(connect_smb(cluster, 1), "file")
+        old_client = connect_smb(cluster, 0)
+        old_client.open_file("locked", share="")
+        with storages[0].add_rule(operation, path="data/file", block=True, max_count=1) as rule:
+            old_client.send_request(Command.CREATE, encode_create(
+                "file", disposition=OVERWRITE_IF, attributes=HIDDEN))
+            rule.wait_until_blocked()
+            client = connect_smb(cluster, 1, previous_session_id=old_client.session_id)
+            file_id = client.open_file("file")
+            assert client.write_data(file_id, 0, b"newer") == Status.SUCCESS
+            assert client.close_file(file_id) == Status.SUCCESS
+        wait_until(lambda: client.try_open("locked") == Status.SUCCESS)
+    assert read_file(client, "file") == b"newer"
+
+
+def test_late_durable_open_leaves_no_handle(start_slow_cluster, connect_smb):
+    """An open with the same lease key would not break the lease of such a handle."""
+    cluster, storage = start_slow_cluster(2)
+    (cluster.share_directory / "link").symlink_to(".")
+    old_client = connect_smb(cluster, 0, ReplayingClient)
+    save_file(old_client, "file")
+    old_client.open_file("locked", share="")
+    options = {"share": "r", "key": os.urandom(16)}
+    with storage.add_rule("readlink", path="data/link", block=True) as rule:
+        old_client.send_open("link/file", DH2Q=bytes(16) + os.urandom(16), **options)
+        rule.wait_until_blocked()
+        client = connect_smb(cluster, 0, ReplayingClient, previous_session_id=old_client.session_id)
+    wait_until(lambda: client.try_open("locked") == Status.SUCCESS)
+    client.send_open("file", **options)
+    assert client.receive_open().status == Status.SUCCESS

@@ -16,6 +16,7 @@ void Network::RestoreLink(NodeId sender, NodeId recipient) {
   Link& link = links_[{sender, recipient}];
   GODWIT_CHECK(link.cut_count > 0, "link {} -> {} is not cut", sender, recipient);
   --link.cut_count;
+  link.unblock_time = events_.GetTime();
   ScheduleDelivery(link);
 }
 
@@ -23,7 +24,16 @@ void Network::ReleaseLink(NodeId sender, NodeId recipient) {
   Link& link = links_[{sender, recipient}];
   GODWIT_CHECK(link.hold_count > 0, "link {} -> {} is not held", sender, recipient);
   --link.hold_count;
+  link.unblock_time = events_.GetTime();
   ScheduleDelivery(link);
+}
+
+bool Network::HasBlockedLinkSince(NodeId node, Duration time) const {
+  return std::ranges::any_of(links_, [&](const auto& entry) {
+    const auto& [ends, link] = entry;
+    return (ends.first == node || ends.second == node) &&
+           (link.IsBlocked() || link.unblock_time >= time);
+  });
 }
 
 Endpoint* Network::FindEndpoint(NodeId node) const {

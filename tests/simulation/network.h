@@ -32,6 +32,9 @@ class Network {
   void HoldLink(NodeId sender, NodeId recipient) { ++links_[{sender, recipient}].hold_count; }
   void ReleaseLink(NodeId sender, NodeId recipient);
 
+  // Returns true if a link from or to `node` has been cut or held at or after `time`.
+  bool HasBlockedLinkSince(NodeId node, Duration time) const;
+
   // Returns nullptr if no incarnation of `node` is running.
   Endpoint* FindEndpoint(NodeId node) const;
 
@@ -51,6 +54,7 @@ class Network {
     std::deque<Message> messages;
     int cut_count = 0;
     int hold_count = 0;
+    Duration unblock_time = Duration::min();
     bool is_delivery_scheduled = false;
   };
 

@@ -63,8 +63,8 @@ void CachingClient::HandleDetached() {
   if (const files::Handle* handle =
           IsConnected() && session_ ? session_->FindHandle(handle_id_) : nullptr) {
     const auto lease = records::LeaseTable::GetState(*handle->claim);
-    is_break_withdrawn_ = cache_.break_time != kNever && lease && !lease->is_breaking &&
-                          HasAny(lease->caching, Caching::kWrite);
+    is_break_withdrawn_ = daemon_->GetHistory().is_stopping && cache_.break_time != kNever &&
+                          lease && !lease->is_breaking && HasAny(lease->caching, Caching::kWrite);
   }
   LoseConnection();
 }

@@ -7,6 +7,12 @@
 namespace godwit::simulation {
 namespace {
 
+std::vector<const DaemonHistory*> ListDaemonHistories(Cluster& cluster) {
+  std::vector<const DaemonHistory*> histories;
+  for (Daemon& daemon : cluster.GetDaemons()) histories.push_back(&daemon.GetHistory());
+  return histories;
+}
+
 constexpr double kBreakProbability = 0.003;
 constexpr Duration kLossPollInterval = 500ms;
 constexpr Duration kFollowInterval = 50ms;
@@ -204,6 +210,11 @@ Task<> ClientConnection::ServeRequest(proto::Request request, Acquisition* acqui
   if (acquisition != nullptr) RecordAnswer(*acquisition, status);
   if (const auto call = calls_.find(request.id()); call != calls_.end()) {
     call->second.response = response;
+    if (status == Status::kUnexpectedIoError &&
+        MayInterruptDeletion(daemon.GetHistory(), call->second.start_generation,
+                             ListDaemonHistories(cluster_))) {
+      interruptible_request_ids_.insert(request.id());
+    }
   }
   change_.NotifyAll();
 }
@@ -323,8 +334,7 @@ void ClientConnection::AdoptMovedSession(Daemon& daemon, sessions::SessionPointe
   }
   proto::handover::ReplayLog log;
   session_->GetReplayLog().ExportState(log);
-  std::vector<const DaemonHistory*> nodes;
-  for (Daemon& node : cluster_.GetDaemons()) nodes.push_back(&node.GetHistory());
+  const std::vector<const DaemonHistory*> nodes = ListDaemonHistories(cluster_);
   bool has_directory_rename = false;
   for (auto& [id, call] : calls_) {
     if (call.response) continue;
@@ -379,6 +389,8 @@ void ClientConnection::RecordAnswer(Acquisition& acquisition, Status status) {
   if (acquisition.queued_time == kNever) {
     const std::vector<Duration>& return_times = daemon_->GetHistory().return_times;
     if (!return_times.empty()) acquisition.node_return_time = return_times.back();
+    acquisition.had_blocked_link =
+        simulation_.GetNetwork().HasBlockedLinkSince(daemon_->GetId(), acquisition.request_time);
     // A thaw sends interim answers before the node reports its new generation.
     simulation_.Schedule({}, [this, &acquisition] {
       acquisition.answer_generation = daemon_->GetNode().GetThawedGeneration();

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "godwit/proto/client.pb.h"
@@ -24,6 +25,11 @@ class ClientConnection final : sessions::ClientLink {
 
   // Stores the times and the status in `acquisition`, unless that is null.
   Task<proto::Response> Call(proto::Request request, Acquisition* acquisition);
+
+  // Returns true if a stop beside an unfenced node can have caused the request's I/O error.
+  bool MayHaveBeenInterrupted(std::uint64_t request_id) const {
+    return interruptible_request_ids_.contains(request_id);
+  }
 
   // For what the native protocol lacks: runs `task` on the record loop of the session's node,
   // unless the session has left it by then.
@@ -88,6 +94,7 @@ class ClientConnection final : sessions::ClientLink {
   sessions::SessionId session_id_{};
   std::size_t known_host_count_ = 0;  // Of Cluster::GetSessionImporters.
   std::map<std::uint64_t, PendingCall> calls_;
+  std::set<std::uint64_t> interruptible_request_ids_;
   std::uint64_t next_request_id_ = 1;
   bool can_fail_ = false;
   bool is_detached_ = false;

@@ -327,6 +327,7 @@ Task<proto::Response> ClientSession::Call(Request request, Acquisition* acquisit
                                request.has_tree_disconnect() || request.has_logoff();
   const Duration error_start_time = can_report_loss ? Duration::zero() : simulation_.GetTime();
   const Duration request_time = simulation_.GetTime();
+  const std::uint64_t request_id = connection_.GetNextRequestId();
   proto::Response response = co_await connection_.Call(request, acquisition);
   if (response.has_open() && (request.open().share_access() & kDeleteAccess) != 0) {
     replaceable_files_[response.open().handle_id()] = {response.open().info().file_id(),
@@ -338,9 +339,8 @@ Task<proto::Response> ClientSession::Call(Request request, Acquisition* acquisit
                                   cluster_.GetShareFaults().HasErrorSince(error_start_time);
   // Beside a late fence, a forced move fails a deletion that it cannot withdraw.
   const bool is_interrupted =
-      GetStatus(response) == Status::kUnexpectedIoError &&
       (request.has_close() || request.has_remove() || request.has_tree_disconnect()) &&
-      cluster_.SumCounters().contains("sessions.urgent_interruptions");
+      connection_.MayHaveBeenInterrupted(request_id);
   if (!IsLost() && !has_injected_error && !is_replaced && !is_interrupted &&
       !IsPossibleStatus(type, GetStatus(response))) {
     cluster_.ReportViolation(fmt::format("a request has an impossible status: request={} status={}",

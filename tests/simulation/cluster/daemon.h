@@ -22,6 +22,7 @@ struct DaemonHistory {
   std::optional<Generation> death_generation;
   // After all nodes had failed, a joiner's agent powered its host off to fence its predecessor.
   bool was_fenced_by_joiner = false;
+  bool is_stopping = false;            // It has begun a graceful stop.
   Duration stop_time = kNever;         // When the process crashed or was killed.
   std::vector<Duration> return_times;  // When it learned that it had been absent.
 };

@@ -363,6 +363,7 @@ void FaultGenerator::DrainNode(Daemon& target) {
 void FaultGenerator::StopGracefully(Daemon& target) {
   cluster_.RecordEvent("fault.graceful_stop", target.GetId());
   target.GetProcess().GetEventLoop().Post([this, &target] {
+    target.GetHistory().is_stopping = true;
     target.GetNode().PrepareToStop([this, &target] { KillProcess(target); });
   });
 }

@@ -111,9 +111,10 @@ bool IsEarlierWaiter(const Acquisition& waiter, const Acquisition& request) {
       waiter.session->member != request.session->member) {
     return false;
   }
-  // A master had queued `request` well before the later recovery that `waiter` needed, so the
-  // recovery during `request` can have been that of other buckets.
-  if (request.answer_generation < waiter.answer_generation &&
+  // A blocked link can have kept `waiter` from the master that queued `request`, well before the
+  // recovery that `waiter` needed. The recovery during `request` was then that of other buckets.
+  if (waiter.had_blocked_link && waiter.session->member != request.session->member &&
+      request.answer_generation < waiter.answer_generation &&
       request.queued_time <
           std::min(waiter.queued_time, waiter.answer_time) - kArrivalOrderTolerance) {
     return false;

@@ -57,6 +57,7 @@ struct Acquisition {
   Generation answer_generation{};
   // The last time before its first answer at which the node learned that it had been absent.
   Duration node_return_time = Duration::min();
+  bool had_blocked_link = false;  // Its node had one between the request and its first answer.
   Status status = Status::kPending;
   std::optional<Version> fencing_token;  // Of a grant that reached the client.
 };

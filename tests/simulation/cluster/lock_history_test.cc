@@ -121,7 +121,7 @@ TEST_F(LockHistoryTest, DetectsUnansweredWaiterOvertakenUnlessItsNodeWasAbsent) 
   ExpectViolation("overtook a waiter");
 }
 
-TEST_F(LockHistoryTest, DetectsUnansweredWaiterOvertakenUnlessItNeededALaterRecovery) {
+TEST_F(LockHistoryTest, DetectsUnansweredWaiterOvertakenUnlessItsLinkWasBlocked) {
   Acquisition& waiter = AddRequest(kExclusiveLock, 1s);
   waiter.answer_time = 10s;
   Acquisition& request = AddRequest(kExclusiveLock, 3s);
@@ -129,9 +129,17 @@ TEST_F(LockHistoryTest, DetectsUnansweredWaiterOvertakenUnlessItNeededALaterReco
   waiter.timeout = request.timeout = kNever;
   request.answer_generation = Generation{1};
   waiter.answer_generation = Generation{2};
+  waiter.had_blocked_link = true;
+  sessions[1].member.id = NodeId{1};
   ExpectViolation("overtook a waiter");  // Neither had an interim answer.
   request.queued_time = 3s;
   ExpectValid();
+  waiter.had_blocked_link = false;
+  ExpectViolation("overtook a waiter");
+  waiter.had_blocked_link = true;
+  sessions[1].member.id = NodeId{0};
+  ExpectViolation("overtook a waiter");  // One node's requests share a link.
+  sessions[1].member.id = NodeId{1};
   waiter.queued_time = 3s + 10ms;
   ExpectViolation("overtook a waiter");
   waiter.queued_time = kNever;
@@ -160,6 +168,21 @@ TEST_F(LockHistoryTest, DetectsRepeatedFencingToken) {
   ExpectValid();
   second.fencing_token = first.fencing_token;
   ExpectViolation("fencing token");
+}
+
+TEST(WithdrawalRuleTest, InterruptionNeedsAStopBesideAnUnfencedNode) {
+  DaemonHistory source{.is_stopping = true};
+  DaemonHistory node;
+  const std::array nodes = {&source, &node};
+  EXPECT_FALSE(MayInterruptDeletion(source, Generation{5}, nodes));
+  node.eviction_time = 1s;
+  EXPECT_TRUE(MayInterruptDeletion(source, Generation{5}, nodes));
+  source.is_stopping = false;
+  EXPECT_FALSE(MayInterruptDeletion(source, Generation{5}, nodes));
+  source.is_stopping = true;
+  node.death_time = 2s;
+  node.death_generation = Generation{5};
+  EXPECT_FALSE(MayInterruptDeletion(source, Generation{5}, nodes));
 }
 
 TEST(WithdrawalRuleTest, NeedsAnUnfencedNodeOrABarrierAndNoInterimAnswer) {

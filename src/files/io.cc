@@ -196,6 +196,7 @@ Task<SystemResult<std::size_t>> WriteClaimedData(Context& context, CachedDescrip
     if (const auto cleared = co_await ClearModificationTime(context, entry); !cleared)
       co_return Fail(cleared.error());
   }
+  if (IsWriteAbandoned(context, entry.handle)) co_return Fail(std::errc::operation_canceled);
   const DataAccess access(entry, true);
   SystemResult<> written;
   if (access.is_local) {
@@ -232,6 +233,7 @@ Task<SystemResult<>> TruncateData(Context& context, CachedDescriptor& entry, std
     if (const auto cleared = co_await ClearModificationTime(context, entry); !cleared)
       co_return cleared;
   }
+  if (IsWriteAbandoned(context, entry.handle)) co_return Fail(std::errc::operation_canceled);
   const DataAccess access(entry, true);
   const SystemResult<> truncated =
       co_await context.storage.Run(GetJobKey(entry.handle), [&](FileSystem& file_system) {

@@ -5,6 +5,7 @@
 #include "files/share_roots.h"
 #include "godwit/proto/session.pb.h"
 #include "identity/constant_time.h"
+#include "records/leases/lease_breaker.h"
 #include "sessions/durable/durable_service.h"
 #include "sessions/durable/retained_handles.h"
 
@@ -429,7 +430,13 @@ SessionId SessionManager::GenerateSessionId() {
 }
 
 Task<> SessionManager::EndUnattendedSession(SessionPointer session, CloseMode mode) {
+  // A client that disconnects without awaiting its writes still gets them applied. But its next
+  // logon waits only 2 s for this session, and can then save the same file.
+  constexpr Duration kWriteTimeout = 1s;
+  Callback remove_deadline = context_.files.GetLockService().GetLeaseBreaker().SetWriteDeadline(
+      session->GetId(), context_.environment.scheduler.GetTime() + kWriteTimeout);
   const Status status = co_await EndSession(session, mode);
+  remove_deadline();
   if (status != Status::kSuccess && status != Status::kSessionLost) {
     context_.environment.logger.warn("cannot close a file of disconnected user={:?} client={}: {}",
                                      session->GetUser().name, session->attachment_.client_address,

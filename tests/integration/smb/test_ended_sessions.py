@@ -1,5 +1,6 @@
 """A request that outlasts its connection changes nothing that its client has saved since."""
 
+import contextlib
 import os
 import struct
 import time
@@ -9,11 +10,11 @@ import pytest
 from local_cluster import wait_until
 from smb.drain_helpers import run_set_up
 from smb.leasing_client import LeasingClient
-from smb.raw_client import (Command, SigningClient, Status, encode_create, encode_read, encode_text,
-                            encode_write)
+from smb.raw_client import (EMPTY_BODY, Command, SigningClient, Status, encode_create, encode_read,
+                            encode_text, encode_write)
 
 OPEN, CREATE, OVERWRITE_IF = 1, 2, 5
-DELETE_ON_CLOSE, RENAME_CLASS = 0x1000, 10
+DELETE_ON_CLOSE, RENAME_CLASS, ALLOCATION_CLASS = 0x1000, 10, 19
 REPLAY_FLAG = 0x20000000
 
 
@@ -76,26 +77,75 @@ def test_late_rename_does_not_replace_a_later_save(start_slow_cluster, connect_s
     assert read_file(client, "file") == b"saved"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write ignores its session's end")
-def test_late_write_does_not_replace_a_later_save(start_slow_cluster, connect_smb):
-    """The late write waits for a blocked read of its node."""
+@contextlib.contextmanager
+def delay_write(storage, client, file_id):
+    """Sends a write, which waits in its node for a blocked read until the block ends."""
+    with storage.add_rule("read", path="data/file", block=True, max_count=1) as rule:
+        client.send_request(Command.READ, encode_read(file_id, 100))
+        rule.wait_until_blocked()
+        time.sleep(3)  # A node notices a blocked call within 2 s.
+        client.send_request(Command.WRITE, encode_write(file_id, 0, b"stale"))
+        assert [client.receive_response().status for _ in range(2)] == [Status.PENDING] * 2
+        yield
+
+
+@contextlib.contextmanager
+def delay_truncation(storage, client, file_id):
+    """Sends an allocation size of 0, whose query of the file's size blocks."""
+    with storage.add_rule("getattr", path="data/file", block=True, max_count=1) as rule:
+        client.send_request(Command.SET_INFO, struct.pack(
+            "<HBBIH6x16s8x", 33, 1, ALLOCATION_CLASS, 8, 96, file_id))
+        rule.wait_until_blocked()
+        yield
+
+
+def rewrite_file(client):
+    file_id = client.open_file("file")
+    assert client.write_data(file_id, 0, b"newer") == client.close_file(file_id) == Status.SUCCESS
+
+
+@pytest.mark.parametrize("delay_change", [delay_write, delay_truncation])
+@pytest.mark.parametrize("is_disconnected", [False, True])
+def test_late_change_of_data_does_not_replace_a_later_save(
+        start_slow_cluster, connect_smb, is_disconnected, delay_change):
+    cluster, storage = start_slow_cluster(2)
+    old_client = connect_smb(cluster, 0)
+    save_file(old_client, "file")
+    old_client.open_file("locked", share="")
+    with delay_change(storage, old_client, old_client.open_file("file")):
+        if is_disconnected:
+            old_client.close()
+        client = connect_smb(cluster, 1, previous_session_id=old_client.session_id)
+        rewrite_file(client)
+    wait_until(lambda: client.try_open("locked") == Status.SUCCESS)
+    assert read_file(client, "file") == b"newer"
+
+
+def test_logoff_completes_a_delayed_write(start_slow_cluster, connect_smb):
+    cluster, storage = start_slow_cluster(1)
+    client = connect_smb(cluster)
+    save_file(client, "file")
+    with delay_write(storage, client, client.open_file("file")):
+        client.send_request(Command.LOGOFF, EMPTY_BODY)
+        time.sleep(2)
+    wait_until(lambda: (cluster.share_directory / "file").read_bytes() == b"stale")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a storage call cannot be recalled")
+def test_blocked_write_does_not_replace_a_later_save(
+        mount_slow_storage, start_mounted_cluster, connect_smb):
     with run_set_up():
-        cluster, storage = start_slow_cluster(2)
+        storages = [mount_slow_storage() for _ in range(2)]
+        cluster = start_mounted_cluster([storage.mount_point for storage in storages], [
+            "cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]'])
         old_client = connect_smb(cluster, 0)
-        save_file(old_client, "file")
         old_client.open_file("locked", share="")
         file_id = old_client.open_file("file")
-        with storage.add_rule("read", path="data/file", block=True, max_count=1) as rule:
-            old_client.send_request(Command.READ, encode_read(file_id, 100))
-            rule.wait_until_blocked()
-            time.sleep(3)  # A node notices a blocked call within 2 s.
+        with storages[0].add_rule("write", path="data/file", block=True) as rule:
             old_client.send_request(Command.WRITE, encode_write(file_id, 0, b"stale"))
-            assert old_client.receive_response().status == Status.PENDING
-            assert old_client.receive_response().status == Status.PENDING
+            rule.wait_until_blocked()
             client = connect_smb(cluster, 1, previous_session_id=old_client.session_id)
-            file_id = client.open_file("file")
-            assert client.write_data(file_id, 0, b"newer") == Status.SUCCESS
-            assert client.close_file(file_id) == Status.SUCCESS
+            rewrite_file(client)
         wait_until(lambda: client.try_open("locked") == Status.SUCCESS)
     assert read_file(client, "file") == b"newer"
 

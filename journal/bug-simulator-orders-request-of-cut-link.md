@@ -6,8 +6,10 @@
 interim answer is [concurrent](../docs/guarantees.md#promises) with one that has it. But a recovery of other buckets had ended just before that interim answer, so the
 checker took both requests for ones that the same recovery had queued.
 
-**Fix.** That rule no longer applies if the later request had its interim answer in an earlier generation than the other's first answer, and over 50 ms before it.
+**Fix.** That rule no longer applies if the later request had its interim answer in an earlier generation than the other's first answer, and over 100 ms before it, and
+if a link of the earlier request's node was cut or held meanwhile. A reviewer (a model) read the seed's log, confirmed the cause, and added the last condition.
+The order itself is a [known issue](bug-suspected-limits-of-failover.md), whose test now also loses the request instead of its interim answer.
 
-**Cost.** The simulator can miss a wrong order of one recovery if a second one delays the first answer of the earlier request.
+**Cost.** The simulator can miss a wrong order of one recovery if a second one delays the first answer of the earlier request, beside such a link.
 
-**Test.** `LockHistoryTest.DetectsUnansweredWaiterOvertakenUnlessItNeededALaterRecovery`.
+**Test.** `LockHistoryTest.DetectsUnansweredWaiterOvertakenUnlessItsLinkWasBlocked`.

@@ -38,5 +38,5 @@ shared lock, no design avoids the two waits, and P3 and P4 allow them. They are 
 
 **Tests.** `test_refusal_by_a_live_holder_does_not_wait_for_a_silent_node`, `IsolationTest.OpenThatALiveHandleRefusesDoesNotWaitForABound` and
 `IsolationTest.RequestThatWaitsForOneNodeDoesNotWaitForTheUnusedScopeOfTheNext`.
-For the second fix, `SecondFailureTest` and `IsolationTest.RefusalNeedsNoConfirmationByAnEvictedNode`. The scenario has no `unmet_rule` any more.
+For the second fix, `SecondFailureTest`, `SessionTest.RestartOfItsNodeEndsASlowAttemptAtAnother` and `IsolationTest.RefusalNeedsNoConfirmationByAnEvictedNode`. The scenario has no `unmet_rule` any more.
 `test_request_waits_for_only_the_first_of_two_failed_nodes` is an expected failure.

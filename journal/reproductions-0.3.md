@@ -2,7 +2,7 @@
 
 [The archive](reproductions-0.3.tar.xz) has the scripts of independent testers (models), as they wrote them. They are evidence, not part of the
 suite. Each directory's `FINDS.md` has the causes, and ends with the leads that nobody has followed. Unpack it in the project's root, and run a script
-from there as root: it exits with 1 if its bug exists. Those for upgrades expect earlier builds in `build/0b22942` and `build/ba1ee5f`.
+from there as root: it exits with 1 if its bug exists. Those that compare versions expect earlier builds in `build/0b22942`, `build/ba1ee5f` and `build/0cdcae93`.
 
 The scripts of eight earlier testers were lost. Their finds remain as the project's tests and in this journal.
 

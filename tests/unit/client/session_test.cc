@@ -350,6 +350,21 @@ TEST_F(SessionTest, DoesNotAskAJoiningNodeAgainBeforeTheNextAddress) {
   EXPECT_EQ(other_node.resume_count + third_node.resume_count, 2);
 }
 
+// The attempts at the silent address take 2 s, 4 s and then 8 s.
+TEST_F(SessionTest, RestartOfItsNodeEndsASlowAttemptAtAnother) {
+  const Call stat = StartStat();
+  ReceiveRequest(node);
+  node.resume_status = Status::kRetry;
+  other_node.is_silent = true;
+  node.ResetConnection();
+  const Time restart_time = loop.GetTime() + 7s;
+  RunUntil([&] { return loop.GetTime() >= restart_time; });
+  other_node.is_silent = false;
+  node.is_joining = true;
+  RunUntil([&] { return other_node.resume_count > 0; });
+  EXPECT_LT(loop.GetTime(), restart_time + 6s);
+}
+
 TEST_F(SessionTest, FollowsMoveWithItsHandles) {
   Call lock = file.StartLock({});
   const proto::Request original = ReceiveRequest(node);

@@ -120,7 +120,8 @@ void EndCachingOfLinux(const Exchange& exchange, const records::LeaseKey& key) {
 
 Task<Result<sessions::OpenedFile>> ReconnectHandle(Exchange& exchange, std::string path,
                                                    const sessions::ReconnectRequest& request) {
-  const ReconnectionPhase::Request phase_request(exchange.connection.GetReconnectionPhase());
+  const auto phase_request = exchange.connection.GetReconnectionPhase().TrackReconnection(
+      request.handle_id, request.lease_key);
   auto file = co_await exchange.GetCoreSession().Reconnect(exchange.chain.tree_id, path, request);
   if (!request.lease_key || !exchange.IsFromLinux() || file) co_return file;
   ClientConnection& connection = exchange.connection;
@@ -196,8 +197,9 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
   if (!options) co_return Fail(options.error());
   if (status != Status::kSuccess) co_return Fail(status);
   LimitCachingOfLinux(exchange, *options, extras);
-  std::optional<ReconnectionPhase::Request> phase_request;
-  if (extras.has_lost_lease) phase_request.emplace(exchange.connection.GetReconnectionPhase());
+  ReconnectionPhase& phase = exchange.connection.GetReconnectionPhase();
+  const auto phase_request =
+      extras.has_lost_lease ? phase.TrackReplacement(*extras.lease->key) : std::nullopt;
   const CreateContexts& contexts = extras.contexts;
   if (contexts.descriptor) options->descriptor = &*contexts.descriptor;
   options->client_attributes = contexts.attributes;

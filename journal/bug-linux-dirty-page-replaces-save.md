@@ -45,6 +45,13 @@ precedes its acknowledgement, and Linux waits for that write.
 | The same after another client had only read the file | A handle that a break closes leaves a tag too |
 | A reader on the same mount prolonged the refusal | It ends with the lease's last writer |
 
+**Gaps** that a further independent tester (a model) found in those fixes:
+
+| Gap | Fix |
+|---|---|
+| Linux repeats a failed reconnection for each I/O on a stale descriptor, so the mount's opens waited without limit (a regression) | Each handle extends the wait once, by at most 40 s for each of its two requests |
+| A reader kept the old pages in the kernel. A new open regained caching, read them and wrote them over a save (partly a regression) | Linux's lease without caching is never upgraded. That costs caching until the mount's last close of the file |
+
 **Still open.** Linux does not say when its reconnections have ended, so one that pauses for over 1 s can still be overtaken. A node's memory of lost keys would
 narrow that, but fails open as the first fix did. And a crash without a backup leaves only the tag of the open, so a program that has written since gets `EIO`.
 Both have expected failures.

@@ -115,13 +115,14 @@ std::optional<LeaseState> LeaseTable::Grant(LeaseHandle handle, const LeaseReque
                             std::ranges::count(request.lost_cache_tags, file_tag) > 0);
       return std::nullopt;
     });
-  } else if (entry != nullptr) {
+  } else if (entry == nullptr) {
+    entry = &AddLease(file, FileLease(request, allowed));
+  } else if (!request.is_key_of_inode || entry->lease.GetState().caching != kNone) {
+    // Linux keeps the pages of a lost lease until its last close, and would use them again.
     ChangeLease(*entry, [&](FileLease& lease) {
       lease.Upgrade(request.caching, allowed);
       return std::nullopt;
     });
-  } else {
-    entry = &AddLease(file, FileLease(request, allowed));
   }
   entry->handles.push_back(handle);
   claim.lease = entry;

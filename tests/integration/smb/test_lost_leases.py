@@ -11,7 +11,7 @@ from smb.drain_helpers import run_set_up
 from smb.leasing_client import Break, LinuxClient
 from smb.raw_client import UNLOCK, SigningClient, Status
 
-PERSISTENT_FLAG, OVERWRITE_IF = 0x2, 5
+PERSISTENT_FLAG, OPEN, OVERWRITE_IF = 0x2, 1, 5
 
 
 def encode_persistent_request(timeout_ms=0):
@@ -237,6 +237,25 @@ def test_new_open_waits_for_the_reconnections_that_it_has_overtaken(fresh_cluste
     assert client.write_data(file_id, 0, b"old") == Status.UNEXPECTED_IO_ERROR
 
 
+def test_repeated_reconnection_of_a_stale_handle_blocks_no_open(fresh_cluster, connect_smb):
+    old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
+    handle = old_client.open_persistent("file")
+    old_client.close()
+    save_file(connect_smb(fresh_cluster, 1))
+    client = connect_smb(fresh_cluster, 2, CachingLinuxClient,
+                         previous_session_id=old_client.session_id)
+    client.send_open("unrelated")
+
+    def retry_stale_handle():
+        """Returns True if a response is that of the open of `unrelated`."""
+        client.send_open("absent", key=handle.key, DHnC=handle.file_id)
+        first_status = client.receive_open().status
+        client.send_open("absent", key=handle.key, disposition=OPEN)
+        return Status.SUCCESS in (first_status, client.receive_open().status)
+
+    wait_until(retry_stale_handle)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new open presents no cache tag")
 def test_new_open_replaces_no_save_before_a_late_reconnection(fresh_cluster, connect_smb):
     with run_set_up():
@@ -308,3 +327,18 @@ def test_lease_gains_no_write_caching_beside_a_handle_without_it(fresh_cluster, 
     handle = client.open_persistent("file", "RH")
     second = client.open_leased("file", key=handle.key, DH2Q=encode_persistent_request())
     assert second.caching == "RH"
+
+
+def test_lost_lease_gains_no_caching_while_a_reader_keeps_its_pages(fresh_cluster, connect_smb):
+    old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
+    handle = old_client.open_leased("file", access="r", DH2Q=encode_persistent_request())
+    old_client.close()
+    save_file(connect_smb(fresh_cluster, 0))
+    client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
+    assert client.reconnect_handle("file", handle).status == Status.OBJECT_NAME_NOT_FOUND
+    reader = client.open_leased("file", key=handle.key, access="r")
+    writer = client.open_leased("file", key=handle.key, DH2Q=encode_persistent_request())
+    assert writer.caching == ""
+    assert client.close_file(writer.file_id) == client.close_file(reader.file_id) == Status.SUCCESS
+    writer = client.open_leased("file", key=handle.key, DH2Q=encode_persistent_request())
+    assert "R" in writer.caching

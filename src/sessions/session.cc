@@ -18,6 +18,8 @@ namespace {
 // Bounds the closes in progress, and those that one iteration of the event loop starts.
 constexpr std::size_t kCloseBatchSize = 512;
 constexpr std::size_t kRemovalBatchSize = 4096;
+// A quarter of the time for which a logon waits for its previous session.
+constexpr Duration kMaxDeletionDelay = 500ms;
 
 // Estimates of memory, including a connection's state, and a handle's claim and record.
 constexpr std::ptrdiff_t kSessionBytes = 64 << 10;
@@ -39,6 +41,12 @@ struct ClosingHandle {
 bool DeletesAtClose(const Context& context, const files::Handle& handle) {
   const files::HandleInfo info = context.files.GetHandleInfo(handle);
   return info.is_delete_on_close || info.is_delete_pending;
+}
+
+// The handle's close waits for this task, and repeats the deletion whatever its outcome.
+Task<> StartDeletionOnClose(Context& context, files::Handle& handle) {
+  if (context.files.GetHandleInfo(handle).is_delete_on_close)
+    std::ignore = co_await context.files.SetDeletePending(handle, true);
 }
 
 // Returns the first error.
@@ -356,6 +364,20 @@ Task<Status> Session::CloseOrphanedHandles(std::vector<HandleId> handle_ids, Clo
       handles.push_back({&RemoveHandle(handle_id), std::move(durable)});
     }
   }
+  const InterruptionCondition is_urgent = [this] { return IsMoveUrgent(); };
+  Interruption interruption = MakeInterruption(is_urgent);
+  // If slow requests delay the closes, their deletions must not follow a save by the client's next
+  // session. A delete-pending file refuses that save, and keeps its name and its locks.
+  TaskScope deletions;
+  Timer deletion_delay(context_.environment.scheduler);
+  if (has_ended_) {
+    deletion_delay.Start(kMaxDeletionDelay, [&] {
+      for (const ClosingHandle& closing : handles) {
+        deletions.Spawn(
+            StartDeletionOnClose(context_, *closing.handle).WithInterruption(&interruption));
+      }
+    });
+  }
   // A lock on one file can protect others, as a database's lock protects its journal. If it were
   // released first, a change in progress could land after the next holder has read the journal.
   // An open can wait for an abandoned handle, so AbandonHandle follows the wait for path_changes_.
@@ -377,6 +399,7 @@ Task<Status> Session::CloseOrphanedHandles(std::vector<HandleId> handle_ids, Clo
     if (quota.Consume()) co_await quota.Yield();
     GetDurableTable().Settle(handle);
   }
+  deletion_delay.Cancel();
   // The client relies on its locks and leases until it has seen the end of its connection.
   while (has_closing_connection_ && !handles.empty()) co_await state_change_.Wait();
   // A deletion at a close is a change that a lock can protect.
@@ -386,8 +409,6 @@ Task<Status> Session::CloseOrphanedHandles(std::vector<HandleId> handle_ids, Clo
   std::vector<ClosingHandle> deleting_handles(handles.begin(), others.begin());
   handles.erase(handles.begin(), others.begin());
   // A deletion can wait for a fence, and the disconnection of a tree must not prevent a move.
-  const InterruptionCondition is_urgent = [this] { return IsMoveUrgent(); };
-  Interruption interruption = MakeInterruption(is_urgent);
   const bool can_move = attachment_.is_transferable && !has_ended_;
   // A session that cannot move ends with its node, so its syncs must not be left to the background.
   Task<Status> closes =

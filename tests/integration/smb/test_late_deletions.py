@@ -9,7 +9,8 @@ import pytest
 from local_cluster import get_program_path, wait_until
 from smb.drain_helpers import run_set_up
 from smb.raw_client import Command, Status, encode_create
-from smb.test_ended_sessions import OVERWRITE_IF, ReplayingClient, read_file, save_file
+from smb.test_ended_sessions import (OPEN, OVERWRITE_IF, ReplayingClient, encode_deleting_open,
+                                     read_file, save_file)
 
 DISPOSITION_CLASS, HIDDEN = 13, 2
 
@@ -49,6 +50,27 @@ def test_late_disposition_does_not_delete_a_later_save(start_slow_cluster, conne
         rule.wait_until_blocked()
         client = connect_smb(cluster, 1, previous_session_id=old_client.session_id)
         save_file(client, path)
+    wait_until(lambda: client.try_open("locked") == Status.SUCCESS)
+    assert read_file(client, path) == b"saved"
+
+
+@pytest.mark.parametrize("path", ["file", "file:stream"])
+def test_delayed_deletion_on_close_refuses_a_later_save(start_slow_cluster, connect_smb, path):
+    cluster, storage = start_slow_cluster(2)
+    (cluster.share_directory / "link").symlink_to(".")
+    old_client = connect_smb(cluster, 0)
+    save_file(old_client, path)
+    old_client.open_file("locked", share="")
+    response = old_client.execute_request(Command.CREATE, encode_deleting_open(path))
+    assert response.status == Status.SUCCESS
+    with storage.add_rule("readlink", path="data/link", block=True) as rule:
+        old_client.send_request(Command.CREATE, encode_create("link/other"))
+        rule.wait_until_blocked()
+        client = connect_smb(cluster, 1, previous_session_id=old_client.session_id)
+        assert client.try_open(path, disposition=OVERWRITE_IF) == Status.DELETE_PENDING
+        assert client.try_open("locked") == Status.SHARING_VIOLATION
+    wait_until(lambda: client.try_open(path, disposition=OPEN) == Status.OBJECT_NAME_NOT_FOUND)
+    save_file(client, path)
     wait_until(lambda: client.try_open("locked") == Status.SUCCESS)
     assert read_file(client, path) == b"saved"
 

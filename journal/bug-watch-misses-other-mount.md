@@ -10,6 +10,8 @@ as [a directory's rename does](bug-rename-through-second-mount.md), with the sam
 **Failed attempt.** At first the request reported events under those paths, from a cached table. An independent tester (a model) of that fix showed that a rename above a bind mount's source
 then leaked the names of a private directory, that a blocked second mount stalled writes through the first, and that a mount which came late was missed.
 
+**Gap.** Another tester (a model) let a third mount fail with `EIO`, which discarded the batch. Now the node retries once a second, and then overflows all watches.
+
 **Cost.** While watches exist and files change, a node reads the mount table once a second for each file system with several shares, and every 200 ms for one with several mounts. A blocked mount delays these overflows.
 
-**Tests.** `test_change_through_another_mount_overflows_a_watch` and the three that follow it.
+**Tests.** `test_change_through_another_mount_overflows_a_watch` and the four that follow it.

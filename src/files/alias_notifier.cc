@@ -7,7 +7,7 @@ namespace godwit::files {
 namespace {
 
 constexpr std::size_t kMaxQueuedChangeCount = 16384;  // Per file system.
-constexpr Duration kMountCheckInterval = 1s;          // While it has no alias.
+constexpr Duration kMountCheckInterval = 1s;          // Without an alias, or after an error.
 
 }  // namespace
 
@@ -25,14 +25,20 @@ void AliasNotifier::AddChange(std::uint32_t file_system_id, std::string_view pat
 
 // A rename can precede or follow a change, so it uses the aliases from both before and after.
 Task<> AliasNotifier::ReportChanges(std::uint32_t file_system_id, Volume& volume) {
-  while (!volume.changes.empty()) {
+  while (!volume.changes.empty() || volume.has_dropped_change) {
     const auto changes = std::exchange(volume.changes, {});
     auto aliases = co_await volumes_.find_root_aliases(file_system_id);
     for (const auto& [path, change] : changes) {
       OverflowAliases(volume.aliases, path, change);
       if (aliases && *aliases != volume.aliases) OverflowAliases(*aliases, path, change);
     }
-    if (aliases) volume.aliases = *std::move(aliases);
+    if (!aliases) {
+      // The previous table can be incomplete, so all watches overflow after the next success.
+      volume.has_dropped_change = true;
+      co_await SleepFor(scheduler_, kMountCheckInterval);
+      continue;
+    }
+    volume.aliases = *std::move(aliases);
     const bool has_aliases = !volume.aliases.empty();
     if (std::exchange(volume.has_dropped_change, false) && has_aliases)
       notifier_.OverflowAllWatches();

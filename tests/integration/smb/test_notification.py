@@ -1,11 +1,13 @@
 """CHANGE_NOTIFY, with the watching and the changing client on different nodes."""
 
+import errno
 import struct
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import godwit
+from local_cluster import wait_until
 from smb.raw_client import Command, Status, encode_close
 from volume_mounts import bind_directory, mount_tmpfs
 
@@ -122,6 +124,23 @@ def test_blocked_mount_delays_no_change_through_another(
     start_watch(connect_smb(cluster), "")
     with ThreadPoolExecutor() as executor, storages["second"].add_rule(block=True):
         executor.submit(session.mkdir, "first", "new").result(20)
+
+
+def test_overflow_follows_the_recovery_of_a_failing_mount(
+        mount_slow_storage, start_cluster, connect, connect_smb):
+    cluster = start_cluster(1)
+    storages = {name: mount_slow_storage() for name in ("first", "second", "third")}
+    for name, storage in storages.items():
+        (storage.mount_point / "cad").mkdir(exist_ok=True)
+        cluster.run_cli("share", "add", name, storage.mount_point / "cad", "--write=admin")
+    session, watcher = connect(cluster), connect_smb(cluster)
+    assert session.listdir("first") == []
+    assert watcher.connect_tree("second") == Status.SUCCESS
+    start_watch(watcher, "")
+    with storages["third"].add_rule(error=errno.EIO) as rule:
+        session.mkdir("first", "new")
+        wait_until(lambda: rule.get_fault_count() > 0)
+    assert watcher.receive_response().status == Status.NOTIFY_ENUM_DIR
 
 
 def test_filter_selects_writes(cluster, connect_smb, test_directory, path):

@@ -11,7 +11,11 @@ one that was made private on the storage. Any open by its owner completes it und
 **Failed attempt.** At first the mode alone was the marker. An independent tester (a model) gave it to a sticky directory with `chmod go-rwx,u-x`, and its owner's open published it.
 The directory must now be empty, and have no superseded descriptor.
 
-**Cost.** One more `chmod` for each new directory that inherits a descriptor.
+**With `user.NTACL`.** An independent tester (a model) of saves killed a root daemon after the `chown` of a new directory, or after a later call. That attribute had the digest of the state before the `chown`,
+so the daemon's own changes superseded it, and the directory was never completed. The `chown` now comes first, and the attribute has a constant marker digest until the POSIX permissions are stored.
+The owner's open completes an empty directory with that digest, if it has the marker's mode or exactly the inherited ACL. So a `chmod` after the interruption stays in effect. Tests: `test_interrupted_directories.py`.
+
+**Cost.** One more `chmod` for each new directory that inherits a descriptor. With `user.NTACL`, also one more `stat` and `listxattr`.
 
 **Kept private.** A directory whose creator has requested a descriptor gets no marker, because the inherited one could be wider. A daemon that does not run as root
 knows no owner of such a file, and does not complete it.

@@ -12,7 +12,7 @@ namespace {
 std::optional<FilePermissions> PlanCompletion(const OpenAttempt& attempt,
                                               const FilePermissions& current) {
   const Tree& tree = attempt.tree;
-  if (current.is_stored) {
+  if (current.is_stored && HasDirectoryMarker(*attempt.location.metadata)) {
     auto planned = PlanPermissionUpdate(tree, current, {});
     return planned ? std::optional(*std::move(planned)) : std::nullopt;
   }
@@ -27,6 +27,18 @@ std::optional<FilePermissions> PlanCompletion(const OpenAttempt& attempt,
   return PlanNewPermissions(tree, parent, /*is_directory=*/true, nullptr).value_or(std::nullopt);
 }
 
+// Another open can have completed the directory, and a client can have set other permissions since.
+bool NeedsCompletion(const ExtendedAttributes& directory, const FilePermissions& resolved,
+                     const FilePermissions& planned) {
+  const auto current = ReadPermissions(directory);
+  if (!current) return false;
+  // A different ACL results from a direct change after the interruption.
+  if (!HasDirectoryMarker(directory.GetMetadata()))
+    return current->is_incomplete && HasPlannedAcl(*current, planned);
+  // A symbolic chmod can give the marker's mode to a directory that was complete.
+  return current->is_incomplete || resolved.is_stored || !directory.HasDescriptor();
+}
+
 // Returns the entry's metadata and permissions afterwards.
 SystemResult<std::pair<FileMetadata, FilePermissions>> StorePermissions(
     FileSystem& file_system, const Location& location, const FilePermissions& permissions) {
@@ -37,10 +49,7 @@ SystemResult<std::pair<FileMetadata, FilePermissions>> StorePermissions(
   auto attributes = ExtendedAttributes::List(file_system, *directory);
   if (!attributes) return Fail(attributes.error());
   if (!IsSameFile(attributes->GetMetadata(), *location.metadata)) return Fail(kStaleFileError);
-  // Another open can have completed it, and a client can have set other permissions since.
-  // A symbolic chmod can give the marker's mode to a directory that was complete.
-  const bool is_superseded = attributes->HasDescriptor() && !location.permissions.value().is_stored;
-  if (HasDirectoryMarker(attributes->GetMetadata()) && !is_superseded &&
+  if (NeedsCompletion(*attributes, location.permissions.value(), permissions) &&
       file_system.IsDirectoryEmpty(*directory) == true) {
     attributes = WritePermissions(*attributes, permissions)
                      .and_then([&] { return file_system.SyncFile(*directory); })

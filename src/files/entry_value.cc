@@ -57,6 +57,7 @@ std::string EncodePermissions(const FilePermissions& permissions) {
   message.set_is_stored(permissions.is_stored);
   message.set_enforces_posix(permissions.enforces_posix);
   message.set_is_limited_by_posix(permissions.is_limited_by_posix);
+  message.set_is_incomplete(permissions.is_incomplete);
   return message.SerializeAsString();
 }
 
@@ -75,7 +76,8 @@ FilePermissions DecodePermissions(const std::string& encoding) {
               access::DecodeDescriptor(message.descriptor_bytes()).value().values),
           .is_stored = message.is_stored(),
           .enforces_posix = message.enforces_posix(),
-          .is_limited_by_posix = message.is_limited_by_posix()};
+          .is_limited_by_posix = message.is_limited_by_posix(),
+          .is_incomplete = message.is_incomplete()};
 }
 
 bool IsCacheable(const FileMetadata& file) {

@@ -9,6 +9,13 @@
 namespace godwit::files {
 namespace {
 
+// Requires: the entry exists.
+bool IsIncompleteDirectory(const Location& location) {
+  return HasDirectoryMarker(*location.metadata) ||
+         (IsDirectory(*location.metadata) && location.permissions &&
+          location.permissions->is_incomplete);
+}
+
 // Sets the attempt's location, and locks its name if that is needed.
 class NameStep {
  public:
@@ -59,7 +66,8 @@ class NameStep {
     const Location& location = attempt_.location;
     if (location.is_root) return false;
     if (!location.metadata) return CanCreate(attempt_.options.disposition);
-    return IsIncomplete(*location.metadata) || !attempt_.attempts.IsFirstAttempt();
+    return IsIncomplete(*location.metadata) || IsIncompleteDirectory(location) ||
+           !attempt_.attempts.IsFirstAttempt();
   }
 
   // The lock is exclusive if the name does not exist. Those who lose a race to create it share the
@@ -110,7 +118,7 @@ Task<Result<OpenResult>> RunAttempt(OpenAttempt& attempt, const std::string& pat
   }
   operation.ReservePath(attempt.location.path);
   if (!attempt.location.metadata) co_return co_await CreateNewFile(attempt);
-  if (attempt.name_lock && HasDirectoryMarker(*attempt.location.metadata)) {
+  if (attempt.name_lock && IsIncompleteDirectory(attempt.location)) {
     const Status completion_status = co_await CompleteInterruptedDirectory(attempt);
     if (completion_status != Status::kSuccess) co_return Fail(completion_status);
   }

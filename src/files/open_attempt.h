@@ -49,7 +49,7 @@ struct OpenAttempt {
 Task<Result<OpenResult>> OpenExistingFile(OpenAttempt& attempt, AccessMask access_limit);
 
 // Stores the inherited permissions of a directory whose creator has failed, if this user is that
-// creator, and updates the attempt's location. Requires: HasDirectoryMarker, and the name lock.
+// creator, and updates the attempt's location. Requires: it is incomplete, and the name lock.
 Task<Status> CompleteInterruptedDirectory(OpenAttempt& attempt);
 
 // Requires: the entry is absent. If the disposition can create it, its name is locked exclusively.

@@ -245,16 +245,56 @@ SystemResult<> CompleteDescriptor(const ExtendedAttributes& file, const char* ke
   return {};
 }
 
+// A new directory's kUnprivilegedNtaclKey has this digest until its POSIX permissions are stored.
+// That distinguishes an interrupted creation from a direct change of a complete directory.
+access::PosixDigest ComputeMarkerDigest() {
+  return access::ComputePosixDigest({.is_directory = true,
+                                     .special_bits = kStickyBit,
+                                     .acl = PosixAcl::FromMode(kIncompleteMode)});
+}
+
+bool HasMarkerDigest(const ExtendedAttributes& file, const std::optional<std::string>& value) {
+  if (!value || !IsDirectory(file.GetMetadata()) || file.HasKey(kNtaclKey)) return false;
+  const auto header = access::DecodeNtaclHeader(*value);
+  return header && header->digest == ComputeMarkerDigest();
+}
+
+// Returns the digest that kUnprivilegedNtaclKey has while the POSIX permissions change.
+SystemResult<access::PosixDigest> ComputeTransitionalDigest(const ExtendedAttributes& file) {
+  if (IsDirectory(file.GetMetadata())) {
+    const auto value = ReadNtacl(file);
+    if (!value) return Fail(value.error());
+    if (*value ? HasMarkerDigest(file, *value) : HasDirectoryMarker(file.GetMetadata()))
+      return ComputeMarkerDigest();
+  }
+  return ReadPosixPermissions(file).map(access::ComputePosixDigest);
+}
+
+PosixAcl RemoveNonOwnerWriteAccess(PosixAcl acl) {
+  (acl.mask ? *acl.mask : acl.group) &= ~access::kPosixWrite;
+  acl.other &= ~access::kPosixWrite;
+  return acl;
+}
+
 // For a daemon that runs as root, this establishes the conditions of IsTrusted.
-SystemResult<> WriteUnprivilegedNtacl(const ExtendedAttributes& file, FilePermissions permissions) {
+SystemResult<> WriteUnprivilegedNtacl(ExtendedAttributes file, FilePermissions permissions) {
   std::optional<access::PosixDigest> digest;
   if (permissions.enforces_posix) {
-    const auto current = ReadPosixPermissions(file);
-    if (!current) return Fail(current.error());
-    digest = access::ComputePosixDigest(*current);
-    PosixAcl& acl = permissions.posix.acl;
-    (acl.mask ? *acl.mask : acl.group) &= ~access::kPosixWrite;
-    acl.other &= ~access::kPosixWrite;
+    PosixPermissions& posix = permissions.posix;
+    // The marker digest supersedes the descriptor, so only the UID can identify the creator.
+    if (HasDirectoryMarker(file.GetMetadata()) && !file.HasDescriptor() &&
+        posix.uid != file.GetMetadata().uid) {
+      auto changed =
+          file.GetFileSystem().SetOwner(file.GetFile(), posix.uid, posix.gid).and_then([&] {
+            return file.ListAgain();
+          });
+      if (!changed) return Fail(changed.error());
+      file = *std::move(changed);
+    }
+    const auto transitional_digest = ComputeTransitionalDigest(file);
+    if (!transitional_digest) return Fail(transitional_digest.error());
+    digest = *transitional_digest;
+    posix.acl = RemoveNonOwnerWriteAccess(std::move(posix.acl));
   }
   return file
       .WriteValue(kUnprivilegedNtaclKey, access::EncodeNtacl(*permissions.descriptor, digest))
@@ -308,6 +348,7 @@ SystemResult<FilePermissions> ReadPermissions(const ExtendedAttributes& file) {
     if (*value) permissions.descriptor = DecodeNtacl(listed, **value, permissions);
     permissions.is_limited_by_posix = permissions.descriptor && permissions.enforces_posix &&
                                       IsLimitedByPosix(value->value(), permissions);
+    permissions.is_incomplete = permissions.enforces_posix && HasMarkerDigest(listed, *value);
     if (!*value || permissions.descriptor || *value == previous_value) break;
     previous_value = *std::move(value);
     auto current = file.ListAgain();
@@ -318,6 +359,12 @@ SystemResult<FilePermissions> ReadPermissions(const ExtendedAttributes& file) {
   if (!permissions.is_stored)
     permissions.descriptor = DeriveDescriptor(permissions, file.GetMetadata());
   return permissions;
+}
+
+bool HasPlannedAcl(const FilePermissions& current, const FilePermissions& planned) {
+  const PosixAcl acl = RemoveNonOwnerWriteAccess(planned.posix.acl);
+  return current.posix.acl == acl ||
+         current.posix.acl == PosixAcl::FromMode(acl.GetConservativeMode());
 }
 
 SystemResult<> WritePermissions(const ExtendedAttributes& file,

@@ -19,7 +19,13 @@ struct FilePermissions {
   bool enforces_posix = true;
   // `posix` restricts the stored descriptor, which has no digest that could show a chmod.
   bool is_limited_by_posix = false;
+  // WritePermissions has not finished storing this directory's first kUnprivilegedNtaclKey.
+  bool is_incomplete = false;
 };
+
+// Returns true if `current` has the access ACL that WritePermissions stores for `planned` together
+// with kUnprivilegedNtaclKey.
+bool HasPlannedAcl(const FilePermissions& current, const FilePermissions& planned);
 
 SystemResult<FilePermissions> ReadPermissions(const ExtendedAttributes& file);
 

@@ -13,13 +13,17 @@
 namespace godwit::files {
 namespace {
 
+bool IsSessionEnding(Context& context, const Handle& handle) {
+  return context.locks.GetLeaseBreaker().IsSessionEnding(
+      records::LockService::GetSession(*handle.claim));
+}
+
 // Returns true if a deletion through `handle` must not begin, because its session has ended before
 // the answer. An open with delete-on-close has had its answer.
 bool IsDeletionAbandoned(Context& context, const Handle& handle) {
   if (handle.is_delete_on_close || (handle.stream && handle.stream->is_delete_on_close))
     return false;
-  return context.locks.GetLeaseBreaker().IsSessionEnding(
-      records::LockService::GetSession(*handle.claim));
+  return IsSessionEnding(context, handle);
 }
 
 proto::Intent MakeIntent(records::RecordKey key, locking::NameHash name) {
@@ -142,17 +146,25 @@ Task<Status> CreateStreamLink(Context& context, const Handle& handle) {
   co_return linked || status == Status::kDiskFull ? status : Status::kUnexpectedIoError;
 }
 
-Task<Status> StoreStreamDeletion(Context& context, Handle& handle, const Location& location) {
+// `is_set_by_close`: this handle's close has made the stream delete-pending before it took the lock
+// of LockIntents, and its client awaits the status.
+Task<Status> StoreStreamDeletion(Context& context, Handle& handle, const Location& location,
+                                 bool is_set_by_close) {
   proto::Intent intent = MakeStreamIntent(GetStreamKey(handle, handle.stream->name));
   *intent.mutable_file() = DescribeStream(handle, location.path);
   records::HandleClaim& claim = *handle.stream->claim;
   const locking::LinkState* link = context.locks.FindLinkState(claim);
-  const bool was_pending = link != nullptr && link->is_delete_pending;
+  bool was_pending = link != nullptr && link->is_delete_pending;
   // This precedes the link, which the HiddenLinkSweeper would otherwise take for an orphan.
   Status status = co_await context.locks.UpdateLink(claim, MakeStreamDeletion(intent.file()));
   if (status == Status::kSuccess && !handle.is_directory && location.metadata->link_count > 1)
     status = co_await CreateStreamLink(context, handle);
   if (status == Status::kDiskFull) {
+    if (is_set_by_close) {
+      // Another handle's deletion can have been acknowledged since.
+      const auto stored = co_await context.intent_reader.ReadIntent(intent);
+      was_pending = !stored || stored->has_value();
+    }
     // Any other status would deny that the stream is being deleted.
     locking::LinkUpdate update{.is_delete_pending = false};
     if (was_pending ||
@@ -274,7 +286,11 @@ Task<Status> RequestStreamDeletion(Context& context, Handle& handle,
                                    DeletionAcknowledgement acknowledgement) {
   const locking::LinkName name =
       GetCandidateNames(handle, context.locks.FindLinkState(*handle.claim)).front();
+  bool is_set_by_close = false;
   if (acknowledgement == DeletionAcknowledgement::kAfterClose) {
+    const locking::LinkState* link = context.locks.FindLinkState(*handle.stream->claim);
+    is_set_by_close = (link == nullptr || !link->is_delete_pending) && !handle.is_abandoned &&
+                      !IsSessionEnding(context, handle);
     bool is_only_open = false;
     const Status status = co_await context.locks.UpdateLinkBeforeClose(
         *handle.stream->claim, MakeStreamDeletion(DescribeStream(handle, name.path)),
@@ -296,7 +312,7 @@ Task<Status> RequestStreamDeletion(Context& context, Handle& handle,
         if (acknowledgement == DeletionAcknowledgement::kImmediate &&
             IsDeletionAbandoned(context, handle))
           co_return Status::kCancelled;
-        co_return co_await StoreStreamDeletion(context, handle, *location);
+        co_return co_await StoreStreamDeletion(context, handle, *location, is_set_by_close);
       }
     }
     const Status status = co_await context.gate.WaitForPath(std::move(path));

@@ -226,10 +226,12 @@ Task<Status> CloseStream(Context& context, Handle& handle) {
   const HandleTable::Call call(context.handles, handle);
   const StreamState& stream = *handle.stream;
   Status status = Status::kSuccess;
-  if (stream.is_delete_on_close) {
+  if (stream.is_delete_on_close)
     status = co_await RequestStreamDeletion(context, handle, DeletionAcknowledgement::kAfterClose);
-  } else if (stream.IsDirty() && !handle.is_abandoned) {
-    status = co_await SyncStream(context, handle);
+  const bool is_stream_kept = !stream.is_delete_on_close || status == Status::kDiskFull;
+  if (is_stream_kept && stream.IsDirty() && !handle.is_abandoned) {
+    const Status sync_status = co_await SyncStream(context, handle);
+    if (sync_status != Status::kSuccess) status = sync_status;
   }
   if (status == Status::kSuccess) status = handle.sync_status;
   context.descriptors.RemoveStream(handle);

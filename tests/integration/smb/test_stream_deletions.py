@@ -11,11 +11,12 @@ import godwit
 from administration.helpers import make_set_arguments
 from local_cluster import wait_until
 from name_helpers import list_intents
-from smb.raw_client import Command, Status
+from smb.raw_client import Command, Status, encode_create
 
 pytestmark = pytest.mark.usefixtures("extended_attributes")
 
 DISPOSITION_CLASS = 13
+DELETE_ON_CLOSE, CREATE_OPTIONS_OFFSET = 0x1000, 40
 OPEN, OPEN_IF, OVERWRITE_IF = 1, 3, 5
 
 
@@ -176,6 +177,23 @@ def test_deletion_without_space_for_its_hidden_link_changes_nothing(
         assert client.set_info(file_id, DISPOSITION_CLASS, b"\1") == Status.DISK_FULL
         assert client.close_file(file_id) == Status.SUCCESS
     assert client.try_open("plan:notes", "r", disposition=OPEN) == Status.SUCCESS
+
+
+def test_close_without_space_for_the_hidden_link_keeps_the_stream(start_slow_cluster, connect_smb):
+    cluster, storage = start_slow_cluster(2)
+    deleter, holder = connect_smb(cluster, 0), connect_smb(cluster, 1)
+    write_stream(deleter, "plan:notes")
+    with cluster.connect(0) as session:
+        session.link("data", "plan", "link")
+    held_id = holder.open_file("plan:notes", "r")
+    request = bytearray(encode_create("plan:notes", "d"))
+    struct.pack_into("<I", request, CREATE_OPTIONS_OFFSET, DELETE_ON_CLOSE)
+    response = deleter.execute_request(Command.CREATE, bytes(request))
+    assert response.status == Status.SUCCESS
+    with storage.add_rule("mkdir", path="data/*", error=errno.EDQUOT):
+        assert deleter.close_file(response.body[64:80]) == Status.DISK_FULL
+        assert holder.close_file(held_id) == Status.SUCCESS
+    assert holder.try_open("plan:notes", "r", disposition=OPEN) == Status.SUCCESS
 
 
 @pytest.mark.parametrize("end", ["crash", "crash_of_all", "close", "cancellation"])

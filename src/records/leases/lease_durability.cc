@@ -46,6 +46,13 @@ HandleClaim* LeaseTable::CreatePlaceholder(const RecordKey& key, const LeaseStat
   return &AddPlaceholder(entry, id, mode);
 }
 
+bool LeaseTable::HasPendingOpen(const RecordKey& key) const {
+  const FileClaims* claims = claims_.Find(key);
+  return claims != nullptr && std::ranges::any_of(claims->handles, [](const HandleClaim& handle) {
+           return !handle.is_open_granted && handle.intent != OpenIntent::kAttributes;
+         });
+}
+
 locking::ShareMode LeaseTable::GetPlaceholderMode(const HandleClaim& handle) {
   locking::ShareMode mode;
   for (const LeaseHandle& member : GetHandles(handle)) {

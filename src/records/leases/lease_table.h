@@ -131,6 +131,8 @@ class LeaseTable {
   // conflicts with a handle of this node.
   HandleClaim* CreatePlaceholder(const RecordKey& key, const LeaseState& state, std::uint64_t id,
                                  locking::ShareMode mode = {});
+  // Returns true while an open for more than attributes awaits its master's answer.
+  bool HasPendingOpen(const RecordKey& key) const;
   // Returns all access, and the least sharing, of the placeholders of the handle's lease.
   static locking::ShareMode GetPlaceholderMode(const HandleClaim& handle);
   // Makes other nodes' opens find the placeholder. Precedes the close of the handle that it

@@ -3,6 +3,7 @@
 #include "base/wire_structure.h"
 #include "effects/concurrent_tasks.h"
 #include "files/handle_transfer.h"
+#include "records/codec.h"
 #include "records/leases/lease_adopter.h"
 #include "sessions/durable/cache_tag.h"
 #include "sessions/durable/caching_end_files.h"
@@ -274,7 +275,12 @@ Task<Status> DurableService::AdoptLease(NodeId holder, proto::durable::Lease lea
   };
   if (std::ranges::any_of(lease.handles(), is_here)) co_return Status::kPending;
   const std::vector<DurableHandlePointer> handles = table_.AddPlaceholders(lease);
-  if (handles.empty()) co_return Status::kObjectNameNotFound;
+  if (handles.empty()) {
+    // Such an open counts as a conflict until its master has refused it because of this lease.
+    const bool is_undecided =
+        files_.GetLockService().GetLeases().HasPendingOpen(records::Decode(lease.file()));
+    co_return is_undecided ? Status::kPending : Status::kObjectNameNotFound;
+  }
   records::HandleClaim& placeholder = *handles.front()->claim;
   const bool is_granted =
       co_await files_.GetLockService().GetLeaseAdopter().AdoptFromLiveNode(placeholder);

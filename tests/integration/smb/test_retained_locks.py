@@ -262,6 +262,29 @@ def test_opens_that_wait_during_a_stop_take_no_lock(start_cluster, connect_leasi
     assert {client.reconnect_handle(*entry).status for entry in handles.items()} == {Status.SUCCESS}
 
 
+def test_open_in_progress_fails_no_reconnection_through_its_node(start_cluster, connect_leasing):
+    """A short pause of node 2 keeps the opens of its records in progress."""
+    cluster = start_cluster(4)
+    old_client, opener, client, adopter = (connect_leasing(cluster, node_id)
+                                           for node_id in (1, 0, 0, 3))
+    handles = {f"file{index}": old_client.open_durable(f"file{index}") for index in range(24)}
+    for path, handle in handles.items():
+        assert old_client.lock_range(handle.file_id, *RANGE) == Status.SUCCESS
+        assert opener.close_file(opener.create_file(path, 0x80, 7)[1]) == Status.SUCCESS
+    drain_node(cluster)
+    for handle in handles.values():  # Node 3 adopts them, and can then offer them without node 2.
+        assert adopter.reconnect_handle("absent", handle).status == Status.INVALID_PARAMETER
+    cluster.pause_node(2)
+    for path in handles:
+        opener.send_open(path, "")
+    time.sleep(0.05)
+    for path, handle in handles.items():
+        client.send_open(path, key=handle.key, DHnC=handle.file_id)
+    time.sleep(0.2)
+    assert cluster.resume_node(2)
+    assert {client.receive_final_response().status for _ in handles} == {Status.SUCCESS}
+
+
 def test_open_waits_for_every_handle_of_a_locked_lease(fresh_cluster, connect_leasing):
     old_client, opener = connect_leasing(fresh_cluster, 1), connect_leasing(fresh_cluster, 0)
     locked = old_client.open_durable("file")

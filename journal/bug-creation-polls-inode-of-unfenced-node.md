@@ -10,3 +10,14 @@ makes it reject an inode number. Its waits for two name locks could not be inter
 **Cost.** None.
 
 **Test.** `DeletionTest.CreationRejectsTheInodeNumberOfADirectoryThatAnUnfencedNodeIsRemoving`.
+
+## A new file beside two silent masters
+
+**Found by** a developer (a model), in a failure of `test_session_moves_during_its_publication_while_two_masters_are_silent`. The stop waited for the fence.
+
+**Cause.** After eight rejected inode numbers, the creation waited for its record and could not be withdrawn. The storage reuses the rejected numbers, so no
+higher limit would suffice.
+
+**Fix.** A withdrawal removes the new file, which nobody can have opened. A new directory can already be in use, so it still waits.
+
+**Test.** `test_session_moves_although_its_new_files_get_only_unserved_inode_numbers`.

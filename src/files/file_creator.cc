@@ -49,7 +49,11 @@ class FileCreator {
                                    location_.path);
 
     attempt_.permit.AllowRevocation();
-    const auto grant = co_await OpenUnusedRecord().WithInterruption(nullptr);
+    // Only a file's name lock has kept other opens away, so that its creation can be undone.
+    Interruption* const withdrawal = co_await GetInterruption();
+    const auto grant =
+        co_await OpenUnusedRecord(is_directory_ ? nullptr : withdrawal).WithInterruption(nullptr);
+    if (!grant && grant.error() == Status::kWithdrawn) co_return Fail(Status::kWithdrawn);
     // The file exists now, so neither kRetry nor a conflict status would be true.
     if (!grant) co_return Fail(Status::kUnexpectedIoError);
     Handle& handle = attempt_.AddHandle(*grant->claim);
@@ -155,7 +159,9 @@ class FileCreator {
 
   // A file that was removed directly keeps its handles, whose share modes and locks would bind a
   // new entry with its inode number. That entry is then created again, with another number.
-  Task<Result<records::OpenGrant>> OpenUnusedRecord() {
+  // If `withdrawal` interrupts the wait for the last number, it removes the entry and fails with
+  // kWithdrawn.
+  Task<Result<records::OpenGrant>> OpenUnusedRecord(Interruption* withdrawal) {
     std::vector<OwnedDescriptor> rejected_files;  // No file gets the number of an open one.
     // A number whose record waits for a fence is rejected too.
     Interruption rejection{.scheduler = context_.environment.scheduler,
@@ -164,16 +170,16 @@ class FileCreator {
     while (true) {
       const bool can_reject = rejected_files.size() < kMaxRejectedInodeCount;
       const auto grant = co_await OpenRecord(/*repeats_conflicts=*/!can_reject)
-                             .WithInterruption(can_reject ? &rejection : nullptr);
+                             .WithInterruption(can_reject ? &rejection : withdrawal);
       const bool is_used = grant ? grant->may_have_other_open : grant.error() != Status::kRetry;
-      if (!can_reject || !is_used) co_return grant;
+      const bool is_withdrawn = !grant && grant.error() == Status::kWithdrawn;
+      if (!is_withdrawn && (!can_reject || !is_used)) co_return grant;
       if (grant) {
         // It only keeps the close from waiting for an adopted deletion, which can be abandoned too.
         const auto reuse_lock =
             co_await AwaitUnlessUrgent(context_.locks.LockName(GetInodeReuseLockKey(location_)));
         std::ignore = co_await attempt_.service.Close(attempt_.AddHandle(*grant->claim));
       }
-      const bool is_withdrawn = !grant && grant.error() == Status::kWithdrawn;
       if (is_directory_ && !is_withdrawn && !co_await HasHandleOfRemovedFile())
         co_return co_await OpenRecord(/*repeats_conflicts=*/true);
       context_.environment.counters.Increment("files.rejected_inodes");
@@ -181,10 +187,11 @@ class FileCreator {
         co_return Fail(status);
       rejected_files.push_back(std::exchange(location_.descriptor, {}));
       const SystemResult<> created = co_await context_.storage.Run(
-          GetJobKey(), JobLength::kShort, [this](FileSystem& file_system) {
+          GetJobKey(), JobLength::kShort, [this, can_reject](FileSystem& file_system) {
             return RemoveEntry(file_system, GetEntryName(location_),
                                GetIdentity(*location_.metadata), is_directory_)
-                .and_then([&](bool) {
+                .and_then([&](bool) -> SystemResult<> {
+                  if (!can_reject) return {};
                   return CreateEntry(file_system, context_.closer, tree_, options_, location_);
                 });
           });
@@ -195,6 +202,10 @@ class FileCreator {
                                   {.old_path = location_.path, .is_directory = is_directory_},
                                   Status::kUnexpectedIoError);
         co_return Fail(ToStatus(created));
+      }
+      if (!can_reject) {
+        co_await ReportNameChange(context_, tree_, {.old_path = location_.path});
+        co_return Fail(Status::kWithdrawn);
       }
       // A listing can have missed the name meanwhile.
       co_await ReportNameChange(context_, tree_,

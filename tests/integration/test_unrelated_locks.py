@@ -521,6 +521,35 @@ def test_session_moves_during_its_publication_while_two_masters_are_silent(
         assert os.listdir(directory) == ["document"]
 
 
+def test_session_moves_although_its_new_files_get_only_unserved_inode_numbers(
+        two_silent_masters, connect, exit_stack):
+    cluster, *_ = two_silent_masters
+    session = connect(cluster, 1, timeout=60)
+    directories = [cluster.share_directory / f"directory{index}" for index in range(300)]
+    executor = exit_stack.enter_context(ThreadPoolExecutor(len(directories)))
+    deadline = time.monotonic() + 8
+
+    def create_files(directory):
+        """Uses up the served inode numbers, because the storage reuses the rejected ones."""
+        for index in itertools.count():
+            session.open("data", f"{directory.name}/file", "w", disposition="create").close()
+            (directory / "file").rename(directory / f"file{index}")
+            if time.monotonic() > deadline:
+                return
+
+    for directory in directories:
+        directory.mkdir()
+    outcomes = [executor.submit(create_files, directory) for directory in directories]
+    try:
+        assert wait(outcomes, timeout=10).not_done
+        stop_node_1(cluster)
+    finally:
+        for node_id in (2, 3):
+            cluster.run_cli("--node", 0, "node", "confirm-dead", node_id)
+    for outcome in outcomes:
+        outcome.result()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="a waiter keeps its position until its node is declared dead")
 def test_request_waits_for_only_the_first_of_two_failed_nodes(start_cluster, connect, exit_stack):

@@ -10,3 +10,17 @@ remained.
 **Cost.** None.
 
 **Test.** `test_client_of_a_dead_node_is_answered_while_another_node_is_unfenced`.
+
+## After the other members had restarted
+
+**Found by** an independent tester (a model) of planned moves. The dead node's clients again waited until their timeout.
+
+**Cause.** A node that has joined beside a silent one lacks its announcement of moved sessions, and redirected every unknown session there until the fence.
+
+**Fix.** In each view, the members that have an evicted node's announcement relay it. If none of them is left, any session may still be there, and its resume waits.
+
+**Failed attempt.** Ending the redirects with that node's lease: a session that had moved there was reported lost before the node's death (simulator seed 48101727).
+
+**Cost.** One message between each two members per view and evicted node.
+
+**Test.** `test_client_of_a_dead_node_is_answered_by_nodes_that_joined_beside_the_silent_one`.

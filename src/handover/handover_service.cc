@@ -99,6 +99,7 @@ void HandoverService::HandleView(const cluster_log::View& view) {
   destination_.HandleView();
   source_.HandleView();
   AnnounceMovedSessions(has_death);
+  RelayAnnouncements();
   AnnounceClientAddress(previous_view);
   // The SMB clients of a node that has restarted return to it.
   for (const Member member : view.members) {
@@ -136,6 +137,9 @@ void HandoverService::HandleMessage(NodeId sender, const Message& message) {
   } else if (message.has_yielded_sessions()) {
     const auto destination = static_cast<NodeId>(message.yielded_sessions().destination_id());
     if (!context_.IsLive(destination)) return;
+    if (message.yielded_sessions().is_complete() &&
+        (!context_.buckets.IsEvicted(destination) || !announced_nodes_.insert(destination).second))
+      return;
     for (const std::uint64_t id : message.yielded_sessions().ids()) {
       yielded_sessions_[sessions::SessionId{id}] = destination;
     }
@@ -186,6 +190,25 @@ void HandoverService::AnnounceMovedSessions(bool has_death) {
   // otherwise keep redirecting to this node for a session that has moved on to that one.
   if (has_death) message.mutable_moved_sessions();
   if (message.has_moved_sessions()) context_.BroadcastMessage(message);
+}
+
+// A member that has joined beside an evicted node cannot get that node's announcement from it.
+void HandoverService::RelayAnnouncements() {
+  for (const Member node : context_.view.evicted) {
+    if (!announced_nodes_.contains(node.id)) continue;
+    Message message;
+    Message::YieldedSessions& relay = *message.mutable_yielded_sessions();
+    relay.set_destination_id(ToInteger(node.id));
+    relay.set_is_complete(true);
+    const auto add_ids = [&](const auto& hosts) {
+      for (const auto& [id, host] : hosts) {
+        if (host == node.id) relay.add_ids(ToInteger(id));
+      }
+    };
+    add_ids(moved_sessions_);
+    add_ids(yielded_sessions_);
+    context_.BroadcastMessage(message);
+  }
 }
 
 void HandoverService::SetHealthy(bool is_healthy) {

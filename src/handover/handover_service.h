@@ -86,6 +86,7 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   bool ReportProgress(bool has_sessions_to_move);
   void AnnounceClientAddress(const cluster_log::View& previous_view);
   void AnnounceMovedSessions(bool has_death);
+  void RelayAnnouncements();
   void EraseMovedSessions(NodeId host);
 
   Dependencies dependencies_;
@@ -99,7 +100,7 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   // As announced by their sources, for a destination that is silent before its own announcement.
   std::map<sessions::SessionId, NodeId> yielded_sessions_;
   std::map<NodeId, Generation> announcement_generations_;
-  // Their first announcements, which end with their client address, have arrived.
+  // Their first announcements, which end with their client address, have arrived or been relayed.
   std::set<NodeId> announced_nodes_;
   std::optional<Time> join_start_time_;  // Until the thaw.
   Time failback_time_ = Time::min();

@@ -63,6 +63,18 @@ def test_enable_does_not_wait_for_a_session_that_waits_for_the_fence(
     assert waiting_session.node_id != 1
 
 
+def test_client_of_a_dead_node_is_answered_by_nodes_that_joined_beside_the_silent_one(
+        unfenceable_cluster, connect, exit_stack):
+    cluster = unfenceable_cluster
+    session = connect(cluster, 1, timeout=15)
+    session.mkdir("data", "directory")
+    silence_node(cluster, exit_stack)
+    for node_id, observer_id in ((0, 3), (3, 0)):
+        cluster.run_cli("--node", observer_id, "node", "restart", node_id, timeout=60)
+    cluster.kill_node(1)
+    assert session.stat("data", "directory").is_directory
+
+
 def test_directory_rename_that_waits_for_a_closed_handle_delays_no_open(
         unfenceable_cluster, connect, exit_stack):
     cluster = unfenceable_cluster

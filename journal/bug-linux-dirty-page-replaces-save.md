@@ -51,10 +51,13 @@ precedes its acknowledgement, and Linux waits for that write.
 |---|---|
 | Linux repeats a failed reconnection for each I/O on a stale descriptor, so the mount's opens waited without limit (a regression) | Each handle extends the wait once, by at most 40 s for each of its two requests |
 | A reader kept the old pages in the kernel. A new open regained caching, read them and wrote them over a save (partly a regression) | Linux's lease without caching is never upgraded. That costs caching until the mount's last close of the file |
+| A busy writer got `EIO` after a clean restart: its change time was too recent, or it wrote after the tag was stored | An exiting node executes no further SMB request, awaits the running ones, and reads a recent change time again after 40 ms |
+| A second stop replaced the first one's stored tags | The node's file keeps its newest 131,072 entries |
 
 **Still open.** Linux does not say when its reconnections have ended, so one that pauses for over 1 s can still be overtaken. A node's memory of lost keys would
 narrow that, but fails open as the first fix did. And a crash without a backup leaves only the tag of the open, so a program that has written since gets `EIO`.
-Both have expected failures.
+So does one whose node could not read all its open files' states within 0.5 s of a stop, or whose node hung while another client opened the file. In that case the backup
+is probably not adopted, and so nothing proves that no save has preceded. No fix of these two was attempted. All have expected failures.
 
 **Cost.** One round trip to all nodes for each failed reconnection with a tag, and one batched message for each acknowledged break. After a failover, a Linux
 client's new opens wait 1 s longer. A stop takes up to 0.5 s longer. IDs of 0.2.0 count as outdated tags.

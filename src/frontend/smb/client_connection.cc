@@ -4,6 +4,7 @@
 
 #include "frontend/smb/compound.h"
 #include "frontend/smb/leases.h"
+#include "sessions/durable/durable_service.h"
 
 namespace godwit::frontend::smb {
 namespace {
@@ -195,7 +196,7 @@ void ClientConnection::ResetAfterProtocolError(std::string_view cause) {
 }
 
 void ClientConnection::HandleRequests(std::unique_ptr<RequestFrame> frame) {
-  if (!IsOpen()) return;
+  if (!IsOpen() || server_.sessions.GetDurableService().IsExiting()) return;
   if (frame->encrypting_session_id != 0 && !sessions_.contains(frame->encrypting_session_id)) {
     return ResetAfterProtocolError("a frame is encrypted for a session that has been removed");
   }

@@ -14,6 +14,8 @@ namespace godwit::sessions {
 // Any other value is the tag of a file's state in which the handle's cached writes were valid.
 inline constexpr std::uint32_t kNoWriteCachingTag = 0;
 inline constexpr std::uint32_t kUnknownStateTag = 1;
+// A change within one tick of the storage's clock can leave the change time as it is.
+inline constexpr Duration kMaxClockTick = 20ms;
 
 // Returns the tag of the file's state. Clients keep it across upgrades, so the hash is fixed.
 inline std::uint32_t HashFileState(const files::FileInfo& file) {
@@ -35,8 +37,6 @@ inline bool MayHaveCachedWrites(const records::HandleClaim& handle) {
 // For a handle that was just opened or reconnected, with the result `file`.
 inline std::uint32_t MakeCacheTag(const records::HandleClaim& handle, const files::FileInfo& file,
                                   WallTime now) {
-  // A change within one tick of the storage's clock can leave the change time as it is.
-  constexpr Duration kMaxClockTick = 20ms;
   if (!HasAny(handle.open.mode.access, locking::Access::kWrite) || !MayHaveCachedWrites(handle))
     return kNoWriteCachingTag;
   const bool is_ambiguous = file.size > 0 && file.change_time > FileTime(now - kMaxClockTick) &&

@@ -11,7 +11,7 @@
 
 namespace godwit::sessions {
 
-// Replaces the file of `node`.
+// Adds `ends` to the file of `node`, which keeps the newest entries.
 SystemResult<> WriteCachingEndFile(FileSystem& file_system, const std::string& cluster_directory,
                                    NodeId node, const proto::durable::WriteCachingEnds& ends);
 

@@ -22,6 +22,7 @@ constexpr int kMaxRequestedAdoptionCount = 64;
 constexpr Duration kAdoptionPollInterval = 1ms;
 constexpr Duration kHandOverTimeout = 6s;
 constexpr Duration kStoreTimeout = 500ms;  // A third of the time in which SIGINT ends the daemon.
+constexpr Duration kRunningCallTimeout = 200ms;  // Part of kStoreTimeout.
 // After this time without an answer, a peer's handles are offered to the others.
 constexpr Duration kAdopterTimeout = 1s;
 
@@ -122,6 +123,7 @@ Task<> DurableService::LoadCachingEnds() {
 
 Task<> DurableService::StoreCachingEnds(const membership::NodeLease& lease) {
   const Time deadline = environment_.scheduler.GetTime() + kStoreTimeout;
+  is_exiting_ = true;
   tasks_.Spawn(RecordAndWriteCachingEnds(lease));
   while (is_writing_ends_ && environment_.scheduler.GetTime() < deadline)
     co_await SleepFor(environment_.scheduler, kAdoptionPollInterval);
@@ -130,6 +132,15 @@ Task<> DurableService::StoreCachingEnds(const membership::NodeLease& lease) {
 // The last node exits with its clients' handles.
 Task<> DurableService::RecordAndWriteCachingEnds(const membership::NodeLease& lease) {
   is_writing_ends_ = true;
+  Scheduler& scheduler = environment_.scheduler;
+  const Time deadline = scheduler.GetTime() + kRunningCallTimeout;
+  for (const HandleId id : table_.ListHandleIds()) {
+    const DurableHandlePointer handle = table_.Find(id);
+    while (handle && handle->claim != nullptr && handle->MayResendCachedWrites() &&
+           handle->HasRequests() && scheduler.GetTime() < deadline) {
+      co_await SleepFor(scheduler, kAdoptionPollInterval);
+    }
+  }
   std::vector<Task<bool>> recordings;
   const auto record_end = [](DurableTable& table, DurableHandlePointer handle) -> Task<bool> {
     co_await table.RecordCachingEnd(std::move(handle));
@@ -137,8 +148,7 @@ Task<> DurableService::RecordAndWriteCachingEnds(const membership::NodeLease& le
   };
   for (const HandleId id : table_.ListHandleIds())
     recordings.push_back(record_end(table_, table_.Find(id)));
-  if (!recordings.empty())
-    std::ignore = co_await RunConcurrently(environment_.scheduler, std::move(recordings));
+  if (!recordings.empty()) std::ignore = co_await RunConcurrently(scheduler, std::move(recordings));
   proto::durable::WriteCachingEnds ends;
   table_.GetCachingEnds().ExportEnds(ends);
   // Once this node is declared dead, a file's state can include another client's save.

@@ -48,6 +48,8 @@ class DurableService {
 
   // Precedes this node's exit; see caching_end_files.h. Takes a limited time.
   Task<> StoreCachingEnds(const membership::NodeLease& lease);
+  // Returns true from StoreCachingEnds on. A client's further write would outdate its stored tag.
+  bool IsExiting() const { return is_exiting_; }
 
   // Ends the handles and the backups on this node that `filter` selects.
   void DiscardHandles(HandleFilter filter) {
@@ -90,6 +92,7 @@ class DurableService {
   std::map<NodeId, Adopter> adopters_;
   int served_adoption_count_ = 0;  // In progress.
   bool is_stopping_ = false;
+  bool is_exiting_ = false;
   bool is_writing_ends_ = false;
   // The cache tags that nodes had stored when this one first needed them.
   std::optional<std::multimap<HandleId, std::uint32_t>> stored_tags_;

@@ -315,13 +315,19 @@ Task<> DurableTable::RecordCachingEnd(DurableHandlePointer handle) {
     return handle->claim != nullptr && handle->MayResendCachedWrites() &&
            MayHaveCachedWrites(*handle->claim) && !handle->claim->lease->is_provisional;
   };
-  if (!may_have_writes()) co_return;
-  handle->UpdateState(files_);
-  const WallTime start_time = environment_.scheduler.GetWallTime();
-  const std::optional<files::FileInfo> file = co_await files::HandleTransfer(files_).ReadFileInfo(
-      handle->claim->file->key, handle->state.stored_path());
-  if (file && may_have_writes())
-    caching_ends_.AddEnd(handle->GetId(), MakeCacheTag(*handle->claim, *file, start_time));
+  // The change time of a recent write is valid evidence only after kMaxClockTick.
+  for (const bool is_retry : {false, true}) {
+    if (is_retry) co_await SleepFor(environment_.scheduler, 2 * kMaxClockTick);
+    if (!may_have_writes()) co_return;
+    handle->UpdateState(files_);
+    const WallTime start_time = environment_.scheduler.GetWallTime();
+    const std::optional<files::FileInfo> file = co_await files::HandleTransfer(files_).ReadFileInfo(
+        handle->claim->file->key, handle->state.stored_path());
+    if (!file || !may_have_writes()) co_return;
+    const std::uint32_t tag = MakeCacheTag(*handle->claim, *file, start_time);
+    caching_ends_.AddEnd(handle->GetId(), tag);
+    if (tag != kUnknownStateTag) co_return;
+  }
 }
 
 Task<> DurableTable::CloseHandle(DurableHandlePointer handle) {

@@ -1,8 +1,10 @@
 """Linux follows a failed reconnection with an open, and sends its cached writes through that."""
 
+import contextlib
 import os
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -290,6 +292,35 @@ def test_only_writer_continues_after_a_clean_restart(
     assert status == (Status.UNEXPECTED_IO_ERROR if is_saved else Status.SUCCESS)
 
 
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_busy_writer_continues_after_a_clean_restart(start_cluster, connect_smb, node_count):
+    cluster = start_cluster(node_count)
+    old_client = connect_smb(cluster, 0, CachingLinuxClient)
+    handle = open_written_file(old_client, cluster)
+
+    def write_until_disconnected():
+        with contextlib.suppress(OSError):
+            while old_client.write_data(handle.file_id, 0, b"own") == Status.SUCCESS:
+                pass
+
+    with ThreadPoolExecutor() as executor:
+        executor.submit(write_until_disconnected)
+        cluster.stop()
+    cluster.start()
+    client = connect_smb(cluster, node_count - 1, CachingLinuxClient)
+    assert client.write_data(client.replace_lost_handle("file", handle), 0, b"x") == Status.SUCCESS
+
+
+def test_only_writer_continues_after_two_clean_restarts(start_cluster, connect_smb):
+    cluster = start_cluster(1)
+    handle = open_written_file(connect_smb(cluster, 0, CachingLinuxClient), cluster)
+    restart_cluster(cluster)
+    connect_smb(cluster, 0, CachingLinuxClient).open_persistent("other")
+    restart_cluster(cluster)
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    assert client.write_data(client.replace_lost_handle("file", handle), 0, b"x") == Status.SUCCESS
+
+
 @pytest.mark.parametrize("fault", ["disconnection", pytest.param("crash", marks=pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="no node knows the file's state at the crash"))])
 def test_only_writer_continues_after_a_lost_lease(start_cluster, connect_smb, fault):
@@ -305,6 +336,50 @@ def test_only_writer_continues_after_a_lost_lease(start_cluster, connect_smb, fa
         client = connect_smb(cluster, 0, CachingLinuxClient)
         status = client.write_data(client.replace_lost_handle("file", handle), 0, b"old")
     assert status == Status.SUCCESS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stop stores all tags or none")
+def test_only_writer_continues_after_a_stop_with_a_blocked_file(
+        mount_slow_storage, start_cluster, connect_smb):
+    with run_set_up():
+        cluster, storage = start_cluster(1), mount_slow_storage()
+        cluster.run_cli("share", "add", "slow", storage.mount_point, "--write=admin")
+        handle = open_written_file(connect_smb(cluster, 0, CachingLinuxClient), cluster)
+        other_client = connect_smb(cluster, 0, CachingLinuxClient)
+        assert other_client.connect_tree("slow") == Status.SUCCESS
+        other_client.open_persistent("other")
+        with ThreadPoolExecutor() as executor, storage.add_rule(path="other", block=True) as rule:
+            stop = executor.submit(cluster.stop)
+            rule.wait_until_blocked()
+            with pytest.raises(ConnectionError):
+                other_client.receive_frame()
+        stop.result()
+        cluster.start()
+        client = connect_smb(cluster, 0, CachingLinuxClient)
+        status = client.write_data(client.replace_lost_handle("file", handle), 0, b"x")
+    assert status == Status.SUCCESS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unadopted lease leaves no tag")
+def test_only_writer_continues_after_a_read_during_its_nodes_hang(start_cluster, connect_smb):
+    with run_set_up():
+        cluster = start_cluster(3)
+        old_client = connect_smb(cluster, 0, CachingLinuxClient)
+        paths = [f"file{index}" for index in range(12)]
+        handles = {path: old_client.open_persistent(path) for path in paths}
+        for handle in handles.values():
+            assert old_client.write_data(handle.file_id, 0, b"own") == Status.SUCCESS
+        open_written_file(old_client, cluster)  # Waits until the change times are unambiguous.
+        readers = [connect_smb(cluster, node_id, CachingLinuxClient) for node_id in (1, 2)]
+        cluster.pause_node(0)
+        for index, path in enumerate(handles):
+            readers[index % 2].send_open(path, "", access="r")
+        for index in range(len(handles)):
+            assert readers[index % 2].receive_open().status == Status.SUCCESS
+        client = connect_smb(cluster, 1, CachingLinuxClient)
+        statuses = {client.write_data(client.replace_lost_handle(*entry), 0, b"x")
+                    for entry in handles.items()}
+    assert statuses == {Status.SUCCESS}
 
 
 def test_reader_does_not_prolong_the_refusal(fresh_cluster, connect_smb):

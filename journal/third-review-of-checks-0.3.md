@@ -68,3 +68,33 @@ All had new seeds, at load averages of 50 to 80 on 32 cores.
 Both failures are [the wait for two failed nodes](bug-request-waits-for-two-failed-nodes.md). An earlier `--quick` failed twice: by the rule for
 logoffs without any allowance, and in `client-stops-reading`, whose paused recorder died, probably with the shell that had started the run. Five
 later runs of that scenario passed.
+
+## The changes after 0cdcae93
+
+Another reviewer (a model), which had written none of them, read each changed or deleted line of `tests` and `bench`.
+
+| Change | Verdict | Now |
+|---|---|---|
+| 7b844458, the order rule after seed 2717 | The checker's mistake: a cut link kept the request from a master that went on serving. The allowance needed no such link | It does. The earlier rule passed 12,000 new seeds, so the case is rare. The known issue's test covers that order |
+| The simulator's `is_interrupted` | Too wide: after one counter of any node, every close of the run could fail | The request's own node must be stopping beside an unfenced node. None of 15,000 seeds reached it |
+| 2c6e4f09, a withdrawn break without locks | The old rule was wrong, but neither required a stop | It does |
+| aeb6066f, the independent check's interrupted deletion | Narrow, except that no rule judged the close after which the load accepts both outcomes | That close is judged |
+| The test of a writer's descriptor | It could no longer fail for the modes 0600 and 0622, which limit that descriptor anyway | The descriptor has the mode's fingerprint, and the control changes no mode |
+| The undeletion's test | It needed no waiting request | A second case has one |
+| `test_lost_leases.py` | Two cases were replaced by others. The whole earlier file still passes | Both are restored |
+| Changes of mode on a full volume | It failed if the reserve ended within a command, and did not check that it had ended | It continues until the reserve is empty |
+| `NodeLeaseTest` | It follows the new rule, under which a step shortens the lease by its size. No test shows that a renewal notes the wall clock at its start, which the code does | |
+| The tests of power losses, and `NeedsAdministrator` | Stricter. Virtual machines without power control still wait, which had no expected failure | Added |
+| A watch through another mount | An overflow instead of an event, which the manual allows | |
+| A creation after a save with a backup and a deletion | It now stays private. Another test has the reset after a plain deletion | |
+| The group under `Authenticated Users` | Its fix was undone, so it is an expected failure with the same assertion | |
+| de2cd04c, 35469c03, two injectors of the files' unit tests, a handover test's reader | As strict or stricter | |
+
+The reviewer made one rule looser, which nobody else has reviewed. In seed 41130608 of d828ad52, an unlock left a waiter behind only a request that its own session blocked.
+By the log, it was refused for that deadlock, and its close ended it before the witness's confirmation. The rule for such refusals now also accepts the close's status
+(`DetectsClosedWaiterOvertakenUnlessItCouldDeadlock`). That seed was not run again.
+
+Each expected failure fails in its bug's assertion, and has a known issue. These had neither: virtual machines after a power loss, a clock step under `godwit lock`, a move beside a
+close that waits for a fence, a stop without a reserve, and [a late write](bug-late-write-of-ended-session.md). One test failed in an eighth of its runs, because of [a bug](bug-pending-open-refuses-adoption.md).
+
+A paused client whose probe port is blocked still loses its locks 10 minutes after a move. It has no expected failure: the run takes 11 minutes, and the manual counts it as a vanished client.

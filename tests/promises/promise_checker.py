@@ -572,7 +572,12 @@ def check_statuses(operations, faults, end_time, interrupted_deletions, report):
             report.add_violation("unexpected_status", operation)
         if status in (None, "SUCCESS", "RETRY") or status in EXPECTED_FAILURES.get(kind, ()):
             continue
-        if (operation.target or "").startswith("office") or operation in interrupted_deletions:
+        # After this error the load accepts both outcomes, and office_checker.py checks no close.
+        is_failed_close = (
+            kind == "close" and status == "UNEXPECTED_IO_ERROR" and may_remove_name(operation)
+        )
+        is_office = (operation.target or "").startswith("office")
+        if is_office and not is_failed_close or operation in interrupted_deletions:
             continue
         releases = [
             each

@@ -185,9 +185,11 @@ const char* FindBrokenRule(const Acquisition& request, const Acquisition& other,
   if (IsLock(request) && IsEarlierWaiter(other, request) &&
       request.answer_time < GetCertainWaitEnd(other) && !MayOvertake(request, other, history)) {
     // A refusal that prevented a deadlock may have reached its client only after a resume that
-    // followed the waiter's timeout, or never, or as kRetry because no witness confirmed it.
-    const bool may_be_refused =
-        other.status == Status::kPending || other.status == Status::kRetry || IsRefused(other);
+    // followed the waiter's timeout, or never, or as kRetry because no witness confirmed it. A
+    // close ends a request whose refusal still awaits that witness.
+    const bool may_be_refused = other.status == Status::kPending ||
+                                other.status == Status::kRetry ||
+                                other.status == Status::kRangeNotLocked || IsRefused(other);
     if (may_be_refused && MayDeadlock(other, history)) return nullptr;
     return "overtook a waiter";
   }

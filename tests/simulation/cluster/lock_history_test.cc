@@ -147,6 +147,24 @@ TEST_F(LockHistoryTest, DetectsUnansweredWaiterOvertakenUnlessItsLinkWasBlocked)
   ExpectViolation("overtook a waiter");
 }
 
+TEST_F(LockHistoryTest, DetectsClosedWaiterOvertakenUnlessItCouldDeadlock) {
+  Acquisition& own_lock = AddRequest(kExclusiveLock, 0s);
+  own_lock.offset = 2;
+  Acquisition& blocked = AddRequest(kExclusiveLock, 1s, Status::kPending);
+  blocked.offset = 1;
+  blocked.length = 2;
+  blocked.timeout = blocked.answer_time = kNever;
+  Acquisition& closed = AddRequest(kSharedLock, 2s, Status::kRangeNotLocked);
+  closed.length = 2;
+  closed.timeout = kNever;
+  closed.queued_time = 2s;
+  closed.release_request_time = closed.answer_time = 10s;
+  AddRequest(kExclusiveLock, 4s);
+  ExpectViolation("overtook a waiter");
+  closed.session = own_lock.session;
+  ExpectValid();
+}
+
 TEST_F(LockHistoryTest, DetectsWaiterOvertakenThroughALaterLock) {
   Acquisition& first = AddRequest(kSharedLock, 0s);
   Acquisition& waiter = AddRequest(kExclusiveLock, 2s, Status::kPending);

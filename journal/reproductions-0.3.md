@@ -12,5 +12,3 @@ A reviewer (a model) found several beside the stricter ones. They are corrected:
 [tests with two links](bug-client-link-evicts-node.md) and [one of a handover](bug-move-to-node-without-storage.md).
 
 Later reviewers (models) found more, which [the third review](third-review-of-checks-0.3.md) corrected. The simulator's call of an administrator is [strict again](bug-no-start-after-power-loss.md).
-
-Leads of the withdrawal, from reading: a `set_info` of several fields, or a publication's restoration of delete-pending, may keep its session from moving.

@@ -7,6 +7,7 @@ import pytest
 
 from administration.helpers import make_set_arguments, open_file
 from local_cluster import wait_until
+from smb.drain_helpers import run_set_up
 
 FILE_COUNT = 24  # Each node is the master of some.
 
@@ -106,3 +107,41 @@ def test_directory_rename_that_waits_for_a_closed_handle_delays_no_open(
     finally:
         confirm_death(cluster)
     assert not wait(renames, timeout=20).not_done
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for the node's death")
+def test_clearing_an_absent_deletion_does_not_wait_for_the_fence(
+        unfenceable_cluster, connect, exit_stack):
+    cluster = unfenceable_cluster
+    session, silent = connect(cluster, 1), connect(cluster, 2)
+    executor = exit_stack.enter_context(ThreadPoolExecutor(FILE_COUNT))
+    handles = [open_file(session, f"file{index}", "rd", "rwd") for index in range(FILE_COUNT)]
+    for index in range(FILE_COUNT):
+        open_file(silent, f"file{index}", "r", "rwd")
+    with run_set_up():
+        silence_node(cluster, exit_stack)
+    outcomes = [executor.submit(handle.set_info, is_delete_pending=False) for handle in handles]
+    waiting_count = len(wait(outcomes, timeout=8).not_done)
+    with run_set_up():
+        confirm_death(cluster)
+        assert not wait(outcomes, timeout=20).not_done
+    assert waiting_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="no member knows which sessions have moved to the silent node")
+def test_client_is_answered_after_all_other_nodes_have_crashed_beside_the_silent_one(
+        unfenceable_cluster, connect, exit_stack):
+    cluster = unfenceable_cluster
+    session = connect(cluster, 1, timeout=30)
+    executor = exit_stack.enter_context(ThreadPoolExecutor())
+    with run_set_up():
+        silence_node(cluster, exit_stack)
+        cluster.kill_node(0, 1, 3)
+        for node_id in (0, 1, 3):
+            cluster.start_node(node_id)
+    stat = executor.submit(session.stat, "data", "")
+    is_answered = not wait([stat], timeout=8).not_done
+    with run_set_up():
+        confirm_death(cluster)
+    assert is_answered

@@ -4,7 +4,7 @@
 
 **Cause.** A creation took only the creation time from a recently removed name.
 
-**Fix.** If the same user has renamed that name's file to a backup (`~` or `.bak`) in the same directory within 15 s, can read and write it, and the new file would allow more, it takes that file's permissions as in a replacement. A creation after a deletion, or with a requested descriptor, is unchanged: that is how users reset permissions.
+**Fix.** If the same user has renamed that name's file to a backup (`~` or `.bak`) in the same directory within 15 s, owns it or can read and write it, and the new file would allow more, it takes that file's permissions as in a replacement. A creation after a deletion, or with a requested descriptor, is unchanged: that is how users reset permissions.
 
 **Cost.** An unrelated file that gets such a name within those 15 s is restricted too.
 

@@ -99,3 +99,6 @@ close that waits for a fence, a stop without a reserve, and [a late write](bug-l
 
 No expected failure shows a `mkdir` that [waits for the fence of two silent masters](bug-creation-polls-inode-of-unfenced-node.md) in a stop.
 A paused client whose probe port is blocked still loses its locks 10 minutes after a move. It has no expected failure: the run takes 11 minutes, and the manual counts it as a vanished client.
+
+A further reviewer (a model) found that the allowance for a deadlock's refusal that a close ends (c7bcf4f9) is too wide: it also accepts an overtaken waiter whose
+deadlock arose only after that grant. It is not narrowed yet.

@@ -292,7 +292,10 @@ std::optional<FilePermissions> PlanSuccession(const Tree& tree, const FilePermis
 std::optional<FilePermissions> PlanRecreation(const Tree& tree, const FilePermissions& parent,
                                               std::optional<FilePermissions> planned,
                                               const FilePermissions& document) {
-  if (!HasAll(GetOwnAccess(tree, document), kReadData | kWriteData)) return std::nullopt;
+  if (!IsDescriptorOwner(tree, document) &&
+      !HasAll(GetOwnAccess(tree, document), kReadData | kWriteData)) {
+    return std::nullopt;
+  }
   if (!planned) {
     const Credentials owner = GetNewOwner(tree, parent);
     planned = {.posix = {.uid = owner.uid, .gid = owner.gid, .acl = GetInheritedPosixAcl(parent)},

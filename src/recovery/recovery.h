@@ -98,6 +98,7 @@ class Recovery {
   void ServeTakeovers();
   // Returns true if `takeover` can be served for the first time, or with fewer restrictions.
   bool UpdateOmittedNodes(Takeover& takeover) const;
+  bool HasKeptMajority() const;
   void FinishRecovery();
   // Returns the members to evict when the recovery makes no progress.
   std::set<NodeId> FindStalledMembers() const;
@@ -110,6 +111,7 @@ class Recovery {
   Options options_;
 
   cluster_log::View view_;
+  std::vector<Member> recovered_members_;  // Of the latest recovery without an evicted node.
   std::vector<Member> suspects_;
   records::Epoch reported_epoch_{};
   std::map<records::Epoch, Takeover> takeovers_;

@@ -76,7 +76,7 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
   // A replay would collide with this file. It can execute any other open again.
   const bool is_kept = has_ended_ && !is_force_closed_ && options.lease != nullptr &&
                        options.lease->is_replayable &&
-                       options.disposition == files::Disposition::kCreate;
+                       opened->action == files::CreateAction::kCreated;
   if (!is_connected && !is_kept) {
     context_.environment.counters.Increment("sessions.opens_after_disconnect");
     context_.files.AbandonHandle(*opened->handle);

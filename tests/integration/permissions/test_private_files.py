@@ -246,6 +246,15 @@ def test_save_keeps_a_document_private_that_has_just_got_a_temporary_name(root_s
     assert site.list_readers("~plan") == ["hanna"]
 
 
+def test_save_that_creates_a_write_protected_document_again_keeps_it_private(root_site):
+    set_acl(root_site, "", "allow:Authenticated Users:full")
+    root_site.create_file("hanna", "plan")
+    set_acl(root_site, "plan", "allow:hanna:read")
+    root_site.sessions["hanna"].rename(root_site.share, "plan", "plan~")
+    root_site.create_file("hanna", "plan")
+    assert root_site.list_readers("plan") == ["hanna"]
+
+
 def test_save_that_creates_the_document_again_keeps_its_mode(root_site):
     site, path = root_site, root_site.directory / "plan"
     site.create_file("hanna", "plan")

@@ -4,6 +4,7 @@ import contextlib
 import os
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -13,13 +14,20 @@ from smb.leasing_client import LeasingClient
 from smb.raw_client import (EMPTY_BODY, Command, SigningClient, Status, encode_create, encode_read,
                             encode_text, encode_write)
 
-OPEN, CREATE, OVERWRITE_IF = 1, 2, 5
+OPEN, CREATE, OPEN_IF, OVERWRITE_IF = 1, 2, 3, 5
 DELETE_ON_CLOSE, RENAME_CLASS, ALLOCATION_CLASS = 0x1000, 10, 19
 REPLAY_FLAG = 0x20000000
 
 
 class ReplayingClient(SigningClient, LeasingClient):
     pass
+
+
+class ReadOnlyCreator(ReplayingClient):
+    def encode_request(self, command, body, *arguments, **options):
+        if command == Command.CREATE:
+            body = body[:28] + struct.pack("<I", 1) + body[32:]
+        return super().encode_request(command, body, *arguments, **options)
 
 
 def encode_deleting_open(path):
@@ -173,3 +181,38 @@ def test_replay_finds_the_file_that_its_first_execution_has_created(
     handle = client.receive_open()
     assert (handle.status, handle.caching) == (Status.SUCCESS, "RHW")
     assert client.write_data(handle.file_id, 0, b"saved") == Status.SUCCESS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stop awaits no ending session")
+def test_stop_completes_the_deletions_of_a_disconnected_session(start_slow_cluster, connect_smb):
+    cluster, storage = start_slow_cluster(3)
+    (cluster.share_directory / "link").symlink_to(".")
+    client = connect_smb(cluster, 0)
+    with run_set_up(), ThreadPoolExecutor() as executor:
+        save_file(client, "file")
+        assert client.execute_request(Command.CREATE, encode_deleting_open("file")).status == 0
+        with storage.add_rule("readlink", path="data/link", block=True) as rule:
+            client.send_request(Command.CREATE, encode_create("link/other"))
+            rule.wait_until_blocked()
+            client.close()
+            stop = executor.submit(cluster.terminate_node, 0)
+            time.sleep(2)
+        stop.result()
+    wait_until(lambda: not (cluster.share_directory / "file").exists(), 5)
+
+
+def test_replay_finds_the_file_that_its_open_if_has_created(start_slow_cluster, connect_smb):
+    """Only the first execution's handle can write to a file that it has created as read-only."""
+    cluster, storage = start_slow_cluster(2)
+    (cluster.share_directory / "plans").mkdir()
+    (cluster.share_directory / "plans").chmod(0o777)
+    old_client = connect_smb(cluster, 0, ReadOnlyCreator)
+    old_client.open_file("locked", share="")
+    options = {"disposition": OPEN_IF, "key": os.urandom(16), "DH2Q": bytes(16) + os.urandom(16)}
+    with storage.add_rule("create", path="data/plans/file", block=True) as rule:
+        old_client.send_open("plans/file", **options)
+        rule.wait_until_blocked()
+        client = connect_smb(cluster, 1, ReadOnlyCreator, previous_session_id=old_client.session_id)
+    wait_until(lambda: client.try_open("locked", "r") == Status.SUCCESS)
+    client.send_open("plans/file", flags=REPLAY_FLAG, **options)
+    assert client.receive_open().status == Status.SUCCESS

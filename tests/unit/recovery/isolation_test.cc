@@ -139,6 +139,25 @@ TEST_F(IsolationTest, TakeoverWithoutBoundsReleasesAfterTheLeasesEndAndGrantsNot
   EXPECT_EQ(waiter.GetStatus(), Status::kSuccess);
 }
 
+// The evicted nodes can have suspected node 0, and granted this lock without its knowledge.
+TEST_F(IsolationTest, SoleMemberServesNoneOfItsOwnRecordsBesideUnfencedNodes) {
+  SelectKeyOf(0);
+  Open(1);  // The only user's bound would include the whole file.
+  const Handle holder = Open(0);
+  for (const int node : {1, 2, 3, kSilentNode}) EvictNode(node);
+  PublishView();
+  have_evicted_leases_ended = true;
+  PublishView();
+  Future lock(holder.service.Lock(holder.claim, {&kLock, 1}));
+  for (const int node : {1, 2, 3, kSilentNode}) {
+    RunUntilIdle();
+    EXPECT_FALSE(lock.IsReady());
+    CrashNode(node);
+    PublishView();
+  }
+  EXPECT_TRUE(lock.GetResult());
+}
+
 TEST_F(IsolationTest, UnfencedMasterDelaysOnlyTheKeysThatItHasUsed) {
   SelectKeyOf(kSilentNode);
   const records::RecordKey used_key = key;

@@ -188,7 +188,9 @@ bool OpenTable::HasOtherHandle(EntryId id) const {
   return FindOpen(std::nullopt, is_handle, id).has_value();
 }
 
-bool OpenTable::IsOnlyOpen(EntryId id) const { return !FindOpen(opens_.at(id).link, IsActive, id); }
+std::optional<EntryId> OpenTable::FindOtherOpen(EntryId id) const {
+  return FindOpen(opens_.at(id).link, IsActive, id);
+}
 
 const LinkState* OpenTable::FindLinkState(EntryId id) const {
   if (links_.empty()) return nullptr;

@@ -89,12 +89,13 @@ class OpenTable {
   std::vector<OpenEntry> GetEntries() const;
   const std::forward_list<LinkState>& GetLinkStates() const { return links_; }
 
-  // Returns the state of the link of the open `id`, or null.
-  // Returns true if every other entry of the link of `id` is closing.
-  bool IsOnlyOpen(EntryId id) const;
+  // Returns another entry of the link of `id` that is not closing.
+  std::optional<EntryId> FindOtherOpen(EntryId id) const;
+  bool IsOnlyOpen(EntryId id) const { return !FindOtherOpen(id); }
   // Returns true if a handle other than `id` has the file open, through any link.
   bool HasOtherHandle(EntryId id) const;
 
+  // Returns the state of the link of the open `id`, or null.
   const LinkState* FindLinkState(EntryId id) const;
 
   // Returns the lowest ID that is not below `id`.

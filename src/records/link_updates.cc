@@ -116,6 +116,14 @@ Task<> LockService::CloseAdoptedHandle(HandleClaim& handle) {
   co_await CloseOrphanedHandle(handle);
 }
 
+Task<> LockService::CompleteCloseAfterGrant(HandleClaim& handle, locking::EntryId other_open,
+                                            Epoch epoch) {
+  const bool is_confirmed = co_await verifier_.VerifyRefusal(handle.file->key, other_open, epoch);
+  if (!is_confirmed && FindLinkState(handle)->is_delete_pending)
+    co_return co_await CloseAdoptedHandle(handle);
+  std::ignore = co_await CompleteClose(handle, /*unlink=*/nullptr);
+}
+
 Task<> LockService::RepeatUnlink(HandleClaim& handle) {
   const RecordKey key = handle.file->key;
   std::ignore = co_await CompleteClose(

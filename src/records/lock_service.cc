@@ -213,6 +213,8 @@ Task<Status> LockService::Close(HandleClaim& handle,
   close.set_close(id);
   bool is_retained = false;
   bool has_evicted_opener = false;
+  std::optional<locking::EntryId> unconfirmed_open;
+  Epoch epoch{};
   const Status status =
       co_await router_.Execute(key, std::move(close), [&](const wire::OperationResult& result) {
         is_retained = result.has_retained_state();
@@ -222,6 +224,9 @@ Task<Status> LockService::Close(HandleClaim& handle,
           has_evicted_opener = std::ranges::any_of(result.opener_nodes(), [this](auto node) {
             return router_.IsEvicted(static_cast<NodeId>(node));
           });
+          const std::optional<locking::EntryId> other_open = DecodeBlocker(result);
+          if (other_open && !verifier_.IsConfirmed(*other_open)) unconfirmed_open = other_open;
+          epoch = router_.GetEpoch();
         } else {
           claims_.RemoveHandle(handle);
         }
@@ -231,6 +236,10 @@ Task<Status> LockService::Close(HandleClaim& handle,
       FindLinkState(handle)->is_delete_pending) {
     co_await CompleteBackups(key);
     orphan_tasks_->Spawn(CloseAdoptedHandle(handle));
+    co_return status;
+  }
+  if (unconfirmed_open) {
+    orphan_tasks_->Spawn(CompleteCloseAfterGrant(handle, *unconfirmed_open, epoch));
     co_return status;
   }
   if (is_retained) co_return co_await CompleteClose(handle, std::move(unlink));

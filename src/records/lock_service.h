@@ -250,6 +250,10 @@ class LockService {
   // The steps of Close for an entry that the record has retained.
   Task<Status> CompleteClose(HandleClaim& handle,
                              Function<Task<Status>(const locking::LinkState&)> unlink);
+  // Keeps the closed handle's claim on a delete-pending link until the grant of `other_open` has
+  // reached its origin. A takeover discards an unanswered grant, and would otherwise find the
+  // deletion in no claim. `epoch` is that of the close's result.
+  Task<> CompleteCloseAfterGrant(HandleClaim& handle, locking::EntryId other_open, Epoch epoch);
   Task<> RepeatUnlink(HandleClaim& handle);
   Task<> CompleteBackups(RecordKey key);
   Task<> CloseAdoptedHandle(HandleClaim& handle);

@@ -1,11 +1,14 @@
-"""The order of lock requests whose master fails. The expected failures are known issues."""
+"""The order of requests whose master fails. The expected failures are known issues."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import godwit
 import pytest
 
 from administration.helpers import open_file
+from local_cluster import wait_until
+from name_helpers import get_status
 from namespace_cluster import NamespaceCluster
 
 MASTER_ID = 2
@@ -23,17 +26,26 @@ def hosts(exit_stack, tmp_path):
     return cluster
 
 
+def inspect_record(session, path):
+    file = {"share": "data", "path": path}
+    return session.administer("inspect", subject="RECORD", file=file).record
+
+
+def create_file_of_master(session):
+    """Returns the path of a new file whose master is MASTER_ID."""
+    for index in range(100):
+        open_file(session, f"file{index}").close()
+        if inspect_record(session, f"file{index}").location_master == MASTER_ID:
+            return f"file{index}"
+    raise RuntimeError(f"node_id={MASTER_ID} is the master of no file")
+
+
 @pytest.fixture
 def handles(hosts, connect):
     """Handles of nodes 0, 1 and 1, of a file whose master is MASTER_ID."""
     sessions = [connect(hosts, node_id) for node_id in (0, 1, 1)]
-    for index in range(100):
-        handles = [open_file(session, f"file{index}") for session in sessions]
-        file = {"share": "data", "path": f"file{index}"}
-        report = sessions[0].administer("inspect", subject="RECORD", file=file)
-        if report.record.location_master == MASTER_ID:
-            return handles
-    raise RuntimeError(f"node_id={MASTER_ID} is the master of no file")
+    path = create_file_of_master(sessions[0])
+    return [open_file(session, path) for session in sessions]
 
 
 def is_granted(request):
@@ -73,3 +85,24 @@ def test_delegate_grants_nothing_ahead_of_a_request_at_its_silent_master(hosts, 
     time.sleep(REQUEST_INTERVAL)
     delegate.unlock(0, 1)
     assert not is_granted(delegate.lock_async(0, 1, timeout=0))
+
+
+def test_deletion_survives_the_loss_of_the_last_opens_grant(hosts, connect):
+    deleter, opener = connect(hosts, 0), connect(hosts, 1)
+    path = create_file_of_master(deleter)
+    opener.listdir("data")
+    handle = deleter.open("data", path, "d", "rwd", delete_on_close=True)
+    sequence_number = inspect_record(deleter, path).sequence_number
+
+    def has_master_granted_open():
+        record = inspect_record(deleter, path)
+        return record.data_master == MASTER_ID and record.sequence_number > sequence_number
+
+    hosts.drop_tcp_packets(MASTER_ID, 1)
+    with ThreadPoolExecutor() as executor:
+        status = executor.submit(get_status, opener.open, "data", path, "r", "rwd")
+        wait_until(has_master_granted_open)
+        handle.close()
+        hosts.set_link_state(MASTER_ID, "down")
+        assert status.result() == "OBJECT_NAME_NOT_FOUND"
+    assert get_status(deleter.open, "data", path, "r", "rwd") == "OBJECT_NAME_NOT_FOUND"

@@ -28,6 +28,8 @@ MUTATIONS = {
         "ORIGIN_DECIDES_WITHDRAWAL", "EXECUTED_OPERATION_WITHDRAWN", "WITHDRAWAL_NOT_REPEATED",
         "DEFERRED_OPERATION_ERASED", "WITHDRAWN_OPERATION_REPEATED", "NOTICE_AWAITS_FENCE",
         "NOTICE_OMITTED_AT_EVICTION", "CLOSE_DISCARDS_DELETION"],
+    "deletion": [
+        "CLAIM_REMOVED_AT_ANSWER", "CLOSE_NOT_REPEATED", "OUTDATED_CONFIRMATION_ACCEPTED"],
     "delegation": [
         "NO_RECALL", "RETURN_WITHOUT_GRANT", "RELEASE_OVERTAKES_RETURN",
         "DELEGATION_SURVIVES_FREEZE"],
@@ -68,6 +70,7 @@ def run_verifier(directory, model, definitions):
     ("takeover", []),
     ("unbounded", []),
     ("withdrawal", []),
+    ("deletion", []),
     ("delegation", []),
     ("hand_off", ["LOCK_COUNT=3", "EVENT_COUNT=2"]),
     ("hand_off", ["LOCK_COUNT=4", "EVENT_COUNT=1"]),

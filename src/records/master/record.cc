@@ -157,6 +157,8 @@ wire::OperationResult ApplyOperation(Record& record, Version version,
       if (const auto state = opens.Close(EntryId{operation.close()})) {
         result.set_retained_state(ToInteger(*state));
         DescribeLink(record, EntryId{operation.close()}, result);
+        if (result.link_state().is_delete_pending())
+          EncodeBlocker(opens.FindOtherOpen(EntryId{operation.close()}), result);
       }
       break;
     case wire::Operation::kRemove:

@@ -40,6 +40,9 @@ class RefusalVerifier {
   void RemovePendingRequest(locking::EntryId first_id);
   locking::EntryId GetLowestPendingId() const;
 
+  // Returns true if the origin of `id` is known to have the outcome of that request.
+  bool IsConfirmed(locking::EntryId id) const;
+
   // Also verifies the result of a probe. `handler` can run inside this call.
   void VerifyRefusal(const RecordKey& key, std::optional<locking::EntryId> blocker,
                      Handler handler);
@@ -51,7 +54,6 @@ class RefusalVerifier {
 
  private:
   void VerifyBlocker(locking::EntryId blocker, Handler handler);
-  bool IsConfirmed(locking::EntryId id) const;
   void ConfirmBlocker(locking::EntryId blocker);
 
   Environment environment_;

@@ -68,6 +68,52 @@ TEST_F(LinkStateTest, RefusalWaitsUntilTheDeletionIsDurable) {
   EXPECT_EQ(unlink_count, 1);
 }
 
+// The master has granted node 2's open, whose answer is delayed, before the deleter closes.
+class UnansweredOpenTest : public EagerRecordCluster {
+ protected:
+  void DeleteDuringOpen() {
+    const Handle deleter = Open(1);
+    HoldLink(kLocationMaster, 2);
+    open.emplace(GetRecords(2).GetLockService().Open(key, {kShareAll}));
+    RunUntilIdle();
+    bool is_only_open = true;
+    ASSERT_EQ(simulation.RunTask(deleter.service.UpdateLinkBeforeClose(
+                  deleter.claim, {.is_delete_pending = true}, &is_only_open)),
+              Status::kSuccess);
+    ASSERT_FALSE(is_only_open);
+    Close(deleter);
+    RunUntilIdle();
+    ASSERT_FALSE(open->IsReady());
+    ASSERT_EQ(unlink_count, 0);
+  }
+
+  std::optional<Future<Result<records::OpenGrant>>> open;
+};
+
+TEST_F(UnansweredOpenTest, DeletionSurvivesTheMastersFailure) {
+  DeleteDuringOpen();
+  CrashNode(kLocationMaster);
+  Recover();
+  RunUntilIdle();
+  EXPECT_EQ(unlink_count, 1);
+}
+
+TEST_F(UnansweredOpenTest, DeletionSurvivesTheMastersAbsence) {
+  DeleteDuringOpen();
+  SilenceNode(kLocationMaster);
+  EXPECT_EQ(unlink_count, 1);
+}
+
+TEST_F(UnansweredOpenTest, OpenThatIsAnsweredLaterGetsTheDutyToUnlink) {
+  DeleteDuringOpen();
+  ReleaseLink(kLocationMaster, 2);
+  RunUntilIdle();
+  EXPECT_EQ(GetRecords(1).GetClaims().Find(key), nullptr);
+  EXPECT_EQ(unlink_count, 0);
+  Close({GetRecords(2).GetLockService(), *open->GetResult().value().claim});
+  EXPECT_EQ(unlink_count, 1);
+}
+
 // The parameters are the nodes of the deleter and of the last reader, and whether all buckets are
 // rebuilt before the reader's node crashes. Node 0 is the location master.
 class LastReaderCrashTest : public EagerRecordCluster,

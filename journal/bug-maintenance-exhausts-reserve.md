@@ -15,6 +15,19 @@ pass, except that the third fails in the runs in which its lock's holder has mov
 
 **Not tried.** Reusing the files of superseded views would remove the limit on other changes too. But readers, and the caches of network storage, rely on immutable entries.
 
-**Cost.** 80 KiB per member. Once the first reserve is empty, other changes still wait for space, including a stop's handover.
+**Cost.** 80 KiB per member. Once the first reserve is empty, other changes still wait for space.
 
-**Tests.** `test_changes_of_mode_on_a_full_volume_leave_room_for_a_failover`, which was an expected failure, and `ClusterLogTest.OnlyFailoversUseTheFailoverReserve`.
+**Tests.** `test_changes_of_mode_on_a_full_volume_leave_room_for_a_failover`, which was an expected failure, and `ClusterLogTest.OnlyStopsAndFailoversUseTheFailoverReserve`.
+
+## A stop then lost its sessions
+
+**Found by** a developer (a model) of the fix above.
+
+**Cause.** A handover needs a view that marks the node as stopping. That had no reserved file, and waited behind any other pending change of mode.
+
+**Fix.** That view, and the move of the node's last address, also occur once per incarnation, so they use the second reserve, which has a sixth file per
+member. A stop replaces a pending change, whose requester repeats it. Its view admits no node, or repeated restarts would exhaust that reserve.
+
+**Cost.** 16 KiB more per member. If the node's addresses need further entries, its stop takes the whole timeout of 30 s, after the sessions have moved.
+
+**Test.** `test_stop_keeps_locks_after_the_reserve_is_exhausted`, which was an expected failure.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 
 #include <fmt/format.h>
 
@@ -13,8 +14,18 @@ namespace {
 
 constexpr std::size_t kReserveFileCount = 32;
 constexpr std::string_view kFailoverReserveDirectory = "failover-reserve";
-// For the eviction, the lease's end, the death, the addresses, and a proposal that loses.
-constexpr std::size_t kFailoverFileCountPerMember = 5;
+// For the stop, the eviction, the lease's end, the death, the addresses, and a proposal that loses.
+constexpr std::size_t kFailoverFileCountPerMember = 6;
+
+// Returns true if `state` starts the stop of `member`, or moves the last of its addresses in that.
+bool IsStopStep(const ClusterState& base, const ClusterState& state, Member member) {
+  const auto has_address = [member](const ClusterState& candidate) {
+    return std::ranges::count(std::views::values(candidate.addresses), member) > 0;
+  };
+  return state.view.GetMode(member.id) == NodeMode::kStopping &&
+         (base.view.GetMode(member.id) != NodeMode::kStopping ||
+          (has_address(base) && !has_address(state)));
+}
 
 // Each of these steps occurs once per incarnation, whereas modes and addresses can change without
 // limit.
@@ -27,7 +38,9 @@ bool IsFailoverStep(const ClusterState& base, const ClusterState& state) {
   return !std::ranges::includes(state.view.members, base.view.members) ||
          !std::ranges::includes(state.view.evicted, base.view.evicted) ||
          (base.view.CanEvictedNodeAnswer() && !state.view.CanEvictedNodeAnswer()) ||
-         std::ranges::any_of(base.addresses, is_reassigned_after_failure);
+         std::ranges::any_of(base.addresses, is_reassigned_after_failure) ||
+         std::ranges::any_of(base.view.members,
+                             std::bind_front(IsStopStep, std::cref(base), std::cref(state)));
 }
 
 LogResult<StagedFile> StageState(FileSystem& file_system, std::string_view cluster_directory,

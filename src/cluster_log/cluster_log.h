@@ -60,8 +60,8 @@ class ClusterLog {
 
   // These append durably at the tail, after any batches, and return the new state. They fail with
   // kConflict unless `base` is still the latest state. `view.generation` is ignored. On a full
-  // volume they use a file of the reserve, or for a failover also of the failover reserve. Another
-  // thread can set `is_withdrawn` meanwhile.
+  // volume they use a file of the reserve, or for a failover or a stop also of the failover
+  // reserve. Another thread can set `is_withdrawn` meanwhile.
   LogResult<ClusterState> AppendView(const ClusterState& base, View view,
                                      const std::atomic<bool>& is_withdrawn = false);
   LogResult<ClusterState> AppendAddresses(const ClusterState& base, AddressAssignment addresses);

@@ -20,6 +20,10 @@ constexpr Duration kUnfencedAdmissionDelay = 1500ms;
 constexpr Duration kDeclarationRankDelay = 100ms;
 constexpr Duration kMaxDeclarationRankDelay = 1s;
 
+bool IsStop(const std::optional<ModeChange>& change) {
+  return change && change->mode == NodeMode::kStopping;
+}
+
 }  // namespace
 
 Election::Election(const Context& context, const FailureDetector& detector,
@@ -40,7 +44,9 @@ void Election::HandleSuspensionEnd() {
 
 void Election::RequestNewView(std::optional<ModeChange> change) {
   round_.is_new_view_requested = true;
-  if (!round_.mode_change) round_.mode_change = change;
+  // On a full volume, another change can wait for space, whereas a stop has a reserved file.
+  if (!round_.mode_change || (IsStop(change) && !IsStop(round_.mode_change)))
+    round_.mode_change = change;
 }
 
 void Election::ProposeIfDue() {
@@ -141,7 +147,8 @@ Joiners Election::SelectJoiners() const {
                           ? round_.is_recovered
                           : context_.GetView().have_evicted_leases_ended &&
                                 context_.GetTime() >= round_.start_time + kUnfencedAdmissionDelay;
-  if (!is_due) return {};
+  // If a stop's view admitted a node, repeated restarts would exhaust the failover reserve.
+  if (!is_due || IsStop(round_.mode_change)) return {};
   return admission_.SelectJoiners([this](NodeId id) {
     return std::ranges::count(context_.GetView().evicted, id, &Member::id) > 0 ||
            fencer_.GetAgentTargets().contains(id) || detector_.MayPeerRunAgent(id);

@@ -16,7 +16,6 @@ from administration.helpers import make_set_arguments
 from local_cluster import LOCK_RELEASE_TIMEOUT, get_program_path, wait_until
 from name_helpers import get_status
 from protocol.tcp_proxy import TcpProxy
-from smb.drain_helpers import run_set_up
 
 
 def test_start_on_unmounted_storage_fails_at_once_and_names_the_path(start_cluster):
@@ -108,17 +107,15 @@ def test_changes_of_mode_on_a_full_volume_leave_room_for_a_failover(start_slow_c
     waiter.result()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a handover needs a new view")
 def test_stop_keeps_locks_after_the_reserve_is_exhausted(start_slow_cluster, connect):
-    with run_set_up():
-        cluster, storage = start_slow_cluster()
-        connect(cluster, 1).open("data", "file", "rw", "rw", "create").lock(0, 1)
-        handle = connect(cluster, 0).open("data", "file", "rw", "rw")
-        pid = cluster.get_node_status(1)["pid"]
-        with exhaust_reserve(cluster, storage):
-            os.kill(pid, signal.SIGTERM)
-            wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 60, "the exit")
-        wait_until(lambda: 1 not in cluster.get_active_node_ids())
+    cluster, storage = start_slow_cluster()
+    connect(cluster, 1).open("data", "file", "rw", "rw", "create").lock(0, 1)
+    handle = connect(cluster, 0).open("data", "file", "rw", "rw")
+    pid = cluster.get_node_status(1)["pid"]
+    with exhaust_reserve(cluster, storage):
+        os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 60, "the exit")
+    wait_until(lambda: 1 not in cluster.get_active_node_ids())
     assert get_status(handle.lock, 0, 1) == "LOCK_NOT_GRANTED"
 
 
@@ -126,15 +123,14 @@ def test_stop_keeps_locks_after_the_reserve_is_exhausted(start_slow_cluster, con
 def test_lock_command_outlasts_a_clock_step_on_slow_storage(
         start_slow_cluster, faulty_environment, monkeypatch, exit_stack, tmp_path):
     step_path = tmp_path / "step"
-    with run_set_up():
-        with monkeypatch.context() as patch:
-            patch.setenv("LD_PRELOAD", faulty_environment["LD_PRELOAD"])
-            patch.setenv("CLOCK_STEP_FILE", str(step_path))
-            cluster, storage = start_slow_cluster(1)
-        command = exit_stack.enter_context(subprocess.Popen(
-            [get_program_path("godwit"), "--config", cluster.config_path, "lock", "data/file", "--",
-             "sh", "-c", "echo started; read line"], stdin=subprocess.PIPE, stdout=subprocess.PIPE))
-        assert command.stdout.readline() == b"started\n"
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", faulty_environment["LD_PRELOAD"])
+        patch.setenv("CLOCK_STEP_FILE", str(step_path))
+        cluster, storage = start_slow_cluster(1)
+    command = exit_stack.enter_context(subprocess.Popen(
+        [get_program_path("godwit"), "--config", cluster.config_path, "lock", "data/file", "--",
+         "sh", "-c", "echo started; read line"], stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+    assert command.stdout.readline() == b"started\n"
     storage.set_delay(0.35)
     exit_stack.callback(storage.set_delay, 0)
     for offset_seconds in (0, 60, 120, 180):

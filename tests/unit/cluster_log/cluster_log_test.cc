@@ -339,7 +339,7 @@ TEST_F(ClusterLogTest, AppendsStatesFromTheReserveWhileTheVolumeIsFull) {
   EXPECT_EQ(ListNames("reserve").size(), reserve_size);
 }
 
-TEST_F(ClusterLogTest, OnlyFailoversUseTheFailoverReserve) {
+TEST_F(ClusterLogTest, OnlyStopsAndFailoversUseTheFailoverReserve) {
   constexpr int kMemberCount = 24;
   View view;
   AddressAssignment addresses;
@@ -356,6 +356,15 @@ TEST_F(ClusterLogTest, OnlyFailoversUseTheFailoverReserve) {
     const Member member = view.members.back();
     addresses[std::to_string(ToInteger(member.id))] = view.members.front();
     EXPECT_EQ(GetErrorCode(log_.AppendAddresses(state_, addresses)), kDiskFull);
+    view.modes = {{member.id, NodeMode::kDrained}};
+    EXPECT_EQ(GetErrorCode(log_.AppendView(state_, view)), kDiskFull);
+    view.modes = {{member.id, NodeMode::kStopping}};
+    state_ = log_.AppendView(state_, view).value();
+    EXPECT_EQ(GetErrorCode(log_.AppendView(state_, view)), kDiskFull);
+    EXPECT_EQ(GetErrorCode(log_.AppendAddresses(state_, state_.addresses)), kDiskFull);
+    const bool is_moved_in_stop = view.members.size() % 2 == 0;
+    if (is_moved_in_stop) state_ = log_.AppendAddresses(state_, addresses).value();
+    view.modes.clear();
     view.members.pop_back();
     view.evicted = {member};
     state_ = log_.AppendView(state_, view).value();
@@ -364,7 +373,7 @@ TEST_F(ClusterLogTest, OnlyFailoversUseTheFailoverReserve) {
     view.evicted.clear();
     view.have_evicted_leases_ended = false;
     state_ = log_.AppendView(state_, view).value();
-    state_ = log_.AppendAddresses(state_, addresses).value();
+    if (!is_moved_in_stop) state_ = log_.AppendAddresses(state_, addresses).value();
     EXPECT_EQ(GetErrorCode(log_.AppendView(state_, view)), kDiskFull);
   }
 }

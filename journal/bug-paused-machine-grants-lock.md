@@ -14,7 +14,7 @@ timeout stops meanwhile; the simulator showed that repeated steps otherwise ende
 **Failed attempt.** Any forward step of 100 ms invalidated the lease, for up to three renewals. An independent tester (a model) showed that one
 of 200 ms then ended the command of `godwit lock` on slow storage.
 
-**Cost.** A second clock read per check. A forward step of over 2 s delays answers by up to two renewals. If each storage call takes 0.3 s, that still ends such a command.
+**Cost.** A second clock read per check. A forward step of over 2 s delays answers by up to two renewals.
 
 **Still open** if both clocks omit the pause, also while a guest agent has yet to set the wall clock. No local fix exists. Take two runs that are
 equal until an instant T, at which the node has a valid lease. In one it is paused at T, declared dead and resumed; in the other it is not paused.
@@ -29,3 +29,18 @@ grant is wrong. It must therefore read something outside the machine between eac
 A fence that powers the machine off prevents the fault.
 
 **Tests.** `test_resumed_node_without_peers_and_storage_grants_nothing`: `[boot]` failed before, and `[boot,wall]` is an expected failure. `NodeLeaseTest`.
+
+## A larger step still ended `godwit lock` on slow storage
+
+**Found by** the same tester, with a step of 60 s and 0.3 s per storage call.
+
+**Cause.** The node confirmed its lease again only after a renewal that began after the step, and the previous confirmation ended before that.
+
+**Fix.** The client states the send time of each `echo`. A renewal that began after an echo's arrival lasts for 3 s from that send time, on a clock that
+the node's pause cannot stop. The node answers such an echo with the longer of the two bounds. All other answers still wait for the renewal.
+
+**Rejected.** A second renewal at the step's detection: it is still too late on slower storage, and two concurrent writes could lower the counter.
+
+**Cost.** The new field `send_time_ns`, and up to 60 samples per session that sets it.
+
+**Tests.** `test_lock_command_outlasts_a_clock_step_on_slow_storage`, which was an expected failure, and `ClientClockTest`.

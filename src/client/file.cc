@@ -146,6 +146,7 @@ Task<Result<Time, Error>> File::ConfirmLease() const {
   proto::Request request;
   request.mutable_echo()->set_relies_on_lease(true);
   request.mutable_echo()->set_handle_id(handle_.id);
+  request.mutable_echo()->set_send_time_ns(send_time.time_since_epoch().count());
   const auto response = co_await Call(*session_, std::move(request), {.handle = handle_});
   if (is_closed_ && !IsLost()) co_return Fail(Error{Status::kFileClosed});
   co_return CheckResponse(response).map(

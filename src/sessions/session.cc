@@ -300,20 +300,33 @@ const std::string& Session::GetShareName(HandleId handle_id) const {
   return tree == trees_.end() ? no_name : tree->second.share;
 }
 
-Task<bool> Session::PublishLeaseUse() {
+Task<bool> Session::PublishLeaseUse(Duration send_time) {
   relies_on_lease_ = true;
   // The file must not be removed while ConfirmLease waits for a renewal.
   do {
-    co_await context_.lease.WaitUntilValid();
+    if (MeasureLease(send_time) == Duration{}) co_await context_.lease.WaitUntilValid();
     if (!co_await context_.client_lease_marker->Publish()) co_return false;
-  } while (!context_.lease.IsValid());
+  } while (MeasureLease(send_time) == Duration{});
   co_return true;
 }
 
-Task<Duration> Session::ConfirmLease() {
-  co_await context_.lease.WaitUntilValid();
+Task<Duration> Session::ConfirmLease(Duration send_time) {
+  Duration remaining_time = MeasureLease(send_time);
+  if (remaining_time == Duration{}) {
+    co_await context_.lease.WaitUntilValid();
+    remaining_time = MeasureLease(send_time);
+  }
   if (relies_on_lease_) RecordLeaseUse();
-  co_return context_.lease.GetRemainingTime();
+  co_return remaining_time;
+}
+
+Duration Session::MeasureLease(Duration send_time) {
+  const Duration remaining_time = context_.lease.GetRemainingTime();
+  if (send_time <= Duration{}) return remaining_time;
+  const Time now = context_.environment.scheduler.GetTime();
+  const Time expiry = context_.lease.GetExpiry();
+  client_clock_.AddSample(send_time, now, expiry);
+  return std::max(remaining_time, client_clock_.GetRemainingTime(send_time, now, expiry));
 }
 
 void Session::RecordLeaseUse() {

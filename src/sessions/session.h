@@ -26,6 +26,7 @@
 #include "membership/node_lease.h"
 #include "sessions/access_policy.h"
 #include "sessions/attachment.h"
+#include "sessions/client_clock.h"
 #include "sessions/durable/durable_request.h"
 #include "sessions/handle_extension.h"
 #include "sessions/ids.h"
@@ -314,14 +315,17 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   }
 
   // Returns true if the result of an immediate ConfirmLease will hold even if this process exits.
-  Task<bool> PublishLeaseUse();
-  // Returns the time for which the lease remains valid.
-  Task<Duration> ConfirmLease();
+  Task<bool> PublishLeaseUse(Duration send_time);
+  // Returns the time for which the lease remains valid. `send_time` is the request's by the
+  // client's clock, if it is positive.
+  Task<Duration> ConfirmLease(Duration send_time = {});
   // Returns true if the handle is closed, or an administrator is closing it.
   bool IsClosing(HandleId handle_id) const {
     return !handles_.contains(handle_id) || forced_handle_ids_.contains(handle_id);
   }
   // Makes a forced close keep the handles until the present lease has ended.
+  // Returns zero if the request must wait for a renewal.
+  Duration MeasureLease(Duration send_time);
   void RecordLeaseUse();
 
   Task<AdminResult> Administer(const proto::AdminRequest& request);
@@ -484,6 +488,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   std::optional<Time> drain_time_;  // When a stop or a forced drain disconnected it.
   Time lease_use_end_time_{};  // Until then, the client can rely on a confirmation of the lease.
   bool relies_on_lease_ = false;
+  ClientClock client_clock_;
   bool is_force_closed_ = false;
   bool is_quiesced_ = false;
   bool is_export_prepared_ = false;      // PrepareExport has succeeded since it was quiesced.

@@ -119,7 +119,6 @@ def test_stop_keeps_locks_after_the_reserve_is_exhausted(start_slow_cluster, con
     assert get_status(handle.lock, 0, 1) == "LOCK_NOT_GRANTED"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the step looks like a pause")
 def test_lock_command_outlasts_a_clock_step_on_slow_storage(
         start_slow_cluster, faulty_environment, monkeypatch, exit_stack, tmp_path):
     step_path = tmp_path / "step"

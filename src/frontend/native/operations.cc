@@ -264,11 +264,13 @@ Task<Status> AddName(Session& session, const proto::RenameRequest& request, bool
 }
 
 Task<Status> AnswerEcho(Session& session, Exchange& exchange) {
-  if (exchange.GetRequest().echo().relies_on_lease() && !co_await session.PublishLeaseUse()) {
+  const Duration send_time(exchange.GetRequest().echo().send_time_ns());
+  if (exchange.GetRequest().echo().relies_on_lease() &&
+      !co_await session.PublishLeaseUse(send_time)) {
     exchange.GetResponse().set_error_message("the node cannot write to its cluster directory");
     co_return Status::kUnexpectedIoError;
   }
-  const Duration remaining_time = co_await session.ConfirmLease();
+  const Duration remaining_time = co_await session.ConfirmLease(send_time);
   const std::uint64_t handle_id = exchange.GetRequest().echo().handle_id();
   if (handle_id != 0 && session.IsClosing(HandleId{handle_id})) co_return Status::kFileClosed;
   exchange.GetResponse().mutable_echo()->set_lease_remaining_ms(

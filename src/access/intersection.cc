@@ -5,6 +5,44 @@
 #include "access/posix_mapping.h"
 
 namespace godwit::access {
+namespace {
+
+constexpr std::uint32_t kGuestUid = 65534;
+
+bool IsEffectiveGrant(const Ace& ace) {
+  return ace.type == AceType::kAllow && !ace.HasAnyFlag(Ace::kInheritOnly);
+}
+
+// Returns a SID of the account `sid` that no guest can have. A guest has the Unix SID of its
+// share's GID, but not the SID of the group with that GID.
+std::optional<Sid> FindAuthenticatedSid(const Sid& sid, const IdentityMap* identities) {
+  constexpr Sid kAccountDomainPrefix{5, {21}};
+  const std::optional<UnixId> id = GetUnixId(sid);
+  if (id && id->type == UnixIdType::kUser)
+    return id->value != kGuestUid ? std::optional(sid) : std::nullopt;
+  const std::optional<Sid> account =
+      id && identities != nullptr ? identities->FindSidByUnixId(*id) : sid;
+  if (!account || account->GetSubauthorities().empty()) return std::nullopt;
+  const Sid prefix(account->GetAuthority(), account->GetSubauthorities().first(1));
+  const bool is_authenticated =
+      prefix == kAccountDomainPrefix || account == kAdministratorsSid || account == kUsersSid;
+  return is_authenticated ? account : std::nullopt;
+}
+
+// Appends each of `grants` that allows its SID a right that `dacl` does not.
+void AppendGrants(Acl& dacl, const Acl& grants) {
+  std::map<Sid, AccessMask> granted;
+  for (const Ace& ace : dacl) {
+    if (IsEffectiveGrant(ace)) granted[ace.sid] |= ace.access;
+  }
+  for (const Ace& ace : grants) {
+    if (!IsEffectiveGrant(ace) || HasAll(granted[ace.sid], ace.access)) continue;
+    granted[ace.sid] |= ace.access;
+    dacl.push_back({.access = ace.access, .sid = ace.sid});
+  }
+}
+
+}  // namespace
 
 Acl RestrictDacl(const Acl& dacl, const Acl& limit, const Token& user,
                  const IdentityMap* identities) {
@@ -40,6 +78,36 @@ Acl RestrictDacl(const Acl& dacl, const Acl& limit, const Token& user,
     }
     if (ace.access != AccessMask::kNone) result.push_back(std::move(ace));
   }
+  return result;
+}
+
+void AppendAuthenticatedGrants(Acl& restricted, const Acl& dacl, const Acl& limit,
+                               const IdentityMap* identities) {
+  AccessMask common_access = AccessMask::kNone;
+  for (const Ace& ace : limit) {
+    if (IsEffectiveGrant(ace) && (ace.sid == kAuthenticatedUsersSid || ace.sid == kUsersSid))
+      common_access |= ace.access;
+  }
+  if (common_access == AccessMask::kNone) return;
+  Acl grants;
+  for (const Ace& ace : dacl) {
+    if (!IsEffectiveGrant(ace)) continue;
+    if (const std::optional<Sid> sid = FindAuthenticatedSid(ace.sid, identities))
+      grants.push_back({.access = ace.access & common_access, .sid = *sid});
+  }
+  AppendGrants(restricted, grants);
+}
+
+Acl IntersectDacls(const Acl& first, const Acl& second, const Token& user,
+                   const IdentityMap* identities) {
+  Acl result = RestrictDacl(first, second, user, identities);
+  Acl second_grants = RestrictDacl(second, first, user, identities);
+  const UnixId own_id{UnixIdType::kUser, user.GetOptions().uid};
+  std::erase_if(second_grants,
+                [&](const Ace& ace) { return MapToUnixId(identities, ace.sid) == own_id; });
+  AppendGrants(result, second_grants);
+  AppendAuthenticatedGrants(result, first, second, identities);
+  AppendAuthenticatedGrants(result, second, first, identities);
   return result;
 }
 

@@ -12,4 +12,14 @@ namespace godwit::access {
 Acl RestrictDacl(const Acl& dacl, const Acl& limit, const Token& user,
                  const IdentityMap* identities);
 
+// Appends to `restricted` the grants of `dacl` that `limit` has for Authenticated Users, but only
+// for SIDs that no guest can have. Requires: `restricted` has the denials of both lists.
+void AppendAuthenticatedGrants(Acl& restricted, const Acl& dacl, const Acl& limit,
+                               const IdentityMap* identities);
+
+// Returns what both lists allow, by the rules of the two functions above. `user` itself keeps its
+// grants in `first`.
+Acl IntersectDacls(const Acl& first, const Acl& second, const Token& user,
+                   const IdentityMap* identities);
+
 }  // namespace godwit::access

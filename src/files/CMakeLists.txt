@@ -67,6 +67,7 @@ godwit_add_library(files
     range_locks.cc
     record_filler.cc
     recovery_gate.cc
+    removed_names.cc
     rename.cc
     rename_barriers.cc
     rename_recovery.cc

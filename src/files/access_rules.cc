@@ -148,7 +148,8 @@ std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermis
     return std::nullopt;
   SecurityDescriptor descriptor = *GetVisibleDescriptor(tree, source);
   descriptor.control |= SecurityDescriptor::kDaclProtected;
-  descriptor.dacl = RestrictDacl(target_dacl, own_dacl, *tree.token, identities);
+  descriptor.dacl = IntersectDacls(target_dacl, own_dacl, *tree.token, identities);
+  if (!CanEncode(descriptor)) descriptor.dacl = access::Acl();
   // The user's rights can come from different groups in the two lists. The user could delete
   // `target`, perhaps by a rule that does not apply to a stored descriptor.
   const AccessMask own_access = GetOwnAccess(tree, source) & (GetOwnAccess(tree, target) | kDelete);
@@ -160,6 +161,41 @@ std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermis
   descriptor.group =
       descriptor.group.value_or(access::MakeUnixSid({UnixIdType::kGroup, source.posix.gid}));
   return AssignDescriptor(tree, std::move(source), std::move(descriptor));
+}
+
+// Returns the permissions that a new file has if PlanNewPermissions has returned `planned`.
+FilePermissions GetNewFilePermissions(const Tree& tree, const FilePermissions& parent,
+                                      std::optional<FilePermissions> planned) {
+  if (planned) return *std::move(planned);
+  const Credentials owner = GetNewOwner(tree, parent);
+  FilePermissions file{
+      .posix = {.uid = owner.uid, .gid = owner.gid, .acl = GetInheritedPosixAcl(parent)},
+      .enforces_posix = parent.enforces_posix};
+  file.descriptor = DeriveDescriptor(file, {});
+  return file;
+}
+
+// Returns true if `file` may let another user read or write, and `document` does not.
+bool AllowsMoreDataAccess(const Tree& tree, const FilePermissions& file,
+                          const FilePermissions& document) {
+  if (!file.is_stored && !document.is_stored)
+    return IntersectPermissions(tree, file, document).has_value();
+  access::Acl dacl = access::GetEffectiveDacl(*file.descriptor);
+  for (access::Ace& entry : dacl) {
+    if (!entry.IsDenying()) entry.access &= kReadData | kWriteData;
+  }
+  std::erase_if(dacl, [](const access::Ace& entry) { return entry.access == kNone; });
+  return RestrictDacl(dacl, access::GetEffectiveDacl(*GetLimitedDescriptor(tree, document)),
+                      *tree.token, tree.options.identities) != dacl;
+}
+
+// A mode without write bits is the read-only attribute, which a new file does not take.
+FilePermissions ClearReadOnlyMode(FilePermissions file) {
+  const std::uint32_t mode = file.posix.acl.GetMode();
+  if (file.is_stored || file.posix.acl.mask || (mode & 0222) != 0) return file;
+  file.posix.acl = PosixAcl::FromMode(mode | ((mode & 0444) >> 1));
+  file.descriptor = DeriveDescriptor(file, {});
+  return file;
 }
 
 }  // namespace
@@ -272,6 +308,7 @@ access::DescriptorPointer GetLimitedDescriptor(const Tree& tree, const FilePermi
     if (entry.flags == 0 && (entry.IsDenying() || access::GetUnixId(entry.sid)))
       dacl.push_back(std::move(entry));
   }
+  AppendAuthenticatedGrants(dacl, limit, own_dacl, identities);
   const AccessMask own_access = GetOwnAccess(*tree.token, file);
   if (!HasAll(access::GetGrantedAccess(*tree.token, *descriptor), own_access)) {
     dacl.insert(dacl.begin(), {.access = own_access, .sid = GetOwnerSid(tree)});
@@ -289,24 +326,47 @@ std::optional<FilePermissions> PlanSuccession(const Tree& tree, const FilePermis
   return IntersectPermissions(tree, source, ApplyPosixLimit(tree, predecessor));
 }
 
+bool IsPrivateFile(const Tree& tree, const FilePermissions& file, const FilePermissions& parent) {
+  if (HasInheritedPermissions(file, parent) &&
+      (file.is_stored || file.posix.gid == GetNewOwner(tree, parent).gid)) {
+    return false;
+  }
+  const auto planned = PlanNewPermissions(tree, parent, /*is_directory=*/false, nullptr);
+  return planned && AllowsMoreDataAccess(tree, GetNewFilePermissions(tree, parent, *planned), file);
+}
+
 std::optional<FilePermissions> PlanRecreation(const Tree& tree, const FilePermissions& parent,
                                               std::optional<FilePermissions> planned,
-                                              const FilePermissions& document) {
-  if (!IsDescriptorOwner(tree, document) &&
-      !HasAll(GetOwnAccess(tree, document), kReadData | kWriteData)) {
-    return std::nullopt;
+                                              const FilePermissions& document, bool is_save) {
+  const bool is_owner = IsDescriptorOwner(tree, document);
+  const AccessMask document_access = GetOwnAccess(tree, document);
+  // The new file cannot have the content of a document that its creator cannot read.
+  if (!is_owner && !HasAny(document_access, kReadData)) return std::nullopt;
+  const FilePermissions file = GetNewFilePermissions(tree, parent, std::move(planned));
+  if (is_save && (is_owner || HasAny(document_access, kWriteData))) {
+    if (!PlanSuccession(tree, file, document)) return std::nullopt;
+    Location source;
+    source.metadata = FileMetadata{.link_count = 1};
+    source.permissions = file;
+    return PlanReplacement(tree, source, document, parent);
   }
-  if (!planned) {
-    const Credentials owner = GetNewOwner(tree, parent);
-    planned = {.posix = {.uid = owner.uid, .gid = owner.gid, .acl = GetInheritedPosixAcl(parent)},
-               .enforces_posix = parent.enforces_posix};
-    planned->descriptor = DeriveDescriptor(*planned, {});
+  const FilePermissions limit = ClearReadOnlyMode(ApplyPosixLimit(tree, document));
+  if (!AllowsMoreDataAccess(tree, file, limit)) return std::nullopt;
+  FilePermissions restricted = IntersectPermissions(tree, file, limit).value_or(file);
+  if (!restricted.is_stored) {
+    restricted.descriptor = DeriveDescriptor(restricted, {});
+    return restricted;
   }
-  if (!PlanSuccession(tree, *planned, document)) return std::nullopt;
-  Location source;
-  source.metadata = FileMetadata{.link_count = 1};
-  source.permissions = std::move(planned);
-  return PlanReplacement(tree, source, document, parent);
+  // The file can be unrelated to `document`. So its creator loses no right, and its entries do not
+  // count as chosen, which would let it publish a more private file that it replaces.
+  SecurityDescriptor descriptor = *restricted.descriptor;
+  descriptor.control |= SecurityDescriptor::kDaclDefaulted;
+  const AccessMask own_access = GetOwnAccess(tree, file);
+  if (!HasAll(access::GetGrantedAccess(*tree.token, descriptor), own_access)) {
+    access::Acl& dacl = descriptor.dacl.value();
+    dacl.insert(dacl.begin(), {.access = own_access, .sid = GetOwnerSid(tree)});
+  }
+  return AssignDescriptor(tree, std::move(restricted), std::move(descriptor));
 }
 
 bool CanTraverse(const Tree& tree, const FilePermissions& directory) {

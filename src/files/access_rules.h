@@ -46,11 +46,16 @@ bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions&
 std::optional<FilePermissions> PlanSuccession(const Tree& tree, const FilePermissions& source,
                                               const FilePermissions& predecessor);
 
+// Returns true if a file that the user creates in `parent` may let others read or write, and `file`
+// does not.
+bool IsPrivateFile(const Tree& tree, const FilePermissions& file, const FilePermissions& parent);
+
 // Returns the permissions that a new file must get instead of `planned`, the result of
-// PlanNewPermissions, if it is the next version of `document` and they would allow more.
+// PlanNewPermissions, if it takes the name of `document` and they would allow more. Unless
+// `is_save`, the file can be unrelated, so they allow others only what both do.
 std::optional<FilePermissions> PlanRecreation(const Tree& tree, const FilePermissions& parent,
                                               std::optional<FilePermissions> planned,
-                                              const FilePermissions& document);
+                                              const FilePermissions& document, bool is_save);
 
 // As in Samba, the owner in a stored descriptor needs no entry for it.
 bool CanTraverse(const Tree& tree, const FilePermissions& directory);

@@ -9,6 +9,7 @@
 #include "files/deletion_request.h"
 #include "files/durability.h"
 #include "files/entry_jobs.h"
+#include "files/removed_names.h"
 #include "files/replaced_files.h"
 #include "files/streams.h"
 
@@ -73,9 +74,9 @@ Task<> RememberCreationTime(Context& context, const Handle& handle, FileTime cre
   if (handle.is_directory || handle.is_special_file) co_return;
   const auto location = co_await context.locator.ReadLink(handle, /*uses_cache=*/true);
   if (!location) co_return;
-  context.tunnels.AddName(
-      location->parent, location->GetName(),
-      {creation_time, location->permissions, handle.tree->token->GetOptions().uid});
+  co_await RememberName(
+      context, *location,
+      MakePredecessor(*handle.tree, *location, creation_time, TunnelCache::Removal::kFinal));
 }
 
 // A file that was removed directly keeps its inode number only while it has a descriptor. The

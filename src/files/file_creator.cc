@@ -10,6 +10,7 @@
 #include "files/open_attempt.h"
 #include "files/open_jobs.h"
 #include "files/open_rules.h"
+#include "files/removed_names.h"
 #include "records/leases/lease_breaker.h"
 #include "records/leases/lease_table.h"
 
@@ -35,11 +36,10 @@ class FileCreator {
     if (!access) co_return Fail(access.error());
     if (IsLeaseKeyUsed()) co_return Fail(Status::kInvalidParameter);
     attempt_.options.access = *access;
-    auto permissions = PlanNewPermissions(tree_, location_.parent.permissions.value(),
-                                          is_directory_, options_.descriptor);
+    auto permissions =
+        PlanCreation(context_.tunnels, tree_, location_, is_directory_, options_.descriptor);
     if (!permissions) co_return Fail(permissions.error());
     location_.permissions = *std::move(permissions);
-    ContinueRenamedDocument();
     if (const Status status = co_await AddEntry(); status != Status::kSuccess)
       co_return Fail(status);
     const AccessMask maximal_access =
@@ -80,20 +80,6 @@ class FileCreator {
  private:
   JobKey GetJobKey() const {
     return MakeDirectoryJobKey(tree_.options.file_system_id, location_.parent.metadata.inode);
-  }
-
-  // An editor can rename the document to a backup, and then create its next version.
-  void ContinueRenamedDocument() {
-    const bool only_inherits = options_.descriptor == nullptr ||
-                               options_.descriptor->parts == access::DescriptorParts::kNone;
-    if (is_directory_ || !only_inherits) return;
-    const TunnelCache::Predecessor* document = context_.tunnels.FindDocument(
-        location_.parent, location_.GetName(), tree_.token->GetOptions().uid);
-    if (document == nullptr || !document->has_backup) return;
-    if (auto permissions = PlanRecreation(tree_, location_.parent.permissions.value(),
-                                          location_.permissions, document->permissions.value())) {
-      location_.permissions = std::move(permissions);
-    }
   }
 
   // The record refuses a key that belongs to another file, but only once the new one exists.

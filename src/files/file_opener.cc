@@ -12,6 +12,7 @@
 #include "files/open_attempt.h"
 #include "files/open_jobs.h"
 #include "files/open_rules.h"
+#include "files/removed_names.h"
 #include "files/stream_format.h"
 #include "files/streams.h"
 #include "records/leases/lease_breaker.h"
@@ -209,8 +210,8 @@ class FileOpener {
 
   // Requires: the attribute lock.
   Task<Status> CompleteCreation(Handle& handle) {
-    auto permissions = PlanNewPermissions(tree_, location_.parent.permissions.value(),
-                                          /*is_directory=*/false, attempt_.options.descriptor);
+    auto permissions = PlanCreation(context_.tunnels, tree_, location_,
+                                    /*is_directory=*/false, attempt_.options.descriptor);
     if (!permissions) co_return permissions.error();
     if (!*permissions) co_return Status::kSuccess;
     location_.permissions = *std::move(permissions);

@@ -4,6 +4,7 @@
 
 #include "files/context.h"
 #include "files/deletion_request.h"
+#include "files/removed_names.h"
 
 namespace godwit::files {
 namespace {
@@ -53,6 +54,8 @@ FileService::FileService(Environment environment, Storage& storage, records::Loc
 FileService::~FileService() = default;
 
 void FileService::HandleView(const cluster_log::View& view) {
+  if (!std::ranges::includes(view.members, context_->poll.GetView().members))
+    context_->tunnels.ExtendPrivateNames();
   context_->poll.HandleView(view);
   context_->notifier.HandleView(view);
   context_->barriers.HandleView();
@@ -72,6 +75,8 @@ void FileService::HandleMessage(NodeId sender, const proto::FilesMessage& messag
     context_->intent_reader.HandleRequest(sender, message);
   } else if (message.has_notification()) {
     context_->notifier.HandleMessage(sender, message.notification());
+  } else if (message.has_removed_names()) {
+    ImportRemovedNames(*context_, sender, message);
   } else if (message.has_write_loss()) {
     context_->lost_writes.HandleMessage(sender, message);
   } else if (message.has_check_volume_use() || message.has_probe_turn() ||

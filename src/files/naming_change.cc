@@ -4,6 +4,7 @@
 #include "effects/interruption.h"
 #include "files/access_rules.h"
 #include "files/entry_jobs.h"
+#include "files/removed_names.h"
 #include "records/leases/lease_breaker.h"
 
 namespace godwit::files {
@@ -102,6 +103,14 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
         PlanTunnelledPermissions(context.tunnels, job, context.environment.scheduler.GetWallTime());
   job.unlinks_target_first = job.is_replacing && job.target.metadata->link_count > 1 &&
                              HidesOtherLinksOfReplacedFiles(job.tree.root->mount.info);
+  std::optional<TunnelCache::Predecessor> predecessor;
+  if (!job.is_hard_link && IsRegularFile(job.source)) {
+    predecessor = MakePredecessor(job.tree, job.source, GetCreationTime(job.source),
+                                  ClassifyRename(job.source, job.target.parent, job.new_name,
+                                                 context.environment.scheduler.GetWallTime()));
+    // This node can fail as soon as the storage has renamed the file.
+    if (predecessor->is_private) co_await RememberName(context, job.source, *predecessor);
+  }
   Result<records::ScopedLock> attribute_lock;
   if (job.creation_time || job.source_permissions) {
     attribute_lock = co_await AwaitInterruptibly(
@@ -142,12 +151,13 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
     handle.is_name_durable = was_name_durable;
     if (value) claims[1].SetValue(*value);
     if (!job.is_hard_link) claims[0].SetAbsent();
-    if (!job.is_hard_link && IsRegularFile(job.source)) {
-      context.tunnels.AddName(
-          job.source.parent, job.source.GetName(),
-          {GetCreationTime(job.source), job.source.permissions, job.tree.token->GetOptions().uid,
-           job.source.parent.GetKey() == job.target.parent.GetKey() &&
-               TunnelCache::IsBackupName(job.new_name)});
+    if (predecessor) {
+      if (predecessor->is_private) {
+        // Its lifetime starts again, since the call can have been slow.
+        context.tunnels.AddName(job.source.parent, job.source.GetName(), *predecessor);
+      } else {
+        co_await RememberName(context, job.source, *predecessor);
+      }
       if (!job.source_permissions && !job.is_replacing)
         context.tunnels.AddTransitName(job.target.parent, job.new_name, job.source.permissions);
     }

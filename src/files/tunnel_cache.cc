@@ -11,7 +11,8 @@
 namespace godwit::files {
 namespace {
 
-constexpr Duration kLifetime = 15s;  // As on NTFS.
+// A Windows client waits 60 s for a silent server.
+constexpr Duration kExtendedLifetime = TunnelCache::kLifetime + 75s;
 constexpr std::size_t kMaxNameCount = 1 << 16;
 // These bound one message.
 constexpr int kMaxExportCount = 4096;
@@ -24,34 +25,37 @@ bool IsTemporaryName(std::string_view name) {
 
 }  // namespace
 
-bool TunnelCache::IsBackupName(std::string_view name) {
-  return name.ends_with('~') || FoldName(name).ends_with(".BAK");
-}
-
-void TunnelCache::AddName(const Directory& directory, std::string_view name,
+bool TunnelCache::AddName(const Directory& directory, std::string_view name,
                           Predecessor predecessor) {
   const Key key = MakeKey(directory, name);
   const Entry* entry = FindEntry(key);
   const bool has_same_descriptor =
       entry != nullptr && entry->permissions && predecessor.permissions &&
       *entry->permissions->descriptor == *predecessor.permissions->descriptor;
-  // A file has only passed through the name, or an editor repeats the creation of a new version.
-  if (has_same_descriptor && !predecessor.has_backup &&
-      (entry->is_transit || (entry->has_backup && entry->uid == predecessor.uid))) {
-    return;
+  // A file has only passed through the name.
+  if (has_same_descriptor && entry->is_transit && predecessor.removal != Removal::kBackup)
+    return false;
+  // An editor can delete its first attempt at the new version, and create that again.
+  if (entry != nullptr && entry->is_private && entry->uid == predecessor.uid &&
+      entry->removal != Removal::kFinal && predecessor.removal == Removal::kFinal) {
+    if (has_same_descriptor && entry->removal == Removal::kBackup) return false;
+    predecessor.removal = Removal::kRename;
   }
+  const bool needs_replica = predecessor.is_private || (entry != nullptr && entry->is_private);
   predecessor.has_inherited_permissions =
       predecessor.permissions && directory.permissions &&
       HasInheritedPermissions(*predecessor.permissions, *directory.permissions);
-  AddEntry(key, {std::move(predecessor), scheduler_.GetTime() + kLifetime});
+  const Time now = scheduler_.GetTime();
+  AddEntry(key, {std::move(predecessor), now, now + kLifetime});
+  return needs_replica;
 }
 
 void TunnelCache::AddTransitName(const Directory& directory, std::string_view name,
                                  std::optional<FilePermissions> permissions) {
   if (!IsTemporaryName(name)) return;
-  AddEntry(MakeKey(directory, name), {{.permissions = std::move(permissions)},
-                                      scheduler_.GetTime() + kLifetime,
-                                      /*is_transit=*/true});
+  const Time now = scheduler_.GetTime();
+  AddEntry(MakeKey(directory, name),
+           {{.permissions = std::move(permissions)}, now, now + kLifetime, /*is_transit=*/true});
 }
 
 std::optional<FileTime> TunnelCache::FindCreationTime(const Directory& directory,
@@ -87,14 +91,8 @@ void TunnelCache::ExportNames(std::uint64_t& exported_count,
     const Key& key = expiries_[exported_count - expired_count].second;
     Entry& entry = entries_.at(key);
     proto::handover::RemovedNames::Name& name = *message.add_names();
-    records::Encode(key.first, *name.mutable_directory());
-    name.set_hash(key.second);
-    const SplitTime creation_time = SplitFileTime(entry.creation_time);
-    name.set_creation_time(creation_time.nanoseconds);
-    name.set_creation_time_extra_seconds(creation_time.extra_seconds);
-    std::string& encoding = entry.encoded_permissions;
-    if (encoding.empty() && entry.permissions && CanEncode(*entry.permissions->descriptor))
-      encoding = EncodePermissions(*entry.permissions);
+    ExportEntry(key, entry, name);
+    const std::string& encoding = GetEncodedPermissions(entry);
     const auto [index, is_new] =
         permissions_indexes.try_emplace(encoding, message.permissions_size());
     if (is_new) {
@@ -102,12 +100,41 @@ void TunnelCache::ExportNames(std::uint64_t& exported_count,
       byte_count += encoding.size();
     }
     name.set_permissions_index(index->second);
-    name.set_uid(entry.uid);
-    name.set_has_backup(entry.has_backup);
-    name.set_has_inherited_permissions(entry.has_inherited_permissions);
-    name.set_is_transit(entry.is_transit);
-    name.set_remaining_time((entry.expiry_time - scheduler_.GetTime()).count());
   }
+}
+
+proto::handover::RemovedNames TunnelCache::ExportName(const Directory& directory,
+                                                      std::string_view name) {
+  const Key key = MakeKey(directory, name);
+  Entry& entry = entries_.at(key);
+  proto::handover::RemovedNames message;
+  ExportEntry(key, entry, *message.add_names());
+  message.add_permissions(GetEncodedPermissions(entry));
+  return message;
+}
+
+const std::string& TunnelCache::GetEncodedPermissions(Entry& entry) {
+  if (entry.encoded_permissions.empty() && entry.permissions &&
+      CanEncode(*entry.permissions->descriptor)) {
+    entry.encoded_permissions = EncodePermissions(*entry.permissions);
+  }
+  return entry.encoded_permissions;
+}
+
+void TunnelCache::ExportEntry(const Key& key, const Entry& entry,
+                              proto::handover::RemovedNames::Name& name) const {
+  records::Encode(key.first, *name.mutable_directory());
+  name.set_hash(key.second);
+  const SplitTime creation_time = SplitFileTime(entry.creation_time);
+  name.set_creation_time(creation_time.nanoseconds);
+  name.set_creation_time_extra_seconds(creation_time.extra_seconds);
+  name.set_uid(entry.uid);
+  name.set_removal(ToInteger(entry.removal));
+  name.set_is_private(entry.is_private);
+  name.set_has_inherited_permissions(entry.has_inherited_permissions);
+  name.set_is_transit(entry.is_transit);
+  name.set_age((scheduler_.GetTime() - entry.removal_time).count());
+  name.set_remaining_time((entry.expiry_time - scheduler_.GetTime()).count());
 }
 
 void TunnelCache::ImportNames(const proto::handover::RemovedNames& message) {
@@ -121,23 +148,44 @@ void TunnelCache::ImportNames(const proto::handover::RemovedNames& message) {
         {.nanoseconds = name.creation_time(), .extra_seconds = name.creation_time_extra_seconds()});
     Entry entry{{.creation_time = creation_time,
                  .uid = name.uid(),
-                 .has_backup = name.has_backup(),
+                 .removal = static_cast<Removal>(name.removal()),
+                 .is_private = name.is_private(),
                  .has_inherited_permissions = name.has_inherited_permissions()},
+                scheduler_.GetTime() - Duration(name.age()),
                 scheduler_.GetTime() + Duration(name.remaining_time()),
                 name.is_transit()};
     const Entry* known = FindEntry(key);
-    if (known != nullptr && known->expiry_time >= entry.expiry_time) continue;
+    if (known != nullptr && known->removal_time > entry.removal_time) continue;
     entry.permissions = permissions.at(name.permissions_index());
     AddEntry(key, std::move(entry));
   }
 }
 
+void TunnelCache::ExtendPrivateNames() {
+  for (auto& [key, entry] : entries_) {
+    CountBulkStep();
+    const Time expiry_time = entry.removal_time + kExtendedLifetime;
+    if (!entry.is_private || entry.expiry_time <= scheduler_.GetTime() ||
+        entry.expiry_time >= expiry_time) {
+      continue;
+    }
+    entry.expiry_time = expiry_time;
+    ScheduleExpiry(key, entry);
+  }
+  RemoveExpiredNames();
+}
+
+void TunnelCache::ScheduleExpiry(const Key& key, Entry& entry) {
+  ++entry.addition_count;
+  expiries_.emplace_back(entry.expiry_time, key);
+  ++added_count_;
+}
+
 void TunnelCache::AddEntry(const Key& key, Entry entry) {
   Entry& stored = entries_[key];
-  entry.addition_count = stored.addition_count + 1;
+  entry.addition_count = stored.addition_count;
   stored = std::move(entry);
-  expiries_.emplace_back(stored.expiry_time, key);
-  ++added_count_;
+  ScheduleExpiry(key, stored);
   RemoveExpiredNames();
 }
 

@@ -1,9 +1,12 @@
 """A save keeps a document private if its client reaches another node between two of its steps."""
 
+import time
+
 import pytest
 
 from godwit import AclEntry, Rights
 from local_cluster import wait_until
+from smb.drain_helpers import run_set_up
 from smb.samba_programs import get_smb_address, run_smbclient
 
 
@@ -45,13 +48,34 @@ def test_smb_client_returns_to_its_restarted_node(documents_cluster, connect):
     assert list_principals(connect(documents_cluster, 0)) == ["admin"]
 
 
-@pytest.mark.parametrize("action", ["terminate_node", pytest.param(
-    "kill_node", marks=pytest.mark.xfail(strict=True, raises=AssertionError,
-                                         reason="only that node knew the document's entries"))])
-def test_smb_client_reconnects_during_a_save(documents_cluster, connect, action):
+@pytest.mark.parametrize("action", ["terminate_node", "kill_node"])
+@pytest.mark.parametrize("first_step, second_step", [
+    ("rename plan plan.bak", "rename new plan"), ("del plan", "rename new plan"),
+    ("rename plan plan.1", "put /etc/passwd plan")])
+def test_smb_client_reconnects_during_a_save(documents_cluster, connect, action, first_step,
+                                             second_step):
+    run_smbclient(documents_cluster, first_step, address=get_smb_address(documents_cluster, 1))
+    getattr(documents_cluster, action)(1)
+    run_smbclient(documents_cluster, second_step, address=get_smb_address(documents_cluster, 2))
+    assert list_principals(connect(documents_cluster, 0)) == ["admin"]
+
+
+def test_smb_client_reconnects_later_than_a_names_lifetime(documents_cluster, connect):
     run_smbclient(documents_cluster, "rename plan plan.bak",
                   address=get_smb_address(documents_cluster, 1))
-    getattr(documents_cluster, action)(1)
+    documents_cluster.kill_node(1)
+    time.sleep(16)
     run_smbclient(documents_cluster, "rename new plan",
                   address=get_smb_address(documents_cluster, 2))
     assert list_principals(connect(documents_cluster, 0)) == ["admin"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="removed names are only in memory")
+def test_all_nodes_crash_during_a_save(documents_cluster, connect):
+    with run_set_up():
+        run_smbclient(documents_cluster, "rename plan plan.bak")
+        documents_cluster.kill_node(0, 1, 2)
+        documents_cluster.start()
+        session = connect(documents_cluster, 0)
+        session.rename("data", "new", "plan")
+    assert list_principals(session) == ["admin"]

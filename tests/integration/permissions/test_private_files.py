@@ -195,16 +195,94 @@ def test_save_that_creates_the_document_again_keeps_it_private(site, has_descrip
     assert site.list_readers("plan") == ["hanna", "erik"]
 
 
-@pytest.mark.parametrize("new_name", [None, "plan.released", "archive/plan~"])
-def test_creation_continues_no_document_without_a_backup(root_site, new_name):
-    site, hanna = root_site, root_site.sessions["hanna"]
+def test_creation_continues_no_deleted_document(root_site):
+    site = root_site
     set_acl(site, "", "allow:Authenticated Users:modify")
-    hanna.mkdir(site.share, "archive")
     site.create_file("hanna", "plan")
     set_acl(site, "plan", "allow:hanna:full")
-    hanna.rename(site.share, "plan", new_name) if new_name else hanna.delete(site.share, "plan")
+    site.sessions["hanna"].delete(site.share, "plan")
     site.create_file("hanna", "plan")
     assert site.list_readers("plan") == ["hanna", "erik", "lena"]
+
+
+@pytest.mark.parametrize("backup_name", ["plan.old", "plan.orig", "plan.tmp", "archive/plan~",
+                                         "plan.1", "archive/copy"])
+@pytest.mark.parametrize("user", ["hanna", "erik"])
+def test_creation_after_any_rename_keeps_the_document_private(site, backup_name, user):
+    session = site.sessions[user]
+    set_acl(site, "", "allow:Authenticated Users:modify")
+    session.mkdir(site.share, "archive")
+    site.create_file("hanna", "plan")
+    set_acl(site, "plan", "allow:hanna:full", "allow:erik:modify")
+    for _ in range(2):
+        session.rename(site.share, "plan", backup_name, replace=True)
+        site.create_file(user, "plan")
+        assert site.list_readers("plan") == ["hanna", "erik"]
+    session.delete(site.share, "plan")
+    site.create_file(user, "plan")
+    assert site.list_readers("plan") == ["hanna", "erik"]
+
+
+def test_creation_by_a_reader_keeps_the_document_private(root_site):
+    site = root_site
+    set_acl(site, "", "allow:Authenticated Users:full")
+    site.create_file("hanna", "plan")
+    set_acl(site, "plan", "allow:hanna:full", "allow:erik:read")
+    site.sessions["erik"].rename(site.share, "plan", "plan~")
+    site.create_file("erik", "plan")
+    assert site.list_readers("plan") == ["hanna", "erik"]
+    site.sessions["erik"].open(site.share, "plan", "w").close()
+
+
+def test_name_of_a_moved_file_widens_no_access(root_site):
+    site, hanna = root_site, root_site.sessions["hanna"]
+    set_acl(site, "", "allow:admin:full", "allow:hanna:full", "allow:erik:read",
+            "allow:Everyone:read:none")
+    hanna.mkdir(site.share, "outbox")
+    for name in ("salaries", "scan"):
+        site.create_file("hanna", name)
+    set_acl(site, "salaries", "allow:hanna:full")
+    set_acl(site, "scan", "allow:hanna:read", "allow:erik:read", "allow:lena:read")
+    hanna.rename(site.share, "scan", "outbox/lena")
+    site.create_file("hanna", "scan")
+    assert site.list_readers("scan") == ["hanna", "erik"]
+    hanna.open(site.share, "scan", "w").close()
+    hanna.rename(site.share, "scan", "salaries", replace=True)
+    assert site.list_readers("salaries") == ["hanna"]
+
+
+@pytest.mark.parametrize("mode, expected_mode", [(0o600, 0o600), (0o400, 0o600), (0o444, 0o666)])
+def test_creation_after_a_rename_takes_no_read_only_attribute(root_site, mode, expected_mode):
+    site, path = root_site, root_site.directory / "plan"
+    site.create_file("hanna", "plan")
+    path.chmod(mode)
+    site.cluster.run_cli("share", "refresh", site.share)
+    site.sessions["hanna"].rename(site.share, "plan", "plan.released")
+    site.create_file("hanna", "plan")
+    assert path.stat().st_mode & 0o7777 == expected_mode
+
+
+def test_staging_name_gets_an_entry_that_was_added_during_a_write(root_site):
+    site = root_site
+    set_acl(site, "", *TEAM_ENTRIES, "allow:Everyone:read:none")
+    site.create_file("hanna", "export.part")
+    set_acl(site, "", *TEAM_ENTRIES, "allow:Everyone:read:none", "allow:lena:read")
+    site.sessions["hanna"].rename(site.share, "export.part", "export-1")
+    site.create_file("hanna", "export.part")
+    assert site.list_readers("export.part") == ["hanna", "erik", "lena"]
+
+
+def test_save_of_a_document_for_authenticated_users_admits_no_guests_gid(root_site):
+    site, hanna, guest_gid = root_site, root_site.sessions["hanna"], GID + 79
+    set_acl(site, "", "allow:admin:full", "allow:hanna:modify", "allow:erik:read",
+            f"allow:S-1-22-2-{guest_gid}:read", "allow:Everyone:read:none")
+    site.create_file("hanna", "plan")
+    set_acl(site, "plan", "allow:hanna:full", "allow:Authenticated Users:read")
+    hanna.rename(site.share, "plan", "plan.1")
+    site.create_file("hanna", "plan")
+    assert site.list_readers("plan") == ["hanna", "erik"]
+    principals = {entry.principal for entry in hanna.get_acl(site.share, "plan").entries}
+    assert principals == {"admin", "hanna", "erik"}
 
 
 @pytest.mark.parametrize("is_created", [True, False])
@@ -402,7 +480,6 @@ def test_copy_of_the_visible_entries_does_not_undo_a_chmod(root_site):
     assert site.list_readers("new") == readers
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a guest can be in that group")
 def test_visible_entries_keep_a_group_that_authenticated_users_include(root_site):
     site, group, path = root_site, f"group-{root_site.share}", root_site.directory / "plan"
     site.cluster.run_cli("group", "add", group, "--gid", GID + 78)

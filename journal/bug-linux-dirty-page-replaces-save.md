@@ -54,13 +54,18 @@ precedes its acknowledgement, and Linux waits for that write.
 | A busy writer got `EIO` after a clean restart: its change time was too recent, or it wrote after the tag was stored | An exiting node executes no further SMB request, awaits the running ones, and reads a recent change time again after 40 ms |
 | A second stop replaced the first one's stored tags | The node's file keeps its newest 131,072 entries |
 
-**Still open.** Linux does not say when its reconnections have ended, so one that pauses for over 1 s can still be overtaken. A node's memory of lost keys would
-narrow that, but fails open as the first fix did. And a crash without a backup leaves only the tag of the open, so a program that has written since gets `EIO`.
+**Reconnections that pause for over 1 s.** Linux does not say when they have ended, so an open could still overtake one. A proxy that withholds one reconnection showed that with the
+kernel's client, also for a clean page of a descriptor that the program had closed. Nodes now remember the key of each lost lease with write caching: on the handle's node, on that of
+its backup, and in a stop's file. The first open for writing on a successor connection collects the client's keys. An open with such a key sends a break, and waits for the old
+handle's reconnection or for the acknowledgement, which Linux also sends for a pending open. So an outdated key costs one open its caching, and refuses nothing. A timeout only refuses writes.
+A break before *every* such open would need no memory. It was not tried: it would end caching for the whole connection, and each open that Linux does not acknowledge would fail.
+
+**Still open.** After a crash without a backup no node knows the key, so only the 1 s protects. And such a crash leaves only the tag of the open, so a program that has written since gets `EIO`.
 So does one whose node could not read all its open files' states within 0.5 s of a stop, or whose node hung while another client opened the file. In that case the backup
 is probably not adopted, and so nothing proves that no save has preceded. No fix of these two was attempted. All have expected failures.
 
 **Cost.** One round trip to all nodes for each failed reconnection with a tag, and one batched message for each acknowledged break. After a failover, a Linux
-client's new opens wait 1 s longer. A stop takes up to 0.5 s longer. IDs of 0.2.0 count as outdated tags.
+client's new opens wait 1 s longer. Its first open for writing asks all nodes, and waits for a silent one until that one's lease has ended. A stop takes up to 0.5 s longer. IDs of 0.2.0 count as outdated tags.
 
 **Tests.** tests/integration/smb/test_lost_leases.py, and `test_dirty_page_of_a_lost_lease_replaces_no_saved_data` and
-`test_dirty_page_after_a_restart_needs_an_unchanged_file` in tests/kernel.
+`test_dirty_page_after_a_restart_needs_an_unchanged_file` in tests/kernel, and tests/kernel/test_late_reconnections.py.

@@ -19,9 +19,12 @@ Task<Status> ExecuteOplockAcknowledgement(Exchange& exchange, OplockBreak reques
 
 Task<Status> ExecuteLeaseAcknowledgement(Exchange& exchange, LeaseAcknowledgement request) {
   if (request.state > ToInteger(Caching::kAll)) co_return Status::kRequestNotAccepted;
-  const auto caching = exchange.GetCoreSession().AcknowledgeBreak(
-      {exchange.connection.GetNegotiation().GetClientGuid(), request.key},
-      static_cast<Caching>(request.state.value()));
+  const records::LeaseKey key{exchange.connection.GetNegotiation().GetClientGuid(), request.key};
+  const auto retained = static_cast<Caching>(request.state.value());
+  auto caching = exchange.GetCoreSession().AcknowledgeBreak(key, retained);
+  // The break of an unverified lease is in no lease table.
+  if (retained == Caching::kNone && exchange.connection.GetUnverifiedLeases().MarkVerified(key))
+    caching = retained;
   if (!caching) co_return caching.error();
   AppendStructure(exchange.output,
                   LeaseAcknowledgement{.key = request.key, .state = ToInteger(*caching)});

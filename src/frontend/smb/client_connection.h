@@ -11,6 +11,7 @@
 #include "frontend/smb/reconnection_phase.h"
 #include "frontend/smb/smb_session.h"
 #include "frontend/smb/transport.h"
+#include "frontend/smb/unverified_leases.h"
 #include "sessions/session_manager.h"
 
 namespace godwit::frontend::smb {
@@ -87,6 +88,7 @@ class ClientConnection final
   bool IsCancelled(std::uint64_t message_id) const;
 
   ReconnectionPhase& GetReconnectionPhase() { return reconnection_phase_; }
+  UnverifiedLeases& GetUnverifiedLeases() { return unverified_leases_; }
   // For a reconnection that has failed. `cache_tags` adds to LeaseRequest::lost_cache_tags.
   void AddLostLease(const records::LeaseKey& key, std::span<const std::uint32_t> cache_tags);
   // Returns the cache tags, or null without AddLostLease.
@@ -127,6 +129,7 @@ class ClientConnection final
   Timer reset_timer_;  // Pending without an authenticated session, or after an overflow or a drain.
   bool has_overflowed_ = false;
   ReconnectionPhase reconnection_phase_;
+  UnverifiedLeases unverified_leases_;
   Negotiation negotiation_;
   CreditWindow credit_window_;
   const std::uint64_t async_id_mask_ = platform::GenerateRandomInteger();

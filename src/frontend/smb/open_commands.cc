@@ -15,6 +15,7 @@ constexpr std::uint32_t kMaxImpersonationLevel = 3;
 constexpr std::uint32_t kSystemSecurityAccess = 0x01000000;
 constexpr std::uint32_t kReservedAccess = 0x0CE0FE00;
 constexpr std::uint32_t kReservedOptions = 0xFF000000;
+constexpr Duration kPollInterval = 10ms;
 
 struct DiskIdContext {
   Le64 file_id;
@@ -84,6 +85,11 @@ Status ParseExtras(const Exchange& exchange, const CreateRequest& request, OpenE
   return Status::kSuccess;
 }
 
+bool RequestsWriteAccess(const files::OpenOptions& options) {
+  return HasAny(files::GetAccessClasses(options.access), locking::Access::kWrite) ||
+         HasAny(options.access, files::AccessMask::kMaximumAllowed);
+}
+
 // Linux keeps its cached data and locks if it loses a lease without a break. So it gets caching
 // only if it will reconnect the handle at once. The open that follows a failed reconnection gets
 // none, unless FileLease::ResumeLostLease finds the cache valid.
@@ -97,8 +103,7 @@ void LimitCachingOfLinux(const Exchange& exchange, const files::OpenOptions& opt
   if (durable == nullptr || !durable->is_persistent) lease.caching = records::Caching::kNone;
   if (cache_tags == nullptr) return;
   extras.has_lost_lease = true;
-  const bool can_write = HasAny(files::GetAccessClasses(options.access), locking::Access::kWrite) ||
-                         HasAny(options.access, files::AccessMask::kMaximumAllowed);
+  const bool can_write = RequestsWriteAccess(options);
   extras.replaces_lost_handle = can_write || cache_tags->empty();
   // A truncation also discards the client's cached pages.
   if (can_write && !cache_tags->empty() && !files::IsTruncating(options.disposition)) {
@@ -110,12 +115,13 @@ void LimitCachingOfLinux(const Exchange& exchange, const files::OpenOptions& opt
 }
 
 // Without the response to a successful open, only a break tells Linux that its lease is lost.
-void EndCachingOfLinux(const Exchange& exchange, const records::LeaseKey& key) {
+void EndCachingOfLinux(const Exchange& exchange, const records::LeaseKey& key,
+                       bool needs_acknowledgement = false) {
   // Linux ignores a break unless its epoch is newer than that of the lease, which is unknown.
   constexpr std::uint16_t kEpoch = INT16_MAX;
   exchange.connection.SendLeaseBreak(
       exchange.GetCoreSession().GetId(), {},
-      {{key, records::Caching::kAll, kEpoch}, records::Caching::kNone});
+      {{key, records::Caching::kAll, kEpoch, needs_acknowledgement}, records::Caching::kNone});
 }
 
 Task<Result<sessions::OpenedFile>> ReconnectHandle(Exchange& exchange, std::string path,
@@ -123,8 +129,12 @@ Task<Result<sessions::OpenedFile>> ReconnectHandle(Exchange& exchange, std::stri
   const auto phase_request = exchange.connection.GetReconnectionPhase().TrackReconnection(
       request.handle_id, request.lease_key);
   auto file = co_await exchange.GetCoreSession().Reconnect(exchange.chain.tree_id, path, request);
-  if (!request.lease_key || !exchange.IsFromLinux() || file) co_return file;
+  if (!request.lease_key || !exchange.IsFromLinux()) co_return file;
   ClientConnection& connection = exchange.connection;
+  if (file) {
+    connection.GetUnverifiedLeases().MarkVerified(*request.lease_key);
+    co_return file;
+  }
   const auto cache_tags =
       co_await connection.GetServer().sessions.GetDurableService().CollectCacheTags(
           request.handle_id, request.cache_tag);
@@ -137,12 +147,39 @@ Task<Result<sessions::OpenedFile>> ReconnectHandle(Exchange& exchange, std::stri
 // Linux reconnects in the background, so a program's open can arrive first with the key of a lost
 // lease. The client would then keep its old pages, and send them through that handle.
 Task<> WaitForReconnections(const Exchange& exchange, records::LeaseKey key) {
-  constexpr Duration kPollInterval = 10ms;
   ClientConnection& connection = exchange.connection;
   if (connection.FindLostLease(key) != nullptr) co_return;  // This open is part of them.
   while (connection.GetReconnectionPhase().IsActive() && !exchange.GetCoreSession().HasEnded()) {
     co_await SleepFor(connection.GetServer().environment.scheduler, kPollInterval);
   }
+}
+
+// The reconnections can pause for any time. So if a node knows that the client may have cached
+// writes under this key, a break precedes the open. Linux then flushes them through the old handle,
+// whose reconnection presents its cache tag, or acknowledges that it has none.
+Task<> VerifyLease(const Exchange& exchange, records::LeaseRequest& lease) {
+  constexpr Duration kBreakTimeout = 10s;
+  ClientConnection& connection = exchange.connection;
+  ServerContext& server = connection.GetServer();
+  UnverifiedLeases& unverified = connection.GetUnverifiedLeases();
+  const records::LeaseKey key = *lease.key;
+  if (connection.FindLostLease(key) != nullptr) co_return;
+  if (!unverified.IsLoaded())
+    unverified.LoadKeys(
+        co_await server.sessions.GetDurableService().CollectCachingKeys(key.client));
+  const auto is_pending = [&] {
+    return unverified.HasKey(key) && connection.FindLostLease(key) == nullptr &&
+           !exchange.GetCoreSession().HasEnded();
+  };
+  if (!is_pending()) co_return;
+  server.environment.counters.Increment("smb.unverified_lease_breaks");
+  EndCachingOfLinux(exchange, key, /*needs_acknowledgement=*/true);
+  lease.caching = records::Caching::kNone;  // Linux applies the break to its pending open.
+  Scheduler& scheduler = server.environment.scheduler;
+  const Time deadline = scheduler.GetTime() + kBreakTimeout;
+  while (is_pending() && scheduler.GetTime() < deadline)
+    co_await SleepFor(scheduler, kPollInterval);
+  if (is_pending()) connection.AddLostLease(key, {&sessions::kUnknownStateTag, 1});
 }
 
 std::uint32_t GetCacheTag(const Exchange& exchange, const sessions::OpenedFile& file) {
@@ -196,8 +233,12 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
   auto options = ParseOptions(request);
   if (!options) co_return Fail(options.error());
   if (status != Status::kSuccess) co_return Fail(status);
-  LimitCachingOfLinux(exchange, *options, extras);
   ReconnectionPhase& phase = exchange.connection.GetReconnectionPhase();
+  const bool can_carry_old_writes =
+      phase.HasStarted() && extras.lease && extras.lease->key && RequestsWriteAccess(*options);
+  if (can_carry_old_writes && !files::IsTruncating(options->disposition))
+    co_await VerifyLease(exchange, *extras.lease);
+  LimitCachingOfLinux(exchange, *options, extras);
   const auto phase_request =
       extras.has_lost_lease ? phase.TrackReplacement(*extras.lease->key) : std::nullopt;
   const CreateContexts& contexts = extras.contexts;
@@ -232,6 +273,8 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
   }
   auto file = co_await OpenHandle(exchange, extras, file_path, *options);
   if (!file && extras.has_lost_lease) EndCachingOfLinux(exchange, *extras.lease->key);
+  if (file && can_carry_old_writes)
+    exchange.connection.GetUnverifiedLeases().MarkVerified(*extras.lease->key);
   if (file && extras.replaces_lost_handle) exchange.connection.RemoveLostLease(*extras.lease->key);
   co_return file;
 }

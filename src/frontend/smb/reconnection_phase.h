@@ -37,6 +37,7 @@ class ReconnectionPhase {
   explicit ReconnectionPhase(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   void Start() { progress_time_ = scheduler_.GetTime(); }
+  bool HasStarted() const { return progress_time_.has_value(); }
   bool IsActive() const {
     const Duration timeout = request_count_ > 0 ? kRequestTimeout : kIdleInterval;
     return progress_time_ && scheduler_.GetTime() < *progress_time_ + timeout;

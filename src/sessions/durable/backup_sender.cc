@@ -44,7 +44,8 @@ Task<> BackupSender::Synchronize(DurableHandlePointer handle) {
 Task<> BackupSender::Withdraw(DurableHandlePointer handle) {
   if (handle->claim == nullptr) co_return;
   ++handle->withdrawal_count;
-  for (const NodeId node : handle->backup_nodes) AddChange(node, handle->GetId());
+  for (const NodeId node : handle->backup_nodes)
+    AddChange(node, handle->GetId()).set_is_withdrawn(true);
   co_await WaitForNodes(handle->backup_nodes);
   --handle->withdrawal_count;
   handle->backup_nodes.clear();

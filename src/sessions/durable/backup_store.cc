@@ -26,7 +26,10 @@ void BackupStore::ApplyChanges(NodeId origin, const proto::durable::Message::Bac
       }
       continue;
     }
-    if (const auto previous = backups.extract(id)) CountCreate(previous.mapped(), -1);
+    if (const auto previous = backups.extract(id)) {
+      CountCreate(previous.mapped(), -1);
+      if (change.is_withdrawn()) RecordLostHandles(previous.mapped());
+    }
     if (!change.has_lease()) continue;
     AddRetentionTime(backups[id] = change.lease(), environment_.scheduler.GetTime() - Time());
     CountCreate(change.lease(), 1);
@@ -39,11 +42,23 @@ bool BackupStore::HasBackup(const proto::durable::Message::Locate& query) const 
       backups_, [&](const auto& entry) { return entry.second.contains(HandleId{query.id()}); });
 }
 
+std::vector<records::LeaseKey> BackupStore::ListCachingKeys(const records::Guid& client) const {
+  std::vector<records::LeaseKey> keys;
+  for (const auto& [origin, backups] : backups_) {
+    for (const auto& [id, lease] : backups) {
+      if (const auto key = FindCachingKey(lease, lease.handles(0)); key && key->client == client)
+        keys.push_back(*key);
+    }
+  }
+  return keys;
+}
+
 void BackupStore::DiscardBackups(HandleFilter filter) {
   for (auto& [origin, backups] : backups_) {
     absl::erase_if(backups, [&](const auto& entry) {
       if (!filter(entry.second.handles(0))) return false;
       CountCreate(entry.second, -1);
+      RecordLostHandles(entry.second);
       return true;
     });
   }
@@ -77,10 +92,15 @@ void BackupStore::CountCreate(const proto::durable::Lease& backup, int amount) {
   if (count == 0) create_counts_.erase(handle.create_id());
 }
 
+void BackupStore::RecordLostHandles(const proto::durable::Lease& lease) {
+  for (const proto::durable::Handle& state : lease.handles())
+    table_.GetCachingEnds().AddLostHandle(HandleId{state.id()}, FindCachingKey(lease, state));
+}
+
 Task<> BackupStore::RestoreLease(proto::durable::Lease lease) {
   AddRetentionTime(lease, Time() - environment_.scheduler.GetTime());
   const std::vector<DurableHandlePointer> handles = table_.AddPlaceholders(lease);
-  if (handles.empty()) co_return;
+  if (handles.empty()) co_return RecordLostHandles(lease);
   records::HandleClaim& placeholder = *handles.front()->claim;
   const bool is_adopted =
       co_await files_.GetLockService().GetLeaseAdopter().AdoptFromDeadNode(placeholder);

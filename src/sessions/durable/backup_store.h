@@ -15,6 +15,7 @@ class BackupStore {
 
   void ApplyChanges(NodeId origin, const proto::durable::Message::Backups& batch);
   bool HasBackup(const proto::durable::Message::Locate& query) const;
+  std::vector<records::LeaseKey> ListCachingKeys(const records::Guid& client) const;
   void DiscardBackups(HandleFilter filter);
   // See records::LeaseAdopter::ChangeHandler.
   void HandleDeadNodes(std::span<const NodeId> dead_nodes);
@@ -23,6 +24,7 @@ class BackupStore {
   using Backups = absl::btree_map<HandleId, proto::durable::Lease>;
 
   void CountCreate(const proto::durable::Lease& backup, int amount);
+  void RecordLostHandles(const proto::durable::Lease& lease);
   Task<> RestoreLease(proto::durable::Lease lease);
 
   Environment environment_;

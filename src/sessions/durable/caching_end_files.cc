@@ -8,7 +8,7 @@ namespace godwit::sessions {
 namespace {
 
 constexpr std::string_view kNamePrefix = "caching-ends.";
-constexpr std::size_t kMaxFileSize = 4 << 20;
+constexpr std::size_t kMaxFileSize = 8 << 20;
 
 // Returns no entries for a file that is incomplete.
 SystemResult<proto::durable::WriteCachingEnds> ReadEnds(FileSystem& file_system,

@@ -5,10 +5,15 @@
 #include "files/handle_table.h"
 #include "files/share_roots.h"
 #include "records/codec.h"
+#include "sessions/durable/cache_tag.h"
 
 namespace godwit::sessions {
 
 using records::Caching;
+
+std::optional<records::LeaseKey> DurableHandle::FindCachingKey() const {
+  return MayResendCachedWrites() && MayHaveCachedWrites(*claim) ? GetLease()->key : std::nullopt;
+}
 
 bool DurableHandle::IsRestorable() const {
   const std::optional<records::LeaseState> lease = GetLease();
@@ -94,6 +99,15 @@ records::LeaseState DecodeLease(const proto::durable::Lease& message) {
                             static_cast<Caching>(message.caching())};
   if (message.has_epoch()) lease.epoch = static_cast<std::uint16_t>(message.epoch());
   return lease;
+}
+
+std::optional<records::LeaseKey> FindCachingKey(const proto::durable::Lease& lease,
+                                                const proto::durable::Handle& state) {
+  const records::LeaseState decoded = DecodeLease(lease);
+  const bool may_have_writes = state.is_always_reconnected() &&
+                               HasAny(GetShareMode(state).access, locking::Access::kWrite) &&
+                               HasAny(decoded.caching, Caching::kWrite);
+  return may_have_writes ? decoded.key : std::nullopt;
 }
 
 // See docs/storage.md: every other write is on the storage before it is acknowledged.

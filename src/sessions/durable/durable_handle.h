@@ -41,6 +41,8 @@ struct DurableHandle {
     return state.is_always_reconnected() && claim->lease != nullptr &&
            HasAny(claim->open.mode.access, locking::Access::kWrite);
   }
+  // Returns its lease's key if it MayResendCachedWrites, and the client may have such writes.
+  std::optional<records::LeaseKey> FindCachingKey() const;
   // Returns true if it would be kept, were its connection lost now.
   bool IsRestorable() const;
   // Returns false if only a forced drain keeps it. Requires: it has a lease.
@@ -90,6 +92,9 @@ using HandleFilter = absl::FunctionRef<bool(const proto::durable::Handle&)>;
 // Sets all but `message.handles`. Requires: the handle has a lease.
 void EncodeLease(const DurableHandle& handle, proto::durable::Lease& message);
 records::LeaseState DecodeLease(const proto::durable::Lease& message);
+// The same as DurableHandle::FindCachingKey, for one handle of `lease`.
+std::optional<records::LeaseKey> FindCachingKey(const proto::durable::Lease& lease,
+                                                const proto::durable::Handle& state);
 
 locking::ShareMode GetShareMode(const proto::durable::Handle& state);
 

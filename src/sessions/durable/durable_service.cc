@@ -109,6 +109,22 @@ Task<std::vector<std::uint32_t>> DurableService::CollectCacheTags(HandleId id,
   co_return tags;
 }
 
+Task<std::vector<records::LeaseKey>> DurableService::CollectCachingKeys(records::Guid client) {
+  Message request;
+  request.set_caching_client(std::string(GetBytes(client)));
+  const DurablePoll::Outcome outcome = co_await poll_.AskMembers(
+      [&request](NodeId) { return request; }, std::nullopt, /*needs_lease=*/true);
+  std::vector<records::LeaseKey> keys;
+  for (const auto& [node, response] : outcome.responses) {
+    for (const std::string& key : response.lease_keys())
+      keys.push_back(ReadStructure<records::LeaseKey>(key).value());
+  }
+  if (!stored_tags_) co_await LoadCachingEnds();
+  for (auto [entry, end] = stored_keys_.equal_range(client); entry != end; ++entry)
+    keys.push_back(entry->second);
+  co_return keys;
+}
+
 Task<> DurableService::LoadCachingEnds() {
   const files::HandleTransfer transfer(files_);
   const auto stored = co_await transfer.GetStorage().Run(
@@ -118,7 +134,12 @@ Task<> DurableService::LoadCachingEnds() {
       });
   if (!stored) co_return;
   stored_tags_.emplace();
-  for (const auto& end : stored->ends()) stored_tags_->emplace(HandleId{end.id()}, end.cache_tag());
+  stored_keys_.clear();
+  for (const auto& end : stored->ends()) {
+    stored_tags_->emplace(HandleId{end.id()}, end.cache_tag());
+    if (const auto key = ReadStructure<records::LeaseKey>(end.lease_key()))
+      stored_keys_.emplace(key->client, *key);
+  }
 }
 
 Task<> DurableService::StoreCachingEnds(const membership::NodeLease& lease) {
@@ -249,6 +270,11 @@ void DurableService::HandleMessage(NodeId sender, const Message& message) {
   if (message.has_lost_handle_id()) {
     if (const auto tag = table_.GetCachingEnds().FindCacheTag(HandleId{message.lost_handle_id()}))
       response.set_cache_tag(*tag);
+  }
+  if (const auto client = ReadStructure<records::Guid>(message.caching_client())) {
+    for (const auto& keys : {table_.ListCachingKeys(*client), store_.ListCachingKeys(*client)}) {
+      for (const records::LeaseKey& key : keys) response.add_lease_keys(std::string(GetBytes(key)));
+    }
   }
   poll_.SendResponse(sender, message.request_id(), std::move(response));
 }

@@ -38,6 +38,9 @@ class DurableService {
   // For a handle whose reconnection has failed. Returns the tags of the file's states in which its
   // client's cached writes are valid, or none if it has no such writes. See cache_tag.h.
   Task<std::vector<std::uint32_t>> CollectCacheTags(HandleId id, std::uint32_t client_tag);
+  // Returns the keys of the leases under which `client` may have cached writes, as far as any node
+  // knows. They can include those of files that it has closed.
+  Task<std::vector<records::LeaseKey>> CollectCachingKeys(records::Guid client);
   // Precedes a client's close.
   void HandleClose(HandleId id);
 
@@ -94,8 +97,9 @@ class DurableService {
   bool is_stopping_ = false;
   bool is_exiting_ = false;
   bool is_writing_ends_ = false;
-  // The cache tags that nodes had stored when this one first needed them.
+  // What nodes had stored when this one first needed it.
   std::optional<std::multimap<HandleId, std::uint32_t>> stored_tags_;
+  std::multimap<records::Guid, records::LeaseKey> stored_keys_;  // By client.
   TaskScope tasks_;
 };
 

@@ -34,6 +34,15 @@ std::vector<HandleId> DurableTable::ListHandleIds() const {
   return ids;
 }
 
+std::vector<records::LeaseKey> DurableTable::ListCachingKeys(const records::Guid& client) const {
+  std::vector<records::LeaseKey> keys = caching_ends_.ListLeaseKeys(client);
+  for (const auto& [id, handle] : handles_) {
+    if (const auto key = handle->FindCachingKey(); key && key->client == client)
+      keys.push_back(*key);
+  }
+  return keys;
+}
+
 std::optional<HandleId> DurableTable::FindCreate(const std::string& create_id) const {
   const auto entry = creates_.find(create_id);
   return entry == creates_.end() ? std::nullopt : std::optional(entry->second);
@@ -96,6 +105,7 @@ void DurableTable::AwaitReconnection(DurableHandle& handle) {
 }
 
 void DurableTable::Remove(DurableHandle& handle) {
+  if (handle.is_discarded) caching_ends_.AddLostHandle(handle.GetId(), handle.FindCachingKey());
   path_pins_.erase(handle.GetId());
   backups_.Abandon(handle);
   EndReplay(handle);
@@ -315,6 +325,8 @@ Task<> DurableTable::RecordCachingEnd(DurableHandlePointer handle) {
     return handle->claim != nullptr && handle->MayResendCachedWrites() &&
            MayHaveCachedWrites(*handle->claim) && !handle->claim->lease->is_provisional;
   };
+  if (handle->claim != nullptr)
+    caching_ends_.AddLostHandle(handle->GetId(), handle->FindCachingKey());
   // The change time of a recent write is valid evidence only after kMaxClockTick.
   for (const bool is_retry : {false, true}) {
     if (is_retry) co_await SleepFor(environment_.scheduler, 2 * kMaxClockTick);
@@ -325,7 +337,7 @@ Task<> DurableTable::RecordCachingEnd(DurableHandlePointer handle) {
         handle->claim->file->key, handle->state.stored_path());
     if (!file || !may_have_writes()) co_return;
     const std::uint32_t tag = MakeCacheTag(*handle->claim, *file, start_time);
-    caching_ends_.AddEnd(handle->GetId(), tag);
+    caching_ends_.AddEnd(handle->GetId(), tag, handle->FindCachingKey());
     if (tag != kUnknownStateTag) co_return;
   }
 }

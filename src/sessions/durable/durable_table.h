@@ -22,6 +22,8 @@ class DurableTable {
   WriteCachingEnds& GetCachingEnds() { return caching_ends_; }
   DurableHandlePointer Find(HandleId id) const;
   std::vector<HandleId> ListHandleIds() const;
+  // Returns DurableHandle::FindCachingKey of the client's present and lost handles.
+  std::vector<records::LeaseKey> ListCachingKeys(const records::Guid& client) const;
 
   // A create ID names its handle until the client uses that, and zero while the create runs.
   std::optional<HandleId> FindCreate(const std::string& create_id) const;

@@ -46,26 +46,36 @@ def save_file(client):
     assert client.write_data(file_id, 0, b"saved") == client.close_file(file_id) == Status.SUCCESS
 
 
+def lose_lease_to_a_save(cluster, connect_smb, fault):
+    """Returns the closed client of node 0, and its handle."""
+    old_client = connect_smb(cluster, 0, CachingLinuxClient)
+    handle = old_client.open_persistent("file")
+    if fault == "crash":
+        cluster.kill_node(0)
+    elif fault in ("unanswered_break", "crash_in_break"):
+        connect_smb(cluster, 1, LinuxClient).send_open("file")
+        old_client.receive_break()
+    elif fault == "crash_of_all_nodes":
+        cluster.kill_node(0, 1, 2)
+    if fault == "crash_in_break":
+        cluster.kill_node(0)
+    elif fault in ("restart", "crash_of_all_nodes"):
+        restart_cluster(cluster)
+    old_client.close()
+    save_file(connect_smb(cluster, 1, CachingLinuxClient))
+    if fault == "later_stop":
+        cluster.terminate_node(0)
+    elif fault == "later_crash":
+        cluster.kill_node(0)
+    return old_client, handle
+
+
 @pytest.mark.parametrize("fault", ["disconnection", "unanswered_break", "crash", "crash_in_break",
                                    "later_stop", "later_crash", "second_disconnection",
                                    "lost_reopen_response"])
 def test_cached_write_does_not_replace_a_later_save(fresh_cluster, connect_smb, fault):
-    old_client, saver = (connect_smb(fresh_cluster, node, CachingLinuxClient) for node in (0, 1))
-    handle = old_client.open_persistent("file")
-    if fault == "crash":
-        fresh_cluster.kill_node(0)
-    elif fault in ("unanswered_break", "crash_in_break"):
-        connect_smb(fresh_cluster, 1, LinuxClient).send_open("file")
-        old_client.receive_break()
-    if fault == "crash_in_break":
-        fresh_cluster.kill_node(0)
-    old_client.close()
-    save_file(saver)
-    if fault == "later_stop":
-        fresh_cluster.terminate_node(0)
-    elif fault == "later_crash":
-        fresh_cluster.kill_node(0)
-    elif fault in ("second_disconnection", "lost_reopen_response"):
+    _, handle = lose_lease_to_a_save(fresh_cluster, connect_smb, fault)
+    if fault in ("second_disconnection", "lost_reopen_response"):
         client = connect_smb(fresh_cluster, 1, CachingLinuxClient)
         replacement = client.reopen_lost_handle("file", handle)
         if fault == "second_disconnection":
@@ -258,17 +268,42 @@ def test_repeated_reconnection_of_a_stale_handle_blocks_no_open(fresh_cluster, c
     wait_until(retry_stale_handle)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new open presents no cache tag")
-def test_new_open_replaces_no_save_before_a_late_reconnection(fresh_cluster, connect_smb):
+@pytest.mark.parametrize("fault", [
+    "disconnection", "unanswered_break", "crash", "crash_in_break", "later_stop", "later_crash",
+    "restart", pytest.param("crash_of_all_nodes", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="no node knows the key of the lost lease"))])
+def test_new_open_replaces_no_save_before_a_late_reconnection(fresh_cluster, connect_smb, fault):
+    """The client neither reconnects its handle nor answers a break."""
     with run_set_up():
-        old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
-        handle = old_client.open_persistent("file")
-        old_client.close()
-        save_file(connect_smb(fresh_cluster, 1))
+        old_client, handle = lose_lease_to_a_save(fresh_cluster, connect_smb, fault)
         client = connect_smb(fresh_cluster, 2, CachingLinuxClient,
                              previous_session_id=old_client.session_id)
         client.write_data(client.open_leased("file", key=handle.key).file_id, 0, b"old")
     assert (fresh_cluster.share_directory / "file").read_bytes() == b"saved"
+
+
+def test_client_without_cached_writes_acknowledges_the_break_and_writes(fresh_cluster, connect_smb):
+    old_client, handle = lose_lease_to_a_save(fresh_cluster, connect_smb, "disconnection")
+    client = connect_smb(fresh_cluster, 2, CachingLinuxClient,
+                         previous_session_id=old_client.session_id)
+    client.open_persistent("other")
+    assert client.take_breaks() == []
+    client.send_open("file", key=handle.key, DH2Q=encode_persistent_request())
+    assert client.receive_response().status == Status.PENDING
+    notification = client.receive_break()
+    assert notification == Break(handle.key, "RHW", "", True)
+    client.acknowledge_break(notification)
+    assert client.write_data(client.receive_open().file_id, 0, b"new") == Status.SUCCESS
+
+
+def test_reconnected_lease_keeps_its_caching_at_a_new_open(fresh_cluster, connect_smb):
+    old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
+    handle = old_client.open_persistent("file")
+    client = connect_smb(fresh_cluster, 2, CachingLinuxClient,
+                         previous_session_id=old_client.session_id)
+    assert client.reconnect_handle("file", handle).status == Status.SUCCESS
+    second = client.open_leased("file", key=handle.key, DH2Q=encode_persistent_request())
+    assert (second.caching, client.take_breaks()) == ("RHW", [])
 
 
 def open_written_file(client, cluster):

@@ -256,16 +256,15 @@ Task<Status> CancelDeletion(Context& context, Handle& handle) {
   const auto lock = co_await AwaitInterruptibly(LockIntents(context, key));
   if (!lock) co_return lock.error();
   const locking::LinkState* link = context.locks.FindLinkState(*handle.claim);
-  const bool was_pending = link != nullptr && link->is_delete_pending;
-  if (was_pending) {
+  if (link != nullptr && link->is_delete_pending) {
     Status status = co_await RemoveDeletionIntents(context, key, *link);
     // A fenced mount can report an intent as absent, and a survivor would then delete the file.
     if (status == Status::kSuccess)
       status = co_await ConfirmMountSession(context.storage, *handle.tree->root);
     if (status != Status::kSuccess) co_return status;
   }
-  co_return co_await UpdateDeletion(context, handle,
-                                    {.is_delete_pending = false, .is_withdrawable = !was_pending});
+  // A withdrawable update would wait for the fence of a silent node that has the file open.
+  co_return co_await UpdateDeletion(context, handle, {.is_delete_pending = false});
 }
 
 Task<Status> RemoveDeletionIntents(Context& context, records::RecordKey key,

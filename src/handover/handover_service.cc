@@ -29,6 +29,8 @@ constexpr Duration kForcedCloseDelay = 15s;
 constexpr std::size_t kMinRefusalCount = 3;
 // From then on, a close in progress no longer delays the other sessions' durable handles in a stop.
 constexpr Duration kCloseTimeout = 10s;
+// A stop waits that long for the closes of ended sessions, or this long while a fence is late.
+constexpr Duration kLateFenceCloseTimeout = 2s;
 // After so many failures, a refused session of a serving node no longer counts as a pending move.
 constexpr int kMaxPendingFailureCount = 3;
 constexpr int kMaxShortRoundFailureCount = 2;  // Such a round takes up to 2 s.
@@ -489,6 +491,28 @@ Task<> HandoverService::CloseSession(SessionPointer session) {
   --close_count_;
 }
 
+Task<> HandoverService::CompleteStop(Callback completion) {
+  const std::set<sessions::SessionId>& releasing_ids =
+      dependencies_.sessions.GetMessenger().GetReleasingSessionIds();
+  // The last enabled node keeps serving, so further sessions can end meanwhile.
+  std::set<sessions::SessionId> awaited_ids = releasing_ids;
+  const Time start_time = context_.scheduler.GetTime();
+  while (!awaited_ids.empty()) {
+    const bool is_fence_late = context_.buckets.IsFenceLate();
+    const Duration timeout = is_fence_late ? kLateFenceCloseTimeout : kCloseTimeout;
+    if (context_.scheduler.GetTime() >= start_time + timeout) {
+      context_.logger.warn(
+          "stopping while ended sessions close their handles, so files with delete-on-close can "
+          "remain: session_count={} is_fence_late={}",
+          awaited_ids.size(), is_fence_late);
+      break;
+    }
+    co_await SleepFor(context_.scheduler, kBusyPollInterval);
+    std::erase_if(awaited_ids, [&](sessions::SessionId id) { return !releasing_ids.contains(id); });
+  }
+  completion();
+}
+
 // A mode that an administrator has set takes precedence.
 void HandoverService::RequestOwnMode() {
   const NodeMode mode = context_.view.GetMode(context_.self.id);
@@ -528,7 +552,7 @@ bool HandoverService::ReportProgress(bool has_sessions_to_move) {
 
   const bool has_mode = context_.view.GetMode(context_.self.id) >= NodeMode::kDrained;
   if (stop_completion_ && has_mode && (is_vacant || placement_.IsServing())) {
-    std::exchange(stop_completion_, nullptr)();
+    tasks_.Spawn(CompleteStop(std::exchange(stop_completion_, nullptr)));
   }
   return is_idle && !stop_completion_ && (is_vacant || placement_.IsServing());
 }

@@ -81,6 +81,9 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   void CloseRefusedHandles(const sessions::SessionPointer& session);
   Task<> CloseHandle(sessions::SessionPointer session, sessions::HandleId handle_id);
   Task<> CloseSession(sessions::SessionPointer session);
+  // Calls `completion` once the sessions that have already ended have closed their handles, and so
+  // made their deletions on close, or after a timeout.
+  Task<> CompleteStop(Callback completion);
   void RequestOwnMode();
   // Returns true if nothing remains to be done in this generation.
   bool ReportProgress(bool has_sessions_to_move);

@@ -37,6 +37,7 @@ class SessionMessenger {
 
   // While the result exists, EndSessionOfUser waits for the session `id`, which has ended.
   records::ScopedLock TrackRelease(SessionId id);
+  const std::set<SessionId>& GetReleasingSessionIds() const { return releasing_ids_; }
 
   // A paused client cannot follow its session, and only the node that has its connection can tell
   // that it still exists. So from AddMovedClient to RemoveMovedClient, this node keeps extending

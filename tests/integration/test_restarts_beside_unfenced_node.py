@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from administration.helpers import make_set_arguments, open_file
+from administration.helpers import make_set_arguments, open_file, read_log
 from local_cluster import wait_until
 from smb.drain_helpers import run_set_up
 
@@ -109,7 +109,24 @@ def test_directory_rename_that_waits_for_a_closed_handle_delays_no_open(
     assert not wait(renames, timeout=20).not_done
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for the node's death")
+def test_stop_does_not_wait_for_an_ended_sessions_deletions_beside_the_fence(
+        unfenceable_cluster, connect, exit_stack):
+    cluster = unfenceable_cluster
+    observer, session, silent = (connect(cluster, node_id) for node_id in range(3))
+    executor = exit_stack.enter_context(ThreadPoolExecutor())
+    for index in range(FILE_COUNT):
+        open_file(silent, f"file{index}", "r", "rwd")
+        session.open("data", f"file{index}", "d", "rwd", delete_on_close=True)
+    silence_node(cluster, exit_stack)
+    executor.submit(session.close)
+    wait_until(lambda: not any(
+        each.node_id == 1 for each in observer.administer("inspect", subject="SESSIONS").sessions))
+    cluster.terminate_node(1)
+    assert "session_count=1 is_fence_late=true" in read_log(cluster, 1)
+    confirm_death(cluster)
+    wait_until(lambda: not list(cluster.share_directory.glob("file*")))
+
+
 def test_clearing_an_absent_deletion_does_not_wait_for_the_fence(
         unfenceable_cluster, connect, exit_stack):
     cluster = unfenceable_cluster
@@ -118,13 +135,11 @@ def test_clearing_an_absent_deletion_does_not_wait_for_the_fence(
     handles = [open_file(session, f"file{index}", "rd", "rwd") for index in range(FILE_COUNT)]
     for index in range(FILE_COUNT):
         open_file(silent, f"file{index}", "r", "rwd")
-    with run_set_up():
-        silence_node(cluster, exit_stack)
+    silence_node(cluster, exit_stack)
     outcomes = [executor.submit(handle.set_info, is_delete_pending=False) for handle in handles]
     waiting_count = len(wait(outcomes, timeout=8).not_done)
-    with run_set_up():
-        confirm_death(cluster)
-        assert not wait(outcomes, timeout=20).not_done
+    confirm_death(cluster)
+    assert [outcome.exception(timeout=20) for outcome in outcomes] == [None] * FILE_COUNT
     assert waiting_count == 0
 
 

@@ -183,12 +183,11 @@ def test_replay_finds_the_file_that_its_first_execution_has_created(
     assert client.write_data(handle.file_id, 0, b"saved") == Status.SUCCESS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stop awaits no ending session")
 def test_stop_completes_the_deletions_of_a_disconnected_session(start_slow_cluster, connect_smb):
     cluster, storage = start_slow_cluster(3)
     (cluster.share_directory / "link").symlink_to(".")
     client = connect_smb(cluster, 0)
-    with run_set_up(), ThreadPoolExecutor() as executor:
+    with ThreadPoolExecutor() as executor:
         save_file(client, "file")
         assert client.execute_request(Command.CREATE, encode_deleting_open("file")).status == 0
         with storage.add_rule("readlink", path="data/link", block=True) as rule:

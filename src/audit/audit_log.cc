@@ -44,6 +44,7 @@ void AuditLog::HandleView(const cluster_log::View& view) {
 }
 
 void AuditLog::RecordEvent(Event event) {
+  event.change_token.reset();
   if (AdmitEvent(event)) {
     event.time = environment_.scheduler.GetWallTime();
     queued_size_ += EstimateSize(event);
@@ -109,6 +110,14 @@ Task<> AuditLog::WriteEvents() {
       durability = Durability::kSynced;
     }
     if (end_completion_) durability = Durability::kEnded;
+    if (end_completion_ && HasUnreportedChanges()) {
+      has_end_gap_ = true;
+      const WallTime now = environment_.scheduler.GetWallTime();
+      events_.push_back({.type = kGapType,
+                         .detail = "the node has stopped while changes were in progress",
+                         .time = now,
+                         .since = now});
+    }
     if (durability != Durability::kPublished && !has_failed) QueueGapEvent();
 
     unsynced_size_ += std::exchange(queued_size_, 0);
@@ -123,7 +132,8 @@ Task<> AuditLog::WriteEvents() {
                                std::make_error_code(written.error()).message());
     }
     has_failed = !written;
-    if (durability == Durability::kEnded && events_.empty()) CompleteEnd();
+    if (durability == Durability::kEnded && events_.empty() && !HasUnreportedChanges())
+      CompleteEnd();
     if (unsynced_size_ + dropped_count_ + suppressed_count_ > 0) ScheduleSync();
     co_await SleepFor(environment_.scheduler, has_failed ? kRetryInterval : kWriteInterval);
   }

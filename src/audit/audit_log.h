@@ -30,6 +30,8 @@ class AuditLog {
   void HandleView(const cluster_log::View& view);
 
   void RecordEvent(Event event);
+  // A segment that ends while a copy exists gets a gap, because that change can still take effect.
+  std::shared_ptr<const void> GetChangeToken() const { return change_token_; }
 
   // Reads the segments of all nodes, including dead ones.
   Task<persistent::AdminResult> QueryLog(const proto::AuditQueryRequest& query,
@@ -44,6 +46,7 @@ class AuditLog {
   Task<> WriteEvents();
   void ScheduleSync();
   void QueueGapEvent();
+  bool HasUnreportedChanges() const { return change_token_.use_count() > 1 && !has_end_gap_; }
   void CompleteEnd();
 
   Environment environment_;
@@ -63,6 +66,8 @@ class AuditLog {
   WaitQueue work_;
   bool is_sync_due_ = false;
   Timer sync_timer_;
+  const std::shared_ptr<const void> change_token_ = std::make_shared<char>();
+  bool has_end_gap_ = false;
   Callback end_completion_;
   Timer end_timer_;
   TaskScope tasks_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -23,6 +24,8 @@ struct Event {
   WallTime time;  // AuditLog sets it.
   // A gap lasts from then until `time`. Without it, any earlier event can be missing.
   std::optional<WallTime> since;
+  // Held while its change is in progress; see AuditLog::GetChangeToken.
+  std::shared_ptr<const void> change_token;
 };
 
 }  // namespace godwit::audit

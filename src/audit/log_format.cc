@@ -38,6 +38,12 @@ std::string Segment::GetName() const {
                      ToInteger(writer.incarnation));
 }
 
+WallTime Segment::GetStartTime() const {
+  absl::Time time;
+  if (!absl::ParseTime(absl::RFC3339_full, start_time, &time, /*err=*/nullptr)) return {};
+  return absl::ToChronoTime(time);
+}
+
 std::string FormatTime(WallTime time) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", absl::FromChrono(time), absl::UTCTimeZone());
 }

@@ -25,6 +25,8 @@ inline constexpr std::size_t kMaxFieldSize = std::size_t{16} << 10;
 
 struct Segment {
   std::string GetName() const;
+  // Returns the epoch if `start_time` is malformed.
+  WallTime GetStartTime() const;
 
   std::string start_time;
   Member writer;

@@ -41,8 +41,10 @@ SystemResult<> SegmentWriter::OpenSegment(FileSystem& file_system, WallTime now)
   if (!opened) return Fail(opened.error());
   const ScopedDescriptor directory(file_system, *opened);
   if (segment_name_.empty()) {
-    if (auto removed = RemoveOldSegments(file_system, *directory, now); !removed) return removed;
-    segment_name_ = Segment{FormatTime(now), self_}.GetName();
+    const auto last_write_time = RemoveOldSegments(file_system, *directory, now);
+    if (!last_write_time) return Fail(last_write_time.error());
+    // Readers take a segment's start for the end of its predecessor, and the clock can be behind.
+    segment_name_ = Segment{FormatTime(std::max(now, *last_write_time + 1us)), self_}.GetName();
   }
   auto file = file_system.CreateFile(*directory, segment_name_, 0600);
   if (file) {
@@ -65,17 +67,20 @@ void SegmentWriter::CloseSegment(FileSystem& file_system) {
   written_size_ = 0;
 }
 
-SystemResult<> SegmentWriter::RemoveOldSegments(FileSystem& file_system, Descriptor directory,
-                                                WallTime now) {
+SystemResult<WallTime> SegmentWriter::RemoveOldSegments(FileSystem& file_system,
+                                                        Descriptor directory, WallTime now) {
   const auto segments = ListSegments(file_system, directory);
   if (!segments) return Fail(segments.error());
   std::uint64_t total_size = GetSegmentSize();
   std::string retained_since = FormatTime(now);
   bool has_removed = false;
+  WallTime last_write_time;
   for (const Segment& segment : *segments) {
     if (segment.writer.id != self_.id) continue;
     const auto metadata = file_system.GetMetadataAt(directory, segment.GetName());
     total_size += metadata ? metadata->size : 0;
+    last_write_time = std::max({last_write_time, segment.GetStartTime(),
+                                metadata ? metadata->modification_time.ToWallTime() : WallTime()});
     if (total_size <= max_node_size_) {
       retained_since = segment.start_time;
     } else {
@@ -87,7 +92,7 @@ SystemResult<> SegmentWriter::RemoveOldSegments(FileSystem& file_system, Descrip
         "the node's events before {} were removed; see audit.max_size_mib", retained_since);
     unsynced_lines_ += EncodeEvent(self_.id, {.type = kGapType, .detail = detail, .time = now});
   }
-  return {};
+  return last_write_time;
 }
 
 SystemResult<> SegmentWriter::WriteLines(FileSystem& file_system, Durability durability,

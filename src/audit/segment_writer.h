@@ -29,7 +29,9 @@ class SegmentWriter {
  private:
   SystemResult<> OpenSegment(FileSystem& file_system, WallTime now);
   void CloseSegment(FileSystem& file_system);
-  SystemResult<> RemoveOldSegments(FileSystem& file_system, Descriptor directory, WallTime now);
+  // Returns the time of the last write to this node's segments.
+  SystemResult<WallTime> RemoveOldSegments(FileSystem& file_system, Descriptor directory,
+                                           WallTime now);
   SystemResult<> WriteLines(FileSystem& file_system, Durability durability, WallTime now);
   std::uint64_t GetSegmentSize() const;
 

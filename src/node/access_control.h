@@ -42,6 +42,9 @@ class AccessControl final : public sessions::AccessPolicy {
   Task<sessions::AdminResult> Administer(const sessions::User& user,
                                          const proto::AdminRequest& request) override;
   void RecordEvent(audit::Event event) override { audit_log_.RecordEvent(std::move(event)); }
+  std::shared_ptr<const void> GetChangeToken() const override {
+    return audit_log_.GetChangeToken();
+  }
   const access::IdentityMap& GetIdentityMap() const override {
     return identities_.GetIdentityMap();
   }

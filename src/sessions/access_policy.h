@@ -40,7 +40,9 @@ class AccessPolicy {
   // Fails with kAccessDenied unless `user` is an administrator now.
   virtual Task<AdminResult> Administer(const User& user, const proto::AdminRequest& request) = 0;
 
+  // These two are those of audit::AuditLog.
   virtual void RecordEvent(audit::Event event) = 0;
+  virtual std::shared_ptr<const void> GetChangeToken() const = 0;
 
   virtual const access::IdentityMap& GetIdentityMap() const = 0;
   virtual identity::LogonService& GetLogonService() = 0;

@@ -341,8 +341,12 @@ Task<AdminResult> Session::Administer(const proto::AdminRequest& request) {
   // A lock can protect persistent data. Other requests can end this session, and would wait for it.
   std::optional<OperationTracker::Scope> change;
   if (request.has_database_commit()) change.emplace(handle_changes_);
+  std::shared_ptr<const void> change_token;
+  if (audit::DescribeRequest(request, Status::kSuccess))
+    change_token = context_.policy.GetChangeToken();
   AdminResult result = co_await context_.policy.Administer(user_, request);
   change.reset();
+  change_token.reset();
   if (auto description =
           audit::DescribeRequest(request, result ? Status::kSuccess : result.error().status)) {
     audit::Event event = MakeEvent(description->type);

@@ -79,7 +79,11 @@ Task<Status> Session::SetPathDescriptor(TreeId tree_id, std::string_view path,
 }
 
 audit::Event Session::MakeEvent(std::string_view type) const {
-  return {type, user_.name, user_.sid, attachment_.client_address};
+  return {.type = type,
+          .user = user_.name,
+          .sid = user_.sid,
+          .client_address = attachment_.client_address,
+          .change_token = context_.policy.GetChangeToken()};
 }
 
 audit::Event Session::MakeEvent(std::string_view type, TreeId tree_id,

@@ -1,7 +1,10 @@
 """A query of the audit log shows every event of its subject and period, or a gap."""
 
 import datetime
+import os
+import time
 import unicodedata
+from concurrent.futures import ThreadPoolExecutor
 
 from local_cluster import wait_until
 from smb.raw_client import RawClient, Status
@@ -60,6 +63,43 @@ def test_crash_is_a_gap_from_the_last_event_until_the_restart(start_cluster):
     wait_for_events(cluster, 1, "--type", "node_start", "--since", crash_time)
     assert list_types(cluster, "data", "--since", crash_time) == {"gap"}
     wait_until(lambda: not list_types(cluster, "data", "--since", get_time()))
+
+
+def test_period_has_the_events_of_a_node_that_started_with_its_clock_behind(start_cluster, connect):
+    cluster = start_cluster(1)
+    cluster.stop()
+    # To the next process, its predecessor's segment lies in the future.
+    [segment] = cluster.directory.glob("storage/cluster/audit/*")
+    future_time = datetime.datetime.now(datetime.timezone.utc) + datetime.timedelta(seconds=4)
+    os.utime(segment, (future_time.timestamp(),) * 2)
+    segment.rename(segment.with_name(
+        f"{future_time:%Y-%m-%dT%H:%M:%S.%f}Z_{segment.name.partition('_')[2]}"))
+    cluster.start()
+    wait_until(lambda: time.time() > future_time.timestamp() + 0.1)
+    start_time = get_time()
+    session = connect(cluster)
+    session.open("data", "plan", "w", disposition="create").close()
+    session.delete("data", "plan")
+    wait_for_events(cluster, 1, "data/plan")
+    assert list_types(cluster, "data/plan", "--since", start_time) == {"delete"}
+
+
+def test_change_that_a_stop_interrupts_is_a_gap(start_slow_cluster, connect):
+    cluster, storage = start_slow_cluster(1)
+    (cluster.share_directory / "plan").touch()
+    session = connect(cluster, timeout=1)
+    log_directory = cluster.directory / "backing/cluster/audit"
+    with ThreadPoolExecutor() as executor:
+        with storage.add_rule("unlink", path="data/plan", block=True) as rule:
+            executor.submit(session.delete, "data", "plan")
+            rule.wait_until_blocked()
+            stop = executor.submit(cluster.stop)
+            wait_until(lambda: any("segment_end" in path.read_text()
+                                   for path in log_directory.iterdir()), 40)
+        stop.result()
+    cluster.start()
+    assert not (cluster.share_directory / "plan").exists()
+    assert list_types(cluster, "data/plan") == {"gap"}
 
 
 def test_refused_logon_with_the_right_password_is_recorded(start_cluster):

@@ -67,6 +67,7 @@ class FakePolicy : public AccessPolicy {
     co_return proto::AdminResponse();
   }
   void RecordEvent(audit::Event /*event*/) override {}
+  std::shared_ptr<const void> GetChangeToken() const override { return nullptr; }
   const access::IdentityMap& GetIdentityMap() const override { return identities_; }
   identity::LogonService& GetLogonService() override { return directory_; }
   identity::PrincipalLookup& GetPrincipalLookup() override { return directory_; }

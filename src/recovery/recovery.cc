@@ -172,6 +172,7 @@ void Recovery::HandleMarker(NodeId sender, records::Epoch epoch) {
   ServeTakeovers();
   if (!awaited_masters_.empty() || !buckets.IsActivated()) return;
   if (std::exchange(recovered_epoch_, buckets.GetEpoch()) == buckets.GetEpoch()) return;
+  records_.GetBounds().HandleRecovery();
   // After a commit, the present nodes' contributions would count as an unbounded node's bounds.
   if (std::ranges::all_of(takeovers_,
                           [](const auto& entry) { return entry.second.unbounded_nodes.empty(); })) {
@@ -216,7 +217,8 @@ bool Recovery::UpdateOmittedNodes(Takeover& takeover) const {
     // Until its lease has ended, the previous master could refuse a request for a lock whose
     // release this node has acknowledged.
     const auto can_omit = [&](NodeId node) {
-      return is_bounded(node) || (records_.GetBuckets().HasLeaseEnded(node) && HasKeptMajority());
+      return is_bounded(node) || (records_.GetBuckets().HasLeaseEnded(node) &&
+                                  !records_.GetBounds().MayHaveUnknownGrants(node));
     };
     if (!std::ranges::all_of(nodes, can_omit)) return false;
     takeover.unbounded_nodes = nodes;
@@ -228,15 +230,7 @@ bool Recovery::UpdateOmittedNodes(Takeover& takeover) const {
          erased_count > 0;
 }
 
-// A majority can have taken over this node's own buckets without its knowledge, and granted locks
-// that their records here lack.
-bool Recovery::HasKeptMajority() const {
-  const auto is_member = [this](Member member) { return view_.HasMember(member); };
-  return 2 * std::ranges::count_if(recovered_members_, is_member) >= std::ssize(recovered_members_);
-}
-
 void Recovery::FinishRecovery() {
-  if (view_.AreEvictedNodesFenced()) recovered_members_ = view_.members;
   const Time now = environment_.scheduler.GetTime();
   step_times_[ToInteger(step_)] += now - step_start_time_;
   if (history_.size() == kHistorySize) history_.pop_front();

@@ -38,7 +38,8 @@ struct RecoverySummary {
 // Rebuilds the buckets that each change of the BucketMap moves to this node. Such a *takeover* is
 // served once it has, for each participant, its marker or its complete bounds, whatever else fails.
 // An evicted node without either is *unbounded* once its lease has ended: it may hold anything, so
-// the takeover grants nothing, but executes releases and adoptions.
+// the takeover grants nothing, but executes releases and adoptions. Serving it also activates this
+// node's other buckets, so it is not served if BoundTable::MayHaveUnknownGrants.
 //
 // A node has *recovered* in an epoch when it also has every master's marker of that epoch. Once all
 // have, the recovery master *commits* the epoch, and the nodes discard what they have retained. It
@@ -98,7 +99,6 @@ class Recovery {
   void ServeTakeovers();
   // Returns true if `takeover` can be served for the first time, or with fewer restrictions.
   bool UpdateOmittedNodes(Takeover& takeover) const;
-  bool HasKeptMajority() const;
   void FinishRecovery();
   // Returns the members to evict when the recovery makes no progress.
   std::set<NodeId> FindStalledMembers() const;
@@ -111,7 +111,6 @@ class Recovery {
   Options options_;
 
   cluster_log::View view_;
-  std::vector<Member> recovered_members_;  // Of the latest recovery without an evicted node.
   std::vector<Member> suspects_;
   records::Epoch reported_epoch_{};
   std::map<records::Epoch, Takeover> takeovers_;

@@ -23,7 +23,9 @@ MUTATIONS = {
         "OTHER_CONTRIBUTION_REPLACES_EVICTION"],
     "unbounded": [
         "SERVED_AT_EVICTION", "MISSING_BOUND_IS_EMPTY", "COMMIT_WITHOUT_BOUNDS",
-        "NOT_SERVED_BEFORE_FENCE"],
+        "NOT_SERVED_BEFORE_FENCE", "SOLE_MEMBER_ACTIVATED REPLACED=1",
+        "HALF_OF_MEMBERS_SUFFICE REPLACED=1 NODE_COUNT=4", "OUTDATED_BOUNDS_USED REPLACED=1",
+        "ADOPTION_BEFORE_LEASE_END REPLACED=1 NODE_COUNT=3"],
     "withdrawal": [
         "ORIGIN_DECIDES_WITHDRAWAL", "EXECUTED_OPERATION_WITHDRAWN", "WITHDRAWAL_NOT_REPEATED",
         "DEFERRED_OPERATION_ERASED", "WITHDRAWN_OPERATION_REPEATED", "NOTICE_AWAITS_FENCE",
@@ -69,6 +71,7 @@ def run_verifier(directory, model, definitions):
     ("records", ["LOCK_COUNT=2", "WITHDRAWAL_COUNT=2"]),
     ("takeover", []),
     ("unbounded", []),
+    ("unbounded", ["REPLACED=1"]),
     ("withdrawal", []),
     ("deletion", []),
     ("delegation", []),

@@ -5,6 +5,15 @@
 namespace godwit::records {
 
 std::vector<NodeId> BoundTable::HandleChange(const BucketMap::Change& change) {
+  std::vector<NodeId> absent_nodes = UpdateAbsences(change);
+  recent_members_.insert(buckets_.GetMembers().begin(), buckets_.GetMembers().end());
+  for (auto& [node, bounds] : nodes_) {
+    if (bounds.absence && MayHaveUnknownGrants(node)) bounds.absence->is_outdated = true;
+  }
+  return absent_nodes;
+}
+
+std::vector<NodeId> BoundTable::UpdateAbsences(const BucketMap::Change& change) {
   for (const NodeId node : change.dead_nodes) nodes_.erase(node);
   if (change.nodes.empty()) return {};
   for (auto& [node, bounds] : nodes_) {
@@ -41,6 +50,11 @@ void BoundTable::HandleCommit() {
   }
   contribution_ = {std::set<Incarnation>()};
   AddMastersToHolders();
+}
+
+void BoundTable::HandleRecovery() {
+  recent_members_ = {buckets_.GetMembers().begin(), buckets_.GetMembers().end()};
+  can_be_suspected_ = buckets_.GetMasters().size() > 2;
 }
 
 void BoundTable::AddScope(NodeId node, const RecordKey& key, const locking::Scope& scope) {
@@ -81,6 +95,7 @@ bool BoundTable::IsComplete(NodeId node) const {
   const auto entry = nodes_.find(node);
   if (entry == nodes_.end() || !entry->second.absence) return false;
   const Absence& absence = *entry->second.absence;
+  if (absence.is_outdated) return false;
   // One such contribution counts: a node that has just returned has missed the commit of the two.
   if (buckets_.IsMember(node) &&
       std::ranges::any_of(absence.contributions, &Contribution::needs_eviction)) {
@@ -90,6 +105,17 @@ bool BoundTable::IsComplete(NodeId node) const {
     return contribution.holders &&
            std::ranges::includes(absence.contributors, *contribution.holders);
   });
+}
+
+bool BoundTable::MayHaveUnknownGrants(NodeId node) const {
+  const Member member{node, buckets_.GetIncarnation(node)};
+  const auto is_other_removed_member = [&](Member other) {
+    return other != member && !std::ranges::binary_search(buckets_.GetMembers(), other);
+  };
+  const auto is_active = [this](NodeId master) { return buckets_.IsActive(master); };
+  return can_be_suspected_ && recent_members_.contains(member) &&
+         std::ranges::any_of(recent_members_, is_other_removed_member) &&
+         std::ranges::count_if(buckets_.GetMasters(), is_active) < 2;
 }
 
 void BoundTable::AddMastersToHolders() {

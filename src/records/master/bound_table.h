@@ -20,7 +20,7 @@ namespace godwit::records {
 // commit. So the *holders*, which are the nodes that have been present since the last commit,
 // together know all. When a node becomes absent, each sends its *contribution* to all masters. A
 // node that has those of all holders has *complete* bounds, for every bucket. Further nodes can
-// then fail, for as long as the absence lasts.
+// then fail, for as long as the absence lasts, unless MayHaveUnknownGrants becomes true.
 class BoundTable {
  public:
   using Scopes = boost::unordered_flat_map<RecordKey, locking::Scope>;
@@ -42,6 +42,8 @@ class BoundTable {
   std::vector<NodeId> HandleChange(const BucketMap::Change& change);
   // Every master has served its buckets in this epoch, and its witness has its registrations.
   void HandleCommit();
+  // This node is activated, and has every master's marker of this epoch.
+  void HandleRecovery();
 
   void AddScope(NodeId node, const RecordKey& key, const locking::Scope& scope);
   // As the witness of `master`. Replaces the key's previous registration.
@@ -56,12 +58,17 @@ class BoundTable {
   void AddContribution(NodeId node, NodeId sender, Contribution contribution);
   // Returns false for a present node.
   bool IsComplete(NodeId node) const;
+  // Returns true if `node` can have obtained grants, in any bucket, during an absence of this node
+  // that no member knows of. Such an absence needs two other masters, and the contribution of every
+  // active one. So one of two active masters would know of it.
+  bool MayHaveUnknownGrants(NodeId node) const;
 
  private:
   struct Absence {
     std::set<Incarnation> contributors;
     std::vector<Contribution> contributions;  // The first is this node's.
     std::set<Incarnation> recipients;
+    bool is_outdated = false;  // MayHaveUnknownGrants has been true.
   };
 
   struct NodeBounds {
@@ -70,12 +77,15 @@ class BoundTable {
     std::optional<Absence> absence;
   };
 
+  std::vector<NodeId> UpdateAbsences(const BucketMap::Change& change);
   void AddMastersToHolders();
 
   NodeId self_;
   const BucketMap& buckets_;
   std::map<NodeId, NodeBounds> nodes_;
-  Contribution contribution_;  // What this node would state at the start of an absence.
+  Contribution contribution_;        // What this node would state at the start of an absence.
+  std::set<Member> recent_members_;  // Of all views since HandleRecovery.
+  bool can_be_suspected_ = true;     // There were three or more masters at HandleRecovery.
 };
 
 }  // namespace godwit::records

@@ -126,6 +126,8 @@ class LocationMaster {
   std::optional<NodeId> FindBound(const RecordKey& key, BoundFilter is_match) const;
   std::optional<NodeId> FindConflictingBound(const RecordKey& key, const Record& record,
                                              const wire::Operation& operation) const;
+  // Returns true if the key's takeover is served without the report of `node`.
+  bool IsOmitted(const RecordKey& key, NodeId node) const;
   bool CanWaitForDeath(const RecordKey& key) const {
     return buckets_.HasAbsentNode() || HasBound(key);
   }

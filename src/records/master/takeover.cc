@@ -294,16 +294,23 @@ std::optional<NodeId> LocationMaster::FindBound(const RecordKey& key, BoundFilte
   return match;
 }
 
-// An adoption needs its source's entries in the record.
+// An adoption needs its source's entries in the record. It also waits for an omitted node that has
+// a lease: the previous master's record keeps those entries under the source, so at the source's
+// death that master would erase them, and grant whatever the omitted nodes' bounds cover.
 std::optional<NodeId> LocationMaster::FindConflictingBound(const RecordKey& key,
                                                            const Record& record,
                                                            const wire::Operation& operation) const {
   return FindBound(key, [&](NodeId node, const locking::Scope& bound) {
     if (operation.update_link().passes_ended_leases() && buckets_.HasLeaseEnded(node)) return false;
-    return operation.has_adopt()
-               ? node == GetOrigin(locking::EntryId{operation.adopt().previous_id()})
-               : HasBoundConflict(bound, operation, record.table.GetOpens());
+    if (!operation.has_adopt()) return HasBoundConflict(bound, operation, record.table.GetOpens());
+    return node == GetOrigin(locking::EntryId{operation.adopt().previous_id()}) ||
+           (IsOmitted(key, node) && !buckets_.HasLeaseEnded(node));
   });
+}
+
+bool LocationMaster::IsOmitted(const RecordKey& key, NodeId node) const {
+  const Takeover* takeover = FindTakeover(key);
+  return takeover != nullptr && std::ranges::count(takeover->omitted_nodes.value(), node) != 0;
 }
 
 bool LocationMaster::HasBound(const RecordKey& key) const {

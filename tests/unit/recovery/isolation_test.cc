@@ -1,5 +1,6 @@
 // A failed node affects only its own entries and buckets.
 
+#include "godwit/proto/handover.pb.h"
 #include "unit/recovery/record_cluster.h"
 
 namespace godwit::recovery {
@@ -28,6 +29,41 @@ class IsolationTest : public RecordCluster {
     PublishView();
     CrashNode(1);
     PublishView();
+  }
+
+  void EvictUntilLeaseEnd(const std::vector<int>& nodes) {
+    for (const int node : nodes) EvictNode(node);
+    have_evicted_leases_ended = false;
+    PublishView();
+    have_evicted_leases_ended = true;
+    PublishView();
+  }
+
+  // Has `observer` suspect `suspect`, which receives no further message.
+  void ReplaceNode(int observer, int suspect) {
+    for (int node = 0; node < kNodeCount; ++node) {
+      if (node != suspect) HoldLink(node, suspect);
+    }
+    SuspectNode(observer, suspect);
+    RunUntilIdle();
+  }
+
+  // Expects that `handle` gets kLock only once all of `nodes` have died, in that order.
+  void ExpectGrantAfterDeaths(Handle handle, const std::vector<int>& nodes) {
+    Future lock(handle.service.Lock(handle.claim, {&kLock, 1}));
+    for (const int node : nodes) {
+      RunUntilIdle();
+      EXPECT_FALSE(lock.IsReady()) << "before the death of node " << node;
+      CrashNode(node);
+      PublishView();
+    }
+    EXPECT_TRUE(lock.GetResult());
+  }
+
+  // Returns a handle of node 0. As the only user, that node would have a bound with all locks.
+  Handle OpenSharedFile(int other_node) {
+    Open(other_node);
+    return Open(0);
   }
 };
 
@@ -142,20 +178,134 @@ TEST_F(IsolationTest, TakeoverWithoutBoundsReleasesAfterTheLeasesEndAndGrantsNot
 // The evicted nodes can have suspected node 0, and granted this lock without its knowledge.
 TEST_F(IsolationTest, SoleMemberServesNoneOfItsOwnRecordsBesideUnfencedNodes) {
   SelectKeyOf(0);
-  Open(1);  // The only user's bound would include the whole file.
-  const Handle holder = Open(0);
-  for (const int node : {1, 2, 3, kSilentNode}) EvictNode(node);
+  const Handle handle = OpenSharedFile(1);
+  EvictUntilLeaseEnd({1, 2, 3, kSilentNode});
+  ExpectGrantAfterDeaths(handle, {1, 2, 3, kSilentNode});
+}
+
+// Nodes 2 and 3 replace both others. Node 0 knows only of the absence of node 1.
+TEST_F(IsolationTest, HalfOfTheMembersServeNoRecordThatTheOtherHalfHasTakenOver) {
+  CrashNode(kSilentNode);
+  Recover();
+  SelectKeyOf(0);
+  const Handle handle = OpenSharedFile(2);
+  ReplaceNode(2, 1);
+  ReplaceNode(2, 0);
+  ASSERT_TRUE(TryLock(Open(2)));
+  ReleaseLink(0, 1);
+  ReleaseLink(1, 0);
+  EvictUntilLeaseEnd({2, 3});
+  ExpectGrantAfterDeaths(handle, {3, 2});
+}
+
+// No recovery without an evicted node has included nodes 1 and 2.
+TEST_F(IsolationTest, NodesThatJoinedBesideAnUnfencedOneCanHaveTakenARecordOver) {
+  for (const int node : {1, 2, 3}) CrashNode(node);
+  Recover();
+  EvictUntilLeaseEnd({kSilentNode});
+  for (const int node : {1, 2}) StartNode(node);
   PublishView();
+  SelectKeyOf(0);
+  const Handle handle = OpenSharedFile(1);
+  ReplaceNode(1, 0);
+  ASSERT_TRUE(TryLock(Open(1)));
+  EvictUntilLeaseEnd({1, 2});
+  ExpectGrantAfterDeaths(handle, {2, 1});
+}
+
+class OutdatedBoundsTest : public IsolationTest {
+ protected:
+  // The silent node returns during the absence of node 0, and all nodes that know of that die.
+  void OutdateBoundsOfSilentNode() {
+    HoldLink(kSilentNode, 0);
+    SilenceNode(kSilentNode);
+    ReplaceNode(1, 0);
+    ResumeNode(kSilentNode);
+    RunUntilIdle();
+    ASSERT_TRUE(TryLock(Open(kSilentNode)));
+    for (const int node : {1, 2, 3}) CrashNode(node);
+    EvictUntilLeaseEnd({kSilentNode});
+  }
+};
+
+TEST_F(OutdatedBoundsTest, SoleMemberDoesNotUseThem) {
+  const Handle handle = OpenSharedFile(1);
+  OutdateBoundsOfSilentNode();
+  ExpectGrantAfterDeaths(handle, {kSilentNode});
+}
+
+TEST_F(OutdatedBoundsTest, RestartedNodeDoesNotReceiveThemAsComplete) {
+  SelectKeyOf(1);
+  OutdateBoundsOfSilentNode();
+  StartNode(1);
+  ReleaseLink(1, 0);
+  PublishView();
+  Future open(GetRecords(1).GetLockService().Open(key, {kDenyAll}));
+  RunUntilIdle();
+  EXPECT_FALSE(open.IsReady());
+  CrashNode(kSilentNode);
+  Recover();
+  EXPECT_TRUE(open.GetResult());
+}
+
+// Of two active nodes, one would know of a takeover of the other's buckets.
+TEST_F(IsolationTest, TwoActiveNodesAndThenEitherServeTheirRecordsBesideAnUnfencedMajority) {
+  const Handle handle = OpenSharedFile(1);
+  EvictUntilLeaseEnd({2, 3, kSilentNode});
+  EXPECT_TRUE(GetRecords(0).GetBuckets().IsActivated());
+  CrashNode(1);
+  PublishView();
+  Future lock(handle.service.Lock(handle.claim, {&kLock, 1}));
+  RunUntilIdle();
+  EXPECT_TRUE(lock.IsReady() && lock.GetResult());
+}
+
+// The replaced master reads each view, and erases a dead source's lock from its outdated record.
+class AdoptionBesideReplacedMasterTest : public IsolationTest {
+ protected:
+  void SetUp() override {
+    IsolationTest::SetUp();
+    const Handle holder = Open(1);
+    ASSERT_TRUE(TryLock(holder));
+    waiter = &StartWaiter(Open(kLocationMaster));
+    ReplaceNode(1, kLocationMaster);
+    proto::handover::Claim state;
+    holder.service.ExportClaim(holder.claim, state);
+    records::LockService& destination = GetRecords(2).GetLockService();
+    records::HandleClaim& imported = destination.ImportClaim(state);
+    records::LockService::YieldClaim(holder.claim, NodeId{2});
+    adoption.emplace(destination.Adopt(imported));
+    RunUntilIdle();
+  }
+
+  Waiter* waiter = nullptr;
+  std::optional<Future<Status>> adoption;
+};
+
+TEST_F(AdoptionBesideReplacedMasterTest, DeathOfTheSourceLeavesOneHolder) {
+  CrashNode(1);
+  PublishView();
+  EXPECT_EQ(waiter->GetStatus(), Status::kSuccess);
+  EvictUntilLeaseEnd({kLocationMaster});
+  EXPECT_EQ(adoption->GetResult(), Status::kFileClosed);
+}
+
+TEST_F(AdoptionBesideReplacedMasterTest, CompletesAtTheEndOfTheMastersLease) {
+  EvictNode(kLocationMaster);
+  PublishView();
+  EXPECT_FALSE(adoption->IsReady());
   have_evicted_leases_ended = true;
   PublishView();
-  Future lock(holder.service.Lock(holder.claim, {&kLock, 1}));
-  for (const int node : {1, 2, 3, kSilentNode}) {
-    RunUntilIdle();
-    EXPECT_FALSE(lock.IsReady());
-    CrashNode(node);
-    PublishView();
-  }
-  EXPECT_TRUE(lock.GetResult());
+  EXPECT_EQ(adoption->GetResult(), Status::kSuccess);
+}
+
+TEST_F(AdoptionBesideReplacedMasterTest, CompletesAtTheMastersReturn) {
+  for (int node = 1; node < kNodeCount; ++node) ReleaseLink(node, kLocationMaster);
+  RunUntilIdle();
+  EXPECT_EQ(adoption->GetResult(), Status::kSuccess);
+  CrashNode(1);
+  PublishView();
+  EXPECT_EQ(waiter->GetStatus(), Status::kPending);
 }
 
 TEST_F(IsolationTest, UnfencedMasterDelaysOnlyTheKeysThatItHasUsed) {

@@ -1,0 +1,12 @@
+# An isolated master granted a lock that a stop had moved
+
+**Found by** the simulator, with seed 52026428, as an overtaken waiter. On real nodes it was a double grant, with a working fence.
+
+**Cause.** A master is cut off from its peers, but has the storage and its lease. The others take its buckets over, and a stopping node's handles are adopted at the new master. The old record still has them under the
+source. When the old master reads the view that declares the source dead, it erases them, and grants its own waiter, or any request within its bound, without a witness.
+
+**Fix.** An adoption waits while its file has a bound of an omitted node whose lease has not ended. A death must not need a witness instead: a sole member would then keep a dead node's locks until another's fence.
+
+**Cost.** Sessions that move within about 3.5 s of a third node's silence pause until its return or the end of its lease, if it was the master of a file that it shares with them.
+
+**Tests.** `test_isolated_master_grants_no_lock_that_a_stop_has_moved`, `AdoptionBesideReplacedMasterTest` and `unbounded.pml` with `REPLACED=1`.

@@ -1,0 +1,96 @@
+"""Stops beside masters whose buckets can have moved without their knowledge."""
+
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import godwit
+import pytest
+
+from administration.helpers import make_set_arguments, open_file
+from local_cluster import wait_until
+from namespace_cluster import NamespaceCluster
+from smb.drain_helpers import run_set_up
+
+FILE_COUNT = 32  # Each node is the master of some.
+
+
+def lock_files(session):
+    handles = [open_file(session, f"file{index}") for index in range(FILE_COUNT)]
+    for handle in handles:
+        handle.lock(0, 1)
+    return handles
+
+
+def list_nodes(session):
+    return session.administer("cluster_status").nodes
+
+
+def test_isolated_master_grants_no_lock_that_a_stop_has_moved(
+        memory_directory, connect, exit_stack):
+    if not NamespaceCluster.is_supported():
+        pytest.skip("a partition needs root, to create network namespaces")
+    cluster = NamespaceCluster(memory_directory, "10.77.0.{}/24")
+    exit_stack.callback(cluster.stop)
+    exit_stack.callback(cluster.print_logs)
+    cluster.start()
+    # The sessions of node 2 follow its public address to node 0.
+    holder, isolated, observer = connect(cluster, 2), connect(cluster, 1), connect(cluster, 0)
+    handles = lock_files(holder)
+    waiters = [open_file(isolated, f"file{index}").lock_async(0, 1) for index in range(FILE_COUNT)]
+    assert all(waiter.wait_until_queued(10) for waiter in waiters)
+    executor = exit_stack.enter_context(ThreadPoolExecutor(FILE_COUNT))
+    outcomes = [executor.submit(waiter.result, 30) for waiter in waiters]
+    pid = list_nodes(observer)[2].pid
+
+    cluster.isolate_node(1)
+    wait_until(lambda: list_nodes(observer)[1].state != "active", description="the suspicion")
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: holder.node_id == 0, description="the move")
+    assert all(isinstance(outcome.exception(), godwit.Error) for outcome in outcomes)
+    for handle in handles:
+        handle.unlock(0, 1)
+
+
+def start_unfenceable_cluster(start_cluster, node_count):
+    """The nodes from 2 on can be paused for any time without being declared dead."""
+    return start_cluster(node_count, arguments=make_set_arguments(
+        "testing.kill_timer=false", "cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]',
+        *(f"{node_id}:testing.host_id=host-{node_id}" for node_id in range(2, node_count))))
+
+
+def silence_unfenceable_nodes(session, exit_stack):
+    for node in list_nodes(session)[2:]:
+        os.kill(node.pid, signal.SIGSTOP)
+        exit_stack.callback(os.kill, node.pid, signal.SIGCONT)
+    wait_until(lambda: all(node.state == "fencing" for node in list_nodes(session)[2:]))
+
+
+def expect_move_at_stop(session, handles):
+    pid = list_nodes(session)[0].pid
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 8, "the move and the exit")
+    for handle in handles:
+        handle.unlock(0, 1)
+
+
+def test_stop_keeps_locks_beside_a_silent_majority(start_cluster, connect, exit_stack):
+    cluster = start_unfenceable_cluster(start_cluster, 5)
+    session = connect(cluster, 0)
+    handles = lock_files(session)
+    silence_unfenceable_nodes(session, exit_stack)
+    expect_move_at_stop(session, handles)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no takeover is served until a fence")
+def test_stop_of_a_sole_survivor_keeps_locks(start_cluster, connect, exit_stack):
+    with run_set_up():
+        cluster = start_unfenceable_cluster(start_cluster, 4)
+        cluster.terminate_node(1)
+        session = connect(cluster, 0)
+        handles = lock_files(session)
+        silence_unfenceable_nodes(session, exit_stack)
+        executor = exit_stack.enter_context(ThreadPoolExecutor())
+        executor.submit(cluster.start_node, 1)
+        wait_until(lambda: list_nodes(session)[1].state == "active")
+    expect_move_at_stop(session, handles)

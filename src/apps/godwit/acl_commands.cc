@@ -1,4 +1,6 @@
+#include <map>
 #include <set>
+#include <tuple>
 
 #include <absl/hash/hash.h>
 #include <boost/unordered/unordered_flat_set.hpp>
@@ -67,25 +69,30 @@ CommandTask ApplyRequest(client::Session& session, RemotePath remote,
 
 // Applies a request to each file below a directory, parents first. An entry that fails keeps no
 // other one from the change. A rename can hide a file from one pass over the tree, so the passes
-// continue until one finds no outdated ACL.
+// continue until one finds no outdated ACL and no changed directory. A tree in use always has one
+// of those directories, so only kMaxPassCount passes look for them.
 class TreeUpdater {
  public:
   TreeUpdater(client::Session& session, proto::SetAclRequest request)
       : session_(session), request_(std::move(request)) {}
 
   CommandTask UpdateDescendants(RemotePath root) {
-    constexpr int kMaxPassCount = 10;
-    for (; std::exchange(needs_pass_, pass_index_ == 0); ++pass_index_) {
-      if (pass_index_ == kMaxPassCount) {
+    int outdated_pass_count = 0;
+    do {
+      if (outdated_pass_count == kMaxPassCount) {
         co_return FailLocally(fmt::format(
             "files with another ACL keep appearing in {:?}; repeat the command", root.ToString()));
       }
+      needs_pass_ = pass_index_ == 0;
+      has_changed_directory_ = false;
       for (directories_ = {root}; !directories_.empty();) {
         const RemotePath directory = std::move(directories_.back());
         directories_.pop_back();
-        if (auto updated = co_await UpdateEntries(directory); !updated) co_return updated;
+        if (auto updated = co_await UpdateDirectory(directory); !updated) co_return updated;
       }
-    }
+      ++pass_index_;
+      if (needs_pass_) ++outdated_pass_count;
+    } while (needs_pass_ || (has_changed_directory_ && pass_index_ < kMaxPassCount));
     if (!first_error_) co_return {};
     co_return Fail(
         Error{*first_error_, fmt::format("{} of the files and directories keep their previous ACL; "
@@ -94,8 +101,40 @@ class TreeUpdater {
   }
 
  private:
+  static constexpr int kMaxPassCount = 10;
+  // A change within one tick of the storage's clock leaves a directory's times as they are.
+  static constexpr int kFullPassCount = 2;
+
+  struct Listing {
+    // The directory's file ID, modification time and change time, from before the listing.
+    std::optional<std::tuple<std::uint64_t, std::int64_t, std::int64_t>> version;
+    std::vector<RemotePath> subdirectories;
+  };
+
+  CommandTask UpdateDirectory(const RemotePath& directory) {
+    const auto info = co_await directory.GetShare(session_).Stat(directory.path);
+    Listing current;
+    if (info) current.version = {info->file_id(), info->modification_time(), info->change_time()};
+    Listing& listing = listings_[directory.path];
+    has_changed_directory_ = has_changed_directory_ || current.version != listing.version;
+    const bool is_full_pass = pass_index_ < kFullPassCount;
+    // A directory that has just been removed or renamed shows as a change of its parent.
+    if (!info && !is_full_pass &&
+        GetExitCode(info.error().status) == GetExitCode(Status::kObjectNameNotFound)) {
+      co_return {};
+    }
+    if (is_full_pass || !info || current.version != listing.version) {
+      if (auto updated = co_await UpdateEntries(directory, current.subdirectories); !updated)
+        co_return updated;
+      listing = std::move(current);
+    }
+    directories_.insert(directories_.end(), listing.subdirectories.begin(),
+                        listing.subdirectories.end());
+    co_return {};
+  }
+
   // An entry that has vanished may have been renamed, so the directory is then listed again.
-  CommandTask UpdateEntries(const RemotePath& directory) {
+  CommandTask UpdateEntries(const RemotePath& directory, std::vector<RemotePath>& subdirectories) {
     constexpr int kMaxListingCount = 10;
     std::set<std::string> handled_names;
     for (int listing_count = 1;; ++listing_count) {
@@ -118,7 +157,7 @@ class TreeUpdater {
         if (!result) {
           if (auto reported = ReportError(result.error()); !reported) co_return reported;
         } else if (entry.info().is_directory()) {
-          directories_.push_back(child);
+          subdirectories.push_back(child);
         }
       }
       if (!has_vanished) co_return {};
@@ -157,9 +196,11 @@ class TreeUpdater {
   client::Session& session_;
   const proto::SetAclRequest request_;
   std::vector<RemotePath> directories_;
+  std::map<std::string, Listing> listings_;                // The latest one of each path.
   boost::unordered_flat_set<std::size_t> updated_hashes_;  // Of each file's path and ID.
   int pass_index_ = 0;
   bool needs_pass_ = true;
+  bool has_changed_directory_ = false;  // In this pass.
   std::optional<Status> first_error_;
   std::set<std::string> error_messages_;
 };

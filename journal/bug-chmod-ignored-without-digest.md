@@ -24,6 +24,8 @@ Writing the old digest first: a crash then loses the descriptor.
 **Still open.** On NFS, a direct writer can store `user.NTACL` for a future mode. After the `chmod`, that file's owner, mode and attributes equal those of a file whose descriptor 0.2.0 has
 stored, as the test shows by copying one. So no rule refuses the first and opens the second. A keyed digest, or a mode bit that only the owner can set, would need a conversion of every
 existing descriptor. The digest would also have to cover the inode number, so that a restore would invalidate it; a write clears the set-ID bits, and the sticky bit marks a creation.
+The change time is the one further field that a direct writer cannot forge, so a later attempt considered, on paper, trusting an unkeyed descriptor only on a file that has not changed since the upgrade.
+But a restore, a link or a direct rename changes that time too, and would lock everybody but the owner out of a file of 0.2.0.
 
 **Tests.** `test_chmod_supersedes_sambas_descriptor`, `test_chmod_takes_write_access_from_a_descriptor_without_digest`,
 `test_chmod_of_a_file_without_digest_outlasts_a_change`, `test_chmod_supersedes_a_descriptor_of_version_1`,

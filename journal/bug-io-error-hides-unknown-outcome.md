@@ -8,4 +8,4 @@
 
 **Cost.** None measured.
 
-**Test.** `test_storage_error_says_that_the_outcome_is_unknown`.
+**Test.** `test_storage_error_says_that_the_outcome_is_unknown`. It fails if either message is reverted.

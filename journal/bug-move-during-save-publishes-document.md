@@ -9,7 +9,7 @@
 **Cost.** About 50 bytes for each name and destination.
 
 **Correction.** A second tester (a model) showed that the first fix sent only the latest 4,096 names, and none to the restarted node, to which the address returns. Both are sent now
-(`TunnelCacheTest.ExportsEveryNameOnceAndKeepsItsExpiry`, `test_smb_client_returns_to_its_restarted_node`).
+(`TunnelCacheTest.ExportsEveryNameOnceAndKeepsItsExpiry`, `test_smb_client_returns_to_its_restarted_node`). With that limit restored, the first test fails: it gets 4,096 of 10,000 names.
 
 **A crash** between the two steps still lost them. Before a node removes the name of a file that allows less than a new one would, it now sends the entry to every member, and waits for
 their answers, for at most 200 ms. When a member leaves, such entries last 90 s, since a client can take over 15 s to reconnect. That costs one message for each member and one round trip

@@ -19,3 +19,6 @@ through a group loses its entry, since memberships are unknown.
 
 **First attempt.** Any rename counted. A tester (a model) showed that staging names, git's lock files and moved scans then passed their entries on, even after a revocation
 (`test_name_of_a_moved_file_widens_no_access`). Taking a backup's wider entries too was rejected: the new file may be unrelated.
+
+**Open.** A document that is private only by inheritance, and was written within 15 s, looks like a staging file, so its rename to no backup name still publishes the next version
+(`test_creation_keeps_a_new_document_private_that_only_inherited`). Restricting it would let one change of a directory lock new users out of a job's output for good.

@@ -272,6 +272,21 @@ def test_staging_name_gets_an_entry_that_was_added_during_a_write(root_site):
     assert site.list_readers("export.part") == ["hanna", "erik", "lena"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as a staging file")
+def test_creation_keeps_a_new_document_private_that_only_inherited(root_site):
+    with run_set_up():
+        site, hanna = root_site, root_site.sessions["hanna"]
+        set_acl(site, "", "allow:Authenticated Users:modify")
+        hanna.mkdir(site.share, "home")
+        set_acl(site, "home", "allow:hanna:full")
+        site.create_file("hanna", "home/plan")
+        hanna.rename(site.share, "home/plan", "plan")
+        hanna.rename(site.share, "plan", "plan.1")
+        site.create_file("hanna", "plan")
+        assert site.list_readers("plan.1") == ["hanna"]
+    assert site.list_readers("plan") == ["hanna"]
+
+
 def test_save_of_a_document_for_authenticated_users_admits_no_guests_gid(root_site):
     site, hanna, guest_gid = root_site, root_site.sessions["hanna"], GID + 79
     set_acl(site, "", "allow:admin:full", "allow:hanna:modify", "allow:erik:read",

@@ -1,5 +1,6 @@
 godwit_add_library(files
   SOURCES
+    abandoned_changes.cc
     access_rules.cc
     activity_profiler.cc
     addition_locks.cc

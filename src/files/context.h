@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "files/abandoned_changes.h"
 #include "files/abandoned_handles.h"
 #include "files/activity_profiler.h"
 #include "files/alias_notifier.h"
@@ -71,6 +72,7 @@ struct Context {
                    options.admit_mount, options.volumes};
   HandleTable handles{environment.scheduler, locks};
   AbandonedHandles abandoned{environment.scheduler};
+  AbandonedChanges abandoned_changes{environment, poll};
   AppendQueues appends{environment.scheduler};
   TransferMonitor transfers{environment};
   DirectoryDescriptors directory_descriptors{environment.scheduler, storage, closer,

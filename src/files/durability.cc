@@ -1,7 +1,6 @@
 #include "files/durability.h"
 
 #include "effects/concurrent_tasks.h"
-#include "records/leases/lease_breaker.h"
 
 namespace godwit::files {
 
@@ -69,11 +68,6 @@ Task<Status> SyncThroughNewDescriptor(Context& context, Handle& handle) {
   auto location = co_await context.locator.LocateLink(handle, OpenMode::kRead);
   if (!location) co_return location.error();
   co_return co_await SyncAllWrites(context, handle, std::move(location->descriptor));
-}
-
-bool IsWriteAbandoned(Context& context, const Handle& handle) {
-  return context.locks.GetLeaseBreaker().HasWriteDeadlinePassed(
-      records::LockService::GetSession(*handle.claim));
 }
 
 }  // namespace godwit::files

@@ -15,8 +15,4 @@ Task<Status> SyncAllWrites(Context& context, Handle& handle, OwnedDescriptor fil
 // The same for a handle whose own descriptor can have OpenMode::kPath.
 Task<Status> SyncThroughNewDescriptor(Context& context, Handle& handle);
 
-// Returns true if a change of the handle's data must not begin: its client is gone, and may since
-// have saved the file through another session.
-bool IsWriteAbandoned(Context& context, const Handle& handle);
-
 }  // namespace godwit::files

@@ -21,6 +21,7 @@ namespace godwit::files {
 namespace {
 
 using locking::Access;
+using Change = AbandonedChanges::Change;
 
 // Between hosts. Beyond it, a direct change of only an ACL can go unnoticed until its value
 // expires.
@@ -236,6 +237,11 @@ class FileOpener {
     }
     const OpenOptions& options = attempt_.options;
     const bool is_truncating = IsTruncating(options.disposition);
+    std::optional<Change> change;
+    if (is_truncating) {
+      const Status status = co_await context_.abandoned_changes.BeginRequest(handle, change);
+      if (status != Status::kSuccess) co_return status;
+    }
     // The holders of these two can need a permit, so they precede that of VerifyFile.
     Result<records::ScopedLock> size_change;
     Result<records::ScopedLock> attribute_lock;
@@ -267,10 +273,10 @@ class FileOpener {
     if (!end_lock) co_return end_lock.error();
     if (is_truncating && IsSessionEnding()) co_return Status::kCancelled;
     co_return co_await context_.modifications.RunModification(
-        handle, Modification::kAttributes, ModifyFile(needs_creation_time, needs_tracking));
+        handle, Modification::kAttributes, ModifyFile(handle, needs_creation_time, needs_tracking));
   }
 
-  Task<Status> ModifyFile(bool needs_creation_time, bool needs_tracking) {
+  Task<Status> ModifyFile(const Handle& handle, bool needs_creation_time, bool needs_tracking) {
     const bool is_truncating = IsTruncating(attempt_.options.disposition);
     const Status status = co_await context_.storage.Run(GetJobKey(), [&](FileSystem& file_system) {
       if (needs_creation_time) StoreCreationTime(file_system, location_);
@@ -280,6 +286,7 @@ class FileOpener {
     if (status != Status::kSuccess || !is_truncating) co_return status;
     // The truncation is the first call of its job, so no slow call separates it from this check.
     if (IsSessionEnding()) co_return Status::kCancelled;
+    const Change job(context_.abandoned_changes, handle, Change::Phase::kStorageJob);
     co_return co_await context_.storage.Run(GetJobKey(), [&](FileSystem& file_system) {
       return RemoveContent(file_system, tree_, location_);
     });

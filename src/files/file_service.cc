@@ -61,6 +61,7 @@ void FileService::HandleView(const cluster_log::View& view) {
   context_->barriers.HandleView();
   context_->roots.HandleView();
   context_->lost_writes.HandleView();
+  context_->abandoned_changes.HandleView();
   context_->sweeper.HandleView();
   context_->name_recovery.HandleView(*this);
 }
@@ -79,6 +80,8 @@ void FileService::HandleMessage(NodeId sender, const proto::FilesMessage& messag
     ImportRemovedNames(*context_, sender, message);
   } else if (message.has_write_loss()) {
     context_->lost_writes.HandleMessage(sender, message);
+  } else if (message.has_abandoned_change()) {
+    context_->abandoned_changes.HandleMessage(sender, message);
   } else if (message.has_check_volume_use() || message.has_probe_turn() ||
              message.has_storage_error() || message.has_find_volume_use()) {
     context_->roots.HandleMessage(sender, message);
@@ -172,6 +175,8 @@ std::string FileService::GetStorageError(NodeId node) const {
 std::size_t FileService::GetHandleCount() const { return context_->handles.GetSize(); }
 
 records::LockService& FileService::GetLockService() { return context_->locks; }
+
+AbandonedChanges& FileService::GetAbandonedChanges() { return context_->abandoned_changes; }
 
 ActivityProfiler& FileService::GetProfiler() { return context_->profiler; }
 

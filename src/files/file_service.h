@@ -27,6 +27,7 @@ class NameService;
 
 namespace godwit::files {
 
+class AbandonedChanges;
 class ActivityProfiler;
 struct Context;
 class DirectoryWatch;
@@ -210,6 +211,7 @@ class FileService {
                                  std::optional<SessionId> session = std::nullopt);
 
   std::size_t GetHandleCount() const;
+  AbandonedChanges& GetAbandonedChanges();
   ActivityProfiler& GetProfiler();
   records::LockService& GetLockService();
 

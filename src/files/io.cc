@@ -16,6 +16,7 @@ namespace {
 
 using locking::Access;
 using locking::RangeMode;
+using Change = AbandonedChanges::Change;
 
 constexpr std::uint64_t kMaxOffset = std::numeric_limits<std::int64_t>::max();
 constexpr std::uint64_t kMaxFileSize = 0xFFF'FFFF'0000;  // That of NTFS: 16 TiB less 64 KiB.
@@ -196,7 +197,9 @@ Task<SystemResult<std::size_t>> WriteClaimedData(Context& context, CachedDescrip
     if (const auto cleared = co_await ClearModificationTime(context, entry); !cleared)
       co_return Fail(cleared.error());
   }
-  if (IsWriteAbandoned(context, entry.handle)) co_return Fail(std::errc::operation_canceled);
+  if (context.abandoned_changes.HasTimedOut(entry.handle))
+    co_return Fail(std::errc::operation_canceled);
+  const Change job(context.abandoned_changes, entry.handle, Change::Phase::kStorageJob);
   const DataAccess access(entry, true);
   SystemResult<> written;
   if (access.is_local) {
@@ -233,7 +236,9 @@ Task<SystemResult<>> TruncateData(Context& context, CachedDescriptor& entry, std
     if (const auto cleared = co_await ClearModificationTime(context, entry); !cleared)
       co_return cleared;
   }
-  if (IsWriteAbandoned(context, entry.handle)) co_return Fail(std::errc::operation_canceled);
+  if (context.abandoned_changes.HasTimedOut(entry.handle))
+    co_return Fail(std::errc::operation_canceled);
+  const Change job(context.abandoned_changes, entry.handle, Change::Phase::kStorageJob);
   const DataAccess access(entry, true);
   const SystemResult<> truncated =
       co_await context.storage.Run(GetJobKey(entry.handle), [&](FileSystem& file_system) {
@@ -265,6 +270,11 @@ Task<Result<std::size_t>> TransferData(Context& context, Handle& handle,
   if (handle.is_unlocking && !co_await context.handles.WaitForUnlock(handle))
     co_return Fail(Status::kWithdrawn);
   const HandleTable::Call io(context.handles, handle, HandleTable::Call::Kind::kIo);
+  std::optional<Change> change;
+  if (is_write) {
+    const Status status = co_await context.abandoned_changes.BeginRequest(handle, change);
+    if (status != Status::kSuccess) co_return Fail(status);
+  }
   const records::RecordKey file = GetFileKey(handle);
   // A transfer releases its reservation while the storage blocks the file, so that locks proceed,
   // and is then repeated once. A write that has begun cannot, because the kernel has its data.
@@ -354,6 +364,10 @@ Task<Result<std::size_t>> AppendData(Context& context, Handle& handle, std::stri
   if (handle.is_unlocking && !co_await context.handles.WaitForUnlock(handle))
     co_return Fail(Status::kWithdrawn);
   const HandleTable::Call io(context.handles, handle, HandleTable::Call::Kind::kIo);
+  std::optional<Change> change;
+  if (const Status status = co_await context.abandoned_changes.BeginRequest(handle, change);
+      status != Status::kSuccess)
+    co_return Fail(status);
   // This precedes the lock: an open that waits for the lock may hold the last descriptor permit.
   const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
   if (!pin) co_return Fail(pin.error());
@@ -395,6 +409,10 @@ Task<Status> ChangeSize(Context& context, Handle& handle, std::uint64_t size, bo
     // Locks do not restrict the size, but a client that changes it under a lock relies on that
     // lock.
     const HandleTable::Call io(context.handles, handle, HandleTable::Call::Kind::kIo);
+    std::optional<Change> request;
+    if (const Status status = co_await context.abandoned_changes.BeginRequest(handle, request);
+        status != Status::kSuccess)
+      co_return status;
     const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
     if (!pin) co_return pin.error();
     const auto change = co_await context.locks.ReserveSizeChange(*handle.claim);

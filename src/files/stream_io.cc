@@ -41,7 +41,7 @@ Task<Status> ChangeStream(Context& context, Handle& handle, Change change) {
     if (!data) co_return data.error();
     const Result<records::ScopedLock> reservation = co_await change(*data);
     if (!reservation) co_return reservation.error();
-    if (IsWriteAbandoned(context, handle)) co_return Status::kCancelled;
+    if (context.abandoned_changes.HasTimedOut(handle)) co_return Status::kCancelled;
     bool has_set_archive = false;
     context.descriptors.MarkStreamWritten(
         handle);  // A loss can be reported before the job has ended.

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "files/abandoned_changes.h"
 #include "files/share_roots.h"
 #include "godwit/proto/session.pb.h"
 #include "identity/constant_time.h"
-#include "records/leases/lease_breaker.h"
 #include "sessions/durable/durable_service.h"
 #include "sessions/durable/retained_handles.h"
 
@@ -268,6 +268,7 @@ void SessionManager::AttachSession(Session& session, Attachment attachment) {
 void SessionManager::DetachSession(Session& session) {
   session.attachment_.link = nullptr;
   session.attachment_.probe_port = 0;
+  context_.files.GetAbandonedChanges().AnnounceChanges(session.GetId());
   StartResumeTimeout(session, context_.limits.resume_timeout);
 }
 
@@ -348,6 +349,7 @@ Task<Status> SessionManager::EndSession(SessionPointer session, CloseMode mode,
   sessions_.erase(session->GetId());
   const records::ScopedLock release = messenger_.TrackRelease(session->GetId());
   context_.environment.counters.Increment("sessions.ended");
+  context_.files.GetAbandonedChanges().AnnounceChanges(session->GetId());
   const Attachment& attachment = session->attachment_;
   Logoffs* const logoffs = attachment.link != nullptr && !attachment.is_transferable
                                ? &logoffs_[GetHost(attachment.server_address)]
@@ -370,6 +372,7 @@ Task<Status> SessionManager::ForceCloseSession(SessionId id, DurableHandles dura
   session->is_force_closed_ = true;
   ClientLink* const link = std::exchange(session->attachment_.link, nullptr);
   if (link != nullptr) link->HandleDetached();
+  const records::ScopedLock abandonment = context_.files.GetAbandonedChanges().AbandonSession(id);
   co_return co_await EndSession(std::move(session), CloseMode::kDurable, durable_handles);
 }
 
@@ -430,13 +433,9 @@ SessionId SessionManager::GenerateSessionId() {
 }
 
 Task<> SessionManager::EndUnattendedSession(SessionPointer session, CloseMode mode) {
-  // A client that disconnects without awaiting its writes still gets them applied. But its next
-  // logon waits only 2 s for this session, and can then save the same file.
-  constexpr Duration kWriteTimeout = 1s;
-  Callback remove_deadline = context_.files.GetLockService().GetLeaseBreaker().SetWriteDeadline(
-      session->GetId(), context_.environment.scheduler.GetTime() + kWriteTimeout);
+  const records::ScopedLock abandonment =
+      context_.files.GetAbandonedChanges().AbandonSession(session->GetId());
   const Status status = co_await EndSession(session, mode);
-  remove_deadline();
   if (status != Status::kSuccess && status != Status::kSessionLost) {
     context_.environment.logger.warn("cannot close a file of disconnected user={:?} client={}: {}",
                                      session->GetUser().name, session->attachment_.client_address,

@@ -55,17 +55,6 @@ void LeaseBreaker::SetSessionEnding(SessionId session, bool is_ending) {
   CancelWaits(session);
 }
 
-Callback LeaseBreaker::SetWriteDeadline(SessionId session, Time deadline) {
-  return [this, position = write_deadlines_.emplace(session, deadline)] {
-    write_deadlines_.erase(position);
-  };
-}
-
-bool LeaseBreaker::HasWriteDeadlinePassed(SessionId session) const {
-  const auto [first, end] = write_deadlines_.equal_range(session);
-  return first != end && environment_.scheduler.GetTime() >= first->second;
-}
-
 void LeaseBreaker::CancelWaits(SessionId session) {
   for (auto [entry, end] = waits_.equal_range(session); entry != end; ++entry) {
     entry->second->Cancel();

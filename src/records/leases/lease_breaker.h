@@ -52,9 +52,6 @@ class LeaseBreaker {
   bool IsSessionEnding(std::optional<SessionId> session) const {
     return session && ending_sessions_.contains(*session);
   }
-  // Until the result is called, the session's writes and size changes must begin before `deadline`.
-  Callback SetWriteDeadline(SessionId session, Time deadline);
-  bool HasWriteDeadlinePassed(SessionId session) const;
   // Lets CancelWaits and the session's end cancel `wait`, until the result is called.
   Callback RegisterWait(BreakWait& wait);
 
@@ -90,7 +87,6 @@ class LeaseBreaker {
   WaitQueue read_break_end_{environment_.scheduler};
   std::multimap<SessionId, BreakWait*> waits_;
   std::set<SessionId> ending_sessions_;
-  std::multimap<SessionId, Time> write_deadlines_;
   TaskScope tasks_;
 };
 

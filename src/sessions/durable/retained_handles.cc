@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "files/abandoned_changes.h"
 #include "files/handle.h"
 #include "sessions/durable/cache_tag.h"
 #include "sessions/durable/durable_table.h"
@@ -129,6 +130,9 @@ void RetainedHandles::MoveHandles(Session& session, std::span<const HandleId> id
 Task<> RetainedHandles::AwaitChanges(SessionPointer retention, SessionPointer origin) {
   const Session::RequestScope request(*retention);
   const OperationTracker::Scope change(retention->path_changes_);
+  // The writes in progress now count as those of `retention`.
+  const records::ScopedLock abandonment =
+      retention->context_.files.GetAbandonedChanges().AbandonSession(retention->id_);
   co_await origin->path_changes_.WaitForEarlierOperations();
   co_await origin->handle_changes_.WaitForEarlierOperations();
 }

@@ -139,25 +139,6 @@ def test_logoff_completes_a_delayed_write(start_slow_cluster, connect_smb):
     wait_until(lambda: (cluster.share_directory / "file").read_bytes() == b"stale")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a storage call cannot be recalled")
-def test_blocked_write_does_not_replace_a_later_save(
-        mount_slow_storage, start_mounted_cluster, connect_smb):
-    with run_set_up():
-        storages = [mount_slow_storage() for _ in range(2)]
-        cluster = start_mounted_cluster([storage.mount_point for storage in storages], [
-            "cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]'])
-        old_client = connect_smb(cluster, 0)
-        old_client.open_file("locked", share="")
-        file_id = old_client.open_file("file")
-        with storages[0].add_rule("write", path="data/file", block=True) as rule:
-            old_client.send_request(Command.WRITE, encode_write(file_id, 0, b"stale"))
-            rule.wait_until_blocked()
-            client = connect_smb(cluster, 1, previous_session_id=old_client.session_id)
-            rewrite_file(client)
-        wait_until(lambda: client.try_open("locked") == Status.SUCCESS)
-    assert read_file(client, "file") == b"newer"
-
-
 @pytest.mark.parametrize("node_id, is_blocked_at_replay", [(0, False), (1, False), (1, True)])
 def test_replay_finds_the_file_that_its_first_execution_has_created(
         start_slow_cluster, connect_smb, node_id, is_blocked_at_replay):

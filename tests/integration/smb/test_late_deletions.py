@@ -7,12 +7,11 @@ import subprocess
 import pytest
 
 from local_cluster import get_program_path, wait_until
-from smb.drain_helpers import run_set_up
 from smb.raw_client import Command, Status, encode_create
 from smb.test_ended_sessions import (OPEN, OVERWRITE_IF, ReplayingClient, encode_deleting_open,
                                      read_file, save_file)
 
-DISPOSITION_CLASS, HIDDEN = 13, 2
+DISPOSITION_CLASS = 13
 
 
 def test_late_removal_does_not_delete_a_later_save(start_slow_cluster, connect_smb, exit_stack):
@@ -73,30 +72,6 @@ def test_delayed_deletion_on_close_refuses_a_later_save(start_slow_cluster, conn
     save_file(client, path)
     wait_until(lambda: client.try_open("locked") == Status.SUCCESS)
     assert read_file(client, path) == b"saved"
-
-
-@pytest.mark.parametrize("operation", ["setxattr", pytest.param("setattr", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a storage call cannot be recalled"))])
-def test_blocked_overwrite_does_not_truncate_a_later_save(
-        mount_slow_storage, start_mounted_cluster, connect_smb, operation):
-    """`setxattr` stores the overwrite's attributes, and `setattr` is its truncation."""
-    with run_set_up():
-        storages = [mount_slow_storage() for _ in range(2)]
-        cluster = start_mounted_cluster([storage.mount_point for storage in storages], [
-            "cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]'])
-        save_file(connect_smb(cluster, 1), "file")
-        old_client = connect_smb(cluster, 0)
-        old_client.open_file("locked", share="")
-        with storages[0].add_rule(operation, path="data/file", block=True, max_count=1) as rule:
-            old_client.send_request(Command.CREATE, encode_create(
-                "file", disposition=OVERWRITE_IF, attributes=HIDDEN))
-            rule.wait_until_blocked()
-            client = connect_smb(cluster, 1, previous_session_id=old_client.session_id)
-            file_id = client.open_file("file")
-            assert client.write_data(file_id, 0, b"newer") == Status.SUCCESS
-            assert client.close_file(file_id) == Status.SUCCESS
-        wait_until(lambda: client.try_open("locked") == Status.SUCCESS)
-    assert read_file(client, "file") == b"newer"
 
 
 def test_late_durable_open_leaves_no_handle(start_slow_cluster, connect_smb):

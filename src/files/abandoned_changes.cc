@@ -1,0 +1,123 @@
+#include "files/abandoned_changes.h"
+
+#include "effects/interruption.h"
+
+namespace godwit::files {
+namespace {
+
+SessionId GetSession(const Handle& handle) {
+  return records::LockService::GetSession(*handle.claim);
+}
+
+}  // namespace
+
+AbandonedChanges::Change::Change(AbandonedChanges& owner, const Handle& handle, Phase phase)
+    : owner_(owner), file_(GetFileKey(handle)), session_(GetSession(handle)), phase_(phase) {
+  owner_.changes_.push_back(*this);
+  SetAnnounced(owner_.sessions_.contains(session_));
+}
+
+void AbandonedChanges::Change::SetAnnounced(bool is_announced) {
+  if (std::exchange(is_announced_, is_announced) == is_announced) return;
+  std::multiset<SessionId>& sessions = owner_.local_files_[file_];
+  if (is_announced) {
+    if (sessions.empty()) owner_.PublishState(file_, true);
+    sessions.insert(session_);
+    return;
+  }
+  sessions.erase(sessions.find(session_));
+  owner_.completion_.NotifyAll();
+  if (!sessions.empty()) return;
+  owner_.local_files_.erase(file_);
+  owner_.PublishState(file_, false);
+}
+
+void AbandonedChanges::AnnounceChanges(SessionId session) {
+  const bool has_timed_out = HasTimedOut(session);
+  for (Change& change : changes_) {
+    if (change.session_ == session)
+      change.SetAnnounced(!has_timed_out || change.phase_ == Change::Phase::kStorageJob);
+  }
+}
+
+records::ScopedLock AbandonedChanges::AbandonSession(SessionId session) {
+  const auto entry = sessions_.try_emplace(session, environment_.scheduler).first;
+  if (entry->second.reference_count++ == 0) {
+    entry->second.write_timer.Start(kWriteTimeout, [this, session] {
+      AnnounceChanges(session);
+      completion_.NotifyAll();
+    });
+    AnnounceChanges(session);
+  }
+  return records::ScopedLock([this, entry] {
+    if (--entry->second.reference_count == 0) sessions_.erase(entry);
+  });
+}
+
+bool AbandonedChanges::HasTimedOut(const Handle& handle) const {
+  return HasTimedOut(GetSession(handle));
+}
+
+bool AbandonedChanges::HasTimedOut(SessionId session) const {
+  const auto entry = sessions_.find(session);
+  return entry != sessions_.end() && !entry->second.write_timer.IsPending();
+}
+
+bool AbandonedChanges::HasConflict(records::RecordKey file, SessionId session) const {
+  const auto remote = remote_files_.lower_bound({file, Member{}});
+  if (remote != remote_files_.end() && remote->first == file) return true;
+  const auto local = local_files_.find(file);
+  return local != local_files_.end() && local->second.count(session) < local->second.size();
+}
+
+Task<Status> AbandonedChanges::BeginRequest(const Handle& handle, std::optional<Change>& change) {
+  const records::RecordKey file = GetFileKey(handle);
+  const SessionId session = GetSession(handle);
+  if (HasConflict(file, session)) {
+    environment_.counters.Increment("files.abandoned_change_waits");
+    if (!co_await AwaitInterruptibly(WaitWhileConflicting(file, session)))
+      co_return Status::kWithdrawn;
+    if (HasWithdrawnPredecessor(co_await GetInterruption())) co_return Status::kWithdrawn;
+  }
+  if (HasTimedOut(session)) co_return Status::kCancelled;
+  change.emplace(*this, handle, Change::Phase::kRequest);
+  co_return Status::kSuccess;
+}
+
+Task<> AbandonedChanges::WaitWhileConflicting(records::RecordKey file, SessionId session) {
+  while (HasConflict(file, session) && !HasTimedOut(session)) co_await completion_.Wait();
+}
+
+void AbandonedChanges::HandleView() {
+  std::erase_if(remote_files_, [this](const auto& entry) { return !poll_.IsLive(entry.second); });
+  completion_.NotifyAll();
+  // For a member that has just joined.
+  for (const auto& [file, sessions] : local_files_) PublishState(file, true);
+}
+
+void AbandonedChanges::HandleMessage(NodeId sender, const proto::FilesMessage& message) {
+  const auto& members = poll_.GetLiveMembers();
+  const auto member = std::ranges::find(members, sender, &Member::id);
+  if (member == members.end()) return;
+  const proto::FilesMessage::AbandonedChange& change = message.abandoned_change();
+  const records::RecordKey file = records::MakeFileKey(change.file_system_id(), change.inode());
+  if (change.is_in_progress()) {
+    remote_files_.emplace(file, *member);
+  } else {
+    remote_files_.erase({file, *member});
+    completion_.NotifyAll();
+  }
+}
+
+void AbandonedChanges::PublishState(records::RecordKey file, bool is_in_progress) {
+  proto::FilesMessage message;
+  proto::FilesMessage::AbandonedChange& change = *message.mutable_abandoned_change();
+  change.set_file_system_id(file.file_system_id);
+  change.set_inode(file.inode);
+  change.set_is_in_progress(is_in_progress);
+  for (const Member member : poll_.GetView().members) {
+    if (member.id != environment_.self.id) poll_.SendMessage(member.id, message);
+  }
+}
+
+}  // namespace godwit::files

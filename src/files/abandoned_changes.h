@@ -1,0 +1,92 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include <boost/intrusive/list.hpp>
+
+#include "effects/environment.h"
+#include "effects/wait_queue.h"
+#include "files/handle.h"
+#include "files/member_poll.h"
+
+namespace godwit::files {
+
+// Orders the writes and truncations of a session that has ended or lost its connection before all
+// later ones. Its client can save the file through another session, and a storage call cannot be
+// cancelled. So this node *announces* such a change to all members, whose new changes of that file
+// wait until it has completed or this node is declared dead.
+class AbandonedChanges {
+ public:
+  // Exists while a handle's write or truncation is in progress.
+  class Change : public boost::intrusive::list_base_hook<
+                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+   public:
+    enum class Phase : std::uint8_t {
+      kRequest,     // See BeginRequest. Its announcement ends at the session's write timeout.
+      kStorageJob,  // Directly follows the check of HasTimedOut.
+    };
+
+    Change(AbandonedChanges& owner, const Handle& handle, Phase phase);
+    Change(const Change&) = delete;
+    Change& operator=(const Change&) = delete;
+    ~Change() { SetAnnounced(false); }
+
+   private:
+    friend AbandonedChanges;
+
+    void SetAnnounced(bool is_announced);
+
+    AbandonedChanges& owner_;
+    const records::RecordKey file_;
+    const SessionId session_;
+    const Phase phase_;
+    bool is_announced_ = false;
+  };
+
+  AbandonedChanges(Environment environment, MemberPoll& poll)
+      : environment_(environment), poll_(poll), completion_(environment.scheduler) {}
+
+  // Announces the changes of `session` that are in progress and can still take effect.
+  void AnnounceChanges(SessionId session);
+  // For a session that can no longer answer its client. While the result exists, all its changes
+  // are announced, and after kWriteTimeout none starts a storage job.
+  records::ScopedLock AbandonSession(SessionId session);
+  bool HasTimedOut(const Handle& handle) const;
+
+  // Waits for other sessions' announced changes of the handle's file, and then constructs `change`.
+  // Fails with kWithdrawn, or with kCancelled if HasTimedOut.
+  // Requires: the caller holds no reservation or name lock, which an announced change could need.
+  Task<Status> BeginRequest(const Handle& handle, std::optional<Change>& change);
+
+  void HandleView();
+  void HandleMessage(NodeId sender, const proto::FilesMessage& message);
+
+ private:
+  // A client that disconnects without awaiting its writes still gets them applied. But its next
+  // logon waits only 2 s for its session, so a later request would be announced too late.
+  static constexpr Duration kWriteTimeout = 1s;
+
+  struct AbandonedSession {
+    explicit AbandonedSession(Scheduler& scheduler) : write_timer(scheduler) {}
+
+    Timer write_timer;  // Pending until the timeout.
+    int reference_count = 0;
+  };
+
+  bool HasTimedOut(SessionId session) const;
+  bool HasConflict(records::RecordKey file, SessionId session) const;
+  Task<> WaitWhileConflicting(records::RecordKey file, SessionId session);
+  void PublishState(records::RecordKey file, bool is_in_progress);
+
+  Environment environment_;
+  MemberPoll& poll_;
+  boost::intrusive::list<Change, boost::intrusive::constant_time_size<false>> changes_;
+  std::map<SessionId, AbandonedSession> sessions_;
+  std::map<records::RecordKey, std::multiset<SessionId>> local_files_;  // Of announced changes.
+  std::set<std::pair<records::RecordKey, Member>> remote_files_;
+  WaitQueue completion_;
+};
+
+}  // namespace godwit::files

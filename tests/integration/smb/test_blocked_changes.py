@@ -1,0 +1,139 @@
+"""A write or truncation that is in the storage at its session's end precedes later saves."""
+
+import contextlib
+import struct
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from local_cluster import wait_until
+from smb.drain_helpers import run_set_up
+from smb.raw_client import EMPTY_BODY, Command, Status, encode_create, encode_write
+from smb.test_ended_sessions import OPEN_IF, OVERWRITE_IF, read_file, save_file
+
+END_OF_FILE_CLASS, HIDDEN = 20, 2
+SAVE_TIME = 2  # In seconds. It suffices for a save that does not wait.
+
+
+@pytest.fixture
+def mounted_cluster(mount_slow_storage, start_mounted_cluster, connect_smb):
+    """(cluster, the storage of node 0). Each node has its own mount, and no fence succeeds."""
+    storages = [mount_slow_storage() for _ in range(3)]
+    cluster = start_mounted_cluster([storage.mount_point for storage in storages], [
+        "cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]'])
+    save_file(connect_smb(cluster, 1), "file")
+    return cluster, storages[0]
+
+
+@contextlib.contextmanager
+def block_change(storage, client, change):
+    """The client also holds `locked`, until its session has completed the change."""
+    client.open_file("locked", share="")
+    file_id = client.open_file("file")
+    operation, command, body = {
+        "write": ("write", Command.WRITE, encode_write(file_id, 0, b"stale data")),
+        "truncation": ("setattr", Command.SET_INFO,
+                       struct.pack("<HBBIH6x16s8x", 33, 1, END_OF_FILE_CLASS, 8, 96, file_id)),
+        "overwrite": ("setattr", Command.CREATE, encode_create("file", disposition=OVERWRITE_IF)),
+        "attributes": ("setxattr", Command.CREATE,
+                       encode_create("file", disposition=OVERWRITE_IF, attributes=HIDDEN)),
+    }[change]
+    with storage.add_rule(operation, path="data/file", block=True, max_count=1) as rule:
+        client.send_request(command, body)
+        rule.wait_until_blocked()
+        yield
+
+
+def rewrite_file(client, disposition=OPEN_IF):
+    file_id = client.open_file("file", disposition=disposition)
+    assert client.write_data(file_id, 0, b"newer data") == Status.SUCCESS
+    assert client.close_file(file_id) == Status.SUCCESS
+
+
+def start_save(executor, client, disposition=OPEN_IF):
+    save = executor.submit(rewrite_file, client, disposition)
+    wait([save], SAVE_TIME)
+    return save
+
+
+def has_session(cluster, client):
+    return f"{client.session_id:x}" in cluster.run_cli("--node", 1, "session", "list").stdout
+
+
+def wait_for_eviction(cluster):
+    wait_until(lambda: "fencing" in cluster.run_cli("--node", 1, "status", check=False).stdout)
+
+
+def check_save(client, save):
+    save.result()
+    wait_until(lambda: client.try_open("locked") == Status.SUCCESS)
+    assert read_file(client, "file") == b"newer data"
+
+
+@pytest.mark.parametrize("change, disposition", [
+    ("write", OPEN_IF), ("write", OVERWRITE_IF), ("truncation", OPEN_IF), ("overwrite", OPEN_IF),
+    ("attributes", OPEN_IF)])
+def test_blocked_change_does_not_replace_a_later_save(
+        mounted_cluster, connect_smb, change, disposition):
+    cluster, storage = mounted_cluster
+    old_client = connect_smb(cluster, 0)
+    with ThreadPoolExecutor() as executor, block_change(storage, old_client, change):
+        client = connect_smb(cluster, 1, previous_session_id=old_client.session_id)
+        save_file(client, "other")
+        save = start_save(executor, client, disposition)
+    check_save(client, save)
+
+
+@pytest.mark.parametrize("end", ["disconnection", "logoff", "forced_drain"])
+def test_blocked_write_does_not_replace_another_clients_save(mounted_cluster, connect_smb, end):
+    cluster, storage = mounted_cluster
+    old_client, client = connect_smb(cluster, 0), connect_smb(cluster, 1)
+    assert has_session(cluster, old_client)
+    with ThreadPoolExecutor() as executor, block_change(storage, old_client, "write"):
+        if end == "disconnection":
+            old_client.close()
+        elif end == "logoff":
+            old_client.send_request(Command.LOGOFF, EMPTY_BODY)
+        else:
+            drain = executor.submit(cluster.run_cli, "--node", 1, "node", "drain", 0, "--force")
+        wait_until(lambda: not has_session(cluster, old_client))
+        save = start_save(executor, client)
+    if end == "forced_drain":
+        drain.result()
+    check_save(client, save)
+
+
+def test_blocked_write_of_a_connected_client_delays_no_save(mounted_cluster, connect_smb):
+    cluster, storage = mounted_cluster
+    with block_change(storage, connect_smb(cluster, 0), "write"):
+        rewrite_file(connect_smb(cluster, 1))
+
+
+def test_death_of_the_blocked_node_releases_the_save(mounted_cluster, connect_smb):
+    cluster, storage = mounted_cluster
+    old_client = connect_smb(cluster, 0)
+    with ThreadPoolExecutor() as executor, block_change(storage, old_client, "write"):
+        client = connect_smb(cluster, 1, previous_session_id=old_client.session_id)
+        save = start_save(executor, client)
+        cluster.kill_node(0)
+        wait_for_eviction(cluster)
+        assert not save.done()
+        cluster.run_cli("--node", 1, "node", "confirm-dead", 0)
+        save.result()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a silent node announces nothing")
+def test_save_waits_for_the_blocked_write_of_a_silent_node(mounted_cluster, connect_smb):
+    cluster, storage = mounted_cluster
+    with run_set_up():
+        old_client = connect_smb(cluster, 0)
+        connect_smb(cluster, 1).open_file("file")
+        with ThreadPoolExecutor() as executor, block_change(storage, old_client, "write"):
+            cluster.pause_node(0)
+            client = connect_smb(cluster, 1, previous_session_id=old_client.session_id)
+            save = start_save(executor, client)
+            wait_for_eviction(cluster)
+            is_saved = save.done()
+            cluster.kill_node(0)
+            cluster.run_cli("--node", 1, "node", "confirm-dead", 0)
+    assert not is_saved

@@ -42,6 +42,28 @@ while not os.path.exists("/mnt/smb/changed"):
     time.sleep(0.2)
 os.fsync(descriptor)
 END"""
+OLD_DESCRIPTOR_SCRIPT = """python3 - <<'END'
+import contextlib, os, time
+descriptor = os.open("/mnt/smb/file", os.O_RDWR)
+print("opened", flush=True)
+while not os.path.exists("/mnt/smb/changed"):
+    time.sleep(0.2)
+with contextlib.suppress(OSError):
+    os.pwrite(descriptor, b"old", 0)
+    os.fsync(descriptor)
+END"""
+MAPPING_SCRIPT = """python3 - <<'END'
+import mmap, os, time
+mapping = mmap.mmap(os.open("/mnt/smb/file", os.O_RDWR), 10)
+print(mapping[:5].decode(), flush=True)
+while not os.path.exists("/mnt/smb/changed"):
+    time.sleep(0.2)
+deadline = time.monotonic() + 10
+while mapping[:5] != b"saved" and time.monotonic() < deadline:
+    time.sleep(0.2)
+mapping[9:] = b"X"
+mapping.flush()
+END"""
 
 
 @pytest.mark.parametrize("dialect", ["2.1", "3.1.1"])
@@ -130,6 +152,48 @@ def test_dirty_page_after_a_restart_needs_an_unchanged_file(start_guests, start_
     (cluster.share_directory / "changed").touch()
     outcome = writer.wait() == 0, path.read_text()
     assert outcome == ((False, "saved56789") if is_saved else (True, "012345678X"))
+
+
+def test_old_descriptor_does_not_write_to_a_new_file(start_guests, start_cluster, connect):
+    [guest] = start_guests(1)
+    cluster = start_cluster(3)
+    path = cluster.share_directory / "file"
+    path.write_text("first")
+    mount_smb(guest, cluster, 0, public=True)
+    session = connect(cluster, 1)
+    writer = guest.start(OLD_DESCRIPTOR_SCRIPT)
+    wait_until(lambda: "opened" in writer.get_output(), 60)
+    session.open("data", "file", "r", "rwd").close()
+    session.rename("data", "file", "file.1")
+    with session.open("data", "file", "rw", "rwd", "create") as handle:
+        handle.write(0, b"saved")
+    cluster.terminate_node(0)
+    path.with_name("changed").touch()
+    assert (writer.wait(), path.read_text()) == (0, "saved")
+    assert guest.run("cat /mnt/smb/file") == "saved"
+
+
+@pytest.mark.parametrize("is_saved_after_reconnection", [False, True])
+def test_mapped_page_of_a_lost_lease_replaces_no_save(
+        start_guests, start_cluster, connect, is_saved_after_reconnection):
+    [guest] = start_guests(1)
+    cluster = start_cluster(1)
+    path = cluster.share_directory / "file"
+    path.write_text("0123456789")
+    mount_smb(guest, cluster)
+    with cluster.connect(0) as session, session.open("data", "file", "rw", "rwd"):
+        writer = guest.start(MAPPING_SCRIPT)  # It gets no write caching.
+        wait_until(lambda: "01234" in writer.get_output(), 60)
+    cluster.stop()
+    if not is_saved_after_reconnection:
+        path.write_text("saved56789")
+    cluster.start()
+    if is_saved_after_reconnection:
+        guest.run("until touch /mnt/smb/other; do sleep 0.2; done")  # It follows the reconnections.
+        with connect(cluster, 0).open("data", "file", "rw", "rwd") as handle:
+            handle.write(0, b"saved")
+    path.with_name("changed").touch()
+    assert (writer.wait(), path.read_text()) == (0, "saved5678X")
 
 
 def test_failed_overwrite_of_a_replaced_file_changes_nothing(start_guests, start_cluster):

@@ -29,6 +29,7 @@ ClientConnection::ClientConnection(ServerContext& server, ConnectionId id,
                   .is_transferable = false},
       reset_timer_(server.environment.scheduler),
       reconnection_phase_(server.environment.scheduler),
+      lost_leases_(server.environment.scheduler),
       negotiation_(server.options, server.sessions.GetMaxTicketSize() > 0),
       request_window_(server.sessions.GetSlowRequestMonitor(),
                       server.sessions.GetLimits().max_request_count, kMaxRequestBytes) {
@@ -93,23 +94,6 @@ void ClientConnection::CancelRequest(std::uint64_t message_id) {
 bool ClientConnection::IsCancelled(std::uint64_t message_id) const {
   const auto flag = cancel_flags_.find(message_id);
   return flag != cancel_flags_.end() && flag->second;
-}
-
-void ClientConnection::AddLostLease(const records::LeaseKey& key,
-                                    std::span<const std::uint32_t> cache_tags) {
-  // The client's next open of the file removes the key, so only concurrent ones add up.
-  constexpr std::size_t kMaxLostLeaseCount = 1024;
-  constexpr std::size_t kMaxTagCount = 16;
-  if (lost_leases_.size() == kMaxLostLeaseCount) lost_leases_.erase(lost_leases_.begin());
-  std::vector<std::uint32_t>& tags = lost_leases_[key];
-  tags.insert(tags.begin(), cache_tags.begin(), cache_tags.end());
-  tags.resize(std::min(tags.size(), kMaxTagCount));
-}
-
-const std::vector<std::uint32_t>* ClientConnection::FindLostLease(
-    const records::LeaseKey& key) const {
-  const auto entry = lost_leases_.find(key);
-  return entry == lost_leases_.end() ? nullptr : &entry->second;
 }
 
 void ClientConnection::SendResponses(std::span<char> messages,

@@ -8,6 +8,7 @@
 #include <absl/container/btree_map.h>
 
 #include "frontend/smb/credit_window.h"
+#include "frontend/smb/lost_leases.h"
 #include "frontend/smb/reconnection_phase.h"
 #include "frontend/smb/smb_session.h"
 #include "frontend/smb/transport.h"
@@ -89,11 +90,7 @@ class ClientConnection final
 
   ReconnectionPhase& GetReconnectionPhase() { return reconnection_phase_; }
   UnverifiedLeases& GetUnverifiedLeases() { return unverified_leases_; }
-  // For a reconnection that has failed. `cache_tags` adds to LeaseRequest::lost_cache_tags.
-  void AddLostLease(const records::LeaseKey& key, std::span<const std::uint32_t> cache_tags);
-  // Returns the cache tags, or null without AddLostLease.
-  const std::vector<std::uint32_t>* FindLostLease(const records::LeaseKey& key) const;
-  void RemoveLostLease(const records::LeaseKey& key) { lost_leases_.erase(key); }
+  LostLeases& GetLostLeases() { return lost_leases_; }
 
   // See Transport::SendResponses.
   void SendResponses(std::span<char> messages, std::uint64_t encrypting_session_id);
@@ -129,6 +126,7 @@ class ClientConnection final
   Timer reset_timer_;  // Pending without an authenticated session, or after an overflow or a drain.
   bool has_overflowed_ = false;
   ReconnectionPhase reconnection_phase_;
+  LostLeases lost_leases_;
   UnverifiedLeases unverified_leases_;
   Negotiation negotiation_;
   CreditWindow credit_window_;
@@ -137,7 +135,6 @@ class ClientConnection final
   boost::unordered_flat_map<std::uint64_t, SmbSessionPointer> sessions_;
   boost::unordered_flat_map<std::uint64_t, Callback> cancel_callbacks_;  // By MessageId.
   boost::unordered_flat_map<std::uint64_t, bool> cancel_flags_;          // Likewise.
-  absl::btree_map<records::LeaseKey, std::vector<std::uint32_t>> lost_leases_;
   boost::intrusive::list<UnsentGrant, boost::intrusive::constant_time_size<false>> unsent_grants_;
 };
 

@@ -39,7 +39,7 @@ sessions::RequestCost EstimateCost(const RequestFrame& frame) {
     }
     cost.byte_count += std::min(response_size, request.header.GetCreditCharge() * kBytesPerCredit);
     if (file_id && request.offset == 0) {
-      cost.transfer_handle_id = sessions::HandleId{file_id->persistent_id.value()};
+      cost.transfer_handle_id = GetHandleId(*file_id);
     }
   }
   return cost;

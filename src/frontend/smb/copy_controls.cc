@@ -63,7 +63,7 @@ std::optional<std::vector<Chunk>> ParseChunks(std::string_view input, std::size_
 }
 
 Result<sessions::HandleId> FindSource(const Exchange& exchange, const ResumeKey& key) {
-  const sessions::HandleId source_id{key.file_id.persistent_id.value()};
+  const sessions::HandleId source_id = GetHandleId(key.file_id);
   const auto source = exchange.GetCoreSession().GetHandleInfo(source_id);
   if (!source || !exchange.chain.session->OwnsFileId(key.file_id)) {
     return Fail(Status::kObjectNameNotFound);

@@ -1,6 +1,7 @@
 #include "frontend/smb/durable_contexts.h"
 
 #include "frontend/smb/create_contexts.h"
+#include "frontend/smb/file_id.h"
 
 namespace godwit::frontend::smb {
 namespace {
@@ -35,8 +36,9 @@ Result<Context> ReadContext(std::string_view data) {
 }
 
 sessions::ReconnectRequest MakeReconnectRequest(const FileId& file_id) {
-  return {.handle_id = sessions::HandleId{file_id.persistent_id.value()},
-          .cache_tag = static_cast<std::uint32_t>(file_id.volatile_id >> 32)};
+  return {.handle_id = GetHandleId(file_id),
+          .persistent_id = file_id.persistent_id,
+          .volatile_id = file_id.volatile_id};
 }
 
 }  // namespace

@@ -32,7 +32,7 @@ struct Exchange {
         header.HasFlag(Header::kRelated) && chain.handle_id != Fail(Status::kFileClosed);
     if (!is_inherited) {
       if (!chain.session->OwnsFileId(file_id)) return Status::kFileClosed;
-      chain.handle_id = sessions::HandleId{file_id.persistent_id.value()};
+      chain.handle_id = GetHandleId(file_id);
     }
     if (!chain.handle_id) return chain.handle_id.error();
     if (chain.snapshot) return Status::kSuccess;

@@ -60,8 +60,7 @@ struct OpenExtras {
   CreateContexts contexts;
   std::optional<records::LeaseRequest> lease;
   Durability durability;
-  bool has_lost_lease = false;        // A reconnection with its lease key has failed.
-  bool replaces_lost_handle = false;  // Its success completes a failed reconnection.
+  bool has_lost_lease = false;  // A reconnection with its lease key has failed.
 };
 
 Status ParseExtras(const Exchange& exchange, const CreateRequest& request, OpenExtras& extras) {
@@ -99,22 +98,25 @@ void LimitCachingOfLinux(const Exchange& exchange, const files::OpenOptions& opt
   records::LeaseRequest& lease = *extras.lease;
   lease.is_key_of_inode = true;
   const auto* durable = std::get_if<sessions::DurableRequest>(&extras.durability);
-  const auto* cache_tags = lease.key ? exchange.connection.FindLostLease(*lease.key) : nullptr;
-  if (durable == nullptr || !durable->is_persistent) lease.caching = records::Caching::kNone;
-  if (cache_tags == nullptr) return;
+  const auto* lost =
+      lease.key ? exchange.connection.GetLostLeases().FindLease(*lease.key) : nullptr;
+  const bool is_persistent = durable != nullptr && durable->is_persistent;
+  if (!is_persistent) lease.caching = records::Caching::kNone;
+  if (lost == nullptr) return;
   extras.has_lost_lease = true;
-  const bool can_write = RequestsWriteAccess(options);
-  extras.replaces_lost_handle = can_write || cache_tags->empty();
+  lease.replaces_lost_lease = is_persistent;
   // A truncation also discards the client's cached pages.
-  if (can_write && !cache_tags->empty() && !files::IsTruncating(options.disposition)) {
-    lease.lost_cache_tags = *cache_tags;
+  if (RequestsWriteAccess(options) && !lost->cache_tags.empty() &&
+      !files::IsTruncating(options.disposition)) {
+    lease.lost_cache_tags = lost->cache_tags;
     lease.caching = lease.caching | records::Caching::kRead;
   } else {
-    lease.caching = records::Caching::kNone;
+    lease.caching = is_persistent ? records::Caching::kRead : records::Caching::kNone;
   }
 }
 
-// Without the response to a successful open, only a break tells Linux that its lease is lost.
+// Without the response to a successful open, only a break tells Linux that its lease is lost. And
+// only a break makes it discard the pages that a program has mapped.
 void EndCachingOfLinux(const Exchange& exchange, const records::LeaseKey& key,
                        bool needs_acknowledgement = false) {
   // Linux ignores a break unless its epoch is newer than that of the lease, which is unknown.
@@ -135,10 +137,11 @@ Task<Result<sessions::OpenedFile>> ReconnectHandle(Exchange& exchange, std::stri
     connection.GetUnverifiedLeases().MarkVerified(*request.lease_key);
     co_return file;
   }
+  const HandleTags tags = DecodeHandleTags({request.persistent_id, request.volatile_id});
   const auto cache_tags =
       co_await connection.GetServer().sessions.GetDurableService().CollectCacheTags(
-          request.handle_id, request.cache_tag);
-  connection.AddLostLease(*request.lease_key, cache_tags);
+          request.handle_id, tags.cache_tag);
+  connection.GetLostLeases().AddHandle(*request.lease_key, tags, cache_tags);
   // No open follows any other status.
   if (file.error() != Status::kObjectNameNotFound) EndCachingOfLinux(exchange, *request.lease_key);
   co_return file;
@@ -146,9 +149,9 @@ Task<Result<sessions::OpenedFile>> ReconnectHandle(Exchange& exchange, std::stri
 
 // Linux reconnects in the background, so a program's open can arrive first with the key of a lost
 // lease. The client would then keep its old pages, and send them through that handle.
-Task<> WaitForReconnections(const Exchange& exchange, records::LeaseKey key) {
+Task<> WaitForReconnections(const Exchange& exchange, records::LeaseKey key, bool can_write) {
   ClientConnection& connection = exchange.connection;
-  if (connection.FindLostLease(key) != nullptr) co_return;  // This open is part of them.
+  if (connection.GetLostLeases().AwaitsReplacement(key, can_write)) co_return;
   while (connection.GetReconnectionPhase().IsActive() && !exchange.GetCoreSession().HasEnded()) {
     co_await SleepFor(connection.GetServer().environment.scheduler, kPollInterval);
   }
@@ -163,12 +166,13 @@ Task<> VerifyLease(const Exchange& exchange, records::LeaseRequest& lease) {
   ServerContext& server = connection.GetServer();
   UnverifiedLeases& unverified = connection.GetUnverifiedLeases();
   const records::LeaseKey key = *lease.key;
-  if (connection.FindLostLease(key) != nullptr) co_return;
+  LostLeases& lost_leases = connection.GetLostLeases();
+  if (lost_leases.AwaitsReplacement(key, /*can_write=*/true)) co_return;
   if (!unverified.IsLoaded())
     unverified.LoadKeys(
         co_await server.sessions.GetDurableService().CollectCachingKeys(key.client));
   const auto is_pending = [&] {
-    return unverified.HasKey(key) && connection.FindLostLease(key) == nullptr &&
+    return unverified.HasKey(key) && !lost_leases.AwaitsReplacement(key, /*can_write=*/true) &&
            !exchange.GetCoreSession().HasEnded();
   };
   if (!is_pending()) co_return;
@@ -179,17 +183,20 @@ Task<> VerifyLease(const Exchange& exchange, records::LeaseRequest& lease) {
   const Time deadline = scheduler.GetTime() + kBreakTimeout;
   while (is_pending() && scheduler.GetTime() < deadline)
     co_await SleepFor(scheduler, kPollInterval);
-  if (is_pending()) connection.AddLostLease(key, {&sessions::kUnknownStateTag, 1});
+  if (is_pending())
+    lost_leases.AddHandle(key, {.can_write = true}, {&sessions::kUnknownStateTag, 1});
 }
 
-std::uint32_t GetCacheTag(const Exchange& exchange, const sessions::OpenedFile& file) {
-  if (!exchange.IsFromLinux() || !file.lease || !file.lease->key)
-    return sessions::kNoWriteCachingTag;
+std::optional<HandleTags> MakeHandleTags(const Exchange& exchange, const OpenExtras& extras,
+                                         const sessions::OpenedFile& file) {
+  if (!exchange.IsFromLinux() || !extras.lease || !extras.lease->key) return std::nullopt;
   const files::Handle* handle = exchange.GetCoreSession().FindHandle(file.handle_id);
-  if (handle == nullptr) return sessions::kNoWriteCachingTag;
-  return sessions::MakeCacheTag(
-      *handle->claim, file.info,
-      exchange.connection.GetServer().environment.scheduler.GetWallTime());
+  if (handle == nullptr) return std::nullopt;
+  const WallTime now = exchange.connection.GetServer().environment.scheduler.GetWallTime();
+  return HandleTags{.cache_tag = sessions::MakeCacheTag(*handle->claim, file.info, now),
+                    .identity_tag = HashFileIdentity(file.info),
+                    .can_write = HasAny(files::GetAccessClasses(GetDataAccess(*handle)),
+                                        locking::Access::kWrite)};
 }
 
 // Lets a CANCEL end the open's wait for a lease break.
@@ -213,6 +220,29 @@ Task<Result<sessions::OpenedFile>> OpenHandle(Exchange& exchange, const OpenExtr
   co_return co_await session.Open(tree_id, path, options);
 }
 
+// Linux opens the lost handle's path, which can have another file by now, and would use that
+// through the program's old descriptor.
+Task<Result<sessions::OpenedFile>> ReplaceLostHandle(Exchange& exchange, const OpenExtras& extras,
+                                                     std::string_view path,
+                                                     files::OpenOptions options) {
+  LostLeases& lost_leases = exchange.connection.GetLostLeases();
+  const records::LeaseKey key = *extras.lease->key;
+  const std::uint64_t version = lost_leases.GetVersion();
+  auto file = co_await OpenHandle(exchange, extras, path, options);
+  // Any other disposition is that of a program's own open, which may have changed the file.
+  if (file &&
+      !lost_leases.ReplaceHandles(key, version, RequestsWriteAccess(options),
+                                  HashFileIdentity(file->info)) &&
+      options.disposition == files::Disposition::kOpen) {
+    std::ignore = co_await exchange.GetCoreSession().Close(file->handle_id);
+    file = Fail(Status::kInvalidParameter);
+  }
+  const bool has_caching = file && file->lease && file->lease->caching != records::Caching::kNone;
+  if (!file || (!has_caching && extras.lease->replaces_lost_lease))
+    EndCachingOfLinux(exchange, key);
+  co_return file;
+}
+
 Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequest& request,
                                             OpenExtras& extras) {
   const auto encoded_path = request.path.ReadFrom(exchange.message);
@@ -223,21 +253,22 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
     co_return co_await ReconnectHandle(exchange, DecodeUtf16(*encoded_path).value_or(""),
                                        *reconnect);
   }
-  if (extras.lease && extras.lease->key && exchange.connection.GetReconnectionPhase().IsActive())
-    co_await WaitForReconnections(exchange, *extras.lease->key);
+  auto options = ParseOptions(request);
+  if (!options) co_return Fail(options.error());
+  if (status != Status::kSuccess) co_return Fail(status);
+  ReconnectionPhase& phase = exchange.connection.GetReconnectionPhase();
+  const bool can_write = RequestsWriteAccess(*options);
+  const bool may_have_old_pages = phase.HasStarted() && extras.lease && extras.lease->key;
+  if (may_have_old_pages) {
+    co_await WaitForReconnections(exchange, *extras.lease->key, can_write);
+    if (can_write && !files::IsTruncating(options->disposition))
+      co_await VerifyLease(exchange, *extras.lease);
+  }
   // A forced drain is about to close this handle, which would lose its cached writes.
   if (extras.lease && !std::holds_alternative<sessions::DurableRequest>(extras.durability) &&
       exchange.connection.GetServer().sessions.GetDrainer().IsPreparing()) {
     extras.lease->caching = extras.lease->caching - records::Caching::kWrite;
   }
-  auto options = ParseOptions(request);
-  if (!options) co_return Fail(options.error());
-  if (status != Status::kSuccess) co_return Fail(status);
-  ReconnectionPhase& phase = exchange.connection.GetReconnectionPhase();
-  const bool can_carry_old_writes =
-      phase.HasStarted() && extras.lease && extras.lease->key && RequestsWriteAccess(*options);
-  if (can_carry_old_writes && !files::IsTruncating(options->disposition))
-    co_await VerifyLease(exchange, *extras.lease);
   LimitCachingOfLinux(exchange, *options, extras);
   const auto phase_request =
       extras.has_lost_lease ? phase.TrackReplacement(*extras.lease->key) : std::nullopt;
@@ -271,11 +302,10 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
     }
     if (snapshot.error() != Status::kRetry) co_return Fail(snapshot.error());
   }
-  auto file = co_await OpenHandle(exchange, extras, file_path, *options);
-  if (!file && extras.has_lost_lease) EndCachingOfLinux(exchange, *extras.lease->key);
-  if (file && can_carry_old_writes)
+  auto file = co_await (extras.has_lost_lease ? ReplaceLostHandle : OpenHandle)(
+      exchange, extras, file_path, *options);
+  if (file && may_have_old_pages && can_write)
     exchange.connection.GetUnverifiedLeases().MarkVerified(*extras.lease->key);
-  if (file && extras.replaces_lost_handle) exchange.connection.RemoveLostLease(*extras.lease->key);
   co_return file;
 }
 
@@ -311,11 +341,11 @@ Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
   const auto* const durable = std::get_if<sessions::DurableRequest>(&extras.durability);
   if (durable != nullptr && durable->is_replay) LimitReplayedGrant(extras.lease, *opened);
   exchange.has_grant = opened->lease.has_value();
-  CreateResponse response{
-      .oplock_level = ToInteger(ToOplockLevel(opened->lease)),
-      .action = ToInteger(opened->action),
-      .summary = SummarizeFile(opened->info),
-      .file_id = chain.session->GetFileId(opened->handle_id, GetCacheTag(exchange, *opened))};
+  CreateResponse response{.oplock_level = ToInteger(ToOplockLevel(opened->lease)),
+                          .action = ToInteger(opened->action),
+                          .summary = SummarizeFile(opened->info),
+                          .file_id = chain.session->GetFileId(
+                              opened->handle_id, MakeHandleTags(exchange, extras, *opened))};
   CreateContextWriter writer;
   if (contexts.queries_maximal_access) writer.AppendMaximalAccess(opened->maximal_access);
   if (contexts.queries_file_id) AppendDiskId(exchange, writer);

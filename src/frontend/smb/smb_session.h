@@ -11,6 +11,7 @@
 #include "effects/semaphore.h"
 #include "frontend/rpc/pipe.h"
 #include "frontend/smb/authenticator.h"
+#include "frontend/smb/file_id.h"
 #include "frontend/smb/negotiation.h"
 #include "platform/tls/random.h"
 #include "sessions/session.h"
@@ -58,16 +59,13 @@ struct SmbSession : boost::intrusive_ref_counter<SmbSession, boost::thread_unsaf
   // True from the end of the logon to the logoff, or to a logon that replaces this session.
   bool IsEstablished() const { return core && !core->HasEnded(); }
 
-  // The upper half of the volatile ID is `cache_tag`; see sessions/durable/cache_tag.h.
-  FileId GetFileId(sessions::HandleId handle_id, std::uint32_t cache_tag = 0) const {
-    return {ToInteger(handle_id),
-            std::uint64_t{cache_tag} << 32 | static_cast<std::uint32_t>(ToInteger(handle_id) ^ id)};
+  FileId GetFileId(sessions::HandleId handle_id,
+                   const std::optional<HandleTags>& tags = std::nullopt) const {
+    return EncodeFileId(handle_id, id, tags);
   }
 
   // Returns false for the FileId of another session, even if this one has reconnected its handle.
-  bool OwnsFileId(const FileId& file_id) const {
-    return static_cast<std::uint32_t>(file_id.persistent_id ^ file_id.volatile_id ^ id) == 0;
-  }
+  bool OwnsFileId(const FileId& file_id) const { return IsFileIdOfSession(file_id, id); }
 
   std::optional<sessions::TreeId> FindTreeId(sessions::HandleId handle_id) const {
     const auto pipe = pipes.find(handle_id);

@@ -22,7 +22,7 @@ FileLease::FileLease(const LeaseRequest& request, Caching allowed)
 }
 
 Caching FileLease::GetEnforcedCaching() const {
-  if (lost_writes_ == LostWrites::kValid) return state_.caching | kRead;
+  if (lost_writes_ == LostWrites::kValid || is_watching_) return state_.caching | kRead;
   if (expired_ != kNone) return is_outdated_ ? kNone : kRead;
   // Write caching keeps it, so that the record still has it if the break expires.
   const bool has_ended =
@@ -40,6 +40,7 @@ void FileLease::Upgrade(Caching requested, Caching allowed) {
     return;
   }
   state_.caching = requested;
+  is_watching_ = false;
   if (state_.epoch) ++*state_.epoch;
 }
 
@@ -53,9 +54,18 @@ void FileLease::ResumeLostLease(Caching requested, Caching allowed, bool is_unch
   if (!HasAny(state_.caching, kWrite)) lost_writes_ = LostWrites::kValid;
 }
 
+void FileLease::WatchChanges(Caching allowed) {
+  is_watching_ =
+      state_.caching == kNone && expired_ == kNone && HasAny(allowed | GetEnforcedCaching(), kRead);
+}
+
 std::optional<LeaseBreak> FileLease::Revoke(Caching revoked) {
   if (lost_writes_ == LostWrites::kValid && HasAny(revoked, kRead))
     lost_writes_ = LostWrites::kOutdated;
+  if (HasAny(revoked, kRead) && std::exchange(is_watching_, false)) {
+    if (state_.epoch) ++*state_.epoch;
+    return LeaseBreak{{state_.key, kRead, state_.epoch}, kNone};
+  }
   if (expired_ != kNone && HasAny(revoked, kRead)) {
     is_outdated_ = true;
     return RevokeExpiredCaching();

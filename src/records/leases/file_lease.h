@@ -18,8 +18,8 @@ class FileLease {
   const LeaseState& GetState() const { return state_; }
   bool IsOplock() const { return !state_.key; }
   // Returns what others must wait for or break. That excludes read caching once its break has
-  // been sent, because nobody waits for that, and includes it from Expire or ResumeLostLease to the
-  // next change.
+  // been sent, because nobody waits for that, and includes it from Expire, ResumeLostLease or
+  // WatchChanges to the next change.
   Caching GetEnforcedCaching() const;
 
   // Changes the lease only if it can have all of `requested`, and loses nothing by that.
@@ -67,6 +67,9 @@ class FileLease {
   void ForgetLostWrites() {
     if (std::exchange(lost_writes_, LostWrites::kNone) != LostWrites::kNone) is_resumed_ = false;
   }
+  // If the lease has no caching and `allowed` has read caching, another client's next change sends
+  // a break all the same. Without one, Linux keeps the pages that a program has mapped.
+  void WatchChanges(Caching allowed);
   // A reconnection has shown that the lease is not lost, so ResumeLostLease does nothing.
   void MarkResumed() { is_resumed_ = true; }
 
@@ -87,6 +90,7 @@ class FileLease {
   bool is_outdated_ = false;  // Another client has changed or locked the file since.
   LostWrites lost_writes_ = LostWrites::kNone;
   bool is_resumed_ = false;
+  bool is_watching_ = false;  // Only without caching.
   // From SupersedeBreak to the second acknowledgement. The lease gets no caching meanwhile, because
   // that acknowledgement would end its next break.
   bool is_superseded_ = false;

@@ -108,11 +108,14 @@ std::optional<LeaseState> LeaseTable::Grant(LeaseHandle handle, const LeaseReque
     return std::nullopt;
   }
   const Caching allowed = GetAllowedCaching(file, claim, request, entry);
-  if (!request.lost_cache_tags.empty()) {
+  if (request.replaces_lost_lease || !request.lost_cache_tags.empty()) {
     if (entry == nullptr) entry = &AddLease(file, FileLease(request, kNone));
     ChangeLease(*entry, [&](FileLease& lease) {
-      lease.ResumeLostLease(request.caching, allowed,
-                            std::ranges::count(request.lost_cache_tags, file_tag) > 0);
+      if (!request.lost_cache_tags.empty()) {
+        lease.ResumeLostLease(request.caching, allowed,
+                              std::ranges::count(request.lost_cache_tags, file_tag) > 0);
+      }
+      if (request.replaces_lost_lease) lease.WatchChanges(allowed);
       return std::nullopt;
     });
   } else if (entry == nullptr) {

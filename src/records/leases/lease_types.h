@@ -38,6 +38,9 @@ struct LeaseRequest {
   bool is_key_of_inode = false;
   // The open is durable and can be replayed, so it completes even after its connection is lost.
   bool is_replayable = false;
+  // The client can have mapped pages from a lost lease. It gets no caching, except as
+  // `lost_cache_tags` allows, and `caching` has kRead for FileLease::WatchChanges.
+  bool replaces_lost_lease = false;
   // Not empty if the client may send writes that it has cached under a lost lease. They are valid
   // if the file's state has one of these tags; see sessions/durable/cache_tag.h.
   std::vector<std::uint32_t> lost_cache_tags;

@@ -5,6 +5,7 @@
 // the client keeps the evidence: a *cache tag* in each FileId, which its reconnection presents.
 
 #include <cstdint>
+#include <initializer_list>
 
 #include "files/types.h"
 #include "records/leases/lease_table.h"
@@ -17,17 +18,24 @@ inline constexpr std::uint32_t kUnknownStateTag = 1;
 // A change within one tick of the storage's clock can leave the change time as it is.
 inline constexpr Duration kMaxClockTick = 20ms;
 
-// Returns the tag of the file's state. Clients keep it across upgrades, so the hash is fixed.
-inline std::uint32_t HashFileState(const files::FileInfo& file) {
+inline constexpr int kCacheTagBitCount = 24;
+
+// Clients keep tags across upgrades, so the hash is fixed.
+inline std::uint32_t HashIntegers(std::initializer_list<std::uint64_t> values) {
   constexpr std::uint64_t kMultiplier = 0x9E3779B97F4A7C15;
   std::uint64_t hash = 0;
-  for (const std::uint64_t value :
-       {file.inode, file.size,
-        static_cast<std::uint64_t>(file.change_time.GetTotalNanoseconds())}) {
+  for (const std::uint64_t value : values) {
     hash = (hash ^ value) * kMultiplier;
     hash ^= hash >> 32;
   }
-  return std::max(static_cast<std::uint32_t>(hash), kUnknownStateTag + 1);
+  return static_cast<std::uint32_t>(hash * kMultiplier >> 32);
+}
+
+// Returns the tag of the file's state.
+inline std::uint32_t HashFileState(const files::FileInfo& file) {
+  const std::uint32_t hash = HashIntegers(
+      {file.inode, file.size, static_cast<std::uint64_t>(file.change_time.GetTotalNanoseconds())});
+  return std::max(hash >> (32 - kCacheTagBitCount), kUnknownStateTag + 1);
 }
 
 inline bool MayHaveCachedWrites(const records::HandleClaim& handle) {

@@ -28,7 +28,9 @@ struct DurableRequest {
 
 struct ReconnectRequest {
   HandleId handle_id{};
-  std::uint32_t cache_tag = 0;  // Of its FileId; see cache_tag.h.
+  // The halves of its FileId, for the front end.
+  std::uint64_t persistent_id = 0;
+  std::uint64_t volatile_id = 0;
   // Only the GUID that ends the create ID. If present, it must be the handle's.
   std::optional<std::string> create_guid;
   std::optional<records::LeaseKey> lease_key;

@@ -106,6 +106,71 @@ def test_close_of_a_reader_admits_no_cached_write(fresh_cluster, connect_smb):
     assert client.write_data(file_id, 0, b"old") == Status.UNEXPECTED_IO_ERROR
 
 
+def test_replacement_of_a_reader_keeps_the_writers_cache_tag(start_slow_cluster, connect_smb):
+    cluster, storage = start_slow_cluster(2)
+    old_client = connect_smb(cluster, 0, CachingLinuxClient)
+    writer = old_client.open_persistent("file")
+    reader = old_client.open_leased("file", key=writer.key, access="r",
+                                    DH2Q=encode_persistent_request())
+    old_client.close()
+    save_file(connect_smb(cluster, 1))
+    client = connect_smb(cluster, 1, CachingLinuxClient)
+    assert client.reconnect_handle("file", reader).status == Status.OBJECT_NAME_NOT_FOUND
+    with storage.add_rule("open", path="data/file", block=True) as rule:
+        client.send_open("file", key=writer.key, access="r", DH2Q=encode_persistent_request())
+        rule.wait_until_blocked()
+        assert client.reconnect_handle("file", writer).status == Status.OBJECT_NAME_NOT_FOUND
+    assert client.receive_open().status == Status.SUCCESS
+    file_id = client.open_leased("file", key=writer.key, DH2Q=encode_persistent_request()).file_id
+    assert client.write_data(file_id, 0, b"old") == Status.UNEXPECTED_IO_ERROR
+
+
+def test_failed_reconnection_of_a_reader_admits_no_new_writer(fresh_cluster, connect_smb):
+    old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
+    writer = old_client.open_persistent("file")
+    reader = old_client.open_leased("file", key=writer.key, access="r",
+                                    DH2Q=encode_persistent_request())
+    old_client.close()
+    save_file(connect_smb(fresh_cluster, 1))
+    client = connect_smb(fresh_cluster, 2, CachingLinuxClient,
+                         previous_session_id=old_client.session_id)
+    assert client.reconnect_handle("file", reader).status == Status.OBJECT_NAME_NOT_FOUND
+    file_id = client.open_leased("file", key=writer.key, DH2Q=encode_persistent_request()).file_id
+    assert client.write_data(file_id, 0, b"old") == Status.UNEXPECTED_IO_ERROR
+
+
+@pytest.mark.parametrize("access", ["r", "rw"])
+def test_lost_handle_is_not_replaced_with_another_file(start_cluster, connect_smb, connect, access):
+    cluster = start_cluster(1)
+    handle = connect_smb(cluster, 0, CachingLinuxClient).open_leased(
+        "file", "", access, DH2Q=encode_persistent_request())
+    connect(cluster, 0).rename("data", "file", "file.1")
+    save_file(connect_smb(cluster))
+    restart_cluster(cluster)
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    assert client.reconnect_handle("file", handle).status == Status.OBJECT_NAME_NOT_FOUND
+    for path, key, expected in [("file", handle.key, Status.INVALID_PARAMETER)] * 2 + [
+            ("file", None, Status.SUCCESS), ("file.1", handle.key, Status.SUCCESS)]:
+        client.send_open(path, access=access, disposition=OPEN, key=key,
+                         DH2Q=encode_persistent_request())
+        assert client.receive_open().status == expected
+
+
+@pytest.mark.parametrize("saver_node", [0, 1])
+def test_replacement_without_caching_gets_breaks_for_its_mapped_pages(
+        start_cluster, connect_smb, saver_node):
+    cluster = start_cluster(2)
+    handle = connect_smb(cluster, 0, CachingLinuxClient).open_persistent("file", "RH")
+    restart_cluster(cluster)
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    replacement = client.reopen_lost_handle("file", handle)
+    assert replacement.caching == ""
+    assert client.write_data(replacement.file_id, 0, b"own") == Status.SUCCESS
+    assert client.take_breaks() == [Break(handle.key, "RHW", "", False)]
+    save_file(connect_smb(cluster, saver_node))
+    assert client.take_breaks() == [Break(handle.key, "R", "", False)]
+
+
 def test_client_without_write_caching_continues_to_write(fresh_cluster, connect_smb):
     old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
     handle = old_client.open_persistent("file", "RH")

@@ -29,13 +29,12 @@ Another independent tester (a model) found these.
 - **A killed `godwit rm` deleted a save that followed the end of its session.** A removal by path, and a request to make a file or stream delete-pending,
   had no check. They now have it, after their locks and before the record's update. A handle with delete-on-close is exempt, because its open was answered.
 - **An overwrite truncated a later save.** Its job stored attributes between the check and the truncation. The truncation is now the first call of a second
-  job, after another check, which costs each overwrite one more job. The tester's own case remains: the `getxattr` that it blocks is the kernel's, inside
-  `ftruncate` (the thread's `/proc/PID/task/TID/syscall` shows that). Such a call cannot be recalled. The overwrite was never answered, and both opens shared
-  writing, so the order "save, then overwrite" explains the result. Excluding it would stop every writer of a file for one blocked call of another node.
+  job, after another check, which costs each overwrite one more job. The tester's own case blocks inside
+  `ftruncate`, so [later saves now wait for it](bug-late-write-of-ended-session.md).
 - **An answered open with delete-on-close deleted a later save,** because a blocked request for another file delayed the session's closes. After 0.5 s of
   such a delay, those files become delete-pending, so the save is refused with `DELETE_PENDING` until the close. Closing them early was rejected: such a file is often a lock
   that protects the blocked change. If the storage also blocks the deleted file's own `stat`, its handle stays an ordinary open one, whose deletion the saver's share mode has allowed.
 - **A regression: `SHARING_VIOLATION` for 60 s, or a refused reconnection,** from the kept handle of a late open, whose lease no open with the same key
   breaks. A handle is now kept only for the disposition `CREATE`, whose second execution would fail.
 
-**Tests.** tests/integration/smb/test_late_deletions.py: seven cases failed before, and the blocked truncation is an expected failure.
+**Tests.** tests/integration/smb/test_late_deletions.py: seven cases failed before, of which the overwrite's is now in test_blocked_changes.py.

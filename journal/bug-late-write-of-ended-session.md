@@ -11,10 +11,16 @@ The first write then replaced that data. A delayed truncation emptied the file.
 
 **Rejected.** Cancelling at once, or in a logoff: a program that does not await its last writes would lose them without any fault.
 
-**Still open.** A call that is queued for the storage, or is in it, cannot be recalled. Excluding its late effect would make every writer of the file wait for one
-node's blocked call. A forced close, as in a forced drain, sets no such deadline, because its client can still get answers.
+**Second fix.** A call that is in the storage cannot be cancelled, so later changes wait for it (`AbandonedChanges`). When a session ends or loses its connection, its node announces
+each file with a write or truncation in progress to all members. Their new writes, truncations and overwrites of it wait, before they take any reservation, until the announcement is
+withdrawn or that node is dead. A request that has not reached the storage after 1 s is cancelled, and no longer delays others. A forced close or drain now has that timeout too.
 
-**Cost.** An unanswered write that has not begun by then is dropped.
+**Rejected.** An append's reservation in the file's record: other clients' locks would refuse it, and a write under a lock takes no reservation. Announcing every slow write:
+one blocked mount would stop all writers of a file, although its client still awaits the answer.
+
+**Still open.** A silent node announces nothing. Its write can land until its fence, and another node's write does not wait for that if both nodes had the file open.
+
+**Cost.** An unanswered write that has not begun by then is dropped. An ended session's blocked write delays that file's writers on all nodes, for as long as its node's fence fails.
 
 **Tests.** `test_late_change_of_data_does_not_replace_a_later_save`, whose four cases failed before, and `test_logoff_completes_a_delayed_write`. No test
-delays a stream's write. `test_blocked_write_does_not_replace_a_later_save` is an expected failure.
+delays a stream's write. In tests/integration/smb/test_blocked_changes.py, eight cases failed before the second fix, and the silent node is an expected failure.

@@ -5,7 +5,8 @@ partition a delete-on-close handle was closed, opens got `DELETE_PENDING`, and a
 
 **Cause.** The partition's first direction was cut between another node's open and its answer. The record had that open, so the deleter's close was not the last,
 and the deleter removed its claim. The opener's node stored the link state, but reports one only with a granted open. The new master thus found the deletion in no
-claim, and granted the repeated open. The deletion's intent remained, so the next death of any node could delete the file with what had been saved since.
+claim, and granted the repeated open. The deletion's intent remained, so the next death of any node deleted the file with what had been saved since.
+An independent tester (a model) of recorded histories showed that loss with a link failure of 0.5 s and a pause of 1 s. Its script passes now.
 
 **Fix.** The result of a close names an open that keeps the delete-pending link. The closed handle's claim remains until that open's origin has its grant, which is
 verified like the cause of a refusal. If the buckets change first, the close is repeated, and can get the duty to unlink.

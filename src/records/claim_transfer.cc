@@ -7,7 +7,9 @@
 #include "records/leases/lease_table.h"
 #include "records/lock_service.h"
 #include "records/origin/claim_table.h"
+#include "records/origin/link_propagator.h"
 #include "records/origin/range_requests.h"
+#include "records/protocol/entry_origin.h"
 
 namespace godwit::records {
 
@@ -79,6 +81,8 @@ Task<Status> LockService::Adopt(HandleClaim& handle) {
   message.set_first_range_id(first_range_id);
   ranges_.EncodeImportedWaiters(handle, message);
 
+  const NodeId source = GetOrigin(handle.transfer->previous_id);
+  links_.BeginAdoption(key, source);
   const Status status =
       co_await router_.Execute(key, std::move(operation), [&](const wire::OperationResult& result) {
         if (Status{result.status()} != Status::kSuccess) return;
@@ -92,6 +96,7 @@ Task<Status> LockService::Adopt(HandleClaim& handle) {
         }
         ranges_.HandleAdoption(handle, result);
       });
+  links_.EndAdoption(key, source);
   if (status == Status::kSuccess) co_await CompleteBackups(key);
   co_return status;
 }

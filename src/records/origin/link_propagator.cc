@@ -1,5 +1,6 @@
 #include "records/origin/link_propagator.h"
 
+#include <algorithm>
 #include <set>
 
 namespace godwit::records {
@@ -44,6 +45,11 @@ void LinkPropagator::AbandonPropagation(locking::EntryId handle_id) {
   if (entry != propagations_.end()) entry->second.handle = nullptr;
 }
 
+void LinkPropagator::EndAdoption(const RecordKey& key, NodeId source) {
+  adoptions_.erase(adoptions_.find({key, source}));
+  completion_.NotifyAll();
+}
+
 void LinkPropagator::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
   for (const wire::LinkNotice& notice : message.link_notices()) {
     const RecordKey key = Decode(notice.key());
@@ -65,10 +71,18 @@ void LinkPropagator::HandleChange() {
 Task<> LinkPropagator::AcknowledgeNotice(NodeId sender, RecordKey key, std::uint64_t notice_id,
                                          bool is_undeleted) {
   const Epoch epoch = buckets_.GetEpoch();
+  while (epoch == buckets_.GetEpoch() && HasPendingAdoption(key)) co_await completion_.Wait();
   backups_.UpdateBackups(key);
   co_await backups_.WaitUntilAcknowledged(key, /*includes_absent_nodes=*/is_undeleted);
   if (epoch != buckets_.GetEpoch()) co_return;
   outbox_.GetMessage(sender).add_acknowledged_notice_ids(notice_id);
+}
+
+// No takeover uses the claim of an evicted source, and its adoption can wait for its fence.
+bool LinkPropagator::HasPendingAdoption(const RecordKey& key) const {
+  return std::any_of(adoptions_.lower_bound({key, NodeId{}}),
+                     adoptions_.lower_bound({key, NodeId{kMaxNodeCount}}),
+                     [this](const auto& adoption) { return buckets_.IsMember(adoption.second); });
 }
 
 void LinkPropagator::HandleAcknowledgement(locking::EntryId handle_id) {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "effects/environment.h"
@@ -43,6 +45,12 @@ class LinkPropagator {
   // For an open that is withdrawn. The acknowledgements no longer access its claim.
   void AbandonPropagation(locking::EntryId handle_id);
 
+  // These bracket an adoption from `source`, until its result is stored. Meanwhile this node
+  // acknowledges no notice for `key`: the record may no longer have the source's entry, but a
+  // takeover would still use the source's claim, which gets no notice.
+  void BeginAdoption(const RecordKey& key, NodeId source) { adoptions_.emplace(key, source); }
+  void EndAdoption(const RecordKey& key, NodeId source);
+
   void HandleMessage(NodeId sender, const wire::RecordMessage& message);
 
   // Interrupts all propagations. A node that has already reported its claims to a new master drops
@@ -58,6 +66,7 @@ class LinkPropagator {
 
   Task<> AcknowledgeNotice(NodeId sender, RecordKey key, std::uint64_t notice_id,
                            bool is_undeleted);
+  bool HasPendingAdoption(const RecordKey& key) const;
   void HandleAcknowledgement(locking::EntryId handle_id);
 
   Environment environment_;
@@ -67,7 +76,8 @@ class LinkPropagator {
   const BucketMap& buckets_;
   Outbox& outbox_;
   std::map<locking::EntryId, Propagation> propagations_;  // By handle.
-  WaitQueue completion_;
+  std::multiset<std::pair<RecordKey, NodeId>> adoptions_;
+  WaitQueue completion_;  // Of a propagation or an adoption.
   TaskScope tasks_;
 };
 

@@ -1,3 +1,4 @@
+#include "godwit/proto/handover.pb.h"
 #include "unit/recovery/record_cluster.h"
 
 namespace godwit::recovery {
@@ -112,6 +113,62 @@ TEST_F(UnansweredOpenTest, OpenThatIsAnsweredLaterGetsTheDutyToUnlink) {
   EXPECT_EQ(unlink_count, 0);
   Close({GetRecords(2).GetLockService(), *open->GetResult().value().claim});
   EXPECT_EQ(unlink_count, 1);
+}
+
+// A handle moves from node 3 to node 2. The master has executed the adoption, whose answer is
+// delayed, before node 1 deletes the file and closes its own handle.
+class UnansweredAdoptionTest : public EagerRecordCluster {
+ protected:
+  void DeleteDuringAdoption() {
+    const Handle deleter = Open(1);
+    const Handle moving = Open(3);
+    proto::handover::Claim state;
+    moving.service.ExportClaim(moving.claim, state);
+    source_claim = &moving.claim;
+    imported_claim = &GetRecords(2).GetLockService().ImportClaim(state);
+    records::LockService::YieldClaim(moving.claim, NodeId{2});
+    HoldLink(kLocationMaster, 2);
+    adoption.emplace(GetRecords(2).GetLockService().Adopt(*imported_claim));
+    RunUntilIdle();
+    deletion.emplace(DeleteAndClose(deleter));
+    RunUntilIdle();
+  }
+
+  // The update needs no backup node, of which node 2 could be one.
+  Task<Status> DeleteAndClose(Handle deleter) {
+    locking::LinkUpdate update{.is_delete_pending = true};
+    std::ignore = co_await deleter.service.UpdateLinkBeforeClose(deleter.claim, std::move(update));
+    co_return co_await StartClose(deleter);
+  }
+
+  void ExpectMovedHandleUnlinks() {
+    RunUntilIdle();
+    ASSERT_TRUE(deletion->IsReady() && adoption->IsReady());
+    ASSERT_EQ(adoption->GetResult(), Status::kSuccess);
+    GetRecords(3).GetLockService().DiscardClaim(*source_claim);
+    records::LockService::CompleteAdoption(*imported_claim);
+    RunUntilIdle();
+    EXPECT_EQ(unlink_count, 0);
+    Close({GetRecords(2).GetLockService(), *imported_claim});
+    EXPECT_EQ(unlink_count, 1);
+  }
+
+  records::HandleClaim* source_claim = nullptr;
+  records::HandleClaim* imported_claim = nullptr;
+  std::optional<Future<Status>> adoption;
+  std::optional<Future<Status>> deletion;
+};
+
+TEST_F(UnansweredAdoptionTest, MovedHandleKeepsTheLinkStateThroughTheMastersAbsence) {
+  DeleteDuringAdoption();
+  SilenceNode(kLocationMaster);
+  ExpectMovedHandleUnlinks();
+}
+
+TEST_F(UnansweredAdoptionTest, UpdateCompletesWithTheAdoptionsAnswer) {
+  DeleteDuringAdoption();
+  ReleaseLink(kLocationMaster, 2);
+  ExpectMovedHandleUnlinks();
 }
 
 // The parameters are the nodes of the deleter and of the last reader, and whether all buckets are

@@ -54,7 +54,7 @@ void Participant::HandleView() {
                     context_.cluster_directory));
   }
   next_step_.reset();
-  replica_.HandleView();
+  if (IsViewApplied()) replica_.HandleAppliedView();
   work_.NotifyAll();
   if (admitting_generation_ != Generation{}) return;
   admitting_generation_ = context_.view.generation;
@@ -222,7 +222,9 @@ void Participant::AnnounceReservedChange() {
 void Participant::SetAppliedIndex(LogIndex index) {
   GODWIT_CHECK(index >= applied_index_, "index={} precedes applied_index={}", index,
                applied_index_);
+  const bool was_view_applied = IsViewApplied();
   applied_index_ = index;
+  if (!was_view_applied && IsViewApplied()) replica_.HandleAppliedView();
   if (prepared_ && prepared_->index <= index) DiscardPreparedBatch();
   progress_.NotifyAll();
 }

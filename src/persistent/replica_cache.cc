@@ -29,7 +29,7 @@ Task<Store> ReplicaCache::LoadStore() {
         [&](FileSystem& file_system) { return ReportRollback(file_system, directory, replica); }));
   }
   if (comparison->relation == ReplicaRelation::kOtherCluster) replica.last_view = {};
-  last_view_ = replica.last_view;
+  written_view_ = last_view_ = replica.last_view;
   last_view_.cluster_id = comparison->state.cluster_id;
   if (comparison->relation != ReplicaRelation::kInLog) {
     if (comparison->relation != ReplicaRelation::kCompacted) co_await BackUpReplica(replica.store);
@@ -37,8 +37,6 @@ Task<Store> ReplicaCache::LoadStore() {
                               replica.store.GetPosition().index()));
     co_await context_.FreeInJob(std::exchange(replica.store, {}));
   }
-  is_verified_ = true;
-  HandleView();
   co_return std::move(replica.store);
 }
 
@@ -82,8 +80,8 @@ void ReplicaCache::RejectReplica(std::string_view reason) {
   should_discard_ = true;
 }
 
-void ReplicaCache::HandleView() {
-  if (!is_verified_ || is_disabled_ || context_.view.generation == Generation{}) return;
+void ReplicaCache::HandleAppliedView() {
+  if (is_disabled_) return;
   last_view_.generation = context_.view.generation;
   last_view_.incarnation = context_.environment.self.incarnation;
   last_view_.modes = SelectLastingModes(context_.view.modes);
@@ -131,6 +129,8 @@ Task<> ReplicaCache::WriteChanges() {
     if (is_disabled_) co_return;
     std::vector<BatchPointer> batches = std::exchange(unwritten_batches_, {});
     const bool should_discard = std::exchange(should_discard_, false);
+    // Without a cluster ID, the batches could be taken for another cluster's.
+    const bool needs_cluster_id = should_discard || !written_view_.cluster_id;
     const bool is_view_new = std::exchange(written_view_, last_view_) != last_view_;
     const std::uint64_t checksum = checksum_;
     const std::uint64_t added_count = added_count_;
@@ -138,8 +138,12 @@ Task<> ReplicaCache::WriteChanges() {
       Replica& replica = context_.replica;
       Result<void, std::string> result;
       if (should_discard) result = replica.DiscardImage();
-      if (result && (should_discard || is_view_new)) result = replica.StoreLastView(written_view_);
+      if (result && needs_cluster_id) {
+        result = replica.StoreLastView(
+            {.cluster_id = written_view_.cluster_id, .modes = written_view_.modes});
+      }
       if (result && !batches.empty()) result = replica.ApplyBatches(batches, checksum);
+      if (result && (should_discard || is_view_new)) result = replica.StoreLastView(written_view_);
       batches.clear();  // Frees them off the event loop.
       return result;
     });

@@ -24,7 +24,9 @@ class ReplicaCache {
   // cluster log. If it proves a rollback of the log, the node refuses to serve.
   Task<Store> LoadStore();
 
-  void HandleView();
+  // Requires: every batch that precedes the latest view was added. A recovery from a rollback
+  // selects a replica by its last index, so no stored view may follow a batch that it lacks.
+  void HandleAppliedView();
 
   // `checksum` is that of the store after the batch or snapshot.
   void AddBatch(BatchPointer batch, std::uint64_t checksum);
@@ -54,7 +56,6 @@ class ReplicaCache {
   std::uint64_t checksum_ = 0;
   LastView last_view_;
   LastView written_view_;
-  bool is_verified_ = false;     // Until then, a write could destroy the proof of a rollback.
   bool should_discard_ = false;  // Before the next write.
   bool is_disabled_ = false;
   TaskScope tasks_;

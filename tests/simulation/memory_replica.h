@@ -25,7 +25,7 @@ struct MemoryReplica final : persistent::Replica {
 
   Result<void, std::string> ApplyBatches(std::span<const persistent::BatchPointer> batches,
                                          std::uint64_t checksum) override {
-    if (is_full) return Fail(std::string("the local disk is full"));
+    if (is_full || rejects_batches) return Fail(std::string("the local disk is full"));
     for (const persistent::BatchPointer& batch : batches) {
       if (batch->has_erase_from()) store = store.CopyBelow(batch->erase_from());
       store.ApplyBatch(*batch);
@@ -38,6 +38,7 @@ struct MemoryReplica final : persistent::Replica {
   std::uint64_t stored_checksum = 0;
   persistent::LastView stored_view;
   bool is_full = false;
+  bool rejects_batches = false;  // The disk still has space for a view.
 };
 
 }  // namespace godwit::simulation

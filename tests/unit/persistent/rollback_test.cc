@@ -70,6 +70,34 @@ TEST_F(RollbackTest, ALostViewIsRefusedAndItsGenerationIsNotIssuedAgain) {
   for (const int id : {0, 1, 2}) EXPECT_EQ(ReadValue(id, "key"), "old");
 }
 
+TEST_F(RollbackTest, AReplicaThatHasNotStoredTheBatchesCannotRecover) {
+  PutValue("key", "new");
+  replicas[2] = {};
+  replicas[2].rejects_batches = true;
+  RejoinNode(2);
+  RollBackLog();
+  StartNode(0);
+  ExpectRefusal(0);
+  ASSERT_FALSE(RecoverOn(2));
+  EXPECT_THAT(RecoverOn(0).value(), HasSubstr("this node's replica"));
+}
+
+TEST_F(RollbackTest, AReplicaThatHasNotReadTheBatchesCannotRecover) {
+  PublishView({0, 1});
+  PutValue("key", "new");
+  const auto stall = simulation.StallStorage(
+      [reader = GetNode(2).process.GetMember()](const simulation::FileCall& call) {
+        return call.caller == reader;
+      });
+  PublishView({0, 1, 2});
+  RollBackLog();
+  simulation.EndStall(stall);
+  StartNode(0);
+  ExpectRefusal(0);
+  ASSERT_FALSE(RecoverOn(2));
+  EXPECT_THAT(RecoverOn(0).value(), HasSubstr("this node's replica"));
+}
+
 TEST_F(RollbackTest, IsDetectedAfterANodeWithAnEmptyDiskHasExtendedTheLog) {
   PutValue("key", "new");
   RollBackLog();

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -227,3 +228,25 @@ def test_node_without_fence_parameters_is_refused_or_reported(start_cluster, tmp
     assert result.returncode == 2 and "nodes.2.fence_parameters" in result.stderr
     assert not (cluster.directory / "nodes/2").exists()
     cluster.run_cli(*command, "--set", "nodes.2.fence_parameters.plug=c")
+
+
+def delete_node_table(cluster, retired_id, edited_ids):
+    for node_id in edited_ids:
+        path = cluster.directory / f"nodes/{node_id}/godwitd.toml"
+        tables = re.split(r"(?m)^(?=\[\[|\[(?!nodes))", path.read_text())
+        path.write_text("".join(table for table in tables if f"\nid = {retired_id}\n" not in table))
+
+
+def test_overrides_select_nodes_by_id_after_a_retirement(start_cluster):
+    cluster = start_cluster(3)
+    cluster.stop()
+    delete_node_table(cluster, 0, [1, 2])
+    command = ("cluster", "add-node", "--dir", cluster.directory, "--host", "127.0.0.200",
+               *make_set_arguments("cluster.fencing=command", 'cluster.fence_agent=["/bin/true"]',
+                                   "nodes.1.fence_parameters.plug=b", "3:log_level=debug"))
+    assert "nodes.3.fence_parameters" in cluster.run_cli(*command, check=False).stderr
+    cluster.run_cli(*command, "--set", "nodes.3.fence_parameters.plug=d")
+    configuration = tomllib.loads((cluster.directory / "nodes/3/godwitd.toml").read_text())
+    assert configuration["log_level"] == "debug"
+    assert {node["id"]: node.get("fence_parameters") for node in configuration["nodes"]} == {
+        1: {"plug": "b"}, 2: None, 3: {"plug": "d"}}

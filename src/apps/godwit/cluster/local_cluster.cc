@@ -174,7 +174,7 @@ CommandResult CheckFenceParameters(NodeId id, toml::table configuration,
   return FailUsage(
       fmt::format("node {} could not be fenced; expected --set "
                   "'nodes.{}.fence_parameters={{...}}', as the other nodes have",
-                  id, nodes->size() - 1));
+                  id, id));
 }
 
 CommandResult FailMissingCluster(const ClusterLayout& layout) {

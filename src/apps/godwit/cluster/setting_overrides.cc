@@ -1,5 +1,6 @@
 #include "apps/godwit/cluster/setting_overrides.h"
 
+#include <algorithm>
 #include <sstream>
 
 #include <fmt/format.h>
@@ -27,14 +28,23 @@ std::optional<toml::table> ParseAssignment(std::string_view assignment) {
   return ParseToml(quoted.str());
 }
 
+// Returns null if there is none. `node_id` differs from the table's index once an earlier node's
+// table was deleted.
+toml::node* FindNodeTable(toml::array& array, std::size_t node_id) {
+  const auto table = std::find_if(array.begin(), array.end(), [&](const toml::node& element) {
+    return element.at_path("id").value<std::size_t>() == node_id;
+  });
+  return table == array.end() ? nullptr : &*table;
+}
+
 // Returns false if `changes` cannot be merged into `target`, and has to replace it.
 bool MergeNode(const toml::node& changes, toml::node* target) {
   if (target == nullptr || !changes.is_table() || target->is_value()) return false;
   for (const auto& [key, value] : *changes.as_table()) {
     if (toml::table* table = target->as_table()) {
       if (!MergeNode(value, table->get(key))) table->insert_or_assign(key, value);
-    } else if (const auto index = ParseInteger<std::size_t>(key);
-               !index || !MergeNode(value, target->as_array()->get(*index))) {
+    } else if (const auto node_id = ParseInteger<std::size_t>(key);
+               !node_id || !MergeNode(value, FindNodeTable(*target->as_array(), *node_id))) {
       return false;
     }
   }
@@ -49,7 +59,9 @@ CommandResult ApplySettingOverrides(std::span<const std::string> overrides, Node
     const std::size_t colon_index = text.find(':');
     const auto selected_id = ParseInteger<std::size_t>(text.substr(0, colon_index));
     const auto changes = ParseAssignment(selected_id ? text.substr(colon_index + 1) : text);
-    if (!changes || (selected_id && !configuration["nodes"][*selected_id])) {
+    toml::array* nodes = configuration["nodes"].as_array();
+    if (!changes ||
+        (selected_id && (nodes == nullptr || FindNodeTable(*nodes, *selected_id) == nullptr))) {
       return FailUsage(fmt::format(
           "--set {:?} is invalid; expected KEY=VALUE, or ID:KEY=VALUE with a node's ID", text));
     }

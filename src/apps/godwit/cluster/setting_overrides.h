@@ -12,7 +12,8 @@
 namespace godwit::cli {
 
 // Applies the values of --set, each "[ID:]KEY=VALUE", to the configuration of node `id`. KEY is
-// dotted, and a number in it selects an array element. A VALUE that is not TOML is a string.
+// dotted, and a number in it selects the [[nodes]] table with that ID. A VALUE that is not TOML is
+// a string.
 CommandResult ApplySettingOverrides(std::span<const std::string> overrides, NodeId id,
                                     toml::table& configuration);
 

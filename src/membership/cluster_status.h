@@ -43,7 +43,8 @@ struct NodeStatus {
 // The cluster as one node sees it.
 struct ClusterStatus {
   cluster_log::View view;
-  std::vector<NodeStatus> nodes;  // In the order of Options::node_ids, without the removed ones.
+  // Those of Options::node_ids that are not removed, in that order, and all evicted ones.
+  std::vector<NodeStatus> nodes;
 };
 
 }  // namespace godwit::membership

@@ -57,8 +57,14 @@ ClusterStatus BuildClusterStatus(const Context& context, const FailureDetector& 
     }
   }
 
+  // An evicted node keeps its locks also after it was deleted from the configuration.
+  std::vector<NodeId> ids = context.options.node_ids;
+  for (const Member member : view.evicted) {
+    if (std::ranges::count(ids, member.id) == 0)
+      ids.insert(std::ranges::find_if(ids, [&](NodeId id) { return id > member.id; }), member.id);
+  }
   ClusterStatus status{.view = view};
-  for (const NodeId id : context.options.node_ids) {
+  for (const NodeId id : ids) {
     if (nodes.contains(id)) {
       status.nodes.push_back(nodes.at(id));
     } else if (view.GetMode(id) == cluster_log::NodeMode::kRemoved) {

@@ -250,3 +250,23 @@ def test_overrides_select_nodes_by_id_after_a_retirement(start_cluster):
     assert configuration["log_level"] == "debug"
     assert {node["id"]: node.get("fence_parameters") for node in configuration["nodes"]} == {
         1: {"plug": "b"}, 2: None, 3: {"plug": "d"}}
+
+
+def test_retired_node_is_reported_until_it_is_fenced(start_cluster):
+    cluster = start_cluster(2, arguments=make_set_arguments(
+        "cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]', "0:testing.host_id=other"))
+    cluster.kill_node(0)
+    wait_until(lambda: cluster.get_node_status(0)["state"] == "fencing", 30)
+    cluster.run_cli("--node", 1, "--timeout", 2, "node", "remove", 0, "--force", check=False)
+    delete_node_table(cluster, 0, [1])
+    cluster.terminate_node(1)
+    cluster.start_node(1)
+
+    def list_states():
+        return [(node["id"], node["state"]) for node in cluster.get_status()["nodes"]]
+
+    assert list_states() == [(0, "fencing"), (1, "active")]
+    problems = query_cli(cluster, "doctor", exit_code=10)["problems"]
+    assert ("nodes", 0) in [(problem["check"], problem["node"]) for problem in problems]
+    cluster.run_cli("node", "confirm-dead", 0)
+    wait_until(lambda: list_states() == [(1, "active")])

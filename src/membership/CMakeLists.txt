@@ -4,6 +4,7 @@ godwit_add_library(membership
     client_lease_marker.cc
     cluster_status.cc
     coherence_proof.cc
+    death_history.cc
     death_monitor.cc
     election.cc
     eviction_plan.cc

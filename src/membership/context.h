@@ -93,6 +93,7 @@ struct Context : Environment {
   cluster_log::ClusterState state;  // The latest that this node has read.
   MountNames mounts;                // This incarnation's.
   Time lease_expiry = Time::min();
+  bool is_ready_to_join = true;
   bool is_record_loop_overloaded = false;
   bool is_record_loop_stuck = false;
   bool is_stopped = false;  // The process is about to restart or exit.

@@ -76,9 +76,13 @@ std::optional<View> Election::PlanTakeover() {
     warning_.Log(context_, "cannot join: an administrator has banned or removed this node");
     return std::nullopt;
   }
+  // Until it is ready, its replica can still prove that this view is from before a rollback.
+  const bool may_fence =
+      context_.is_ready_to_join || context_.options.fencing_method != FencingMethod::kCommand;
   std::vector<NodeId> evicted_ids;
   for (const Member member : context_.GetView().members) {
-    if (!deaths_.IsProvenDead(member) && !leases_.HasCounterStopped(member)) return std::nullopt;
+    if (!deaths_.IsProvenDead(member) && !(may_fence && leases_.HasCounterStopped(member)))
+      return std::nullopt;
     evicted_ids.push_back(member.id);
   }
   for (const Member member : context_.GetView().members) {

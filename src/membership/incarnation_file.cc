@@ -15,8 +15,11 @@ using cluster_log::LogError;
 using cluster_log::LogErrorCode;
 
 constexpr std::ptrdiff_t kMaxStoredBootCount = 16;
+constexpr char kDeathSuffix[] = ".dead";
 
-std::string GetDeathFileName(Member member) { return GetIncarnationFileName(member) + ".dead"; }
+std::string GetDeathFileName(Member member) {
+  return GetIncarnationFileName(member) + kDeathSuffix;
+}
 
 // The counter has a file of its own, because storage can block the reads of a file for minutes
 // after its writer's host has failed. Proof of death and a restart need only this one.
@@ -267,6 +270,19 @@ LogResult<DeathEvidence> FindDeathEvidence(const Directory& directory, Member ta
 
 LogResult<> PublishDeath(const Directory& directory, Member member) {
   return CreateMarkerFile(directory, GetDeathFileName(member));
+}
+
+LogResult<> PublishDeaths(const Directory& directory, const std::vector<std::string>& dead_names) {
+  const auto names = directory.ListNames();
+  if (!names) return Fail(names.error());
+  for (const std::string& name : dead_names) {
+    if (!std::ranges::binary_search(*names, name) ||
+        std::ranges::binary_search(*names, name + kDeathSuffix)) {
+      continue;
+    }
+    if (auto created = CreateMarkerFile(directory, name + kDeathSuffix); !created) return created;
+  }
+  return {};
 }
 
 LogResult<> RemovePredecessors(const Directory& directory, const Registration& registration) {

@@ -72,6 +72,9 @@ LogResult<DeathEvidence> FindDeathEvidence(const Directory& directory, Member ta
 // States to every host that `member` can no longer write.
 LogResult<> PublishDeath(const Directory& directory, Member member);
 
+// Does so for each of `dead_names`, as GetIncarnationFileName returns them, that has a lease file.
+LogResult<> PublishDeaths(const Directory& directory, const std::vector<std::string>& dead_names);
+
 // Deletes the files of the predecessors that do not run. Requires: no view lists them.
 LogResult<> RemovePredecessors(const Directory& directory, const Registration& registration);
 

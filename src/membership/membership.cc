@@ -17,6 +17,7 @@ using cluster_log::LogErrorCode;
 using cluster_log::View;
 
 constexpr Duration kCleanExitTimeout = 1s;
+constexpr Duration kRefusalTimeout = 2s;  // The kill timer would leave the reason unlogged.
 constexpr std::size_t kMaxAnnouncementCount = 16;
 
 std::string FormatNodeIds(const std::vector<Member>& members) {
@@ -124,12 +125,30 @@ void Membership::TestFenceAgent(NodeId id, Function<void(Result<void, std::strin
 void Membership::PublishOwnDeath(Callback completion) {
   context_.is_stopped = true;
   if (!registration_) return completion();
-  tasks_.Spawn([](const Context& context, Callback complete) -> Task<> {
-    const auto published = co_await context.RunIncarnationJob(
-        [&](const Directory& directory) { return PublishDeath(directory, context.self); });
-    if (!published) context.logger.warn("{}", published.error().message);
+  tasks_.Spawn([](Membership& membership, Callback complete) -> Task<> {
+    co_await membership.StoreOwnDeath();
     complete();
-  }(context_, std::move(completion)));
+  }(*this, std::move(completion)));
+}
+
+// A rollback can be found before the registration has republished the deaths.
+void Membership::ExitCleanly(const std::string& reason) {
+  if (std::exchange(context_.is_stopped, true)) return context_.host.ExitProcess(reason);
+  restart_timer_.Start(kRefusalTimeout, [this, reason] { context_.host.ExitProcess(reason); });
+  context_.host.StopServing([this, reason] {
+    tasks_.Spawn([](Membership& membership, std::string exit_reason) -> Task<> {
+      if (membership.registration_) co_await membership.StoreOwnDeath();
+      co_await membership.death_history_.RepublishDeaths();
+      membership.context_.host.ExitProcess(exit_reason);
+    }(*this, reason));
+  });
+}
+
+Task<> Membership::StoreOwnDeath() {
+  const auto published = co_await context_.RunIncarnationJob(
+      [this](const Directory& directory) { return PublishDeath(directory, context_.self); });
+  if (!published) co_return context_.logger.warn("{}", published.error().message);
+  co_await death_history_.RecordOwnDeath();
 }
 
 void Membership::AdmitMount(std::uint64_t device, MountInfo mount,
@@ -175,6 +194,7 @@ Task<> Membership::RegisterAndJoin() {
     co_await SleepFor(context_.scheduler, kRenewalInterval);
   }
   registration_ = std::move(*registration);
+  tasks_.Spawn(death_history_.RepublishDeaths());
   mounts_.Start(*registration_, std::move(*fenced_devices));
   HandleState(std::move(state));
   leases_.Start();
@@ -215,7 +235,7 @@ void Membership::HandleTick() {
     }
   } else {
     lease_renewer_.ArmJoinerKillTimer();
-    joiner_.RequestAdmission(is_ready_to_join_);
+    joiner_.RequestAdmission(context_.is_ready_to_join);
   }
   fencer_.HandleTick();
   election_.ProposeIfDue();
@@ -259,6 +279,7 @@ void Membership::HandleState(ClusterState state) {
   if (!was_member) {
     lease_renewer_.RequestRenewal();
     tasks_.Spawn(RemovePredecessorFiles());
+    tasks_.Spawn(death_history_.RecordAdmission(registration_->predecessors));
   }
   if (context_.IsMaster()) {
     // A heartbeat with a new generation makes its recipient read the log.

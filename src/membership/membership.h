@@ -13,6 +13,7 @@
 #include "membership/admission.h"
 #include "membership/cluster_status.h"
 #include "membership/context.h"
+#include "membership/death_history.h"
 #include "membership/death_monitor.h"
 #include "membership/election.h"
 #include "membership/failure_detector.h"
@@ -58,8 +59,9 @@ class Membership {
   // Starts to join the cluster.
   void Start();
 
-  // While it is false, a running cluster does not admit this node.
-  void SetReadyToJoin(bool is_ready) { is_ready_to_join_ = is_ready; }
+  // While it is false, a running cluster does not admit this node, and it has no host fenced
+  // for a takeover.
+  void SetReadyToJoin(bool is_ready) { context_.is_ready_to_join = is_ready; }
 
   // Extends Options::node_ids.
   void AddNode(NodeId id);
@@ -91,6 +93,9 @@ class Membership {
   // Requires: what Host::StopServing achieves.
   void PublishOwnDeath(Callback completion);
 
+  // Like Host::ExitProcess, but first tries to prove the death of this node's incarnations.
+  void ExitCleanly(const std::string& reason);
+
   // Must succeed before this node writes to a share through `mount`. Requires: it is a member.
   void AdmitMount(std::uint64_t device, MountInfo mount,
                   Function<void(Result<void, std::string>)> completion);
@@ -101,6 +106,7 @@ class Membership {
   void HandleMountNames(Result<MountNames, std::string> mounts);
   Task<> RegisterAndJoin();
   Task<> RemovePredecessorFiles();
+  Task<> StoreOwnDeath();
   bool IsCurrent(Generation generation) const;
 
   void HandleTick();
@@ -129,6 +135,7 @@ class Membership {
   SilenceMonitor silence_monitor_;
   LeaseMonitor leases_;
   DeathMonitor deaths_;
+  DeathHistory death_history_{context_};
   LogFollower log_follower_;
   Fencer fencer_;
   Admission admission_;
@@ -144,7 +151,6 @@ class Membership {
   MoveProgress move_progress_;
   // This node's latest announcements, by the generation that precedes each.
   std::map<Generation, std::string> announcements_;
-  bool is_ready_to_join_ = true;
   bool is_any_member_overloaded_ = false;
   ThrottledWarning warning_;
   TaskScope tasks_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,7 +27,8 @@ struct Options {
   std::string cluster_directory;  // Initialized by ClusterLog::CreateCluster.
   std::vector<NodeId> node_ids;   // Every configured node, including this one.
   FencingMethod fencing_method = FencingMethod::kProcess;
-  std::vector<std::string> cephfs_mounts;  // For kCephFs, besides that of `cluster_directory`.
+  std::vector<std::string> cephfs_mounts;      // For kCephFs, besides that of `cluster_directory`.
+  std::optional<std::string> state_directory;  // On the local disk, for DeathHistory.
 };
 
 }  // namespace godwit::membership

@@ -286,8 +286,7 @@ void Node::RequestEviction(Generation generation, NodeId member) {
 }
 
 void Node::RefuseToServe(const std::string& reason) {
-  control_loop_.environment.scheduler.Post(
-      [this, reason] { control_loop_.host.ExitProcess(reason); });
+  control_loop_.environment.scheduler.Post([this, reason] { membership_.ExitCleanly(reason); });
 }
 
 }  // namespace godwit::node

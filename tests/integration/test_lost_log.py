@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 import godwit
-from administration.helpers import read_log
+from administration.helpers import make_set_arguments, read_log, write_script
 from local_cluster import run_program, wait_until
 from test_persistent import (commit_to_all_replicas, find_files_with, get_log_directory,
                              get_state_directory)
@@ -26,14 +26,19 @@ def get_cluster_directory(cluster):
     return get_log_directory(cluster).parent
 
 
+def copy_existing_file(source, destination):
+    with contextlib.suppress(FileNotFoundError):  # A running node has deleted it.
+        shutil.copy2(source, destination)
+
+
 def take_snapshot(cluster):
     """Returns a function that reverts the cluster directory of the stopped cluster."""
     directory, snapshot = get_cluster_directory(cluster), cluster.directory / "snapshot"
-    shutil.copytree(directory, snapshot)
+    shutil.copytree(directory, snapshot, copy_function=copy_existing_file)
 
     def revert():
         shutil.rmtree(directory)
-        snapshot.rename(directory)
+        shutil.move(snapshot, directory)
 
     return revert
 
@@ -298,3 +303,58 @@ def test_replica_of_a_stopped_node_has_the_last_commit(start_cluster, connect):
     os.kill(pid, signal.SIGINT)
     cluster.stop()
     assert find_files_with(get_state_directory(cluster, 0), b"last value")
+
+
+def recover_latest_replica(cluster):
+    logs = [run_daemon(cluster, node_id, check=False).stderr
+            for node_id in range(cluster.node_count)]
+    indexes = [int(re.search(r"replica_index=(\d+)", log)[1]) for log in logs]
+    run_daemon(cluster, indexes.index(max(indexes)), "--recover-from-rollback")
+
+
+@pytest.mark.parametrize("snapshot_time", ["running", "before_a_crash", "stopped"])
+def test_recovery_fences_no_stopped_host(start_slow_cluster, tmp_path, snapshot_time):
+    agent_log = tmp_path / "agent.log"
+    agent = write_script(tmp_path / "agent", f"cat >> {agent_log}")
+    cluster, _ = start_slow_cluster(3, arguments=make_set_arguments(
+        "cluster.fencing=command", f'cluster.fence_agent=["{agent}"]',
+        *(f"{node_id}:testing.host_id=host-{node_id}" for node_id in range(3))))
+    commit_to_all_replicas(cluster, b"earlier")
+    if snapshot_time == "stopped":
+        cluster.stop()
+    revert = take_snapshot(cluster)
+    if snapshot_time == "before_a_crash":
+        cluster.kill_node(2)
+        wait_until(lambda: cluster.get_node_status(2)["state"] == "down", 30)
+    cluster.stop()  # The snapshot's members are not the nodes' last incarnations.
+    cluster.start()
+    commit_to_all_replicas(cluster, b"later")
+    cluster.stop()
+    revert()
+    agent_log.write_text("")
+
+    recover_latest_replica(cluster)
+    for node_id in reversed(range(3)):
+        cluster.start_node(node_id)
+        assert get_value(cluster) == "later"
+        assert agent_log.read_text() == ""
+
+
+def test_recovery_fences_a_crashed_host(start_slow_cluster, tmp_path):
+    agent_log = tmp_path / "agent.log"
+    agent = write_script(tmp_path / "agent", f"cat >> {agent_log}")
+    cluster, _ = start_slow_cluster(2, arguments=make_set_arguments(
+        "cluster.fencing=command", f'cluster.fence_agent=["{agent}"]', "1:testing.host_id=other"))
+    commit_to_all_replicas(cluster, b"earlier")
+    revert = take_snapshot(cluster)
+    cluster.stop()  # The snapshot's members exit cleanly, and it lacks the one that crashes.
+    cluster.start()
+    commit_to_all_replicas(cluster, b"later")
+    cluster.terminate_node(0)
+    cluster.kill_node(1)
+    cluster.stop()
+    revert()
+
+    recover_latest_replica(cluster)
+    cluster.start_node(0)
+    wait_until(lambda: agent_log.exists() and "nodename=1" in agent_log.read_text(), 30)

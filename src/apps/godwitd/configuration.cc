@@ -220,6 +220,7 @@ Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path
   configuration.file_values = file->ListValues();
   configuration.node_id = ReadNodeId(root["node_id"]);
   configuration.state_directory = root["state_directory"].GetPath();
+  configuration.node.membership.state_directory = configuration.state_directory;
   // The first is the former name.
   for (const char* key : {"send_thread_count", "io_thread_count"}) {
     if (const Setting count = root[key]; count.IsPresent()) {

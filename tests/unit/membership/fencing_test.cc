@@ -46,6 +46,26 @@ TEST(FencingTest, RemovedLeaseFileProvesNoDeath) {
   EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 15s));
 }
 
+TEST(FencingTest, NodeThatHasNotVerifiedItsReplicaPowersOffNoHost) {
+  TestCluster cluster(2, kCommand);
+  int agent_count = 0;
+  cluster.fence_agent = [&](Member, Host::FenceCompletion completion) {
+    ++agent_count;
+    completion({});
+  };
+  cluster.StartAllNodes();
+  const Member predecessor = cluster.GetDaemon(0).process.GetMember();
+  for (const int index : {0, 1}) cluster.PowerOffNode(index);
+  cluster.GetVolume().WriteFile(GetDeathFilePath(kClusterDirectory, predecessor), "");
+  cluster.StartNode(0);
+  cluster.GetDaemon(0).membership->SetReadyToJoin(false);
+  cluster.RunFor(30s);
+  EXPECT_EQ(agent_count, 0);
+  cluster.GetDaemon(0).membership->SetReadyToJoin(true);
+  EXPECT_TRUE(cluster.WaitForMembers({0}, 10s));
+  EXPECT_EQ(agent_count, 1);
+}
+
 TEST(FencingTest, BlockedCounterFileDelaysAFencedNodeByOneLease) {
   TestCluster cluster(3, kCommand);
   bool is_agent_working = false;

@@ -21,6 +21,17 @@ def check_tokens(operations, report):
             report.add_violation("token_not_increasing", highest[index - 1], lock)
 
 
+def is_within_one_creation(first_read, second_read, writes):
+    """A creation whose inode number still has a handle removes its file, and creates another.
+    Until its answer, a read can therefore miss the name that an earlier one has shown."""
+    return any(
+        getattr(write, "was_created", False)
+        and write.sent < first_read.answered
+        and second_read.sent < write.answered
+        for write, _ in writes
+    )
+
+
 def check_register(writes, reads, initial_value, report):
     """A read needs a write of its value that no completed access of another value certainly
     follows."""
@@ -40,12 +51,22 @@ def check_register(writes, reads, initial_value, report):
         )
         index = bisect.bisect_left(times, read.sent)
         later = [
-            each
+            (each, other)
             for each, other in completed[max(0, index - 30):index]
             if other != value and each.sent > (end or 0)
         ]
-        if end is None or later:
-            report.add_violation("stale_value", f"value={value} written_by={end}", *later[:1], read)
+        conflicts = [
+            each
+            for each, other in later
+            if (value, other) != (None, 0)
+            or not each.observes
+            or not is_within_one_creation(each, read, writes)
+        ]
+        if end is None or conflicts:
+            description = f"value={value} written_by={end}"
+            report.add_violation("stale_value", description, *conflicts[:1], read)
+        elif later:
+            report.notes.append(("name_missed_during_creation", f"{later[0][0]}\n    {read}"))
 
 
 def check_leases(operations, report):

@@ -22,6 +22,7 @@ for an attribute, and an outdated mark would delete a stream.
 **Over quota.** Another tester (a model) found that a deletion without space for its hidden link gave `UNEXPECTED_IO_ERROR`, and still took effect. It now gives
 `DISK_FULL` and changes nothing. A success without the link would bring the bug above back, and removing the data at once would break the other handles and an undeletion.
 An open with delete-on-close needs no link if it is the stream's only handle. Test: `test_deletion_without_space_for_its_hidden_link_changes_nothing`.
+On CephFS, the tester's script now gets `DISK_FULL`, and opens the stream afterwards. It still fails, only because it expects a success.
 
 An independent tester (a model) of saves then found the same for the close of a delete-on-close handle beside another handle. That close sets the state before it creates the link, and took it for another handle's deletion.
 It now clears the state unless an intent is stored, syncs the stream, and gives `DISK_FULL`. The close of an ended session, which reports nothing, still deletes the stream.

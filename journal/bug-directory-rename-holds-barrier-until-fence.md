@@ -8,6 +8,9 @@ check under the rename's barrier waited for such a pin.
 
 **Fix.** While a node is evicted, the check before the barrier waits for it too.
 
-**Cost.** None. The rename itself still waits for the fence.
+**Cost.** None.
+
+**Rerun.** No open waits. The tester's script still fails, because it counts the renames that wait for the fence: 10 or 11 of 16, and 2 to 5 in its controls without a deletion.
+The unfenced node has a file open below each directory, so none may succeed before its death. The manual now states that wait, which P4 allows.
 
 **Test.** `test_directory_rename_that_waits_for_a_closed_handle_delays_no_open`.

@@ -33,7 +33,7 @@ Another independent tester (a model) found these.
   `ftruncate`, so [later saves now wait for it](bug-late-write-of-ended-session.md).
 - **An answered open with delete-on-close deleted a later save,** because a blocked request for another file delayed the session's closes. After 0.5 s of
   such a delay, those files become delete-pending, so the save is refused with `DELETE_PENDING` until the close. Closing them early was rejected: such a file is often a lock
-  that protects the blocked change. If the storage also blocks the deleted file's own `stat`, its handle stays an ordinary open one, whose deletion the saver's share mode has allowed.
+  that protects the blocked change. The tester's script now stops at that refusal; if it repeats the save after the close, the save is kept. If the storage also blocks the deleted file's own `stat`, its handle stays an ordinary open one, whose deletion the saver's share mode has allowed.
 - **A regression: `SHARING_VIOLATION` for 60 s, or a refused reconnection,** from the kept handle of a late open, whose lease no open with the same key
   breaks. A handle is now kept only for the disposition `CREATE`, whose second execution would fail.
 

@@ -44,9 +44,15 @@ SessionManager::SessionManager(const Context& context, Dependencies dependencies
   context_.durable_service = durable_service_.get();
   context_.files.GetLockService().GetLeases().SetHandlers(
       {.send_break = std::bind_front(&SessionManager::SendLeaseBreak, this),
-       .withdraw_backup = [this](const records::LeaseHandle& handle) {
-         durable_service_->GetTable().StartWithdrawal(HandleId{handle.id});
-       }});
+       .withdraw_backup =
+           [this](const records::LeaseHandle& handle) {
+             durable_service_->GetTable().StartWithdrawal(HandleId{handle.id});
+           },
+       // The cause can be a cached write that the storage blocks.
+       .on_break_timeout =
+           [this](const records::LeaseHandle& handle) {
+             context_.files.GetAbandonedChanges().AnnounceChanges(handle.claim->session);
+           }});
 }
 
 SessionManager::~SessionManager() = default;

@@ -64,6 +64,19 @@ while mapping[:5] != b"saved" and time.monotonic() < deadline:
 mapping[9:] = b"X"
 mapping.flush()
 END"""
+# Each lookup has its own name, so that the kernel sends them concurrently.
+LOOKUP_SCRIPT = """python3 - <<'END'
+import os, threading, time
+def look_up(index):
+    try:
+        os.stat(f"/mnt/smb/directory{index}")
+    except OSError as error:
+        print(type(error).__name__, flush=True)
+print("started", flush=True)
+for index in range(160):
+    threading.Thread(target=look_up, args=(index,)).start()
+    time.sleep(0.05)
+END"""
 
 
 @pytest.mark.parametrize("dialect", ["2.1", "3.1.1"])
@@ -194,6 +207,19 @@ def test_mapped_page_of_a_lost_lease_replaces_no_save(
             handle.write(0, b"saved")
     path.with_name("changed").touch()
     assert (writer.wait(), path.read_text()) == (0, "saved5678X")
+
+
+def test_request_during_a_new_logon_is_not_denied(start_guests, start_cluster):
+    """An unencrypted request would be."""
+    [guest] = start_guests(1)
+    cluster = start_cluster(3)
+    mount_smb(guest, cluster, 0, public=True)
+    guest.run("modprobe sch_netem; tc qdisc add dev eth0 root netem delay 250ms")
+    program = guest.start(LOOKUP_SCRIPT)
+    wait_until(lambda: "started" in program.get_output(), 60)
+    cluster.terminate_node(0)
+    assert program.wait() == 0
+    assert "PermissionError" not in program.get_output()
 
 
 def test_failed_overwrite_of_a_replaced_file_changes_nothing(start_guests, start_cluster):

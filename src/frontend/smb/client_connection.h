@@ -7,6 +7,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "frontend/smb/cached_writes.h"
 #include "frontend/smb/credit_window.h"
 #include "frontend/smb/lost_leases.h"
 #include "frontend/smb/reconnection_phase.h"
@@ -90,6 +91,7 @@ class ClientConnection final
 
   ReconnectionPhase& GetReconnectionPhase() { return reconnection_phase_; }
   UnverifiedLeases& GetUnverifiedLeases() { return unverified_leases_; }
+  CachedWrites& GetCachedWrites() { return cached_writes_; }
   LostLeases& GetLostLeases() { return lost_leases_; }
 
   // See Transport::SendResponses.
@@ -127,6 +129,7 @@ class ClientConnection final
   bool has_overflowed_ = false;
   ReconnectionPhase reconnection_phase_;
   LostLeases lost_leases_;
+  CachedWrites cached_writes_;
   UnverifiedLeases unverified_leases_;
   Negotiation negotiation_;
   CreditWindow credit_window_;

@@ -2,7 +2,9 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "files/handle.h"
 #include "frontend/smb/commands.h"
+#include "records/leases/lease_table.h"
 
 namespace godwit::frontend::smb {
 namespace {
@@ -17,6 +19,16 @@ sessions::LockSequence ParseLockSequence(const Exchange& exchange, const LockReq
     return {};
   }
   return {index, request.sequence & 0xF};
+}
+
+// Returns nullopt unless the request's handle has write caching.
+std::optional<CachedWrites::Owner> FindCacheOwner(const Exchange& exchange) {
+  const sessions::HandleId handle_id = *exchange.chain.handle_id;
+  const files::Handle* handle = exchange.GetCoreSession().FindHandle(handle_id);
+  const auto lease =
+      handle != nullptr ? records::LeaseTable::GetState(*handle->claim) : std::nullopt;
+  if (!lease || !HasAny(lease->caching, records::Caching::kWrite)) return std::nullopt;
+  return lease->key ? CachedWrites::Owner(*lease->key) : handle_id;
 }
 
 }  // namespace
@@ -44,6 +56,9 @@ Task<Status> ExecuteRead(Exchange& exchange, ReadRequest request) {
 Task<Status> ExecuteWrite(Exchange& exchange, WriteRequest request) {
   const auto data = request.data.ReadFrom(exchange.message);
   if (!data || !exchange.IsPayloadSizeValid(data->size())) co_return Status::kInvalidParameter;
+  std::optional<CachedWrites::Write> cached_write;
+  if (const auto owner = FindCacheOwner(exchange))
+    cached_write.emplace(exchange.connection.GetCachedWrites(), *owner);
   const Status status = co_await exchange.CallOnHandle(&FileService::Write, request.offset, *data);
   if (status != Status::kSuccess) co_return status;
   if (OpenState* open = exchange.FindOpen()) open->position = request.offset + data->size();

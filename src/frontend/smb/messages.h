@@ -212,6 +212,7 @@ struct TreeConnectRequest {
 struct TreeConnectResponse {
   static constexpr std::uint8_t kDisk = 1;
   static constexpr std::uint8_t kPipe = 2;
+  static constexpr std::uint32_t kEncryptData = 0x8000;           // Of `flags`.
   static constexpr std::uint32_t kContinuousAvailability = 0x10;  // Of `capabilities`.
 
   Le16 structure_size = 16;

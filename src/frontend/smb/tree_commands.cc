@@ -69,8 +69,11 @@ Task<Status> ExecuteTreeConnect(Exchange& exchange, TreeConnectRequest request) 
   exchange.chain.tree_id = tree_id;
   using enum files::AccessMask;
   const bool is_writable = session.core->IsTreeWritable(tree_id);
+  // Linux forgets the session's flag while it logs on again, but not that of the share.
+  const bool repeats_encryption = session.requires_encryption && exchange.IsFromLinux();
   const TreeConnectResponse response{
       .share_type = is_ipc ? TreeConnectResponse::kPipe : TreeConnectResponse::kDisk,
+      .flags = repeats_encryption ? TreeConnectResponse::kEncryptData : 0,
       .capabilities = is_continuous ? TreeConnectResponse::kContinuousAvailability : 0,
       .maximal_access = ToInteger(is_writable ? kFileAll : kFileRead | kFileExecute)};
   AppendStructure(exchange.output, response);

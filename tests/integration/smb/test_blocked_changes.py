@@ -1,4 +1,4 @@
-"""A write or truncation that is in the storage at its session's end precedes later saves."""
+"""A change that is in the storage when its session or caching ends precedes later saves."""
 
 import contextlib
 import struct
@@ -8,10 +8,11 @@ import pytest
 
 from local_cluster import wait_until
 from smb.drain_helpers import run_set_up
+from smb.leasing_client import LEASE, OPLOCK_BREAK, LeasingClient, encode_caching
 from smb.raw_client import EMPTY_BODY, Command, Status, encode_create, encode_write
 from smb.test_ended_sessions import OPEN_IF, OVERWRITE_IF, read_file, save_file
 
-END_OF_FILE_CLASS, HIDDEN = 20, 2
+END_OF_FILE_CLASS, HIDDEN, BATCH_OPLOCK = 20, 2, 9
 SAVE_TIME = 2  # In seconds. It suffices for a save that does not wait.
 
 
@@ -120,6 +121,42 @@ def test_death_of_the_blocked_node_releases_the_save(mounted_cluster, connect_sm
         assert not save.done()
         cluster.run_cli("--node", 1, "node", "confirm-dead", 0)
         save.result()
+
+
+@pytest.mark.parametrize("oplock_level", [LEASE, BATCH_OPLOCK])
+def test_acknowledgement_does_not_overtake_a_cached_write(
+        mounted_cluster, connect_smb, oplock_level):
+    cluster, storage = mounted_cluster
+    holder = connect_smb(cluster, 0, LeasingClient)
+    handle = holder.open_leased("file", oplock_level=oplock_level)
+    with ThreadPoolExecutor() as executor, \
+            storage.add_rule("write", path="data/file", block=True) as rule:
+        read = executor.submit(read_file, connect_smb(cluster, 1), "file")
+        notification = holder.receive_break()
+        holder.send_request(Command.WRITE, encode_write(handle.file_id, 0, b"cached"))
+        holder.send_request(OPLOCK_BREAK, (
+            struct.pack("<H6x16sI8x", 36, handle.key, encode_caching(notification.retained))
+            if oplock_level == LEASE else
+            struct.pack("<HB5x16s", 24, notification.retained, handle.file_id)))
+        rule.wait_until_blocked()
+        wait([read], SAVE_TIME)
+    assert read.result() == b"cached"
+    assert [holder.receive_final_response().status for _ in range(2)] == [Status.SUCCESS] * 2
+
+
+def test_cached_write_that_outlasts_its_break_replaces_no_save(mounted_cluster, connect_smb):
+    cluster, storage = mounted_cluster
+    holder, client = connect_smb(cluster, 0, LeasingClient), connect_smb(cluster, 1)
+    handle = holder.open_leased("file")
+    client.socket.settimeout(60)
+    with ThreadPoolExecutor() as executor, \
+            storage.add_rule("write", path="data/file", block=True) as rule:
+        holder.send_request(Command.WRITE, encode_write(handle.file_id, 0, b"stale data"))
+        rule.wait_until_blocked()
+        client.open_file("file")  # It waits for the break's timeout.
+        save = start_save(executor, client)
+    assert holder.receive_final_response().status == Status.SUCCESS
+    check_save(client, save)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a silent node announces nothing")

@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from local_cluster import wait_until
-from smb.drain_helpers import run_set_up
 from smb.leasing_client import LeasingClient
 from smb.raw_client import (EMPTY_BODY, Command, SigningClient, Status, encode_create, encode_read,
                             encode_text, encode_write)

@@ -101,4 +101,8 @@ No expected failure shows a `mkdir` that [waits for the fence of two silent mast
 A paused client whose probe port is blocked still loses its locks 10 minutes after a move. It has no expected failure: the run takes 11 minutes, and the manual counts it as a vanished client.
 
 A further reviewer (a model) found that the allowance for a deadlock's refusal that a close ends (c7bcf4f9) is too wide: it also accepts an overtaken waiter whose
-deadlock arose only after that grant. It is not narrowed yet.
+deadlock arose only after that grant. Now the requests that form the deadlock must precede the grant, whatever ends the waiter. A close must also follow the grant within 100 ms, which are two round
+trips, unless a fault overlaps that time. Seed 41130608 of d828ad52 passes with that rule.
+
+Seed 61011401 of 83044e50 was the checker's mistake. A held link kept a request from its master, which queued another node's later one. A drain's view fell into both requests, so the checker took them for
+two that one takeover had queued. The allowance for a blocked link now also applies if the views during the later request changed no participant and rebuilt nothing. Nobody else has reviewed these two changes.

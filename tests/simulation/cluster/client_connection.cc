@@ -394,6 +394,8 @@ void ClientConnection::RecordAnswer(Acquisition& acquisition, Status status) {
     // A thaw sends interim answers before the node reports its new generation.
     simulation_.Schedule({}, [this, &acquisition] {
       acquisition.answer_generation = daemon_->GetNode().GetThawedGeneration();
+      acquisition.has_awaited_takeover =
+          cluster_.HasTakeoverView(acquisition.request_generation, acquisition.answer_generation);
     });
   }
   (status == Status::kPending ? acquisition.queued_time : acquisition.answer_time) =

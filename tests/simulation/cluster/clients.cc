@@ -24,9 +24,9 @@ bool Clients::AreAllReleased() {
   });
 }
 
-std::vector<std::string> Clients::CheckHistory() {
+std::vector<std::string> Clients::CheckHistory(FaultPredicate has_fault) {
   for (ClientSession& session : sessions_) session.GetConnection().RecordNodeFailure();
-  return CheckLockHistory(history_);
+  return CheckLockHistory(history_, has_fault);
 }
 
 }  // namespace godwit::simulation

@@ -21,7 +21,7 @@ class Clients {
   void RecordHealthyPeriod(Duration start_time);
   bool AreAllReleased();
 
-  std::vector<std::string> CheckHistory();
+  std::vector<std::string> CheckHistory(FaultPredicate has_fault);
 
  private:
   Cluster& cluster_;

@@ -49,7 +49,7 @@ bool Cluster::IsHealthy() {
   return std::ranges::all_of(hosts_, [this](const auto& entry) {
     Daemon& daemon = *entry.second.daemon;
     return daemon.GetProcess().IsRunning() && daemon.GetNode().IsServing() &&
-           daemon.GetNode().GetThawedGeneration() == generation_;
+           daemon.GetNode().GetThawedGeneration() == view_.generation;
   });
 }
 
@@ -218,13 +218,23 @@ void Cluster::RecordImports(Daemon& daemon) {
   });
 }
 
+bool Cluster::HasTakeoverView(Generation start, Generation end) const {
+  const auto generation = takeover_generations_.upper_bound(start);
+  return generation != takeover_generations_.end() && *generation <= end;
+}
+
 void Cluster::ReadViews() {
   const auto changes = log_.ReadStateChanges(log_cursor_);
   GODWIT_CHECK(changes, "cannot read the log after index {}", log_cursor_.tail_index);
   log_cursor_ = changes->cursor;
   const Duration now = simulation_.GetTime();
   for (const cluster_log::ClusterState& state : changes->states) {
-    generation_ = state.view.generation;
+    cluster_log::View previous = std::exchange(view_, state.view);
+    const bool is_new = std::exchange(previous.generation, view_.generation) != view_.generation;
+    if (is_new && (previous.members != view_.members || previous.evicted != view_.evicted ||
+                   previous == view_)) {
+      takeover_generations_.insert(view_.generation);
+    }
     for (const Clone& clone : clones_)
       has_admitted_clone_ |= state.view.HasMember(clone.GetMember());
     for (Daemon& daemon : daemons_) {
@@ -236,7 +246,7 @@ void Cluster::ReadViews() {
         history.eviction_time = std::min(history.eviction_time, now);
         if (std::ranges::count(state.view.evicted, member) > 0) continue;
         history.death_time = now;
-        history.death_generation = generation_;
+        history.death_generation = view_.generation;
       }
     }
   }

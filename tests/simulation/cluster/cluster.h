@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -50,6 +51,9 @@ class Cluster {
 
   // Returns true if every node serves in the generation of the log's latest view.
   bool IsHealthy();
+
+  // Returns true if a view after `start`, up to `end`, changes the participants or rebuilds.
+  bool HasTakeoverView(Generation start, Generation end) const;
 
   // Halts the host, discards its cached writes and boots it again. Under `process` fencing all
   // nodes share one host, so only PowerOffAll applies.
@@ -103,7 +107,8 @@ class Cluster {
   SimulatedFileSystem file_system_;
   cluster_log::ClusterLog log_;
   cluster_log::Cursor log_cursor_;
-  Generation generation_{};
+  cluster_log::View view_;
+  std::set<Generation> takeover_generations_;
   std::uint32_t storage_power_loss_count_ = 0;
   Duration fence_agent_repair_time_{};
   std::map<NodeId, Host> hosts_;

@@ -33,6 +33,15 @@ bool HasFault(std::span<const Fault> faults, NodeId node, Duration start_time, D
 
 }  // namespace
 
+bool CanFaultDelayMessage(std::span<const Fault> faults, Duration start_time, Duration end_time) {
+  return std::ranges::any_of(faults, [&](const Fault& fault) {
+    // A killed node stays silent until its eviction.
+    const bool is_tolerated = fault.severity == Fault::Severity::kTolerated;
+    return OverlapsInterval(fault, is_tolerated ? start_time : start_time - kReactionTime,
+                            end_time);
+  });
+}
+
 void CheckEvictionCauses(Cluster& cluster, std::span<const Fault> faults) {
   for (Daemon& daemon : cluster.GetDaemons()) {
     const DaemonHistory& history = daemon.GetHistory();

@@ -21,6 +21,9 @@ struct Fault {
   Duration end_time{};
 };
 
+// Returns true if a fault, or the cluster's reaction to it, overlaps the interval.
+bool CanFaultDelayMessage(std::span<const Fault> faults, Duration start_time, Duration end_time);
+
 // Reports each member that was evicted or killed without a fault that explains it.
 void CheckEvictionCauses(Cluster& cluster, std::span<const Fault> faults);
 

@@ -96,7 +96,8 @@ class HandoverTest : public testing::Test {
       tasks_.Spawn(client.session.Unlock(client.handle, 0, 1));
       simulation_.RunFor(1s);
     }
-    EXPECT_THAT(clients_.CheckHistory(), testing::IsEmpty());
+    EXPECT_THAT(clients_.CheckHistory([](Duration, Duration) { return false; }),
+                testing::IsEmpty());
     EXPECT_THAT(cluster_.GetViolations(), testing::IsEmpty());
   }
 

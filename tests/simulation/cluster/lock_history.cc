@@ -15,6 +15,8 @@ using FileHistory = std::span<const Acquisition* const>;
 
 // Requests that reached no data master are ordered by clocks that agree to within this.
 constexpr Duration kArrivalOrderTolerance = 100ms;
+// Two round trips at the highest latency: to the master's witness, and to a blocker's origin.
+constexpr Duration kMaxRefusalDelay = 100ms;
 
 bool IsLock(const Acquisition& entry) {
   return entry.type == Type::kSharedLock || entry.type == Type::kExclusiveLock;
@@ -112,9 +114,10 @@ bool IsEarlierWaiter(const Acquisition& waiter, const Acquisition& request) {
     return false;
   }
   // A blocked link can have kept `waiter` from the master that queued `request`, well before the
-  // recovery that `waiter` needed. The recovery during `request` was then that of other buckets.
+  // recovery that `waiter` needed. The recovery during `request` was then that of other buckets,
+  // or of none.
   if (waiter.had_blocked_link && waiter.session->member != request.session->member &&
-      request.answer_generation < waiter.answer_generation &&
+      (request.answer_generation < waiter.answer_generation || !request.has_awaited_takeover) &&
       request.queued_time <
           std::min(waiter.queued_time, waiter.answer_time) - kArrivalOrderTolerance) {
     return false;
@@ -157,18 +160,33 @@ bool MayOvertake(const Acquisition& request, const Acquisition& waiter, FileHist
          MayBeDowngrade(request, history);
 }
 
-// It is refused instead of waiting for other waiters that its session blocks.
-bool MayDeadlock(const Acquisition& request, FileHistory history) {
+// A request is refused instead of waiting for other waiters that its session blocks. Returns true
+// if that can have happened by `time`.
+bool MayDeadlock(const Acquisition& request, Duration time, FileHistory history) {
   return std::ranges::any_of(history, [&](const Acquisition* waiter) {
-    return waiter->timeout != Duration::zero() && IsBlockedBy(request, *waiter) &&
-           IsPossiblyPresent(*waiter, request) &&
-           MayBlockWaiter(request, *waiter, request.answer_time, history);
+    return waiter->timeout != Duration::zero() && waiter->request_time <= time &&
+           IsBlockedBy(request, *waiter) && IsPossiblyPresent(*waiter, request) &&
+           MayBlockWaiter(request, *waiter, time, history);
   });
+}
+
+// Returns true if a refusal that prevented a deadlock can have removed `waiter` by `time`. That may
+// have reached its client only after a resume that followed the waiter's timeout, or never, or as
+// kRetry because no witness confirmed it. A close ends a request whose refusal awaits that witness.
+bool MayHaveBeenRefused(const Acquisition& waiter, Duration time, FileHistory history,
+                        FaultPredicate has_fault) {
+  const bool is_closed_before_confirmation =
+      waiter.status == Status::kRangeNotLocked &&
+      (waiter.release_request_time <= time + kMaxRefusalDelay ||
+       has_fault(time, waiter.release_request_time));
+  return (waiter.status == Status::kPending || waiter.status == Status::kRetry ||
+          IsRefused(waiter) || is_closed_before_confirmation) &&
+         MayDeadlock(waiter, time, history);
 }
 
 // Returns the rule that the success of `request` breaks with respect to `other`, or nullptr.
 const char* FindBrokenRule(const Acquisition& request, const Acquisition& other,
-                           FileHistory history) {
+                           FileHistory history, FaultPredicate has_fault) {
   if (!IsBlockedBy(request, other)) return nullptr;
   if (other.status == Status::kSuccess && other.answer_time <= request.answer_time) {
     // Two grants coexist if the other is held at this one's answer, or throughout its request.
@@ -183,14 +201,8 @@ const char* FindBrokenRule(const Acquisition& request, const Acquisition& other,
     }
   }
   if (IsLock(request) && IsEarlierWaiter(other, request) &&
-      request.answer_time < GetCertainWaitEnd(other) && !MayOvertake(request, other, history)) {
-    // A refusal that prevented a deadlock may have reached its client only after a resume that
-    // followed the waiter's timeout, or never, or as kRetry because no witness confirmed it. A
-    // close ends a request whose refusal still awaits that witness.
-    const bool may_be_refused = other.status == Status::kPending ||
-                                other.status == Status::kRetry ||
-                                other.status == Status::kRangeNotLocked || IsRefused(other);
-    if (may_be_refused && MayDeadlock(other, history)) return nullptr;
+      request.answer_time < GetCertainWaitEnd(other) && !MayOvertake(request, other, history) &&
+      !MayHaveBeenRefused(other, request.answer_time, history, has_fault)) {
     return "overtook a waiter";
   }
   return nullptr;
@@ -212,18 +224,19 @@ std::string FormatAcquisition(const Acquisition& entry) {
       FormatTime(entry.answer_time), GetStatusName(entry.status), FormatTime(GetCertainEnd(entry)));
 }
 
-void CheckFileHistory(FileHistory history, std::vector<std::string>& violations) {
+void CheckFileHistory(FileHistory history, FaultPredicate has_fault,
+                      std::vector<std::string>& violations) {
   for (const Acquisition* request : history) {
     if (IsRefused(*request) && !HasRefusalCause(*request, history)) {
       violations.push_back("refusal without a cause: " + FormatAcquisition(*request));
     }
     if (IsRefused(*request) && request->answer_time - request->request_time < request->timeout &&
-        !MayDeadlock(*request, history)) {
+        !MayDeadlock(*request, request->answer_time, history)) {
       violations.push_back("refusal before the timeout: " + FormatAcquisition(*request));
     }
     if (request->status != Status::kSuccess) continue;
     for (const Acquisition* other : history) {
-      if (const char* rule = FindBrokenRule(*request, *other, history)) {
+      if (const char* rule = FindBrokenRule(*request, *other, history, has_fault)) {
         violations.push_back(fmt::format("request {}: {} {}", rule, FormatAcquisition(*request),
                                          FormatAcquisition(*other)));
       }
@@ -233,13 +246,16 @@ void CheckFileHistory(FileHistory history, std::vector<std::string>& violations)
 
 }  // namespace
 
-std::vector<std::string> CheckLockHistory(const std::deque<Acquisition>& history) {
+std::vector<std::string> CheckLockHistory(const std::deque<Acquisition>& history,
+                                          FaultPredicate has_fault) {
   std::map<std::uint64_t, std::vector<const Acquisition*>> files;
   for (const Acquisition& entry : history) {
     if (entry.file_id != 0 && entry.request_time != kNever) files[entry.file_id].push_back(&entry);
   }
   std::vector<std::string> violations;
-  for (const auto& [file_id, file_history] : files) CheckFileHistory(file_history, violations);
+  for (const auto& [file_id, file_history] : files) {
+    CheckFileHistory(file_history, has_fault, violations);
+  }
   return violations;
 }
 

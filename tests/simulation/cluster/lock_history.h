@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "base/ids.h"
 #include "base/status.h"
 #include "base/time.h"
@@ -58,9 +60,14 @@ struct Acquisition {
   // The last time before its first answer at which the node learned that it had been absent.
   Duration node_return_time = Duration::min();
   bool had_blocked_link = false;  // Its node had one between the request and its first answer.
+  // A view after `request_generation`, up to `answer_generation`, changed more than modes.
+  bool has_awaited_takeover = true;
   Status status = Status::kPending;
   std::optional<Version> fencing_token;  // Of a grant that reached the client.
 };
+
+// Returns true if a fault can have delayed a message between the two times.
+using FaultPredicate = absl::FunctionRef<bool(Duration start_time, Duration end_time)>;
 
 // Checks a history against the Windows rules, with no code in common with src/locking:
 //  - conflicting grants never coexist, and their fencing tokens increase;
@@ -68,6 +75,7 @@ struct Acquisition {
 //  - a refusal has a conflicting holder or waiter, and a timeout is not early;
 //  - no lock request overtakes a conflicting waiter.
 // Returns a description of each violation.
-std::vector<std::string> CheckLockHistory(const std::deque<Acquisition>& history);
+std::vector<std::string> CheckLockHistory(const std::deque<Acquisition>& history,
+                                          FaultPredicate has_fault);
 
 }  // namespace godwit::simulation

@@ -29,13 +29,19 @@ class LockHistoryTest : public testing::Test {
                                             .status = status});
   }
 
-  void ExpectValid() const { EXPECT_THAT(CheckLockHistory(history), IsEmpty()); }
+  std::vector<std::string> ListViolations() const {
+    return CheckLockHistory(history, [this](Duration start_time, Duration end_time) {
+      return start_time <= fault_time && fault_time <= end_time;
+    });
+  }
+  void ExpectValid() const { EXPECT_THAT(ListViolations(), IsEmpty()); }
   void ExpectViolation(const std::string& text) const {
-    EXPECT_THAT(CheckLockHistory(history), ElementsAre(HasSubstr(text)));
+    EXPECT_THAT(ListViolations(), ElementsAre(HasSubstr(text)));
   }
 
   std::deque<SessionHistory> sessions;
   std::deque<Acquisition> history;
+  Duration fault_time = kNever;
 };
 
 TEST_F(LockHistoryTest, DetectsConflictingShareModes) {
@@ -145,6 +151,10 @@ TEST_F(LockHistoryTest, DetectsUnansweredWaiterOvertakenUnlessItsLinkWasBlocked)
   waiter.queued_time = kNever;
   waiter.answer_generation = Generation{1};
   ExpectViolation("overtook a waiter");
+  request.has_awaited_takeover = false;  // That view was a drain's.
+  ExpectValid();
+  waiter.had_blocked_link = false;
+  ExpectViolation("overtook a waiter");
 }
 
 TEST_F(LockHistoryTest, DetectsClosedWaiterOvertakenUnlessItCouldDeadlock) {
@@ -158,11 +168,32 @@ TEST_F(LockHistoryTest, DetectsClosedWaiterOvertakenUnlessItCouldDeadlock) {
   closed.length = 2;
   closed.timeout = kNever;
   closed.queued_time = 2s;
-  closed.release_request_time = closed.answer_time = 10s;
+  closed.release_request_time = closed.answer_time = 5s + 50ms;
   AddRequest(kExclusiveLock, 4s);
   ExpectViolation("overtook a waiter");
   closed.session = own_lock.session;
   ExpectValid();
+
+  closed.release_request_time = closed.answer_time = 10s;
+  ExpectViolation("overtook a waiter");  // A refusal would have preceded that close.
+  fault_time = 3s;
+  ExpectViolation("overtook a waiter");
+  fault_time = 5s;
+  ExpectValid();
+
+  // The deadlock must precede the grant, whatever ends the waiter.
+  for (const Status status : {Status::kRangeNotLocked, Status::kRetry, Status::kPending}) {
+    closed.status = status;
+    ExpectValid();
+    blocked.request_time = 6s;
+    ExpectViolation("overtook a waiter");
+    blocked.request_time = 1s;
+    own_lock.request_time = 6s;
+    own_lock.answer_time = 7s;
+    ExpectViolation("overtook a waiter");
+    own_lock.request_time = 0s;
+    own_lock.answer_time = 1s;
+  }
 }
 
 TEST_F(LockHistoryTest, DetectsWaiterOvertakenThroughALaterLock) {

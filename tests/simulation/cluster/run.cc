@@ -36,7 +36,10 @@ class Run {
   RunResult Execute() {
     RunPhases();
     CheckEvictionCauses(cluster_, faults_.GetFaults());
-    for (std::string& violation : clients_.CheckHistory()) {
+    const auto has_fault = [this](Duration start_time, Duration end_time) {
+      return CanFaultDelayMessage(faults_.GetFaults(), start_time, end_time);
+    };
+    for (std::string& violation : clients_.CheckHistory(has_fault)) {
       cluster_.ReportViolation(std::move(violation));
     }
     const EventQueue& events = simulation_.GetEventQueue();

@@ -104,6 +104,8 @@ Task<> Holder::ReleaseRequestedAddresses() {
     if (held_addresses_.erase(address) == 0) continue;
     environment_.logger.info("releasing public address {}", address);
     environment_.counters.Increment("addresses.release");
+    // A client in its logon has no session, so only the next holder's tickle ACK can end its wait.
+    SendConnectionList(address);
     co_await backend_->ReleaseAddress(address);
   }
 }
@@ -122,10 +124,11 @@ Task<> Holder::HoldAddress(const std::string& address) {
   if (held.announcement_count == 0) {
     environment_.logger.info("took public address {}", address);
     environment_.counters.Increment("addresses.take");
-    held.old_connections = lists_.TakeReceivedList(address);
   } else if (held.announcement_count == kAnnouncementCount || now < held.next_announcement_time) {
     co_return;
   }
+  // The previous holder's last update can arrive after the assignment.
+  held.old_connections.merge(lists_.TakeReceivedList(address));
   held.next_announcement_time = now + kFirstAnnouncementInterval * (1 << held.announcement_count);
   co_await backend_->AnnounceAddress(address, held.old_connections);
   if (++held.announcement_count == kAnnouncementCount) held.old_connections.clear();
@@ -182,10 +185,12 @@ void Holder::SendConnectionLists() {
   const Time now = environment_.scheduler.GetTime();
   if (now < next_list_time_) return;
   next_list_time_ = now + kConnectionListInterval;
-  for (const auto& [address, held] : held_addresses_) {
-    auto update = lists_.BuildUpdate(address, backend_->ListConnections(address));
-    if (update) SendConnections(*std::move(update));
-  }
+  for (const auto& [address, held] : held_addresses_) SendConnectionList(address);
+}
+
+void Holder::SendConnectionList(const std::string& address) {
+  auto update = lists_.BuildUpdate(address, backend_->ListConnections(address));
+  if (update) SendConnections(*std::move(update));
 }
 
 void Holder::PublishConnection(const std::string& address, const TcpConnection& connection) {

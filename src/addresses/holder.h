@@ -63,6 +63,7 @@ class Holder {
   void RecordFailure(std::string_view message);
   void SendReportIfChanged();
   void SendConnectionLists();
+  void SendConnectionList(const std::string& address);
   void SendConnections(proto::AddressConnections update);
 
   Environment environment_;

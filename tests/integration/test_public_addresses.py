@@ -151,6 +151,17 @@ def test_takeover_resets_new_smb_session(address_cluster, exit_stack):
             client.socket.recv(1)
 
 
+@pytest.mark.parametrize("address_cluster", ["ipv4"], indirect=True)
+def test_planned_move_resets_connection_without_a_session(address_cluster, exit_stack):
+    """An SMB client would otherwise wait for its logon's answer, and lose its retained locks."""
+    cluster = address_cluster
+    client = SmbClient(get_smb_address(cluster, 2))
+    exit_stack.callback(client.close)
+    cluster.run_cli("--node", 0, "node", "drain", 2)
+    with pytest.raises(ConnectionResetError):
+        client.socket.recv(1)
+
+
 @pytest.mark.parametrize("fencing", ["kill_timer", "killing_agent", "ineffective_agent"])
 def test_resumed_node_does_not_disturb_client_that_relocked(
     fencing, start_cluster, connect, connect_to_address, tmp_path

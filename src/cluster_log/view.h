@@ -43,7 +43,8 @@ struct View {
   NodeId recovery_master{};
   std::vector<Member> evicted;  // Not yet declared dead: their locks are still in force.
   NodeModes modes;
-  std::set<NodeId> unlinked_ids;           // The members whose `public_interface` has no carrier.
+  // The members whose `public_interface` has no carrier, or that stop while they are drained.
+  std::set<NodeId> unlinked_ids;
   std::map<Member, MountNames> mounts;     // Of members and evicted nodes; omits empty sets.
   bool have_evicted_leases_ended = false;  // Those of all of `evicted`.
 

@@ -317,10 +317,13 @@ Task<> HandoverService::RunMoves() {
     if (std::exchange(was_serving, placement_.IsServing()) != placement_.IsServing())
       source_.ClearFailures();
     sessions::SessionDrainer& drainer = dependencies_.sessions.GetDrainer();
+    // A stopping node that serves has no successor, so its exit ends all of its handles.
+    const bool is_last_stop = placement_.IsServing() && IsStopInView();
+    is_exit_prepared_ = is_last_stop && drainer.PrepareExit();
     if (!IsForced()) {
       force_start_time_.reset();
       disconnected_addresses_.clear();
-      drainer.CancelPreparation();
+      if (!is_last_stop) drainer.CancelPreparation();
     } else {
       force_start_time_ = force_start_time_.value_or(context_.scheduler.GetTime());
     }
@@ -446,6 +449,13 @@ bool HandoverService::IsForced() const {
          (is_stopping_ || context_.view.GetMode(context_.self.id) == NodeMode::kDrainedByForce);
 }
 
+bool HandoverService::IsStopInView() const {
+  const NodeMode mode = context_.view.GetMode(context_.self.id);
+  return is_stopping_ && mode >= NodeMode::kDrained &&
+         (mode >= NodeMode::kStopping || !placement_.IsServing() ||
+          context_.view.unlinked_ids.contains(context_.self.id));
+}
+
 void HandoverService::CloseRefusedHandles(const SessionPointer& session) {
   Refusals* refusals = source_.FindRefusals(*session);
   if (refusals == nullptr || session->HasEnded()) return;
@@ -517,11 +527,15 @@ Task<> HandoverService::CompleteStop(Callback completion) {
 void HandoverService::RequestOwnMode() {
   const NodeMode mode = context_.view.GetMode(context_.self.id);
   // Clients cannot reach a node without a link, so no member may hand sessions over to it.
-  const bool has_link = dependencies_.addresses.HasLink();
+  bool has_link = dependencies_.addresses.HasLink();
   NodeMode own_mode = is_healthy_ && has_link ? NodeMode::kEnabled : NodeMode::kUnhealthy;
   if (is_stopping_) own_mode = NodeMode::kStopping;
   if (mode >= NodeMode::kDrained) own_mode = mode;
-  if (own_mode == mode && has_link != context_.view.unlinked_ids.contains(context_.self.id)) return;
+  // A drained node keeps its mode through a stop. If it serves, another drained one must instead.
+  const bool is_unlinked = context_.view.unlinked_ids.contains(context_.self.id);
+  if (is_stopping_ && own_mode < NodeMode::kStopping && (placement_.IsServing() || is_unlinked))
+    has_link = false;
+  if (own_mode == mode && has_link != is_unlinked) return;
   dependencies_.request_new_view(context_.view.generation,
                                  {{context_.self.id, own_mode, has_link}});
 }
@@ -550,8 +564,8 @@ bool HandoverService::ReportProgress(bool has_sessions_to_move) {
                          dependencies_.addresses.ListAddresses(context_.self.id).empty();
   dependencies_.set_move_progress({is_idle ? context_.view.generation : Generation{}, is_vacant});
 
-  const bool has_mode = context_.view.GetMode(context_.self.id) >= NodeMode::kDrained;
-  if (stop_completion_ && has_mode && (is_vacant || placement_.IsServing())) {
+  if (stop_completion_ && IsStopInView() &&
+      (placement_.IsServing() ? is_exit_prepared_ : is_vacant)) {
     tasks_.Spawn(CompleteStop(std::exchange(stop_completion_, nullptr)));
   }
   return is_idle && !stop_completion_ && (is_vacant || placement_.IsServing());

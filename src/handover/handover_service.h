@@ -75,6 +75,8 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   // Returns true if every session has moved.
   Task<bool> ExecuteMoves(Moves moves);
   bool IsForced() const;
+  // Returns true if this node stops, and the view lets it serve only if no other member can.
+  bool IsStopInView() const;
   // Returns true if the session's public address leaves this node without waiting for it.
   bool MustYieldAddress(const sessions::Session& session) const;
   // Closes the handles that keep other nodes from accepting the session.
@@ -111,6 +113,7 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   std::set<std::string> disconnected_addresses_;  // Of the SMB sessions closed since then.
   bool is_healthy_ = true;
   bool is_stopping_ = false;
+  bool is_exit_prepared_ = false;  // See SessionDrainer::PrepareExit.
   Callback stop_completion_;
   std::size_t close_count_ = 0;  // Of sessions and handles, in progress.
   PollTimer poll_timer_;

@@ -191,6 +191,19 @@ def test_drained_node_takes_the_sessions_of_the_last_enabled_node(start_cluster,
     cluster.terminate_node(0)
 
 
+def test_drained_node_that_serves_hands_over_to_another_in_a_stop(start_cluster, connect):
+    cluster = start_cluster(3)
+    for node_id in (0, 1):
+        drain_node(cluster, node_id)
+    cluster.terminate_node(2)
+    handle = open_file(connect(cluster, 0))
+    handle.lock(0, 1)
+    cluster.run_cli("--node", 1, "node", "restart", 0)
+    handle.unlock(0, 1)
+    cluster.start_node(2)
+    wait_until(lambda: cluster.get_node_status(0)["state"] == "drained")
+
+
 @pytest.mark.parametrize("command", ["ban", "remove"])
 def test_excluded_node_stays_out_until_it_is_enabled(fresh_cluster, connect, command):
     session = connect(fresh_cluster, 1)

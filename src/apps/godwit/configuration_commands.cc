@@ -80,7 +80,9 @@ CommandTask RestartNode(Context& context, NodeStatus node) {
     if (successor == status->nodes().end() || successor->incarnation() == node.incarnation()) {
       continue;
     }
-    if ((successor->state() == "active" || successor->state() == "drained") &&
+    // A drained node that serves, because no member is enabled, remains "draining".
+    const std::string& state = successor->state();
+    if ((state == "active" || state == "drained" || state == "draining") &&
         std::ranges::none_of(status->nodes(), &NodeStatus::has_pending_moves)) {
       co_return {};
     }

@@ -5,6 +5,7 @@
 #include "files/handle.h"
 #include "records/leases/lease_breaker.h"
 #include "sessions/durable/durable_handle.h"
+#include "sessions/durable/durable_service.h"
 #include "sessions/durable/retained_handles.h"
 #include "sessions/session_manager.h"
 
@@ -15,9 +16,15 @@ using records::Caching;
 
 constexpr Duration kPreparationTimeout = 5s;
 
-bool HasWriteCaching(const files::Handle& handle) {
-  const std::optional<records::LeaseState> lease = records::LeaseTable::GetState(*handle.claim);
+bool HasWriteCaching(const records::HandleClaim& claim) {
+  const std::optional<records::LeaseState> lease = records::LeaseTable::GetState(claim);
   return lease && HasAny(lease->caching, Caching::kWrite);
+}
+
+// Linux sends its cached writes after the restart. That needs the state of its file, which a stop
+// stores only for a handle with write caching.
+bool IsResentAfterRestart(const DurableHandlePointer& handle) {
+  return handle && handle->state.is_always_reconnected();
 }
 
 bool HasLocks(const files::Handle& handle) {
@@ -37,7 +44,7 @@ bool SessionDrainer::PrepareDisconnections() {
     if (session.attachment_.is_transferable) return;
     for (const auto& [id, entry] : session.handles_) {
       const files::Handle& handle = *entry.handle;
-      if (!HasWriteCaching(handle)) {
+      if (!HasWriteCaching(*handle.claim)) {
         is_complete &= !HasLocks(handle) || (entry.durable && entry.durable->WillReconnect());
       } else if (!entry.durable || !entry.durable->IsRestorable()) {
         is_complete = false;
@@ -46,10 +53,42 @@ bool SessionDrainer::PrepareDisconnections() {
       }
     }
   });
-  records::LeaseBreaker& breaker = manager_.context_.files.GetLockService().GetLeaseBreaker();
-  for (const records::RecordKey& key : cached_files)
-    breaker.StartBreak(key, {.revoked = Caching::kWrite, .cause = Caching::kWrite}, {}, nullptr);
+  BreakWriteCaching(cached_files);
   return is_complete;
+}
+
+bool SessionDrainer::PrepareExit() {
+  const Time now = manager_.context_.environment.scheduler.GetTime();
+  if (!std::exchange(is_preparing_exit_, true)) deadline_ = now + kPreparationTimeout;
+  bool is_complete = true;
+  std::set<records::RecordKey> cached_files;
+  manager_.VisitSessions([&](const Session& session) {
+    for (const auto& [id, entry] : session.handles_) {
+      const records::HandleClaim& claim = *entry.handle->claim;
+      if (!HasWriteCaching(claim) || IsResentAfterRestart(entry.durable)) continue;
+      is_complete = false;
+      if (!records::LeaseTable::GetState(claim)->is_breaking) cached_files.insert(claim.file->key);
+    }
+  });
+  // A break would close these. Another stopping node can just have disconnected their clients.
+  DurableTable& table = manager_.GetDurableService().GetTable();
+  for (const HandleId id : table.ListHandleIds()) {
+    const DurableHandlePointer handle = table.Find(id);
+    if (handle->phase == DurableHandle::Phase::kConnected || handle->claim == nullptr ||
+        !HasWriteCaching(*handle->claim) || IsResentAfterRestart(handle)) {
+      continue;
+    }
+    is_complete = false;
+    cached_files.erase(handle->claim->file->key);
+  }
+  BreakWriteCaching(cached_files);
+  return is_complete || now >= deadline_;
+}
+
+void SessionDrainer::BreakWriteCaching(const std::set<records::RecordKey>& keys) {
+  records::LeaseBreaker& breaker = manager_.context_.files.GetLockService().GetLeaseBreaker();
+  for (const records::RecordKey& key : keys)
+    breaker.StartBreak(key, {.revoked = Caching::kWrite, .cause = Caching::kWrite}, {}, nullptr);
 }
 
 // A client with write caching sends the locks that it has granted itself, and acknowledges the
@@ -57,7 +96,7 @@ bool SessionDrainer::PrepareDisconnections() {
 bool SessionDrainer::ShouldDelayLock(const Session& session, HandleId handle_id) const {
   if (!IsPreparing() || session.GetLockCount() > 0) return false;
   const auto entry = session.handles_.find(handle_id);
-  return entry != session.handles_.end() && !HasWriteCaching(*entry->second.handle) &&
+  return entry != session.handles_.end() && !HasWriteCaching(*entry->second.handle->claim) &&
          !(entry->second.durable && entry->second.durable->WillReconnect());
 }
 

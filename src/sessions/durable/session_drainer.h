@@ -21,7 +21,13 @@ class SessionDrainer {
 
   // Starts or continues the preparation. Returns true once it is complete or has timed out.
   bool PrepareDisconnections();
-  void CancelPreparation() { deadline_.reset(); }
+  // The same for a stop that leaves no node to take the handles, so it includes the durable ones.
+  // It awaits no unlock, and continues to break write caching after its timeout.
+  bool PrepareExit();
+  void CancelPreparation() {
+    deadline_.reset();
+    is_preparing_exit_ = false;
+  }
   bool IsPreparing() const { return deadline_.has_value(); }
   // Returns true if a lock request would be the first of its session that the preparation awaits.
   bool ShouldDelayLock(const Session& session, HandleId handle_id) const;
@@ -36,7 +42,10 @@ class SessionDrainer {
   }
 
  private:
+  void BreakWriteCaching(const std::set<records::RecordKey>& keys);
+
   SessionManager& manager_;
+  bool is_preparing_exit_ = false;
   std::optional<Time> deadline_;                  // Of the preparation.
   std::multiset<std::string> closing_addresses_;  // This node's, once for each connection.
 };

@@ -94,10 +94,12 @@ Task<Status> DeleteOnClose(FileService& service, Context& context, Handle& handl
     co_return co_await DeleteLink(service, context, handle, DeletionAcknowledgement::kAfterClose);
   if (co_await VerifyFile(context, handle) == Status::kObjectNameNotFound)
     co_return Status::kObjectNameNotFound;
-  // A file that its own writer deletes is a temporary one.
-  if (!handle.is_modified && !handle.is_abandoned) {
+  if (!handle.is_abandoned) {
     const auto info = co_await service.QueryInfo(handle);
-    if (info) co_await RememberCreationTime(context, handle, info->creation_time);
+    handle.has_only_name = info && info->link_count == 1;
+    // A file that its own writer deletes is a temporary one.
+    if (info && !handle.is_modified)
+      co_await RememberCreationTime(context, handle, info->creation_time);
   }
   co_return co_await RequestDeletion(context, handle, DeletionAcknowledgement::kAfterClose,
                                      DeletionLocks());
@@ -124,7 +126,7 @@ Task<Status> CompleteEntryValue(Context& context, Handle& handle) {
 // need no sync. Whoever undoes the deletion syncs them.
 Task<bool> IsBeingDeleted(Context& context, Handle& handle) {
   const locking::LinkState* link = context.locks.FindLinkState(*handle.claim);
-  if (link == nullptr || !link->is_delete_pending) co_return false;
+  if (link == nullptr || !link->is_delete_pending || link->is_adopted) co_return false;
   const auto metadata = co_await ReadMetadata(context, handle);
   co_return metadata && metadata->link_count == 1;
 }
@@ -192,6 +194,7 @@ Task<Status> DeleteLink(FileService& service, Context& context, Handle& handle,
   const auto info = co_await service.QueryInfo(handle);
   if (!info) co_return info.error();
   if (info->is_read_only) co_return Status::kCannotDelete;
+  handle.has_only_name = info->link_count == 1;
   Result<DeletionLocks> locks;
   if (handle.is_directory) locks = co_await LockEmptyDirectory(context, handle);
   if (!locks) co_return locks.error();

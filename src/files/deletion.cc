@@ -5,6 +5,7 @@
 #include "files/context.h"
 #include "files/deletion_request.h"
 #include "files/hidden_links.h"
+#include "files/mount_session.h"
 #include "files/streams.h"
 
 namespace godwit::files {
@@ -181,6 +182,9 @@ proto::RemovalTarget DescribeRemovalTarget(const Handle& handle) {
   proto::RemovalTarget target = DescribeRemovalTarget(
       *handle.tree, std::move(GetCandidatePaths(handle, nullptr).front()), handle.identity);
   target.set_is_directory(handle.is_directory);
+  // CephFS reuses no inode number.
+  target.set_is_unique(handle.has_only_name && (handle.identity.birth_time != WallTime() ||
+                                                IsCephfs(handle.tree->root->mount.info)));
   return target;
 }
 
@@ -227,6 +231,10 @@ Task<Status> RemoveNames(Context& context, const Handle& handle, const locking::
     paths.pop_back();
   }
   if (!link.is_delete_pending) co_return Status::kSuccess;
+  if (!handle.is_only_deleter) {
+    const Status status = co_await VerifyDeletion(context, GetFileKey(handle), link);
+    if (status != Status::kSuccess) co_return status;
+  }
 
   // The last handle need not have the deleted file: its open can have failed on an outdated name,
   // and its file's inode number can have been reused.
@@ -255,7 +263,9 @@ Task<Status> TryRemoveOrphanedLink(Context& context, records::RecordKey key,
   Handle handle;
   SetRemovedFile(handle, *tree, key.inode, target);
   if (!target.stream_name().empty()) {
-    const Status status = co_await RemoveOrphanedStream(context, handle, target);
+    Status status = co_await VerifyDeletion(context, key, link);
+    if (status != Status::kSuccess) co_return status;
+    status = co_await RemoveOrphanedStream(context, handle, target);
     if (IsTransientFailure(status)) co_return Status::kRetry;
     co_return co_await RemoveStreamIntent(context, key, target) == Status::kSuccess
         ? status

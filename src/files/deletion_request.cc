@@ -40,6 +40,16 @@ proto::Intent MakeStreamIntent(records::RecordKey stream_key) {
   return intent;
 }
 
+// Returns one for each candidate name of `link`.
+std::vector<proto::Intent> MakeIntents(records::RecordKey key, const locking::LinkState& link) {
+  std::vector<proto::Intent> intents;
+  if (link.names.empty()) intents.push_back(MakeIntent(key, link.original_name));
+  for (const locking::LinkName& name : link.names) {
+    if (!name.IsHidden()) intents.push_back(MakeIntent(key, name.hash));
+  }
+  return intents;
+}
+
 // Fails with kRetry while NameRecovery can still change the name.
 // Requires: the link is delete-pending, so no further rename starts.
 Task<Result<locking::LinkName>> FindDeletedName(Context& context, const Handle& handle) {
@@ -267,14 +277,26 @@ Task<Status> CancelDeletion(Context& context, Handle& handle) {
   co_return co_await UpdateDeletion(context, handle, {.is_delete_pending = false});
 }
 
+Task<Status> VerifyDeletion(Context& context, records::RecordKey key,
+                            const locking::LinkState& link) {
+  if (!link.is_adopted) co_return Status::kSuccess;
+  const proto::RemovalTarget target = DecodeRemovalTarget(link);
+  const bool is_stream = !target.stream_name().empty();
+  if (target.is_unique() && !is_stream) co_return Status::kSuccess;
+  const auto intents = is_stream ? std::vector{MakeStreamIntent(key)} : MakeIntents(key, link);
+  for (const proto::Intent& intent : intents) {
+    const auto stored = co_await context.intent_reader.ReadIntent(intent);
+    if (!stored) co_return Status::kRetry;
+    if (*stored) co_return Status::kSuccess;
+  }
+  context.environment.logger.info("ignoring the deletion of path={:?}, which has no intent",
+                                  target.opened_path());
+  co_return Status::kObjectNameNotFound;
+}
+
 Task<Status> RemoveDeletionIntents(Context& context, records::RecordKey key,
                                    const locking::LinkState& link) {
-  std::vector<proto::Intent> intents;
-  if (link.names.empty()) intents.push_back(MakeIntent(key, link.original_name));
-  for (const locking::LinkName& name : link.names) {
-    if (!name.IsHidden()) intents.push_back(MakeIntent(key, name.hash));
-  }
-  for (const proto::Intent& intent : intents) {
+  for (const proto::Intent& intent : MakeIntents(key, link)) {
     const Status status = co_await RemoveDeletionIntent(context, intent);
     if (status != Status::kSuccess) co_return status;
   }

@@ -44,6 +44,12 @@ Task<Status> RequestDeletion(Context& context, Handle& handle,
                              DeletionAcknowledgement acknowledgement, DeletionLocks locks);
 Task<Status> CancelDeletion(Context& context, Handle& handle);
 
+// Precedes the removal of a delete-pending name or stream. An adopted deletion can have been
+// completed, and its name used again. So unless the entry's identity tells, it needs its intent.
+// Returns kObjectNameNotFound without one, and kRetry if the storage fails.
+Task<Status> VerifyDeletion(Context& context, records::RecordKey key,
+                            const locking::LinkState& link);
+
 // Removes the intents of all candidate names of `link`.
 Task<Status> RemoveDeletionIntents(Context& context, records::RecordKey key,
                                    const locking::LinkState& link);

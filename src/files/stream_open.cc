@@ -180,8 +180,14 @@ Task<Result<OpenResult>> OpenStreamOfFile(Context& context, const OpenResult& fi
   }
 }
 
-Task<Status> RemoveDeletedStream(Context& context, Handle& handle, const std::string& name,
-                                 proto::RemovalTarget target) {
+Task<Status> RemoveDeletedStream(Context& context, Handle& handle, const StreamState& stream,
+                                 const locking::LinkState& link) {
+  const std::string& name = stream.name;
+  const records::RecordKey key = GetStreamKey(handle, name);
+  if (!stream.is_delete_on_close) {
+    const Status status = co_await VerifyDeletion(context, key, link);
+    if (status != Status::kSuccess) co_return status == Status::kRetry ? status : Status::kSuccess;
+  }
   const records::ScopedLock lock = co_await LockAttributes(context, handle);
   const auto removed = co_await RunAttributeChange(
       context, handle, [&](const ExtendedAttributes& file) { return RemoveStream(file, name); });
@@ -192,8 +198,7 @@ Task<Status> RemoveDeletedStream(Context& context, Handle& handle, const std::st
     if (co_await SyncThroughNewDescriptor(context, handle) != Status::kSuccess)
       co_return Status::kRetry;
   }
-  if (co_await RemoveStreamIntent(context, GetStreamKey(handle, name), std::move(target)) !=
-      Status::kSuccess)
+  if (co_await RemoveStreamIntent(context, key, DecodeRemovalTarget(link)) != Status::kSuccess)
     co_return Status::kRetry;
   co_return removed ? Status::kSuccess : removed.error();
 }
@@ -238,7 +243,7 @@ Task<Status> CloseStream(Context& context, Handle& handle) {
   const std::unique_ptr<StreamState> closing = std::move(handle.stream);
   const Status removal_status =
       co_await context.locks.Close(*closing->claim, [&](const locking::LinkState& link) {
-        return RemoveDeletedStream(context, handle, closing->name, DecodeRemovalTarget(link));
+        return RemoveDeletedStream(context, handle, *closing, link);
       });
   co_return status == Status::kSuccess ? removal_status : status;
 }

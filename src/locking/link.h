@@ -52,6 +52,9 @@ struct LinkState {
   // While it is delete-pending: what a node without a handle needs to remove it. Opaque here.
   std::string removal_target;
   bool is_undeleted = false;  // It was delete-pending, and has kept its name.
+  // A node has taken over its deletion from a dead one. If that node was absent, the deletion can
+  // have ended without its knowledge.
+  bool is_adopted = false;
 
   friend bool operator==(const LinkState&, const LinkState&) = default;
 };

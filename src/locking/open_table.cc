@@ -118,6 +118,7 @@ Status OpenTable::UpdateLink(EntryId id, LinkUpdate update, Version version) {
                          !*update.is_delete_pending && !update.is_removed;
     state.is_delete_pending = *update.is_delete_pending;
     state.removal_target = std::move(update.removal_target);
+    state.is_adopted = false;
   }
   if (!update.names.empty()) {
     const LinkName* hidden_name = state.FindHiddenName();
@@ -166,6 +167,8 @@ void OpenTable::Restore(const LinkState& link) {
     links_.push_front(link);
   } else if (current->version < link.version) {
     *current = link;
+  } else if (current->version == link.version) {
+    current->is_adopted |= link.is_adopted;
   }
 }
 

@@ -69,6 +69,7 @@ void Encode(const locking::LinkState& link, wire::LinkState& message) {
   EncodeAll(link.names, *message.mutable_names());
   message.set_removal_target(link.removal_target);
   message.set_is_undeleted(link.is_undeleted);
+  message.set_is_adopted(link.is_adopted);
 }
 
 locking::LinkState Decode(const wire::LinkState& message) {
@@ -78,7 +79,8 @@ locking::LinkState Decode(const wire::LinkState& message) {
           .is_delete_pending = message.is_delete_pending(),
           .names = DecodeAll(message.names()),
           .removal_target = message.removal_target(),
-          .is_undeleted = message.is_undeleted()};
+          .is_undeleted = message.is_undeleted(),
+          .is_adopted = message.is_adopted()};
 }
 
 void Encode(const locking::OpenEntry& entry, wire::OpenEntry& message) {

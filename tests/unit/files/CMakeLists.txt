@@ -19,6 +19,7 @@ godwit_add_test(files
     path_snapshot_test.cc
     permissions_test.cc
     rename_test.cc
+    repeated_deletion_test.cc
     replacement_test.cc
     stream_test.cc
     times_test.cc

@@ -112,6 +112,19 @@ void FileCluster::PublishView(std::optional<int> evicted_node, bool has_lease_en
   }
 }
 
+void FileCluster::SetIsolated(int node, bool is_isolated) {
+  const Member member = nodes_[node]->process.GetMember();
+  const auto set_link =
+      is_isolated ? &simulation::Network::HoldLink : &simulation::Network::ReleaseLink;
+  for (Node* peer : nodes_) {
+    if (peer == nodes_[node]) continue;
+    (simulation.GetNetwork().*set_link)(member.id, peer->process.GetMember().id);
+    (simulation.GetNetwork().*set_link)(peer->process.GetMember().id, member.id);
+    if (peer->process.IsRunning())
+      peer->recovery.HandleSuspicion(std::vector(is_isolated ? 1 : 0, member));
+  }
+}
+
 void FileCluster::LosePower() {
   for (int node = 0; node < kNodeCount; ++node) CrashNode(node);
   volume.LoseUnsyncedState();

@@ -120,6 +120,8 @@ class FileCluster {
   void CrashNode(int node) { nodes_[node]->process.Crash(); }
   // Gives all running nodes a view of themselves, except for `evicted_node`.
   void PublishView(std::optional<int> evicted_node = std::nullopt, bool has_lease_ended = false);
+  // Holds or releases all messages from and to `node`. The others suspect it while they are held.
+  void SetIsolated(int node, bool is_isolated);
   void LosePower();
   // Lets the nodes see what the test has changed directly in `volume`.
   void ExpireCaches() { simulation.RunFor(names::kValueAgeFactor * TreeOptions().max_cache_age); }

@@ -18,9 +18,11 @@ withdrawn or that node is dead. A request that has not reached the storage after
 **Rejected.** An append's reservation in the file's record: other clients' locks would refuse it, and a write under a lock takes no reservation. Announcing every slow write:
 one blocked mount would stop all writers of a file, although its client still awaits the answer.
 
-**Still open.** A silent node announces nothing. Its write can land until its fence, and another node's write does not wait for that if both nodes had the file open.
+**A silent node** announces nothing, and its write can land until its fence. So if a logon names a previous session while nodes are silent, that session's changes also wait while the bounds
+of such a node allow it to write the file. Session IDs name no node, so this applies even if the previous session was elsewhere. Other clients' writes do not wait: for them the unanswered write
+is a concurrent one.
 
 **Cost.** An unanswered write that has not begun by then is dropped. An ended session's blocked write delays that file's writers on all nodes, for as long as its node's fence fails.
 
 **Tests.** `test_late_change_of_data_does_not_replace_a_later_save`, whose four cases failed before, and `test_logoff_completes_a_delayed_write`. No test
-delays a stream's write. In tests/integration/smb/test_blocked_changes.py, eight cases failed before the second fix, and the silent node is an expected failure.
+delays a stream's write. In tests/integration/smb/test_blocked_changes.py, eight cases failed before the second fix, and that of the silent node before its own.

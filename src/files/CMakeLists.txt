@@ -1,6 +1,7 @@
 godwit_add_library(files
   SOURCES
     abandoned_changes.cc
+    absent_writers.cc
     access_rules.cc
     activity_profiler.cc
     addition_locks.cc

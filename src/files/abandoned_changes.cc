@@ -5,6 +5,8 @@
 namespace godwit::files {
 namespace {
 
+constexpr Duration kAbsencePollInterval = 50ms;
+
 SessionId GetSession(const Handle& handle) {
   return records::LockService::GetSession(*handle.claim);
 }
@@ -70,10 +72,29 @@ bool AbandonedChanges::HasConflict(records::RecordKey file, SessionId session) c
   return local != local_files_.end() && local->second.count(session) < local->second.size();
 }
 
+void AbandonedChanges::AddSuccessor(SessionId session, std::vector<Member> silent_members) {
+  const std::vector<Member>& evicted = poll_.GetView().evicted;
+  silent_members.insert(silent_members.end(), evicted.begin(), evicted.end());
+  if (!silent_members.empty()) successors_[session] = std::move(silent_members);
+}
+
+bool AbandonedChanges::HasAbsentWriter(records::RecordKey file, SessionId session) {
+  const auto entry = successors_.find(session);
+  if (entry == successors_.end()) return false;
+  bool has_writer = false;
+  std::erase_if(entry->second, [&](Member member) {
+    const auto may_write =
+        poll_.IsLive(member) ? may_absent_node_write_(member.id, file) : std::nullopt;
+    has_writer |= may_write.value_or(false);
+    return !may_write.has_value();
+  });
+  return has_writer;
+}
+
 Task<Status> AbandonedChanges::BeginRequest(const Handle& handle, std::optional<Change>& change) {
   const records::RecordKey file = GetFileKey(handle);
   const SessionId session = GetSession(handle);
-  if (HasConflict(file, session)) {
+  if (HasConflict(file, session) || HasAbsentWriter(file, session)) {
     environment_.counters.Increment("files.abandoned_change_waits");
     if (!co_await AwaitInterruptibly(WaitWhileConflicting(file, session)))
       co_return Status::kWithdrawn;
@@ -85,6 +106,8 @@ Task<Status> AbandonedChanges::BeginRequest(const Handle& handle, std::optional<
 }
 
 Task<> AbandonedChanges::WaitWhileConflicting(records::RecordKey file, SessionId session) {
+  while (HasAbsentWriter(file, session) && !HasTimedOut(session))
+    co_await SleepFor(environment_.scheduler, kAbsencePollInterval);
   while (HasConflict(file, session) && !HasTimedOut(session)) co_await completion_.Wait();
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include <boost/intrusive/list.hpp>
 
@@ -55,6 +56,14 @@ class AbandonedChanges {
   records::ScopedLock AbandonSession(SessionId session);
   bool HasTimedOut(const Handle& handle) const;
 
+  // A silent node announces nothing. So the changes of a session whose client may have had an
+  // earlier one on `silent_members` or an evicted node also wait while that MayAbsentNodeWrite.
+  void AddSuccessor(SessionId session, std::vector<Member> silent_members);
+  void RemoveSuccessor(SessionId session) { successors_.erase(session); }
+  using AbsentWriterQuery = Function<std::optional<bool>(NodeId, records::RecordKey)>;
+  // Precedes AddSuccessor.
+  void SetAbsentWriterQuery(AbsentWriterQuery query) { may_absent_node_write_ = std::move(query); }
+
   // Waits for other sessions' announced changes of the handle's file, and then constructs `change`.
   // Fails with kWithdrawn, or with kCancelled if HasTimedOut.
   // Requires: the caller holds no reservation or name lock, which an announced change could need.
@@ -77,6 +86,7 @@ class AbandonedChanges {
 
   bool HasTimedOut(SessionId session) const;
   bool HasConflict(records::RecordKey file, SessionId session) const;
+  bool HasAbsentWriter(records::RecordKey file, SessionId session);
   Task<> WaitWhileConflicting(records::RecordKey file, SessionId session);
   void PublishState(records::RecordKey file, bool is_in_progress);
 
@@ -86,6 +96,8 @@ class AbandonedChanges {
   std::map<SessionId, AbandonedSession> sessions_;
   std::map<records::RecordKey, std::multiset<SessionId>> local_files_;  // Of announced changes.
   std::set<std::pair<records::RecordKey, Member>> remote_files_;
+  std::map<SessionId, std::vector<Member>> successors_;  // With the nodes that are still silent.
+  AbsentWriterQuery may_absent_node_write_;
   WaitQueue completion_;
 };
 

@@ -3,6 +3,8 @@
 #include <charconv>
 #include <functional>
 
+#include "files/abandoned_changes.h"
+#include "files/absent_writers.h"
 #include "files/evicted_links.h"
 #include "files/names.h"
 
@@ -134,6 +136,8 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
     identities_.GetVolumes().HandleChange();
   });
   files_.SetEvictedLinkFinder(std::bind_front(files::HasEvictedLinkBelow, std::ref(records_)));
+  files_.GetAbandonedChanges().SetAbsentWriterQuery(
+      std::bind_front(files::MayAbsentNodeWrite, std::ref(records_)));
   tasks_.Spawn(JoinCluster());
   identities_.GetVolumes().HandleChange();
   if (options.bootstrap) tasks_.Spawn(ApplyBootstrap(*options.bootstrap));

@@ -348,6 +348,10 @@ void SessionManager::AbandonSession(Session& session) {
   tasks_.Spawn(EndUnattendedSession(&session, CloseMode::kUnconfirmed));
 }
 
+void SessionManager::AddSuccessor(const Session& session, std::vector<Member> silent_members) {
+  context_.files.GetAbandonedChanges().AddSuccessor(session.GetId(), std::move(silent_members));
+}
+
 Task<Status> SessionManager::EndSession(SessionPointer session, CloseMode mode,
                                         DurableHandles durable_handles) {
   while (session->is_quiesced_) co_await session->state_change_.Wait();
@@ -362,6 +366,7 @@ Task<Status> SessionManager::EndSession(SessionPointer session, CloseMode mode,
                                : nullptr;
   if (logoffs != nullptr) ++logoffs->running_count;
   const Status status = co_await session->ReleaseAll(mode, durable_handles);
+  context_.files.GetAbandonedChanges().RemoveSuccessor(session->GetId());
   if (logoffs != nullptr) {
     --logoffs->running_count;
     logoffs->delivery_deadline = context_.environment.scheduler.GetTime() + kLogoffDeliveryTime;

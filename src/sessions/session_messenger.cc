@@ -32,12 +32,15 @@ void SessionMessenger::HandleMessage(NodeId sender, const Message& message) {
   }
 }
 
-Task<> SessionMessenger::EndSessionOfUser(SessionId id, identity::User user) {
-  if (id == SessionId{} || user.sid.empty()) co_return;  // All guests have the empty SID.
+Task<std::optional<std::vector<Member>>> SessionMessenger::EndSessionOfUser(SessionId id,
+                                                                            identity::User user) {
+  // All guests have the empty SID.
+  if (id == SessionId{} || user.sid.empty()) co_return std::nullopt;
   Message request;
   request.mutable_end_session()->set_session_id(ToInteger(id));
   request.mutable_end_session()->set_user_sid(user.sid);
-  co_await poll_.AskMembers([&request](NodeId) { return request; }, kEndSessionTimeout);
+  co_return (co_await poll_.AskMembers([&request](NodeId) { return request; }, kEndSessionTimeout))
+      .silent_members;
 }
 
 records::ScopedLock SessionMessenger::TrackRelease(SessionId id) {

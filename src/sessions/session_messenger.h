@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "godwit/proto/session.pb.h"
 #include "identity/user.h"
@@ -32,8 +34,8 @@ class SessionMessenger {
 
   // Ends the session `id`, on any node, if it belongs to `user`. Returns when its handles are
   // released. A silent member or blocked storage delays the return by a bounded time, and the
-  // release then follows later.
-  Task<> EndSessionOfUser(SessionId id, identity::User user);
+  // release then follows later. Returns the silent members, or nullopt if `id` can name no session.
+  Task<std::optional<std::vector<Member>>> EndSessionOfUser(SessionId id, identity::User user);
 
   // While the result exists, EndSessionOfUser waits for the session `id`, which has ended.
   records::ScopedLock TrackRelease(SessionId id);

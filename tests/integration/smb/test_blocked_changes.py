@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from local_cluster import wait_until
-from smb.drain_helpers import run_set_up
 from smb.leasing_client import LEASE, OPLOCK_BREAK, LeasingClient, encode_caching
 from smb.raw_client import EMPTY_BODY, Command, Status, encode_create, encode_write
 from smb.test_ended_sessions import OPEN_IF, OVERWRITE_IF, read_file, save_file
@@ -159,18 +158,19 @@ def test_cached_write_that_outlasts_its_break_replaces_no_save(mounted_cluster, 
     check_save(client, save)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a silent node announces nothing")
 def test_save_waits_for_the_blocked_write_of_a_silent_node(mounted_cluster, connect_smb):
     cluster, storage = mounted_cluster
-    with run_set_up():
-        old_client = connect_smb(cluster, 0)
-        connect_smb(cluster, 1).open_file("file")
-        with ThreadPoolExecutor() as executor, block_change(storage, old_client, "write"):
-            cluster.pause_node(0)
-            client = connect_smb(cluster, 1, previous_session_id=old_client.session_id)
-            save = start_save(executor, client)
-            wait_for_eviction(cluster)
-            is_saved = save.done()
-            cluster.kill_node(0)
-            cluster.run_cli("--node", 1, "node", "confirm-dead", 0)
+    old_client, other_client = connect_smb(cluster, 0), connect_smb(cluster, 1)
+    other_file_id = other_client.open_file("file")
+    with ThreadPoolExecutor() as executor, block_change(storage, old_client, "write"):
+        cluster.pause_node(0)
+        wait_for_eviction(cluster)
+        client = connect_smb(cluster, 1, previous_session_id=old_client.session_id)
+        save_file(client, "other")
+        assert other_client.write_data(other_file_id, 100, b"x") == Status.SUCCESS
+        save = start_save(executor, client)
+        is_saved = save.done()
+        cluster.kill_node(0)
+        cluster.run_cli("--node", 1, "node", "confirm-dead", 0)
+        save.result()
     assert not is_saved

@@ -33,8 +33,21 @@ Another independent tester (a model) found these.
   `ftruncate`, so [later saves now wait for it](bug-late-write-of-ended-session.md).
 - **An answered open with delete-on-close deleted a later save,** because a blocked request for another file delayed the session's closes. After 0.5 s of
   such a delay, those files become delete-pending, so the save is refused with `DELETE_PENDING` until the close. Closing them early was rejected: such a file is often a lock
-  that protects the blocked change. The tester's script now stops at that refusal; if it repeats the save after the close, the save is kept. If the storage also blocks the deleted file's own `stat`, its handle stays an ordinary open one, whose deletion the saver's share mode has allowed.
+  that protects the blocked change. The tester's script now stops at that refusal; if it repeats the save after the close, the save is kept.
 - **A regression: `SHARING_VIOLATION` for 60 s, or a refused reconnection,** from the kept handle of a late open, whose lease no open with the same key
   breaks. A handle is now kept only for the disposition `CREATE`, whose second execution would fail.
 
 **Tests.** tests/integration/smb/test_late_deletions.py: seven cases failed before, of which the overwrite's is now in test_blocked_changes.py.
+
+## A deletion on close whose own file is blocked
+
+**Found by** the developer (a model) of the previous fix, as its limit. The deletion first read the file's attributes, or waited for a blocked query through its handle. A save through
+another node then succeeded, and was deleted later.
+
+**Fix.** If such a step of an ended session takes 0.5 s, the file or stream becomes delete-pending meanwhile. A directory still needs the check that it is empty, which also keeps a later save in it.
+
+**Rejected.** Always omitting the check: the handle of a directly removed file would make a new file with its inode number delete-pending. That can now happen only during a block, and the removal still compares the birth time.
+
+**Cost.** A timer for each close that deletes. Behind another blocked request, the state is set after 1 s instead of 0.5 s.
+
+**Test.** `test_deletion_on_close_whose_stat_blocks_refuses_a_later_save`: four of its five cases failed before.

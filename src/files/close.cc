@@ -105,6 +105,12 @@ Task<Status> DeleteOnClose(FileService& service, Context& context, Handle& handl
                                      DeletionLocks());
 }
 
+// Returns kWithdrawn if an earlier request has been withdrawn meanwhile.
+Task<Status> WaitForCalls(Context& context, const Handle& handle, Interruption* withdrawal) {
+  while (handle.call_count > 0) co_await context.handles.WaitForProgress();
+  co_return HasWithdrawnPredecessor(withdrawal) ? Status::kWithdrawn : Status::kSuccess;
+}
+
 Task<Result<FileMetadata>> ReadMetadata(Context& context, Handle& handle) {
   const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
   if (!pin) co_return Fail(pin.error());
@@ -212,10 +218,14 @@ Task<Status> DeleteLink(FileService& service, Context& context, Handle& handle,
 }
 
 Task<Status> FileService::SetDeletePending(Handle& handle, bool is_delete_pending) {
+  if (is_delete_pending) {
+    Task<Status> deletion =
+        handle.stream ? SetStreamDeletePending(*context_, handle, /*is_delete_pending=*/true)
+                      : DeleteLink(*this, *context_, handle, DeletionAcknowledgement::kImmediate);
+    co_return co_await AwaitDeletionStep(*context_, handle, std::move(deletion));
+  }
   if (handle.stream)
-    co_return co_await SetStreamDeletePending(*context_, handle, is_delete_pending);
-  if (is_delete_pending)
-    co_return co_await DeleteLink(*this, *context_, handle, DeletionAcknowledgement::kImmediate);
+    co_return co_await SetStreamDeletePending(*context_, handle, /*is_delete_pending=*/false);
   if (!CanRemoveName(handle)) co_return Status::kAccessDenied;
   const HandleTable::Call call(context_->handles, handle);
   const bool had_set_delete_pending = handle.has_set_delete_pending;
@@ -240,8 +250,9 @@ Task<Status> FileService::Close(Handle& handle, Interruption* interruption, bool
     return Status::kWithdrawn;
   };
   if (handle.call_count > 0) {
-    while (handle.call_count > 0) co_await context.handles.WaitForProgress();
-    if (HasWithdrawnPredecessor(withdrawal)) co_return withdraw_close();
+    const Status status =
+        co_await AwaitDeletionStep(context, handle, WaitForCalls(context, handle, withdrawal));
+    if (status == Status::kWithdrawn) co_return withdraw_close();
   }
 
   ReportClose(context, handle);
@@ -250,7 +261,9 @@ Task<Status> FileService::Close(Handle& handle, Interruption* interruption, bool
 
   Status delete_status = Status::kSuccess;
   if (handle.is_delete_on_close) {
-    delete_status = co_await DeleteOnClose(*this, context, handle).WithInterruption(withdrawal);
+    delete_status =
+        co_await AwaitDeletionStep(context, handle, DeleteOnClose(*this, context, handle))
+            .WithInterruption(withdrawal);
     if (delete_status == Status::kWithdrawn) co_return withdraw_close();
     if (!handle.is_directory && !handle.is_abandoned) {
       std::ignore = co_await context.locks.BreakHandleLeases(*handle.claim, /*is_closing=*/true);

@@ -1,6 +1,7 @@
 #include "files/deletion_request.h"
 
 #include "effects/interruption.h"
+#include "effects/operation_tracker.h"
 #include "files/attribute_jobs.h"
 #include "files/context.h"
 #include "files/hidden_links.h"
@@ -184,6 +185,39 @@ Task<Status> StoreStreamDeletion(Context& context, Handle& handle, const Locatio
   co_return status == Status::kSuccess ? co_await WriteDeletionIntent(context, intent) : status;
 }
 
+// The close repeats the deletion, whatever its outcome here.
+Task<> RequestEarlyDeletion(Context& context, Handle& handle, OperationTracker& deletions) {
+  const OperationTracker::Scope deletion(deletions);
+  const HandleTable::Call call(context.handles, handle);
+  const locking::LinkState* link = context.locks.FindLinkState(GetDataClaim(handle));
+  if (link != nullptr && link->is_delete_pending) co_return;
+  using enum DeletionAcknowledgement;
+  if (handle.stream) {
+    // With kImmediate, it would first read the file's name on the storage.
+    std::ignore = co_await RequestStreamDeletion(context, handle, kAfterClose);
+  } else {
+    std::ignore = co_await RequestDeletion(context, handle, kImmediate, DeletionLocks());
+  }
+}
+
+Task<Status> AwaitStepWithTimer(Context& context, Handle& handle, Task<Status> step) {
+  constexpr Duration kMaxStepDuration = 500ms;
+  OperationTracker deletions(context.environment.scheduler);
+  TaskScope tasks;
+  Timer timer(context.environment.scheduler);
+  Callback start_timer = [&] {
+    timer.Start(kMaxStepDuration, [&] {
+      if (!IsSessionEnding(context, handle)) return start_timer();
+      tasks.Spawn(RequestEarlyDeletion(context, handle, deletions));
+    });
+  };
+  start_timer();
+  const Status status = co_await step;
+  timer.Cancel();
+  co_await deletions.WaitForEarlierOperations();
+  co_return status;
+}
+
 }  // namespace
 
 Task<records::ScopedLock> LockIntents(Context& context, records::RecordKey key) {
@@ -259,6 +293,12 @@ Task<Status> RequestDeletion(Context& context, Handle& handle,
   locks.addition_lock = {};
   locks.name_lock = {};
   co_return co_await StoreDeletion(context, handle, *std::move(locks.intent_lock));
+}
+
+Task<Status> AwaitDeletionStep(Context& context, Handle& handle, Task<Status> step) {
+  const bool is_deleting = handle.stream ? handle.stream->is_delete_on_close
+                                         : handle.is_delete_on_close && !handle.is_directory;
+  return is_deleting ? AwaitStepWithTimer(context, handle, std::move(step)) : std::move(step);
 }
 
 Task<Status> CancelDeletion(Context& context, Handle& handle) {

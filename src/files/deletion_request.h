@@ -44,6 +44,14 @@ Task<Status> RequestDeletion(Context& context, Handle& handle,
                              DeletionAcknowledgement acknowledgement, DeletionLocks locks);
 Task<Status> CancelDeletion(Context& context, Handle& handle);
 
+// Returns the status of `step`, which precedes or makes the deletion on close of `handle`. The
+// storage can block that step for any time, and the deletion must not follow a save by the client's
+// next session. So if the handle's session has ended and `step` takes over 0.5 s, the file or
+// stream becomes delete-pending meanwhile, without a check on the storage.
+//
+// It only awaits `step` if the handle has no delete-on-close, or is that of a directory.
+Task<Status> AwaitDeletionStep(Context& context, Handle& handle, Task<Status> step);
+
 // Precedes the removal of a delete-pending name or stream. An adopted deletion can have been
 // completed, and its name used again. So unless the entry's identity tells, it needs its intent.
 // Returns kObjectNameNotFound without one, and kRetry if the storage fails.

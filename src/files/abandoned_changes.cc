@@ -16,29 +16,37 @@ SessionId GetSession(const Handle& handle) {
 AbandonedChanges::Change::Change(AbandonedChanges& owner, const Handle& handle, Phase phase)
     : owner_(owner), file_(GetFileKey(handle)), session_(GetSession(handle)), phase_(phase) {
   owner_.changes_.push_back(*this);
-  SetAnnounced(owner_.sessions_.contains(session_));
+  SetAnnounced(phase != Phase::kDeletion && owner_.sessions_.contains(session_));
 }
 
 void AbandonedChanges::Change::SetAnnounced(bool is_announced) {
   if (std::exchange(is_announced_, is_announced) == is_announced) return;
-  std::multiset<SessionId>& sessions = owner_.local_files_[file_];
+  const Announcement announcement{file_, phase_ == Phase::kDeletion};
+  std::multiset<SessionId>& sessions = owner_.local_announcements_[announcement];
   if (is_announced) {
-    if (sessions.empty()) owner_.PublishState(file_, true);
+    if (sessions.empty()) owner_.PublishState(announcement, true);
     sessions.insert(session_);
     return;
   }
   sessions.erase(sessions.find(session_));
   owner_.completion_.NotifyAll();
   if (!sessions.empty()) return;
-  owner_.local_files_.erase(file_);
-  owner_.PublishState(file_, false);
+  owner_.local_announcements_.erase(announcement);
+  owner_.PublishState(announcement, false);
 }
 
 void AbandonedChanges::AnnounceChanges(SessionId session) {
   const bool has_timed_out = HasTimedOut(session);
   for (Change& change : changes_) {
-    if (change.session_ == session)
+    if (change.session_ == session && change.phase_ != Change::Phase::kDeletion)
       change.SetAnnounced(!has_timed_out || change.phase_ == Change::Phase::kStorageJob);
+  }
+}
+
+void AbandonedChanges::AnnounceDeletions(SessionId session) {
+  for (Change& change : changes_) {
+    if (change.session_ == session && change.phase_ == Change::Phase::kDeletion)
+      change.SetAnnounced(true);
   }
 }
 
@@ -65,11 +73,11 @@ bool AbandonedChanges::HasTimedOut(SessionId session) const {
   return entry != sessions_.end() && !entry->second.write_timer.IsPending();
 }
 
-bool AbandonedChanges::HasConflict(records::RecordKey file, SessionId session) const {
-  const auto remote = remote_files_.lower_bound({file, Member{}});
-  if (remote != remote_files_.end() && remote->first == file) return true;
-  const auto local = local_files_.find(file);
-  return local != local_files_.end() && local->second.count(session) < local->second.size();
+bool AbandonedChanges::HasConflict(Announcement announcement, SessionId session) const {
+  const auto remote = remote_announcements_.lower_bound({announcement, Member{}});
+  if (remote != remote_announcements_.end() && remote->first == announcement) return true;
+  const auto local = local_announcements_.find(announcement);
+  return local != local_announcements_.end() && local->second.count(session) < local->second.size();
 }
 
 void AbandonedChanges::AddSuccessor(SessionId session, std::vector<Member> silent_members) {
@@ -94,28 +102,44 @@ bool AbandonedChanges::HasAbsentWriter(records::RecordKey file, SessionId sessio
 Task<Status> AbandonedChanges::BeginRequest(const Handle& handle, std::optional<Change>& change) {
   const records::RecordKey file = GetFileKey(handle);
   const SessionId session = GetSession(handle);
-  if (HasConflict(file, session) || HasAbsentWriter(file, session)) {
-    environment_.counters.Increment("files.abandoned_change_waits");
-    if (!co_await AwaitInterruptibly(WaitWhileConflicting(file, session)))
-      co_return Status::kWithdrawn;
-    if (HasWithdrawnPredecessor(co_await GetInterruption())) co_return Status::kWithdrawn;
+  if (HasConflict({file}, session) || HasAbsentWriter(file, session)) {
+    if (const Status status = co_await WaitForChanges({file}, session); status != Status::kSuccess)
+      co_return status;
   }
   if (HasTimedOut(session)) co_return Status::kCancelled;
   change.emplace(*this, handle, Change::Phase::kRequest);
   co_return Status::kSuccess;
 }
 
-Task<> AbandonedChanges::WaitWhileConflicting(records::RecordKey file, SessionId session) {
-  while (HasAbsentWriter(file, session) && !HasTimedOut(session))
+bool AbandonedChanges::HasDeletion(const Handle& handle) const {
+  return HasConflict({GetFileKey(handle), /*is_deletion=*/true}, GetSession(handle));
+}
+
+Task<Status> AbandonedChanges::WaitForDeletions(const Handle& handle) {
+  return WaitForChanges({GetFileKey(handle), /*is_deletion=*/true}, GetSession(handle));
+}
+
+Task<Status> AbandonedChanges::WaitForChanges(Announcement announcement, SessionId session) {
+  environment_.counters.Increment("files.abandoned_change_waits");
+  if (!co_await AwaitInterruptibly(WaitWhileConflicting(announcement, session)))
+    co_return Status::kWithdrawn;
+  if (HasWithdrawnPredecessor(co_await GetInterruption())) co_return Status::kWithdrawn;
+  co_return HasTimedOut(session) ? Status::kCancelled : Status::kSuccess;
+}
+
+Task<> AbandonedChanges::WaitWhileConflicting(Announcement announcement, SessionId session) {
+  while (HasAbsentWriter(announcement.file, session) && !HasTimedOut(session))
     co_await SleepFor(environment_.scheduler, kAbsencePollInterval);
-  while (HasConflict(file, session) && !HasTimedOut(session)) co_await completion_.Wait();
+  while (HasConflict(announcement, session) && !HasTimedOut(session)) co_await completion_.Wait();
 }
 
 void AbandonedChanges::HandleView() {
-  std::erase_if(remote_files_, [this](const auto& entry) { return !poll_.IsLive(entry.second); });
+  std::erase_if(remote_announcements_,
+                [this](const auto& entry) { return !poll_.IsLive(entry.second); });
   completion_.NotifyAll();
   // For a member that has just joined.
-  for (const auto& [file, sessions] : local_files_) PublishState(file, true);
+  for (const auto& [announcement, sessions] : local_announcements_)
+    PublishState(announcement, true);
 }
 
 void AbandonedChanges::HandleMessage(NodeId sender, const proto::FilesMessage& message) {
@@ -123,20 +147,22 @@ void AbandonedChanges::HandleMessage(NodeId sender, const proto::FilesMessage& m
   const auto member = std::ranges::find(members, sender, &Member::id);
   if (member == members.end()) return;
   const proto::FilesMessage::AbandonedChange& change = message.abandoned_change();
-  const records::RecordKey file = records::MakeFileKey(change.file_system_id(), change.inode());
+  const Announcement announcement{records::MakeFileKey(change.file_system_id(), change.inode()),
+                                  change.is_deletion()};
   if (change.is_in_progress()) {
-    remote_files_.emplace(file, *member);
+    remote_announcements_.emplace(announcement, *member);
   } else {
-    remote_files_.erase({file, *member});
+    remote_announcements_.erase({announcement, *member});
     completion_.NotifyAll();
   }
 }
 
-void AbandonedChanges::PublishState(records::RecordKey file, bool is_in_progress) {
+void AbandonedChanges::PublishState(Announcement announcement, bool is_in_progress) {
   proto::FilesMessage message;
   proto::FilesMessage::AbandonedChange& change = *message.mutable_abandoned_change();
-  change.set_file_system_id(file.file_system_id);
-  change.set_inode(file.inode);
+  change.set_file_system_id(announcement.file.file_system_id);
+  change.set_inode(announcement.file.inode);
+  change.set_is_deletion(announcement.is_deletion);
   change.set_is_in_progress(is_in_progress);
   for (const Member member : poll_.GetView().members) {
     if (member.id != environment_.self.id) poll_.SendMessage(member.id, message);

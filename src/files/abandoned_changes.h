@@ -17,16 +17,18 @@ namespace godwit::files {
 // Orders the writes and truncations of a session that has ended or lost its connection before all
 // later ones. Its client can save the file through another session, and a storage call cannot be
 // cancelled. So this node *announces* such a change to all members, whose new changes of that file
-// wait until it has completed or this node is declared dead.
+// wait until it has completed or this node is declared dead. Likewise, opens for writing wait for
+// such a session's delayed deletions on close.
 class AbandonedChanges {
  public:
-  // Exists while a handle's write or truncation is in progress.
+  // Exists while a handle's write, truncation or deletion on close is in progress.
   class Change : public boost::intrusive::list_base_hook<
                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
    public:
     enum class Phase : std::uint8_t {
       kRequest,     // See BeginRequest. Its announcement ends at the session's write timeout.
       kStorageJob,  // Directly follows the check of HasTimedOut.
+      kDeletion,    // Only AnnounceDeletions announces it.
     };
 
     Change(AbandonedChanges& owner, const Handle& handle, Phase phase);
@@ -51,6 +53,7 @@ class AbandonedChanges {
 
   // Announces the changes of `session` that are in progress and can still take effect.
   void AnnounceChanges(SessionId session);
+  void AnnounceDeletions(SessionId session);
   // For a session that can no longer answer its client. While the result exists, all its changes
   // are announced, and after kWriteTimeout none starts a storage job.
   records::ScopedLock AbandonSession(SessionId session);
@@ -69,6 +72,10 @@ class AbandonedChanges {
   // Requires: the caller holds no reservation or name lock, which an announced change could need.
   Task<Status> BeginRequest(const Handle& handle, std::optional<Change>& change);
 
+  bool HasDeletion(const Handle& handle) const;  // Of another session, and announced.
+  // Waits while HasDeletion, or fails as BeginRequest does.
+  Task<Status> WaitForDeletions(const Handle& handle);
+
   void HandleView();
   void HandleMessage(NodeId sender, const proto::FilesMessage& message);
 
@@ -76,6 +83,13 @@ class AbandonedChanges {
   // A client that disconnects without awaiting its writes still gets them applied. But its next
   // logon waits only 2 s for its session, so a later request would be announced too late.
   static constexpr Duration kWriteTimeout = 1s;
+
+  struct Announcement {
+    records::RecordKey file;
+    bool is_deletion = false;
+
+    friend auto operator<=>(const Announcement&, const Announcement&) = default;
+  };
 
   struct AbandonedSession {
     explicit AbandonedSession(Scheduler& scheduler) : write_timer(scheduler) {}
@@ -85,17 +99,18 @@ class AbandonedChanges {
   };
 
   bool HasTimedOut(SessionId session) const;
-  bool HasConflict(records::RecordKey file, SessionId session) const;
+  bool HasConflict(Announcement announcement, SessionId session) const;
   bool HasAbsentWriter(records::RecordKey file, SessionId session);
-  Task<> WaitWhileConflicting(records::RecordKey file, SessionId session);
-  void PublishState(records::RecordKey file, bool is_in_progress);
+  Task<Status> WaitForChanges(Announcement announcement, SessionId session);
+  Task<> WaitWhileConflicting(Announcement announcement, SessionId session);
+  void PublishState(Announcement announcement, bool is_in_progress);
 
   Environment environment_;
   MemberPoll& poll_;
   boost::intrusive::list<Change, boost::intrusive::constant_time_size<false>> changes_;
   std::map<SessionId, AbandonedSession> sessions_;
-  std::map<records::RecordKey, std::multiset<SessionId>> local_files_;  // Of announced changes.
-  std::set<std::pair<records::RecordKey, Member>> remote_files_;
+  std::map<Announcement, std::multiset<SessionId>> local_announcements_;
+  std::set<std::pair<Announcement, Member>> remote_announcements_;
   std::map<SessionId, std::vector<Member>> successors_;  // With the nodes that are still silent.
   AbsentWriterQuery may_absent_node_write_;
   WaitQueue completion_;

@@ -180,8 +180,12 @@ class FileOpener {
     if (status == Status::kSuccess)
       status = (co_await AwaitInterruptibly(gate.WaitForFile(GetFileKey(handle))))
                    .value_or(Status::kWithdrawn);
+    co_return IsDeletePending(handle) ? Status::kDeletePending : status;
+  }
+
+  bool IsDeletePending(const Handle& handle) const {
     const locking::LinkState* link = context_.locks.FindLinkState(*handle.claim);
-    co_return link != nullptr && link->is_delete_pending ? Status::kDeletePending : status;
+    return link != nullptr && link->is_delete_pending;
   }
 
   // Returns true if a rename by link and unlink may have made only its link. It can undo that.
@@ -236,6 +240,12 @@ class FileOpener {
         co_return status;
     }
     const OpenOptions& options = attempt_.options;
+    if ((HasAny(GetInitialAccess(options), Access::kWrite) || options.can_modify_stream) &&
+        context_.abandoned_changes.HasDeletion(handle)) {
+      const Status status = co_await context_.abandoned_changes.WaitForDeletions(handle);
+      if (status != Status::kSuccess) co_return status;
+      if (IsDeletePending(handle)) co_return Status::kDeletePending;
+    }
     const bool is_truncating = IsTruncating(options.disposition);
     std::optional<Change> change;
     if (is_truncating) {

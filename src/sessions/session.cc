@@ -6,6 +6,7 @@
 #include "audit/descriptions.h"
 #include "effects/concurrent_tasks.h"
 #include "effects/work_quota.h"
+#include "files/abandoned_changes.h"
 #include "files/handle.h"
 #include "files/share_roots.h"
 #include "identity/names.h"
@@ -33,9 +34,21 @@ std::ptrdiff_t EstimateGroupBytes(const User& user) {
   return user.domain_groups ? kGroupBytes * std::ssize(user.domain_groups->sids) : 0;
 }
 
+// Has a value until a deletion on close is pending, or its close has completed.
+using TrackedDeletion = std::optional<files::AbandonedChanges::Change>;
+
+std::shared_ptr<TrackedDeletion> TrackDeletion(Context& context, const files::Handle& handle) {
+  if (!handle.is_delete_on_close && !(handle.stream && handle.stream->is_delete_on_close))
+    return nullptr;
+  return std::make_shared<TrackedDeletion>(std::in_place, context.files.GetAbandonedChanges(),
+                                           handle,
+                                           files::AbandonedChanges::Change::Phase::kDeletion);
+}
+
 struct ClosingHandle {
   files::Handle* handle = nullptr;
   DurableHandlePointer durable;
+  std::shared_ptr<TrackedDeletion> deletion;  // Null without delete-on-close.
 };
 
 bool DeletesAtClose(const Context& context, const files::Handle& handle) {
@@ -44,9 +57,10 @@ bool DeletesAtClose(const Context& context, const files::Handle& handle) {
 }
 
 // The handle's close waits for this task, and repeats the deletion whatever its outcome.
-Task<> StartDeletionOnClose(Context& context, files::Handle& handle) {
-  if (context.files.GetHandleInfo(handle).is_delete_on_close)
-    std::ignore = co_await context.files.SetDeletePending(handle, true);
+Task<> StartDeletionOnClose(Context& context, ClosingHandle closing) {
+  if (!closing.deletion) co_return;
+  if (co_await context.files.SetDeletePending(*closing.handle, true) == Status::kSuccess)
+    closing.deletion->reset();
 }
 
 // Returns the first error.
@@ -63,6 +77,7 @@ Task<Status> CloseHandles(Context& context, std::vector<ClosingHandle> handles,
       table.Remove(*closing.durable);
     }
     const Status status = co_await context.files.Close(*closing.handle, interruption);
+    if (closing.deletion) closing.deletion->reset();
     if (first_error == Status::kSuccess) first_error = status;
     --running_count;
     completion.NotifyAll();
@@ -231,6 +246,7 @@ Task<Status> Session::Close(HandleId handle_id, bool is_withdrawable) {
   const OperationTracker::Scope close(closes_);
   std::optional<OperationTracker::Scope> deletion;
   if (DeletesAtClose(context_, handle)) deletion.emplace(handle_changes_);
+  const std::shared_ptr<TrackedDeletion> tracked_deletion = TrackDeletion(context_, handle);
   const InterruptionCondition is_moving = [this] { return withdrawals_ != Withdrawals::kNone; };
   Interruption interruption = MakeInterruption(is_moving);
   const bool is_interruptible = is_withdrawable || !attachment_.is_transferable;
@@ -378,7 +394,8 @@ Task<Status> Session::CloseOrphanedHandles(std::vector<HandleId> handle_ids, Clo
       kept_handles.push_back(std::move(durable));
     } else {
       if (durable) durable->is_discarded = true;
-      handles.push_back({&RemoveHandle(handle_id), std::move(durable)});
+      files::Handle& handle = RemoveHandle(handle_id);
+      handles.push_back({&handle, std::move(durable), TrackDeletion(context_, handle)});
     }
   }
   const InterruptionCondition is_urgent = [this] { return IsMoveUrgent(); };
@@ -390,8 +407,7 @@ Task<Status> Session::CloseOrphanedHandles(std::vector<HandleId> handle_ids, Clo
   if (has_ended_) {
     deletion_delay.Start(kMaxDeletionDelay, [&] {
       for (const ClosingHandle& closing : handles) {
-        deletions.Spawn(
-            StartDeletionOnClose(context_, *closing.handle).WithInterruption(&interruption));
+        deletions.Spawn(StartDeletionOnClose(context_, closing).WithInterruption(&interruption));
       }
     });
   }
@@ -454,6 +470,10 @@ Task<Status> Session::ReleaseAll(CloseMode mode, DurableHandles durable_handles)
   Scheduler& scheduler = context_.environment.scheduler;
   if (is_force_closed_ && !handles_.empty() && scheduler.GetTime() < lease_use_end_time_)
     co_await SleepFor(scheduler, lease_use_end_time_ - scheduler.GetTime());
+  // The storage can delay even a deletion's first step, and a close can have begun earlier.
+  Timer announcement_delay(scheduler);
+  announcement_delay.Start(kMaxDeletionDelay,
+                           [this] { context_.files.GetAbandonedChanges().AnnounceDeletions(id_); });
   const Status status = co_await CloseOrphanedHandles(ListHandleIds(), mode, durable_handles);
   breaker.SetSessionEnding(id_, false);
   co_return status;

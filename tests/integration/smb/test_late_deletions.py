@@ -3,11 +3,12 @@
 import os
 import struct
 import subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from local_cluster import get_program_path, wait_until
-from smb.raw_client import Command, Status, encode_create
+from smb.raw_client import EMPTY_BODY, Command, Status, encode_close, encode_create, encode_write
 from smb.test_ended_sessions import (OPEN, OVERWRITE_IF, ReplayingClient, encode_deleting_open,
                                      read_file, save_file)
 
@@ -72,6 +73,33 @@ def test_delayed_deletion_on_close_refuses_a_later_save(start_slow_cluster, conn
     save_file(client, path)
     wait_until(lambda: client.try_open("locked") == Status.SUCCESS)
     assert read_file(client, path) == b"saved"
+
+
+@pytest.mark.parametrize("end", ["close", "disconnection", "tree_disconnect"])
+def test_blocked_deletion_on_close_deletes_no_later_save(start_slow_cluster, connect_smb, end):
+    cluster, storage = start_slow_cluster(2)
+    old_client = connect_smb(cluster, 0)
+    save_file(old_client, "file")
+    other_id = old_client.open_file("other")
+    response = old_client.execute_request(Command.CREATE, encode_deleting_open("file"))
+    assert response.status == Status.SUCCESS
+    operations, path = (["write"], "data/other") if end == "tree_disconnect" else ([], "data/file")
+    with ThreadPoolExecutor() as executor, \
+            storage.add_rule(*operations, path=path, block=True, max_count=1) as rule:
+        if end == "close":
+            old_client.send_request(Command.CLOSE, encode_close(response.body[64:80]))
+        elif end == "tree_disconnect":
+            old_client.send_request(Command.WRITE, encode_write(other_id, 0, b"x"))
+            old_client.send_request(Command.TREE_DISCONNECT, EMPTY_BODY)
+            assert old_client.receive_response().status == Status.PENDING
+        else:
+            old_client.close()
+        rule.wait_until_blocked()
+        client = connect_smb(cluster, 1, previous_session_id=old_client.session_id)
+        saving_open = executor.submit(client.try_open, "file", disposition=OVERWRITE_IF)
+        wait([saving_open], 2)  # This suffices for an open that does not wait.
+    assert saving_open.result() == Status.DELETE_PENDING
+    wait_until(lambda: client.try_open("file", disposition=OPEN) == Status.OBJECT_NAME_NOT_FOUND)
 
 
 def test_late_durable_open_leaves_no_handle(start_slow_cluster, connect_smb):

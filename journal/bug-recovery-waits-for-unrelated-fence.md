@@ -24,3 +24,10 @@ remained.
 **Cost.** One message between each two members per view and evicted node.
 
 **Test.** `test_client_of_a_dead_node_is_answered_by_nodes_that_joined_beside_the_silent_one`.
+
+**Still open** after all other nodes have crashed (`test_client_is_answered_after_all_other_nodes_have_crashed_beside_the_silent_one`). Two further designs were examined, and neither was built:
+
+| Design | Why not |
+|---|---|
+| The eviction's view lists the node's moved sessions | Only the source may know of a move that was just yielded, and it can crash before it tells the proposer |
+| The lease file states whether the node has such sessions. An import already waits for a renewal | It changes that file's format and needs a new field in views, and the resume still waits if the node has any |

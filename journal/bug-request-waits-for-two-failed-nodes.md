@@ -39,4 +39,27 @@ shared lock, no design avoids the two waits, and P3 and P4 allow them. They are 
 **Tests.** `test_refusal_by_a_live_holder_does_not_wait_for_a_silent_node`, `IsolationTest.OpenThatALiveHandleRefusesDoesNotWaitForABound` and
 `IsolationTest.RequestThatWaitsForOneNodeDoesNotWaitForTheUnusedScopeOfTheNext`.
 For the second fix, `SecondFailureTest`, `SessionTest.RestartOfItsNodeEndsASlowAttemptAtAnother` and `IsolationTest.RefusalNeedsNoConfirmationByAnEvictedNode`. The scenario has no `unmet_rule` any more.
-`test_request_waits_for_only_the_first_of_two_failed_nodes` is an expected failure.
+
+## Third fix
+
+The scenario still failed 2 of 107 runs. One of those, and the directed test, showed waits that P1 does not need:
+
+| Wait | Now |
+|---|---|
+| Behind the second node's waiter, which got the lock at the first node's death | The master withholds a grant to an absent node's waiter. It sends that at the node's return, or releases it once its lease has ended |
+| An open of a renamed file, for the death of each absent node that has it open | Its repeated propagation waits only for their leases, as its first one does |
+| A sharing violation, for an evicted node's confirmation of its open | It needs none, like a refused lock |
+
+This avoids both faults of the failed attempt. A waiter keeps its position while its node can answer. No successors are named during an absence, and a grant is released
+only if its origin has stated since then that its hand-offs are in their records. The simulator's rule for the order of waiters now ends at that lease's end.
+
+**Cost.** No hand-offs while a node is absent, and one message between each two present nodes per epoch of an absence.
+
+**Still open** if the second node is the file's master, as in the other failing run. Its registration covers its own clients' waiters, and nobody knows whether it
+has granted them. Omitting them would let later requests overtake them after a false suspicion. A fix needs a second kind of registered range that only keeps a position,
+and a round trip before each such grant or hand-off. That was not built.
+
+Afterwards the scenario failed 2 of 63 runs on a loaded host, which is no measurable change. In both, the second node had a deleted file open, and its close waited
+for the first node. An SMB open of that file then waited for both. The second node may be unlinking that name, so this wait needs its fence.
+
+**Tests.** `WithheldGrantTest`, `tests/model/withheld_grant.pml` and `test_request_waits_for_only_the_first_of_two_failed_nodes`, whose case `[3]` is an expected failure.

@@ -260,6 +260,7 @@ std::size_t RangeTable::ResolveWaiter(const Waiter& waiter, Version version,
     GrantRequest(request, version);
     resolutions.push_back({.id = request.id, .is_granted = true});
     if (request.locks.size() == 1) {
+      resolutions.back().lock = request.locks.front();
       resolutions.back().successors = FindSuccessors(request.locks.front());
     }
   }

@@ -21,6 +21,7 @@ struct Resolution {
   // The first few waiters, as long as they ask for the same exclusive lock. Only requests of its
   // predecessor's handle can keep one of them from being granted when that releases the lock.
   std::vector<EntryId> successors;
+  std::optional<RangeLock> lock;  // Of a granted request with one range. Only its master has this.
 
   friend bool operator==(const Resolution& left, const Resolution& right) {
     return left.id == right.id && left.is_granted == right.is_granted;

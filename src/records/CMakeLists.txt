@@ -25,6 +25,7 @@ godwit_add_library(records
     master/registrations.cc
     master/suspended_operations.cc
     master/takeover.cc
+    master/withheld_grants.cc
     master/yielded_claims.cc
     origin/claim_table.cc
     origin/delegate.cc

@@ -68,7 +68,9 @@ Task<Status> LockService::ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUp
   Interruption* interruption = nullptr;
   if (update.is_withdrawable) interruption = co_await GetInterruption();
   message.set_is_withdrawable(interruption != nullptr);
-  message.set_passes_ended_leases(interruption == nullptr && !update.awaits_fence);
+  // An open repeats a propagation with an update that changes nothing.
+  const bool has_change = update.is_delete_pending || !update.names.empty();
+  message.set_passes_ended_leases((interruption == nullptr || !has_change) && !update.awaits_fence);
   EncodeAll(update.names, *message.mutable_names());
 
   const bool is_name_ending = update.is_delete_pending.value_or(false) || update.names.size() > 1;

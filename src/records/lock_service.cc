@@ -10,6 +10,7 @@
 #include "records/origin/link_propagator.h"
 #include "records/origin/range_requests.h"
 #include "records/origin/router.h"
+#include "records/protocol/entry_origin.h"
 
 namespace godwit::records {
 namespace {
@@ -118,8 +119,11 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
     const std::optional<locking::EntryId> blocker = DecodeBlocker(*refusal);
     const bool is_final = blocker || status == Status::kDeletePending;
     if (!is_final || status != Status{refusal->status()}) co_return Fail(status);
-    const auto is_verified =
-        co_await AwaitInterruptibly(verifier_.VerifyRefusal(key, blocker, epoch));
+    // An evicted node never reports again, so its open stays in force until its death.
+    const bool is_blocker_evicted =
+        status == Status::kSharingViolation && blocker && router_.IsEvicted(GetOrigin(*blocker));
+    const auto is_verified = co_await AwaitInterruptibly(
+        verifier_.VerifyRefusal(key, is_blocker_evicted ? std::nullopt : blocker, epoch));
     if (is_verified == false) co_return co_await Open(key, request);
     co_return Fail(is_verified ? status : is_verified.error());
   }

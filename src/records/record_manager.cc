@@ -15,6 +15,7 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
       claims_(environment.self),
       data_master_(environment, options, claims_, buckets_, outbox_,
                    {std::bind_front(&RangeRequests::HandleResolution, &ranges_),
+                    std::bind_front(&WithheldGrants::AddGrant, &withheld_grants_),
                     std::bind_front(&LocationMaster::ResumeWork, &location_master_),
                     std::bind_front(&LeaseAdopter::ObserveRecord, &adopter_)}),
       bounds_(environment.self.id, buckets_),
@@ -22,6 +23,7 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
                      bounds_),
       location_master_(environment, options, buckets_, clock_, outbox_, data_master_,
                        registrations_, bounds_),
+      withheld_grants_(environment, buckets_, data_master_, location_master_),
       delegate_(environment, options, buckets_, outbox_),
       router_(environment, options, buckets_, clock_, outbox_, data_master_, location_master_),
       verifier_(environment, claims_, buckets_, outbox_, registrations_),
@@ -54,6 +56,7 @@ void RecordManager::HandleMessage(NodeId sender, const wire::RecordMessage& mess
     if (buckets_.IsCurrent(key, sender, epoch)) data_master_.ReturnRecord(key);
   }
   location_master_.HandleMessage(sender, message);
+  withheld_grants_.HandleMessage(sender, message);
 }
 
 void RecordManager::ObserveSendTime(Duration send_time) {
@@ -85,6 +88,7 @@ bool RecordManager::HandleSuspicion(Member suspect) {
 void RecordManager::HandleChange(const BucketMap::Change& change) {
   const std::vector<NodeId>& dead_nodes = change.dead_nodes;
   router_.Freeze();
+  withheld_grants_.HandleChange(dead_nodes);
   const std::vector<NodeId> absent_nodes = bounds_.HandleChange(change);
   backups_.HandleChange(dead_nodes);
   std::vector<PendingDeletion> deletions = copies_.HandleDeaths(dead_nodes);

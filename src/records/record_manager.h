@@ -8,6 +8,7 @@
 #include "records/leases/lease_breaker.h"
 #include "records/lock_service.h"
 #include "records/master/location_master.h"
+#include "records/master/withheld_grants.h"
 #include "records/options.h"
 #include "records/origin/claim_table.h"
 #include "records/origin/delegate.h"
@@ -71,6 +72,7 @@ class RecordManager {
   BoundTable bounds_;
   Registrations registrations_;
   LocationMaster location_master_;
+  WithheldGrants withheld_grants_;
   Delegate delegate_;
   Router router_;
   RefusalVerifier verifier_;

@@ -550,14 +550,15 @@ def test_session_moves_although_its_new_files_get_only_unserved_inode_numbers(
         outcome.result()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a waiter keeps its position until its node is declared dead")
-def test_request_waits_for_only_the_first_of_two_failed_nodes(start_cluster, connect, exit_stack):
+@pytest.mark.parametrize("master_id", [1, pytest.param(3, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a master can grant its own client's waiter"))])
+def test_request_waits_for_only_the_first_of_two_failed_nodes(
+        start_cluster, connect, exit_stack, master_id):
     cluster = start_cluster(4, arguments=TWO_HOST_ARGUMENTS)
     observer = connect(cluster, 0)
     for index in range(FILE_COUNT):
         open_file(observer, f"file{index}")
-    index = next(index for index, node_id in enumerate(list_master_ids(observer)) if node_id < 2)
+    index = list_master_ids(observer).index(master_id)
     holder, *waiters = (open_file(connect(cluster, node_id), f"file{index}")
                         for node_id in (2, 3, 0))
     holder.lock(0, 1)

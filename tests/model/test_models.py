@@ -38,6 +38,9 @@ MUTATIONS = {
     "hand_off": [
         "CANCELLED_SUCCESSOR_ACCEPTS", "NO_REPORT", "PENDING_REQUEST_IGNORED",
         "UNANSWERED_RELEASE_IGNORED", "SUCCESSORS_SURVIVE_FREEZE"],
+    "withheld_grant": [
+        "STATEMENT_NOT_AWAITED", "STATEMENT_PRECEDES_ANSWER", "GRANT_NOT_WITHHELD",
+        "RELEASE_BEFORE_LEASE_END", "GRANT_NOT_SENT_AT_RETURN"],
     "directory": [
         "VALUE_SERVED_DURING_CLAIM", "READ_STORED_DURING_CLAIM", "READ_STORED_ACROSS_CLAIM",
         "OVERLAPPED_OUTCOME_STORED CHANGE_COUNT=2 MOVES=0", "CLAIM_NOT_RESTORED",
@@ -77,6 +80,7 @@ def run_verifier(directory, model, definitions):
     ("delegation", []),
     ("hand_off", ["LOCK_COUNT=3", "EVENT_COUNT=2"]),
     ("hand_off", ["LOCK_COUNT=4", "EVENT_COUNT=1"]),
+    ("withheld_grant", []),
     ("directory", []),
     ("directory", ["HOLDS=1"]),
     ("directory", ["MOVES=0", "CHANGE_COUNT=2", "READ_COUNT=2", "IS_CACHED=0"]),

@@ -104,9 +104,16 @@ void DataMaster::ContinueWork(const RecordKey& key, Record& record, std::size_t 
   }
   record.lock_count.SetCount(lock_count_,
                              record.table.GetSize() - record.table.GetOpens().GetSize());
-  for (const locking::Resolution& resolution : resolutions) {
+  for (locking::Resolution& resolution : resolutions) {
     record.IncrementSequenceNumber();
-    SendResolution(resolution, buckets_.MakeVersion(record.sequence_number));
+    const Version version = buckets_.MakeVersion(record.sequence_number);
+    if (buckets_.HasAbsentNode()) resolution.successors.clear();  // See WithheldGrants.
+    if (!resolution.successors.empty()) successor_epoch_ = buckets_.GetEpoch();
+    if (resolution.lock && !buckets_.IsPresent(GetOrigin(resolution.id))) {
+      handlers_.on_withheld_grant(key, std::move(resolution), version);
+    } else {
+      SendResolution(resolution, version);
+    }
   }
 }
 

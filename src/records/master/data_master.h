@@ -19,6 +19,8 @@ class DataMaster {
   struct Handlers {
     // Receives the outcome of a waiter of this node. It can overtake the waiter's own result.
     Function<void(locking::Resolution, Version)> on_resolution;
+    // Receives a grant to a waiter of an absent node, which is not sent.
+    Function<void(const RecordKey&, locking::Resolution, Version)> on_withheld_grant;
     // Receives the key of a record whose table has become complete.
     Function<void(const RecordKey&)> on_completion;
     // Receives a record before each operation on it, or null when it leaves this node.
@@ -46,6 +48,10 @@ class DataMaster {
   // Does nothing unless the record has migrated here.
   void ReturnRecord(const RecordKey& key);
 
+  void SendResolution(const locking::Resolution& resolution, Version version);
+  // Returns the latest epoch in which this node has named successors.
+  Epoch GetSuccessorEpoch() const { return successor_epoch_; }
+
  private:
   bool IsLocationMaster(const RecordKey& key) const {
     return buckets_.GetMaster(key) == environment_.self.id;
@@ -55,7 +61,6 @@ class DataMaster {
   void ContinueWork(const RecordKey& key, Record& record, std::size_t step_count,
                     std::vector<locking::Resolution> resolutions = {});
   void RunScheduledWork();
-  void SendResolution(const locking::Resolution& resolution, Version version);
   void ScheduleVacuum();
   void VacuumRecords();
   void ReturnIdleRecords();
@@ -68,6 +73,7 @@ class DataMaster {
 
   std::size_t lock_count_ = 0;  // Of all records in `store_`.
   RecordStore store_;
+  Epoch successor_epoch_{};
   Timer vacuum_timer_;
   IdleTimer idle_timer_;
   bool is_used_ = false;  // Since the last idle check.

@@ -166,9 +166,12 @@ bool LocationMaster::MustSuspend(const RecordKey& key, Record& record, NodeId or
 
 bool LocationMaster::MustWait(const RecordKey& key, Record& record, NodeId origin,
                               const wire::Operation& operation) {
-  const bool is_bounded = FindConflictingBound(key, record, operation) ||
-                          FollowsHeldWaiter(key, record, operation) ||
-                          (operation.update_link().is_withdrawable() && HasAbsentOpener(record));
+  const bool omits_absent_nodes = operation.update_link().passes_ended_leases() &&
+                                  buckets_.IsFenceLate() &&
+                                  buckets_.GetMasters().size() == buckets_.GetMembers().size();
+  const bool is_bounded =
+      FindConflictingBound(key, record, operation) || FollowsHeldWaiter(key, record, operation) ||
+      (operation.update_link().is_withdrawable() && !omits_absent_nodes && HasAbsentOpener(record));
   // Whatever the bound's node holds, this request is refused.
   if (is_bounded && IsRefusedByRecord(record, operation)) return false;
   const bool has_recall = delegator_.RecallConflicts(key, record, operation);

@@ -10,6 +10,13 @@ bool HandOffs::AddLock(const HandleClaim& handle, HeldLock lock) {
 
 void HandOffs::HandleChange() {
   for (auto& [handle_id, lock] : std::exchange(locks_, {})) ReportHandOff(lock);
+  AnnounceCompleteReports();
+}
+
+void HandOffs::AnnounceCompleteReports() {
+  if (unanswered_report_count_ > 0 || !buckets_.HasAbsentNode()) return;
+  for (const NodeId master : buckets_.GetMasters())
+    outbox_.GetMessage(master).set_are_hand_offs_recorded(true);
 }
 
 void HandOffs::ReportHandOff(const HandleClaim& handle) {
@@ -21,8 +28,12 @@ void HandOffs::ReportHandOff(HeldLock& lock) {
   if (std::exchange(lock.is_in_record, true)) return;
   wire::Operation operation;
   operation.set_hand_off(ToInteger(lock.id));
+  ++unanswered_report_count_;
   // The operation can grant other locks of this node, which moves `lock`.
-  router_.Submit(RecordKey(lock.key), std::move(operation));
+  router_.Submit(RecordKey(lock.key), std::move(operation), [this](const auto& /*result*/) {
+    --unanswered_report_count_;
+    AnnounceCompleteReports();
+  });
 }
 
 void HandOffs::HandleRelease(const HandleClaim& handle, locking::EntryId id) {

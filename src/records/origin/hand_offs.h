@@ -21,7 +21,8 @@ class HandOffs {
     bool is_in_record = false;  // False after a hand-off, of which the data master may not know.
   };
 
-  HandOffs(Router& router, Outbox& outbox) : router_(router), outbox_(outbox) {}
+  HandOffs(const BucketMap& buckets, Router& router, Outbox& outbox)
+      : buckets_(buckets), router_(router), outbox_(outbox) {}
 
   // Returns false, and has no effect, if the handle already has a HeldLock.
   bool AddLock(const HandleClaim& handle, HeldLock lock);
@@ -38,10 +39,14 @@ class HandOffs {
 
  private:
   void ReportHandOff(HeldLock& lock);
+  // While a node is absent, tells the masters once all reports are answered; see WithheldGrants.
+  void AnnounceCompleteReports();
 
+  const BucketMap& buckets_;
   Router& router_;
   Outbox& outbox_;
   boost::unordered_flat_map<locking::EntryId, HeldLock> locks_;  // By handle.
+  std::size_t unanswered_report_count_ = 0;
 };
 
 }  // namespace godwit::records

@@ -40,7 +40,7 @@ class RangeRequests {
         verifier_(verifier),
         breaker_(breaker),
         buckets_(buckets),
-        hand_offs_(router, outbox) {}
+        hand_offs_(buckets, router, outbox) {}
 
   struct Grant {
     locking::EntryId id{};

@@ -79,6 +79,7 @@ void ClientConnection::RecordHealthyPeriod(Duration start_time) {
 void ClientConnection::RecordNodeFailure() {
   const DaemonHistory& node = daemon_->GetHistory();
   history_.end_time = std::min({history_.end_time, node.stop_time, node.death_time});
+  history_.lease_end_time = std::min(history_.lease_end_time, node.lease_end_time);
   if (GetNewHosts().empty()) history_.death_generation = node.death_generation;
 }
 
@@ -376,6 +377,7 @@ void ClientConnection::RecordLossDuringMove(Daemon& reporter) {
         std::max(history_.death_generation, host->GetHistory().death_generation);
     history_.end_time =
         std::min({history_.end_time, host->GetHistory().stop_time, host->GetHistory().death_time});
+    history_.lease_end_time = std::min(history_.lease_end_time, host->GetHistory().lease_end_time);
   }
   if (history_.end_time == kNever) {
     cluster_.ReportViolation(fmt::format("a move lost a session: session={}", index_));

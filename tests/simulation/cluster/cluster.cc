@@ -244,6 +244,8 @@ void Cluster::ReadViews() {
         history.admission_time = std::min(history.admission_time, now);
       } else if (history.admission_time != kNever && !history.death_generation) {
         history.eviction_time = std::min(history.eviction_time, now);
+        if (state.view.have_evicted_leases_ended)
+          history.lease_end_time = std::min(history.lease_end_time, now);
         if (std::ranges::count(state.view.evicted, member) > 0) continue;
         history.death_time = now;
         history.death_generation = view_.generation;

@@ -18,7 +18,8 @@ class Cluster;
 struct DaemonHistory {
   Duration admission_time = kNever;
   Duration eviction_time = kNever;
-  Duration death_time = kNever;  // The first view that does not even list it as evicted.
+  Duration lease_end_time = kNever;  // The first view that states it, for an evicted node.
+  Duration death_time = kNever;      // The first view that does not even list it as evicted.
   std::optional<Generation> death_generation;
   // After all nodes had failed, a joiner's agent powered its host off to fence its predecessor.
   bool was_fenced_by_joiner = false;

@@ -60,7 +60,8 @@ Duration GetCertainEnd(const Acquisition& entry) {
 
 // A waiter is certainly neither granted nor withdrawn until this time.
 Duration GetCertainWaitEnd(const Acquisition& waiter) {
-  const Duration end = std::min(waiter.answer_time, GetCertainEnd(waiter));
+  const Duration end =
+      std::min({waiter.answer_time, GetCertainEnd(waiter), waiter.session->lease_end_time});
   if (waiter.status == Status::kSuccess) return end;
   const Duration expiry = waiter.timeout == kNever ? kNever : waiter.request_time + waiter.timeout;
   // A refusal that prevents a deadlock precedes the timeout, and its answer by an unknown time.

@@ -28,6 +28,8 @@ struct SessionHistory {
   // Until this time the session holds its grants: the client ends or abandons it, its process
   // stops, or its node is declared dead.
   Duration end_time = kNever;
+  // From this time its node can answer no request, so its waiters need not keep their positions.
+  Duration lease_end_time = kNever;
   // The grants that it held at `end_time` must not affect a request that arrives after
   // `release_time`, or at a node that has thawed in `death_generation`.
   Duration release_time = kNever;

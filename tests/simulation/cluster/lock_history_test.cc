@@ -107,6 +107,10 @@ TEST_F(LockHistoryTest, DetectsOvertakenWaiter) {
   ExpectValid();
   waiter.queued_time = 1s;
   ExpectViolation("overtook a waiter");
+  sessions[0].lease_end_time = 3500ms;
+  ExpectViolation("overtook a waiter");
+  sessions[0].lease_end_time = 1500ms;
+  ExpectValid();
 }
 
 TEST_F(LockHistoryTest, DetectsUnansweredWaiterOvertakenUnlessItsNodeWasAbsent) {

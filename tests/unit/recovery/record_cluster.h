@@ -73,6 +73,7 @@ class RecordCluster : public testing::Test {
   // Changes `key` to one of the buckets of `node`.
   void SelectKeyOf(int node);
   Counters& GetCounters(int node) { return nodes_[node]->process.GetCounters(); }
+  Scheduler& GetScheduler(int node) { return nodes_[node]->process.GetEventLoop(); }
 
   Handle Open(int node, locking::ShareMode mode = kShareAll);
   Status Probe(int node, locking::ShareMode mode = kDenyAll);

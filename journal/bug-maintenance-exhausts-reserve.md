@@ -28,6 +28,9 @@ pass, except that the third fails in the runs in which its lock's holder has mov
 **Fix.** That view, and the move of the node's last address, also occur once per incarnation, so they use the second reserve, which has a sixth file per
 member. A stop replaces a pending change, whose requester repeats it. Its view admits no node, or repeated restarts would exhaust that reserve.
 
-**Cost.** 16 KiB more per member. If the node's addresses need further entries, its stop takes the whole timeout of 30 s, after the sessions have moved.
+**Second fix.** An independent tester (a model) showed that the address still stayed for 30 s if a session kept it through the first round of release requests, so
+SMB clients lost their retained locks. The entry that ends a round has no reserved file. On a full volume, the master now repeats its requests to a stopping member within one round.
+
+**Cost.** 16 KiB more per member.
 
 **Test.** `test_stop_keeps_locks_after_the_reserve_is_exhausted`, which was an expected failure.

@@ -108,19 +108,28 @@ Task<> Assigner::AdvanceMoves() {
       assignment[address] = *std::ranges::find(view_.members, *placement.holder, &Member::id);
     }
   }
-  // An entry ends every round of requests, even if nothing moved.
-  if (assignment != state_.addresses || !requested_nodes_.empty()) {
-    environment_.counters.Increment("addresses.assignment");
-    co_return co_await AdoptState(co_await storage_.Run([&](FileSystem& file_system) {
-      return ClusterLog(file_system, options_.cluster_directory)
-          .AppendAddresses(state_, assignment);
-    }));
-  }
-  for (auto& [node, message] : requests) {
+  const auto send_request = [this](NodeId node, proto::AddressesMessage& message) {
     requested_nodes_.insert(node);
     message.mutable_release_request()->set_state_index(state_.index);
     send_(node, std::move(message));
+  };
+  // An entry ends every round of requests, even if nothing moved.
+  if (assignment != state_.addresses || !requested_nodes_.empty()) {
+    environment_.counters.Increment("addresses.assignment");
+    auto state = co_await storage_.Run([&](FileSystem& file_system) {
+      return ClusterLog(file_system, options_.cluster_directory)
+          .AppendAddresses(state_, assignment);
+    });
+    // Only the entry that moves a stopping member's last address has a reserved file, so this round
+    // continues until that member has released all.
+    if (!state && state.error().code == cluster_log::LogErrorCode::kDiskFull) {
+      for (auto& [node, message] : requests) {
+        if (view_.GetMode(node) == cluster_log::NodeMode::kStopping) send_request(node, message);
+      }
+    }
+    co_return co_await AdoptState(std::move(state));
   }
+  for (auto& [node, message] : requests) send_request(node, message);
 }
 
 Task<> Assigner::AdoptState(cluster_log::LogResult<cluster_log::ClusterState> state) {

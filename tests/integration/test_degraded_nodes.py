@@ -16,6 +16,7 @@ from administration.helpers import make_set_arguments
 from local_cluster import LOCK_RELEASE_TIMEOUT, get_program_path, wait_until
 from name_helpers import get_status
 from protocol.tcp_proxy import TcpProxy
+from smb.drain_helpers import connect_at_public_address
 
 
 def test_start_on_unmounted_storage_fails_at_once_and_names_the_path(start_cluster):
@@ -107,14 +108,20 @@ def test_changes_of_mode_on_a_full_volume_leave_room_for_a_failover(start_slow_c
     waiter.result()
 
 
-def test_stop_keeps_locks_after_the_reserve_is_exhausted(start_slow_cluster, connect):
+def test_stop_keeps_locks_after_the_reserve_is_exhausted(start_slow_cluster, connect, exit_stack):
     cluster, storage = start_slow_cluster()
     connect(cluster, 1).open("data", "file", "rw", "rw", "create").lock(0, 1)
     handle = connect(cluster, 0).open("data", "file", "rw", "rw")
-    pid = cluster.get_node_status(1)["pid"]
+    wait_until(lambda: len(cluster.get_node_status(1)["public_addresses"]) == 1)
+    node = cluster.get_node_status(1)
+    exit_stack.enter_context(connect_at_public_address(cluster, node["smb_address"]))
+    [address] = node["public_addresses"]
     with exhaust_reserve(cluster, storage):
-        os.kill(pid, signal.SIGTERM)
-        wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 60, "the exit")
+        os.kill(node["pid"], signal.SIGTERM)
+        # The locks of SMB clients are retained for 14 s.
+        wait_until(lambda: any(address in cluster.get_node_status(node_id)["public_addresses"]
+                               for node_id in (0, 2)), 14, "the move of the address")
+        wait_until(lambda: not os.path.exists(f"/proc/{node['pid']}"), 60, "the exit")
     wait_until(lambda: 1 not in cluster.get_active_node_ids())
     assert get_status(handle.lock, 0, 1) == "LOCK_NOT_GRANTED"
 

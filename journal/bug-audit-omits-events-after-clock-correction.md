@@ -9,3 +9,5 @@
 **Cost.** None; the writer already read those files' metadata.
 
 **Test.** `test_period_has_the_events_of_a_node_that_started_with_its_clock_behind`, which failed without the fix. The tester's script passes.
+
+**The same mistake in a segment.** An independent tester (a model) of that fix noticed that a query stopped reading a segment at its first line before `--since`. After a backward step of the clock, that hid the earlier pages. A query now reads each selected segment whole, which is up to 16 MiB for each node. `test_period_has_the_events_before_a_backward_step_of_the_clock` failed without that.

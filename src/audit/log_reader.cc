@@ -135,7 +135,8 @@ class PageScanner {
               proto::AuditQueryResponse& response)
       : segment_(segment), filter_(filter), response_(response), last_time_(segment.start_time) {}
 
-  // Returns the offset before which further matches can be.
+  // Returns the offset before which further matches can be. A line's time says nothing about
+  // earlier lines, because the clock can step back.
   SystemResult<std::uint64_t> ScanPage(FileSystem& file_system, Descriptor file,
                                        std::uint64_t end) {
     const std::uint64_t start = end - std::min(end, kPageSize);
@@ -146,13 +147,11 @@ class PageScanner {
     // The next page has the line that is cut here. Damage can be longer than any line.
     std::size_t first_index = start == 0 ? 0 : bytes.find('\n') + 1;
     if (first_index == bytes.size()) first_index = 0;
-    bool has_reached_since = false;
     for (std::size_t index = first_index, next = 0;
          (next = bytes.find('\n', index)) != std::string::npos; index = next + 1) {
       ScanLine(std::string_view(bytes).substr(index, next - index));
-      has_reached_since |= last_type_ != kGapType && filter_.IsTooOld(last_time_);
     }
-    return has_reached_since ? 0 : start + first_index;
+    return start + first_index;
   }
 
   // For the last page of a segment whose writer has exited.

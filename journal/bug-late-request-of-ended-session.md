@@ -51,3 +51,16 @@ another node then succeeded, and was deleted later.
 **Cost.** A timer for each close that deletes. Behind another blocked request, the state is set after 1 s instead of 0.5 s.
 
 **Test.** `test_deletion_on_close_whose_stat_blocks_refuses_a_later_save`: four of its five cases failed before.
+
+## A deletion on close that began before the session's end
+
+**Found by** a further independent tester (a model) of saves. A `TREE_DISCONNECT` waited for a blocked write to another file, so no timer made its delete-on-close file pending, and a later save was deleted.
+The tester's other two cases are those of the previous section, whose fix was made in parallel.
+
+**Fix.** Each deletion on close that is not complete or pending 0.5 s after its session's end is [announced](bug-late-write-of-ended-session.md). An open for writing then waits, and fails with `DELETE_PENDING` if the deletion succeeds.
+
+**Rejected.** Refusing that open at once: the deletion can still fail, or concern another hard link.
+
+**Limit.** A file that another handle has opened earlier is deleted, as in Windows. A silent node announces nothing.
+
+**Test.** `test_blocked_deletion_on_close_deletes_no_later_save`, whose three cases failed without both fixes.

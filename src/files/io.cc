@@ -247,8 +247,8 @@ Task<SystemResult<>> TruncateData(Context& context, CachedDescriptor& entry, std
       });
   entry.handle.is_modified = true;
   if (entry.unsynced_writes) entry.unsynced_writes->RemoveWrites(size, kMaxOffset);
+  context.descriptors.MarkWritten(entry);  // A truncation that has failed may have been applied.
   if (!truncated) co_return truncated;
-  context.descriptors.MarkWritten(entry);
   co_return co_await RestoreModificationTime(context, entry);
 }
 

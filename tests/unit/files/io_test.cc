@@ -173,6 +173,18 @@ TEST_F(DescriptorCacheTest, FailedSyncDuringEvictionIsSticky) {
   EXPECT_EQ(second.TryOpen("file", MakeOptions("rw", "")), kSuccess);
 }
 
+TEST_F(DescriptorCacheTest, CloseSyncsATruncationThatHasFailedAfterItsEffect) {
+  OpenFile file = first.Open("file", "rw");
+  volume.SetFaultInjector([](const FileCall& call) {
+    return call.operation == FileOperation::kTruncate
+               ? std::optional(simulation::FileFault{.is_applied = true})
+               : std::nullopt;
+  });
+  EXPECT_EQ(simulation.RunTask(file.service.SetSize(file.handle, 1)), kUnexpectedIoError);
+  EXPECT_EQ(file.Close(), kSuccess);
+  EXPECT_EQ(volume.FindInode("/share/file")->synced_data, "o");
+}
+
 // Simulator seed 186787.
 TEST_F(DescriptorCacheTest, CloseWaitsForEvictionThatStartsDuringIt) {
   OpenOptions options = MakeOptions("wd");

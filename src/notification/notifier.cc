@@ -48,12 +48,24 @@ void Notifier::HandleMessage(NodeId sender, const proto::NotificationMessage& me
   const auto entry = peers_.find(sender);
   if (entry == peers_.end()) return;  // It is evicted.
   Peer& peer = entry->second;
+  std::vector<ChangePointer> unsubscribed_changes;
+  if (peer.has_known_subscriptions && !message.subscriptions().empty()) {
+    unsubscribed_changes = peer.outbox.ListUnacknowledgedChanges();
+    std::erase_if(unsubscribed_changes,
+                  [&](const ChangePointer& change) { return IsSubscribed(sender, *change); });
+  }
   for (const auto& update : message.subscriptions()) {
     std::optional<Subscription> subscription;
     if (!update.is_removed()) {
       subscription = {ToFilter(update.direct_filter()), ToFilter(update.recursive_filter())};
     }
     subscribers_.SetSubscription(sender, PathHash{update.path_hash()}, subscription);
+  }
+  // A change for an ended subscription can reach a new watch, which lacks the changes since then.
+  for (const ChangePointer& change : unsubscribed_changes) {
+    subscribers_.VisitMatches(*change, [&](NodeId node, PathHash directory, std::size_t) {
+      if (node == sender) peer.outbox.AppendOverflow(directory);
+    });
   }
   if (message.completes_subscriptions() && !std::exchange(peer.has_known_subscriptions, true)) {
     --unknown_peer_count_;
@@ -68,6 +80,14 @@ void Notifier::HandleMessage(NodeId sender, const proto::NotificationMessage& me
   peer.outbox.HandleMessage(message);
   if (message.acknowledged_count() > 0) ConfirmUpdates();
   ScheduleSending();
+}
+
+bool Notifier::IsSubscribed(NodeId node, const Change& change) const {
+  bool is_subscribed = false;
+  subscribers_.VisitMatches(change, [&](NodeId subscriber, PathHash, std::size_t) {
+    is_subscribed |= subscriber == node;
+  });
+  return is_subscribed;
 }
 
 Task<> Notifier::ReportChange(Change change, AncestorReader read_ancestors) {

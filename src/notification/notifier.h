@@ -78,6 +78,7 @@ class Notifier {
 
   void HandleUpdate(const ChannelTable::Update& update);
   void OverflowSubscription(NodeId node, PathHash directory);
+  bool IsSubscribed(NodeId node, const Change& change) const;
   void OverflowUnknownPeers();
   void ConfirmUpdates();
   void ReceiveChanges(NodeId sender, const proto::NotificationMessage& message);

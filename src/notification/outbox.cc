@@ -28,13 +28,26 @@ bool Outbox::AddChange(ChangePointer change, std::span<const PathHash> directori
   return false;
 }
 
+void Outbox::AppendOverflow(PathHash directory) {
+  is_draining_ = !changes_.empty();
+  AddOverflow(directory);
+}
+
+std::vector<ChangePointer> Outbox::ListUnacknowledgedChanges() const {
+  std::vector<ChangePointer> changes(changes_.begin(), changes_.end());
+  for (const SentMessage& message : unacknowledged_messages_) {
+    changes.insert(changes.end(), message.changes.begin(), message.changes.end());
+  }
+  return changes;
+}
+
 void Outbox::HandleMessage(const proto::NotificationMessage& message) {
-  GODWIT_CHECK(message.acknowledged_count() <= unacknowledged_versions_.size(),
+  GODWIT_CHECK(message.acknowledged_count() <= unacknowledged_messages_.size(),
                "acknowledged_count={} exceeds the {} unacknowledged messages",
-               message.acknowledged_count(), unacknowledged_versions_.size());
+               message.acknowledged_count(), unacknowledged_messages_.size());
   for (std::uint32_t count = 0; count < message.acknowledged_count(); ++count) {
-    acknowledged_version_ = unacknowledged_versions_.front();
-    unacknowledged_versions_.pop_front();
+    acknowledged_version_ = unacknowledged_messages_.front().version;
+    unacknowledged_messages_.pop_front();
   }
   if (message.needs_acknowledgement()) ++owed_acknowledgement_count_;
 }
@@ -44,7 +57,7 @@ std::optional<proto::NotificationMessage> Outbox::TakeMessage(const ChannelTable
                            overflows_all_ || !has_completed_subscriptions_ ||
                            sent_version_ < channels.GetLastVersion();
   const bool sends_content =
-      has_content && unacknowledged_versions_.size() < kMaxUnacknowledgedCount;
+      has_content && unacknowledged_messages_.size() < kMaxUnacknowledgedCount;
   if (!sends_content && owed_acknowledgement_count_ == 0) return std::nullopt;
 
   proto::NotificationMessage message;
@@ -52,8 +65,8 @@ std::optional<proto::NotificationMessage> Outbox::TakeMessage(const ChannelTable
   if (!sends_content) return message;
   message.set_needs_acknowledgement(true);
   MoveUpdates(channels, message);
+  unacknowledged_messages_.push_back({sent_version_});
   MoveChanges(message);
-  unacknowledged_versions_.push_back(sent_version_);
   return message;
 }
 
@@ -98,6 +111,7 @@ void Outbox::MoveChanges(proto::NotificationMessage& message) {
     }
     byte_count += change.GetByteCount();
     queued_byte_count_ -= change.GetByteCount();
+    unacknowledged_messages_.back().changes.push_back(changes_.front());
   }
   // An overflow follows the queued changes. Otherwise the client would apply them to its new
   // listing, without the dropped ones that undo them.

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <span>
+#include <vector>
 
 #include "godwit/proto/notification.pb.h"
 #include "notification/channel_table.h"
@@ -23,7 +24,12 @@ class Outbox {
   // unknown. Returns false if the change has become an overflow.
   bool AddChange(ChangePointer change, std::span<const PathHash> directories);
   void AddOverflow(PathHash directory) { overflowed_directories_.insert(directory); }
+  // The same, but the overflow follows all queued changes.
+  void AppendOverflow(PathHash directory);
   void AddTotalOverflow() { overflows_all_ = true; }
+
+  // Returns the changes that the peer may not have received yet.
+  std::vector<ChangePointer> ListUnacknowledgedChanges() const;
 
   // Counts the acknowledgements in a message of the peer, and the one that it needs.
   void HandleMessage(const proto::NotificationMessage& message);
@@ -34,7 +40,13 @@ class Outbox {
   std::optional<proto::NotificationMessage> TakeMessage(const ChannelTable& channels);
 
  private:
+  struct SentMessage {
+    Version version{};  // `sent_version_` after it.
+    std::vector<ChangePointer> changes;
+  };
+
   void MoveUpdates(const ChannelTable& channels, proto::NotificationMessage& message);
+  // Also adds the changes to the last of `unacknowledged_messages_`.
   void MoveChanges(proto::NotificationMessage& message);
 
   std::deque<ChangePointer> changes_;
@@ -45,7 +57,7 @@ class Outbox {
   bool has_completed_subscriptions_ = false;
   Version sent_version_{};
   Version acknowledged_version_{};
-  std::deque<Version> unacknowledged_versions_;  // `sent_version_` after each message.
+  std::deque<SentMessage> unacknowledged_messages_;
   std::uint32_t owed_acknowledgement_count_ = 0;
 };
 

@@ -102,6 +102,21 @@ class NotifierTest : public testing::Test {
   std::size_t sent_byte_count = 0;
 };
 
+TEST_F(NotifierTest, DelayedChangeForAnEndedWatchOverflowsTheNextOne) {
+  auto watch = StartWatch(0, "/a");
+  simulation.GetNetwork().HoldLink(NodeId{1}, NodeId{0});
+  AddFile(1, "/a/x");
+  RunUntilIdle();
+  watch.reset();
+  RunUntilIdle();
+  Report(1, {kRemoved, Filter::kFileName, "/a/x"});
+  watch = StartWatch(0, "/a");
+  const auto unrelated = StartWatch(0, "/b");
+  simulation.GetNetwork().ReleaseLink(NodeId{1}, NodeId{0});
+  EXPECT_EQ(TakeEvents(*watch), kOverflow);
+  EXPECT_THAT(TakeEvents(*unrelated), Optional(IsEmpty()));
+}
+
 TEST_F(NotifierTest, DeliversMatchingChangesOfEveryNode) {
   const auto direct = StartWatch(0, "/a");
   const auto recursive = StartWatch(1, "/a", /*is_recursive=*/true);

@@ -18,6 +18,6 @@ makes it reject an inode number. Its waits for two name locks could not be inter
 **Cause.** After eight rejected inode numbers, the creation waited for its record and could not be withdrawn. The storage reuses the rejected numbers, so no
 higher limit would suffice.
 
-**Fix.** A withdrawal removes the new file, which nobody can have opened. A new directory can already be in use, so it still waits.
+**Fix.** A withdrawal removes the new file, which nobody can have opened. It removes a new directory as the rejection of its inode number does, unless that has got an entry.
 
-**Test.** `test_session_moves_although_its_new_files_get_only_unserved_inode_numbers`.
+**Test.** `test_session_moves_although_its_new_files_get_only_unserved_inode_numbers` and `test_stop_moves_a_session_whose_mkdir_waits_for_two_silent_masters`.

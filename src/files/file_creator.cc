@@ -49,10 +49,8 @@ class FileCreator {
                                    location_.path);
 
     attempt_.permit.AllowRevocation();
-    // Only a file's name lock has kept other opens away, so that its creation can be undone.
     Interruption* const withdrawal = co_await GetInterruption();
-    const auto grant =
-        co_await OpenUnusedRecord(is_directory_ ? nullptr : withdrawal).WithInterruption(nullptr);
+    const auto grant = co_await OpenUnusedRecord(withdrawal).WithInterruption(nullptr);
     if (!grant && grant.error() == Status::kWithdrawn) co_return Fail(Status::kWithdrawn);
     // The file exists now, so neither kRetry nor a conflict status would be true.
     if (!grant) co_return Fail(Status::kUnexpectedIoError);
@@ -190,7 +188,8 @@ class FileCreator {
         co_return Fail(ToStatus(created));
       }
       if (!can_reject) {
-        co_await ReportNameChange(context_, tree_, {.old_path = location_.path});
+        co_await ReportNameChange(context_, tree_,
+                                  {.old_path = location_.path, .is_directory = is_directory_});
         co_return Fail(Status::kWithdrawn);
       }
       // A listing can have missed the name meanwhile.

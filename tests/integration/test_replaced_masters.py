@@ -1,8 +1,10 @@
 """Stops beside masters whose buckets can have moved without their knowledge."""
 
+import itertools
 import os
 import signal
-from concurrent.futures import ThreadPoolExecutor
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import godwit
 import pytest
@@ -94,3 +96,33 @@ def test_stop_of_a_sole_survivor_keeps_locks(start_cluster, connect, exit_stack)
         executor.submit(cluster.start_node, 1)
         wait_until(lambda: list_nodes(session)[1].state == "active")
     expect_move_at_stop(session, handles)
+
+
+def test_stop_moves_a_session_whose_mkdir_waits_for_two_silent_masters(
+        start_cluster, connect, exit_stack):
+    cluster = start_unfenceable_cluster(start_cluster, 4)
+    session, observer = connect(cluster, 0, timeout=60), connect(cluster, 1)
+    directories = [cluster.share_directory / f"directory{index}" for index in range(300)]
+
+    def create_directories(directory, deadline):
+        """Uses up the served inode numbers, because the storage reuses the rejected ones."""
+        for index in itertools.count():
+            session.mkdir("data", f"{directory.name}/new")
+            (directory / "new").rename(directory / f"new{index}")
+            if time.monotonic() > deadline:
+                return
+
+    for directory in directories:
+        directory.mkdir()
+    silence_unfenceable_nodes(observer, exit_stack)
+    executor = exit_stack.enter_context(ThreadPoolExecutor(len(directories)))
+    deadline = time.monotonic() + 8
+    outcomes = [executor.submit(create_directories, path, deadline) for path in directories]
+    try:
+        assert wait(outcomes, timeout=10).not_done
+        expect_move_at_stop(observer, [])
+    finally:
+        for node_id in (2, 3):
+            cluster.run_cli("--node", 1, "node", "confirm-dead", node_id)
+    for outcome in outcomes:
+        outcome.result()

@@ -17,6 +17,9 @@ constexpr Duration kFirstRootTimeout = 1s;
 constexpr int kMaxRootDoublingCount = 2;
 constexpr Duration kProbeTimeout = 500ms;  // In addition to that.
 
+// For the other masters' answers. One that has become silent is suspected by then.
+constexpr Duration kMasterProbeTimeout = 500ms;
+
 constexpr Duration kQuiescePollInterval = 1ms;
 // Doubles with each failure of a session, so that slow requests do not prevent its move. An idle
 // session waits for the others of its round no longer than the first timeout.
@@ -44,7 +47,7 @@ void SetWithdrawals(const Moves& moves, Withdrawals withdrawals) {
 Task<SessionList> Source::MoveSessions(Moves moves, bool is_forced) {
   ++transfer_id_;
   // The sessions would otherwise stay quiesced for a silent destination.
-  if (!co_await ProbeDestinations(moves)) co_return {};
+  if (HasDelayedClaim() || !co_await ProbeDestinations(moves) || HasDelayedClaim()) co_return {};
   for (auto& [destination, sessions] : moves) {
     std::erase_if(sessions, [](const SessionPointer& session) { return session->HasEnded(); });
   }
@@ -95,15 +98,24 @@ Task<bool> Source::ProbeDestinations(Moves& moves) {
     }
     context_.SendMessage(destination, transfer_id_, std::move(message));
   }
-  const auto are_all_answered = [this] {
-    return std::ranges::all_of(
-        probes_, [](const auto& entry) { return entry.second.unavailable_roots.has_value(); });
-  };
-  const Time deadline = context_.scheduler.GetTime() + root_timeout + kProbeTimeout;
-  while (!are_all_answered() && context_.scheduler.GetTime() < deadline) {
-    co_await poll_timer_.WaitFor(deadline - context_.scheduler.GetTime());
+  for (const NodeId master : context_.buckets.GetMasters()) {
+    if (master == context_.self.id || !probes_.try_emplace(master).second) continue;
+    Message message;
+    message.mutable_probe();
+    context_.SendMessage(master, transfer_id_, std::move(message));
   }
-  if (!are_all_answered()) {
+  const auto is_answered = [this](const auto& entry) {
+    return probes_.at(entry.first).unavailable_roots.has_value();
+  };
+  const Time start_time = context_.scheduler.GetTime();
+  while (!std::ranges::all_of(probes_, is_answered)) {
+    const Duration timeout = std::ranges::all_of(moves, is_answered) ? kMasterProbeTimeout
+                                                                     : root_timeout + kProbeTimeout;
+    const Duration remaining_time = start_time + timeout - context_.scheduler.GetTime();
+    if (remaining_time <= Duration::zero()) break;
+    co_await poll_timer_.WaitFor(remaining_time);
+  }
+  if (!std::ranges::all_of(moves, is_answered)) {
     context_.counters.Increment("handover.postponed");
     co_return false;
   }
@@ -120,6 +132,17 @@ Task<bool> Source::ProbeDestinations(Moves& moves) {
     });
   }
   co_return context_.buckets.IsActivated();
+}
+
+bool Source::HasDelayedClaim() const {
+  const records::BucketMap& buckets = context_.buckets;
+  const bool are_all_present = buckets.GetMasters().size() == buckets.GetMembers().size();
+  if (are_all_present && !context_.view.CanEvictedNodeAnswer()) return false;
+  bool is_delayed = false;
+  context_.records.GetClaims().VisitFiles([&](const records::RecordKey& key, const auto& /*file*/) {
+    is_delayed = is_delayed || context_.records.GetLocationMaster().WouldDelayAdoption(key);
+  });
+  return is_delayed;
 }
 
 void Source::RecordRefusal(const sessions::Session& session, NodeId destination,
@@ -158,9 +181,10 @@ Task<Moves> Source::TakeIdleSessions(Moves& moves, Time deadline, bool should_in
 }
 
 Task<> Source::TransferSessions(Moves moves) {
+  const bool is_delayed = HasDelayedClaim();
   for (auto& [destination, sessions] : moves) {
     LimitTransferSize(sessions);
-    if (!context_.view.GetServingNodes().contains(destination)) {
+    if (is_delayed || !context_.view.GetServingNodes().contains(destination)) {
       ContinueSessions(sessions);
     } else if (!sessions.empty()) {
       CopySessions(destination, std::move(sessions));

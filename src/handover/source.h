@@ -72,6 +72,8 @@ class Source {
 
   // Returns true if every destination answers. Removes the sessions that it refuses from `moves`.
   Task<bool> ProbeDestinations(Moves& moves);
+  // Returns true if an adoption would wait for an absent node, while its session is quiesced.
+  bool HasDelayedClaim() const;
   void RecordRefusal(const sessions::Session& session, NodeId destination,
                      std::set<sessions::RootKey> roots);
   int GetMinFailureCount(const Moves& moves) const;

@@ -89,6 +89,8 @@ class LocationMaster {
   bool IsServing(const RecordKey& key) const;
 
   bool HasBound(const RecordKey& key) const;
+  // Every node has the bounds, so this also answers for a key of another master.
+  bool WouldDelayAdoption(const RecordKey& key) const;
 
  private:
   struct Migration {
@@ -126,8 +128,8 @@ class LocationMaster {
   std::optional<NodeId> FindBound(const RecordKey& key, BoundFilter is_match) const;
   std::optional<NodeId> FindConflictingBound(const RecordKey& key, const Record& record,
                                              const wire::Operation& operation) const;
-  // Returns true if the key's takeover is served without the report of `node`.
-  bool IsOmitted(const RecordKey& key, NodeId node) const;
+  // Returns true if the key's takeover is served without the report of `node`, which has a lease.
+  bool IsOmittedWithLease(const RecordKey& key, NodeId node) const;
   bool CanWaitForDeath(const RecordKey& key) const {
     return buckets_.HasAbsentNode() || HasBound(key);
   }

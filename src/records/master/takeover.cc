@@ -304,13 +304,21 @@ std::optional<NodeId> LocationMaster::FindConflictingBound(const RecordKey& key,
     if (operation.update_link().passes_ended_leases() && buckets_.HasLeaseEnded(node)) return false;
     if (!operation.has_adopt()) return HasBoundConflict(bound, operation, record.table.GetOpens());
     return node == GetOrigin(locking::EntryId{operation.adopt().previous_id()}) ||
-           (IsOmitted(key, node) && !buckets_.HasLeaseEnded(node));
+           IsOmittedWithLease(key, node);
   });
 }
 
-bool LocationMaster::IsOmitted(const RecordKey& key, NodeId node) const {
+bool LocationMaster::IsOmittedWithLease(const RecordKey& key, NodeId node) const {
   const Takeover* takeover = FindTakeover(key);
-  return takeover != nullptr && std::ranges::count(takeover->omitted_nodes.value(), node) != 0;
+  return takeover != nullptr && std::ranges::count(takeover->omitted_nodes.value(), node) != 0 &&
+         !buckets_.HasLeaseEnded(node);
+}
+
+bool LocationMaster::WouldDelayAdoption(const RecordKey& key) const {
+  const auto has_lease = [&](NodeId node, const auto& /*bound*/) {
+    return IsOmittedWithLease(key, node);
+  };
+  return !IsServing(key) || FindBound(key, has_lease);
 }
 
 bool LocationMaster::HasBound(const RecordKey& key) const {

@@ -479,6 +479,32 @@ TEST_F(HandoverTest, DrainCompletesWhileAMemberIsSilent) {
   ExpectGrantsInOrder(true);
 }
 
+TEST_F(HandoverTest, NoSessionIsQuiescedWhileItsAdoptionWouldWaitForASilentMaster) {
+  const auto open_files = [](ClientSession& session, bool is_new) -> Task<> {
+    if (is_new) co_await session.Start();
+    for (int index = 0; index < 32; ++index) {
+      const std::string path = fmt::format("shared{}", index);
+      std::ignore =
+          co_await session.Open({.path = path, .disposition = proto::OpenRequest::OPEN_IF});
+    }
+  };
+  tasks_.Spawn(open_files(queue_[0].session, /*is_new=*/false));
+  tasks_.Spawn(open_files(clients_.CreateSession(GetDaemon(kFourthNode)), /*is_new=*/true));
+  simulation_.RunFor(2s);
+  const node::Node& source = GetDaemon(kSource).GetNode();
+  DrainSource();
+  ASSERT_TRUE(simulation_.RunUntil(
+      [&] { return source.GetView().GetMode(kSource) != cluster_log::NodeMode::kEnabled; }));
+  GetDaemon(kFourthNode).GetProcess().Pause();
+  cluster_.DelayRestart(kFourthNode, 1000s);
+  ASSERT_TRUE(
+      simulation_.RunUntil([&] { return cluster_.SumCounters().contains("handover.quiesced"); }));
+  simulation_.RunFor(500ms);
+  EXPECT_TRUE(cluster_.SumCounters().contains("handover.completed"));
+  simulation_.RunFor(15s);
+  ExpectGrantsInOrder(true);
+}
+
 // Each run suspects every node in turn, so the record's bucket moves in that step.
 class HandoverTakeoverTest : public HandoverTest,
                              public testing::WithParamInterface<std::string_view> {};

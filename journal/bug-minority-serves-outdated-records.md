@@ -16,7 +16,7 @@ replace half of the nodes or more. It did not apply to complete bounds. It also 
 **Fix.** A takeover needs the contribution of every active node, so of two active nodes one knows of any takeover of either's buckets. A node that has fewer than two active masters, and has lost a member since it
 last recovered with three or more masters, omits no other node that was a member since then (`BoundTable::MayHaveUnknownGrants`). That node's bounds stay incomplete for the rest of its absence.
 
-**Cost.** Such a node waits for that node's return or fence. If it is stopped meanwhile, its sessions lose their locks (`test_stop_of_a_sole_survivor_keeps_locks`, an expected failure). It could rebuild all of its own
+**Cost.** An independent tester (a model) also reached that state with two survivors, one of which was just returning from a suspicion. Such a node waits for that node's return or fence. If it is stopped meanwhile, its sessions lose their locks (`test_stop_of_a_sole_survivor_keeps_locks`, an expected failure). It could rebuild all of its own
 buckets without bounds instead, but its clients' reads and writes would then wait too. That was not built.
 
 **Tests.** `unbounded.pml` with `REPLACED=1`, which has both earlier rules as mutations; `OutdatedBoundsTest`; in `IsolationTest`, `SoleMemberServesNone...`, `HalfOfTheMembers...`, `NodesThatJoined...` and

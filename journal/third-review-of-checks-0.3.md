@@ -97,8 +97,8 @@ By the log, it was refused for that deadlock, and its close ended it before the 
 Each expected failure fails in its bug's assertion, and has a known issue. These had neither: virtual machines after a power loss, a clock step under `godwit lock`, a move beside a
 close that waits for a fence, a stop without a reserve, and [a late write](bug-late-write-of-ended-session.md). One test failed in an eighth of its runs, because of [a bug](bug-pending-open-refuses-adoption.md).
 
-No expected failure shows a `mkdir` that [waits for the fence of two silent masters](bug-creation-polls-inode-of-unfenced-node.md) in a stop.
-A paused client whose probe port is blocked still loses its locks 10 minutes after a move. It has no expected failure: the run takes 11 minutes, and the manual counts it as a vanished client.
+A `mkdir` that [waited for the fence of two silent masters](bug-creation-polls-inode-of-unfenced-node.md) in a stop has since been fixed.
+A paused client whose probe port is blocked still loses its locks 10 minutes after a move. Its expected failure shortens that time with a key of `[testing]`.
 
 A further reviewer (a model) found that the allowance for a deadlock's refusal that a close ends (c7bcf4f9) is too wide: it also accepts an overtaken waiter whose
 deadlock arose only after that grant. Now the requests that form the deadlock must precede the grant, whatever ends the waiter. A close must also follow the grant within 100 ms, which are two round

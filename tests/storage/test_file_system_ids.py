@@ -11,6 +11,7 @@ import pytest
 
 from local_cluster import get_program_path, wait_until
 from slow_storage import SlowStorage
+from smb.drain_helpers import run_set_up
 from volume_mounts import (bind_directory, get_file_system_ids, get_outcome, get_storage_problems,
                            mount_tmpfs)
 
@@ -152,6 +153,34 @@ def test_fencing_tokens_increase_after_a_requested_change_of_the_id(
         cluster.run_cli("share", "set", "jobs", "--adopt-directory",
                         f"--file-system-id={20 if change == 'new_id' else 10}")
     assert read_token(cluster) > token
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the use is checked only once")
+@pytest.mark.parametrize("promise", ["share_mode", "fencing_token"])
+def test_client_that_connects_during_a_change_of_the_id_keeps_its_promises(
+        start_slow_cluster, create_volume, exit_stack, promise):
+    with run_set_up():
+        cluster, storage = start_slow_cluster(2)
+        add_share(cluster, "jobs", create_volume("first", "jobs") / "jobs", "--file-system-id=10")
+        executor = exit_stack.enter_context(concurrent.futures.ThreadPoolExecutor())
+        with storage.add_rule("link", path="cluster/log/*", block=True, skip_count=1) as commit:
+            with storage.add_rule("link", path="cluster/log/*", block=True, max_count=1) as view:
+                change = executor.submit(cluster.run_cli, "share", "set", "jobs",
+                                         "--adopt-directory", "--file-system-id=20", check=False)
+                view.wait_until_blocked()
+                session = exit_stack.enter_context(cluster.connect(0))
+                handle = session.open("jobs", "file", "rw", share_mode="rwd", fencing_tokens=True)
+            commit.wait_until_blocked()
+            for _ in range(10):
+                token = handle.lock(0, 1)
+                handle.unlock(0, 1)
+        change.result()
+    if promise == "share_mode":
+        other = exit_stack.enter_context(cluster.connect(1))
+        assert get_outcome(open_exclusively, other, "jobs") == "SHARING_VIOLATION"
+    else:
+        handle.close()
+        assert read_token(cluster) > tuple(token)
 
 
 def test_a_copy_on_another_volume_is_refused_until_it_is_adopted(

@@ -201,7 +201,11 @@ void ReadMonitoring(const Setting& root, Configuration& configuration) {
   ReadHooks(root["hooks"], configuration.hooks);
 }
 
-void ReadTesting(const Setting& table, platform::HostOptions& options) {
+void ReadTesting(const Setting& table, Configuration& configuration) {
+  if (const Setting timeout = table["paused_client_timeout_ms"]; timeout.IsPresent()) {
+    configuration.node.sessions.paused_client_timeout = timeout.GetMilliseconds();
+  }
+  platform::HostOptions& options = configuration.host;
   if (const Setting id = table["host_id"]; id.IsPresent()) options.host_id = id.GetString();
   if (const Setting timer = table["kill_timer"]; timer.IsPresent()) {
     options.is_kill_timer_enabled = timer.GetBoolean();
@@ -252,7 +256,7 @@ Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path
   ReadSmb(root["smb"], configuration);
   ReadMonitoring(root, configuration);
   ReadTunables(root, configuration);
-  ReadTesting(root["testing"], configuration.host);
+  ReadTesting(root["testing"], configuration);
   if (const auto checked = file->CheckSettings(); !checked) return Fail(checked.error());
   return configuration;
 }

@@ -58,6 +58,8 @@ precedes its acknowledgement, and Linux waits for that write.
 kernel's client, also for a clean page of a descriptor that the program had closed. Nodes now remember the key of each lost lease with write caching: on the handle's node, on that of
 its backup, and in a stop's file. The first open for writing on a successor connection collects the client's keys. An open with such a key sends a break, and waits for the old
 handle's reconnection or for the acknowledgement, which Linux also sends for a pending open. So an outdated key costs one open its caching, and refuses nothing. A timeout only refuses writes.
+The first version was a regression, which an independent tester (a model) found: a break that closes Linux's last deferred handle gets no acknowledgement, so `cat file; echo x >>file` waited 10 s and got `EIO`.
+The break is now repeated after 0.2 s, at doubling intervals.
 A break before *every* such open would need no memory. It was not tried: it would end caching for the whole connection, and each open that Linux does not acknowledge would fail.
 
 **Still open.** After a crash without a backup no node knows the key, so only the 1 s protects. And such a crash leaves only the tag of the open, so a program that has written since gets `EIO`.

@@ -1,4 +1,4 @@
-"""A program's open precedes the kernel's reconnection of its earlier handle by over 1 s."""
+"""A program's open uses the lease key of an earlier handle that the kernel has not reconnected."""
 
 import contextlib
 import socket
@@ -10,7 +10,7 @@ import pytest
 
 from guest import HOST_ADDRESS
 from local_cluster import wait_until
-from mounts import mount_file_system
+from mounts import mount_file_system, mount_smb
 
 # The kernel reconnects its newest handle first, which is that of `other`.
 SCRIPT = """python3 - <<'END'
@@ -33,6 +33,18 @@ second_descriptor = os.open("/mnt/smb/file", os.O_RDWR | os.O_SYNC)
 with contextlib.suppress(OSError):
     os.pwrite(second_descriptor, b"Y", 8)
     os.close(second_descriptor)
+END"""
+STALE_READER_SCRIPT = """python3 - <<'END'
+import contextlib, os, time
+descriptor = os.open("/mnt/smb/file", os.O_RDONLY)
+print("opened", flush=True)
+while not os.path.exists("/mnt/smb/changed"):
+    time.sleep(0.2)
+while True:
+    with contextlib.suppress(OSError):
+        os.pread(descriptor, 5, 0)
+    print("read", flush=True)
+    time.sleep(1)
 END"""
 
 
@@ -105,3 +117,21 @@ def test_open_before_a_late_reconnection_replaces_no_save(
     time.sleep(2)  # The node's reconnection phase ends.
     (tmp_path / "reconnecting").touch()
     assert (writer.wait(), path.read_text()) == (0, expected)
+
+
+def test_stale_descriptor_fails_no_other_programs_open(start_guests, start_cluster, connect):
+    """With `noserverino`, the old and the new file have one lease key."""
+    [guest] = start_guests(1)
+    cluster = start_cluster(3)
+    path = cluster.share_directory / "file"
+    path.write_text("first")
+    mount_smb(guest, cluster, 0, options=["noserverino"], public=True)
+    reader = guest.start(STALE_READER_SCRIPT)
+    wait_until(lambda: "opened" in reader.get_output(), 60)
+    with connect(cluster, 1).open("data", "new", "rwd", "rwd", "create") as handle:
+        handle.write(0, b"saved")
+        handle.rename("file", replace=True)
+    cluster.terminate_node(0)
+    path.with_name("changed").touch()
+    wait_until(lambda: "read" in reader.get_output(), 60)
+    assert guest.run("cat /mnt/smb/file") == "saved"

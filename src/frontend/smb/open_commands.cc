@@ -141,7 +141,8 @@ Task<Result<sessions::OpenedFile>> ReconnectHandle(Exchange& exchange, std::stri
   const auto cache_tags =
       co_await connection.GetServer().sessions.GetDurableService().CollectCacheTags(
           request.handle_id, tags.cache_tag);
-  connection.GetLostLeases().AddHandle(*request.lease_key, tags, cache_tags);
+  connection.GetLostLeases().AddHandle(*request.lease_key, tags, cache_tags,
+                                       exchange.header.process_id);
   // No open follows any other status.
   if (file.error() != Status::kObjectNameNotFound) EndCachingOfLinux(exchange, *request.lease_key);
   co_return file;
@@ -177,14 +178,21 @@ Task<> VerifyLease(const Exchange& exchange, records::LeaseRequest& lease) {
   };
   if (!is_pending()) co_return;
   server.environment.counters.Increment("smb.unverified_lease_breaks");
-  EndCachingOfLinux(exchange, key, /*needs_acknowledgement=*/true);
   lease.caching = records::Caching::kNone;  // Linux applies the break to its pending open.
   Scheduler& scheduler = server.environment.scheduler;
   const Time deadline = scheduler.GetTime() + kBreakTimeout;
-  while (is_pending() && scheduler.GetTime() < deadline)
+  // Linux acknowledges no break that makes it close its last handle. It does acknowledge the next.
+  Time break_time = scheduler.GetTime();
+  for (Duration interval = 200ms; is_pending() && scheduler.GetTime() < deadline;) {
+    if (scheduler.GetTime() >= break_time) {
+      EndCachingOfLinux(exchange, key, /*needs_acknowledgement=*/true);
+      break_time = scheduler.GetTime() + std::exchange(interval, 2 * interval);
+    }
     co_await SleepFor(scheduler, kPollInterval);
+  }
   if (is_pending())
-    lost_leases.AddHandle(key, {.can_write = true}, {&sessions::kUnknownStateTag, 1});
+    lost_leases.AddHandle(key, {.can_write = true}, {&sessions::kUnknownStateTag, 1},
+                          exchange.header.process_id);
 }
 
 std::optional<HandleTags> MakeHandleTags(const Exchange& exchange, const OpenExtras& extras,
@@ -232,7 +240,7 @@ Task<Result<sessions::OpenedFile>> ReplaceLostHandle(Exchange& exchange, const O
   // Any other disposition is that of a program's own open, which may have changed the file.
   if (file &&
       !lost_leases.ReplaceHandles(key, version, RequestsWriteAccess(options),
-                                  HashFileIdentity(file->info)) &&
+                                  HashFileIdentity(file->info), exchange.header.process_id) &&
       options.disposition == files::Disposition::kOpen) {
     std::ignore = co_await exchange.GetCoreSession().Close(file->handle_id);
     file = Fail(Status::kInvalidParameter);

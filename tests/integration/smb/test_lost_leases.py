@@ -347,7 +347,10 @@ def test_new_open_replaces_no_save_before_a_late_reconnection(fresh_cluster, con
     assert (fresh_cluster.share_directory / "file").read_bytes() == b"saved"
 
 
-def test_client_without_cached_writes_acknowledges_the_break_and_writes(fresh_cluster, connect_smb):
+@pytest.mark.parametrize("break_count", [1, 2])
+def test_client_without_cached_writes_acknowledges_the_break_and_writes(
+        fresh_cluster, connect_smb, break_count):
+    """Linux omits the first acknowledgement if that break has closed its last handle."""
     old_client, handle = lose_lease_to_a_save(fresh_cluster, connect_smb, "disconnection")
     client = connect_smb(fresh_cluster, 2, CachingLinuxClient,
                          previous_session_id=old_client.session_id)
@@ -355,8 +358,8 @@ def test_client_without_cached_writes_acknowledges_the_break_and_writes(fresh_cl
     assert client.take_breaks() == []
     client.send_open("file", key=handle.key, DH2Q=encode_persistent_request())
     assert client.receive_response().status == Status.PENDING
-    notification = client.receive_break()
-    assert notification == Break(handle.key, "RHW", "", True)
+    notification = Break(handle.key, "RHW", "", True)
+    assert [client.receive_break() for _ in range(break_count)] == [notification] * break_count
     client.acknowledge_break(notification)
     assert client.write_data(client.receive_open().file_id, 0, b"new") == Status.SUCCESS
 

@@ -272,9 +272,9 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
     if (can_write && !files::IsTruncating(options->disposition))
       co_await VerifyLease(exchange, *extras.lease);
   }
-  // A forced drain is about to close this handle, which would lose its cached writes.
-  if (extras.lease && !std::holds_alternative<sessions::DurableRequest>(extras.durability) &&
-      exchange.connection.GetServer().sessions.GetDrainer().IsPreparing()) {
+  // A forced drain or a stop is about to close this handle, which would lose its cached writes.
+  if (extras.lease && exchange.connection.GetServer().sessions.GetDrainer().ShouldDenyWriteCaching(
+                          std::get_if<sessions::DurableRequest>(&extras.durability))) {
     extras.lease->caching = extras.lease->caching - records::Caching::kWrite;
   }
   LimitCachingOfLinux(exchange, *options, extras);

@@ -43,6 +43,18 @@ def test_stop_of_the_only_node_breaks_write_caching(start_cluster, connect_leasi
     assert (cluster.share_directory / "file").read_bytes() == DATA
 
 
+def test_last_stop_grants_no_write_caching_to_a_durable_open(start_cluster, connect_leasing):
+    cluster = start_cluster(1)
+    holder, client = connect_leasing(cluster, 0), connect_leasing(cluster, 0)
+    holder.open_leased("held")
+    [pid] = get_pids(cluster)
+    os.kill(pid, signal.SIGTERM)
+    holder.receive_break()  # The stop waits for its acknowledgement.
+    assert client.open_durable("file").caching == "RH"
+    holder.close()
+    wait_for_exit(pid)
+
+
 def test_stop_of_all_nodes_breaks_write_caching(fresh_cluster, connect_leasing):
     clients = [connect_leasing(fresh_cluster, node_id) for node_id in range(3)]
     handles = [client.open_leased(f"file{index}") for index, client in enumerate(clients)]

@@ -25,6 +25,9 @@ struct Interruption {
   // Returns true if the session would end unless it moves, so that a request which has had an
   // effect should fail instead of waiting. Can be null.
   Function<bool()> is_urgent;
+  // Returns true during a move, even if `is_requested` does not. For a wait that another node's
+  // storage can prolong. Can be null.
+  Function<bool()> is_moving;
 };
 
 // While it exists, calls `on_request` at intervals if `interruption` is requested. The first call

@@ -121,9 +121,19 @@ Task<Status> AbandonedChanges::WaitForDeletions(const Handle& handle) {
 
 Task<Status> AbandonedChanges::WaitForChanges(Announcement announcement, SessionId session) {
   environment_.counters.Increment("files.abandoned_change_waits");
-  if (!co_await AwaitInterruptibly(WaitWhileConflicting(announcement, session)))
+  // A stop of this node would otherwise wait too, and then end the session with its locks.
+  Interruption* const inherited = co_await GetInterruption();
+  std::optional<Interruption> interruption;
+  if (inherited != nullptr) {
+    interruption.emplace(inherited->scheduler, inherited->abandoned_tasks, [inherited] {
+      return inherited->is_requested() || (inherited->is_moving && inherited->is_moving());
+    });
+  }
+  if (!co_await AwaitInterruptibly(WaitWhileConflicting(announcement, session))
+           .WithInterruption(interruption ? &*interruption : nullptr) ||
+      HasWithdrawnPredecessor(inherited)) {
     co_return Status::kWithdrawn;
-  if (HasWithdrawnPredecessor(co_await GetInterruption())) co_return Status::kWithdrawn;
+  }
   co_return HasTimedOut(session) ? Status::kCancelled : Status::kSuccess;
 }
 

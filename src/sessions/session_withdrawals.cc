@@ -20,7 +20,8 @@ Interruption Session::MakeInterruption(const InterruptionCondition& condition) {
           .abandoned_tasks = locks.GetBackgroundTasks(),
           .is_requested = [&locks, &condition] { return locks.HasEvictedNode() && condition(); },
           .has_withdrawn_predecessor = [this] { return !withdrawn_request_ids_.empty(); },
-          .is_urgent = [this] { return IsMoveUrgent(); }};
+          .is_urgent = [this] { return IsMoveUrgent(); },
+          .is_moving = [this] { return withdrawals_ != Withdrawals::kNone; }};
 }
 
 bool Session::HasUndecidedLockRequest() const {

@@ -109,6 +109,26 @@ def test_blocked_write_of_a_connected_client_delays_no_save(mounted_cluster, con
         rewrite_file(connect_smb(cluster, 1))
 
 
+@pytest.mark.parametrize("disposition", ["open", "overwrite_if"])
+def test_stop_moves_a_session_whose_save_waits(mounted_cluster, connect_smb, connect, disposition):
+    cluster, storage = mounted_cluster
+    old_client, session = connect_smb(cluster, 0), connect(cluster, 1)
+    locked_handle = session.open("data", "other", "rw", "rwd", "create")
+    locked_handle.lock(0, 10)
+
+    def save_natively():
+        with session.open("data", "file", "rw", "rwd", disposition) as handle:
+            handle.write(0, b"newer data")
+
+    with ThreadPoolExecutor() as executor, block_change(storage, old_client, "write"):
+        client = connect_smb(cluster, 2, previous_session_id=old_client.session_id)
+        save = executor.submit(save_natively)
+        wait([save], SAVE_TIME)
+        cluster.terminate_node(1)
+        assert client.lock_range(client.open_file("other")) == Status.LOCK_NOT_GRANTED
+    check_save(client, save)
+
+
 def test_death_of_the_blocked_node_releases_the_save(mounted_cluster, connect_smb):
     cluster, storage = mounted_cluster
     old_client = connect_smb(cluster, 0)

@@ -13,7 +13,7 @@ from smb.drain_helpers import run_set_up
 from smb.leasing_client import Break, LinuxClient
 from smb.raw_client import UNLOCK, SigningClient, Status
 
-PERSISTENT_FLAG, OPEN, OVERWRITE_IF = 0x2, 1, 5
+PERSISTENT_FLAG, OPEN, OVERWRITE_IF, BATCH_OPLOCK = 0x2, 1, 5, 9
 
 
 def encode_persistent_request(timeout_ms=0):
@@ -154,6 +154,22 @@ def test_lost_handle_is_not_replaced_with_another_file(start_cluster, connect_sm
         client.send_open(path, access=access, disposition=OPEN, key=key,
                          DH2Q=encode_persistent_request())
         assert client.receive_open().status == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no lease key links the two requests")
+def test_lost_handle_without_a_lease_writes_to_no_other_file(start_cluster, connect_smb, connect):
+    with run_set_up():
+        cluster = start_cluster(1, arguments=["--set=smb.leases=false"])
+        options = {"oplock_level": BATCH_OPLOCK, "DHnQ": bytes(16)}
+        handle = connect_smb(cluster, 0, CachingLinuxClient).open_leased("file", **options)
+        connect(cluster, 0).rename("data", "file", "file.1")
+        save_file(connect_smb(cluster))
+        restart_cluster(cluster)
+        client = connect_smb(cluster, 0, CachingLinuxClient)
+        assert client.reconnect_handle("file", handle).status == Status.OBJECT_NAME_NOT_FOUND
+        client.send_open("file", disposition=OPEN, **options)
+        client.write_data(client.receive_open().file_id, 0, b"old")
+    assert (cluster.share_directory / "file").read_bytes() == b"saved"
 
 
 @pytest.mark.parametrize("saver_node", [0, 1])

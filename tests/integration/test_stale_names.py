@@ -3,12 +3,15 @@
 import resource
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import godwit
 import pytest
 
 from local_cluster import LocalCluster, run_program, wait_until
+from mounted_cluster import MountedCluster
 from name_helpers import get_status, read_file, write_file
+from slow_storage import SlowStorage
 
 OLD_TIME = 10**18
 
@@ -171,6 +174,38 @@ def test_lock_of_removed_file_does_not_bind_new_file(ext4_directory, ext4_cluste
     open_removed_file(ext4_cluster, ext4_directory, connect(ext4_cluster, 0), "rwd").lock(0, 10)
     with connect(ext4_cluster, 1).open("cad", "plan", "w", "rwd", "create") as handle:
         assert get_status(handle.write, 0, b"saved") == "SUCCESS"
+
+
+class DescriptorLimitedMountedCluster(MountedCluster):
+    def _start_command(self, node_id, command, log_path):
+        return super()._start_command(node_id, ["prlimit", "--nofile=1024", *command], log_path)
+
+
+def test_no_open_gets_the_first_file_of_a_repeated_creation(
+        fuse_support, ext4_directory, tmp_path, exit_stack, run_new_cluster, connect):
+    """A stat shows that file and a later one misses it, as office_checker.py allows."""
+    storages = [exit_stack.enter_context(SlowStorage(ext4_directory.parent, tmp_path / name))
+                for name in ("mount0", "mount1")]
+    cluster = run_new_cluster(DescriptorLimitedMountedCluster, [
+        storage.mount_point for storage in storages
+    ], ["cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]'])
+    cluster.run_cli("share", "add", "cad", cluster.directory / "storage/cad", "--write=admin")
+    creator, observer, opener = (connect(cluster, node_id, timeout=20) for node_id in (0, 1, 1))
+    open_removed_file(cluster, ext4_directory, creator, "rwd")
+    with ThreadPoolExecutor() as executor, \
+            storages[0].add_rule("create", path="cad/new", block=True, skip_count=1) as second_rule:
+        with storages[0].add_rule("unlink", path="cad/new", block=True) as first_rule:
+            creation = executor.submit(creator.open, "cad", "new", "rw", "rwd", "create")
+            first_rule.wait_until_blocked()
+            assert get_status(observer.stat, "cad", "new") == "SUCCESS"
+            early_open = executor.submit(opener.open, "cad", "new", "r", "rwd")
+            assert not wait([early_open], 1).done
+        second_rule.wait_until_blocked()
+        assert get_status(observer.stat, "cad", "new") == "OBJECT_NAME_NOT_FOUND"
+        assert not creation.done()
+    creation.result().write(0, b"saved")
+    assert observer.stat("cad", "new").size == 5
+    assert early_open.result().read(0, 5) == b"saved"
 
 
 def test_handle_of_removed_file_does_not_bind_new_directory(ext4_directory, ext4_cluster, connect):

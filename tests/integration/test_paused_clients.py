@@ -1,15 +1,22 @@
-"""The locks of a client that is paused while its node stops."""
+"""A client that hangs keeps its locks while its host answers."""
 
 import subprocess
 import sys
+import time
 
-import godwit
 import pytest
 
-from administration.helpers import make_set_arguments, open_file
+import godwit
+from administration.helpers import make_set_arguments, open_file, query_cli
 from local_cluster import BUILD_DIRECTORY, is_process_stopped, wait_until
+from protocol.raw_client import RawClient
+from smb import raw_client as smb
 from smb.drain_helpers import run_set_up
+from smb.samba_programs import get_credentials
 
+MIB = 1 << 20
+# Beyond the 60 s after which a silent host's connection ends, and a moved session expired.
+PAUSE_SECONDS = 66
 CLIENT_PROGRAM = """
 import os, signal, socket, sys
 import godwit
@@ -22,6 +29,40 @@ handle = godwit.connect(sys.argv[1], node=0).open("data", "file", "rw", share_mo
 handle.lock(0, 1)
 os.kill(os.getpid(), signal.SIGSTOP)
 """
+
+
+def test_paused_clients_keep_their_opens_until_they_disconnect(start_cluster, connect):
+    cluster = start_cluster(4)
+    names = ("native reader", "smb reader", "moved", "moved from a stopped node")
+    for name in names:
+        (cluster.share_directory / name).write_bytes(bytes(MIB))
+    native_reader = RawClient(cluster, 0).log_on()
+    handle_id = native_reader.open_file("native reader", share_access=0).open.handle_id
+    smb_reader = smb.RawClient(cluster.get_node_status(0)["smb_address"])
+    smb_reader.log_on(*get_credentials(cluster))
+    smb_reader.connect_tree()
+    file_id = smb_reader.open_file("smb reader", share="")
+    moved_client = RawClient(cluster, 1).log_on()
+    moved_client.open_file("moved", share_access=0)
+    unobserved_client = RawClient(cluster, 3).log_on()
+    unobserved_client.open_file("moved from a stopped node", share_access=0)
+    observer = connect(cluster, 2)
+
+    for _ in range(32):
+        native_reader.send_request(read={"handle_id": handle_id, "length": MIB})
+        smb_reader.send_request(smb.Command.READ, smb.encode_read(file_id, MIB), MIB)
+    cluster.run_cli("node", "drain", 1)
+    cluster.terminate_node(3)
+    time.sleep(PAUSE_SECONDS)
+
+    for name in names:
+        with pytest.raises(godwit.SharingViolation):
+            observer.open("data", name)
+    # These responses exceed the sockets' buffers, so the connections are still open.
+    assert all(len(native_reader.receive_response().data) == MIB for _ in range(32))
+    moved_client.reset_connection()
+    wait_until(lambda: not query_cli(cluster, "who", "data/moved")["handles"],
+               description="the end of the moved session")
 
 
 @pytest.mark.parametrize("probe_port", ["open", pytest.param("blocked", marks=pytest.mark.xfail(

@@ -11,6 +11,7 @@ import pytest
 
 from administration.helpers import make_set_arguments, open_file
 from local_cluster import wait_until
+from name_helpers import get_status
 from namespace_cluster import NamespaceCluster
 from smb.drain_helpers import run_set_up
 
@@ -95,7 +96,15 @@ def test_stop_of_a_sole_survivor_keeps_locks(start_cluster, connect, exit_stack)
         executor = exit_stack.enter_context(ThreadPoolExecutor())
         executor.submit(cluster.start_node, 1)
         wait_until(lambda: list_nodes(session)[1].state == "active")
-    expect_move_at_stop(session, handles)
+        pid = list_nodes(session)[0].pid
+        os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 60, "the exit")
+        for node_id in (2, 3):
+            cluster.run_cli("--node", 1, "node", "confirm-dead", node_id)
+        observer = connect(cluster, 1)
+        statuses = {get_status(open_file(observer, f"file{index}").lock, 0, 1)
+                    for index in range(len(handles))}
+    assert statuses == {"LOCK_NOT_GRANTED"}
 
 
 def test_stop_moves_a_session_whose_mkdir_waits_for_two_silent_masters(

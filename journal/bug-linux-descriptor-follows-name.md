@@ -14,7 +14,8 @@ unless the client retries its old handle, because a mount with `noserverino` use
 **A regression,** which an independent tester (a model) found: other programs' new opens with that key got `EINVAL` too, with `noserverino` for as long as the old descriptor was used. Only the process of a
 failed reconnection is refused now. Its own new open still can be: refusing only once would let another thread's open take the replacement's refusal.
 
-**Limit.** The lease key links the two requests, so nothing is checked with `smb.leases = false`, or for a handle of 0.2.0. Without birth times, a new file with the old inode number has the same hash.
+**Open.** The lease key links the two requests, so nothing is checked with `smb.leases = false`, or for a handle of 0.2.0. Without birth times, a new file with the old inode number has the same hash.
+The case without leases is an expected failure of the kernel's test below.
 
 **Cost.** The descriptor fails with `EINVAL` instead of following its file. The cache tag has 24 bits instead of 32, and the check of the session 16.
 

@@ -7,6 +7,9 @@
 **Fix.** It states in the view that clients cannot reach it, as a node without a link does. That ranks it behind the other drained nodes, and ends with its incarnation.
 `godwit node restart` also accepts the state `draining`, which such a node has after its return.
 
-**Cost.** One more view in such a stop. It has no reserved file, so on a full volume without a reserve, the stop takes 30 s and still loses the sessions.
+**Cost.** One more view in such a stop.
+
+**Open.** That view has no reserved file, so on a full volume without a reserve, the stop takes 30 s and still loses the sessions
+(`test_stop_of_a_drained_node_keeps_locks_without_a_reserve`). No fix was tried.
 
 **Test.** `test_drained_node_that_serves_hands_over_to_another_in_a_stop`.

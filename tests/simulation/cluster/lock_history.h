@@ -62,7 +62,8 @@ struct Acquisition {
   // The last time before its first answer at which the node learned that it had been absent.
   Duration node_return_time = Duration::min();
   bool had_blocked_link = false;  // Its node had one between the request and its first answer.
-  // A view after `request_generation`, up to `answer_generation`, changed more than modes.
+  // A view after `request_generation`, up to `answer_generation`, changed the participants or
+  // rebuilt.
   bool has_awaited_takeover = true;
   Status status = Status::kPending;
   std::optional<Version> fencing_token;  // Of a grant that reached the client.

@@ -42,6 +42,14 @@ void AppendGrants(Acl& dacl, const Acl& grants) {
   }
 }
 
+std::size_t GetEntrySize(const Ace& ace) { return 16 + 4 * ace.sid.GetSubauthorities().size(); }
+
+std::size_t GetEntriesSize(const Acl& dacl) {
+  std::size_t size = 0;
+  for (const Ace& ace : dacl) size += GetEntrySize(ace);
+  return size;
+}
+
 }  // namespace
 
 Acl RestrictDacl(const Acl& dacl, const Acl& limit, const Token& user,
@@ -101,6 +109,7 @@ void AppendAuthenticatedGrants(Acl& restricted, const Acl& dacl, const Acl& limi
 Acl IntersectDacls(const Acl& first, const Acl& second, const Token& user,
                    const IdentityMap* identities) {
   Acl result = RestrictDacl(first, second, user, identities);
+  const std::size_t required_count = result.size();
   Acl second_grants = RestrictDacl(second, first, user, identities);
   const UnixId own_id{UnixIdType::kUser, user.GetOptions().uid};
   std::erase_if(second_grants,
@@ -108,6 +117,15 @@ Acl IntersectDacls(const Acl& first, const Acl& second, const Token& user,
   AppendGrants(result, second_grants);
   AppendAuthenticatedGrants(result, first, second, identities);
   AppendAuthenticatedGrants(result, second, first, identities);
+  // The storage has space for each list, but need not have it for the principals of both. Without
+  // an appended grant, the result only allows less.
+  constexpr std::size_t kPortableSize = 3 << 10;  // ext4 has 4 KiB for all attributes of a file.
+  const std::size_t max_size =
+      std::max({GetEntriesSize(first), GetEntriesSize(second), kPortableSize});
+  for (std::size_t size = GetEntriesSize(result); size > max_size && result.size() > required_count;
+       result.pop_back()) {
+    size -= GetEntrySize(result.back());
+  }
   return result;
 }
 

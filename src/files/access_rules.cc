@@ -15,6 +15,10 @@ using access::PosixAcl;
 using access::SecurityDescriptor;
 using access::UnixIdType;
 
+// The rights that access a file's data, or let their holder get such a right.
+constexpr AccessMask kDataRights =
+    kReadData | kWriteData | kAppendData | kExecute | kWritePermissions | kWriteOwner;
+
 AccessMask GetShareAccess(const Tree& tree) {
   return tree.options.is_read_only ? kFileAll & ~kModifyingRights : kFileAll;
 }
@@ -82,16 +86,14 @@ access::Sid GetOwnerSid(const Tree& tree) {
 // Returns a DACL that allows everything except what the kernel refuses of the accesses to data, and
 // of the changes that would lift the limit.
 access::Acl DerivePosixLimit(const access::PosixPermissions& posix) {
-  constexpr AccessMask kLimitedRights =
-      kReadData | kWriteData | kAppendData | kExecute | kWritePermissions | kWriteOwner;
-  access::Acl limit{{.access = kFileAll & ~kLimitedRights, .sid = access::kEveryoneSid},
+  access::Acl limit{{.access = kFileAll & ~kDataRights, .sid = access::kEveryoneSid},
                     {.access = kFileAll, .sid = access::kCreatorOwnerSid}};
   const SecurityDescriptor derived = access::DeriveDescriptor(posix);
   if ((posix.acl.owner & access::kPosixWrite) == 0) {
     limit.push_back({access::AceType::kDeny, 0, kWriteData | kAppendData, derived.owner.value()});
   }
   for (access::Ace entry : derived.dacl.value()) {
-    entry.access &= kLimitedRights;
+    entry.access &= kDataRights;
     if (entry.access != kNone) limit.push_back(std::move(entry));
   }
   return limit;
@@ -142,7 +144,15 @@ std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermis
     return source;
   }
   const access::Acl own_dacl = access::GetEffectiveDacl(*source.descriptor);
-  const access::Acl target_dacl = access::GetEffectiveDacl(*target.descriptor);
+  access::Acl target_dacl = access::GetEffectiveDacl(*target.descriptor);
+  // A denial for the owner of `target` must not move to the user.
+  const std::optional<access::Sid>& target_owner = target.descriptor->owner;
+  if (target_owner && target_owner != source.descriptor->owner &&
+      !IsDescriptorOwner(tree, target)) {
+    for (access::Ace& entry : target_dacl) {
+      if (entry.IsDenying() && entry.sid == access::kOwnerRightsSid) entry.sid = *target_owner;
+    }
+  }
   const access::IdentityMap* identities = tree.options.identities;
   if (!has_third_owner && RestrictDacl(own_dacl, target_dacl, *tree.token, identities) == own_dacl)
     return std::nullopt;
@@ -182,17 +192,23 @@ bool AllowsMoreDataAccess(const Tree& tree, const FilePermissions& file,
     return IntersectPermissions(tree, file, document).has_value();
   access::Acl dacl = access::GetEffectiveDacl(*file.descriptor);
   for (access::Ace& entry : dacl) {
-    if (!entry.IsDenying()) entry.access &= kReadData | kWriteData;
+    if (entry.IsDenying()) continue;
+    entry.access &= kDataRights;
+    if (document.is_stored) continue;
+    // A mode has no such rights, so they count as the access that they lead to.
+    entry.access = (HasAny(entry.access, ~(kWriteData | kAppendData)) ? kReadData : kNone) |
+                   (HasAny(entry.access, ~(kReadData | kExecute)) ? kWriteData : kNone);
   }
   std::erase_if(dacl, [](const access::Ace& entry) { return entry.access == kNone; });
   return RestrictDacl(dacl, access::GetEffectiveDacl(*GetLimitedDescriptor(tree, document)),
                       *tree.token, tree.options.identities) != dacl;
 }
 
-// A mode without write bits is the read-only attribute, which a new file does not take.
-FilePermissions ClearReadOnlyMode(FilePermissions file) {
+// Returns `file` with write bits for each reader. A mode lacks those because of a umask or the
+// read-only attribute, which a file that may be unrelated does not take.
+FilePermissions AddWriteBits(FilePermissions file) {
   const std::uint32_t mode = file.posix.acl.GetMode();
-  if (file.is_stored || file.posix.acl.mask || (mode & 0222) != 0) return file;
+  if (file.is_stored || file.posix.acl.mask) return file;
   file.posix.acl = PosixAcl::FromMode(mode | ((mode & 0444) >> 1));
   file.descriptor = DeriveDescriptor(file, {});
   return file;
@@ -210,6 +226,11 @@ bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions&
                                   .dacl;
   }
   return file.posix.acl == GetInheritedPosixAcl(parent);
+}
+
+bool HasOnlyDefaultEntries(const FilePermissions& file) {
+  return file.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted) &&
+         !file.descriptor->HasControl(SecurityDescriptor::kDaclProtected);
 }
 
 bool OwnsFilesOfRoot(const Tree& tree) { return IsOwner(tree, 0); }
@@ -327,7 +348,7 @@ std::optional<FilePermissions> PlanSuccession(const Tree& tree, const FilePermis
 }
 
 bool IsPrivateFile(const Tree& tree, const FilePermissions& file, const FilePermissions& parent) {
-  if (HasInheritedPermissions(file, parent) &&
+  if (!file.is_limited_by_posix && HasInheritedPermissions(file, parent) &&
       (file.is_stored || file.posix.gid == GetNewOwner(tree, parent).gid)) {
     return false;
   }
@@ -350,7 +371,7 @@ std::optional<FilePermissions> PlanRecreation(const Tree& tree, const FilePermis
     source.permissions = file;
     return PlanReplacement(tree, source, document, parent);
   }
-  const FilePermissions limit = ClearReadOnlyMode(ApplyPosixLimit(tree, document));
+  const FilePermissions limit = AddWriteBits(ApplyPosixLimit(tree, document));
   if (!AllowsMoreDataAccess(tree, file, limit)) return std::nullopt;
   FilePermissions restricted = IntersectPermissions(tree, file, limit).value_or(file);
   if (!restricted.is_stored) {
@@ -361,6 +382,8 @@ std::optional<FilePermissions> PlanRecreation(const Tree& tree, const FilePermis
   // count as chosen, which would let it publish a more private file that it replaces.
   SecurityDescriptor descriptor = *restricted.descriptor;
   descriptor.control |= SecurityDescriptor::kDaclDefaulted;
+  // Nobody has chosen this restriction either, so a staging file must not pass it on.
+  if (HasOnlyDefaultEntries(document)) descriptor.control &= ~SecurityDescriptor::kDaclProtected;
   const AccessMask own_access = GetOwnAccess(tree, file);
   if (!HasAll(access::GetGrantedAccess(*tree.token, descriptor), own_access)) {
     access::Acl& dacl = descriptor.dacl.value();

@@ -41,6 +41,9 @@ access::DescriptorPointer GetLimitedDescriptor(const Tree& tree, const FilePermi
 // Returns true if `file` has the permissions that `parent` passes on.
 bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions& parent);
 
+// Returns true if nobody has set the entries of `file`, or of a document that has restricted it.
+bool HasOnlyDefaultEntries(const FilePermissions& file);
+
 // Returns the permissions that `source` must get, if any, before it takes the name that
 // `predecessor` has just lost. That need not be a save, so they allow nothing new.
 std::optional<FilePermissions> PlanSuccession(const Tree& tree, const FilePermissions& source,

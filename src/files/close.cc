@@ -71,9 +71,14 @@ Task<Result<DeletionLocks>> LockEmptyDirectory(Context& context, Handle& handle)
 }
 
 Task<> RememberCreationTime(Context& context, const Handle& handle, FileTime creation_time) {
-  if (handle.is_directory || handle.is_special_file) co_return;
-  const auto location = co_await context.locator.ReadLink(handle, /*uses_cache=*/true);
+  if (handle.is_directory) co_return;
+  auto location = co_await context.locator.ReadLink(handle, /*uses_cache=*/true);
   if (!location) co_return;
+  if (handle.is_special_file) {
+    auto target = co_await ResolvePrivateTarget(context, *handle.tree, *location);
+    if (!target) co_return;
+    location = *std::move(target);
+  }
   co_await RememberName(
       context, *location,
       MakePredecessor(*handle.tree, *location, creation_time, TunnelCache::Removal::kFinal));

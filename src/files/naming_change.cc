@@ -104,9 +104,11 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
   job.unlinks_target_first = job.is_replacing && job.target.metadata->link_count > 1 &&
                              HidesOtherLinksOfReplacedFiles(job.tree.root->mount.info);
   std::optional<TunnelCache::Predecessor> predecessor;
-  if (!job.is_hard_link && IsRegularFile(job.source)) {
-    predecessor = MakePredecessor(job.tree, job.source, GetCreationTime(job.source),
-                                  ClassifyRename(job.source, job.target.parent, job.new_name,
+  const auto link_target = co_await ResolvePrivateTarget(context, job.tree, job.source);
+  const Location& document = link_target ? *link_target : job.source;
+  if (!job.is_hard_link && IsRegularFile(document)) {
+    predecessor = MakePredecessor(job.tree, document, GetCreationTime(document),
+                                  ClassifyRename(document, job.target.parent, job.new_name,
                                                  context.environment.scheduler.GetWallTime()));
     // This node can fail as soon as the storage has renamed the file.
     if (predecessor->is_private) co_await RememberName(context, job.source, *predecessor);
@@ -159,7 +161,7 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
         co_await RememberName(context, job.source, *predecessor);
       }
       if (!job.source_permissions && !job.is_replacing)
-        context.tunnels.AddTransitName(job.target.parent, job.new_name, job.source.permissions);
+        context.tunnels.AddTransitName(job.target.parent, job.new_name, document.permissions);
     }
   } else if (IsRemovalError(changed.error())) {
     context.directory_descriptors.DiscardDescriptor(job.source.parent.path);

@@ -1,6 +1,6 @@
 #include "files/removed_names.h"
 
-#include <array>
+#include <initializer_list>
 
 #include "files/access_rules.h"
 
@@ -11,23 +11,30 @@ using Removal = TunnelCache::Removal;
 
 constexpr Duration kReplicationTimeout = 200ms;
 
-bool IsBackupName(const std::string& name, const std::string& new_name, bool has_same_parent) {
-  constexpr std::array kSuffixes{"~", ".BAK", ".OLD", ".ORIG"};
+bool HasAnySuffix(std::string_view name, std::initializer_list<std::string_view> suffixes) {
+  return std::ranges::any_of(suffixes,
+                             [&](std::string_view suffix) { return name.ends_with(suffix); });
+}
+
+// Programs other than editors use these names too, so the next file can be unrelated.
+bool IsPossibleBackupName(const std::string& name, const std::string& new_name,
+                          bool has_same_parent) {
   if (new_name == name + ".TMP") return true;
   const std::size_t extension_index = name.rfind('.');
   const std::string stem = extension_index == 0 ? name : name.substr(0, extension_index);
   return (has_same_parent || new_name.find(stem) != std::string::npos) &&
-         std::ranges::any_of(kSuffixes,
-                             [&](const char* suffix) { return new_name.ends_with(suffix); });
+         HasAnySuffix(new_name, {"~", ".BAK", ".OLD", ".ORIG"});
+}
+
+bool RemovesStagingSuffix(const std::string& name, const std::string& new_name) {
+  return HasAnySuffix(name, {".PART", ".PARTIAL", ".TMP", ".TEMP", ".NEW", ".LOCK"}) &&
+         new_name.find(name) == std::string::npos;
 }
 
 // Such a file differs from its directory only if that has changed while the file was written. A job
 // that reuses the name would otherwise pass the old entries on for as long as it runs.
 bool IsStagingFile(const Location& file, WallTime now) {
-  using access::SecurityDescriptor;
-  const SecurityDescriptor& descriptor = *file.permissions.value().descriptor;
-  return descriptor.HasControl(SecurityDescriptor::kDaclDefaulted) &&
-         !descriptor.HasControl(SecurityDescriptor::kDaclProtected) &&
+  return file.permissions && HasOnlyDefaultEntries(*file.permissions) &&
          file.metadata.value().modification_time > now - TunnelCache::kLifetime;
 }
 
@@ -35,11 +42,14 @@ bool IsStagingFile(const Location& file, WallTime now) {
 
 Removal ClassifyRename(const Location& source, const Directory& new_parent,
                        std::string_view new_name, WallTime now) {
-  if (IsBackupName(FoldName(source.GetName()), FoldName(new_name),
-                   source.parent.GetKey() == new_parent.GetKey())) {
-    return Removal::kBackup;
-  }
-  return IsStagingFile(source, now) ? Removal::kFinal : Removal::kRename;
+  const std::string name = FoldName(source.GetName());
+  const std::string folded_new_name = FoldName(new_name);
+  const bool has_same_parent = source.parent.GetKey() == new_parent.GetKey();
+  if (has_same_parent && HasAnySuffix(folded_new_name, {"~", ".BAK"})) return Removal::kBackup;
+  if (IsPossibleBackupName(name, folded_new_name, has_same_parent)) return Removal::kRename;
+  return RemovesStagingSuffix(name, folded_new_name) || IsStagingFile(source, now)
+             ? Removal::kFinal
+             : Removal::kRename;
 }
 
 TunnelCache::Predecessor MakePredecessor(const Tree& tree, const Location& file,
@@ -51,6 +61,27 @@ TunnelCache::Predecessor MakePredecessor(const Tree& tree, const Location& file,
           .is_private = file.permissions &&
                         (!file.parent.permissions ||
                          IsPrivateFile(tree, *file.permissions, *file.parent.permissions))};
+}
+
+Task<std::optional<Location>> ResolvePrivateTarget(Context& context, const Tree& tree,
+                                                   const Location& link) {
+  if (link.metadata.value().type != FileType::kSymbolicLink || !link.parent.permissions ||
+      !IsBelow(link.path, tree.root->path)) {
+    co_return std::nullopt;
+  }
+  const auto target =
+      co_await context.resolver.ResolvePath(tree, link.path.substr(tree.root->path.size()), {});
+  if (!target || !target->metadata || target->metadata->type != FileType::kRegular ||
+      !IsPrivateFile(tree, target->permissions.value(), *link.parent.permissions)) {
+    co_return std::nullopt;
+  }
+  Location document{.path = link.path,
+                    .parent = link.parent.CopyAddress(),
+                    .metadata = target->metadata,
+                    .permissions = target->permissions,
+                    .attributes = target->attributes};
+  document.parent.permissions = link.parent.permissions;
+  co_return document;
 }
 
 Task<> RememberName(Context& context, const Location& file, TunnelCache::Predecessor predecessor) {

@@ -15,6 +15,11 @@ TunnelCache::Removal ClassifyRename(const Location& source, const Directory& new
 TunnelCache::Predecessor MakePredecessor(const Tree& tree, const Location& file,
                                          FileTime creation_time, TunnelCache::Removal removal);
 
+// Returns the name of the symbolic link `link` with the metadata, permissions and attributes of its
+// target, if that is a private regular file.
+Task<std::optional<Location>> ResolvePrivateTarget(Context& context, const Tree& tree,
+                                                   const Location& link);
+
 // Adds the name of `file` to this node's TunnelCache, and to every member's if the file is private.
 // It waits only briefly for a silent member.
 Task<> RememberName(Context& context, const Location& file, TunnelCache::Predecessor predecessor);

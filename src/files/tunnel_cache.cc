@@ -14,6 +14,8 @@ namespace {
 // A Windows client waits 60 s for a silent server.
 constexpr Duration kExtendedLifetime = TunnelCache::kLifetime + 75s;
 constexpr std::size_t kMaxNameCount = 1 << 16;
+// A user with at most this many private names keeps them, up to twice kMaxNameCount in total.
+constexpr std::size_t kReservedPrivateCount = 4096;
 // These bound one message.
 constexpr int kMaxExportCount = 4096;
 constexpr std::size_t kMaxExportByteCount = 4 << 20;
@@ -35,18 +37,22 @@ bool TunnelCache::AddName(const Directory& directory, std::string_view name,
   // A file has only passed through the name.
   if (has_same_descriptor && entry->is_transit && predecessor.removal != Removal::kBackup)
     return false;
-  // An editor can delete its first attempt at the new version, and create that again.
+  const Time now = scheduler_.GetTime();
+  Time retry_deadline = now + kLifetime;
+  // An editor can delete its first attempt at the new version, and create that again. The deadline
+  // ends the restriction for a job that keeps reusing the name.
   if (entry != nullptr && entry->is_private && entry->uid == predecessor.uid &&
-      entry->removal != Removal::kFinal && predecessor.removal == Removal::kFinal) {
-    if (has_same_descriptor && entry->removal == Removal::kBackup) return false;
-    predecessor.removal = Removal::kRename;
+      entry->removal != Removal::kFinal && predecessor.removal == Removal::kFinal &&
+      now < entry->retry_deadline) {
+    predecessor.removal = has_same_descriptor ? entry->removal : Removal::kRename;
+    retry_deadline = entry->retry_deadline;
   }
   const bool needs_replica = predecessor.is_private || (entry != nullptr && entry->is_private);
   predecessor.has_inherited_permissions =
       predecessor.permissions && directory.permissions &&
       HasInheritedPermissions(*predecessor.permissions, *directory.permissions);
-  const Time now = scheduler_.GetTime();
-  AddEntry(key, {std::move(predecessor), now, now + kLifetime});
+  AddEntry(key,
+           {std::move(predecessor), now, now + kLifetime, /*is_transit=*/false, retry_deadline});
   return needs_replica;
 }
 
@@ -169,7 +175,7 @@ void TunnelCache::ExtendPrivateNames() {
         entry.expiry_time >= expiry_time) {
       continue;
     }
-    entry.expiry_time = expiry_time;
+    entry.expiry_time = entry.retry_deadline = expiry_time;
     ScheduleExpiry(key, entry);
   }
   RemoveExpiredNames();
@@ -184,9 +190,12 @@ void TunnelCache::ScheduleExpiry(const Key& key, Entry& entry) {
 void TunnelCache::AddEntry(const Key& key, Entry entry) {
   Entry& stored = entries_[key];
   entry.addition_count = stored.addition_count;
+  DecrementPrivateCount(stored);
   stored = std::move(entry);
+  if (stored.is_private) ++private_counts_[stored.uid];
   ScheduleExpiry(key, stored);
   RemoveExpiredNames();
+  EvictExcessNames();
 }
 
 // An imported entry can expire before those that precede it in `expiries_`.
@@ -206,12 +215,34 @@ TunnelCache::Key TunnelCache::MakeKey(const Directory& directory, std::string_vi
 }
 
 void TunnelCache::RemoveExpiredNames() {
-  while (!expiries_.empty() &&
-         (expiries_.front().first <= scheduler_.GetTime() || expiries_.size() > kMaxNameCount)) {
-    const auto entry = entries_.find(expiries_.front().second);
-    if (--entry->second.addition_count == 0) entries_.erase(entry);
-    expiries_.pop_front();
+  while (!expiries_.empty() && expiries_.front().first <= scheduler_.GetTime()) RemoveFirstExpiry();
+}
+
+// A reserved entry moves to the back instead. That ends the call, which bounds its duration.
+void TunnelCache::EvictExcessNames() {
+  while (expiries_.size() > kMaxNameCount) {
+    const Key key = expiries_.front().second;
+    Entry& entry = entries_.at(key);
+    const bool is_reserved = entry.is_private && entry.addition_count == 1 &&
+                             entry.expiry_time > scheduler_.GetTime() &&
+                             private_counts_.at(entry.uid) <= kReservedPrivateCount &&
+                             expiries_.size() <= 2 * kMaxNameCount;
+    if (is_reserved) ScheduleExpiry(key, entry);
+    RemoveFirstExpiry();
+    if (is_reserved) return;
   }
+}
+
+void TunnelCache::RemoveFirstExpiry() {
+  const auto entry = entries_.find(expiries_.front().second);
+  expiries_.pop_front();
+  if (--entry->second.addition_count > 0) return;
+  DecrementPrivateCount(entry->second);
+  entries_.erase(entry);
+}
+
+void TunnelCache::DecrementPrivateCount(const Entry& entry) {
+  if (entry.is_private && --private_counts_.at(entry.uid) == 0) private_counts_.erase(entry.uid);
 }
 
 }  // namespace godwit::files

@@ -69,6 +69,8 @@ class TunnelCache {
     Time removal_time;
     Time expiry_time;
     bool is_transit = false;
+    // Until then, a deletion of the name keeps the effect of the rename that preceded it.
+    Time retry_deadline = expiry_time;
     std::string encoded_permissions;  // Since its first export.
     std::size_t addition_count = 0;   // Its elements in `expiries_`.
   };
@@ -81,10 +83,14 @@ class TunnelCache {
   void ScheduleExpiry(const Key& key, Entry& entry);
   const Entry* FindEntry(const Key& key);
   void RemoveExpiredNames();
+  void EvictExcessNames();
+  void RemoveFirstExpiry();
+  void DecrementPrivateCount(const Entry& entry);
 
   Scheduler& scheduler_;
   std::map<Key, Entry> entries_;
   std::deque<std::pair<Time, Key>> expiries_;
+  std::map<std::uint32_t, std::size_t> private_counts_;  // Of `entries_`, by UID.
   std::uint64_t added_count_ = 0;  // Of the elements that `expiries_` has ever had.
 };
 

@@ -77,6 +77,7 @@ class TreeUpdater {
       : session_(session), request_(std::move(request)) {}
 
   CommandTask UpdateDescendants(RemotePath root) {
+    root_path_ = root.path;
     int outdated_pass_count = 0;
     do {
       if (outdated_pass_count == kMaxPassCount) {
@@ -111,6 +112,10 @@ class TreeUpdater {
     std::vector<RemotePath> subdirectories;
   };
 
+  static bool HasVanished(Status status) {
+    return GetExitCode(status) == GetExitCode(Status::kObjectNameNotFound);
+  }
+
   CommandTask UpdateDirectory(const RemotePath& directory) {
     const auto info = co_await directory.GetShare(session_).Stat(directory.path);
     Listing current;
@@ -119,10 +124,7 @@ class TreeUpdater {
     has_changed_directory_ = has_changed_directory_ || current.version != listing.version;
     const bool is_full_pass = pass_index_ < kFullPassCount;
     // A directory that has just been removed or renamed shows as a change of its parent.
-    if (!info && !is_full_pass &&
-        GetExitCode(info.error().status) == GetExitCode(Status::kObjectNameNotFound)) {
-      co_return {};
-    }
+    if (!info && !is_full_pass && HasVanished(info.error().status)) co_return {};
     if (is_full_pass || !info || current.version != listing.version) {
       if (auto updated = co_await UpdateEntries(directory, current.subdirectories); !updated)
         co_return updated;
@@ -139,6 +141,11 @@ class TreeUpdater {
     std::set<std::string> handled_names;
     for (int listing_count = 1;; ++listing_count) {
       const auto entries = co_await directory.GetShare(session_).ListDirectory(directory.path);
+      // Another pass finds a subdirectory that has just been renamed.
+      if (!entries && directory.path != root_path_ && HasVanished(entries.error().status)) {
+        has_changed_directory_ = true;
+        co_return {};
+      }
       if (!entries)
         co_return ReportError(FailOperation("list", directory.ToString(), entries.error()).value());
       bool has_vanished = false;
@@ -195,6 +202,7 @@ class TreeUpdater {
 
   client::Session& session_;
   const proto::SetAclRequest request_;
+  std::string root_path_;
   std::vector<RemotePath> directories_;
   std::map<std::string, Listing> listings_;                // The latest one of each path.
   boost::unordered_flat_set<std::size_t> updated_hashes_;  // Of each file's path and ID.

@@ -22,6 +22,30 @@ def test_file_that_moves_to_a_listed_directory_is_updated(start_slow_cluster, st
     assert entries == session.get_acl("data", "released/old/other").entries
 
 
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_directory_that_vanishes_before_its_listing_is_no_failure(start_slow_cluster, start_cli,
+                                                                  connect, is_renamed):
+    cluster, storage = start_slow_cluster(1)
+    session = connect(cluster)
+    cluster.run_cli("acl", "set", "data", "allow:Everyone:full")
+    for name in "ab":
+        session.mkdir("data", name)
+        session.open("data", f"{name}/plan", "w", disposition="create").close()
+    with storage.add_rule("setxattr", path="data/*/plan", block=True) as rule:
+        command = start_cli(cluster.config_path, "acl", "set", "data", "-r", "allow:admin:full")
+        rule.wait_until_blocked()
+        listed_name, unlisted_name = "ab" if rule.get_calls()[0][1].endswith("a/plan") else "ba"
+        if is_renamed:
+            session.rename("data", unlisted_name, "c")
+        else:
+            session.delete("data", f"{unlisted_name}/plan")
+            session.delete("data", unlisted_name)
+    assert command.wait() == 0
+    if is_renamed:
+        expected_entries = session.get_acl("data", f"{listed_name}/plan").entries
+        assert session.get_acl("data", "c/plan").entries == expected_entries
+
+
 def test_file_that_two_moves_hide_is_updated(start_slow_cluster, start_cli, connect):
     cluster, storage = start_slow_cluster(1)
     session = connect(cluster)

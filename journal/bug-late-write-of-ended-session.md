@@ -19,10 +19,17 @@ withdrawn or that node is dead. A request that has not reached the storage after
 one blocked mount would stop all writers of a file, although its client still awaits the answer.
 
 **A silent node** announces nothing, and its write can land until its fence. So if a logon names a previous session while nodes are silent, that session's changes also wait while the bounds
-of such a node allow it to write the file. Session IDs name no node, so this applies even if the previous session was elsewhere. Other clients' writes do not wait: for them the unanswered write
-is a concurrent one.
+of such a node allow it to write the file. Session IDs name no node, so this applies even if the previous session was elsewhere.
+
+**Gaps** that an independent tester (a model) found:
+
+- A native session that waited for an announcement could not move, so a stop of its healthy node took 30 s and ended it with its locks (a regression). A move now withdraws that wait.
+- A node that exited at SIGINT announced nothing. It now announces all changes in progress, which delays such an exit by 50 ms.
+
+**Still open.** After a crash or hang, other clients' writes do not wait for the blocked one. Applying the silent node's rule to all sessions would stop every shared file that this node had open for
+writing, even under other locks. An announcement of each slow write that takes effect only in its node's absence would narrow the gap. It was not tried, and would miss a write that began just before the failure.
 
 **Cost.** An unanswered write that has not begun by then is dropped. An ended session's blocked write delays that file's writers on all nodes, for as long as its node's fence fails.
 
 **Tests.** `test_late_change_of_data_does_not_replace_a_later_save`, whose four cases failed before, and `test_logoff_completes_a_delayed_write`. No test
-delays a stream's write. In tests/integration/smb/test_blocked_changes.py, eight cases failed before the second fix, and that of the silent node before its own.
+delays a stream's write. In tests/integration/smb/test_blocked_changes.py, eight cases failed before the second fix, and those of the silent node, the stop and SIGINT before their own. SIGKILL is an expected failure.

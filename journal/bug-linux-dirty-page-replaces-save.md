@@ -64,7 +64,8 @@ A break before *every* such open would need no memory. It was not tried: it woul
 
 **Still open.** After a crash without a backup no node knows the key, so only the 1 s protects. And such a crash leaves only the tag of the open, so a program that has written since gets `EIO`.
 So does one whose node could not read all its open files' states within 0.5 s of a stop, or whose node hung while another client opened the file. In that case the backup
-is probably not adopted, and so nothing proves that no save has preceded. No fix of these two was attempted. All have expected failures.
+is probably not adopted, and so nothing proves that no save has preceded. No fix of these two was attempted. Nor was one for a program's own rename
+that precedes its handle's reconnection, and so outdates the tag. All have expected failures.
 
 **Cost.** One round trip to all nodes for each failed reconnection with a tag, and one batched message for each acknowledged break. After a failover, a Linux
 client's new opens wait 1 s longer. Its first open for writing asks all nodes, and waits for a silent one until that one's lease has ended. A stop takes up to 0.5 s longer. IDs of 0.2.0 count as outdated tags.

@@ -50,6 +50,14 @@ void AbandonedChanges::AnnounceDeletions(SessionId session) {
   }
 }
 
+Task<> AbandonedChanges::AnnounceAllChanges() {
+  constexpr Duration kDeliveryTime = 50ms;
+  for (Change& change : changes_) {
+    if (change.phase_ != Change::Phase::kDeletion) change.SetAnnounced(true);
+  }
+  if (!local_announcements_.empty()) co_await SleepFor(environment_.scheduler, kDeliveryTime);
+}
+
 records::ScopedLock AbandonedChanges::AbandonSession(SessionId session) {
   const auto entry = sessions_.try_emplace(session, environment_.scheduler).first;
   if (entry->second.reference_count++ == 0) {

@@ -54,6 +54,8 @@ class AbandonedChanges {
   // Announces the changes of `session` that are in progress and can still take effect.
   void AnnounceChanges(SessionId session);
   void AnnounceDeletions(SessionId session);
+  // Precedes this node's exit, which ends every session. Takes a short time if it announces any.
+  Task<> AnnounceAllChanges();
   // For a session that can no longer answer its client. While the result exists, all its changes
   // are announced, and after kWriteTimeout none starts a storage job.
   records::ScopedLock AbandonSession(SessionId session);

@@ -394,6 +394,7 @@ Task<> SessionManager::HandOverDurableHandles(std::vector<NodeId> peers) {
 void SessionManager::StoreCachingEnds(Callback completion) {
   const auto store_ends = [](SessionManager& manager, Callback callback) -> Task<> {
     co_await manager.durable_service_->StoreCachingEnds(manager.context_.lease);
+    co_await manager.context_.files.GetAbandonedChanges().AnnounceAllChanges();
     callback();
   };
   tasks_.Spawn(store_ends(*this, std::move(completion)));

@@ -119,7 +119,7 @@ class SessionManager {
   DurableService& GetDurableService() { return *durable_service_; }
   // See DurableService::HandOverHandles.
   Task<> HandOverDurableHandles(std::vector<NodeId> peers);
-  // See DurableService::StoreCachingEnds.
+  // Precedes the exit; see DurableService::StoreCachingEnds and AnnounceAllChanges.
   void StoreCachingEnds(Callback completion);
 
   // Returns the sessions that have not ended, in ID order.

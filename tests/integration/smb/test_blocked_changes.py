@@ -1,12 +1,14 @@
 """A change that is in the storage when its session or caching ends precedes later saves."""
 
 import contextlib
+import signal
 import struct
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from local_cluster import wait_until
+from smb.drain_helpers import run_set_up
 from smb.leasing_client import LEASE, OPLOCK_BREAK, LeasingClient, encode_caching
 from smb.raw_client import EMPTY_BODY, Command, Status, encode_create, encode_write
 from smb.test_ended_sessions import OPEN_IF, OVERWRITE_IF, read_file, save_file
@@ -194,3 +196,23 @@ def test_save_waits_for_the_blocked_write_of_a_silent_node(mounted_cluster, conn
         cluster.run_cli("--node", 1, "node", "confirm-dead", 0)
         save.result()
     assert not is_saved
+
+
+@pytest.mark.parametrize("signal_name", ["SIGINT", pytest.param("SIGKILL", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a failed node announces nothing"))])
+def test_blocked_write_of_a_failed_node_replaces_no_other_clients_save(
+        mounted_cluster, connect_smb, signal_name):
+    cluster, storage = mounted_cluster
+    with run_set_up():
+        old_client, client = connect_smb(cluster, 0), connect_smb(cluster, 1)
+        file_id = client.open_file("file")
+        with ThreadPoolExecutor() as executor, block_change(storage, old_client, "write"):
+            cluster.processes[0].send_signal(signal.Signals[signal_name])
+            wait_for_eviction(cluster)
+            save = executor.submit(client.write_data, file_id, 0, b"newer data")
+            wait([save], 3 * SAVE_TIME)
+            storage.disable_rules()
+            cluster.processes[0].wait()
+            cluster.run_cli("--node", 1, "node", "confirm-dead", 0)
+        assert save.result() == client.close_file(file_id) == Status.SUCCESS
+    assert read_file(client, "file") == b"newer data"

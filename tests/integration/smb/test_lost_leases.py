@@ -11,9 +11,9 @@ import pytest
 from local_cluster import wait_until
 from smb.drain_helpers import run_set_up
 from smb.leasing_client import Break, LinuxClient
-from smb.raw_client import UNLOCK, SigningClient, Status
+from smb.raw_client import UNLOCK, SigningClient, Status, encode_text
 
-PERSISTENT_FLAG, OPEN, OVERWRITE_IF, BATCH_OPLOCK = 0x2, 1, 5, 9
+PERSISTENT_FLAG, OPEN, OVERWRITE_IF, BATCH_OPLOCK, RENAME_CLASS = 0x2, 1, 5, 9, 10
 
 
 def encode_persistent_request(timeout_ms=0):
@@ -499,6 +499,21 @@ def test_only_writer_continues_after_a_read_during_its_nodes_hang(start_cluster,
         statuses = {client.write_data(client.replace_lost_handle(*entry), 0, b"x")
                     for entry in handles.items()}
     assert statuses == {Status.SUCCESS}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rename changes the cache tag")
+def test_only_writer_continues_after_its_own_rename(start_cluster, connect_smb):
+    with run_set_up():
+        cluster = start_cluster(1)
+        handle = open_written_file(connect_smb(cluster, 0, CachingLinuxClient), cluster)
+        restart_cluster(cluster)
+        client = connect_smb(cluster, 0, CachingLinuxClient)
+        file_id, name = client.open_file("file", "d"), encode_text("renamed")
+        information = struct.pack("<16xI", len(name)) + name
+        assert client.set_info(file_id, RENAME_CLASS, information) == Status.SUCCESS
+        assert client.close_file(file_id) == Status.SUCCESS
+        status = client.write_data(client.replace_lost_handle("renamed", handle), 0, b"x")
+    assert status == Status.SUCCESS
 
 
 def test_reader_does_not_prolong_the_refusal(fresh_cluster, connect_smb):

@@ -184,6 +184,9 @@ class DescriptorLimitedMountedCluster(MountedCluster):
 def test_no_open_gets_the_first_file_of_a_repeated_creation(
         fuse_support, ext4_directory, tmp_path, exit_stack, run_new_cluster, connect):
     """A stat shows that file and a later one misses it, as office_checker.py allows."""
+    # A file of the cluster directory must not get the free inode number.
+    (tmp_path / "cluster").mkdir()
+    ext4_directory.with_name("cluster").symlink_to(tmp_path / "cluster")
     storages = [exit_stack.enter_context(SlowStorage(ext4_directory.parent, tmp_path / name))
                 for name in ("mount0", "mount1")]
     cluster = run_new_cluster(DescriptorLimitedMountedCluster, [

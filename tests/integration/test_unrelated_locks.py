@@ -12,6 +12,7 @@ import pytest
 
 from administration.helpers import make_set_arguments, open_file
 from local_cluster import wait_until
+from name_helpers import get_status
 from smb.drain_helpers import run_set_up
 
 FILE_COUNT = 24  # Each node is the master of some.
@@ -572,6 +573,34 @@ def test_request_waits_for_only_the_first_of_two_failed_nodes(
         wait_for_eviction(observer, node_id)
     confirm_death(cluster)
     wait_until(request.done, 5, "the grant")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that node may be removing the name")
+def test_deleted_name_waits_for_only_the_first_of_two_failed_nodes(
+        start_cluster, connect, exit_stack):
+    with run_set_up():
+        cluster = start_cluster(4, arguments=TWO_HOST_ARGUMENTS)
+        observer = connect(cluster, 0)
+        for index in range(FILE_COUNT):
+            open_file(observer, f"file{index}").close()
+        path = f"file{find_file_of_master(observer, 1)}"
+        executor = exit_stack.enter_context(ThreadPoolExecutor())
+        open_file(connect(cluster, 2), path, "r", "rwd")
+        deleter = connect(cluster, 3, timeout=20).open("data", path, "d", "rwd")
+        deleter.set_info(is_delete_pending=True)
+        for node_id in (2, 3):
+            cluster.pause_node(node_id)
+            exit_stack.callback(cluster.resume_node, node_id)
+            wait_for_eviction(observer, node_id)
+            if node_id == 2:
+                deleter.close()
+        removal = executor.submit(wait_until, lambda: get_status(
+            observer.open, "data", path, "r", "rwd") == "OBJECT_NAME_NOT_FOUND")
+        confirm_death(cluster)
+        is_removed = bool(wait([removal], timeout=5).done)
+        cluster.run_cli("--node", 0, "node", "confirm-dead", 3)
+        removal.result()
+    assert is_removed
 
 
 def test_request_times_out_while_two_masters_are_silent(two_silent_masters, connect):

@@ -2,6 +2,7 @@
 #include <tuple>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "files/handle.h"
 #include "records/leases/lease_adopter.h"
@@ -479,28 +480,56 @@ TEST_F(HandoverTest, DrainCompletesWhileAMemberIsSilent) {
   ExpectGrantsInOrder(true);
 }
 
-TEST_F(HandoverTest, NoSessionIsQuiescedWhileItsAdoptionWouldWaitForASilentMaster) {
-  const auto open_files = [](ClientSession& session, bool is_new) -> Task<> {
-    if (is_new) co_await session.Start();
-    for (int index = 0; index < 32; ++index) {
-      const std::string path = fmt::format("shared{}", index);
-      std::ignore =
-          co_await session.Open({.path = path, .disposition = proto::OpenRequest::OPEN_IF});
-    }
-  };
-  tasks_.Spawn(open_files(queue_[0].session, /*is_new=*/false));
-  tasks_.Spawn(open_files(clients_.CreateSession(GetDaemon(kFourthNode)), /*is_new=*/true));
-  simulation_.RunFor(2s);
-  const node::Node& source = GetDaemon(kSource).GetNode();
-  DrainSource();
-  ASSERT_TRUE(simulation_.RunUntil(
-      [&] { return source.GetView().GetMode(kSource) != cluster_log::NodeMode::kEnabled; }));
-  GetDaemon(kFourthNode).GetProcess().Pause();
-  cluster_.DelayRestart(kFourthNode, 1000s);
-  ASSERT_TRUE(
-      simulation_.RunUntil([&] { return cluster_.SumCounters().contains("handover.quiesced"); }));
+// The fourth node is the master of files that it shares with the source.
+class HandoverBesideSilentMasterTest : public HandoverTest {
+ protected:
+  void StartDrain() {
+    const auto open_files = [](ClientSession& session, bool is_new) -> Task<> {
+      if (is_new) co_await session.Start();
+      for (int index = 0; index < 32; ++index) {
+        const std::string path = fmt::format("shared{}", index);
+        std::ignore =
+            co_await session.Open({.path = path, .disposition = proto::OpenRequest::OPEN_IF});
+      }
+    };
+    tasks_.Spawn(open_files(queue_[0].session, /*is_new=*/false));
+    tasks_.Spawn(open_files(clients_.CreateSession(GetDaemon(kFourthNode)), /*is_new=*/true));
+    simulation_.RunFor(2s);
+    const node::Node& source = GetDaemon(kSource).GetNode();
+    DrainSource();
+    ASSERT_TRUE(simulation_.RunUntil(
+        [&] { return source.GetView().GetMode(kSource) != cluster_log::NodeMode::kEnabled; }));
+  }
+
+  void PauseMaster() {
+    GetDaemon(kFourthNode).GetProcess().Pause();
+    cluster_.DelayRestart(kFourthNode, 1000s);
+  }
+
+  bool RunUntilQuiesced() {
+    return simulation_.RunUntil(
+        [&] { return cluster_.SumCounters().contains("handover.quiesced"); });
+  }
+};
+
+TEST_F(HandoverBesideSilentMasterTest, NoSessionIsQuiescedWhileItsAdoptionWouldWait) {
+  StartDrain();
+  PauseMaster();
+  ASSERT_TRUE(RunUntilQuiesced());
   simulation_.RunFor(500ms);
   EXPECT_TRUE(cluster_.SumCounters().contains("handover.completed"));
+  simulation_.RunFor(15s);
+  ExpectGrantsInOrder(true);
+}
+
+// An expected failure; see the README's known issues.
+TEST_F(HandoverBesideSilentMasterTest, HangAfterTheProbePausesNoSession) {
+  StartDrain();
+  ASSERT_TRUE(RunUntilQuiesced());
+  PauseMaster();
+  simulation_.RunFor(2s);
+  const bool has_moved = cluster_.SumCounters().contains("handover.completed");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_moved), "has_moved");
   simulation_.RunFor(15s);
   ExpectGrantsInOrder(true);
 }

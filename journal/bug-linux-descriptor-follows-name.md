@@ -16,7 +16,6 @@ failed reconnection is refused now. Its own new open still can be: refusing only
 
 **Open.** The lease key links the two requests, so nothing is checked with `smb.leases = false`, or for a handle of 0.2.0. Without birth times, a new file with the old inode number has the same hash.
 An independent tester (a model) showed both with the kernel's client. No fix was attempted, and only the first has an expected failure.
-The case without leases is an expected failure of the kernel's test below.
 
 **Cost.** The descriptor fails with `EINVAL` instead of following its file. The cache tag has 24 bits instead of 32, and the check of the session 16.
 

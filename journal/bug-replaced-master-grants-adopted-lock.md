@@ -21,4 +21,4 @@ source. When the old master reads the view that declares the source dead, it era
 
 **Cost.** One message to every master per round. A master that hangs between that probe and the adoption, normally a few milliseconds, still causes the pause.
 
-**Test.** `HandoverTest.NoSessionIsQuiescedWhileItsAdoptionWouldWaitForASilentMaster`.
+**Test.** `HandoverBesideSilentMasterTest`, whose `HangAfterTheProbePausesNoSession` is an expected failure.

@@ -61,5 +61,6 @@ and a round trip before each such grant or hand-off. That was not built.
 
 Afterwards the scenario failed 2 of 63 runs on a loaded host, which is no measurable change. In both, the second node had a deleted file open, and its close waited
 for the first node. An SMB open of that file then waited for both. The second node may be unlinking that name, so this wait needs its fence.
+`test_deleted_name_waits_for_only_the_first_of_two_failed_nodes`, an expected failure, shows the two waits for that name, with a native client that repeats its open.
 
 **Tests.** `WithheldGrantTest`, `tests/model/withheld_grant.pml` and `test_request_waits_for_only_the_first_of_two_failed_nodes`, whose case `[3]` is an expected failure.

@@ -105,4 +105,4 @@ deadlock arose only after that grant. Now the requests that form the deadlock mu
 trips, unless a fault overlaps that time. Seed 41130608 of d828ad52 passes with that rule.
 
 Seed 61011401 of 83044e50 was the checker's mistake. A held link kept a request from its master, which queued another node's later one. A drain's view fell into both requests, so the checker took them for
-two that one takeover had queued. The allowance for a blocked link now also applies if the views during the later request changed no participant and rebuilt nothing. Nobody else has reviewed these two changes.
+two that one takeover had queued. The allowance for a blocked link now also applies if the views during the later request changed no participant and rebuilt nothing. [The fourth review](fourth-review-of-checks-0.3.md) covers these two changes.

@@ -34,7 +34,13 @@ Task<Result<TreePath>> NestedVolumes::EnterVolume(FileService& service, const Tr
   options.volume = address->volume;
   options.path_in_share += mount_point->path.substr(tree.root->path.size());
   const auto nested = co_await service.ConnectTree(std::move(options));
-  if (!nested) co_return Fail(ToVolumeStatus(nested.error()));
+  if (!nested) {
+    // The volume's file system ID can have been replaced during the connect, which is then refused.
+    const auto latest = co_await callbacks_.resolve_nested_volume(mount_point->path);
+    if (latest && latest->file_system_id != address->file_system_id)
+      co_return co_await EnterVolume(service, tree, path);
+    co_return Fail(ToVolumeStatus(nested.error()));
+  }
   // It has been unmounted meanwhile.
   if (!(*nested)->root->HasDevice(mount_point->device)) co_return Fail(Status::kAccessDenied);
   tree.nested_trees.insert_or_assign(mount_point->path, *nested);

@@ -90,6 +90,19 @@ Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(Entry& ent
         "the directory is on another volume than the one that its clients use, and needs "
         "`godwit share set NAME --adopt-directory`"});
   }
+  // A change of the file system ID can have begun since the verification. From here on its query
+  // finds `pending_root`, and if that query is over, the second verification finds the change.
+  std::shared_ptr<ShareRoot> pending_root;
+  if (!is_current(entry.root.lock())) {
+    pending_root.reset(new ShareRoot{.path = address.path,
+                                     .device = metadata.device,
+                                     .previous_device = metadata.device,
+                                     .inode = metadata.inode,
+                                     .mount = *mount});
+    users_.AddRoot(pending_root, address.file_system_id);
+    if (auto verified = co_await callbacks_.verify_volume(address, metadata.device); !verified)
+      co_return Fail(verified.error());
+  }
   root = entry.root.lock();  // Another refresh can have replaced it meanwhile.
   if (root && root->device != metadata.device) {
     SetMount(*root, *mount);

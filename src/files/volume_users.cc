@@ -63,16 +63,19 @@ Task<> VolumeUsers::AnswerQuery(Member sender, proto::FilesMessage request) {
     const auto directory = co_await OpenShareDirectory(storage_, closer_, address);
     if (!directory && directory.error().status != Status::kBadNetworkName)
       answer.set_error(directory.error().message);
-    for (const auto& entry : std::vector(roots_)) {
+    // Held, because a pending root is replaced by another one while this loop is suspended.
+    std::vector<std::pair<std::shared_ptr<const ShareRoot>, std::uint32_t>> used_roots;
+    for (const auto& entry : roots_) {
+      if (is_relevant(entry)) used_roots.emplace_back(entry.first.lock(), entry.second);
+    }
+    for (const auto& [root, id] : used_roots) {
       // A host without the directory cannot tell.
-      if (!is_relevant(entry) || !directory || directory->metadata.inode != query.inode()) continue;
-      const std::shared_ptr<const ShareRoot> root = entry.first.lock();
+      if (!directory || directory->metadata.inode != query.inode()) continue;
       if (root->HasDevice(directory->metadata.device)) {
-        answer.add_ids_on_device(entry.second);
+        answer.add_ids_on_device(id);
       } else {
-        (*answer.mutable_ids_on_other_devices())[entry.second] = root->path;
-        if (co_await IsCopyOfRoot(root, directory->metadata.device))
-          answer.add_copied_ids(entry.second);
+        (*answer.mutable_ids_on_other_devices())[id] = root->path;
+        if (co_await IsCopyOfRoot(root, directory->metadata.device)) answer.add_copied_ids(id);
       }
     }
   }

@@ -7,6 +7,7 @@ godwit_add_library(identity
     domain_accounts.cc
     domain_membership.cc
     groups.cc
+    id_change.cc
     id_map.cc
     identity_service.cc
     import.cc

@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include "identity/id_change.h"
+
 namespace godwit::identity {
 namespace {
 
 constexpr Duration kSecondMountTimeout = 5s;
+// Of one adoption's commit, while only the marker of id_change.h changes.
+constexpr int kMaxMarkerAttemptCount = 16;
 
 RequestResult<> ChangeNothing(Records& /*records*/) { return {}; }
 
@@ -16,6 +20,13 @@ auto DescribeFailedCall(const std::string& path, std::errc error) {
 
 std::optional<std::uint32_t> GetRequestedId(const proto::ShareSetRequest& request) {
   return request.has_file_system_id() ? std::optional(request.file_system_id()) : std::nullopt;
+}
+
+Task<RequestResult<>> CancelIdChange(Registry& registry) {
+  co_return co_await registry.CommitChange([&](Records& records) {
+    RemoveIdMarker(records, registry.GenerateRandomId());
+    return RequestResult<>();
+  });
 }
 
 }  // namespace
@@ -133,7 +144,8 @@ Task<RequestResult<VolumeRoot>> VolumeRegistry::ResolveRoot(std::string share_na
 }
 
 Task<RequestResult<>> VolumeRegistry::VerifyRoot(VolumeRoot root, std::uint64_t device) {
-  co_await WaitForLatestRecords();
+  const bool is_marked =
+      ListMarkedIds(co_await registry_.ReadRecords()).contains(root.file_system_id);
   std::optional<VolumeRoot> record;
   for (const VolumeRoot& other : GetRoots()) {
     if (other.path == root.path && other.file_system_id == root.file_system_id &&
@@ -162,7 +174,11 @@ Task<RequestResult<>> VolumeRegistry::VerifyRoot(VolumeRoot root, std::uint64_t 
   if (!survey) co_return DescribeFailedCall(root.path, survey.error());
   for (SurveyedRoot& other : *survey) other.root.is_registered |= is_provisional;
   if (auto checked = CheckConflicts(root, *survey); !checked) co_return checked;
-  co_return co_await CheckOtherNodes(root, device);
+  if (auto checked = co_await CheckOtherNodes(root, device); !checked || !is_marked)
+    co_return checked;
+  if (auto canceled = co_await CancelIdChange(registry_); !canceled) co_return canceled;
+  // The change can have been committed before the cancellation.
+  co_return co_await VerifyRoot(std::move(root), device);
 }
 
 Task<RequestResult<>> VolumeRegistry::CheckOtherNodes(const VolumeRoot& root,
@@ -212,6 +228,9 @@ Task<RequestResult<>> VolumeRegistry::RegisterRoot(Registration registration,
   const bool is_automatic = root.IsNested() || registration.mode == RegistrationMode::kConfirmed;
   if (!result && result.error().status == Status::kDiskFull && is_automatic) result = {};
   if (result) result = co_await CommitRegistration(registration, *directory, change);
+  // If this fails too, the next node that serves a marked ID removes the marker.
+  if (!result && registration.mode == RegistrationMode::kAdopted)
+    std::ignore = co_await CancelIdChange(registry_);
   if (!result && needs_volume_id && root.volume.id != 0) {
     co_await dependencies_.storage.Run(
         [&](FileSystem& file_system) { RemoveVolumeId(file_system, root.path, root.volume.id); });
@@ -241,8 +260,9 @@ Task<RequestResult<>> VolumeRegistry::IdentifyUnverifiedRoot(VolumeRoot& root,
 Task<RequestResult<>> VolumeRegistry::CommitRegistration(const Registration& registration,
                                                          const FileMetadata& directory,
                                                          Registry::Change change) {
-  while (true) {
+  for (int attempt_count = 0; attempt_count < kMaxMarkerAttemptCount;) {
     const Records stored_records = co_await registry_.ReadRecords();
+    const std::uint64_t revision = GetVolumeRevision(stored_records);
     IdSelection selection{.mode = registration.mode,
                           .subject = registration.root,
                           .requested_id = registration.requested_id,
@@ -278,14 +298,25 @@ Task<RequestResult<>> VolumeRegistry::CommitRegistration(const Registration& reg
     const RequestResult<> result =
         co_await registry_.CommitChange([&](Records& records) -> RequestResult<> {
           has_changed = ListVolumeRoots(records) != roots;
+          if (!has_changed && registration.mode == RegistrationMode::kAdopted &&
+              GetVolumeRevision(records) != revision) {
+            has_changed = true;
+            ++attempt_count;
+          }
           if (has_changed) return {};
           if (auto changed = change(records); !changed) return changed;
           if (!selected) return Fail(selected.error());
-          PutRegisteredRoots(records, *selected, registry_.GenerateRandomId());
+          const std::uint64_t new_revision = registry_.GenerateRandomId();
+          RemoveIdMarker(records, new_revision);
+          PutRegisteredRoots(records, *selected, new_revision);
           return {};
         });
     if (!has_changed) co_return result;
   }
+  co_return FailRequest(Status::kSharingViolation,
+                        "cannot give path={:?} a new file system ID: clients keep connecting with "
+                        "the present one; disconnect them",
+                        registration.root.path);
 }
 
 Task<RequestResult<std::vector<VolumeRoot>>> VolumeRegistry::SelectRoots(
@@ -320,8 +351,20 @@ Task<RequestResult<std::vector<VolumeRoot>>> VolumeRegistry::SelectRoots(
     selection.second_mount = *std::move(found);
   }
   auto roots = selection.SelectRoots();
-  if (roots && selection.MayReplaceId(roots->front().file_system_id) && !IsSnapshot(subject) &&
-      !co_await AdvanceGeneration(directory.device)) {
+  if (!roots || IsSnapshot(subject)) co_return roots;
+  const std::uint32_t id = roots->front().file_system_id;
+  if (const auto replaced_ids = ListReplacedIds(selection, id);
+      !std::ranges::includes(ListMarkedIds(co_await registry_.ReadRecords()), replaced_ids)) {
+    const auto marked = co_await registry_.CommitChange([&](Records& records) {
+      MarkIds(records, replaced_ids, registry_.GenerateRandomId());
+      return RequestResult<>();
+    });
+    if (!marked) co_return Fail(marked.error());
+    // The new revision makes CommitRegistration select, and so ask the nodes, again.
+    co_return FailRequest(Status::kRetry, "the use of path={:?} must be checked again",
+                          subject.path);
+  }
+  if (selection.MayReplaceId(id) && !co_await AdvanceGeneration(directory.device)) {
     co_return FailRequest(Status::kRetry,
                           "cannot give path={:?} a new file system ID: no new view was appended",
                           subject.path);

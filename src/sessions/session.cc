@@ -194,6 +194,12 @@ Task<Result<Session::TreeEntry>> Session::AuthorizeTree(TreeEntry entry) {
     tree = co_await context_.files.ConnectTree(*options);
     if (tree && has_same_options && (*tree)->root == entry.tree->root) tree = entry.tree;
   }
+  // The share's file system ID can have been replaced during the connect, which is then refused.
+  if (options && !tree && entry.policy_version != GetPolicyVersion()) {
+    const auto latest = co_await context_.policy.AuthorizeShare(user_, entry.share);
+    if (latest && latest->file_system_id != options->file_system_id)
+      co_return co_await AuthorizeTree(std::move(entry));
+  }
   co_await context_.lease.WaitUntilValid();
   if (!tree) co_return Fail(tree.error());
   entry.tree = std::move(*tree);

@@ -11,7 +11,6 @@ import pytest
 
 from local_cluster import get_program_path, wait_until
 from slow_storage import SlowStorage
-from smb.drain_helpers import run_set_up
 from volume_mounts import (bind_directory, get_file_system_ids, get_outcome, get_storage_problems,
                            mount_tmpfs)
 
@@ -155,32 +154,57 @@ def test_fencing_tokens_increase_after_a_requested_change_of_the_id(
     assert read_token(cluster) > token
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the use is checked only once")
-@pytest.mark.parametrize("promise", ["share_mode", "fencing_token"])
+def change_id(cluster, share="jobs"):
+    return cluster.run_cli("share", "set", share, "--adopt-directory", "--file-system-id=20",
+                           "--node=0", check=False)
+
+
+# A change of the ID appends these entries to the cluster log.
+MARKER_INDEX, VIEW_INDEX, COMMIT_INDEX = range(3)
+
+
+@pytest.mark.parametrize("entry_index", [MARKER_INDEX, VIEW_INDEX, COMMIT_INDEX])
+@pytest.mark.parametrize("promise, node_id", [
+    ("share_mode", 0), ("share_mode", 1), ("fencing_token", 0)])
 def test_client_that_connects_during_a_change_of_the_id_keeps_its_promises(
-        start_slow_cluster, create_volume, exit_stack, promise):
-    with run_set_up():
-        cluster, storage = start_slow_cluster(2)
-        add_share(cluster, "jobs", create_volume("first", "jobs") / "jobs", "--file-system-id=10")
-        executor = exit_stack.enter_context(concurrent.futures.ThreadPoolExecutor())
-        with storage.add_rule("link", path="cluster/log/*", block=True, skip_count=1) as commit:
-            with storage.add_rule("link", path="cluster/log/*", block=True, max_count=1) as view:
-                change = executor.submit(cluster.run_cli, "share", "set", "jobs",
-                                         "--adopt-directory", "--file-system-id=20", check=False)
-                view.wait_until_blocked()
-                session = exit_stack.enter_context(cluster.connect(0))
-                handle = session.open("jobs", "file", "rw", share_mode="rwd", fencing_tokens=True)
-            commit.wait_until_blocked()
-            for _ in range(10):
-                token = handle.lock(0, 1)
-                handle.unlock(0, 1)
-        change.result()
+        start_slow_cluster, create_volume, exit_stack, promise, node_id, entry_index):
+    cluster, storage = start_slow_cluster(2)
+    add_share(cluster, "jobs", create_volume("first", "jobs") / "jobs", "--file-system-id=10")
+    session = exit_stack.enter_context(cluster.connect(node_id))
+    executor = exit_stack.enter_context(concurrent.futures.ThreadPoolExecutor())
+    with storage.add_rule("link", path="cluster/log/*", block=True, skip_count=entry_index) as rule:
+        change = executor.submit(change_id, cluster)
+        rule.wait_until_blocked()
+        opening = executor.submit(session.open, "jobs", "file", "rw", share_mode="rwd",
+                                  fencing_tokens=True)
+        # The open may wait for the blocked entry. The promises hold in either order.
+        concurrent.futures.wait([opening], timeout=0.5)
+    handle = opening.result()
+    assert change.result().returncode == 0 or "clients use" in change.result().stderr
+    for _ in range(10):
+        token = handle.lock(0, 1)
+        handle.unlock(0, 1)
     if promise == "share_mode":
-        other = exit_stack.enter_context(cluster.connect(1))
+        other = exit_stack.enter_context(cluster.connect(1 - node_id))
         assert get_outcome(open_exclusively, other, "jobs") == "SHARING_VIOLATION"
     else:
         handle.close()
         assert read_token(cluster) > tuple(token)
+
+
+def test_a_share_is_served_after_a_node_dies_during_a_change_of_its_id(
+        start_slow_cluster, create_volume, exit_stack):
+    cluster, storage = start_slow_cluster(3)
+    add_share(cluster, "jobs", create_volume("first", "jobs") / "jobs", "--file-system-id=10")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        with storage.add_rule("link", path="cluster/log/*", block=True,
+                              skip_count=VIEW_INDEX) as rule:
+            executor.submit(change_id, cluster)
+            rule.wait_until_blocked()
+            cluster.kill_node(0)
+    first, second = (exit_stack.enter_context(cluster.connect(node_id)) for node_id in (1, 2))
+    with open_exclusively(first, "jobs"):
+        assert get_outcome(open_exclusively, second, "jobs") == "SHARING_VIOLATION"
 
 
 def test_a_copy_on_another_volume_is_refused_until_it_is_adopted(

@@ -53,6 +53,11 @@ void ConnectionLists::ApplyUpdate(const proto::AddressConnections& update) {
   for (const auto& message : update.removed()) connections.erase(DecodeConnection(message));
 }
 
+void ConnectionLists::RetainSentList(const std::string& address) {
+  received_lists_[address].merge(sent_lists_[address]);
+  sent_lists_.erase(address);
+}
+
 TcpConnections ConnectionLists::TakeReceivedList(const std::string& address) {
   sent_lists_.erase(address);
   return std::exchange(received_lists_[address], {});

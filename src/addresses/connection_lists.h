@@ -24,6 +24,9 @@ class ConnectionLists {
 
   void ApplyUpdate(const proto::AddressConnections& update);
 
+  // Adds the sent list of a released `address` to the received one: this node can retake it.
+  void RetainSentList(const std::string& address);
+
   // Returns the list that peers sent for `address`, and forgets it.
   TcpConnections TakeReceivedList(const std::string& address);
 

@@ -101,11 +101,13 @@ Task<> Holder::ReleaseRequestedAddresses() {
       continue;
     }
     released_addresses_.insert(address);
-    if (held_addresses_.erase(address) == 0) continue;
+    if (!held_addresses_.contains(address)) continue;
     environment_.logger.info("releasing public address {}", address);
     environment_.counters.Increment("addresses.release");
     // A client in its logon has no session, so only the next holder's tickle ACK can end its wait.
     SendConnectionList(address);
+    lists_.RetainSentList(address);
+    held_addresses_.erase(address);
     co_await backend_->ReleaseAddress(address);
   }
 }
@@ -189,7 +191,11 @@ void Holder::SendConnectionLists() {
 }
 
 void Holder::SendConnectionList(const std::string& address) {
-  auto update = lists_.BuildUpdate(address, backend_->ListConnections(address));
+  TcpConnections connections = backend_->ListConnections(address);
+  // The address can move again before the previous holder's clients have answered a tickle ACK.
+  const TcpConnections& old_connections = held_addresses_.at(address).old_connections;
+  connections.insert(old_connections.begin(), old_connections.end());
+  auto update = lists_.BuildUpdate(address, std::move(connections));
   if (update) SendConnections(*std::move(update));
 }
 

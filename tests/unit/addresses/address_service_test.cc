@@ -61,12 +61,14 @@ struct TestNode final : Backend, Clients {
   bool IsPinned(const std::string& address) const override { return connections.contains(address); }
   bool DrainAddress(const std::string& address) override { return !IsPinned(address); }
   TcpConnections ListConnections(const std::string& address) const override {
+    if (logon_connections.contains(address)) return logon_connections.at(address);
     return IsPinned(address) ? connections.at(address) : TcpConnections{};
   }
 
   const std::deque<TestNode>& nodes;
   std::set<std::string> held;
   std::map<std::string, TcpConnections> connections;
+  std::map<std::string, TcpConnections> logon_connections;  // These pin no address.
   std::map<std::string, TcpConnections> tickled;
   Duration release_time = 20ms;
   bool is_suspended = false;
@@ -229,6 +231,32 @@ TEST_F(RunningAddressServiceTest, AddressThatIsReassignedDuringItsReleaseIsTaken
   CrashNode(2);
   EXPECT_EQ(GetHoldersAfter(10s), "abe|cdf|");
   EXPECT_EQ(live_[0]->service.ListAddresses(NodeId{1}), (std::vector<std::string>{"c", "d", "f"}));
+}
+
+TEST_F(RunningAddressServiceTest, NodeThatRetakesAnAddressTicklesItsOwnClients) {
+  CrashNode(2);
+  ASSERT_EQ(GetHoldersAfter(5s), "abe|cdf|");
+  const TcpConnections expected{{445, "client:1"}};
+  live_[1]->logon_connections["f"] = expected;
+  live_[1]->release_time = 2s;
+  JoinNode(2);
+  simulation_.RunFor(1s);
+  ASSERT_TRUE(live_[1]->is_releasing);
+  live_[1]->logon_connections.clear();
+  CrashNode(2);
+  ASSERT_EQ(GetHoldersAfter(2s), "abe|cdf|");
+  EXPECT_EQ(live_[1]->tickled["f"], expected);
+}
+
+TEST_F(RunningAddressServiceTest, SecondMoveTicklesTheClientsOfTheFirstHolder) {
+  const TcpConnections expected{{445, "client:1"}};
+  live_[2]->connections["f"] = expected;
+  simulation_.RunFor(2s);
+  CrashNode(2);
+  ASSERT_EQ(GetHoldersAfter(1500ms), "abe|cdf|");
+  CrashNode(1);
+  ASSERT_EQ(GetHoldersAfter(50ms), "abcdef||");
+  EXPECT_EQ(live_[0]->tickled["f"], expected);
 }
 
 TEST_F(RunningAddressServiceTest, NodeWithFailingBackendGivesUpItsAddresses) {

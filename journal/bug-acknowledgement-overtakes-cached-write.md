@@ -13,3 +13,6 @@ instead, the writes in progress are [announced](bug-late-write-of-ended-session.
 **Cost.** The open that has caused the break waits for the storage to complete those writes. After the timeout of 35 s, a read can still miss them.
 
 **Tests.** `test_acknowledgement_does_not_overtake_a_cached_write` and `test_cached_write_that_outlasts_its_break_replaces_no_save`. All three cases failed before.
+
+**A second connection.** An independent tester (a model) of this fix acknowledged on one connection while the same lease's write on another was in the storage. `CachedWrites` belonged
+to a connection, but a lease belongs to the node. The server now has one list. Test: `test_acknowledgement_awaits_a_cached_write_of_another_connection`, which failed before.

@@ -7,7 +7,7 @@ namespace {
 
 // Returns false if the session has ended meanwhile, which can have cancelled those writes.
 Task<bool> WaitForCachedWrites(const Exchange& exchange, CachedWrites::Owner owner) {
-  co_await exchange.connection.GetCachedWrites().WaitForEarlierWrites(owner);
+  co_await exchange.connection.GetServer().cached_writes.WaitForEarlierWrites(owner);
   co_return !exchange.GetCoreSession().HasEnded();
 }
 

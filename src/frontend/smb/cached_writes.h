@@ -11,8 +11,8 @@
 
 namespace godwit::frontend::smb {
 
-// One connection's writes in progress under write caching. Linux acknowledges a break without
-// awaiting their responses, so the acknowledgement takes effect only after them.
+// One node's writes in progress under write caching. Linux acknowledges a break without awaiting
+// their responses, so the acknowledgement takes effect only after them, on any connection.
 class CachedWrites {
  public:
   // A lease's key, or the handle of an oplock.

@@ -30,7 +30,6 @@ ClientConnection::ClientConnection(ServerContext& server, ConnectionId id,
       reset_timer_(server.environment.scheduler),
       reconnection_phase_(server.environment.scheduler),
       lost_leases_(server.environment.scheduler),
-      cached_writes_(server.environment.scheduler),
       negotiation_(server.options, server.sessions.GetMaxTicketSize() > 0),
       request_window_(server.sessions.GetSlowRequestMonitor(),
                       server.sessions.GetLimits().max_request_count, kMaxRequestBytes) {

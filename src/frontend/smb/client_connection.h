@@ -91,7 +91,6 @@ class ClientConnection final
 
   ReconnectionPhase& GetReconnectionPhase() { return reconnection_phase_; }
   UnverifiedLeases& GetUnverifiedLeases() { return unverified_leases_; }
-  CachedWrites& GetCachedWrites() { return cached_writes_; }
   LostLeases& GetLostLeases() { return lost_leases_; }
 
   // See Transport::SendResponses.
@@ -129,7 +128,6 @@ class ClientConnection final
   bool has_overflowed_ = false;
   ReconnectionPhase reconnection_phase_;
   LostLeases lost_leases_;
-  CachedWrites cached_writes_;
   UnverifiedLeases unverified_leases_;
   Negotiation negotiation_;
   CreditWindow credit_window_;
@@ -148,6 +146,7 @@ struct ServerContext {
   sessions::SessionManager& sessions;
   Options options;
   Environment environment = sessions.GetEnvironment();
+  CachedWrites cached_writes{environment.scheduler};  // It outlives `requests`.
   boost::unordered_flat_map<ConnectionId, ClientConnectionPointer> connections;
   absl::btree_set<ConnectionId> unauthenticated_ids;
   boost::unordered_flat_map<std::size_t, LatencyHistogram*> latency_histograms;  // By command.

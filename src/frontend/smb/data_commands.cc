@@ -58,7 +58,7 @@ Task<Status> ExecuteWrite(Exchange& exchange, WriteRequest request) {
   if (!data || !exchange.IsPayloadSizeValid(data->size())) co_return Status::kInvalidParameter;
   std::optional<CachedWrites::Write> cached_write;
   if (const auto owner = FindCacheOwner(exchange))
-    cached_write.emplace(exchange.connection.GetCachedWrites(), *owner);
+    cached_write.emplace(exchange.connection.GetServer().cached_writes, *owner);
   const Status status = co_await exchange.CallOnHandle(&FileService::Write, request.offset, *data);
   if (status != Status::kSuccess) co_return status;
   if (OpenState* open = exchange.FindOpen()) open->position = request.offset + data->size();

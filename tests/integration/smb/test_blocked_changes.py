@@ -165,6 +165,22 @@ def test_acknowledgement_does_not_overtake_a_cached_write(
     assert [holder.receive_final_response().status for _ in range(2)] == [Status.SUCCESS] * 2
 
 
+def test_acknowledgement_awaits_a_cached_write_of_another_connection(mounted_cluster, connect_smb):
+    cluster, storage = mounted_cluster
+    holder, writer = (connect_smb(cluster, 0, LeasingClient) for _ in range(2))
+    handle = writer.open_leased("file", key=holder.open_leased("file").key)
+    with ThreadPoolExecutor() as executor, \
+            storage.add_rule("write", path="data/file", block=True) as rule:
+        read = executor.submit(read_file, connect_smb(cluster, 1), "file")
+        notification = holder.receive_break()
+        writer.send_request(Command.WRITE, encode_write(handle.file_id, 0, b"cached"))
+        rule.wait_until_blocked()
+        acknowledgement = executor.submit(holder.acknowledge_break, notification)
+        wait([read], SAVE_TIME)
+    assert read.result() == b"cached"
+    acknowledgement.result()
+
+
 def test_cached_write_that_outlasts_its_break_replaces_no_save(mounted_cluster, connect_smb):
     cluster, storage = mounted_cluster
     holder, client = connect_smb(cluster, 0, LeasingClient), connect_smb(cluster, 1)

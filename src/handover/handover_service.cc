@@ -31,6 +31,8 @@ constexpr std::size_t kMinRefusalCount = 3;
 constexpr Duration kCloseTimeout = 10s;
 // A stop waits that long for the closes of ended sessions, or this long while a fence is late.
 constexpr Duration kLateFenceCloseTimeout = 2s;
+// For at most this time, the last node's stop postpones its timeout until it holds the addresses.
+constexpr Duration kLastStopAddressTimeout = 10s;
 // After so many failures, a refused session of a serving node no longer counts as a pending move.
 constexpr int kMaxPendingFailureCount = 3;
 constexpr int kMaxShortRoundFailureCount = 2;  // Such a round takes up to 2 s.
@@ -61,6 +63,14 @@ std::optional<NodeId> FindDestination(const Placement& placement, const Session&
   if (!attachment.is_transferable || session.IsQuiesced()) return std::nullopt;
   return placement.FindDestination(session.GetHomeNode(), attachment.server_address,
                                    ToInteger(session.GetId()));
+}
+
+// Returns true if serving nodes have all public addresses, and this node has taken its own.
+bool AreAddressesServed(const addresses::AddressService& addresses, const cluster_log::View& view) {
+  std::size_t served_count = 0;
+  for (const NodeId node : view.GetServingNodes())
+    served_count += addresses.ListAddresses(node).size();
+  return served_count >= addresses.GetHomeNodes().size() && addresses.IsIdle();
 }
 
 }  // namespace
@@ -301,6 +311,7 @@ Task<> HandoverService::RunMoves() {
   bool was_serving = false;
   bool has_handed_over_handles = false;
   bool has_close_timed_out = false;
+  Time address_deadline;
   const auto hand_over_handles = [](HandoverService& service) -> Task<> {
     ++service.close_count_;
     co_await service.dependencies_.sessions.HandOverDurableHandles(
@@ -319,6 +330,13 @@ Task<> HandoverService::RunMoves() {
     sessions::SessionDrainer& drainer = dependencies_.sessions.GetDrainer();
     // A stopping node that serves has no successor, so its exit ends all of its handles.
     const bool is_last_stop = placement_.IsServing() && IsStopInView();
+    const Time now = context_.scheduler.GetTime();
+    if (!is_last_stop || !drainer.IsPreparing()) address_deadline = now + kLastStopAddressTimeout;
+    // Other nodes' clients cannot reconnect without their addresses, so the timeout restarts.
+    if (is_last_stop && now < address_deadline &&
+        !AreAddressesServed(dependencies_.addresses, context_.view)) {
+      drainer.CancelPreparation();
+    }
     is_exit_prepared_ = is_last_stop && drainer.PrepareExit();
     if (!IsForced()) {
       force_start_time_.reset();

@@ -9,7 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from local_cluster import wait_until
+from smb.leasing_client import LeasingClient
 from smb.raw_client import Command, Status, encode_write
+from smb.samba_programs import get_credentials, get_smb_address
 
 DATA = b"cached"
 
@@ -76,6 +78,36 @@ def test_last_node_awaits_a_durable_handle_of_the_previous_one(start_cluster, co
     client = connect_leasing(cluster, 0)
     os.kill(last_pid, signal.SIGTERM)
     time.sleep(0.5)
+    handle = client.reconnect_handle("file", handle)
+    assert handle.status == Status.SUCCESS
+    write_at_break(client, handle)
+    wait_for_exit(last_pid)
+    assert (cluster.share_directory / "file").read_bytes() == DATA
+
+
+def test_timeout_of_the_last_stop_starts_after_the_addresses_have_moved(
+        start_cluster, connect_leasing, exit_stack):
+    """A lock keeps node 1's address for 5 s of its stop. Node 0 is drained, so it then serves."""
+    cluster = start_cluster(2)
+    cluster.run_cli("node", "drain", 0)
+    host = wait_until(lambda: cluster.get_node_status(1)["public_addresses"])[-1]
+    address = f"{host}:{get_smb_address(cluster, 1).rpartition(':')[2]}"
+
+    def connect_to_address():
+        client = exit_stack.enter_context(contextlib.closing(LeasingClient(address)))
+        assert client.log_on(*get_credentials(cluster)) == client.connect_tree() == Status.SUCCESS
+        return client
+
+    client = connect_to_address()
+    assert client.lock_range(client.open_file("locked"), 0, 1) == Status.SUCCESS
+    handle = client.open_durable("file")
+    last_pid, first_pid = get_pids(cluster)
+    os.kill(first_pid, signal.SIGTERM)
+    connect_leasing(cluster, 0).open_leased("unacknowledged")  # It prevents an early exit.
+    os.kill(last_pid, signal.SIGTERM)
+    wait_for_exit(first_pid)
+    time.sleep(1.5)
+    client = connect_to_address()
     handle = client.reconnect_handle("file", handle)
     assert handle.status == Status.SUCCESS
     write_at_break(client, handle)

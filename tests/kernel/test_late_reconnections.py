@@ -11,6 +11,7 @@ import pytest
 from guest import HOST_ADDRESS
 from local_cluster import wait_until
 from mounts import mount_file_system, mount_smb
+from smb.drain_helpers import run_set_up
 
 # The kernel reconnects its newest handle first, which is that of `other`.
 SCRIPT = """python3 - <<'END'
@@ -45,6 +46,19 @@ while True:
         os.pread(descriptor, 5, 0)
     print("read", flush=True)
     time.sleep(1)
+END"""
+REOPENING_READER_SCRIPT = """python3 - <<'END'
+import contextlib, os, time
+descriptor = os.open("/mnt/smb/file", os.O_RDONLY)
+print("opened", flush=True)
+while not os.path.exists("/mnt/smb/changed"):
+    time.sleep(0.2)
+with contextlib.suppress(OSError):
+    os.pread(descriptor, 5, 0)
+try:
+    print(open("/mnt/smb/file").read())
+except OSError as error:
+    print(f"errno={error.errno}")
 END"""
 
 
@@ -119,19 +133,35 @@ def test_open_before_a_late_reconnection_replaces_no_save(
     assert (writer.wait(), path.read_text()) == (0, expected)
 
 
-def test_stale_descriptor_fails_no_other_programs_open(start_guests, start_cluster, connect):
-    """With `noserverino`, the old and the new file have one lease key."""
+def replace_open_file(start_guests, start_cluster, connect, script):
+    """Returns the guest, and the program of `script`, whose handle of the old file is lost.
+
+    With `noserverino`, the old and the new file have one lease key.
+    """
     [guest] = start_guests(1)
     cluster = start_cluster(3)
     path = cluster.share_directory / "file"
     path.write_text("first")
     mount_smb(guest, cluster, 0, options=["noserverino"], public=True)
-    reader = guest.start(STALE_READER_SCRIPT)
+    reader = guest.start(script)
     wait_until(lambda: "opened" in reader.get_output(), 60)
     with connect(cluster, 1).open("data", "new", "rwd", "rwd", "create") as handle:
         handle.write(0, b"saved")
         handle.rename("file", replace=True)
     cluster.terminate_node(0)
     path.with_name("changed").touch()
+    return guest, reader
+
+
+def test_stale_descriptor_fails_no_other_programs_open(start_guests, start_cluster, connect):
+    guest, reader = replace_open_file(start_guests, start_cluster, connect, STALE_READER_SCRIPT)
     wait_until(lambda: "read" in reader.get_output(), 60)
     assert guest.run("cat /mnt/smb/file") == "saved"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the replacement")
+def test_stale_descriptor_fails_no_new_open_of_its_program(start_guests, start_cluster, connect):
+    with run_set_up():
+        _, reader = replace_open_file(start_guests, start_cluster, connect, REOPENING_READER_SCRIPT)
+        assert reader.wait() == 0
+    assert "saved" in reader.get_output()

@@ -9,9 +9,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from local_cluster import wait_until
+from slow_storage import SlowStorage
 from smb.drain_helpers import run_set_up
 from smb.leasing_client import Break, LinuxClient
 from smb.raw_client import UNLOCK, SigningClient, Status, encode_text
+from test_stale_names import ext4_directory, is_inode_free  # noqa: F401
 
 PERSISTENT_FLAG, OPEN, OVERWRITE_IF, BATCH_OPLOCK, RENAME_CLASS = 0x2, 1, 5, 9, 10
 
@@ -170,6 +172,35 @@ def test_lost_handle_without_a_lease_writes_to_no_other_file(start_cluster, conn
         client.send_open("file", disposition=OPEN, **options)
         client.write_data(client.receive_open().file_id, 0, b"old")
     assert (cluster.share_directory / "file").read_bytes() == b"saved"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both files have one identity")
+def test_lost_handle_writes_to_no_new_file_with_its_inode_number(
+        fuse_support, ext4_directory, tmp_path, exit_stack, start_mounted_cluster,  # noqa: F811
+        connect_smb, connect):
+    """SlowStorage reports no birth times."""
+    with run_set_up():
+        (tmp_path / "cluster").mkdir()  # Its files must not get the free inode number.
+        (ext4_directory / "cluster").symlink_to(tmp_path / "cluster")
+        path = ext4_directory / "data/file"
+        path.parent.mkdir()
+        path.touch()  # No lower inode number can become free.
+        inode = path.stat().st_ino
+        storage = exit_stack.enter_context(SlowStorage(ext4_directory, tmp_path / "mount"))
+        cluster = start_mounted_cluster([storage.mount_point])
+        old_client = connect_smb(cluster, 0, CachingLinuxClient)
+        saver, session = connect_smb(cluster), connect(cluster, 0)
+        handle = old_client.open_leased("file", "", share="rw", DH2Q=encode_persistent_request())
+        old_client.close()
+        session.delete("data", "file")
+        wait_until(lambda: is_inode_free(path.parent, inode))
+        save_file(saver)
+        assert path.stat().st_ino == inode
+        client = connect_smb(cluster, 0, CachingLinuxClient)
+        assert client.reconnect_handle("file", handle).status == Status.OBJECT_NAME_NOT_FOUND
+        client.send_open("file", disposition=OPEN, key=handle.key, DH2Q=encode_persistent_request())
+        client.write_data(client.receive_open().file_id, 0, b"old")
+    assert path.read_bytes() == b"saved"
 
 
 @pytest.mark.parametrize("saver_node", [0, 1])

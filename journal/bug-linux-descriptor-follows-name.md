@@ -15,7 +15,7 @@ unless the client retries its old handle, because a mount with `noserverino` use
 failed reconnection is refused now. Its own new open still can be: refusing only once would let another thread's open take the replacement's refusal.
 
 **Open.** The lease key links the two requests, so nothing is checked with `smb.leases = false`, or for a handle of 0.2.0. Without birth times, a new file with the old inode number has the same hash.
-An independent tester (a model) showed both with the kernel's client. No fix was attempted, and only the first has an expected failure.
+An independent tester (a model) showed both with the kernel's client. No fix was attempted. Both have expected failures, as has the refusal of the process's own new open.
 
 **Cost.** The descriptor fails with `EINVAL` instead of following its file. The cache tag has 24 bits instead of 32, and the check of the session 16.
 

@@ -15,6 +15,7 @@ An independent reviewer (a model) read each changed or deleted line of the tests
 | `take_snapshot` in `test_lost_log.py` | As strict. It skips only a file that a running node deletes during the copy |
 | Two tests of blocked writes and overwrites | Moved to `test_blocked_changes.py`, with more cases. The save may now wait for the blocked call, and the content must still be its own |
 | `test_creation_continues_no_document_without_a_backup` | Two cases required the directory's entries after a rename. They follow the new rule, and the deletion's case remains |
+| 807a63f3, the test of a client that connects during a change of an ID | It no longer requires an answer while the log entry is blocked. Both promises still fail with the server before that fix |
 | The other removed marks of expected failures | The same assertions, or stricter ones |
 | `OnlyStopsAndFailoversUseTheFailoverReserve`, `IsolationTest`, `test_lost_leases.py`, `unbounded.pml` | Every earlier case and mutation remains |
 
@@ -33,11 +34,11 @@ The expected failures were run without their marks, except the two on CephFS. Ea
 These open bugs had only a note in the journal or an exception in the manual. Each now has an expected failure and a known issue:
 
 - [The stop of a drained node](bug-stop-of-serving-drained-node.md) on a full volume loses its locks.
-- [A Linux descriptor without leases](bug-linux-descriptor-follows-name.md) overwrites a new file, also with the kernel's client.
+- [A Linux descriptor without leases](bug-linux-descriptor-follows-name.md) overwrites a new file, also with the kernel's client. So does one whose inode number is reused
+  on storage without birth times. And with `noserverino`, the program's own new open is refused.
 - [A deleted name](bug-request-waits-for-two-failed-nodes.md) waits for two fences.
 - [A hang after a move's probe](bug-replaced-master-grants-adopted-lock.md) pauses its sessions. Only a simulated cluster shows it.
 
-Three variants that the known issues name have no test: a save whose node is cut off from the client's next one, a save across a stop of all nodes,
-and a Linux descriptor whose inode number is reused on storage without birth times.
+Two variants that a known issue names have no test: a save whose node is cut off from the client's next one, and a save across a stop of all nodes.
 
 Two known issues are costs of keeping a recreated document private, and so are new since 0.2.0: a rotated log keeps a restriction, and an unrelated file gets a backup's grants.

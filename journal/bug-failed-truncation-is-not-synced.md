@@ -4,7 +4,9 @@
 
 **Cause.** Only a successful truncation marked the handle as written.
 
-**Fix.** Every truncation does. The checker is unchanged.
+**Fix.** A failed one does too if the file then has the requested size. The checker is unchanged.
+
+**Failed attempt.** Marking every truncation failed a synced handle after a remount, if the broken mount had refused one. `test_remount_fails_no_handle_whose_writes_are_synced` shows that.
 
 **Cost.** One sync at the close after a failed truncation.
 

@@ -12,3 +12,6 @@ signals, and blocks them while it creates its file.
 
 **Tests.** `test_killed_put_leaves_no_temporary_file` and `test_signaled_get_leaves_no_file` in
 `tests/integration/cli/test_file_failures.py`.
+
+**It returned** when an ended session was made to start no further change: the original script left 2 files in 20 runs. A publication had cleared delete-pending, its rename was
+cancelled, and so was the deletion that it then restored. That handle now deletes its file at the close. The test's `unlink` case failed without this.

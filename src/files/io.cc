@@ -240,14 +240,18 @@ Task<SystemResult<>> TruncateData(Context& context, CachedDescriptor& entry, std
     co_return Fail(std::errc::operation_canceled);
   const Change job(context.abandoned_changes, entry.handle, Change::Phase::kStorageJob);
   const DataAccess access(entry, true);
+  bool is_applied = false;  // A truncation can fail after its effect.
   const SystemResult<> truncated =
       co_await context.storage.Run(GetJobKey(entry.handle), [&](FileSystem& file_system) {
         access.SelectCredentials(file_system);
-        return file_system.TruncateFile(access.file, size);
+        const SystemResult<> result = file_system.TruncateFile(access.file, size);
+        is_applied =
+            result || file_system.GetMetadata(access.file).map(&FileMetadata::size) == size;
+        return result;
       });
   entry.handle.is_modified = true;
   if (entry.unsynced_writes) entry.unsynced_writes->RemoveWrites(size, kMaxOffset);
-  context.descriptors.MarkWritten(entry);  // A truncation that has failed may have been applied.
+  if (is_applied) context.descriptors.MarkWritten(entry);
   if (!truncated) co_return truncated;
   co_return co_await RestoreModificationTime(context, entry);
 }

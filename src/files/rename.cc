@@ -529,6 +529,8 @@ Task<Status> FileService::PublishFile(Handle& handle, std::string_view new_path,
   // withdrawal, its lease breaks could wait for a fence.
   if (needs_deletion && !(is_file && status == Status::kWithdrawn)) {
     const Status restored = co_await SetDeletePending(handle, true).WithInterruption(nullptr);
+    // An ended session starts no deletion, except that of its closes.
+    if (restored == Status::kCancelled) handle.is_delete_on_close = true;
     needs_deletion = is_file && restored == Status::kCannotDelete;
   }
   if (needs_deletion) {

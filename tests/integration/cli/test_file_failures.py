@@ -38,7 +38,8 @@ def test_recursive_put_compares_names_as_the_share_does(
 
 
 @pytest.mark.parametrize(("operation", "path"),
-                         [("create", "data/.godwit-*"), ("fsyncdir", "data")])
+                         [("create", "data/.godwit-*"), ("fsyncdir", "data"),
+                          ("unlink", "cluster/intents/*")])
 def test_killed_put_leaves_no_temporary_file(start_slow_cluster, start_cli, connect, tmp_path,
                                              operation, path):
     cluster, storage = start_slow_cluster(1)

@@ -34,3 +34,18 @@ SMB clients lost their retained locks. The entry that ends a round has no reserv
 **Cost.** 16 KiB more per member.
 
 **Test.** `test_stop_keeps_locks_after_the_reserve_is_exhausted`, which was an expected failure.
+
+## A drained node's stop still did
+
+**Found by** a developer (a model), whose expected failure showed it.
+
+**Symptom.** With no enabled node and an empty first reserve, the stop of a drained node that served lost its sessions' locks.
+
+**Cause.** Such a node keeps its mode, and its stop's view marks it as unlinked instead. The second reserve, the priority of a stop and the repeated release requests recognized only the mode `kStopping`.
+
+**Fix.** All three use src/cluster_log/stop_mode.h, which also recognizes a drained member that is unlinked.
+
+**Cost.** A drained member's loss of its link takes the file of its stop, which then needs none. A flapping link takes no more, because its return
+has no reserved file, unless a view of a failover records that return.
+
+**Tests.** `test_stop_of_a_drained_node_keeps_locks_without_a_reserve`, which was an expected failure, and `ClusterLogTest.FlappingLinkOfADrainedMemberUsesOneFileOfTheFailoverReserve`.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster_log/stop_mode.h"
+
 namespace godwit::addresses {
 namespace {
 
@@ -124,7 +126,7 @@ Task<> Assigner::AdvanceMoves() {
     // continues until that member has released all.
     if (!state && state.error().code == cluster_log::LogErrorCode::kDiskFull) {
       for (auto& [node, message] : requests) {
-        if (view_.GetMode(node) == cluster_log::NodeMode::kStopping) send_request(node, message);
+        if (cluster_log::HasStopMode(view_, node)) send_request(node, message);
       }
     }
     co_return co_await AdoptState(std::move(state));

@@ -8,6 +8,7 @@
 
 #include "cluster_log/entry_reader.h"
 #include "cluster_log/staged_file.h"
+#include "cluster_log/stop_mode.h"
 
 namespace godwit::cluster_log {
 namespace {
@@ -22,9 +23,8 @@ bool IsStopStep(const ClusterState& base, const ClusterState& state, Member memb
   const auto has_address = [member](const ClusterState& candidate) {
     return std::ranges::count(std::views::values(candidate.addresses), member) > 0;
   };
-  return state.view.GetMode(member.id) == NodeMode::kStopping &&
-         (base.view.GetMode(member.id) != NodeMode::kStopping ||
-          (has_address(base) && !has_address(state)));
+  return HasStopMode(state.view, member.id) &&
+         (!HasStopMode(base.view, member.id) || (has_address(base) && !has_address(state)));
 }
 
 // Each of these steps occurs once per incarnation, whereas modes and addresses can change without

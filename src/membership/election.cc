@@ -4,6 +4,7 @@
 #include <array>
 
 #include "cluster_log/cluster_log.h"
+#include "cluster_log/stop_mode.h"
 #include "membership/timing.h"
 
 namespace godwit::membership {
@@ -21,7 +22,7 @@ constexpr Duration kDeclarationRankDelay = 100ms;
 constexpr Duration kMaxDeclarationRankDelay = 1s;
 
 bool IsStop(const std::optional<ModeChange>& change) {
-  return change && change->mode == NodeMode::kStopping;
+  return change && cluster_log::IsStopMode(change->mode, change->has_client_link == false);
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ from administration.helpers import make_set_arguments
 from local_cluster import LOCK_RELEASE_TIMEOUT, get_program_path, wait_until
 from name_helpers import get_status
 from protocol.tcp_proxy import TcpProxy
-from smb.drain_helpers import connect_at_public_address, run_set_up
+from smb.drain_helpers import connect_at_public_address
 
 
 def test_start_on_unmounted_storage_fails_at_once_and_names_the_path(start_cluster):
@@ -126,23 +126,21 @@ def test_stop_keeps_locks_after_the_reserve_is_exhausted(start_slow_cluster, con
     assert get_status(handle.lock, 0, 1) == "LOCK_NOT_GRANTED"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its view has no reserved file")
 def test_stop_of_a_drained_node_keeps_locks_without_a_reserve(start_slow_cluster, connect):
-    with run_set_up():
-        cluster, storage = start_slow_cluster(4)
-        for node_id in (0, 1):
-            cluster.run_cli("node", "drain", node_id)
-        with exhaust_reserve(cluster, storage):
-            cluster.kill_node(2, 3)
-            wait_until(lambda: cluster.get_node_status(3)["state"] == "down")
-            session = connect(cluster, 1)
-            session.open("data", "file", "rw", "rw", "create").lock(0, 1)
-            handle = connect(cluster, 0).open("data", "file", "rw", "rw")
-            assert session.node_id == 1
-            pid = cluster.get_node_status(1)["pid"]
-            os.kill(pid, signal.SIGTERM)
-            wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 60, "the exit")
-        wait_until(lambda: cluster.get_node_status(1)["state"] == "down")
+    cluster, storage = start_slow_cluster(4)
+    for node_id in (0, 1):
+        cluster.run_cli("node", "drain", node_id)
+    with exhaust_reserve(cluster, storage):
+        cluster.kill_node(2, 3)
+        wait_until(lambda: cluster.get_node_status(3)["state"] == "down")
+        session = connect(cluster, 1)
+        session.open("data", "file", "rw", "rw", "create").lock(0, 1)
+        handle = connect(cluster, 0).open("data", "file", "rw", "rw")
+        assert session.node_id == 1
+        pid = cluster.get_node_status(1)["pid"]
+        os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 60, "the exit")
+    wait_until(lambda: cluster.get_node_status(1)["state"] == "down")
     assert get_status(handle.lock, 0, 1) == "LOCK_NOT_GRANTED"
 
 

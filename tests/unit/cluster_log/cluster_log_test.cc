@@ -378,6 +378,19 @@ TEST_F(ClusterLogTest, OnlyStopsAndFailoversUseTheFailoverReserve) {
   }
 }
 
+TEST_F(ClusterLogTest, FlappingLinkOfADrainedMemberUsesOneFileOfTheFailoverReserve) {
+  View view{.members = {kMember}, .modes = {{kMember.id, NodeMode::kDrained}}};
+  ASSERT_TRUE(log_.ReplenishReserve(/*member_count=*/1));
+  InjectFault(FileOperation::kCreate, "/temporary", {std::errc::no_space_on_device});
+  while (const auto state = log_.AppendView(state_, view)) state_ = *state;
+
+  view.unlinked_ids = {kMember.id};
+  state_ = log_.AppendView(state_, view).value();
+  EXPECT_EQ(GetErrorCode(log_.AppendView(state_, view)), kDiskFull);
+  view.unlinked_ids.clear();
+  EXPECT_EQ(GetErrorCode(log_.AppendView(state_, view)), kDiskFull);
+}
+
 TEST_F(ClusterLogTest, ConcurrentWritersDoNotShareAFileOfTheReserve) {
   ASSERT_TRUE(log_.ReplenishReserve(/*member_count=*/1));
   InjectFault(FileOperation::kCreate, "/temporary", {std::errc::no_space_on_device});

@@ -25,11 +25,17 @@ of such a node allow it to write the file. Session IDs name no node, so this app
 
 - A native session that waited for an announcement could not move, so a stop of its healthy node took 30 s and ended it with its locks (a regression). A move now withdraws that wait.
 - A node that exited at SIGINT announced nothing. It now announces all changes in progress, which delays such an exit by 50 ms.
+- A native client that abandoned its silent node named no previous session, and lost its next save. Both libraries now send `previous_node_id`, and the same rule applies to that node only.
+  It ends no session, so the logon does not wait.
+- If only the link between the old and new nodes failed, the old node became present again through a third, which counted as its answer. Now only the response to a probe, or its death, ends the wait.
+  A present node has no bounds, so the session's writes to all files wait for that response or its absence. The response to `end_session` could not serve: blocked storage delays it on a healthy node.
 
-**Still open.** After a crash or hang, other clients' writes do not wait for the blocked one. Applying the silent node's rule to all sessions would stop every shared file that this node had open for
+**Still open.** After a crash or hang, other clients' writes do not wait for the blocked one. That includes a successor that moves, because the wait is not part of a handover, and by reading SMB guests and logons that name no previous session.
+So does a client that loses its next session too, as when a failed link evicts the new node instead: its third logon names only the second session. A field in the handover, and relaying `end_session`
+through a third node, would cover two of these. Neither was tried. Applying the silent node's rule to all sessions would stop every shared file that this node had open for
 writing, even under other locks. An announcement of each slow write that takes effect only in its node's absence would narrow the gap. It was not tried, and would miss a write that began just before the failure.
 
 **Cost.** An unanswered write that has not begun by then is dropped. An ended session's blocked write delays that file's writers on all nodes, for as long as its node's fence fails.
 
 **Tests.** `test_late_change_of_data_does_not_replace_a_later_save`, whose four cases failed before, and `test_logoff_completes_a_delayed_write`. No test
-delays a stream's write. In tests/integration/smb/test_blocked_changes.py, eight cases failed before the second fix, and those of the silent node, the stop and SIGINT before their own. SIGKILL is an expected failure.
+delays a stream's write. In tests/integration/smb/test_blocked_changes.py, eight cases failed before the second fix, and those of the silent node, the stop, SIGINT, the native client (Python only) and the failed link before their own. SIGKILL and the moved successor are expected failures.

@@ -455,7 +455,7 @@ class Channel:
             reconnection.start_resume(self._address, request)
         else:
             others = shuffle_addresses(self._config.get_all_addresses())
-            reconnection.start_new_session([self._address, *others])
+            reconnection.start_new_session([self._address, *others], self.session.node_id)
         self._reconnection = reconnection
 
     def _cancel_reconnection(self) -> None:

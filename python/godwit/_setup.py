@@ -57,16 +57,19 @@ def shuffle_addresses(addresses: Collection[Address]) -> list[Address]:
 
 
 def start_session(
-    config: Config, addresses: list[Address], timeout: float, stop: threading.Event | None = None
+    config: Config, addresses: list[Address], timeout: float, stop: threading.Event | None = None,
+    previous_node_id: int | None = None,
 ) -> Attachment:
     """Logs on at the first of `addresses` that accepts, trying for `timeout` seconds.
 
     Without `stop`, fails as soon as no address has a running node. With it, waits for a node to
-    start until it is set.
+    start until it is set. `previous_node_id` is the node of the session that this one replaces.
     """
     request = messages.Request(
         id=SETUP_REQUEST_ID, session_setup={"user": config.user, "password": config.password}
     )
+    if previous_node_id is not None:
+        request.session_setup.previous_node_id = previous_node_id
     deadline = time.monotonic() + timeout
     logon_timeout = min(timeout, _LOGON_TIMEOUT)
     while True:
@@ -161,8 +164,8 @@ class Reconnection:
         self._first_failure = threading.Event()
         self._session_address: Address | None = None  # From the latest redirect.
 
-    def start_new_session(self, addresses: list[Address]) -> None:
-        self._start_thread(lambda: self._log_on(addresses))
+    def start_new_session(self, addresses: list[Address], previous_node_id: int) -> None:
+        self._start_thread(lambda: self._log_on(addresses, previous_node_id))
 
     def start_resume(self, address: Address, request: messages.Request) -> None:
         others = [other for other in self._config.get_all_addresses() if other != address]
@@ -178,9 +181,10 @@ class Reconnection:
     def _start_thread(target: Callable[[], None]) -> None:
         threading.Thread(target=target, name=RECONNECTION_THREAD_NAME, daemon=True).start()
 
-    def _log_on(self, addresses: list[Address]) -> None:
+    def _log_on(self, addresses: list[Address], previous_node_id: int) -> None:
         try:
-            self._report(self, start_session(self._config, addresses, self._timeout, self._stop))
+            self._report(self, start_session(
+                self._config, addresses, self._timeout, self._stop, previous_node_id))
         except Error as error:
             self._report(self, error)
 

@@ -295,6 +295,7 @@ void Session::StartConnector() {
       Connector::Options{.preferred_address = address_,
                          .can_use_other_addresses = !is_node_required,
                          .resume_token = resume_token_,
+                         .previous_node_id = node_id_,
                          .acknowledged_sequence_number = acknowledged_sequence_number_,
                          .timeout = options_.connect_timeout,
                          .has_probe_port = options_.has_probe_port},

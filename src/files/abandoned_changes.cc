@@ -91,7 +91,28 @@ bool AbandonedChanges::HasConflict(Announcement announcement, SessionId session)
 void AbandonedChanges::AddSuccessor(SessionId session, std::vector<Member> silent_members) {
   const std::vector<Member>& evicted = poll_.GetView().evicted;
   silent_members.insert(silent_members.end(), evicted.begin(), evicted.end());
-  if (!silent_members.empty()) successors_[session] = std::move(silent_members);
+  for (const Member member : silent_members) AddSilentMember(session, member);
+}
+
+void AbandonedChanges::AddSuccessorOfNode(SessionId session, NodeId node) {
+  for (const Member member : poll_.GetLiveMembers()) {
+    if (member.id == node && node != environment_.self.id) AddSilentMember(session, member);
+  }
+}
+
+void AbandonedChanges::AddSilentMember(SessionId session, Member member) {
+  successors_[session].push_back(member);
+  if (poll_.GetView().HasMember(member)) tasks_.Spawn(ProbeMember(session, member));
+}
+
+// A member can be present through third nodes, so only its response proves that its announcements
+// have arrived. The probe is an empty announcement with a request_id.
+Task<> AbandonedChanges::ProbeMember(SessionId session, Member member) {
+  proto::FilesMessage probe;
+  probe.mutable_abandoned_change();
+  co_await poll_.AskMember(member.id, std::move(probe));
+  if (const auto entry = successors_.find(session); entry != successors_.end())
+    std::erase(entry->second, member);
 }
 
 bool AbandonedChanges::HasAbsentWriter(records::RecordKey file, SessionId session) {
@@ -161,6 +182,7 @@ void AbandonedChanges::HandleView() {
 }
 
 void AbandonedChanges::HandleMessage(NodeId sender, const proto::FilesMessage& message) {
+  if (message.request_id() != 0) return poll_.SendResponse(sender, message.request_id(), {});
   const auto& members = poll_.GetLiveMembers();
   const auto member = std::ranges::find(members, sender, &Member::id);
   if (member == members.end()) return;

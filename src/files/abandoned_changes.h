@@ -62,8 +62,11 @@ class AbandonedChanges {
   bool HasTimedOut(const Handle& handle) const;
 
   // A silent node announces nothing. So the changes of a session whose client may have had an
-  // earlier one on `silent_members` or an evicted node also wait while that MayAbsentNodeWrite.
+  // earlier one on `silent_members` or an evicted node also wait while that MayAbsentNodeWrite,
+  // until it has answered a probe.
   void AddSuccessor(SessionId session, std::vector<Member> silent_members);
+  // The same for a client whose earlier session was on `node`.
+  void AddSuccessorOfNode(SessionId session, NodeId node);
   void RemoveSuccessor(SessionId session) { successors_.erase(session); }
   using AbsentWriterQuery = Function<std::optional<bool>(NodeId, records::RecordKey)>;
   // Precedes AddSuccessor.
@@ -102,6 +105,8 @@ class AbandonedChanges {
 
   bool HasTimedOut(SessionId session) const;
   bool HasConflict(Announcement announcement, SessionId session) const;
+  void AddSilentMember(SessionId session, Member member);
+  Task<> ProbeMember(SessionId session, Member member);
   bool HasAbsentWriter(records::RecordKey file, SessionId session);
   Task<Status> WaitForChanges(Announcement announcement, SessionId session);
   Task<> WaitWhileConflicting(Announcement announcement, SessionId session);
@@ -116,6 +121,7 @@ class AbandonedChanges {
   std::map<SessionId, std::vector<Member>> successors_;  // With the nodes that are still silent.
   AbsentWriterQuery may_absent_node_write_;
   WaitQueue completion_;
+  TaskScope tasks_;
 };
 
 }  // namespace godwit::files

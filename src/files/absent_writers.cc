@@ -6,8 +6,7 @@ namespace godwit::files {
 
 std::optional<bool> MayAbsentNodeWrite(records::RecordManager& records, NodeId node,
                                        records::RecordKey file) {
-  const records::BucketMap& buckets = records.GetBuckets();
-  if (!buckets.IsParticipant(node) || buckets.IsPresent(node)) return std::nullopt;
+  if (!records.GetBuckets().IsParticipant(node)) return std::nullopt;
   if (!records.GetBounds().IsComplete(node)) return true;
   const locking::Scope* scope = records.GetBounds().FindScope(node, file);
   return scope != nullptr && HasAny(scope->mode.access, locking::Access::kWrite);

@@ -12,7 +12,7 @@ class RecordManager;
 namespace godwit::files {
 
 // Returns true if the bounds of the absent `node` allow it a handle with write access to `file`, or
-// are incomplete. Returns nullopt if the node is present or dead.
+// are incomplete, as for a silent node that is still present. Returns nullopt if it is dead.
 std::optional<bool> MayAbsentNodeWrite(records::RecordManager& records, NodeId node,
                                        records::RecordKey file);
 

@@ -352,6 +352,10 @@ void SessionManager::AddSuccessor(const Session& session, std::vector<Member> si
   context_.files.GetAbandonedChanges().AddSuccessor(session.GetId(), std::move(silent_members));
 }
 
+void SessionManager::AddSuccessorOfNode(const Session& session, NodeId node) {
+  context_.files.GetAbandonedChanges().AddSuccessorOfNode(session.GetId(), node);
+}
+
 Task<Status> SessionManager::EndSession(SessionPointer session, CloseMode mode,
                                         DurableHandles durable_handles) {
   while (session->is_quiesced_) co_await session->state_change_.Wait();

@@ -72,9 +72,12 @@ class NamespaceCluster(LocalCluster):
     def isolate_node(self, node_id):
         """Drops all packets between this node and its peers. Its clients and storage remain."""
         for peer_id in set(range(self.node_count)) - {node_id}:
-            for sender_id, recipient_id in ((node_id, peer_id), (peer_id, node_id)):
-                address = self._subnet.format(10 + recipient_id).partition("/")[0]
-                run_ip(f"-n {self._namespace}-{sender_id} rule add to {address} blackhole")
+            self.disconnect_nodes(node_id, peer_id)
+
+    def disconnect_nodes(self, node_id, peer_id):
+        for sender_id, recipient_id in ((node_id, peer_id), (peer_id, node_id)):
+            address = self._subnet.format(10 + recipient_id).partition("/")[0]
+            run_ip(f"-n {self._namespace}-{sender_id} rule add to {address} blackhole")
 
     def set_second_link_state(self, node_id, state):
         run_ip(f"-n {self._namespace} link set second{node_id} {state}")

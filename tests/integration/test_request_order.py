@@ -31,13 +31,13 @@ def inspect_record(session, path):
     return session.administer("inspect", subject="RECORD", file=file).record
 
 
-def create_file_of_master(session):
-    """Returns the path of a new file whose master is MASTER_ID."""
+def create_file_of_master(session, master_id=MASTER_ID):
+    """Returns the path of a new file whose master is `master_id`."""
     for index in range(100):
         open_file(session, f"file{index}").close()
-        if inspect_record(session, f"file{index}").location_master == MASTER_ID:
+        if inspect_record(session, f"file{index}").location_master == master_id:
             return f"file{index}"
-    raise RuntimeError(f"node_id={MASTER_ID} is the master of no file")
+    raise RuntimeError(f"node_id={master_id} is the master of no file")
 
 
 @pytest.fixture

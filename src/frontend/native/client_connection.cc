@@ -308,6 +308,8 @@ Task<Status> ClientConnection::StartSession(Exchange& exchange) {
     exchange.GetResponse().set_error_message("the user has too many sessions on this node");
   }
   if (!session) co_return session.error();
+  if (const auto& request = exchange.GetRequest().session_setup(); request.has_previous_node_id())
+    server_.sessions.AddSuccessorOfNode(**session, static_cast<NodeId>(request.previous_node_id()));
   BindSession(std::move(*session), exchange);
   co_return Status::kSuccess;
 }

@@ -5,13 +5,16 @@ import signal
 import struct
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import godwit
 import pytest
 
 from local_cluster import wait_until
 from smb.drain_helpers import run_set_up
 from smb.leasing_client import LEASE, OPLOCK_BREAK, LeasingClient, encode_caching
-from smb.raw_client import EMPTY_BODY, Command, Status, encode_create, encode_write
+from smb.raw_client import EMPTY_BODY, Command, RawClient, Status, encode_create, encode_write
+from smb.samba_programs import get_credentials, get_smb_address
 from smb.test_ended_sessions import OPEN_IF, OVERWRITE_IF, read_file, save_file
+from test_request_order import create_file_of_master, hosts  # noqa: F401
 
 END_OF_FILE_CLASS, HIDDEN, BATCH_OPLOCK = 20, 2, 9
 SAVE_TIME = 2  # In seconds. It suffices for a save that does not wait.
@@ -207,6 +210,56 @@ def test_save_waits_for_the_blocked_write_of_a_silent_node(mounted_cluster, conn
         save_file(client, "other")
         assert other_client.write_data(other_file_id, 100, b"x") == Status.SUCCESS
         save = start_save(executor, client)
+        is_saved = save.done()
+        cluster.kill_node(0)
+        cluster.run_cli("--node", 1, "node", "confirm-dead", 0)
+        save.result()
+    assert not is_saved
+
+
+def test_save_waits_for_a_node_that_is_present_only_through_a_third(
+        hosts, connect_smb, connect):  # noqa: F811
+    """Node 1 cannot know whether node 0 has a blocked write. The cluster evicts either of them."""
+    observer = connect(hosts, 2)
+    path = create_file_of_master(connect(hosts, 1), 1)
+    old_client, other_client = connect_smb(hosts, 0), connect_smb(hosts, 1)
+    for each in (other_client, old_client):
+        assert each.write_data(each.open_file(path), 0, b"older data") == Status.SUCCESS
+    address, credentials = get_smb_address(hosts, 1), get_credentials(hosts)
+    generation = observer.administer("cluster_status").generation
+    with contextlib.closing(RawClient(address)) as client, contextlib.suppress(ConnectionError):
+        hosts.disconnect_nodes(0, 1)
+        client.log_on(*credentials, previous_session_id=old_client.session_id)
+        client.connect_tree()
+        client.write_data(client.open_file(path), 0, b"newer data")
+    assert observer.administer("cluster_status").generation > generation
+
+
+@pytest.mark.parametrize("is_moved", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a handover omits the previous session's node"))])
+def test_native_save_waits_for_the_blocked_write_of_a_silent_node(
+        mounted_cluster, connect_smb, connect, is_moved):
+    cluster, storage = mounted_cluster
+    client, session = connect_smb(cluster, 1), connect(cluster, 0, timeout=5)
+    client.open_file("file")
+    handle = session.open("data", "file", "rw", "rwd")
+
+    def save_natively(path):
+        with session.open("data", path, "rw", "rwd", "open_if") as new_handle:
+            new_handle.write(0, b"newer data")
+
+    with run_set_up(), ThreadPoolExecutor() as executor, \
+            storage.add_rule("write", path="data/file", block=True, max_count=1) as rule:
+        write = executor.submit(handle.write, 0, b"stale data")
+        rule.wait_until_blocked()
+        cluster.pause_node(0)
+        assert isinstance(write.exception(), godwit.SessionLost)
+        wait_for_eviction(cluster)
+        save_natively("other")
+        if is_moved:
+            cluster.run_cli("--node", 1, "node", "drain", session.node_id)
+        save = executor.submit(save_natively, "file")
+        wait([save], SAVE_TIME)
         is_saved = save.done()
         cluster.kill_node(0)
         cluster.run_cli("--node", 1, "node", "confirm-dead", 0)

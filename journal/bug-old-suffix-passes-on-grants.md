@@ -8,6 +8,6 @@
 
 **Cost.** Such a save drops the document's grants that its directory lacks.
 
-**Test.** `test_renamed_file_passes_on_no_grant` and `test_missing_write_bits_restrict_no_new_file`.
+**Test.** `test_renamed_file_passes_on_no_grant` and `test_new_file_gives_a_missing_write_bit_only_to_its_owner`.
 
 **Open.** After `~` or `.bak` in the same directory, the new file still takes the grants. Editors send exactly those requests, and the intersection would lock colleagues out at each save.

@@ -204,12 +204,12 @@ bool AllowsMoreDataAccess(const Tree& tree, const FilePermissions& file,
                       *tree.token, tree.options.identities) != dacl;
 }
 
-// Returns `file` with write bits for each reader. A mode lacks those because of a umask or the
-// read-only attribute, which a file that may be unrelated does not take.
-FilePermissions AddWriteBits(FilePermissions file) {
+// Returns `file` with its owner's write bit. A mode lacks that because of the read-only attribute,
+// which a file that may be unrelated does not take.
+FilePermissions AddOwnerWriteBit(FilePermissions file) {
   const std::uint32_t mode = file.posix.acl.GetMode();
   if (file.is_stored || file.posix.acl.mask) return file;
-  file.posix.acl = PosixAcl::FromMode(mode | ((mode & 0444) >> 1));
+  file.posix.acl = PosixAcl::FromMode(mode | 0200);
   file.descriptor = DeriveDescriptor(file, {});
   return file;
 }
@@ -371,7 +371,7 @@ std::optional<FilePermissions> PlanRecreation(const Tree& tree, const FilePermis
     source.permissions = file;
     return PlanReplacement(tree, source, document, parent);
   }
-  const FilePermissions limit = AddWriteBits(ApplyPosixLimit(tree, document));
+  const FilePermissions limit = AddOwnerWriteBit(ApplyPosixLimit(tree, document));
   if (!AllowsMoreDataAccess(tree, file, limit)) return std::nullopt;
   FilePermissions restricted = IntersectPermissions(tree, file, limit).value_or(file);
   if (!restricted.is_stored) {
@@ -382,8 +382,6 @@ std::optional<FilePermissions> PlanRecreation(const Tree& tree, const FilePermis
   // count as chosen, which would let it publish a more private file that it replaces.
   SecurityDescriptor descriptor = *restricted.descriptor;
   descriptor.control |= SecurityDescriptor::kDaclDefaulted;
-  // Nobody has chosen this restriction either, so a staging file must not pass it on.
-  if (HasOnlyDefaultEntries(document)) descriptor.control &= ~SecurityDescriptor::kDaclProtected;
   const AccessMask own_access = GetOwnAccess(tree, file);
   if (!HasAll(access::GetGrantedAccess(*tree.token, descriptor), own_access)) {
     access::Acl& dacl = descriptor.dacl.value();

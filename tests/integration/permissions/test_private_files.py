@@ -251,7 +251,7 @@ def test_name_of_a_moved_file_widens_no_access(root_site):
     assert site.list_readers("salaries") == ["hanna"]
 
 
-@pytest.mark.parametrize("mode, expected_mode", [(0o600, 0o600), (0o400, 0o600), (0o444, 0o666)])
+@pytest.mark.parametrize("mode, expected_mode", [(0o600, 0o600), (0o400, 0o600), (0o444, 0o644)])
 def test_creation_after_a_rename_takes_no_read_only_attribute(root_site, mode, expected_mode):
     site, path = root_site, root_site.directory / "plan"
     site.create_file("hanna", "plan")

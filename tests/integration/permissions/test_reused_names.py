@@ -62,7 +62,7 @@ def test_restriction_ends_for_a_job_that_deletes_its_file(root_site):
     assert site.list_readers("status") == ["hanna", "erik"]
 
 
-def test_inherited_restriction_ends_for_a_job_that_renames_its_file(root_site):
+def test_repeated_saves_keep_an_inherited_restriction(root_site):
     site = root_site
     set_acl(site, "", *BASE_ENTRIES)
     site.create_file("hanna", "app.log")
@@ -71,7 +71,7 @@ def test_inherited_restriction_ends_for_a_job_that_renames_its_file(root_site):
     rotate_file(site, "app.log", "app.log.1")
     assert site.list_readers("app.log") == ["hanna"]
     repeat_beyond_name_lifetime(lambda: rotate_file(site, "app.log", "app.log.1"))
-    assert site.list_readers("app.log") == ["hanna", "lena"]
+    assert site.list_readers("app.log") == ["hanna"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a save has the same requests")
@@ -125,13 +125,13 @@ def test_renamed_file_passes_on_no_grant(root_site, new_path):
 
 
 @pytest.mark.parametrize("mode, new_path", [(0o444, "plan.old"), (0o644, "plan-2026")])
-def test_missing_write_bits_restrict_no_new_file(root_site, mode, new_path):
+def test_new_file_gives_a_missing_write_bit_only_to_its_owner(root_site, mode, new_path):
     site, path = root_site, root_site.directory / "plan"
     site.create_file("hanna", "plan")
     path.chmod(mode)
     set_old_time(site, "plan")
     rotate_file(site, "plan", new_path)
-    assert path.stat().st_mode & 0o7777 == 0o666
+    assert path.stat().st_mode & 0o7777 == 0o644
 
 
 @pytest.mark.parametrize("rights", ["0x4", "0x20", "change-acl", "take-ownership"])

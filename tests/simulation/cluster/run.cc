@@ -61,7 +61,12 @@ class Run {
     const auto is_idle = [this] { return tasks_.IsEmpty(); };
     if (!WaitUntil("all requests are answered", is_idle)) return;
     const auto is_quiescent = [this] {
-      return GetHealthyDuration() >= kQuiescenceTime && clients_.AreAllReleased();
+      // The last node serves during its stop, whose end would interrupt the final requests.
+      const auto is_stopping = [](Daemon& daemon) {
+        return daemon.GetProcess().IsRunning() && daemon.GetHistory().is_stopping;
+      };
+      return GetHealthyDuration() >= kQuiescenceTime && clients_.AreAllReleased() &&
+             std::ranges::none_of(cluster_.GetDaemons(), is_stopping);
     };
     if (!WaitUntil("all nodes serve again", is_quiescent)) return;
     CheckAddressesAreHeld(cluster_);

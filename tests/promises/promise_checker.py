@@ -10,6 +10,7 @@ import office_checker
 from promise_clients import WRITE
 
 INFINITY = float("inf")
+PAGE_SIZE = 4096
 RELEASE_DEADLINE = 15.0
 REACTION_TIME = 3.5  # An eviction can follow the end of a fault by one lease.
 ORDER_MARGIN = (
@@ -610,6 +611,13 @@ def check_statuses(operations, faults, end_time, interrupted_deletions, report):
             report.add_violation("unexpected_status", operation)
 
 
+def list_possible_values(change):
+    """The kernel can end the write of a killed process after any page; see decode_value."""
+    length = change.length if change.kind == "write" else 0
+    prefixes = (b"%s?%d" % (change.value, size) for size in range(PAGE_SIZE, length, PAGE_SIZE))
+    return {change.value, *prefixes}
+
+
 def check_registers(operations, report):
     """Replays the critical sections of each register in the order of their grants."""
     registers = collections.defaultdict(lambda: collections.defaultdict(list))
@@ -637,8 +645,9 @@ def check_registers(operations, report):
                 elif operation.kind != "read" and operation.status == "SUCCESS":
                     allowed_values, last_write = {operation.value}, operation
                 elif operation.kind != "read" and operation.status is None:
-                    allowed_values = allowed_values and allowed_values | {operation.value}
-                    unconfirmed_values.add(operation.value)
+                    values = list_possible_values(operation)
+                    allowed_values = allowed_values and allowed_values | values
+                    unconfirmed_values |= values
                     report.counts["unanswered writes under a grant"] += 1
 
 

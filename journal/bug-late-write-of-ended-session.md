@@ -25,6 +25,7 @@ of such a node allow it to write the file. Session IDs name no node, so this app
 
 - A native session that waited for an announcement could not move, so a stop of its healthy node took 30 s and ended it with its locks (a regression). A move now withdraws that wait.
 - A node that exited at SIGINT announced nothing. It now announces all changes in progress, which delays such an exit by 50 ms.
+  A native write that began in those 50 ms was not announced, and replaced a later save. No change begins then any more (`test_write_that_starts_during_an_exit_replaces_no_save`).
 - A native client that abandoned its silent node named no previous session, and lost its next save. Both libraries now send `previous_node_id`, and the same rule applies to that node only.
   It ends no session, so the logon does not wait.
 - If only the link between the old and new nodes failed, the old node became present again through a third, which counted as its answer. Now only the response to a probe, or its death, ends the wait.

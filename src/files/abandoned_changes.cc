@@ -52,6 +52,7 @@ void AbandonedChanges::AnnounceDeletions(SessionId session) {
 
 Task<> AbandonedChanges::AnnounceAllChanges() {
   constexpr Duration kDeliveryTime = 50ms;
+  is_exiting_ = true;
   for (Change& change : changes_) {
     if (change.phase_ != Change::Phase::kDeletion) change.SetAnnounced(true);
   }
@@ -82,6 +83,7 @@ bool AbandonedChanges::HasTimedOut(SessionId session) const {
 }
 
 bool AbandonedChanges::HasConflict(Announcement announcement, SessionId session) const {
+  if (is_exiting_ && !announcement.is_deletion) return true;
   const auto remote = remote_announcements_.lower_bound({announcement, Member{}});
   if (remote != remote_announcements_.end() && remote->first == announcement) return true;
   const auto local = local_announcements_.find(announcement);

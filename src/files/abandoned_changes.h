@@ -55,6 +55,7 @@ class AbandonedChanges {
   void AnnounceChanges(SessionId session);
   void AnnounceDeletions(SessionId session);
   // Precedes this node's exit, which ends every session. Takes a short time if it announces any.
+  // Later changes wait until the exit, because their announcements might not be delivered.
   Task<> AnnounceAllChanges();
   // For a session that can no longer answer its client. While the result exists, all its changes
   // are announced, and after kWriteTimeout none starts a storage job.
@@ -120,6 +121,7 @@ class AbandonedChanges {
   std::set<std::pair<Announcement, Member>> remote_announcements_;
   std::map<SessionId, std::vector<Member>> successors_;  // With the nodes that are still silent.
   AbsentWriterQuery may_absent_node_write_;
+  bool is_exiting_ = false;
   WaitQueue completion_;
   TaskScope tasks_;
 };

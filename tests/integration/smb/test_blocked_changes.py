@@ -3,6 +3,7 @@
 import contextlib
 import signal
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import godwit
@@ -238,10 +239,10 @@ def test_save_waits_for_a_node_that_is_present_only_through_a_third(
 @pytest.mark.parametrize("is_moved", [False, pytest.param(True, marks=pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a handover omits the previous session's node"))])
 def test_native_save_waits_for_the_blocked_write_of_a_silent_node(
-        mounted_cluster, connect_smb, connect, is_moved):
+        mounted_cluster, connect, is_moved):
     cluster, storage = mounted_cluster
-    client, session = connect_smb(cluster, 1), connect(cluster, 0, timeout=5)
-    client.open_file("file")
+    connect(cluster, 1).open("data", "file", "rw", "rwd")
+    session = connect(cluster, 0, timeout=5)
     handle = session.open("data", "file", "rw", "rwd")
 
     def save_natively(path):
@@ -257,7 +258,8 @@ def test_native_save_waits_for_the_blocked_write_of_a_silent_node(
         wait_for_eviction(cluster)
         save_natively("other")
         if is_moved:
-            cluster.run_cli("--node", 1, "node", "drain", session.node_id)
+            # --force closes the fixture's SMB session, and moves native ones.
+            cluster.run_cli("--node", 1, "node", "drain", session.node_id, "--force")
         save = executor.submit(save_natively, "file")
         wait([save], SAVE_TIME)
         is_saved = save.done()
@@ -285,3 +287,32 @@ def test_blocked_write_of_a_failed_node_replaces_no_other_clients_save(
             cluster.run_cli("--node", 1, "node", "confirm-dead", 0)
         assert save.result() == client.close_file(file_id) == Status.SUCCESS
     assert read_file(client, "file") == b"newer data"
+
+
+def test_write_that_starts_during_an_exit_replaces_no_save(mounted_cluster, connect_smb, connect):
+    """The exit lasts 50 ms. A write may start before, during or after it."""
+    cluster, storage = mounted_cluster
+    paths = [f"file{index}" for index in range(4)]
+    handles = [connect(cluster, 0).open("data", path, "rw", "rwd", "create") for path in paths]
+    clients = [connect_smb(cluster, 1) for _ in paths]
+    file_ids = [client.open_file(path) for client, path in zip(clients, paths)]
+    for handle in handles:
+        handle.write(0, b"first data")
+    with ThreadPoolExecutor(2 * len(paths)) as executor, \
+            storage.add_rule("write", path="data/file?", block=True) as rule:
+        executor.submit(handles[0].write, 0, b"stale data")
+        rule.wait_until_blocked()
+        cluster.processes[0].send_signal(signal.SIGINT)
+        for handle in handles[1:]:
+            time.sleep(0.01)
+            executor.submit(handle.write, 0, b"stale data")
+        wait_for_eviction(cluster)
+        saves = [executor.submit(client.write_data, file_id, 0, b"newer data")
+                 for client, file_id in zip(clients, file_ids)]
+        wait(saves, 3 * SAVE_TIME)
+        storage.disable_rules()
+        cluster.processes[0].wait()
+        cluster.run_cli("--node", 1, "node", "confirm-dead", 0)
+    for client, file_id, path, save in zip(clients, file_ids, paths, saves):
+        assert save.result() == client.close_file(file_id) == Status.SUCCESS
+        assert read_file(client, path) == b"newer data"

@@ -50,7 +50,7 @@ another node then succeeded, and was deleted later.
 
 **Cost.** A timer for each close that deletes. Behind another blocked request, the state is set after 1 s instead of 0.5 s.
 
-**Test.** `test_deletion_on_close_whose_stat_blocks_refuses_a_later_save`: four of its five cases failed before.
+**Test.** `test_deletion_on_close_whose_stat_blocks_spares_a_later_save`: four of its five cases failed before.
 
 ## A deletion on close that began before the session's end
 
@@ -64,3 +64,6 @@ The tester's other two cases are those of the previous section, whose fix was ma
 **Limit.** A file that another handle has opened earlier is deleted, as in Windows. A silent node announces nothing.
 
 **Test.** `test_blocked_deletion_on_close_deletes_no_later_save`, whose three cases failed without both fixes.
+
+A second fix, made at the same time, announces such a deletion, and opens for writing wait for it. For a stream, that wait lasts until the removal. So the test's stream cases
+require that the open is not answered while the storage blocks, and that the save survives, where they had required `DELETE_PENDING`.

@@ -2,6 +2,7 @@
 
 import contextlib
 import struct
+from concurrent import futures
 
 import pytest
 
@@ -12,11 +13,10 @@ from smb.test_ended_sessions import OPEN, OVERWRITE_IF, encode_deleting_open, re
 STREAM_CLASS = 22
 
 
-# Without a blocked request, a stream's close reaches its removal, for which a later open waits.
 @pytest.mark.parametrize("blocked_request, path", [
     ("none", "file"), ("query", "file"), ("other_open", "file"), ("query", "file:stream"),
     ("other_open", "file:stream")])
-def test_deletion_on_close_whose_stat_blocks_refuses_a_later_save(
+def test_deletion_on_close_whose_stat_blocks_spares_a_later_save(
         mount_slow_storage, start_mounted_cluster, connect_smb, blocked_request, path):
     storages = [mount_slow_storage() for _ in range(2)]
     cluster = start_mounted_cluster([storage.mount_point for storage in storages], [
@@ -26,7 +26,7 @@ def test_deletion_on_close_whose_stat_blocks_refuses_a_later_save(
     save_file(old_client, path)
     response = old_client.execute_request(Command.CREATE, encode_deleting_open(path))
     assert response.status == Status.SUCCESS
-    with contextlib.ExitStack() as rules:
+    with futures.ThreadPoolExecutor() as executor, contextlib.ExitStack() as rules:
         rule = rules.enter_context(storages[0].add_rule(
             "lookup", "getattr", "listxattr", "getxattr", path="data/file", block=True))
         if blocked_request == "query":
@@ -39,7 +39,15 @@ def test_deletion_on_close_whose_stat_blocks_refuses_a_later_save(
             old_client.send_request(Command.CREATE, encode_create("link/other"))
             rule.wait_until_blocked()
         client = connect_smb(cluster, 1, previous_session_id=old_client.session_id)
-        assert client.try_open(path, disposition=OVERWRITE_IF) == Status.DELETE_PENDING
-    wait_until(lambda: client.try_open(path, disposition=OPEN) == Status.OBJECT_NAME_NOT_FOUND)
+        overwrite = executor.submit(client.try_open, path, disposition=OVERWRITE_IF)
+        if path == "file":
+            assert overwrite.result() == Status.DELETE_PENDING
+        else:  # A stream's deletion is announced until its removal, so the open waits.
+            assert not futures.wait([overwrite], timeout=3).done
+    if overwrite.result() != Status.SUCCESS:
+        assert overwrite.result() == Status.DELETE_PENDING
+        wait_until(lambda: client.try_open(path, disposition=OPEN) == Status.OBJECT_NAME_NOT_FOUND)
     save_file(client, path)
+    old_client.close()
+    cluster.terminate_node(0)  # It completes its deletions first.
     assert read_file(client, path) == b"saved"

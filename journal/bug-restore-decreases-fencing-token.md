@@ -22,3 +22,12 @@ and on a second mount. The registration obtained a new view only for an unissued
 of the device changes its ID, and when a device without a share joins an existing ID while another one is retired. Each such command costs one view.
 
 **Test.** `test_fencing_tokens_increase_after_a_requested_change_of_the_id`; all three cases failed before.
+
+## A restore that undoes a change of the ID
+
+Another independent tester (a model) saw tokens decrease and repeat after `db backup`, `share set --adopt-directory --file-system-id` and
+`db restore --with-identities`. An adoption stores a second volume ID, and the allocator kept the first one's binding until the next registration.
+The restored record therefore returned to its file system ID without a new view. An adoption that changes the file system ID now removes that binding,
+so the restore costs one view.
+
+**Test.** `test_fencing_tokens_increase_after_a_restore_that_undoes_a_change_of_the_id` failed before.

@@ -12,3 +12,16 @@ kept that share's open handles from moving to another node.
 **Cost:** A share from a backup older than such a clean-up needs `--adopt-directory`.
 
 **Test:** `test_removed_shares_leave_few_volume_ids` in tests/storage/test_share_roots.py.
+
+## Open: a backup from before a clean-up
+
+Another independent tester (a model) restored a backup after 34 adoptions, and every node refused the share. No data is lost, and `status` names the remedy.
+Three fixes were considered and rejected without being built:
+
+- An adoption keeps the volume ID that the directory has. A copy of the volume has that attribute too, and only a new ID separates it from the original.
+- A restore accepts a directory with any volume ID. It would then serve another share's volume that is mounted at the path.
+- A higher limit only postpones the refusal, and takes the space of the directory's ACL.
+
+A fix needs a list of each record's earlier volume IDs in the allocator, which no restore replaces.
+
+**Test:** `test_restored_share_is_served_after_many_adoptions` is an expected failure.

@@ -27,7 +27,14 @@ std::uint64_t GetCurrentEpoch(const Records& records) {
 void UpdateBindings(const Records& records, const std::vector<VolumeRoot>& registered_roots,
                     proto::IdAllocator& allocator) {
   std::set<std::uint64_t> recorded_ids;
-  for (const VolumeRoot& root : ListVolumeRoots(records)) recorded_ids.insert(root.volume.id);
+  for (const VolumeRoot& root : ListVolumeRoots(records)) {
+    // An adoption replaces the record's volume ID, whose binding must not outlive a change of the
+    // file system ID: a restore would return to that ID without a new generation.
+    const bool has_new_id = std::ranges::any_of(registered_roots, [&](const VolumeRoot& other) {
+      return other.HasSameRecord(root) && other.file_system_id != root.file_system_id;
+    });
+    if (!has_new_id) recorded_ids.insert(root.volume.id);
+  }
   std::map<std::uint64_t, std::uint32_t> ids;
   for (const proto::VolumeBinding& binding : allocator.volume_bindings()) {
     if (recorded_ids.contains(binding.volume_id()))

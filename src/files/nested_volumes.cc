@@ -33,14 +33,16 @@ Task<Result<TreePath>> NestedVolumes::EnterVolume(FileService& service, const Tr
   options.file_system_id = address->file_system_id;
   options.volume = address->volume;
   options.path_in_share += mount_point->path.substr(tree.root->path.size());
-  const auto nested = co_await service.ConnectTree(std::move(options));
-  if (!nested) {
-    // The volume's file system ID can have been replaced during the connect, which is then refused.
-    const auto latest = co_await callbacks_.resolve_nested_volume(mount_point->path);
-    if (latest && latest->file_system_id != address->file_system_id)
-      co_return co_await EnterVolume(service, tree, path);
-    co_return Fail(ToVolumeStatus(nested.error()));
+  auto nested = co_await service.ConnectTree(std::move(options));
+  // The volume's file system ID can have been replaced during the connect, or a restore can have
+  // deleted its record. A registration that begins after this call finds the root of `nested`.
+  const auto latest = co_await callbacks_.resolve_nested_volume(mount_point->path);
+  if (latest && latest->file_system_id != address->file_system_id) {
+    nested = TreePointer();
+    co_return co_await EnterVolume(service, tree, path);
   }
+  if (!nested) co_return Fail(ToVolumeStatus(nested.error()));
+  if (!latest) co_return Fail(ToVolumeStatus(latest.error().status));
   // It has been unmounted meanwhile.
   if (!(*nested)->root->HasDevice(mount_point->device)) co_return Fail(Status::kAccessDenied);
   tree.nested_trees.insert_or_assign(mount_point->path, *nested);

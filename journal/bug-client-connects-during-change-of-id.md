@@ -14,6 +14,7 @@ Any node can remove this one, so a dead node's marker costs one commit.
 
 **Cost.** Opening a root that no tree of the node holds verifies it twice, which reads the mount table once more. A change of an ID takes one more commit and query, and fails after 16 attempts if clients keep connecting.
 If a change is interrupted, and the cluster volume is full before any client connects or `doctor` runs, nodes cannot remove the marker and open no new root of that ID until there is space.
+Three later finds: [a failed adoption](bug-failed-adoption-leaves-marker.md), [a restore](bug-open-enters-nested-volume-during-restore.md) and [a silent node](bug-marker-delays-connect-beside-silent-node.md).
 
 **Test.** `test_client_that_connects_during_a_change_of_the_id_keeps_its_promises` now connects at each of the three log entries of a change, and no longer requires that the open completes while the entry is blocked.
 `test_a_share_is_served_after_a_node_dies_during_a_change_of_its_id` covers a marker that remains. No Spin model describes the registration of volumes.

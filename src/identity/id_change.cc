@@ -1,10 +1,18 @@
 #include "identity/id_change.h"
 
+#include <absl/strings/escaping.h>
+
 namespace godwit::identity {
 namespace {
 
 // Named "". Only `file_system_ids` is set.
 constexpr Table<proto::IdAllocator> kIdMarker{"volume-id-change"};
+// By GetOwnerName. Only `path` and `volume_id` are set.
+constexpr Table<proto::ShareEntry> kMarkerOwners{"marker-owner/"};
+
+std::string GetOwnerName(const VolumeRoot& owner) {
+  return fmt::format("{:x}/{}", owner.volume.id, absl::BytesToHexString(owner.path));
+}
 
 }  // namespace
 
@@ -24,11 +32,25 @@ std::set<std::uint32_t> ListMarkedIds(const Records& records) {
   return {marker.file_system_ids().begin(), marker.file_system_ids().end()};
 }
 
+std::vector<VolumeRoot> ListMarkerOwners(const Records& records) {
+  std::vector<VolumeRoot> owners;
+  records.ScanRecords(kMarkerOwners, "", [&](const proto::ShareEntry& entry) {
+    owners.push_back({.path = entry.path(), .volume = {entry.volume_id()}});
+    return true;
+  });
+  return owners;
+}
+
 std::uint64_t GetVolumeRevision(const Records& records) {
   return records.FindRecord(kAllocator, "").value_or(proto::IdAllocator()).volume_revision();
 }
 
-void MarkIds(Records& records, std::set<std::uint32_t> ids, std::uint64_t revision) {
+void MarkIds(Records& records, std::set<std::uint32_t> ids, const VolumeRoot& owner,
+             std::uint64_t revision) {
+  proto::ShareEntry entry;
+  entry.set_path(owner.path);
+  entry.set_volume_id(owner.volume.id);
+  records.PutRecord(kMarkerOwners, GetOwnerName(owner), entry);
   ids.merge(ListMarkedIds(records));
   proto::IdAllocator marker;
   marker.mutable_file_system_ids()->Add(ids.begin(), ids.end());
@@ -39,6 +61,8 @@ void MarkIds(Records& records, std::set<std::uint32_t> ids, std::uint64_t revisi
 void RemoveIdMarker(Records& records, std::uint64_t revision) {
   if (records.FindEncodedRecord(kIdMarker, "") == nullptr) return;
   records.DeleteRecord(kIdMarker, "");
+  for (const VolumeRoot& owner : ListMarkerOwners(records))
+    records.DeleteRecord(kMarkerOwners, GetOwnerName(owner));
   PutRegisteredRoots(records, {}, revision);
 }
 

@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <set>
+#include <vector>
 
 #include "identity/volume_selection.h"
 
@@ -17,11 +18,16 @@ std::set<std::uint32_t> ListReplacedIds(const IdSelection& selection, std::uint3
 
 std::set<std::uint32_t> ListMarkedIds(const Records& records);
 
+// Returns the directory of each adoption that relies on the marker, with the volume ID that it has
+// stored there and removes if it fails. That ID is zero if it could not be stored.
+std::vector<VolumeRoot> ListMarkerOwners(const Records& records);
+
 // Changes with every registration, and with every change of the marker.
 std::uint64_t GetVolumeRevision(const Records& records);
 
 // These change the volume revision to `revision`, which is random and not zero.
-void MarkIds(Records& records, std::set<std::uint32_t> ids, std::uint64_t revision);
+void MarkIds(Records& records, std::set<std::uint32_t> ids, const VolumeRoot& owner,
+             std::uint64_t revision);
 // Changes nothing if there is no marker.
 void RemoveIdMarker(Records& records, std::uint64_t revision);
 

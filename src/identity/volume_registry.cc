@@ -29,6 +29,15 @@ Task<RequestResult<>> CancelIdChange(Registry& registry) {
   });
 }
 
+// Returns true if the adoption of `owner` has failed, and so has removed its volume ID from its
+// directory on `device`. Blocks.
+bool HasAdoptionFailed(FileSystem& file_system, const VolumeRoot& owner, std::uint64_t device) {
+  const auto directory = ProbeRoot(file_system, {.path = owner.path}).value_or(std::nullopt);
+  if (!directory || directory->device != device) return false;
+  const auto identified = ProbeRoot(file_system, owner);
+  return identified && !*identified;
+}
+
 }  // namespace
 
 const std::vector<VolumeRoot>& VolumeRegistry::GetRoots() {
@@ -144,8 +153,9 @@ Task<RequestResult<VolumeRoot>> VolumeRegistry::ResolveRoot(std::string share_na
 }
 
 Task<RequestResult<>> VolumeRegistry::VerifyRoot(VolumeRoot root, std::uint64_t device) {
-  const bool is_marked =
-      ListMarkedIds(co_await registry_.ReadRecords()).contains(root.file_system_id);
+  const Records stored_records = co_await registry_.ReadRecords();
+  const bool is_marked = ListMarkedIds(stored_records).contains(root.file_system_id);
+  const std::vector<VolumeRoot> marker_owners = ListMarkerOwners(stored_records);
   std::optional<VolumeRoot> record;
   for (const VolumeRoot& other : GetRoots()) {
     if (other.path == root.path && other.file_system_id == root.file_system_id &&
@@ -176,7 +186,16 @@ Task<RequestResult<>> VolumeRegistry::VerifyRoot(VolumeRoot root, std::uint64_t 
   if (auto checked = CheckConflicts(root, *survey); !checked) co_return checked;
   if (auto checked = co_await CheckOtherNodes(root, device); !checked || !is_marked)
     co_return checked;
-  if (auto canceled = co_await CancelIdChange(registry_); !canceled) co_return canceled;
+  if (auto canceled = co_await CancelIdChange(registry_); !canceled) {
+    // On a full cluster volume, a failed adoption cannot remove its marker either.
+    const bool is_obsolete =
+        co_await dependencies_.storage.Run(MakeRootJobKey(root.path), [&](FileSystem& file_system) {
+          return std::ranges::all_of(marker_owners, [&](const VolumeRoot& owner) {
+            return HasAdoptionFailed(file_system, owner, device);
+          });
+        });
+    co_return is_obsolete ? RequestResult<>() : canceled;
+  }
   // The change can have been committed before the cancellation.
   co_return co_await VerifyRoot(std::move(root), device);
 }
@@ -353,16 +372,23 @@ Task<RequestResult<std::vector<VolumeRoot>>> VolumeRegistry::SelectRoots(
   auto roots = selection.SelectRoots();
   if (!roots || IsSnapshot(subject)) co_return roots;
   const std::uint32_t id = roots->front().file_system_id;
-  if (const auto replaced_ids = ListReplacedIds(selection, id);
-      !std::ranges::includes(ListMarkedIds(co_await registry_.ReadRecords()), replaced_ids)) {
+  if (const auto replaced_ids = ListReplacedIds(selection, id); !replaced_ids.empty()) {
+    VolumeRoot owner{.path = subject.path, .volume = {subject.volume.id}};
+    // A directory on the cluster directory's volume need not have its volume ID.
+    if (!co_await LocateRoot(owner)) owner.volume = {};
+    bool was_marked = false;
     const auto marked = co_await registry_.CommitChange([&](Records& records) {
-      MarkIds(records, replaced_ids, registry_.GenerateRandomId());
+      was_marked = std::ranges::includes(ListMarkedIds(records), replaced_ids) &&
+                   std::ranges::count(ListMarkerOwners(records), owner) > 0;
+      if (!was_marked) MarkIds(records, replaced_ids, owner, registry_.GenerateRandomId());
       return RequestResult<>();
     });
     if (!marked) co_return Fail(marked.error());
     // The new revision makes CommitRegistration select, and so ask the nodes, again.
-    co_return FailRequest(Status::kRetry, "the use of path={:?} must be checked again",
-                          subject.path);
+    if (!was_marked) {
+      co_return FailRequest(Status::kRetry, "the use of path={:?} must be checked again",
+                            subject.path);
+    }
   }
   if (selection.MayReplaceId(id) && !co_await AdvanceGeneration(directory.device)) {
     co_return FailRequest(Status::kRetry,

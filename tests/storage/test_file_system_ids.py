@@ -5,12 +5,15 @@ import errno
 import json
 import os
 import re
+import signal
 import subprocess
+import time
 
 import pytest
 
 from local_cluster import get_program_path, wait_until
 from slow_storage import SlowStorage
+from smb.drain_helpers import run_set_up
 from volume_mounts import (bind_directory, get_file_system_ids, get_outcome, get_storage_problems,
                            mount_tmpfs)
 
@@ -154,13 +157,27 @@ def test_fencing_tokens_increase_after_a_requested_change_of_the_id(
     assert read_token(cluster) > token
 
 
-def change_id(cluster, share="jobs"):
+def change_id(cluster, share="jobs", node_id=0):
     return cluster.run_cli("share", "set", share, "--adopt-directory", "--file-system-id=20",
-                           "--node=0", check=False)
+                           f"--node={node_id}", check=False)
 
 
 # A change of the ID appends these entries to the cluster log.
 MARKER_INDEX, VIEW_INDEX, COMMIT_INDEX = range(3)
+
+
+def interrupt_id_change(cluster, storage):
+    """Kills node 0 after its change of the ID has committed the marker."""
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        with storage.add_rule("link", path="cluster/log/*", block=True,
+                              skip_count=VIEW_INDEX) as rule:
+            executor.submit(change_id, cluster)
+            rule.wait_until_blocked()
+            cluster.kill_node(0)
+
+
+def fill_cluster_volume(storage):
+    return storage.add_rule("create", path="cluster/temporary/*", error=errno.ENOSPC)
 
 
 @pytest.mark.parametrize("entry_index", [MARKER_INDEX, VIEW_INDEX, COMMIT_INDEX])
@@ -196,15 +213,88 @@ def test_a_share_is_served_after_a_node_dies_during_a_change_of_its_id(
         start_slow_cluster, create_volume, exit_stack):
     cluster, storage = start_slow_cluster(3)
     add_share(cluster, "jobs", create_volume("first", "jobs") / "jobs", "--file-system-id=10")
-    with concurrent.futures.ThreadPoolExecutor() as executor:
-        with storage.add_rule("link", path="cluster/log/*", block=True,
-                              skip_count=VIEW_INDEX) as rule:
-            executor.submit(change_id, cluster)
-            rule.wait_until_blocked()
-            cluster.kill_node(0)
+    interrupt_id_change(cluster, storage)
     first, second = (exit_stack.enter_context(cluster.connect(node_id)) for node_id in (1, 2))
     with open_exclusively(first, "jobs"):
         assert get_outcome(open_exclusively, second, "jobs") == "SHARING_VIOLATION"
+
+
+def test_a_share_is_served_after_a_change_of_its_id_has_filled_the_cluster_volume(
+        start_slow_cluster, create_volume, exit_stack):
+    cluster, storage = start_slow_cluster(2)
+    add_share(cluster, "jobs", create_volume("first", "jobs") / "jobs", "--file-system-id=10")
+    executor = exit_stack.enter_context(concurrent.futures.ThreadPoolExecutor())
+    with storage.add_rule("link", path="cluster/log/*", block=True) as marker:
+        change = executor.submit(change_id, cluster)
+        marker.wait_until_blocked()
+        exit_stack.enter_context(fill_cluster_volume(storage))
+    assert "is full" in change.result().stderr
+    first, second = (exit_stack.enter_context(cluster.connect(node_id)) for node_id in (0, 1))
+    with open_exclusively(first, "jobs"):
+        assert get_outcome(open_exclusively, second, "jobs") == "SHARING_VIOLATION"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a commit removes the marker")
+def test_a_share_is_served_on_a_full_volume_after_an_interrupted_change_of_its_id(
+        start_slow_cluster, create_volume, connect):
+    with run_set_up():
+        cluster, storage = start_slow_cluster(3)
+        add_share(cluster, "jobs", create_volume("first", "jobs") / "jobs", "--file-system-id=10")
+        interrupt_id_change(cluster, storage)
+        wait_until(lambda: 0 not in cluster.get_active_node_ids())
+    with fill_cluster_volume(storage):
+        assert get_outcome(open_exclusively, connect(cluster, 1), "jobs") == "SUCCESS"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the marker's removal is a commit")
+def test_a_node_that_hangs_during_a_change_of_the_id_delays_no_connect(
+        start_slow_cluster, create_volume, exit_stack):
+    with run_set_up():
+        cluster, storage = start_slow_cluster(3, arguments=[
+            f"--set={setting}" for setting in (
+                "testing.kill_timer=false", "cluster.fencing=command",
+                'cluster.fence_agent=["/bin/false"]', "2:testing.host_id=host-2")])
+        add_share(cluster, "jobs", create_volume("first", "jobs") / "jobs", "--file-system-id=10")
+        session = exit_stack.enter_context(cluster.connect(1))
+        pid = cluster.get_node_status(2)["pid"]
+        executor = exit_stack.enter_context(concurrent.futures.ThreadPoolExecutor())
+        with storage.add_rule("link", path="cluster/log/*", block=True,
+                              skip_count=VIEW_INDEX) as rule:
+            executor.submit(change_id, cluster, node_id=2)
+            rule.wait_until_blocked()
+            start_time = time.monotonic()
+            # Its thread in the blocked call stops only after the rule has ended.
+            os.kill(pid, signal.SIGSTOP)
+            exit_stack.callback(os.kill, pid, signal.SIGCONT)
+    session.listdir("jobs")
+    assert time.monotonic() - start_time < 2
+
+
+def test_open_that_enters_a_nested_volume_during_a_restore_keeps_its_share_mode(
+        create_volume, start_slow_cluster, tmp_path, exit_stack):
+    cluster, storage = start_slow_cluster(2)
+    path = create_volume("first", "jobs") / "jobs"
+    add_share(cluster, "jobs", path)
+    cluster.run_cli("db", "backup", tmp_path / "backup")
+    nested = exit_stack.enter_context(SlowStorage(tmp_path / "backing", path / "nested"))
+    (nested.mount_point / "file").write_text("data")
+    cluster.run_cli("doctor", check=False)  # Registers the nested volume.
+    first, second = (exit_stack.enter_context(cluster.connect(node_id)) for node_id in (1, 0))
+    executor = exit_stack.enter_context(concurrent.futures.ThreadPoolExecutor())
+    # The restore, the share's registration and a view precede the nested volume's registration.
+    with storage.add_rule("link", path="cluster/log/*", block=True, skip_count=3) as commit:
+        with nested.add_rule("getxattr", "listxattr", block=True, skip_count=2,
+                             max_count=1) as verification:
+            opening = executor.submit(open_exclusively, first, "jobs", "nested/file")
+            verification.wait_until_blocked()
+            restore = executor.submit(cluster.run_cli, "--node=0", "db", "restore",
+                                      tmp_path / "backup", "--with-identities")
+            commit.wait_until_blocked()
+        # The open may wait for the blocked entry. The share mode holds in either order.
+        concurrent.futures.wait([opening], timeout=1)
+    restore.result()
+    with opening.result():
+        assert get_outcome(open_exclusively, second, "jobs", "nested/file") == "SHARING_VIOLATION"
 
 
 def test_a_copy_on_another_volume_is_refused_until_it_is_adopted(

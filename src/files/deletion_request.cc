@@ -222,7 +222,7 @@ Task<Status> AwaitStepWithTimer(Context& context, Handle& handle, Task<Status> s
 
 Task<records::ScopedLock> LockIntents(Context& context, records::RecordKey key) {
   const locking::NameHash hash{HashName("/intents")};  // No entry has this name.
-  return context.locks.LockName(records::MakeNameKey(key.file_system_id, key.inode, hash));
+  return context.locks.LockInodeName(records::MakeNameKey(key.file_system_id, key.inode, hash));
 }
 
 records::RecordKey GetNameKey(const Handle& handle, const locking::LinkName& name) {

@@ -328,6 +328,13 @@ Task<ScopedLock> LockService::LockName(RecordKey key, locking::RangeMode mode,
   co_return ReleaseOnExit(handle);
 }
 
+Task<ScopedLock> LockService::LockInodeName(RecordKey key) {
+  co_return ScopedLock([this, key, lock = co_await LockName(key)]() mutable {
+    lock = ScopedLock();
+    router_.ReturnRecord(key);
+  });
+}
+
 Task<Result<ScopedLock>> LockService::TryLockName(RecordKey key, locking::ByteRange range) {
   const locking::RangeLock requested{range, kNameLock.mode};
   HandleClaim& handle = claims_.AddHandle(key);

@@ -177,6 +177,9 @@ class LockService {
   // A shared one only excludes changes of the name. Those of disjoint ranges are independent.
   Task<ScopedLock> LockName(RecordKey key, locking::RangeMode mode = locking::RangeMode::kExclusive,
                             locking::ByteRange range = kNameLock.range);
+  // LockName for a key that contains a file's inode number. Its release ends this node's
+  // registration, for which a later file with that number would wait if this node became silent.
+  Task<ScopedLock> LockInodeName(RecordKey key);
   // Locks exclusively, or fails instead of waiting.
   Task<Result<ScopedLock>> TryLockName(RecordKey key, locking::ByteRange range = kNameLock.range);
 

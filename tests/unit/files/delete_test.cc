@@ -187,6 +187,31 @@ TEST(DeletionTest, CreationRejectsTheInodeNumberOfADirectoryThatAnUnfencedNodeIs
   }
 }
 
+TEST_F(FileClusterTest, DeletionDoesNotWaitForASilentNodeThatHasDeletedItsInodeNumber) {
+  constexpr int kFileCount = 12;  // Their records have different masters.
+  const auto create_files = [](Client& client) {
+    std::vector<OpenFile> files;
+    files.reserve(kFileCount);
+    for (int index = 0; index < kFileCount; ++index) {
+      files.push_back(
+          client.Open(std::to_string(index), MakeOptions("wd", "", Disposition::kCreate)));
+    }
+    return files;
+  };
+  for (OpenFile& file : create_files(first)) {
+    ASSERT_EQ(file.SetDeletePending(), kSuccess);
+    ASSERT_EQ(file.Close(), kSuccess);
+  }
+  std::vector<OpenFile> files = create_files(second);
+  RunUntilIdle();
+  SetIsolated(0, true);
+  for (OpenFile& file : files) {
+    const Future deletion(file.service.SetDeletePending(file.handle, true));
+    simulation.RunFor(500ms);
+    ASSERT_TRUE(deletion.IsReady());
+  }
+}
+
 TEST_F(FileClusterTest, SurvivorKeepsAnotherFileThatHasTakenTheName) {
   Client survivor = Connect(1);
   Connect(0).Open("file", "r");

@@ -49,6 +49,8 @@ struct VolumeUse {
   std::map<std::uint32_t, std::string> ids_on_other_devices;  // With the path of one root.
   // Those of `ids_on_other_devices` that are not in use on another mount of the same storage.
   std::set<std::uint32_t> copied_ids;
+  // Those of durable handles that no node has open, as after a crash. Their devices are unknown.
+  std::set<std::uint32_t> placeholder_ids;
 };
 
 // Like FileSystem::OpenRoot, but fails if the normalized `path` has a symbolic link.

@@ -68,7 +68,7 @@ struct Context {
                           options.max_idle_descriptor_count + options.operation_descriptor_count,
                           options.operation_descriptor_count};
   DescriptorCloser closer{environment.scheduler, storage, budget};
-  ShareRoots roots{environment,         storage,        closer, poll, handles,
+  ShareRoots roots{environment,         storage,        closer, poll, handles, locks.GetLeases(),
                    options.admit_mount, options.volumes};
   HandleTable handles{environment.scheduler, locks};
   AbandonedHandles abandoned{environment.scheduler};

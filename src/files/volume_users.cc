@@ -4,6 +4,7 @@
 
 #include "files/copy_detector.h"
 #include "files/share_roots.h"
+#include "records/leases/lease_table.h"
 
 namespace godwit::files {
 namespace {
@@ -39,6 +40,7 @@ Task<Result<VolumeUse, std::string>> VolumeUsers::FindVolumeUse(VolumeUseQuery q
       co_return Fail(fmt::format("node {}: {}", node, answer.error()));
     use.ids_on_device.insert(answer.ids_on_device().begin(), answer.ids_on_device().end());
     use.copied_ids.insert(answer.copied_ids().begin(), answer.copied_ids().end());
+    use.placeholder_ids.insert(answer.placeholder_ids().begin(), answer.placeholder_ids().end());
     use.ids_on_other_devices.insert(answer.ids_on_other_devices().begin(),
                                     answer.ids_on_other_devices().end());
   }
@@ -57,6 +59,8 @@ Task<> VolumeUsers::AnswerQuery(Member sender, proto::FilesMessage request) {
   };
   MemberPoll::Response response;
   auto& answer = *response.mutable_volume_use();
+  for (const std::uint32_t id : leases_.ListPlaceholderFileSystemIds())
+    answer.add_placeholder_ids(id);
   if (std::ranges::any_of(roots_, is_relevant)) {
     const ShareAddress address{.path = query.path(),
                                .volume = {query.volume_id(), query.colocated_path()}};

@@ -7,6 +7,10 @@
 #include "files/member_poll.h"
 #include "files/share_directory.h"
 
+namespace godwit::records {
+class LeaseTable;
+}  // namespace godwit::records
+
 namespace godwit::files {
 
 class HandleTable;
@@ -17,8 +21,8 @@ struct ShareRoot;
 class VolumeUsers {
  public:
   VolumeUsers(Storage& storage, DescriptorCloser& closer, MemberPoll& poll,
-              const HandleTable& handles)
-      : storage_(storage), closer_(closer), poll_(poll), handles_(handles) {}
+              const HandleTable& handles, const records::LeaseTable& leases)
+      : storage_(storage), closer_(closer), poll_(poll), handles_(handles), leases_(leases) {}
 
   void AddRoot(const std::shared_ptr<const ShareRoot>& root, std::uint32_t file_system_id);
 
@@ -36,6 +40,7 @@ class VolumeUsers {
   DescriptorCloser& closer_;
   MemberPoll& poll_;
   const HandleTable& handles_;
+  const records::LeaseTable& leases_;
   std::vector<std::pair<std::weak_ptr<const ShareRoot>, std::uint32_t>> roots_;
   TaskScope tasks_;
 };

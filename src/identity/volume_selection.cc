@@ -222,7 +222,12 @@ RequestResult<std::vector<VolumeRoot>> IdSelection::SelectRoots() const {
   }
   if (auto checked = CheckConflicts(*root, corrected_survey); !checked)
     return Fail(checked.error());
-  for (const std::uint32_t id : use.ids_on_device) {
+  std::set<std::uint32_t> used_ids = use.ids_on_device;
+  // Without `requested_id`, a served root loses its ID only if another device has that too, and the
+  // placeholders may be that device's.
+  if (requested_id && is_served && use.placeholder_ids.contains(subject.file_system_id))
+    used_ids.insert(subject.file_system_id);
+  for (const std::uint32_t id : used_ids) {
     if (id == root->file_system_id) continue;
     return FailRequest(Status::kSharingViolation,
                        "path={:?} needs file_system_id={}, but clients use its file system with "

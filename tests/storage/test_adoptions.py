@@ -47,14 +47,13 @@ def connect_to_jobs(cluster, node_id, exit_stack, **options):
     return client
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="VolumeUsers does not count the backups of durable handles")
 def test_change_of_the_id_keeps_durable_handle_of_a_crashed_node(jobs_cluster, exit_stack):
     client = connect_to_jobs(jobs_cluster, 2, exit_stack)
     handle = client.open_durable("file", "RWH")
     client.lock_range(handle.file_id, 0, 100)
     jobs_cluster.kill_node(2)
     wait_until(lambda: jobs_cluster.get_node_status(2)["state"] == "down")
-    change_id(jobs_cluster)
+    result = change_id(jobs_cluster)
     successor = connect_to_jobs(jobs_cluster, 1, exit_stack, previous_session_id=client.session_id)
     assert successor.reconnect_handle("file", handle).status == Status.SUCCESS
+    assert "clients use its file system" in result.stderr

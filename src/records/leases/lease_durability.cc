@@ -68,6 +68,14 @@ bool LeaseTable::HasPlaceholder(const RecordKey& key) const {
   return file != nullptr && file->placeholder_count > 0;
 }
 
+std::set<std::uint32_t> LeaseTable::ListPlaceholderFileSystemIds() const {
+  std::set<std::uint32_t> ids;
+  for (const auto& [key, file] : files_) {
+    if (file->placeholder_count > 0) ids.insert(key.file_system_id);
+  }
+  return ids;
+}
+
 Task<> LeaseTable::AnnouncePlaceholder(HandleClaim& placeholder) {
   std::ignore = co_await RequestAdoption(placeholder.lease->file, kPlaceholder, {});
 }

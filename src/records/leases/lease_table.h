@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 
 #include <absl/container/btree_map.h>
@@ -173,6 +174,7 @@ class LeaseTable {
   // The opens in progress may have read the file's size before the change that `changer` has made.
   void NoteCompletedChange(FileClaims& claims, locking::EntryId changer);
   bool HasPlaceholder(const RecordKey& key) const;
+  std::set<std::uint32_t> ListPlaceholderFileSystemIds() const;
   // For a handle that has moved to another node. Only its claim kept this node from granting all
   // that the caching entry has.
   void WithholdCaching(const RecordKey& key);

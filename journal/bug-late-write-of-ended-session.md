@@ -40,3 +40,7 @@ writing, even under other locks. An announcement of each slow write that takes e
 
 **Tests.** `test_late_change_of_data_does_not_replace_a_later_save`, whose four cases failed before, and `test_logoff_completes_a_delayed_write`. No test
 delays a stream's write. In tests/integration/smb/test_blocked_changes.py, eight cases failed before the second fix, and those of the silent node, the stop, SIGINT, the native client (Python only) and the failed link before their own. SIGKILL and the moved successor are expected failures.
+
+**A healthy previous node.** An independent tester (a model) of the clients cut only a native client's path to its node. That node kept the session, announced nothing and answered the probe, so its blocked write landed over
+the next save. A node now announces all its storage jobs that write before it answers a probe, or when it is itself the previous node. `test_native_save_waits_for_the_blocked_write_of_a_session_that_its_node_keeps` failed without that.
+The cost is that other writers of those files wait for those jobs. A write of the kept session that has not reached the storage at the probe is not covered.

@@ -42,3 +42,17 @@ These open bugs had only a note in the journal or an exception in the manual. Ea
 Two variants that a known issue names have no test: a save whose node is cut off from the client's next one, and a save across a stop of all nodes.
 
 Two known issues are costs of keeping a recreated document private, and so are new since 0.2.0: a rotated log keeps a restriction, and an unrelated file gets a backup's grants.
+
+## Later changes
+
+An independent tester (a model) read the changes of tests that followed, and accepted them with these gaps, which remain:
+
+| Change | Gap |
+|---|---|
+| The checker accepts whole pages of an unanswered write | Also if no process was killed |
+| A stream's later open waits for its blocked deletion | If that open succeeds, its overwrite would hide a dropped deletion |
+| `test_save_waits_for_a_node_that_is_present_only_through_a_third` | It ignores the write's status |
+| `test_write_that_starts_during_an_exit_replaces_no_save` | Under load, it can pass without its fix |
+| `previous_node_id` | No test covers the C++ library's |
+
+Three assertions of permissions now require narrower access, and the simulator awaits a stop before its final check. It found those as strict as before.

@@ -96,9 +96,16 @@ void AbandonedChanges::AddSuccessor(SessionId session, std::vector<Member> silen
   for (const Member member : silent_members) AddSilentMember(session, member);
 }
 
+void AbandonedChanges::AnnounceStorageJobs() {
+  for (Change& change : changes_) {
+    if (change.phase_ == Change::Phase::kStorageJob) change.SetAnnounced(true);
+  }
+}
+
 void AbandonedChanges::AddSuccessorOfNode(SessionId session, NodeId node) {
+  if (node == environment_.self.id) return AnnounceStorageJobs();
   for (const Member member : poll_.GetLiveMembers()) {
-    if (member.id == node && node != environment_.self.id) AddSilentMember(session, member);
+    if (member.id == node) AddSilentMember(session, member);
   }
 }
 
@@ -184,7 +191,10 @@ void AbandonedChanges::HandleView() {
 }
 
 void AbandonedChanges::HandleMessage(NodeId sender, const proto::FilesMessage& message) {
-  if (message.request_id() != 0) return poll_.SendResponse(sender, message.request_id(), {});
+  if (message.request_id() != 0) {
+    AnnounceStorageJobs();
+    return poll_.SendResponse(sender, message.request_id(), {});
+  }
   const auto& members = poll_.GetLiveMembers();
   const auto member = std::ranges::find(members, sender, &Member::id);
   if (member == members.end()) return;

@@ -107,6 +107,8 @@ class AbandonedChanges {
   bool HasTimedOut(SessionId session) const;
   bool HasConflict(Announcement announcement, SessionId session) const;
   void AddSilentMember(SessionId session, Member member);
+  // The previous session of a client can still be attached here, and have one of these.
+  void AnnounceStorageJobs();
   Task<> ProbeMember(SessionId session, Member member);
   bool HasAbsentWriter(records::RecordKey file, SessionId session);
   Task<Status> WaitForChanges(Announcement announcement, SessionId session);

@@ -65,13 +65,13 @@ def test_restriction_ends_for_a_job_that_deletes_its_file(root_site):
 def test_repeated_saves_keep_an_inherited_restriction(root_site):
     site = root_site
     set_acl(site, "", *BASE_ENTRIES)
-    site.create_file("hanna", "app.log")
-    set_old_time(site, "app.log")
+    site.create_file("hanna", "plan")
+    set_old_time(site, "plan")
     set_acl(site, "", *BASE_ENTRIES, "allow:lena:read")
-    rotate_file(site, "app.log", "app.log.1")
-    assert site.list_readers("app.log") == ["hanna"]
-    repeat_beyond_name_lifetime(lambda: rotate_file(site, "app.log", "app.log.1"))
-    assert site.list_readers("app.log") == ["hanna"]
+    rotate_file(site, "plan", "plan.sav")
+    assert site.list_readers("plan") == ["hanna"]
+    repeat_beyond_name_lifetime(lambda: rotate_file(site, "plan", "plan.sav"))
+    assert site.list_readers("plan") == ["hanna"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a save has the same requests")

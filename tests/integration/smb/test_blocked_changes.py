@@ -1,6 +1,7 @@
 """A change that is in the storage when its session or caching ends precedes later saves."""
 
 import contextlib
+import functools
 import signal
 import struct
 import time
@@ -267,6 +268,24 @@ def test_native_save_waits_for_the_blocked_write_of_a_silent_node(
         cluster.run_cli("--node", 1, "node", "confirm-dead", 0)
         save.result()
     assert not is_saved
+
+
+def test_native_save_waits_for_the_blocked_write_of_a_session_that_its_node_keeps(
+        mounted_cluster, connect, monkeypatch):
+    """As after a failure of only the client's path to node 0."""
+    cluster, storage = mounted_cluster
+    handle = connect(cluster, 0).open("data", "file", "rw", "rwd")
+    monkeypatch.setattr(godwit._session, "start_session",
+                        functools.partial(godwit._setup.start_session, previous_node_id=0))
+    with ThreadPoolExecutor() as executor:
+        with storage.add_rule("write", path="data/file", block=True, max_count=1) as rule:
+            executor.submit(handle.write, 0, b"stale data")
+            rule.wait_until_blocked()
+            new_handle = connect(cluster, 1).open("data", "file", "rw", "rwd")
+            save = executor.submit(new_handle.write, 0, b"newer data")
+            wait([save], SAVE_TIME)
+        save.result()
+    assert new_handle.read(0, 64) == b"newer data"
 
 
 @pytest.mark.parametrize("signal_name", ["SIGINT", pytest.param("SIGKILL", marks=pytest.mark.xfail(

@@ -44,3 +44,6 @@ delays a stream's write. In tests/integration/smb/test_blocked_changes.py, eight
 **A healthy previous node.** An independent tester (a model) of the clients cut only a native client's path to its node. That node kept the session, announced nothing and answered the probe, so its blocked write landed over
 the next save. A node now announces all its storage jobs that write before it answers a probe, or when it is itself the previous node. `test_native_save_waits_for_the_blocked_write_of_a_session_that_its_node_keeps` failed without that.
 The cost is that other writers of those files wait for those jobs. A write of the kept session that has not reached the storage at the probe is not covered.
+
+**Open.** A further independent tester (a model) showed that gap with an overwriting open, and that cost with an unrelated session's logon (`test_blocked_open_of_a_kept_session_truncates_no_later_save`,
+`test_unrelated_logon_delays_no_disjoint_write`). The fix stays, because a lost save is worse than the wait. Both need the logon to name its previous session, which its node would then abandon. That was not built.

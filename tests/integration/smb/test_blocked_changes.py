@@ -270,18 +270,56 @@ def test_native_save_waits_for_the_blocked_write_of_a_silent_node(
     assert not is_saved
 
 
+@pytest.fixture
+def connect_successor(connect, monkeypatch):
+    """Returns a session on node 1, as after a failure of only its client's path to node 0."""
+    def start_session(cluster):
+        with monkeypatch.context() as patch:
+            patch.setattr(godwit._session, "start_session",
+                          functools.partial(godwit._setup.start_session, previous_node_id=0))
+            return connect(cluster, 1)
+
+    return start_session
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kept session continues")
+def test_blocked_open_of_a_kept_session_truncates_no_later_save(
+        mounted_cluster, connect, connect_successor):
+    cluster, storage = mounted_cluster
+    with run_set_up(), ThreadPoolExecutor() as executor, \
+            storage.add_rule("open", path="data/file", block=True, max_count=1) as rule:
+        executor.submit(connect(cluster, 0).open, "data", "file", "rw", "rwd", "overwrite_if")
+        rule.wait_until_blocked()
+        handle = connect_successor(cluster).open("data", "file", "rw", "rwd")
+        handle.write(0, b"newer data")
+        handle.flush()
+    assert handle.read(0, 64) == b"newer data"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all sessions' jobs are announced")
+def test_unrelated_logon_delays_no_disjoint_write(mounted_cluster, connect, connect_successor):
+    cluster, storage = mounted_cluster
+    with run_set_up(), ThreadPoolExecutor() as executor, \
+            storage.add_rule("write", path="data/file", block=True, max_count=1) as rule:
+        handles = [connect(cluster, node_id).open("data", "file", "rw", "rwd")
+                   for node_id in (0, 1)]
+        executor.submit(handles[0].write, 0, b"first")
+        rule.wait_until_blocked()
+        # This write completes only after the probe's answer.
+        connect_successor(cluster).open("data", "other", "w", "rwd", "create").write(0, b"data")
+        is_written = wait([executor.submit(handles[1].write, 1 << 20, b"data")], SAVE_TIME).done
+    assert is_written
+
+
 def test_native_save_waits_for_the_blocked_write_of_a_session_that_its_node_keeps(
-        mounted_cluster, connect, monkeypatch):
-    """As after a failure of only the client's path to node 0."""
+        mounted_cluster, connect, connect_successor):
     cluster, storage = mounted_cluster
     handle = connect(cluster, 0).open("data", "file", "rw", "rwd")
-    monkeypatch.setattr(godwit._session, "start_session",
-                        functools.partial(godwit._setup.start_session, previous_node_id=0))
     with ThreadPoolExecutor() as executor:
         with storage.add_rule("write", path="data/file", block=True, max_count=1) as rule:
             executor.submit(handle.write, 0, b"stale data")
             rule.wait_until_blocked()
-            new_handle = connect(cluster, 1).open("data", "file", "rw", "rwd")
+            new_handle = connect_successor(cluster).open("data", "file", "rw", "rwd")
             save = executor.submit(new_handle.write, 0, b"newer data")
             wait([save], SAVE_TIME)
         save.result()

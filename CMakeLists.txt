@@ -27,18 +27,18 @@ set(GODWIT_MODULES
   cluster_log
   membership
   records
-  recovery
-  namespace
   persistent
   access
   identity
   addresses
   notification
+  file_store
+  volumes
+  namespace
   files
   audit
   sessions
   inspection
-  handover
   node
   platform
   frontend

@@ -7,8 +7,8 @@
 #include <absl/strings/ascii.h>
 
 #include "access/access_mask.h"
-#include "files/types.h"
-#include "frontend/smb/information_classes.h"
+#include "file_store/types.h"
+#include "frontend/smb/wire/information_classes.h"
 
 namespace godwit::bench {
 namespace {

@@ -1,6 +1,6 @@
 #include "bench/smb/load_client.h"
 
-#include "files/types.h"
+#include "file_store/types.h"
 
 namespace godwit::bench {
 

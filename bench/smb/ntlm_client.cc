@@ -1,8 +1,8 @@
 #include "bench/smb/ntlm_client.h"
 
-#include "files/names.h"
-#include "frontend/smb/encoding.h"
-#include "frontend/smb/hashes.h"
+#include "file_store/names.h"
+#include "frontend/smb/authentication/hashes.h"
+#include "frontend/smb/wire/encoding.h"
 #include "platform/tls/openssl_cryptography.h"
 #include "platform/tls/random.h"
 

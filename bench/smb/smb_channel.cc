@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "frontend/smb/hashes.h"
-#include "frontend/smb/status_codes.h"
+#include "frontend/smb/authentication/hashes.h"
+#include "frontend/smb/wire/status_codes.h"
 #include "platform/tls/random.h"
 
 namespace godwit::bench {

@@ -10,9 +10,9 @@
 #include "bench/smb/ntlm_client.h"
 #include "bench/smb/smb_compound.h"
 #include "effects/wait_queue.h"
+#include "frontend/smb/authentication/negotiation.h"
 #include "frontend/smb/leases.h"
-#include "frontend/smb/message_protection.h"
-#include "frontend/smb/negotiation.h"
+#include "frontend/smb/wire/message_protection.h"
 #include "platform/network/connection.h"
 
 namespace godwit::bench {

@@ -6,7 +6,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/status.h"
-#include "frontend/smb/messages.h"
+#include "frontend/smb/wire/messages.h"
 
 namespace godwit::bench {
 

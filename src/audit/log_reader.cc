@@ -9,7 +9,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "audit/log_format.h"
-#include "files/names.h"
+#include "file_store/names.h"
 #include "identity/names.h"
 
 namespace godwit::audit {

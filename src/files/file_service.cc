@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "files/context.h"
-#include "files/deletion_request.h"
-#include "files/removed_names.h"
+#include "namespace/transactions/deletion_request.h"
+#include "namespace/transactions/removed_names.h"
 
 namespace godwit::files {
 namespace {

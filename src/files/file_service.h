@@ -13,13 +13,13 @@
 #include "effects/environment.h"
 #include "effects/storage.h"
 #include "effects/transport.h"
-#include "files/mount_guard.h"
-#include "files/share_directory.h"
-#include "files/tree.h"
-#include "files/types.h"
-#include "files/volume_callbacks.h"
+#include "file_store/tree.h"
+#include "file_store/types.h"
 #include "godwit/proto/files.pb.h"
 #include "records/lock_service.h"
+#include "volumes/mount_guard.h"
+#include "volumes/share_directory.h"
+#include "volumes/volume_callbacks.h"
 
 namespace godwit::names {
 class NameService;

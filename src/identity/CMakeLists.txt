@@ -7,7 +7,6 @@ godwit_add_library(identity
     domain_accounts.cc
     domain_membership.cc
     groups.cc
-    id_change.cc
     id_map.cc
     identity_service.cc
     import.cc
@@ -24,8 +23,5 @@ godwit_add_library(identity
     user_authenticator.cc
     users.cc
     volume_records.cc
-    volume_registry.cc
-    volume_selection.cc
-    volume_survey.cc
-  DEPENDS godwit::access godwit::identity_proto godwit::persistent absl::strings OpenSSL::Crypto
-          PkgConfig::utf8proc PkgConfig::xxhash)
+  DEPENDS godwit::access godwit::identity_proto godwit::persistent godwit::volumes absl::strings
+          OpenSSL::Crypto PkgConfig::utf8proc PkgConfig::xxhash)

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "identity/registry.h"
-#include "identity/volume_registry.h"
 #include "persistent/administration.h"
+#include "volumes/registry/volume_registry.h"
 
 namespace godwit::identity {
 

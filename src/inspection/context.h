@@ -8,7 +8,7 @@
 #include "inspection/report.h"
 #include "membership/member_poll.h"
 #include "records/record_manager.h"
-#include "recovery/recovery.h"
+#include "records/recovery/recovery.h"
 #include "sessions/session_manager.h"
 
 namespace godwit::inspection {

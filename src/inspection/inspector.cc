@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "files/names.h"
+#include "file_store/names.h"
 #include "inspection/absent_nodes.h"
 #include "inspection/force_close.h"
 #include "inspection/node_report.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "files/activity_profiler.h"
+#include "files/handles/activity_profiler.h"
 #include "inspection/report_merge.h"
 #include "inspection/session_report.h"
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <map>
 
-#include "files/handle.h"
-#include "files/names.h"
+#include "file_store/names.h"
+#include "files/handles/handle.h"
 #include "identity/names.h"
 
 namespace godwit::inspection {

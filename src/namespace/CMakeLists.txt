@@ -1,12 +1,32 @@
 godwit_add_library(namespace
   SOURCES
-    directory_master.cc
-    directory_store.cc
-    entry_table.cc
-    generation_confirmer.cc
-    name_service.cc
-    outbox.cc
-    query_server.cc
-    takeover_tracker.cc
-  DEPENDS absl::flat_hash_map absl::inlined_vector absl::node_hash_set
-          godwit::effects godwit::membership godwit::namespace_proto godwit::records)
+    intents/intent_reader.cc
+    intents/intents.cc
+    intents/name_recovery.cc
+    intents/recovery_gate.cc
+    intents/rename_recovery.cc
+    resolution/directory_descriptors.cc
+    resolution/directory_lister.cc
+    resolution/entry_claims.cc
+    resolution/entry_reader.cc
+    resolution/name_lookup.cc
+    resolution/nested_volumes.cc
+    resolution/path_cache.cc
+    resolution/path_resolver.cc
+    resolution/record_filler.cc
+    transactions/addition_locks.cc
+    transactions/attempt_sequence.cc
+    transactions/deletion.cc
+    transactions/deletion_request.cc
+    transactions/evicted_links.cc
+    transactions/evicted_opens.cc
+    transactions/hidden_link_sweeper.cc
+    transactions/link_names.cc
+    transactions/naming_change.cc
+    transactions/naming_job.cc
+    transactions/naming_rules.cc
+    transactions/removed_names.cc
+    transactions/rename.cc
+    transactions/rename_barriers.cc
+    transactions/tunnel_cache.cc
+  DEPENDS godwit::files godwit::notification godwit::volumes)

@@ -3,10 +3,10 @@
 #include <charconv>
 #include <functional>
 
-#include "files/abandoned_changes.h"
-#include "files/absent_writers.h"
-#include "files/evicted_links.h"
-#include "files/names.h"
+#include "file_store/names.h"
+#include "files/io/abandoned_changes.h"
+#include "files/io/absent_writers.h"
+#include "namespace/transactions/evicted_links.h"
 
 namespace godwit::node {
 

@@ -5,16 +5,16 @@
 
 #include "addresses/address_service.h"
 #include "files/file_service.h"
-#include "handover/handover_service.h"
 #include "inspection/inspector.h"
 #include "membership/membership.h"
 #include "membership/node_lease.h"
-#include "namespace/name_service.h"
 #include "node/access_control.h"
 #include "node/peer_dispatcher.h"
 #include "node/storage_proxy.h"
+#include "records/directories/name_service.h"
 #include "records/record_manager.h"
-#include "recovery/recovery.h"
+#include "records/recovery/recovery.h"
+#include "sessions/continuity/handover/handover_service.h"
 #include "sessions/session_manager.h"
 
 namespace godwit::node {

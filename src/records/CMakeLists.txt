@@ -43,3 +43,5 @@ godwit_add_library(records
     record_manager.cc
   DEPENDS godwit::cluster_log godwit::effects godwit::handover_proto godwit::locking
     godwit::records_proto PkgConfig::xxhash)
+add_subdirectory(directories)
+add_subdirectory(recovery)

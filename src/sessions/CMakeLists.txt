@@ -1,8 +1,29 @@
 godwit_add_library(sessions
-  SOURCES durable/backup_sender.cc durable/backup_store.cc durable/durable_handle.cc
-          durable/durable_service.cc durable/durable_table.cc durable/retained_handles.cc
-          durable/caching_end_files.cc
-          durable/session_drainer.cc node_budget.cc replay_log.cc request_window.cc
-          session.cc session_changes.cc session_durability.cc session_locks.cc session_manager.cc session_messenger.cc
-          session_opens.cc session_transfer.cc session_withdrawals.cc
-  DEPENDS godwit::audit godwit::admin_proto godwit::files godwit::identity godwit::session_proto)
+  SOURCES
+    continuity/backup_sender.cc
+    continuity/backup_store.cc
+    continuity/caching_end_files.cc
+    continuity/durable_handle.cc
+    continuity/durable_service.cc
+    continuity/durable_table.cc
+    continuity/handover/destination.cc
+    continuity/handover/handover_service.cc
+    continuity/handover/placement.cc
+    continuity/handover/root_checker.cc
+    continuity/handover/source.cc
+    continuity/retained_handles.cc
+    continuity/session_drainer.cc
+    continuity/session_transfer.cc
+    requests/node_budget.cc
+    requests/replay_log.cc
+    requests/request_window.cc
+    session.cc
+    session_changes.cc
+    session_durability.cc
+    session_locks.cc
+    session_manager.cc
+    session_messenger.cc
+    session_opens.cc
+    session_withdrawals.cc
+  DEPENDS godwit::addresses godwit::admin_proto godwit::audit godwit::files godwit::identity
+          godwit::session_proto)

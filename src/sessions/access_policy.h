@@ -7,7 +7,7 @@
 #include "audit/event.h"
 #include "base/status.h"
 #include "base/task.h"
-#include "files/tree.h"
+#include "file_store/tree.h"
 #include "godwit/proto/admin.pb.h"
 #include "identity/logon_service.h"
 #include "identity/principal_lookup.h"

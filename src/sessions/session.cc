@@ -6,12 +6,12 @@
 #include "audit/descriptions.h"
 #include "effects/concurrent_tasks.h"
 #include "effects/work_quota.h"
-#include "files/abandoned_changes.h"
-#include "files/handle.h"
-#include "files/share_roots.h"
+#include "files/handles/handle.h"
+#include "files/io/abandoned_changes.h"
 #include "identity/names.h"
 #include "records/leases/lease_breaker.h"
-#include "sessions/durable/durable_service.h"
+#include "sessions/continuity/durable_service.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::sessions {
 namespace {

@@ -27,12 +27,12 @@
 #include "sessions/access_policy.h"
 #include "sessions/attachment.h"
 #include "sessions/client_clock.h"
-#include "sessions/durable/durable_request.h"
+#include "sessions/continuity/durable_request.h"
 #include "sessions/handle_extension.h"
 #include "sessions/ids.h"
 #include "sessions/limits.h"
-#include "sessions/replay_log.h"
-#include "sessions/request_window.h"
+#include "sessions/requests/replay_log.h"
+#include "sessions/requests/request_window.h"
 #include "sessions/share_statistics.h"
 
 namespace godwit::proto::durable {

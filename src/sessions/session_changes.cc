@@ -1,7 +1,7 @@
 // The methods of Session whose changes of files the audit log records.
 
 #include "audit/descriptions.h"
-#include "sessions/durable/durable_table.h"
+#include "sessions/continuity/durable_table.h"
 #include "sessions/session.h"
 
 namespace godwit::sessions {

@@ -1,11 +1,11 @@
 // The methods of Session for durable handles.
 
-#include "files/handle.h"
-#include "files/names.h"
-#include "files/stream_format.h"
+#include "file_store/names.h"
+#include "file_store/stream_format.h"
+#include "files/handles/handle.h"
 #include "identity/names.h"
-#include "sessions/durable/durable_service.h"
-#include "sessions/durable/retained_handles.h"
+#include "sessions/continuity/durable_service.h"
+#include "sessions/continuity/retained_handles.h"
 #include "sessions/session.h"
 
 namespace godwit::sessions {

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "effects/work_quota.h"
-#include "sessions/durable/durable_handle.h"
+#include "sessions/continuity/durable_handle.h"
 #include "sessions/session.h"
 
 namespace godwit::sessions {

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
-#include "files/abandoned_changes.h"
-#include "files/share_roots.h"
+#include "files/io/abandoned_changes.h"
 #include "godwit/proto/session.pb.h"
 #include "identity/constant_time.h"
-#include "sessions/durable/durable_service.h"
-#include "sessions/durable/retained_handles.h"
+#include "sessions/continuity/durable_service.h"
+#include "sessions/continuity/retained_handles.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::sessions {
 namespace {

@@ -12,8 +12,8 @@
 
 #include "cluster_log/view.h"
 #include "records/leases/lease_table.h"
-#include "sessions/durable/session_drainer.h"
-#include "sessions/redirect_resolver.h"
+#include "sessions/continuity/redirect_resolver.h"
+#include "sessions/continuity/session_drainer.h"
 #include "sessions/session.h"
 #include "sessions/session_messenger.h"
 

@@ -1,11 +1,11 @@
 // The methods of Session that open files and manage their leases.
 
-#include "files/handle.h"
-#include "files/open_rules.h"
+#include "files/handles/handle.h"
+#include "files/open/open_rules.h"
 #include "records/leases/lease_breaker.h"
 #include "records/leases/lease_table.h"
-#include "sessions/durable/cache_tag.h"
-#include "sessions/durable/durable_table.h"
+#include "sessions/continuity/cache_tag.h"
+#include "sessions/continuity/durable_table.h"
 #include "sessions/session.h"
 
 namespace godwit::sessions {

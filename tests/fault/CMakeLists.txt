@@ -64,12 +64,21 @@ function(godwit_add_test_daemon name)
   endforeach()
 endfunction()
 
-foreach(file files/deletion.cc files/modification_claims.cc files/rename.cc
-             inspection/force_close.cc
-             membership/fencer.cc persistent/coordinator.cc persistent/submitter.cc
-             records/master/takeover.cc records/origin/delegate.cc records/origin/hand_offs.cc
-             records/leases/lease_breaker.cc records/master/caching_rules.cc
-             recovery/report.cc sessions/durable/backup_sender.cc)
+foreach(file
+    files/io/modification_claims.cc
+    inspection/force_close.cc
+    membership/fencer.cc
+    namespace/transactions/deletion.cc
+    namespace/transactions/rename.cc
+    persistent/coordinator.cc
+    persistent/submitter.cc
+    records/leases/lease_breaker.cc
+    records/master/caching_rules.cc
+    records/master/takeover.cc
+    records/origin/delegate.cc
+    records/origin/hand_offs.cc
+    records/recovery/report.cc
+    sessions/continuity/backup_sender.cc)
   set(source ${PROJECT_SOURCE_DIR}/src/${file})
   set(output ${CMAKE_CURRENT_BINARY_DIR}/defective/${file})
   set(script ${CMAKE_CURRENT_SOURCE_DIR}/daemon/defects.cmake)

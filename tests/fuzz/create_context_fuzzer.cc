@@ -1,8 +1,8 @@
 // Parses the contexts of a CREATE. What a response encodes from them must parse to the same lease.
 
 #include "base/check.h"
-#include "frontend/smb/create_contexts.h"
 #include "frontend/smb/leases.h"
+#include "frontend/smb/wire/create_contexts.h"
 
 namespace godwit::frontend::smb {
 

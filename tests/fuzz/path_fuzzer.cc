@@ -3,8 +3,8 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "base/check.h"
-#include "files/names.h"
-#include "files/stream_format.h"
+#include "file_store/names.h"
+#include "file_store/stream_format.h"
 
 namespace godwit::files {
 namespace {

@@ -4,8 +4,8 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "frontend/smb/client_connection.h"
-#include "frontend/smb/create_contexts.h"
 #include "frontend/smb/leases.h"
+#include "frontend/smb/wire/create_contexts.h"
 #include "unit/sessions/session_fixture.h"
 
 namespace godwit::frontend::smb {

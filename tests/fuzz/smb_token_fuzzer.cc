@@ -3,9 +3,9 @@
 
 #include "base/check.h"
 #include "base/ids.h"
-#include "frontend/smb/negotiation.h"
-#include "frontend/smb/ntlm.h"
-#include "frontend/smb/spnego.h"
+#include "frontend/smb/authentication/negotiation.h"
+#include "frontend/smb/authentication/ntlm.h"
+#include "frontend/smb/authentication/spnego.h"
 
 namespace godwit::frontend::smb {
 namespace {

@@ -1,4 +1,4 @@
-/* The adoption of a disconnected durable handle (src/sessions/durable/durable_service.h,
+/* The adoption of a disconnected durable handle (src/sessions/continuity/durable_service.h,
  * src/records/leases/lease_adopter.h).
  *
  * Node 0 holds the lease of a disconnected client, and node 2, the record's master, has its backup.

@@ -1,4 +1,4 @@
-/* The cache of one directory entry (src/namespace), across one move of its bucket.
+/* The cache of one directory entry (src/records/directories), across one move of its bucket.
  *
  * The entry is a version number on the storage; each change increments it. Node 0 is the first
  * master and node 1 the second. Each node has one client, which reads the entry, reads it

@@ -1,5 +1,5 @@
 /*
- * A takeover without complete bounds (src/recovery/recovery.h).
+ * A takeover without complete bounds (src/records/recovery/recovery.h).
  *
  * A master and its witness are cut off together, and only they know the locks of the master's own
  * clients. A survivor holds one lock there, and releases it through the new master. Another

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "apps/godwit/commands.h"
-#include "files/metadata.h"
-#include "files/stored_permissions.h"
+#include "file_store/metadata.h"
+#include "file_store/stored_permissions.h"
 #include "platform/storage/linux_file_system.h"
 
 namespace godwit::cli {

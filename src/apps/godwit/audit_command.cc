@@ -12,7 +12,7 @@
 #include "apps/godwit/admin_requests.h"
 #include "apps/godwit/commands.h"
 #include "apps/godwit/output.h"
-#include "files/names.h"
+#include "file_store/names.h"
 #include "identity/names.h"
 
 namespace godwit::cli {

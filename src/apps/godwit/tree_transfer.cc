@@ -5,7 +5,7 @@
 
 #include "apps/godwit/file_transfer.h"
 #include "apps/godwit/remote_directory.h"
-#include "files/names.h"
+#include "file_store/names.h"
 
 namespace godwit::cli {
 namespace {

@@ -6,7 +6,7 @@
 #include "apps/godwitd/memory_budget.h"
 #include "apps/godwitd/tunables.h"
 #include "base/parse_integer.h"
-#include "files/names.h"
+#include "file_store/names.h"
 #include "platform/host/setting.h"
 
 namespace godwit::daemon {

@@ -7,7 +7,7 @@
 #include "apps/godwitd/daemon.h"
 #include "audit/segment_writer.h"
 #include "cluster_log/cluster_log.h"
-#include "files/intents.h"
+#include "namespace/intents/intents.h"
 #include "persistent/rollback.h"
 #include "platform/storage/linux_file_system.h"
 #include "platform/storage/space_usage.h"

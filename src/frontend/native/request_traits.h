@@ -3,7 +3,7 @@
 #include <cstddef>
 
 #include "godwit/proto/client.pb.h"
-#include "sessions/request_window.h"
+#include "sessions/requests/request_window.h"
 
 namespace godwit::frontend::native {
 

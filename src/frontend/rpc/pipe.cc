@@ -5,7 +5,7 @@
 
 #include "base/ids.h"
 #include "base/wire_structure.h"
-#include "files/names.h"
+#include "file_store/names.h"
 
 namespace godwit::frontend::rpc {
 namespace {

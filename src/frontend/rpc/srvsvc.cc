@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "files/names.h"
+#include "file_store/names.h"
 #include "frontend/rpc/ndr.h"
 
 namespace godwit::frontend::rpc {

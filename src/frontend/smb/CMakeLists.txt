@@ -1,11 +1,35 @@
 godwit_add_library(smb_frontend
-  SOURCES aes_ccm.cc authenticator.cc client_connection.cc commands.cc compound.cc connection_commands.cc
-          break_commands.cc create_contexts.cc durable_contexts.cc leases.cc
-          copy_controls.cc data_commands.cc directory_commands.cc extended_attribute_list.cc
-          file_controls.cc frame_codec.cc hashes.cc message_protection.cc
-          negotiation.cc notify_command.cc ntlm.cc open_commands.cc pipe_commands.cc
-          query_info_command.cc response_writer.cc
-          security_descriptor.cc
-          server.cc session_commands.cc set_info_command.cc spnego.cc transport.cc
-          tree_commands.cc
+  SOURCES
+    authentication/authenticator.cc
+    authentication/hashes.cc
+    authentication/negotiation.cc
+    authentication/ntlm.cc
+    authentication/spnego.cc
+    client_connection.cc
+    commands/break_commands.cc
+    commands/commands.cc
+    commands/connection_commands.cc
+    commands/copy_controls.cc
+    commands/data_commands.cc
+    commands/directory_commands.cc
+    commands/file_controls.cc
+    commands/notify_command.cc
+    commands/open_commands.cc
+    commands/pipe_commands.cc
+    commands/query_info_command.cc
+    commands/security_descriptor.cc
+    commands/session_commands.cc
+    commands/set_info_command.cc
+    commands/tree_commands.cc
+    compound.cc
+    leases.cc
+    response_writer.cc
+    server.cc
+    wire/aes_ccm.cc
+    wire/create_contexts.cc
+    wire/durable_contexts.cc
+    wire/extended_attribute_list.cc
+    wire/frame_codec.cc
+    wire/message_protection.cc
+    wire/transport.cc
   DEPENDS godwit::network godwit::rpc godwit::sessions)

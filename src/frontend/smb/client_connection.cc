@@ -4,7 +4,7 @@
 
 #include "frontend/smb/compound.h"
 #include "frontend/smb/leases.h"
-#include "sessions/durable/durable_service.h"
+#include "sessions/continuity/durable_service.h"
 
 namespace godwit::frontend::smb {
 namespace {

@@ -7,13 +7,13 @@
 
 #include <absl/container/btree_map.h>
 
-#include "frontend/smb/cached_writes.h"
-#include "frontend/smb/credit_window.h"
-#include "frontend/smb/lost_leases.h"
-#include "frontend/smb/reconnection_phase.h"
+#include "frontend/smb/linux_client/cached_writes.h"
+#include "frontend/smb/linux_client/lost_leases.h"
+#include "frontend/smb/linux_client/reconnection_phase.h"
+#include "frontend/smb/linux_client/unverified_leases.h"
 #include "frontend/smb/smb_session.h"
-#include "frontend/smb/transport.h"
-#include "frontend/smb/unverified_leases.h"
+#include "frontend/smb/wire/credit_window.h"
+#include "frontend/smb/wire/transport.h"
 #include "sessions/session_manager.h"
 
 namespace godwit::frontend::smb {

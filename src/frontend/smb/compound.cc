@@ -2,9 +2,9 @@
 
 #include <bitset>
 
-#include "frontend/smb/commands.h"
-#include "frontend/smb/information_classes.h"
+#include "frontend/smb/commands/commands.h"
 #include "frontend/smb/response_writer.h"
+#include "frontend/smb/wire/information_classes.h"
 
 namespace godwit::frontend::smb {
 namespace {

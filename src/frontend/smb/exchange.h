@@ -5,7 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "frontend/smb/client_connection.h"
-#include "frontend/smb/status_codes.h"
+#include "frontend/smb/wire/status_codes.h"
 
 namespace godwit::frontend::smb {
 

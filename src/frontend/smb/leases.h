@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "frontend/smb/messages.h"
+#include "frontend/smb/wire/messages.h"
 #include "records/leases/lease_types.h"
 
 namespace godwit::frontend::smb {

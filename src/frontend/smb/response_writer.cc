@@ -1,6 +1,6 @@
 #include "frontend/smb/response_writer.h"
 
-#include "frontend/smb/status_codes.h"
+#include "frontend/smb/wire/status_codes.h"
 
 namespace godwit::frontend::smb {
 namespace {

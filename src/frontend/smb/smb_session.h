@@ -10,9 +10,9 @@
 
 #include "effects/semaphore.h"
 #include "frontend/rpc/pipe.h"
-#include "frontend/smb/authenticator.h"
-#include "frontend/smb/file_id.h"
-#include "frontend/smb/negotiation.h"
+#include "frontend/smb/authentication/authenticator.h"
+#include "frontend/smb/authentication/negotiation.h"
+#include "frontend/smb/wire/file_id.h"
 #include "platform/tls/random.h"
 #include "sessions/session.h"
 

@@ -19,7 +19,7 @@ insert_defect(membership/fencer.cc
   "if (deaths_.IsProvenDead(member)) return true;"
   [[if (HasDefect("no-fencing-wait")) return true;]])
 
-insert_defect(recovery/report.cc
+insert_defect(records/recovery/report.cc
   "records_.GetClaims().VisitFiles("
   [[static bool has_dropped_claim = false;
     if (HasDefect("dropped-claim") && self_ == NodeId{0} && !has_dropped_claim) {
@@ -73,15 +73,15 @@ insert_defect(persistent/submitter.cc
   "GODWIT_CHECK(entry,"
   [[if (HasDefect("early-acknowledgement") && !entry) continue;]])
 
-insert_defect(files/rename.cc
+insert_defect(namespace/transactions/rename.cc
   "const records::OpenRequest request{"
   [[if (HasDefect("open-target-replaced")) co_return co_await AssignName();]])
 
-insert_defect(files/deletion.cc
+insert_defect(namespace/transactions/deletion.cc
   "context.environment.counters.Increment(\"files.deletions\");"
   [[if (HasDefect("skipped-deletion")) co_return true;]])
 
-insert_defect(files/modification_claims.cc
+insert_defect(files/io/modification_claims.cc
   "requests.push_back(claims_.ClaimEntry("
   [[if (HasDefect("unclaimed-write")) continue;]])
 
@@ -97,7 +97,7 @@ insert_defect(records/leases/lease_breaker.cc
   "if (result.caching_nodes().empty()) return;"
   [[if (HasDefect("unbroken-read-lease")) return;]])
 
-insert_defect(sessions/durable/backup_sender.cc
+insert_defect(sessions/continuity/backup_sender.cc
   "Store(*handle);"
   [[if (HasDefect("outdated-backup")) co_return;]])
 

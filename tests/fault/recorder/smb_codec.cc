@@ -5,8 +5,8 @@
 #include "base/check.h"
 #include "fault/recorder/tree_encoding.h"
 #include "fault/recorder/value_encoding.h"
-#include "files/types.h"
-#include "frontend/smb/information_classes.h"
+#include "file_store/types.h"
+#include "frontend/smb/wire/information_classes.h"
 
 namespace godwit::fault {
 namespace {

@@ -1,6 +1,6 @@
 #include <absl/strings/ascii.h>
 
-#include "sessions/durable/durable_request.h"
+#include "sessions/continuity/durable_request.h"
 #include "simulation/cluster/caching_client.h"
 #include "simulation/cluster/workload.h"
 

@@ -1,6 +1,6 @@
 #include "simulation/cluster/caching_client.h"
 
-#include "files/handle.h"
+#include "files/handles/handle.h"
 #include "records/leases/lease_table.h"
 
 namespace godwit::simulation {

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "files/handle.h"
+#include "files/handles/handle.h"
 #include "records/leases/lease_adopter.h"
 #include "sessions/session_manager.h"
 #include "simulation/cluster/clients.h"

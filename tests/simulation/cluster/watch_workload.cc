@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <set>
 
-#include "files/directory_watch.h"
+#include "files/directories/directory_watch.h"
 #include "simulation/cluster/workload.h"
 
 namespace godwit::simulation {

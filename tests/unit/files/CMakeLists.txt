@@ -25,4 +25,4 @@ godwit_add_test(files
     times_test.cc
     tunnel_test.cc
     watch_test.cc
-  DEPENDS godwit::files godwit::namespace godwit::recovery godwit::simulation)
+  DEPENDS godwit::files godwit::recovery godwit::simulation)

@@ -1,6 +1,6 @@
 // What the directory records answer on network storage, and what they must not.
 
-#include "files/extended_attributes.h"
+#include "file_store/extended_attributes.h"
 #include "unit/access/fixtures.h"
 #include "unit/files/file_cluster.h"
 

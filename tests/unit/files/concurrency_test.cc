@@ -1,6 +1,6 @@
 #include <set>
 
-#include "files/names.h"
+#include "file_store/names.h"
 #include "unit/files/file_cluster.h"
 
 namespace godwit::files {

@@ -1,4 +1,4 @@
-#include "files/handle.h"
+#include "files/handles/handle.h"
 #include "unit/files/file_cluster.h"
 
 namespace godwit::files {

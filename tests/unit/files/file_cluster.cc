@@ -1,7 +1,7 @@
 #include "unit/files/file_cluster.h"
 
-#include "files/evicted_links.h"
-#include "files/names.h"
+#include "file_store/names.h"
+#include "namespace/transactions/evicted_links.h"
 
 namespace godwit::files {
 

@@ -8,8 +8,8 @@
 #include <gtest/gtest.h>
 
 #include "files/file_service.h"
-#include "namespace/name_service.h"
-#include "recovery/recovery.h"
+#include "records/directories/name_service.h"
+#include "records/recovery/recovery.h"
 #include "simulation/peer_bus.h"
 
 namespace godwit {

@@ -1,4 +1,4 @@
-#include "files/names.h"
+#include "file_store/names.h"
 #include "unit/files/file_cluster.h"
 
 namespace godwit::files {

@@ -1,4 +1,4 @@
-#include "files/location.h"
+#include "file_store/location.h"
 #include "unit/files/file_cluster.h"
 
 namespace godwit::files {

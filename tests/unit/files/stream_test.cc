@@ -1,4 +1,4 @@
-#include "files/stream_format.h"
+#include "file_store/stream_format.h"
 #include "unit/files/file_cluster.h"
 
 namespace godwit::files {

@@ -1,4 +1,4 @@
-#include "files/tunnel_cache.h"
+#include "namespace/transactions/tunnel_cache.h"
 #include "unit/files/file_cluster.h"
 
 namespace godwit::files {

@@ -1,4 +1,4 @@
-#include "files/directory_watch.h"
+#include "files/directories/directory_watch.h"
 #include "notification/notifier.h"
 #include "unit/files/file_cluster.h"
 

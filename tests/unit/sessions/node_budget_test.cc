@@ -1,4 +1,4 @@
-#include "sessions/node_budget.h"
+#include "sessions/requests/node_budget.h"
 
 #include <list>
 

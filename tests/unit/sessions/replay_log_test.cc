@@ -1,4 +1,4 @@
-#include "sessions/replay_log.h"
+#include "sessions/requests/replay_log.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "sessions/request_window.h"
+#include "sessions/requests/request_window.h"
 
 #include <list>
 

@@ -1,4 +1,4 @@
-#include "sessions/session_transfer.h"
+#include "sessions/continuity/session_transfer.h"
 #include "unit/sessions/session_fixture.h"
 
 namespace godwit::sessions {

@@ -1,0 +1,21 @@
+godwit_add_library(file_store
+  SOURCES
+    access_rules.cc
+    client_attributes.cc
+    creation_jobs.cc
+    descriptor_budget.cc
+    directory_syncer.cc
+    entry_jobs.cc
+    entry_value.cc
+    explicit_time.cc
+    extended_attributes.cc
+    hidden_links.cc
+    metadata.cc
+    names.cc
+    open_jobs.cc
+    owned_descriptor.cc
+    stored_attributes.cc
+    stored_permissions.cc
+    stream_format.cc
+  DEPENDS godwit::access godwit::directory_records godwit::effects godwit::entries_proto
+          godwit::files_proto godwit::volumes absl::time PkgConfig::utf8proc PkgConfig::xxhash)

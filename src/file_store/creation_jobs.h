@@ -1,0 +1,24 @@
+#pragma once
+
+// The blocking steps of a creation. Each runs inside a Storage job.
+
+#include "file_store/entry_value.h"
+#include "file_store/location.h"
+#include "file_store/tree.h"
+#include "file_store/types.h"
+
+namespace godwit::files {
+
+// Creates the entry, and stores its descriptor and metadata in `location`. It is to have
+// `location.permissions` if they are present, and otherwise GetInheritedMode. A directory gets them
+// here. A file has the creation marker, and gets them from CompleteEntry.
+SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, const Tree& tree,
+                           const OpenOptions& options, Location& location);
+
+// Follows the grant: stores a file's permissions, clears its creation marker, and applies `update`.
+// Opens the entry again if `location` has lost its descriptor.
+Result<EntryValue> CompleteEntry(FileSystem& file_system, DescriptorCloser& closer,
+                                 const Tree& tree, const std::optional<AttributeUpdate>& update,
+                                 Location& location);
+
+}  // namespace godwit::files

@@ -1,0 +1,202 @@
+// The operations of FileService that read and set metadata.
+
+#include "access/access_check.h"
+#include "effects/interruption.h"
+#include "file_store/access_rules.h"
+#include "files/attributes/attribute_jobs.h"
+#include "files/context.h"
+#include "files/streams/streams.h"
+
+namespace godwit::files {
+namespace {
+
+struct UpdateEffects {
+  bool has_written_attributes = false;
+  bool is_partial = false;  // It has failed, and its new times remain.
+};
+
+SystemResult<> ApplyUpdate(FileSystem& file_system, const MountInfo& mount, Descriptor file,
+                           const AttributeUpdate& update, UpdateEffects& effects) {
+  const bool sets_times = update.access_time || update.modification_time;
+  if (!update.modification_time && !ChangesStoredAttributes(update))
+    return sets_times ? file_system.SetTimes(file, update.access_time, {}) : SystemResult<>();
+  const auto previous = ExtendedAttributes::List(file_system, file);
+  if (!previous) return Fail(previous.error());
+  const auto update_attributes = [&](const ExtendedAttributes& attributes) {
+    return UpdateStoredAttributes(attributes, update).map([](const StoredAttributes&) {});
+  };
+  if (!sets_times) return update_attributes(*previous);
+
+  if (update.modification_time) {
+    const SystemResult<bool> has_written = PreserveDerivedAttributes(*previous);
+    if (!has_written) return Fail(has_written.error());
+    effects.has_written_attributes = *has_written;
+  }
+  const auto set =
+      SetExplicitTimes(file_system, mount, file, update.access_time, update.modification_time);
+  if (!set) return Fail(set.error());
+  effects.has_written_attributes |= *set;
+  if (!ChangesStoredAttributes(update)) return {};
+  // These come second, because they contain the modification time as the storage has rounded it.
+  const SystemResult<> updated = previous->ListAgain().and_then(update_attributes);
+  if (!updated) {
+    const FileMetadata& metadata = previous->GetMetadata();
+    effects.is_partial = !SetExplicitTimes(
+        file_system, mount, file,
+        update.access_time ? std::optional(metadata.access_time) : std::nullopt,
+        update.modification_time ? std::optional(metadata.modification_time) : std::nullopt);
+  }
+  return updated;
+}
+
+}  // namespace
+
+HandleInfo FileService::GetHandleInfo(const Handle& handle) const {
+  const locking::LinkState* link = context_->locks.FindLinkState(*handle.claim);
+  const std::string& root_path = handle.tree->root->path;
+  std::string path = std::move(GetCandidatePaths(handle, link).front());
+  const bool is_replaced = link != nullptr && link->IsReplaced();
+  // A file that has left the share, or has been replaced, keeps the path that the client knows.
+  path = IsBelow(path, root_path) && !is_replaced ? path.substr(root_path.size())
+                                                  : handle.opened_path.get();
+  HandleInfo info{
+      .path = EscapeName(path.insert(0, handle.tree->options.path_in_share).erase(0, 1)),
+      .key = GetFileKey(handle),
+      .file_id = GetFileId(handle.identity),
+      .access = handle.access,
+      .share = handle.share,
+      .is_directory = handle.is_directory,
+      .is_delete_on_close = handle.is_delete_on_close,
+      .is_write_through = handle.is_write_through,
+      .is_delete_pending = is_replaced || (link != nullptr && link->is_delete_pending)};
+  return handle.stream ? AddStreamInfo(*context_, handle, std::move(info)) : info;
+}
+
+Task<Result<FileInfo>> FileService::QueryInfo(Handle& handle) {
+  if (handle.stream) co_return co_await QueryStreamInfo(*context_, handle);
+  const HandleTable::Call call(context_->handles, handle);
+  // A handle with data access sees a direct change at once, since a stale size would truncate a
+  // copy.
+  if (handle.is_directory || !HasAccess(handle, locking::kDataAccess)) {
+    if (const auto location = co_await context_->locator.LookUpLink(handle))
+      co_return ToFileInfo(*location->metadata, location->attributes.value());
+  }
+  const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
+  if (!pin) co_return Fail(pin.error());
+  const Descriptor file = *(*pin)->descriptor;
+  const auto info = co_await context_->storage.Run(
+      GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
+        return ExtendedAttributes::List(file_system, file).and_then(ReadFileInfo);
+      });
+  if (!info) co_return Fail(ToStatus(info));
+  co_return *info;
+}
+
+Task<Result<FileInfo>> FileService::QueryFinalInfo(Handle& handle) {
+  const HandleTable::Call call(context_->handles, handle);
+  // A modified file has no cached value, and a local call costs less than a message.
+  if (!handle.stream && !handle.is_modified && !handle.tree->root->mount.info.is_local) {
+    if (const auto location = co_await context_->locator.LookUpLink(handle))
+      co_return ToFileInfo(*location->metadata, location->attributes.value());
+  }
+  co_return co_await QueryInfo(handle);
+}
+
+Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) {
+  const bool sets_only_sparse = update == AttributeUpdate{.is_sparse = update.is_sparse == true};
+  if (!HasAny(handle.access, AccessMask::kWriteAttributes) &&
+      !(sets_only_sparse &&
+        HasAny(GetAccessClasses(GetDataAccess(handle)), locking::Access::kWrite))) {
+    co_return Status::kAccessDenied;
+  }
+  if (handle.is_directory && (IsTemporary(update.dos_attributes) || update.is_sparse.has_value())) {
+    co_return Status::kInvalidParameter;
+  }
+  const HandleTable::Call call(context_->handles, handle);
+  Result<records::ScopedLock> lock;
+  if (ChangesStoredAttributes(update) ||
+      (update.modification_time && handle.identity.birth_time == WallTime{}))
+    lock = co_await AwaitInterruptibly(
+        context_->locks.LockName(GetAttributeLockKey(GetFileKey(handle))));
+  if (!lock) co_return lock.error();
+  const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
+  if (!pin) co_return pin.error();
+  const Descriptor file = *(*pin)->descriptor;
+  std::optional<FileTime> fixed_time = update.modification_time;
+  UpdateEffects effects;
+  const SystemResult<> applied = co_await context_->modifications.RunModification(
+      handle, ChangesStoredAttributes(update) ? Modification::kAttributes : Modification::kData,
+      context_->storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+        const SystemResult<> result =
+            ApplyUpdate(file_system, handle.tree->root->mount.info, file, update, effects);
+        if (!result || fixed_time || update.keeps_modification_time != true) return result;
+        return ExtendedAttributes::List(file_system, file)
+            .and_then(ReadFileInfo)
+            .map([&](const FileInfo& info) { fixed_time = info.modification_time; });
+      }));
+  if (effects.has_written_attributes) context_->modifications.RecordAttributeChange(handle);
+  if (effects.is_partial || ToStatus(applied) == Status::kUnexpectedIoError)
+    co_await ReportAttributeUpdate(*context_, handle, update);
+  if (!applied) co_return ToStatus(applied);
+  if (update.keeps_modification_time == false) {
+    handle.fixed_modification_time.reset();
+  } else if (fixed_time) {
+    handle.fixed_modification_time = std::make_unique<FileTime>(*fixed_time);
+  }
+  co_await ReportAttributeUpdate(*context_, handle, update);
+  co_return Status::kSuccess;
+}
+
+Task<Result<FileInfo>> FileService::StatPath(const Tree& tree, std::string_view path) {
+  return CheckPathAccess(tree, path, AccessMask::kReadAttributes);
+}
+
+Task<Result<FileInfo>> FileService::CheckPathAccess(const Tree& tree, std::string_view path,
+                                                    AccessMask access) {
+  auto normalized_path = NormalizePath(path);
+  if (!normalized_path) co_return Fail(normalized_path.error());
+  const auto location = co_await context_->resolver.ResolvePath(tree, std::move(*normalized_path),
+                                                                {.can_lock_names = true});
+  if (!location && location.error() == Status::kNotSameDevice) {
+    const auto nested = co_await context_->volumes.EnterVolume(*this, tree, path);
+    if (!nested) co_return Fail(nested.error());
+    co_return co_await CheckPathAccess(*nested->tree, nested->path, access);
+  }
+  if (!location) co_return Fail(location.error());
+  if (!location->metadata) co_return Fail(Status::kObjectNameNotFound);
+  co_return GrantAccess(tree, *location, access, /*is_reconnection=*/true).map([&](AccessMask) {
+    return ToFileInfo(*location->metadata, location->attributes.value());
+  });
+}
+
+Task<Status> FileService::CheckHandleAccess(Handle& handle, const Tree& tree, bool is_creator) {
+  using enum AccessMask;
+  if (tree.options.is_read_only && HasAny(handle.access, kModifyingRights))
+    co_return Status::kAccessDenied;
+  if (is_creator) co_return Status::kSuccess;
+  const HandleTable::Call call(context_->handles, handle);
+  const auto permissions = co_await RunAttributeJob(*context_, handle, ReadPermissions);
+  if (!permissions) co_return permissions.error();
+  // The parent directory can grant the first two.
+  AccessMask available = kDelete | kReadAttributes | GetOwnAccess(tree, *permissions);
+  if (tree.token->GetOptions().is_administrator) available |= access::kAdministratorRights;
+  if (!HasAll(available, handle.access & kFileAll)) co_return Status::kAccessDenied;
+  const HandleInfo info = GetHandleInfo(handle);
+  const bool is_deletion_denied =
+      HasAny(handle.access, kDelete) && !info.is_delete_pending &&
+      (co_await CheckPathAccess(tree, info.path, kDelete)).map([](const FileInfo&) {}) ==
+          Fail(Status::kAccessDenied);
+  co_return is_deletion_denied ? Status::kAccessDenied : Status::kSuccess;
+}
+
+Task<Result<SpaceUsage>> FileService::GetSpaceUsage(const Tree& tree) {
+  const JobKey key = MakeFileJobKey(tree.options.file_system_id, tree.root->inode);
+  const auto usage = co_await context_->storage.Run(key, [&](FileSystem& file_system) {
+    file_system.SetCredentials(tree.options.credentials);
+    return file_system.GetSpaceUsage(*tree.root->descriptor);
+  });
+  if (!usage) co_return Fail(ToStatus(usage));
+  co_return *usage;
+}
+
+}  // namespace godwit::files

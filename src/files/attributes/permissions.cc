@@ -1,0 +1,226 @@
+// The operations of FileService that read and set security descriptors.
+
+#include "access/inheritance.h"
+#include "access/traversal.h"
+#include "effects/interruption.h"
+#include "file_store/access_rules.h"
+#include "files/context.h"
+#include "namespace/transactions/addition_locks.h"
+
+namespace godwit::files {
+namespace {
+
+using access::DescriptorParts;
+
+Task<Result<FilePermissions>> ReadHandlePermissions(Context& context, Handle& handle) {
+  const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
+  if (!pin) co_return Fail(pin.error());
+  auto permissions = co_await context.storage.Run(
+      GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
+        return ExtendedAttributes::List(file_system, *(*pin)->descriptor).and_then(ReadPermissions);
+      });
+  if (!permissions) co_return Fail(ToStatus(permissions));
+  co_return *std::move(permissions);
+}
+
+AccessMask GetRequiredAccess(const access::DescriptorUpdate& update) {
+  using enum AccessMask;
+  return (HasAny(update.parts, DescriptorParts::kDacl) ? kWritePermissions : kNone) |
+         (HasAny(update.parts, DescriptorParts::kOwner | DescriptorParts::kGroup) ? kWriteOwner
+                                                                                  : kNone);
+}
+
+// Fails if the entry is absent.
+Task<Result<Location>> ReadPathPermissions(Context& context, const Tree& tree,
+                                           std::string_view path, ResolveOptions options) {
+  auto normalized_path = NormalizePath(path);
+  if (!normalized_path) co_return Fail(normalized_path.error());
+  options.can_lock_names = true;
+  auto location = co_await context.resolver.ResolvePath(tree, *std::move(normalized_path), options);
+  if (!location) co_return location;
+  if (!location->metadata) co_return Fail(Status::kObjectNameNotFound);
+  co_return location;
+}
+
+// Adapts the DACL of `update` to `file`, and adds what it inherits from `parent`, which can be
+// null.
+void CompleteDacl(const Tree& tree, const FilePermissions& file,
+                  const access::SecurityDescriptor* parent, access::DescriptorUpdate& update) {
+  using access::Ace;
+  const access::DescriptorPointer current = GetVisibleDescriptor(tree, file);
+  access::Acl& dacl = update.values.dacl.value();
+  dacl = KeepTraversalFromFiles(dacl, file.posix.is_directory,
+                                [](const Ace& ace) { return ace.flags == Ace::kInheritable; });
+  if (!file.posix.is_directory) {
+    for (Ace& ace : dacl) ace.flags &= Ace::kInheritOnly | Ace::kInherited;
+  }
+  if (parent == nullptr) return;
+  std::erase_if(dacl, [](const Ace& ace) { return ace.HasAnyFlag(Ace::kInherited); });
+  const access::NewFile child{
+      file.posix.is_directory,
+      update.values.owner.value_or(current->owner.value_or(access::kAdministratorsSid)),
+      current->group.value_or(access::kAdministratorsSid)};
+  for (Ace& ace : InheritEntries(*parent, child)) {
+    ace.flags |= Ace::kInherited;
+    dacl.push_back(std::move(ace));
+  }
+}
+
+// The root of a volume inside a share inherits from the directory that has its mount point.
+Task<Status> InheritAcrossMount(Context& context, const Tree& tree, std::string_view path,
+                                const Tree& nested_tree, access::DescriptorUpdate& update) {
+  const std::string parent_path = std::string(path) + "/..";
+  const auto parent = co_await ReadPathPermissions(context, tree, parent_path, {});
+  if (!parent) co_return parent.error();
+  const auto root = co_await ReadPathPermissions(context, nested_tree, "", {});
+  if (!root) co_return root.error();
+  CompleteDacl(tree, root->permissions.value(), parent->permissions.value().descriptor.get(),
+               update);
+  co_return Status::kSuccess;
+}
+
+// A save reads the permissions of its source and its target under their name locks. Fails with
+// kDeletePending if one has replaced the handle's file, whose permissions then protect nothing.
+Task<Result<records::ScopedLock>> LockLinkName(Context& context, const Handle& handle) {
+  records::ScopedLock lock;
+  if (handle.is_directory) co_return lock;
+  for (std::optional<records::RecordKey> locked_key;;) {
+    const auto link = co_await context.locator.ReadLink(handle, /*uses_cache=*/true);
+    if (!link) co_return Fail(link.error());
+    if (IsInternalName(GetLastName(GetParentPath(link->path)))) {
+      co_return Fail(Status::kDeletePending);
+    }
+    if (locked_key == link->GetNameKey()) co_return lock;
+    lock = {};
+    locked_key = link->GetNameKey();
+    auto acquired = co_await AwaitInterruptibly(context.locks.LockName(*locked_key));
+    if (!acquired) co_return acquired;
+    lock = *std::move(acquired);
+  }
+}
+
+}  // namespace
+
+Task<Result<access::DescriptorPointer>> FileService::QueryPathDescriptor(const Tree& tree,
+                                                                         std::string_view path) {
+  const auto location = co_await ReadPathPermissions(*context_, tree, path, {});
+  if (!location && location.error() == Status::kNotSameDevice) {
+    const auto nested = co_await context_->volumes.EnterVolume(*this, tree, path);
+    if (!nested) co_return Fail(nested.error());
+    co_return co_await QueryPathDescriptor(*nested->tree, nested->path);
+  }
+  if (!location) co_return Fail(location.error());
+  co_return GrantAccess(tree, *location, AccessMask::kReadPermissions).map([&](AccessMask) {
+    return GetVisibleDescriptor(tree, location->permissions.value());
+  });
+}
+
+Task<Status> FileService::SetPathDescriptor(const Tree& tree, std::string_view path,
+                                            access::DescriptorUpdate update, bool inherits,
+                                            std::optional<SessionId> session) {
+  const auto location =
+      co_await ReadPathPermissions(*context_, tree, path, {.follows_last_link = false});
+  if (!location && location.error() == Status::kNotSameDevice) {
+    const auto nested = co_await context_->volumes.EnterVolume(*this, tree, path);
+    if (!nested) co_return nested.error();
+    if (nested->path.empty() && update.values.dacl && std::exchange(inherits, false)) {
+      const Status status =
+          co_await InheritAcrossMount(*context_, tree, path, *nested->tree, update);
+      if (status != Status::kSuccess) co_return status;
+    }
+    co_return co_await SetPathDescriptor(*nested->tree, nested->path, std::move(update), inherits,
+                                         session);
+  }
+  if (!location) co_return location.error();
+  if (tree.root->IsInSnapshots(location->path) ||
+      (!IsDirectory(*location->metadata) && location->metadata->type != FileType::kRegular)) {
+    co_return Status::kInvalidDeviceRequest;
+  }
+  if (update.values.dacl) {
+    // A share's root has nothing to inherit, and an empty list would lock everybody out.
+    if (inherits && location->is_root && update.values.dacl->empty()) {
+      co_return Status::kInvalidParameter;
+    }
+    const bool has_parent = inherits && !location->is_root;
+    CompleteDacl(tree, location->permissions.value(),
+                 has_parent ? location->parent.permissions.value().descriptor.get() : nullptr,
+                 update);
+  }
+  while (true) {
+    const auto opened =
+        co_await Open(tree, path, {.access = GetRequiredAccess(update), .session = session});
+    if (!opened) co_return opened.error();
+    const Status status = co_await SetDescriptor(*opened->handle, update);
+    const Status close_status = co_await Close(*opened->handle);
+    // Otherwise a save has given the path another file.
+    if (status != Status::kDeletePending)
+      co_return status == Status::kSuccess ? close_status : status;
+  }
+}
+
+Task<Result<access::DescriptorPointer>> FileService::QueryDescriptor(Handle& handle) {
+  if (!HasAny(handle.access, AccessMask::kReadPermissions)) co_return Fail(Status::kAccessDenied);
+  const HandleTable::Call call(context_->handles, handle);
+  if (!handle.cached_descriptor) {
+    if (const auto location = co_await context_->locator.LookUpLink(handle))
+      co_return GetVisibleDescriptor(*handle.tree, location->permissions.value());
+  }
+  const auto permissions = co_await ReadHandlePermissions(*context_, handle);
+  if (!permissions) co_return Fail(permissions.error());
+  co_return GetVisibleDescriptor(*handle.tree, *permissions);
+}
+
+Task<Status> FileService::SetDescriptor(Handle& handle, access::DescriptorUpdate update) {
+  if (HasAny(update.parts, DescriptorParts::kSacl) ||
+      !HasAll(handle.access, GetRequiredAccess(update))) {
+    co_return Status::kAccessDenied;
+  }
+  if (update.parts == DescriptorParts::kNone) co_return Status::kSuccess;
+  if (handle.is_special_file) co_return Status::kInvalidDeviceRequest;
+  const HandleTable::Call call(context_->handles, handle);
+  const auto name_lock = co_await LockLinkName(*context_, handle);
+  if (!name_lock) co_return name_lock.error();
+  // WaitForOutdatedCreations follows the change, so it cannot be withdrawn.
+  if (handle.is_directory) {
+    const Status status = co_await WaitForSilentCreators(context_->locks, GetFileKey(handle));
+    if (status != Status::kSuccess) co_return status;
+  }
+  const auto lock = co_await AwaitInterruptibly(
+      context_->locks.LockName(GetAttributeLockKey(GetFileKey(handle))));
+  if (!lock) co_return lock.error();
+  const auto current = co_await ReadHandlePermissions(*context_, handle);
+  if (!current) co_return current.error();
+  const auto permissions = PlanPermissionUpdate(*handle.tree, *current, update);
+  if (!permissions) co_return permissions.error();
+  if (!permissions->is_stored) {
+    co_await ReportModification(*context_, handle, notification::Filter::kSecurity);
+    co_return Status::kSuccess;
+  }
+
+  const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
+  if (!pin) co_return pin.error();
+  SystemResult<> sync_result;
+  records::ScopedLock tracked_call = context_->lost_writes.TrackCall(GetFileKey(handle));
+  const SystemResult<> written = co_await context_->modifications.RunModification(
+      handle, Modification::kPermissions,
+      context_->storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+        return ExtendedAttributes::List(file_system, *(*pin)->descriptor)
+            .and_then([&](const ExtendedAttributes& file) {
+              return PreserveReadOnlyAttribute(file).and_then(
+                  [&] { return WriteDurablePermissions(file, *permissions, sync_result); });
+            });
+      }));
+  if (!sync_result && !handle.is_directory)
+    co_await context_->lost_writes.ReportLoss(GetFileKey(handle), sync_result.error());
+  tracked_call = {};
+  // The entries that inherit the previous permissions must exist when the caller lists them.
+  if (handle.is_directory) {
+    const auto stored = co_await ReadHandlePermissions(*context_, handle);
+    co_await WaitForOutdatedCreations(context_->locks, GetFileKey(handle),
+                                      stored ? &*stored : nullptr);
+  }
+  co_await ReportModification(*context_, handle, notification::Filter::kSecurity);
+  co_return ToStatus(written);
+}
+
+}  // namespace godwit::files

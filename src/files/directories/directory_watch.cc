@@ -1,0 +1,114 @@
+#include "files/directories/directory_watch.h"
+
+#include <ranges>
+
+#include "file_store/access_rules.h"
+#include "files/context.h"
+#include "files/directories/change_reports.h"
+
+namespace godwit::files {
+namespace {
+
+Task<bool> CanListDirectory(Context& context, Handle& directory, const access::Token& token) {
+  const HandleTable::Call call(context.handles, directory);
+  const auto location = co_await context.locator.ReadLink(directory, /*uses_cache=*/true);
+  co_return location&& HasAny(GetOwnAccess(token, location->permissions.value()),
+                              AccessMask::kReadData);
+}
+
+}  // namespace
+
+Task<Result<std::shared_ptr<DirectoryWatch>>> FileService::WatchDirectory(
+    Handle& directory, const WatchOptions& options) {
+  if (!directory.is_directory) co_return Fail(Status::kInvalidParameter);
+  if (!HasAny(directory.access, AccessMask::kReadData)) co_return Fail(Status::kAccessDenied);
+  co_return std::make_shared<DirectoryWatch>(*context_, directory, options);
+}
+
+DirectoryWatch::DirectoryWatch(Context& context, Handle& directory, WatchOptions options)
+    : context_(context),
+      directory_(directory),
+      token_(directory.tree->token),
+      watch_(context.notifier.StartWatch(
+          {EscapeName(GetStoredPath(context, directory)), options.filter, options.is_recursive})) {}
+
+Task<Result<notification::Events>> DirectoryWatch::WaitForEvents(Request& request) {
+  requests_.push_back(request);
+  auto events = co_await RunRequest(request);
+  request.unlink();
+  WakeRequests();
+  if (events) {
+    context_.environment.counters.Increment(*events ? "notification.answers"
+                                                    : "notification.overflows");
+  }
+  co_return events;
+}
+
+void DirectoryWatch::ForceOverflow() {
+  if (watch_) watch_->ForceOverflow();
+  WakeRequests();
+}
+
+void DirectoryWatch::Stop() {
+  watch_.reset();
+  WakeRequests();
+}
+
+Task<Result<notification::Events>> DirectoryWatch::RunRequest(Request& request) {
+  const auto can_list = [this](const access::SecurityDescriptor& descriptor) {
+    return CanListAndTraverse(*token_, descriptor);
+  };
+  while (watch_ && !request.is_cancelled_) {
+    if (&request == &requests_.front()) {
+      auto path = co_await LocateDirectory();
+      Result<access::TokenPointer> token = token_;
+      if (watch_ && request.get_token_) token = co_await request.get_token_();
+      const bool is_token_new = token && *token != token_ && **token != *token_;
+      if (watch_ && is_token_new && !co_await CanListDirectory(context_, directory_, **token)) {
+        token = Fail(Status::kAccessDenied);
+      }
+      if (!watch_ || request.is_cancelled_) break;
+      if (!path || !token) co_return Fail(path ? token.error() : path.error());
+      // Nothing says which of the pending events preceded the change of the user's groups.
+      if (is_token_new) watch_->ForceOverflow();
+      token_ = *std::move(token);
+      watch_->SetPath(*std::move(path));
+      notification::Events events = watch_->TakeEvents(request.max_event_count_, can_list);
+      if (!events || !events->empty()) co_return events;
+      watch_->SetListener([this] { WakeRequests(); });
+    }
+    if (request.on_waiting_ && watch_->IsActive()) {
+      std::exchange(request.on_waiting_, nullptr)();
+    } else {
+      co_await request.wakeup_.Wait();
+    }
+  }
+  co_return Fail(watch_ ? Status::kCancelled : Status::kFileClosed);
+}
+
+// A link has several names during a rename, and after one whose node has died.
+Task<Result<std::string>> DirectoryWatch::LocateDirectory() {
+  const locking::LinkState* link = context_.locks.FindLinkState(*directory_.claim);
+  if (link != nullptr && link->is_delete_pending) co_return Fail(Status::kDeletePending);
+  if (link == nullptr || link->names.size() <= 1) {
+    co_return EscapeName(GetStoredPath(context_, directory_));
+  }
+  const HandleTable::Call call(context_.handles, directory_);
+  DescriptorBudget::Permit permit(context_.budget, Location::kDescriptorCount,
+                                  GetJobKey(directory_));
+  co_await permit.Acquire();
+  const auto location = co_await context_.locator.LocateLink(directory_, std::nullopt);
+  co_return location.map([](const Location& found) { return EscapeName(found.path); });
+}
+
+// Only the first request takes events. The last ones may still have to call `on_waiting_`.
+void DirectoryWatch::WakeRequests() {
+  if (requests_.empty()) return;
+  requests_.front().wakeup_.NotifyAll();
+  for (Request& request : std::views::reverse(requests_)) {
+    if (!request.on_waiting_) break;
+    request.wakeup_.NotifyAll();
+  }
+}
+
+}  // namespace godwit::files

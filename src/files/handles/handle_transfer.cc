@@ -1,0 +1,154 @@
+#include "files/handles/handle_transfer.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "file_store/entry_jobs.h"
+#include "files/context.h"
+
+namespace godwit::files {
+
+namespace wire = proto::handover;
+
+bool HandleTransfer::PrepareExport(Handle& handle) {
+  if (handle.call_count == 0 && handle.cached_descriptor && handle.cached_descriptor->IsDirty()) {
+    context_.descriptors.StartEviction(handle);
+  }
+  // The export has no stream state. Clients keep a stream open only briefly.
+  return handle.call_count == 0 && !handle.stream;
+}
+
+records::ScopedLock HandleTransfer::PinPath(std::string path) {
+  return context_.barriers.PinPath(std::move(path), PathUse::kOpen);
+}
+
+Task<std::optional<FileInfo>> HandleTransfer::ReadFileInfo(records::RecordKey key,
+                                                           std::string path) {
+  const auto metadata = co_await context_.storage.Run(
+      MakePathJobKey(key.file_system_id, path), [&](FileSystem& file_system) {
+        return file_system.OpenRoot(ToSystemPath(GetParentPath(path)))
+            .and_then([&](Descriptor parent) {
+              return file_system.GetMetadataAt(*ScopedDescriptor(file_system, parent),
+                                               std::string(GetLastName(path)));
+            });
+      });
+  if (!metadata || metadata->inode != key.inode) co_return std::nullopt;
+  co_return ToFileInfo(*metadata);
+}
+
+Storage& HandleTransfer::GetStorage() const { return context_.storage; }
+
+const std::string& HandleTransfer::GetClusterDirectory() const {
+  return context_.options.cluster_directory;
+}
+
+const TreeOptions& HandleTransfer::GetTreeOptions(const Handle& handle) {
+  return handle.tree->options;
+}
+
+std::size_t HandleTransfer::EstimateExportSize(const Handle& handle) const {
+  constexpr std::size_t kMaxFixedSize = 208;  // Of a handle, and of a link state.
+  std::size_t size = kMaxFixedSize + std::strlen(handle.opened_path.get());
+  if (const locking::LinkState* link = context_.locks.FindLinkState(*handle.claim)) {
+    size += kMaxFixedSize;
+    for (const locking::LinkName& name : link->names) size += name.path.size();
+  }
+  return size;
+}
+
+void HandleTransfer::ExportHandle(const Handle& handle, wire::Handle& state) const {
+  ExportClaim(handle, *state.mutable_claim());
+  state.set_birth_time(handle.identity.birth_time.time_since_epoch().count());
+  state.set_opened_path(handle.opened_path.get());
+  state.set_parent_inode(handle.group->inode);
+  state.set_access(ToInteger(handle.access));
+  state.set_share(ToInteger(handle.share));
+  state.set_sync_status(ToInteger(handle.sync_status));
+  state.set_is_directory(handle.is_directory);
+  state.set_is_special_file(handle.is_special_file);
+  state.set_is_delete_on_close(handle.is_delete_on_close);
+  state.set_is_write_through(handle.is_write_through);
+  state.set_has_set_delete_pending(handle.has_set_delete_pending);
+  state.set_is_modified(handle.is_modified);
+  state.set_has_unconfirmed_rename(handle.has_unconfirmed_rename);
+  state.set_has_unflushed_changes(handle.has_unflushed_changes);
+  state.set_is_name_durable(handle.is_name_durable);
+  if (handle.fixed_modification_time) {
+    const SplitTime time = SplitFileTime(*handle.fixed_modification_time);
+    state.set_fixed_modification_time(time.nanoseconds);
+    state.set_fixed_modification_time_extra_seconds(time.extra_seconds);
+  }
+}
+
+bool HandleTransfer::HasLinkState(const Handle& handle) const {
+  return context_.locks.FindLinkState(*handle.claim) != nullptr;
+}
+
+void HandleTransfer::ExportClaim(const Handle& handle, wire::Claim& state) const {
+  context_.locks.ExportClaim(*handle.claim, state);
+}
+
+bool HandleTransfer::CanImportHandle(const Tree& tree, const wire::Handle& state) const {
+  const RenameBarriers::Operation operation(context_.barriers);
+  const auto& names = state.claim().link().names();
+  if (names.empty()) return !operation.IsBlocked(tree.root->path + state.opened_path());
+  return std::ranges::none_of(names,
+                              [&](const auto& name) { return operation.IsBlocked(name.path()); });
+}
+
+void HandleTransfer::ExportWaiter(const records::LockWait& wait, wire::QueuedLock& state) const {
+  context_.locks.ExportWaiter(wait, state);
+}
+
+Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::Handle& state) {
+  Handle& handle = context_.handles.AddHandle(tree, state.opened_path(), state.parent_inode(),
+                                              context_.locks.ImportClaim(state.claim()));
+  handle.identity = {state.claim().key().inode(), WallTime(Duration(state.birth_time()))};
+  handle.access = static_cast<AccessMask>(state.access());
+  handle.share = static_cast<locking::Access>(state.share());
+  if (const Status status{state.sync_status()}; status != Status::kSuccess)
+    context_.lost_writes.AddHandle(handle, status);
+  handle.is_directory = state.is_directory();
+  handle.is_special_file = state.is_special_file();
+  handle.is_delete_on_close = state.is_delete_on_close();
+  handle.is_write_through = state.is_write_through();
+  handle.has_set_delete_pending = state.has_set_delete_pending();
+  handle.is_modified = state.is_modified();
+  handle.has_unconfirmed_rename = state.has_unconfirmed_rename();
+  handle.has_unflushed_changes = state.has_unflushed_changes();
+  handle.is_name_durable = state.is_name_durable();
+  if (state.has_fixed_modification_time()) {
+    handle.fixed_modification_time = std::make_unique<FileTime>(JoinFileTime(
+        {state.fixed_modification_time(), state.fixed_modification_time_extra_seconds()}));
+  }
+  return handle;
+}
+
+Task<Result<Version>> HandleTransfer::ImportWaiter(Handle& handle, const wire::QueuedLock& state,
+                                                   records::LockWait& wait) {
+  return context_.locks.ImportWaiter(*handle.claim, state, wait);
+}
+
+void HandleTransfer::YieldHandle(Handle& handle, NodeId destination) {
+  records::LockService::YieldClaim(*handle.claim, destination);
+}
+
+Task<Status> HandleTransfer::AdoptHandle(Handle& handle) {
+  return context_.locks.Adopt(*handle.claim);
+}
+
+void HandleTransfer::CompleteAdoption(Handle& handle) {
+  records::LockService::CompleteAdoption(*handle.claim);
+}
+
+void HandleTransfer::DiscardHandle(Handle& handle) {
+  context_.descriptors.RemoveDescriptor(handle);
+  context_.lost_writes.RemoveHandle(handle);
+  context_.modifications.ReleaseClaims(handle);
+  const std::unique_ptr<Handle> owner = context_.handles.ExtractHandle(handle);
+  context_.locks.DiscardClaim(*handle.claim);
+}
+
+TunnelCache& HandleTransfer::GetTunnelCache() { return context_.tunnels; }
+
+}  // namespace godwit::files

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "files/file_service.h"
+#include "godwit/proto/handover.pb.h"
+#include "namespace/transactions/tunnel_cache.h"
+
+namespace godwit::files {
+
+// Moves handles, with their claims and waiters, from one node's FileService to another's.
+class HandleTransfer {
+ public:
+  explicit HandleTransfer(FileService& service) : context_(*service.context_) {}
+
+  // Returns true if the handle has no call in progress and no unsynced write, which only this node
+  // can make durable. Otherwise it starts that sync.
+  bool PrepareExport(Handle& handle);
+
+  static const TreeOptions& GetTreeOptions(const Handle& handle);
+
+  // Returns an upper bound on the bytes of ExportHandle's result, without its ranges.
+  std::size_t EstimateExportSize(const Handle& handle) const;
+  // Requires: PrepareExport returned true, and no call on the handle has started since.
+  void ExportHandle(const Handle& handle, proto::handover::Handle& state) const;
+
+  // The claim of an idle handle changes only through its link state or the grant of a waiter.
+  bool HasLinkState(const Handle& handle) const;
+  void ExportClaim(const Handle& handle, proto::handover::Claim& state) const;
+
+  // Returns false while a directory above the handle is being renamed, because this node may have
+  // confirmed that it has no handle there.
+  bool CanImportHandle(const Tree& tree, const proto::handover::Handle& state) const;
+
+  // Refuses the renames of the directories above `path`, for a handle that is open on no node.
+  records::ScopedLock PinPath(std::string path);
+  // For such a handle too. Returns nullopt unless the absolute `path` names the file `key`.
+  Task<std::optional<FileInfo>> ReadFileInfo(records::RecordKey key, std::string path);
+  // For the files in which a stopping node describes such handles.
+  Storage& GetStorage() const;
+  const std::string& GetClusterDirectory() const;
+
+  // These have the requirements of the corresponding methods of LockService.
+  void ExportWaiter(const records::LockWait& wait, proto::handover::QueuedLock& state) const;
+  Handle& ImportHandle(const Tree& tree, const proto::handover::Handle& state);
+  Task<Result<Version>> ImportWaiter(Handle& handle, const proto::handover::QueuedLock& state,
+                                     records::LockWait& wait);
+  static void YieldHandle(Handle& handle, NodeId destination);
+  Task<Status> AdoptHandle(Handle& handle);
+  void DiscardHandle(Handle& handle);
+  static void CompleteAdoption(Handle& handle);
+
+  TunnelCache& GetTunnelCache();
+
+ private:
+  Context& context_;
+};
+
+}  // namespace godwit::files

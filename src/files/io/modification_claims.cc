@@ -1,0 +1,161 @@
+#include "files/io/modification_claims.h"
+
+#include "effects/concurrent_tasks.h"
+#include "files/handles/handle_table.h"
+#include "volumes/share_roots.h"
+
+namespace godwit::files {
+namespace {
+
+constexpr Duration kMaxIdleTime = 1s;
+
+}  // namespace
+
+void ModificationClaims::RecordAttributeChange(const Handle& handle) {
+  const auto entry = states_.find(&handle);
+  if (entry == states_.end()) return;
+  entry->second.has_changed_attributes = true;
+  entry->second.value.reset();
+}
+
+void ModificationClaims::AdoptClaim(const Handle& handle, EntryClaim claim,
+                                    std::optional<EntryValue> value) {
+  State& state = states_[&handle];
+  state.handle = &handle;
+  state.claims.push_back(std::move(claim));
+  // A link state can name other entries, so a handle that has one claims again.
+  state.is_claimed = true;
+  state.value = std::move(value);
+  state.is_metadata_current = true;
+  MarkIdle(state);
+  if (handle.is_directory || !HasAccess(handle, locking::Access::kWrite)) ReleaseClaims(handle);
+}
+
+bool ModificationClaims::NeedsMetadata(const Handle& handle) const {
+  const auto entry = states_.find(&handle);
+  return entry != states_.end() && entry->second.value && !entry->second.is_metadata_current;
+}
+
+void ModificationClaims::SetMetadata(const Handle& handle, const FileMetadata& metadata) {
+  if (!NeedsMetadata(handle)) return;
+  State& state = states_.at(&handle);
+  // A write clears the set-ID bits, which are part of the permissions.
+  state.is_metadata_current = metadata.mode == state.value->metadata.mode;
+  state.value->metadata = metadata;
+}
+
+void ModificationClaims::ReleaseClaims(const Handle& handle) {
+  const auto entry = states_.find(&handle);
+  if (entry == states_.end() || entry->second.modification_count > 0) return;
+  State& state = entry->second;
+  // A failed sync can have changed the size since it was read.
+  const bool is_current = state.is_metadata_current && handle.sync_status == Status::kSuccess;
+  if (state.value && is_current && HasCurrentClaims(state))
+    state.claims.front().SetValue(*state.value);
+  states_.erase(entry);
+}
+
+ModificationClaims::State& ModificationClaims::BeginModification(const Handle& handle,
+                                                                 Modification modification) {
+  State& state = states_[&handle];
+  state.unlink();
+  state.handle = &handle;
+  ++state.modification_count;
+  state.is_metadata_current = false;
+  if (modification != Modification::kData) RecordAttributeChange(handle);
+  if (handle.is_directory && modification == Modification::kPermissions)
+    state.kind = ClaimKind::kDirectory;
+  return state;
+}
+
+void ModificationClaims::EndModification(State& state) {
+  if (--state.modification_count > 0) return;
+  // No node can cache a path through a directory that is claimed.
+  if (state.handle->is_directory) return ReleaseClaims(*state.handle);
+  MarkIdle(state);
+}
+
+// Only an update that sets the names matters, but those are most.
+Version ModificationClaims::GetLinkVersion(const Handle& handle) const {
+  const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
+  return link == nullptr || link->names.empty() ? Version{} : link->version;
+}
+
+bool ModificationClaims::HasCurrentClaims(const State& state) const {
+  return state.is_claimed && state.claimed_kind == state.kind &&
+         state.link_version == GetLinkVersion(*state.handle);
+}
+
+Task<> ModificationClaims::ClaimNames(State& state) {
+  const Handle& handle = *state.handle;
+  while (!HasCurrentClaims(state)) {
+    if (std::exchange(state.is_claiming, true)) {
+      co_await progress_.Wait();
+      continue;
+    }
+    const Version link_version = GetLinkVersion(handle);
+    const ClaimKind kind = state.kind;
+    std::vector<Task<EntryClaim>> requests;
+    for (const locking::LinkName& name : co_await ListClaimedNames(handle)) {
+      requests.push_back(claims_.ClaimEntry(
+          records::MakeFileKey(GetFileKey(handle).file_system_id, name.parent_inode),
+          std::string(GetLastName(name.path)), kind));
+    }
+    // The old claims last until this assignment, since other modifications can be in progress.
+    state.claims = co_await RunConcurrently(environment_.scheduler, std::move(requests));
+    state.value.reset();
+    if (state.claims.size() == 1 && !state.has_changed_attributes)
+      state.value = state.claims.front().GetPreviousValue();
+    if (state.value && GetIdentity(state.value->metadata) != handle.identity) state.value.reset();
+    state.link_version = link_version;
+    state.claimed_kind = kind;
+    state.is_claimed = true;
+    state.is_claiming = false;
+    progress_.NotifyAll();
+  }
+}
+
+Task<std::vector<locking::LinkName>> ModificationClaims::ListClaimedNames(const Handle& handle) {
+  std::vector<locking::LinkName> names =
+      GetCandidateNames(handle, locks_.FindLinkState(*handle.claim));
+  std::erase_if(names, std::mem_fn(&locking::LinkName::IsHidden));
+  if (!handle.is_directory) co_return names;
+
+  if (handle.opened_path[0] == '\0') {
+    // An enclosing share has this root as an entry of a directory that this share does not know.
+    const auto parent =
+        co_await storage_.Run(GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
+          return file_system.OpenRoot(ToSystemPath(GetParentPath(names.front().path)))
+              .and_then([&](Descriptor directory) {
+                return file_system.GetMetadata(*ScopedDescriptor(file_system, directory));
+              });
+        });
+    if (parent) names.front().parent_inode = parent->inode;
+    if (!parent || !handle.tree->root->HasDevice(parent->device) || names.front().path.empty())
+      names.clear();
+  }
+  names.push_back({.path = kOwnEntryName, .parent_inode = handle.identity.inode});
+  co_return names;
+}
+
+void ModificationClaims::MarkIdle(State& state) {
+  state.idle_time = environment_.scheduler.GetTime();
+  idle_states_.push_back(state);
+  if (!idle_timer_.IsPending()) idle_timer_.Start(kMaxIdleTime, [this] { ReleaseIdleClaims(); });
+}
+
+void ModificationClaims::ReleaseIdleClaims() {
+  // The timer's period bounds the number of its runs, however the idle times are spread.
+  constexpr Duration kMinPeriod = 10ms;
+  const Time now = environment_.scheduler.GetTime();
+  while (!idle_states_.empty()) {
+    const Duration remaining_time = idle_states_.front().idle_time + kMaxIdleTime - now;
+    if (remaining_time > Duration::zero()) {
+      return idle_timer_.Start(std::max(remaining_time, kMinPeriod),
+                               [this] { ReleaseIdleClaims(); });
+    }
+    ReleaseClaims(*idle_states_.front().handle);
+  }
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include <absl/container/node_hash_map.h>
+#include <boost/intrusive/list.hpp>
+
+#include "effects/environment.h"
+#include "effects/wait_queue.h"
+#include "files/handles/handle.h"
+#include "namespace/resolution/entry_claims.h"
+
+namespace godwit::files {
+
+// What a request changes of a file.
+enum class Modification : std::uint8_t {
+  kData,        // The content, size or times. The rest of the entry's value stays true.
+  kAttributes,  // The DOS attributes, the creation time, or delete-pending.
+  kPermissions,
+};
+
+// Claims the entry of a handle's link while the handle modifies its file. A file's claim stays
+// until the handle has been idle for a second, so a series of writes costs one round trip.
+class ModificationClaims {
+ public:
+  ModificationClaims(Environment environment, Storage& storage, const records::LockService& locks,
+                     EntryClaims& claims)
+      : environment_(environment),
+        storage_(storage),
+        locks_(locks),
+        claims_(claims),
+        progress_(environment.scheduler),
+        idle_timer_(environment.scheduler) {}
+
+  // Awaits `task` under a claim on every name that the link may have.
+  // Requires: the caller holds a HandleTable::Call, or is closing the handle.
+  template <typename Value>
+  Task<Value> RunModification(const Handle& handle, Modification modification, Task<Value> task) {
+    State& state = BeginModification(handle, modification);
+    if (!HasCurrentClaims(state)) co_await ClaimNames(state);
+    Value result = co_await task;
+    // Another handle may have renamed the link during `task`, and stored for the new name a value
+    // that it read before `task` took effect. The rename told this node that name before its call.
+    if (!HasCurrentClaims(state)) co_await ClaimNames(state);
+    EndModification(state);
+    co_return result;
+  }
+
+  // States that the handle's current or latest modification has also changed stored attributes.
+  void RecordAttributeChange(const Handle& handle);
+
+  // Takes the claim under which the handle's open has created or truncated its file.
+  void AdoptClaim(const Handle& handle, EntryClaim claim, std::optional<EntryValue> value);
+
+  // Returns true if the file's metadata would complete a value for the release to store.
+  bool NeedsMetadata(const Handle& handle) const;
+  // Requires: no modification of the handle has overlapped the read of `metadata`, or follows it.
+  void SetMetadata(const Handle& handle, const FileMetadata& metadata);
+
+  // Does nothing during a modification. Precedes the destruction of every handle.
+  void ReleaseClaims(const Handle& handle);
+
+ private:
+  struct State : boost::intrusive::list_base_hook<
+                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    const Handle* handle = nullptr;
+    ClaimKind kind = ClaimKind::kEntry;
+    std::vector<EntryClaim> claims;  // Empty until they are granted.
+    // What `claims` cover.
+    Version link_version;
+    ClaimKind claimed_kind = ClaimKind::kEntry;
+    bool is_claimed = false;
+    bool is_claiming = false;
+    std::optional<EntryValue> value;  // Of the only claim, if only its metadata can have changed.
+    bool is_metadata_current = false;
+    bool has_changed_attributes = false;
+    std::size_t modification_count = 0;
+    Time idle_time;
+  };
+
+  State& BeginModification(const Handle& handle, Modification modification);
+  void EndModification(State& state);
+  Version GetLinkVersion(const Handle& handle) const;
+  bool HasCurrentClaims(const State& state) const;
+  Task<> ClaimNames(State& state);
+  Task<std::vector<locking::LinkName>> ListClaimedNames(const Handle& handle);
+  void MarkIdle(State& state);
+  void ReleaseIdleClaims();
+
+  Environment environment_;
+  Storage& storage_;
+  const records::LockService& locks_;
+  EntryClaims& claims_;
+  absl::node_hash_map<const Handle*, State> states_;
+  boost::intrusive::list<State, boost::intrusive::constant_time_size<false>> idle_states_;
+  WaitQueue progress_;
+  Timer idle_timer_;
+};
+
+}  // namespace godwit::files

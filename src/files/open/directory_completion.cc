@@ -1,0 +1,88 @@
+// CompleteInterruptedDirectory.
+
+#include "effects/interruption.h"
+#include "file_store/access_rules.h"
+#include "files/open/open_attempt.h"
+#include "files/open/open_rules.h"
+
+namespace godwit::files {
+namespace {
+
+// Returns nullopt if this open must not complete the directory, which has `current`.
+std::optional<FilePermissions> PlanCompletion(const OpenAttempt& attempt,
+                                              const FilePermissions& current) {
+  const Tree& tree = attempt.tree;
+  if (current.is_stored && HasDirectoryMarker(*attempt.location.metadata)) {
+    auto planned = PlanPermissionUpdate(tree, current, {});
+    return planned ? std::optional(*std::move(planned)) : std::nullopt;
+  }
+  const FilePermissions& parent = attempt.location.parent.permissions.value();
+  const bool repeats_creation =
+      CanCreate(attempt.options.disposition) && attempt.options.kind == FileKind::kDirectory;
+  // A directory that the daemon has created as itself does not show its creator.
+  const bool is_creator = !current.enforces_posix || current.posix.uid == 0
+                              ? repeats_creation
+                              : current.posix.uid == GetNewOwner(tree, parent).uid;
+  if (!is_creator) return std::nullopt;
+  return PlanNewPermissions(tree, parent, /*is_directory=*/true, nullptr).value_or(std::nullopt);
+}
+
+// Another open can have completed the directory, and a client can have set other permissions since.
+bool NeedsCompletion(const ExtendedAttributes& directory, const FilePermissions& resolved,
+                     const FilePermissions& planned) {
+  const auto current = ReadPermissions(directory);
+  if (!current) return false;
+  // A different ACL results from a direct change after the interruption.
+  if (!HasDirectoryMarker(directory.GetMetadata()))
+    return current->is_incomplete && HasPlannedAcl(*current, planned);
+  // A symbolic chmod can give the marker's mode to a directory that was complete.
+  return current->is_incomplete || resolved.is_stored || !directory.HasDescriptor();
+}
+
+// Returns the entry's metadata and permissions afterwards.
+SystemResult<std::pair<FileMetadata, FilePermissions>> StorePermissions(
+    FileSystem& file_system, const Location& location, const FilePermissions& permissions) {
+  const auto opened =
+      file_system.OpenFile(*location.parent.descriptor, location.GetName(), OpenMode::kRead);
+  if (!opened) return Fail(opened.error());
+  const ScopedDescriptor directory(file_system, *opened);
+  auto attributes = ExtendedAttributes::List(file_system, *directory);
+  if (!attributes) return Fail(attributes.error());
+  if (!IsSameFile(attributes->GetMetadata(), *location.metadata)) return Fail(kStaleFileError);
+  if (NeedsCompletion(*attributes, location.permissions.value(), permissions) &&
+      file_system.IsDirectoryEmpty(*directory) == true) {
+    attributes = WritePermissions(*attributes, permissions)
+                     .and_then([&] { return file_system.SyncFile(*directory); })
+                     .and_then([&] { return attributes->ListAgain(); });
+  }
+  return attributes.and_then(ReadPermissions).map([&](FilePermissions stored) {
+    return std::pair(attributes->GetMetadata(), std::move(stored));
+  });
+}
+
+}  // namespace
+
+Task<Status> CompleteInterruptedDirectory(OpenAttempt& attempt) {
+  Context& context = attempt.context;
+  Location& location = attempt.location;
+  if (!CanAddEntry(attempt.tree, location.parent, /*is_directory=*/true))
+    co_return Status::kSuccess;
+  const auto permissions = PlanCompletion(attempt, location.permissions.value());
+  if (!permissions) co_return Status::kSuccess;
+  const auto attribute_lock = co_await AwaitInterruptibly(
+      context.locks.LockName(GetAttributeLockKey(location.GetFileKey())));
+  if (!attribute_lock) co_return attribute_lock.error();
+  const EntryClaim claim = co_await context.claims.ClaimEntry(
+      location.parent.GetKey(), location.GetName(), ClaimKind::kDirectory);
+  if (const Status status = co_await attempt.OpenParent(); status != Status::kSuccess)
+    co_return status;
+  auto stored = co_await context.storage.Run(attempt.GetJobKey(), [&](FileSystem& file_system) {
+    return StorePermissions(file_system, location, *permissions);
+  });
+  attempt.permit.AllowRevocation();
+  // After an error the open continues, so that the directory can be deleted on a full volume.
+  if (stored) std::tie(location.metadata, location.permissions) = *std::move(stored);
+  co_return Status::kSuccess;
+}
+
+}  // namespace godwit::files

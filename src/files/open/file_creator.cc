@@ -1,0 +1,314 @@
+// CreateNewFile.
+
+#include "effects/concurrent_tasks.h"
+#include "effects/interruption.h"
+#include "file_store/access_rules.h"
+#include "file_store/creation_jobs.h"
+#include "file_store/entry_jobs.h"
+#include "file_store/open_jobs.h"
+#include "files/open/open_attempt.h"
+#include "files/open/open_rules.h"
+#include "namespace/transactions/addition_locks.h"
+#include "namespace/transactions/deletion.h"
+#include "namespace/transactions/removed_names.h"
+#include "records/leases/lease_breaker.h"
+#include "records/leases/lease_table.h"
+
+namespace godwit::files {
+namespace {
+
+// Twice the time within which a failed node's opens are released.
+constexpr Duration kReusedInodeTimeout = 30s;
+constexpr std::size_t kMaxRejectedInodeCount = 8;
+
+class FileCreator {
+ public:
+  explicit FileCreator(OpenAttempt& attempt)
+      : attempt_(attempt),
+        context_(attempt.context),
+        tree_(attempt.tree),
+        options_(attempt.options),
+        location_(attempt.location),
+        is_directory_(options_.kind == FileKind::kDirectory) {}
+
+  Task<Result<OpenResult>> Run() {
+    const auto access = CheckNewFile(tree_, location_, options_);
+    if (!access) co_return Fail(access.error());
+    if (IsLeaseKeyUsed()) co_return Fail(Status::kInvalidParameter);
+    attempt_.options.access = *access;
+    auto permissions =
+        PlanCreation(context_.tunnels, tree_, location_, is_directory_, options_.descriptor);
+    if (!permissions) co_return Fail(permissions.error());
+    location_.permissions = *std::move(permissions);
+    if (const Status status = co_await AddEntry(); status != Status::kSuccess)
+      co_return Fail(status);
+    const AccessMask maximal_access =
+        location_.permissions ? GetMaximalAccess(tree_, location_) : AccessMask::kFileAll;
+    context_.environment.counters.Increment("files.creations");
+    context_.profiler.CountRequest(&FileActivity::open_count, location_.GetFileKey(),
+                                   location_.path);
+
+    attempt_.permit.AllowRevocation();
+    Interruption* const withdrawal = co_await GetInterruption();
+    const auto grant = co_await OpenUnusedRecord(withdrawal).WithInterruption(nullptr);
+    if (!grant && grant.error() == Status::kWithdrawn) co_return Fail(Status::kWithdrawn);
+    // The file exists now, so neither kRetry nor a conflict status would be true.
+    if (!grant) co_return Fail(Status::kUnexpectedIoError);
+    Handle& handle = attempt_.AddHandle(*grant->claim);
+    Result<EntryValue> value = Fail(Status::kInvalidParameter);
+    if (!is_lease_key_refused_)
+      value = co_await (is_directory_ ? CompleteDirectory() : CompleteFile());
+    if (!value) {
+      // The name lock has kept other opens away from the new file.
+      if (!is_directory_)
+        std::ignore =
+            co_await context_.locks.UpdateLinkBeforeClose(*grant->claim, MakeDeletion(handle));
+      claim_ = {};
+      co_await attempt_.CloseHandle(handle);
+      co_return Fail(value.error());
+    }
+    const FileInfo info = ToFileInfo(value->metadata, value->attributes);
+    attempt_.CompleteHandle(handle, CreateAction::kCreated);
+    value->read_time = attempt_.start_time;
+    value->is_undeleted = true;
+    context_.modifications.AdoptClaim(handle, std::move(claim_), *std::move(value));
+    co_return OpenResult{&handle, CreateAction::kCreated, grant->version, info, maximal_access};
+  }
+
+ private:
+  JobKey GetJobKey() const {
+    return MakeDirectoryJobKey(tree_.options.file_system_id, location_.parent.metadata.inode);
+  }
+
+  // The record refuses a key that belongs to another file, but only once the new one exists.
+  bool IsLeaseKeyUsed() const {
+    const records::LeaseRequest* lease = options_.lease;
+    return lease != nullptr && lease->key && context_.locks.GetLeases().FindFileKey(*lease->key);
+  }
+
+  Task<Status> ClaimEntry() {
+    claim_ = co_await context_.claims.ClaimEntry(location_.parent.GetKey(), location_.GetName());
+    co_return Status::kSuccess;
+  }
+
+  Task<Status> LockParent() {
+    auto lock = co_await AwaitInterruptibly(LockForNewFile(context_.locks, location_.parent));
+    if (!lock) co_return lock.error();
+    addition_lock_ = *std::move(lock);
+    const records::RecordKey key = location_.parent.GetKey();
+    const Status status = co_await context_.locks.ProbeOpen(key, {.name = kDirectoryLinkHash});
+    co_return status == Status::kSuccess ? attempt_.attempts.CheckRecovery({key}) : status;
+  }
+
+  // Requires: the addition lock, for which a later change of those permissions waits.
+  Task<Status> VerifyInheritedPermissions() {
+    const auto parent = co_await context_.resolver.FindDirectory(tree_, location_.parent.path);
+    if (!parent)
+      co_return parent.error() == Status::kObjectPathNotFound ? Status::kRetry : parent.error();
+    const FilePermissions& planned = location_.parent.permissions.value();
+    const FilePermissions& current = parent->permissions.value();
+    const bool is_unchanged =
+        current.posix == planned.posix && *current.descriptor == *planned.descriptor;
+    co_return is_unchanged ? Status::kSuccess : Status::kRetry;
+  }
+
+  Task<Status> AddEntry() {
+    std::vector<Task<Status>> requests;
+    Interruption* const interruption = co_await GetInterruption();
+    requests.push_back(LockParent().WithInterruption(interruption));
+    requests.push_back(ClaimEntry());
+    requests.push_back(context_.resolver.VerifyDirectory(tree_, location_.parent));
+    const std::vector<Status> results =
+        co_await RunConcurrently(context_.environment.scheduler, std::move(requests));
+    if (results.front() != Status::kSuccess)
+      co_return attempt_.attempts.HandleRecordStatus(results.front());
+    if (results.back() != Status::kSuccess) co_return results.back();
+    Status status = co_await VerifyInheritedPermissions();
+    if (status == Status::kSuccess)
+      status = co_await SyncNameOfEmptyParent(context_.storage, tree_, location_);
+    if (status == Status::kSuccess) status = co_await attempt_.OpenParent();
+    if (status != Status::kSuccess) co_return status;
+    if (context_.locks.GetLeaseBreaker().IsSessionEnding(options_.session))
+      co_return Status::kCancelled;
+
+    const SystemResult<> created = co_await context_.storage.Run(
+        GetJobKey(), JobLength::kShort, [this](FileSystem& file_system) {
+          return CreateEntry(file_system, context_.closer, tree_, options_, location_);
+        });
+    co_await ReportNameChange(context_, tree_,
+                              {.new_path = location_.path, .is_directory = is_directory_},
+                              ToStatus(created));
+    co_return ToRetryOrStatus(created);
+  }
+
+  // A file that was removed directly keeps its handles, whose share modes and locks would bind a
+  // new entry with its inode number. That entry is then created again, with another number.
+  // If `withdrawal` interrupts the wait for the last number, it removes the entry and fails with
+  // kWithdrawn.
+  Task<Result<records::OpenGrant>> OpenUnusedRecord(Interruption* withdrawal) {
+    std::vector<OwnedDescriptor> rejected_files;  // No file gets the number of an open one.
+    // A number whose record waits for a fence is rejected too.
+    Interruption rejection{.scheduler = context_.environment.scheduler,
+                           .abandoned_tasks = context_.locks.GetBackgroundTasks(),
+                           .is_requested = [this] { return context_.locks.HasEvictedNode(); }};
+    while (true) {
+      const bool can_reject = rejected_files.size() < kMaxRejectedInodeCount;
+      const auto grant = co_await OpenRecord(/*repeats_conflicts=*/!can_reject)
+                             .WithInterruption(can_reject ? &rejection : withdrawal);
+      const bool is_used = grant ? grant->may_have_other_open : grant.error() != Status::kRetry;
+      const bool is_withdrawn = !grant && grant.error() == Status::kWithdrawn;
+      if (!is_withdrawn && (!can_reject || !is_used)) co_return grant;
+      if (grant) {
+        // It only keeps the close from waiting for an adopted deletion, which can be abandoned too.
+        const auto reuse_lock =
+            co_await AwaitUnlessUrgent(context_.locks.LockName(GetInodeReuseLockKey(location_)));
+        std::ignore = co_await attempt_.service.Close(attempt_.AddHandle(*grant->claim));
+      }
+      if (is_directory_ && !is_withdrawn && !co_await HasHandleOfRemovedFile())
+        co_return co_await OpenRecord(/*repeats_conflicts=*/true);
+      context_.environment.counters.Increment("files.rejected_inodes");
+      if (const Status status = co_await attempt_.OpenParent(); status != Status::kSuccess)
+        co_return Fail(status);
+      rejected_files.push_back(std::exchange(location_.descriptor, {}));
+      const SystemResult<> created = co_await context_.storage.Run(
+          GetJobKey(), JobLength::kShort, [this, can_reject](FileSystem& file_system) {
+            return RemoveEntry(file_system, GetEntryName(location_),
+                               GetIdentity(*location_.metadata), is_directory_)
+                .and_then([&](bool) -> SystemResult<> {
+                  if (!can_reject) return {};
+                  return CreateEntry(file_system, context_.closer, tree_, options_, location_);
+                });
+          });
+      if (created == Fail(std::errc::directory_not_empty))
+        co_return co_await OpenRecord(/*repeats_conflicts=*/true);
+      if (!created) {
+        co_await ReportNameChange(context_, tree_,
+                                  {.old_path = location_.path, .is_directory = is_directory_},
+                                  Status::kUnexpectedIoError);
+        co_return Fail(ToStatus(created));
+      }
+      if (!can_reject) {
+        co_await ReportNameChange(context_, tree_,
+                                  {.old_path = location_.path, .is_directory = is_directory_});
+        co_return Fail(Status::kWithdrawn);
+      }
+      // A listing can have missed the name meanwhile.
+      co_await ReportNameChange(context_, tree_,
+                                {.new_path = location_.path, .is_directory = is_directory_});
+      attempt_.permit.AllowRevocation();
+    }
+  }
+
+  // A new directory has lost its marker, so it can already have handles, but none that can
+  // conflict.
+  Task<bool> HasHandleOfRemovedFile() {
+    using locking::Access;
+    const Status status = co_await context_.locks.ProbeOpen(
+        location_.GetFileKey(),
+        {.mode = {Access::kAll, Access::kNone}, .name = kDirectoryLinkHash});
+    co_return status == Status::kSharingViolation || status == Status::kOtherLinkConflict;
+  }
+
+  // A refusal comes from a removed file with this inode number. If its node has failed during the
+  // removal, that lasts until the recovery.
+  Task<Result<records::OpenGrant>> OpenRecord(bool repeats_conflicts) {
+    records::OpenRequest request = attempt_.MakeRecordRequest(GetAccessClasses(options_.access));
+    request.lease.wait = nullptr;  // This loop polls.
+    Result<records::ScopedLock> reuse_lock;
+    AttemptSequence attempts(context_, kReusedInodeTimeout);
+    const auto open_record = [&]() -> Task<Result<records::OpenGrant>> {
+      auto result = co_await context_.locks.Open(location_.GetFileKey(), request);
+      if (result || result.error() != Status::kInvalidParameter) co_return result;
+      // Another open has taken the lease key since. Removing the new file needs a handle.
+      is_lease_key_refused_ = true;
+      request.lease.request = nullptr;
+      co_return co_await context_.locks.Open(location_.GetFileKey(), request);
+    };
+    auto grant = co_await open_record();
+    while (!grant && (repeats_conflicts || grant.error() == Status::kRetry) &&
+           attempts.ShouldRepeat(grant.error())) {
+      if (attempts.IsFirstAttempt()) {
+        reuse_lock =
+            co_await AwaitInterruptibly(context_.locks.LockName(GetInodeReuseLockKey(location_)));
+      }
+      if (!reuse_lock || !co_await attempts.WaitForNextAttempt())
+        co_return Fail(Status::kWithdrawn);
+      grant = co_await open_record();
+    }
+    // A deleted file whose close is in progress keeps its last path in the record.
+    if (grant && context_.locks.FindLinkState(*grant->claim) != nullptr) {
+      locking::LinkUpdate update{
+          .names = {{request.name, location_.path, location_.parent.metadata.inode}}};
+      std::ignore = co_await context_.locks.UpdateLink(*grant->claim, std::move(update));
+    }
+    co_return grant;
+  }
+
+  std::optional<AttributeUpdate> PlanAttributes() const {
+    auto update = GetAttributeUpdate(options_, ToFileInfo(*location_.metadata));
+    if (IsCreationTimeDerived(*location_.metadata, {})) {
+      if (!update) update.emplace();
+      update->creation_time = ToFileInfo(*location_.metadata).creation_time;
+    }
+    if (is_directory_) return update;
+    if (const auto time =
+            context_.tunnels.FindCreationTime(location_.parent, location_.GetName())) {
+      if (!update) update.emplace();
+      update->creation_time = time;
+    }
+    return update;
+  }
+
+  // The name stays locked until the creation marker is cleared, which would undo another handle's
+  // change of the mode.
+  Task<Result<EntryValue>> CompleteFile() { return RunCompletionJob(PlanAttributes()); }
+
+  // A directory has lost its marker, so other handles can already change its attributes.
+  Task<Result<EntryValue>> CompleteDirectory() {
+    attempt_.name_lock.reset();
+    const std::optional<AttributeUpdate> update = PlanAttributes();
+    Result<records::ScopedLock> attribute_lock;
+    if (update) {
+      attribute_lock = co_await AwaitUnlessUrgent(
+          context_.locks.LockName(GetAttributeLockKey(location_.GetFileKey())));
+    }
+    // Any other status would deny that the directory exists.
+    if (!attribute_lock || co_await attempt_.OpenParent() != Status::kSuccess ||
+        !co_await context_.directory_syncer.SyncNames(location_.parent)) {
+      co_return Fail(Status::kUnexpectedIoError);
+    }
+    auto value = co_await RunCompletionJob(update);
+    // Without a stored creation time, it is like a directory that was created on the storage.
+    if (!value && !GetAttributeUpdate(options_, ToFileInfo(*location_.metadata)))
+      value = co_await RunCompletionJob(std::nullopt);
+    if (!value) co_return Fail(Status::kUnexpectedIoError);
+    co_return value;
+  }
+
+  Task<Result<EntryValue>> RunCompletionJob(std::optional<AttributeUpdate> update) {
+    if (const Status status = co_await attempt_.OpenParent(); status != Status::kSuccess)
+      co_return Fail(status);
+    co_return co_await context_.storage.Run(
+        GetJobKey(), JobLength::kShort, [&](FileSystem& file_system) {
+          return CompleteEntry(file_system, context_.closer, tree_, update, location_);
+        });
+  }
+
+  OpenAttempt& attempt_;
+  Context& context_;
+  const Tree& tree_;
+  const OpenOptions& options_;
+  Location& location_;
+  const bool is_directory_;
+  bool is_lease_key_refused_ = false;
+  EntryClaim claim_;
+  records::ScopedLock addition_lock_;
+};
+
+}  // namespace
+
+Task<Result<OpenResult>> CreateNewFile(OpenAttempt& attempt) {
+  co_return co_await FileCreator(attempt).Run();
+}
+
+}  // namespace godwit::files

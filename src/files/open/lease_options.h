@@ -1,0 +1,20 @@
+#pragma once
+
+#include "file_store/types.h"
+#include "files/open/open_rules.h"
+
+namespace godwit::files {
+
+// Returns how an open with the granted `options.access` affects leases. A directory has none.
+inline records::LeaseOptions MakeLeaseOptions(const OpenOptions& options, bool is_directory) {
+  using enum AccessMask;
+  using records::OpenIntent;
+  if (is_directory || (options.lease != nullptr && options.lease->is_reconnection)) return {};
+  const AccessMask access = options.access & ~(kReadAttributes | kWriteAttributes | kSynchronize);
+  OpenIntent intent = access == kNone ? OpenIntent::kAttributes : OpenIntent::kData;
+  if (access == kReadPermissions) intent = OpenIntent::kPermissions;
+  if (IsTruncating(options.disposition)) intent = OpenIntent::kTruncation;
+  return {intent, options.lease, options.break_wait};
+}
+
+}  // namespace godwit::files

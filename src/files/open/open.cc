@@ -1,0 +1,184 @@
+// FileService::Open: finds the entry, and repeats attempts that lose a race.
+
+#include "effects/interruption.h"
+#include "file_store/client_attributes.h"
+#include "files/open/open_attempt.h"
+#include "files/open/open_rules.h"
+#include "files/streams/streams.h"
+
+namespace godwit::files {
+namespace {
+
+// Requires: the entry exists.
+bool IsIncompleteDirectory(const Location& location) {
+  return HasDirectoryMarker(*location.metadata) ||
+         (IsDirectory(*location.metadata) && location.permissions &&
+          location.permissions->is_incomplete);
+}
+
+// Sets the attempt's location, and locks its name if that is needed.
+class NameStep {
+ public:
+  NameStep(OpenAttempt& attempt, const std::string& path) : attempt_(attempt), path_(path) {}
+
+  Task<Status> Run() {
+    // Such an open expects an absent name, which it would look up again under the lock.
+    const bool skips_last_name =
+        attempt_.options.disposition == Disposition::kCreate && attempt_.attempts.IsFirstAttempt();
+    Status status = co_await ResolvePath({.skips_last_name = skips_last_name});
+    if (status == Status::kSuccess && NeedsNameLock()) status = co_await LockAndResolveName();
+    // A direct change that allows the open counts at once. That costs only denied opens a call.
+    if (status != Status::kSuccess || !IsDeniedByCachedValue()) co_return status;
+    co_return co_await ResolvePath({.bypasses_cache = true});
+  }
+
+ private:
+  Task<Status> ResolvePath(ResolveOptions options = {}) {
+    const records::RecordKey locked_key =
+        attempt_.name_lock ? attempt_.location.GetNameKey() : records::RecordKey();
+    options.mode = GetMode();
+    options.follows_last_link = !OpensLinkItself(attempt_.options);
+    options.can_lock_names = !attempt_.name_lock;
+    options.keeps_descriptor = AccessesData(options.mode);
+    auto location = co_await attempt_.context.resolver.ResolvePath(attempt_.tree, path_, options);
+    if (!location) co_return location.error();
+    if (attempt_.context.budget.HasWaiters()) location->lookup_descriptor = {};
+    attempt_.location = std::move(*location);
+    if (attempt_.location.lookup_descriptor.IsOpen()) {
+      co_await attempt_.permit.Acquire();
+      attempt_.permit.AllowRevocation();
+    }
+    if (attempt_.name_lock) {
+      co_return attempt_.location.GetNameKey() == locked_key ? Status::kSuccess : Status::kRetry;
+    }
+    if (options.bypasses_cache && NeedsNameLock()) co_return Status::kRetry;
+    co_return Status::kSuccess;
+  }
+
+  OpenMode GetMode() const {
+    if (attempt_.options.disposition == Disposition::kCreate) return OpenMode::kPath;
+    return GetOpenMode(GetInitialAccess(attempt_.options));
+  }
+
+  // A creator holds the name lock until its open is granted, so that no other open precedes it. An
+  // attempt that follows a failed one holds it too, so that further saves cannot overtake it.
+  bool NeedsNameLock() const {
+    const Location& location = attempt_.location;
+    if (location.is_root) return false;
+    if (!location.metadata) return CanCreate(attempt_.options.disposition);
+    return IsIncomplete(*location.metadata) || IsIncompleteDirectory(location) ||
+           !attempt_.attempts.IsFirstAttempt();
+  }
+
+  // The lock is exclusive if the name does not exist. Those who lose a race to create it share the
+  // lock, because taking turns would cost each of them a round trip for every predecessor.
+  Task<Status> LockAndResolveName() {
+    records::LockService& locks = attempt_.context.locks;
+    const records::RecordKey key = attempt_.location.GetNameKey();
+    Status status = co_await ResolveLockedName(co_await locks.TryLockName(key));
+    if (attempt_.name_lock || status == Status::kWithdrawn) co_return status;
+    status = co_await ResolveLockedName(
+        co_await AwaitInterruptibly(locks.LockName(key, locking::RangeMode::kShared)));
+    if (status != Status::kSuccess || attempt_.location.metadata) co_return status;
+    attempt_.name_lock.reset();
+    co_return co_await ResolveLockedName(co_await AwaitInterruptibly(locks.LockName(key)));
+  }
+
+  Task<Status> ResolveLockedName(Result<records::ScopedLock> lock) {
+    if (!lock) co_return lock.error();
+    attempt_.name_lock = *std::move(lock);
+    co_return co_await ResolvePath();
+  }
+
+  bool IsDeniedByCachedValue() const {
+    return attempt_.location.metadata && !attempt_.HasReadStorage() && AccessesData(GetMode()) &&
+           CheckExistingFile(attempt_.tree, attempt_.location, attempt_.options) ==
+               Fail(Status::kAccessDenied);
+  }
+
+  OpenAttempt& attempt_;
+  const std::string& path_;
+};
+
+Task<Result<OpenResult>> RunAttempt(OpenAttempt& attempt, const std::string& path,
+                                    AccessMask access_limit) {
+  RenameBarriers::Operation operation(attempt.context.barriers);
+  const Status status = co_await NameStep(attempt, path).Run();
+  if (status != Status::kSuccess) co_return Fail(status);
+  if (operation.IsBlocked(attempt.location.path)) {
+    attempt.name_lock.reset();
+    const bool is_lowered = co_await operation.YieldToBarrier(attempt.location.path);
+    co_return Fail(is_lowered ? Status::kRetry : Status::kWithdrawn);
+  }
+  // The lookup has not waited if it held the name lock.
+  if (attempt.context.gate.IsBlocked(attempt.location.path)) co_return Fail(Status::kRetry);
+  if (attempt.location.metadata) {
+    const Status recovery_status = attempt.attempts.CheckRecovery({attempt.location.GetFileKey()});
+    if (recovery_status != Status::kSuccess) co_return Fail(recovery_status);
+  }
+  operation.ReservePath(attempt.location.path);
+  if (!attempt.location.metadata) co_return co_await CreateNewFile(attempt);
+  if (attempt.name_lock && IsIncompleteDirectory(attempt.location)) {
+    const Status completion_status = co_await CompleteInterruptedDirectory(attempt);
+    if (completion_status != Status::kSuccess) co_return Fail(completion_status);
+  }
+  operation.BeginOpen(attempt.location.GetFileKey());
+  co_return co_await OpenExistingFile(attempt, access_limit);
+}
+
+}  // namespace
+
+Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view path,
+                                           OpenOptions options) {
+  if (const auto time = std::exchange(options.version_time, std::nullopt)) {
+    const auto version = co_await ConnectVersion(tree, *time);
+    if (!version) co_return Fail(version.error());
+    co_return co_await Open(**version, path, options);
+  }
+  if (!options.stream_name.empty())
+    co_return co_await OpenStream(*this, *context_, tree, path, options);
+  const auto normalized_path = NormalizePath(path);
+  if (!normalized_path) co_return Fail(normalized_path.error());
+  if (const Status status = CheckOptions(tree, options); status != Status::kSuccess) {
+    co_return Fail(status);
+  }
+
+  if (options.disposition != Disposition::kOpen &&
+      !CanSetClientAttributes(options.client_attributes))
+    co_return Fail(Status::kAccessDenied);
+
+  Context& context = *context_;
+  while (options.disposition != Disposition::kOpen &&
+         context.descriptors.IsCongested(tree.options.file_system_id)) {
+    co_await context.descriptors.WaitForSync();
+  }
+  // Storage can refuse to write a file whatever its permissions: on a read-only mount, or while the
+  // file is being executed. An open for the maximum then does without.
+  const AccessMask reduced_limit =
+      ~(AccessMask::kWriteData | AccessMask::kAppendData) | options.access;
+  AccessMask access_limit = ~AccessMask::kNone;
+  records::BreakWait break_wait(options.session.value_or(SessionId{}));
+  if (options.break_wait == nullptr) options.break_wait = &break_wait;
+  AttemptSequence attempts(context, options.break_wait);
+  while (true) {
+    Result<OpenResult> result;
+    {
+      OpenAttempt attempt(*this, context, attempts, tree, options);
+      result = co_await RunAttempt(attempt, *normalized_path, access_limit);
+    }
+    if (!result && result.error() == Status::kAccessDenied &&
+        HasAny(options.access, AccessMask::kMaximumAllowed) &&
+        std::exchange(access_limit, reduced_limit) != reduced_limit) {
+      continue;
+    }
+    if (!result && result.error() == Status::kNotSameDevice) {
+      const auto nested = co_await context.volumes.EnterVolume(*this, tree, path);
+      if (!nested) co_return Fail(nested.error());
+      co_return co_await Open(*nested->tree, nested->path, options);
+    }
+    if (result || !attempts.ShouldRepeat(result.error())) co_return result;
+    if (!co_await attempts.WaitForNextAttempt()) co_return Fail(Status::kWithdrawn);
+  }
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,52 @@
+#include "files/open/open_attempt.h"
+
+#include "files/open/lease_options.h"
+
+namespace godwit::files {
+
+JobKey OpenAttempt::GetJobKey() const {
+  const std::uint32_t file_system_id = tree.options.file_system_id;
+  return location.metadata ? MakeFileJobKey(file_system_id, location.metadata->inode)
+                           : MakeDirectoryJobKey(file_system_id, location.parent.metadata.inode);
+}
+
+records::OpenRequest OpenAttempt::MakeRecordRequest(locking::Access access) const {
+  return {.mode = {access, options.share},
+          .name = location.GetLinkHash(*location.metadata),
+          .needs_versions = options.needs_versions,
+          .session = options.session,
+          .lease = MakeLeaseOptions(options, IsDirectory(*location.metadata))};
+}
+
+Task<Status> OpenAttempt::OpenParent() {
+  co_await permit.Acquire();
+  co_return co_await context.resolver.OpenDirectory(tree, location.parent);
+}
+
+Handle& OpenAttempt::AddHandle(records::HandleClaim& claim) {
+  Handle& handle = context.handles.AddHandle(tree, location, claim);
+  handle.is_opening = true;
+  return handle;
+}
+
+void OpenAttempt::CompleteHandle(Handle& handle, CreateAction action) {
+  handle.is_opening = false;
+  handle.access = options.access;
+  handle.share = options.share;
+  handle.is_delete_on_close = options.is_delete_on_close;
+  handle.is_write_through = options.is_write_through;
+  if (!location.descriptor.IsOpen()) return;
+  const DescriptorCache::Pin pin = context.descriptors.AddDescriptor(handle, location);
+  if (action != CreateAction::kOpened && !handle.is_directory)
+    context.descriptors.MarkWritten(*pin);
+}
+
+Task<> OpenAttempt::CloseHandle(Handle& handle) {
+  // This handle can be the last of a deleted link, whose removal needs both.
+  location.CloseDescriptors();
+  permit.AllowRevocation();
+  name_lock.reset();
+  std::ignore = co_await service.Close(handle);
+}
+
+}  // namespace godwit::files

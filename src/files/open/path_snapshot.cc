@@ -1,0 +1,90 @@
+// FileService::TakeSnapshot.
+
+#include "file_store/access_rules.h"
+#include "file_store/open_jobs.h"
+#include "files/context.h"
+#include "files/open/open_rules.h"
+
+namespace godwit::files {
+namespace {
+
+bool IsWithoutEffect(const Tree& tree, const OpenOptions& options) {
+  return options.disposition == Disposition::kOpen && options.stream_name.empty() &&
+         GetInitialAccess(options) == locking::Access::kNone &&
+         !HasAny(options.access, AccessMask::kMaximumAllowed) &&
+         CheckOptions(tree, options) == Status::kSuccess;
+}
+
+// Returns true if an open would have succeeded at some moment of this call. The file can have been
+// delete-pending during ResolvePath and removed before ProbeOpen, which then succeeds too, so the
+// name is verified afterwards.
+Task<bool> IsUndeleted(Context& context, const Tree& tree, Location& location, bool is_cached) {
+  const records::OpenRequest request{.name = location.GetLinkHash(*location.metadata)};
+  if (co_await context.locks.ProbeOpen(location.GetFileKey(), request) != Status::kSuccess ||
+      context.gate.IsBlocked(location.path) || context.gate.IsFileBlocked(location.GetFileKey())) {
+    co_return false;
+  }
+  if (co_await context.resolver.IsUnchanged(location)) {
+    if (!is_cached) co_return true;  // The name can have further spellings.
+    const StoredEntry entry{
+        location.is_root ? kOwnEntryName : location.GetName(),
+        {.metadata = *location.metadata,
+         .attributes = location.attributes.value(),
+         .permissions = std::make_shared<FilePermissions>(location.permissions.value()),
+         .read_time = location.read_time,
+         .is_undeleted = true}};
+    context.filler.StoreEntries(location.parent, location.stamp, {&entry, 1});
+    co_return true;
+  }
+  if (co_await context.resolver.OpenDirectory(tree, location.parent) != Status::kSuccess)
+    co_return false;
+  co_return co_await context.storage.Run(
+      MakeFileJobKey(tree.options.file_system_id, location.metadata->inode), JobLength::kShort,
+      [&](FileSystem& file_system) {
+        return VerifyName(file_system, location) == Status::kSuccess;
+      });
+}
+
+}  // namespace
+
+Task<Result<PathSnapshot>> FileService::TakeSnapshot(const Tree& tree, std::string_view path,
+                                                     const OpenOptions& options) {
+  const auto normalized_path = NormalizePath(path);
+  if (!normalized_path || !IsWithoutEffect(tree, options)) co_return Fail(Status::kRetry);
+  Context& context = *context_;
+  const RenameBarriers::Operation operation(context.barriers);
+  const Time start_time = context.environment.scheduler.GetTime();
+  auto resolved =
+      co_await context.resolver.ResolvePath(tree, *normalized_path, {.can_lock_names = true});
+  if (!resolved)
+    co_return Fail(resolved.error() == Status::kNotSameDevice ? Status::kRetry : resolved.error());
+  Location& location = *resolved;
+  if (operation.IsBlocked(location.path)) co_return Fail(Status::kRetry);
+  if (!location.metadata) co_return Fail(Status::kObjectNameNotFound);
+  const FileMetadata& file = *location.metadata;
+  if (IsIncomplete(file) || (!IsDirectory(file) && file.type != FileType::kRegular)) {
+    co_return Fail(Status::kRetry);
+  }
+  const auto access = CheckExistingFile(tree, location, options);
+  if (!access) co_return Fail(access.error());
+
+  context.profiler.CountRequest(&FileActivity::open_count, location.GetFileKey(), location.path);
+  if (!location.is_undeleted &&
+      !co_await IsUndeleted(context, tree, location, location.read_time < start_time)) {
+    co_return Fail(Status::kRetry);
+  }
+  context.environment.counters.Increment("files.snapshots");
+  co_return PathSnapshot{
+      .info = ToFileInfo(file, location.attributes.value()),
+      .handle = {.path = EscapeName(location.path.substr(tree.root->path.size()).erase(0, 1)),
+                 .key = location.GetFileKey(),
+                 .file_id = GetFileId(GetIdentity(file)),
+                 .access = *access,
+                 .share = options.share,
+                 .is_directory = IsDirectory(file),
+                 .is_write_through = options.is_write_through},
+      .maximal_access =
+          options.needs_maximal_access ? GetMaximalAccess(tree, location) : AccessMask::kNone};
+}
+
+}  // namespace godwit::files

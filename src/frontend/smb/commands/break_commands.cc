@@ -1,0 +1,46 @@
+// OPLOCK_BREAK, with which a client acknowledges the break of an oplock or a lease.
+
+#include "frontend/smb/commands/commands.h"
+
+namespace godwit::frontend::smb {
+namespace {
+
+// Returns false if the session has ended meanwhile, which can have cancelled those writes.
+Task<bool> WaitForCachedWrites(const Exchange& exchange, CachedWrites::Owner owner) {
+  co_await exchange.connection.GetServer().cached_writes.WaitForEarlierWrites(owner);
+  co_return !exchange.GetCoreSession().HasEnded();
+}
+
+}  // namespace
+
+using records::Caching;
+
+Task<Status> ExecuteOplockAcknowledgement(Exchange& exchange, OplockBreak request) {
+  const std::optional<Caching> retained = ToCaching(request.level);
+  if (!retained || HasAny(*retained, Caching::kWrite)) co_return Status::kInvalidParameter;
+  if (!co_await WaitForCachedWrites(exchange, *exchange.chain.handle_id))
+    co_return Status::kSessionLost;
+  const auto caching =
+      exchange.GetCoreSession().AcknowledgeBreak(*exchange.chain.handle_id, *retained);
+  if (!caching) co_return kInvalidOplockProtocol;
+  AppendStructure(exchange.output,
+                  OplockBreak{.level = ToOplockLevel(*caching), .file_id = request.file_id});
+  co_return Status::kSuccess;
+}
+
+Task<Status> ExecuteLeaseAcknowledgement(Exchange& exchange, LeaseAcknowledgement request) {
+  if (request.state > ToInteger(Caching::kAll)) co_return Status::kRequestNotAccepted;
+  const records::LeaseKey key{exchange.connection.GetNegotiation().GetClientGuid(), request.key};
+  const auto retained = static_cast<Caching>(request.state.value());
+  if (!co_await WaitForCachedWrites(exchange, key)) co_return Status::kSessionLost;
+  auto caching = exchange.GetCoreSession().AcknowledgeBreak(key, retained);
+  // The break of an unverified lease is in no lease table.
+  if (retained == Caching::kNone && exchange.connection.GetUnverifiedLeases().MarkVerified(key))
+    caching = retained;
+  if (!caching) co_return caching.error();
+  AppendStructure(exchange.output,
+                  LeaseAcknowledgement{.key = request.key, .state = ToInteger(*caching)});
+  co_return Status::kSuccess;
+}
+
+}  // namespace godwit::frontend::smb

@@ -1,0 +1,134 @@
+// Server-side copy. Each chunk is an ordinary read and an ordinary write, so it respects locks, and
+// other requests run between them.
+
+#include <memory>
+#include <vector>
+
+#include "frontend/smb/commands/file_controls.h"
+
+namespace godwit::frontend::smb {
+namespace {
+
+using files::AccessMask;
+
+// The limits of Windows, which clients assume.
+constexpr std::uint32_t kMaxChunkCount = 256;
+constexpr std::uint32_t kMaxChunkSize = 1 << 20;
+constexpr std::uint32_t kMaxTotalSize = 16 << 20;
+
+// It is valid in the session of its handle only, so it gives no access that the user lacks.
+struct ResumeKey {
+  FileId file_id;
+  Le64 reserved;
+};
+
+struct ResumeKeyResponse {
+  ResumeKey key;
+  Le64 no_context;
+};
+
+struct CopyRequest {
+  ResumeKey source_key;
+  Le32 chunk_count;
+  Le32 reserved;
+};
+
+struct Chunk {
+  Le64 source_offset;
+  Le64 target_offset;
+  Le32 length;
+  Le32 reserved;
+};
+
+// With kInvalidParameter, it has the limits.
+struct CopyResponse {
+  Le32 chunk_count;
+  Le32 partial_chunk_size;
+  Le32 total_size;
+};
+
+// Returns nullopt if the chunks are truncated or exceed a limit.
+std::optional<std::vector<Chunk>> ParseChunks(std::string_view input, std::size_t count) {
+  if (count > kMaxChunkCount) return std::nullopt;
+  std::vector<Chunk> chunks;
+  std::size_t total_size = 0;
+  while (chunks.size() < count) {
+    const auto chunk =
+        ReadStructure<Chunk>(input, sizeof(CopyRequest) + chunks.size() * sizeof(Chunk));
+    if (!chunk || chunk->length == 0 || chunk->length > kMaxChunkSize) return std::nullopt;
+    total_size += chunks.emplace_back(*chunk).length;
+  }
+  if (total_size > kMaxTotalSize) return std::nullopt;
+  return chunks;
+}
+
+Result<sessions::HandleId> FindSource(const Exchange& exchange, const ResumeKey& key) {
+  const sessions::HandleId source_id = GetHandleId(key.file_id);
+  const auto source = exchange.GetCoreSession().GetHandleInfo(source_id);
+  if (!source || !exchange.chain.session->OwnsFileId(key.file_id)) {
+    return Fail(Status::kObjectNameNotFound);
+  }
+  if (!HasAny(source->access, AccessMask::kReadData | AccessMask::kExecute)) {
+    return Fail(Status::kAccessDenied);
+  }
+  return source_id;
+}
+
+Task<Status> CopyChunk(Exchange& exchange, sessions::HandleId source_id, Chunk chunk) {
+  sessions::ResourceCharge charge(exchange.connection.GetServer().sessions.GetBudget(),
+                                  exchange.GetCoreSession().GetUser());
+  if (!charge.CheckAvailable(sessions::Resource::kMemoryBytes, 0)) {
+    co_return Status::kInsufficientResources;
+  }
+  charge.Adjust(sessions::Resource::kMemoryBytes, chunk.length);
+  const auto buffer = std::make_unique_for_overwrite<char[]>(chunk.length);
+  const auto size = co_await exchange.GetCoreSession().CallOnHandle(
+      source_id, &files::FileService::Read, chunk.source_offset,
+      std::span(buffer.get(), chunk.length.value()));
+  if (!size && size.error() != Status::kEndOfFile) co_return size.error();
+  if (size != chunk.length.value()) co_return kInvalidViewSize;
+  co_return co_await exchange.CallOnHandle(&files::FileService::Write, chunk.target_offset,
+                                           std::string_view(buffer.get(), *size));
+}
+
+}  // namespace
+
+Status RequestResumeKey(FileControl& control) {
+  if (control.max_output_size < sizeof(ResumeKeyResponse)) return Status::kInvalidParameter;
+  const ChainState& chain = control.exchange.chain;
+  AppendStructure(control.output, ResumeKeyResponse{{chain.session->GetFileId(*chain.handle_id)}});
+  return Status::kSuccess;
+}
+
+Task<Status> CopyChunks(FileControl& control, bool needs_readable_target) {
+  const auto request = ReadStructure<CopyRequest>(control.input);
+  if (!request || control.max_output_size < sizeof(CopyResponse)) {
+    co_return Status::kInvalidParameter;
+  }
+  const auto source_id = FindSource(control.exchange, request->source_key);
+  if (!source_id) co_return source_id.error();
+  const auto target = control.exchange.GetHandleInfo();
+  if (!target) co_return target.error();
+  if (!HasAny(target->access, AccessMask::kWriteData) ||
+      (needs_readable_target && !HasAny(target->access, AccessMask::kReadData))) {
+    co_return Status::kAccessDenied;
+  }
+  const auto chunks = ParseChunks(control.input, request->chunk_count);
+  if (!chunks) {
+    AppendStructure(control.output, CopyResponse{kMaxChunkCount, kMaxChunkSize, kMaxTotalSize});
+    co_return Status::kInvalidParameter;
+  }
+
+  CopyResponse response{};
+  Status status = Status::kSuccess;
+  for (const Chunk& chunk : *chunks) {
+    status = co_await CopyChunk(control.exchange, *source_id, chunk);
+    if (status != Status::kSuccess) break;
+    ++response.chunk_count;
+    response.total_size += chunk.length;
+  }
+  if (status != Status::kInvalidParameter) AppendStructure(control.output, response);
+  co_return status;
+}
+
+}  // namespace godwit::frontend::smb

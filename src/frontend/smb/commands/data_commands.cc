@@ -1,0 +1,111 @@
+// READ, WRITE, FLUSH and LOCK.
+
+#include <boost/container/small_vector.hpp>
+
+#include "files/handles/handle.h"
+#include "frontend/smb/commands/commands.h"
+#include "records/leases/lease_table.h"
+
+namespace godwit::frontend::smb {
+namespace {
+
+constexpr Duration kDrainPollInterval = 50ms;
+
+// MS-SMB2 3.3.5.14.
+sessions::LockSequence ParseLockSequence(const Exchange& exchange, const LockRequest& request) {
+  constexpr std::uint32_t kMaxIndex = 64;
+  const std::uint32_t index = request.sequence >> 4;
+  if (exchange.connection.GetNegotiation().GetDialect() == Dialect::kSmb202 || index > kMaxIndex) {
+    return {};
+  }
+  return {index, request.sequence & 0xF};
+}
+
+// Returns nullopt unless the request's handle has write caching.
+std::optional<CachedWrites::Owner> FindCacheOwner(const Exchange& exchange) {
+  const sessions::HandleId handle_id = *exchange.chain.handle_id;
+  const files::Handle* handle = exchange.GetCoreSession().FindHandle(handle_id);
+  const auto lease =
+      handle != nullptr ? records::LeaseTable::GetState(*handle->claim) : std::nullopt;
+  if (!lease || !HasAny(lease->caching, records::Caching::kWrite)) return std::nullopt;
+  return lease->key ? CachedWrites::Owner(*lease->key) : handle_id;
+}
+
+}  // namespace
+
+using files::FileService;
+
+Task<Status> ExecuteRead(Exchange& exchange, ReadRequest request) {
+  if (!exchange.IsPayloadSizeValid(request.length)) co_return Status::kInvalidParameter;
+  Buffer& output = exchange.output;
+  const std::size_t body_offset = output.size();
+  const std::size_t data_offset = body_offset + sizeof(ReadResponse);
+  output.resize(data_offset + request.length);
+  const auto byte_count = co_await exchange.CallOnHandle(
+      &FileService::Read, request.offset,
+      std::span(output.data() + data_offset, request.length.value()));
+  if (!byte_count) co_return byte_count.error();
+  if (*byte_count < request.minimum_count) co_return Status::kEndOfFile;
+  if (OpenState* open = exchange.FindOpen()) open->position = request.offset + *byte_count;
+  output.resize(data_offset + *byte_count);
+  StoreStructure(output, body_offset,
+                 ReadResponse{.data = {kPayloadOffset<ReadResponse>, ToLe32(*byte_count)}});
+  co_return Status::kSuccess;
+}
+
+Task<Status> ExecuteWrite(Exchange& exchange, WriteRequest request) {
+  const auto data = request.data.ReadFrom(exchange.message);
+  if (!data || !exchange.IsPayloadSizeValid(data->size())) co_return Status::kInvalidParameter;
+  std::optional<CachedWrites::Write> cached_write;
+  if (const auto owner = FindCacheOwner(exchange))
+    cached_write.emplace(exchange.connection.GetServer().cached_writes, *owner);
+  const Status status = co_await exchange.CallOnHandle(&FileService::Write, request.offset, *data);
+  if (status != Status::kSuccess) co_return status;
+  if (OpenState* open = exchange.FindOpen()) open->position = request.offset + data->size();
+  AppendStructure(exchange.output, WriteResponse{.byte_count = request.data.size});
+  if ((request.flags & WriteRequest::kWriteThrough) == 0) co_return Status::kSuccess;
+  co_return co_await exchange.CallOnHandle(&FileService::Flush);
+}
+
+Task<Status> ExecuteFlush(Exchange& exchange, FlushRequest /*request*/) {
+  AppendStructure(exchange.output, EmptyBody{});
+  return exchange.CallOnHandle(&FileService::Flush);
+}
+
+Task<Status> ExecuteLock(Exchange& exchange, LockRequest request) {
+  boost::container::small_vector<files::LockElement, 1> elements;
+  for (std::size_t index = 0; index < request.element_count; ++index) {
+    const auto element = ReadStructure<LockRequestElement>(
+        exchange.message, kPayloadOffset<LockRequest> + index * sizeof(LockRequestElement));
+    if (!element) co_return Status::kInvalidParameter;
+    elements.push_back({{element->offset, element->length}, element->flags});
+  }
+  ServerContext& server = exchange.connection.GetServer();
+  while (server.sessions.GetDrainer().ShouldDelayLock(exchange.GetCoreSession(),
+                                                      *exchange.chain.handle_id)) {
+    co_await SleepFor(server.environment.scheduler, kDrainPollInterval);
+  }
+  constexpr std::uint32_t kNonBlockingFlags =
+      files::LockElement::kUnlock | files::LockElement::kFailImmediately;
+  std::optional<sessions::WaitOptions> wait_options;
+  const bool is_blocking =
+      elements.size() == 1 && (elements.front().flags & kNonBlockingFlags) == 0;
+  const bool is_cancelled =
+      is_blocking && exchange.connection.IsCancelled(exchange.header.message_id);
+  if (is_cancelled) {
+    elements.front().flags |= files::LockElement::kFailImmediately;
+  } else if (is_blocking) {
+    wait_options = {.request_id = sessions::RequestId{exchange.header.message_id.value()},
+                    .on_queued = exchange.send_interim_response};
+  }
+  const auto version = co_await exchange.GetCoreSession().ChangeLocks(
+      *exchange.chain.handle_id, {elements.data(), elements.size()}, std::move(wait_options),
+      ParseLockSequence(exchange, request));
+  if (is_cancelled && version == Fail(Status::kLockNotGranted)) co_return Status::kCancelled;
+  if (!version) co_return version.error();
+  exchange.has_grant = true;
+  AppendStructure(exchange.output, EmptyBody{});
+  co_return Status::kSuccess;
+}
+
+}  // namespace godwit::frontend::smb

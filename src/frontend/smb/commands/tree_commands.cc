@@ -1,0 +1,94 @@
+// TREE_CONNECT and TREE_DISCONNECT.
+
+#include "file_store/names.h"
+#include "frontend/smb/commands/commands.h"
+
+namespace godwit::frontend::smb {
+namespace {
+
+// TREE_CONNECT can have no interim response. If a share's storage blocked it until the client's
+// timeout, the client would reset the connection, and lose its locks in the other shares.
+constexpr Duration kTreeConnectTimeout = 20s;
+
+struct TreeConnectAttempt {
+  explicit TreeConnectAttempt(Scheduler& scheduler) : completion(scheduler) {}
+
+  std::optional<Status> status;  // The result, or kRetry after the timeout.
+  WaitQueue completion;
+};
+
+Task<> RunTreeConnect(std::shared_ptr<TreeConnectAttempt> attempt, sessions::SessionPointer session,
+                      sessions::TreeId tree_id, std::string share) {
+  const Status status = co_await session->ConnectTree(tree_id, std::move(share));
+  if (attempt->status) {
+    std::ignore = co_await session->DisconnectTree(tree_id);
+  } else {
+    attempt->status = status;
+    attempt->completion.NotifyAll();
+  }
+}
+
+Task<Status> ConnectTreeWithTimeout(Exchange& exchange, sessions::TreeId tree_id,
+                                    std::string share) {
+  ServerContext& server = exchange.connection.GetServer();
+  const auto attempt = std::make_shared<TreeConnectAttempt>(server.environment.scheduler);
+  Timer timer(server.environment.scheduler);
+  timer.Start(kTreeConnectTimeout, [&attempt] { attempt->completion.NotifyAll(); });
+  server.requests.Spawn(
+      RunTreeConnect(attempt, exchange.chain.session->core, tree_id, std::move(share)));
+  if (!attempt->status) co_await attempt->completion.Wait();
+  if (!attempt->status) attempt->status = Status::kRetry;
+  co_return *attempt->status;
+}
+
+}  // namespace
+
+Task<Status> ExecuteTreeConnect(Exchange& exchange, TreeConnectRequest request) {
+  const auto encoded_path = request.path.ReadFrom(exchange.message);
+  const auto path = encoded_path ? DecodeUtf16(*encoded_path) : std::nullopt;
+  if (!path) co_return Status::kInvalidParameter;
+  const std::string share = path->substr(path->rfind('\\') + 1);
+
+  SmbSession& session = *exchange.chain.session;
+  if (session.trees.size() >= exchange.connection.GetServer().sessions.GetLimits().max_tree_count) {
+    co_return Status::kInsufficientResources;
+  }
+  const sessions::TreeId tree_id = session.AllocateTreeId();
+  const bool is_ipc = files::FoldName(share) == "IPC$";
+  const Negotiation& negotiation = exchange.connection.GetNegotiation();
+  const bool is_continuous = !is_ipc && negotiation.OffersContinuousAvailability();
+  if (!is_ipc) {
+    const Status status = co_await ConnectTreeWithTimeout(exchange, tree_id, share);
+    if (status != Status::kSuccess) co_return status;
+    exchange.connection.MarkAuthenticated(session.core->GetUser());
+  }
+  // The client's programs can take locks from its leases before it has reconnected the handles.
+  if (is_continuous) co_await session.core->AnnounceReconnections(negotiation.GetClientGuid());
+  if (is_continuous && session.has_predecessor) exchange.connection.GetReconnectionPhase().Start();
+  session.trees.emplace(tree_id, is_ipc ? TreeKind::kIpc : TreeKind::kShare);
+  exchange.chain.tree_id = tree_id;
+  using enum files::AccessMask;
+  const bool is_writable = session.core->IsTreeWritable(tree_id);
+  // Linux forgets the session's flag while it logs on again, but not that of the share.
+  const bool repeats_encryption = session.requires_encryption && exchange.IsFromLinux();
+  const TreeConnectResponse response{
+      .share_type = is_ipc ? TreeConnectResponse::kPipe : TreeConnectResponse::kDisk,
+      .flags = repeats_encryption ? TreeConnectResponse::kEncryptData : 0,
+      .capabilities = is_continuous ? TreeConnectResponse::kContinuousAvailability : 0,
+      .maximal_access = ToInteger(is_writable ? kFileAll : kFileRead | kFileExecute)};
+  AppendStructure(exchange.output, response);
+  co_return Status::kSuccess;
+}
+
+Task<Status> ExecuteTreeDisconnect(Exchange& exchange, EmptyBody /*request*/) {
+  SmbSession& session = *exchange.chain.session;
+  const sessions::TreeId tree_id = exchange.chain.tree_id;
+  const TreeKind kind = session.trees.at(tree_id);
+  session.trees.erase(tree_id);
+  AppendStructure(exchange.output, EmptyBody{});
+  if (kind == TreeKind::kShare) co_return co_await session.core->DisconnectTree(tree_id);
+  std::erase_if(session.pipes, [&](const auto& entry) { return entry.second.tree_id == tree_id; });
+  co_return Status::kSuccess;
+}
+
+}  // namespace godwit::frontend::smb

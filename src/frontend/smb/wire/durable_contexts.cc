@@ -1,0 +1,91 @@
+#include "frontend/smb/wire/durable_contexts.h"
+
+#include "frontend/smb/wire/create_contexts.h"
+#include "frontend/smb/wire/file_id.h"
+
+namespace godwit::frontend::smb {
+namespace {
+
+constexpr std::uint32_t kReplayFlag = 0x20000000;  // Of Header::flags.
+
+constexpr std::uint32_t kPersistentFlag = 0x2;  // Of RequestV2::flags.
+
+// A request for a persistent handle gets a durable one, so no response has a flag.
+struct RequestV2 {
+  Le32 timeout_ms;
+  Le32 flags;
+  Le64 reserved;
+  Guid create_guid;
+};
+
+struct ResponseV2 {
+  Le32 timeout_ms;
+  Le32 flags;
+};
+
+struct ReconnectV2 {
+  FileId file_id;
+  Guid create_guid;
+  Le32 flags;
+};
+
+template <typename Context>
+Result<Context> ReadContext(std::string_view data) {
+  if (data.size() != sizeof(Context)) return Fail(Status::kInvalidParameter);
+  return *ReadStructure<Context>(data);
+}
+
+sessions::ReconnectRequest MakeReconnectRequest(const FileId& file_id) {
+  return {.handle_id = GetHandleId(file_id),
+          .persistent_id = file_id.persistent_id,
+          .volatile_id = file_id.volatile_id};
+}
+
+}  // namespace
+
+void DurableContexts::AddContext(std::string_view name, std::string_view data) {
+  if (name == "DHnQ") request_v1 = data;
+  if (name == "DHnC") reconnect_v1 = data;
+  if (name == "DH2Q") request_v2 = data;
+  if (name == "DH2C") reconnect_v2 = data;
+}
+
+Result<Durability> ParseDurability(DurableContexts contexts, const Header& header, Dialect dialect,
+                                   const Guid& client_guid) {
+  auto& [request_v1, reconnect_v1, request_v2, reconnect_v2] = contexts;
+  if (dialect < Dialect::kSmb300) request_v2 = reconnect_v2 = std::nullopt;
+  if (int{request_v1 || reconnect_v1} + int{request_v2.has_value()} +
+          int{reconnect_v2.has_value()} >
+      1) {
+    return Fail(Status::kInvalidParameter);
+  }
+  if (reconnect_v2) {
+    return ReadContext<ReconnectV2>(*reconnect_v2).map([](const ReconnectV2& context) {
+      sessions::ReconnectRequest request = MakeReconnectRequest(context.file_id);
+      request.create_guid = GetBytes(context.create_guid);
+      return Durability(request);
+    });
+  }
+  if (request_v2) {
+    return ReadContext<RequestV2>(*request_v2).map([&](const RequestV2& context) {
+      return Durability(sessions::DurableRequest{
+          .create_id = std::string(GetBytes(client_guid)).append(GetBytes(context.create_guid)),
+          .timeout = std::chrono::milliseconds(context.timeout_ms.value()),
+          .is_replay = header.HasFlag(kReplayFlag),
+          .is_persistent = (context.flags & kPersistentFlag) != 0});
+    });
+  }
+  if (!reconnect_v1 && !request_v1) return Durability();
+  return ReadContext<FileId>(reconnect_v1 ? *reconnect_v1 : *request_v1).map([&](const FileId& id) {
+    return contexts.reconnect_v1 ? Durability(MakeReconnectRequest(id))
+                                 : sessions::DurableRequest();
+  });
+}
+
+void AppendDurableContext(const sessions::DurableRequest& request, Duration timeout,
+                          CreateContextWriter& writer) {
+  if (request.create_id.empty()) return writer.AppendContext("DHnQ", GetBytes(Le64(0)));
+  writer.AppendContext("DH2Q", GetBytes(ResponseV2{.timeout_ms = ToLe32(timeout / 1ms)}));
+}
+
+}  // namespace godwit::frontend::smb

@@ -1,0 +1,196 @@
+#include "namespace/intents/rename_recovery.h"
+
+#include <set>
+
+#include "file_store/hidden_links.h"
+#include "files/context.h"
+#include "namespace/intents/intents.h"
+#include "namespace/transactions/naming_job.h"
+
+namespace godwit::files {
+namespace {
+
+using std::errc;
+
+// The storage calls of RecoverRename. Each step acts only on the state between two calls.
+class RecoveryJob {
+ public:
+  RecoveryJob(FileSystem& file_system, const proto::Intent& intent, bool can_undo)
+      : file_system_(file_system),
+        can_undo_(can_undo),
+        intent_(intent),
+        rename_(intent.rename()),
+        file_{intent.inode(), WallTime(Duration(intent.file().birth_time()))} {}
+
+  SystemResult<> Run() {
+    const auto directory = OpenParent(rename_.target_path(), rename_.target_parent_inode());
+    if (!directory) return IgnoreRemoval(directory.error());
+    const EntryName target{**directory, std::string(GetLastName(rename_.target_path()))};
+    const auto recovered = rename_.is_replacing()
+                               ? RestoreTarget(target).and_then([&] { return ChangeCase(target); })
+                               : RemoveSource(target);
+    return recovered.and_then([&] { return file_system_.SyncFile(**directory); });
+  }
+
+ private:
+  static SystemResult<> IgnoreRemoval(errc error) {
+    const bool is_removed = IsRemovalError(error) || error == errc::not_a_directory;
+    return is_removed ? SystemResult<>() : Fail(error);
+  }
+
+  SystemResult<ScopedDescriptor> OpenParent(std::string_view path,
+                                            std::optional<std::uint64_t> inode) {
+    const auto opened = file_system_.OpenRoot(ToSystemPath(GetParentPath(path)));
+    if (!opened) return Fail(opened.error());
+    ScopedDescriptor directory(file_system_, *opened);
+    const auto metadata = file_system_.GetMetadata(*directory);
+    if (!metadata) return Fail(metadata.error());
+    if (inode && metadata->inode != *inode) return Fail(kStaleFileError);
+    return directory;
+  }
+
+  SystemResult<bool> IsAbsent(Descriptor directory, const std::string& name) {
+    const auto metadata = file_system_.GetMetadataAt(directory, name);
+    if (metadata || IsRemovalError(metadata.error())) return !metadata;
+    return Fail(metadata.error());
+  }
+
+  // Completes RenameWithoutReplacing, which has made either a link or a placeholder.
+  SystemResult<> RemoveSource(const EntryName& target) {
+    const std::string& path = intent_.file().opened_path();
+    const auto directory = OpenParent(path, rename_.source_parent_inode());
+    if (!directory) return IgnoreRemoval(directory.error());
+    const EntryName source{**directory, std::string(GetLastName(path))};
+    const auto has_old_name = RefersToFile(file_system_, source, file_);
+    if (has_old_name != true) return has_old_name.map([](bool) {});
+    const auto entry = file_system_.GetMetadataAt(target.directory, target.name);
+    if (!entry) return IgnoreRemoval(entry.error());
+    SystemResult<> completed;
+    if (GetIdentity(*entry) == file_) {
+      // The new name is durable first, so that a power loss leaves at least one.
+      completed = file_system_.SyncFile(target.directory).and_then([&] {
+        return RemoveEntry(file_system_, source, file_, /*is_directory=*/false).map([](bool) {});
+      });
+    } else if (entry->type == FileType::kRegular && entry->size == 0 &&
+               (entry->mode & ~kCreationMarker) == kPlaceholderMode &&
+               entry->uid == file_system_.GetUserId()) {
+      completed = RenameEntry(file_system_, source, target, file_, RenameMode::kReplace);
+    }
+    if (!completed && can_undo_) completed = RemoveNewName(source, target, GetIdentity(*entry));
+    return completed.and_then([&] { return file_system_.SyncFile(**directory); });
+  }
+
+  // Undoes the link or the placeholder, which is `linked_file`, if the file still has its old name.
+  SystemResult<> RemoveNewName(const EntryName& source, const EntryName& target,
+                               FileIdentity linked_file) {
+    const auto current = file_system_.GetMetadataAt(source.directory, source.name);
+    // The link count comes from the storage, even if this host has cached a removed name.
+    if (!current || GetIdentity(*current) != file_ ||
+        (linked_file == file_ && current->link_count < 2)) {
+      return Fail(errc::io_error);
+    }
+    return RemoveEntry(file_system_, target, linked_file, /*is_directory=*/false).map([](bool) {});
+  }
+
+  // Undoes the unlink of a target that no other file has replaced.
+  SystemResult<> RestoreTarget(const EntryName& target) {
+    const std::string& path = rename_.hidden_path();
+    if (path.empty()) return {};
+    const auto directory = OpenParent(path, std::nullopt);
+    if (!directory) return IgnoreRemoval(directory.error());
+    const EntryName hidden{**directory, std::string(GetLastName(path))};
+    const FileIdentity file{rename_.replaced_inode(),
+                            WallTime(Duration(rename_.replaced_birth_time()))};
+    auto is_unlinked = RefersToFile(file_system_, hidden, file);
+    if (is_unlinked == true) is_unlinked = IsAbsent(target.directory, target.name);
+    if (is_unlinked == true) is_unlinked = IsAbsent(target.directory, rename_.new_name());
+    if (!is_unlinked) return Fail(is_unlinked.error());
+    SystemResult<> restored;
+    if (*is_unlinked) {
+      restored = LinkEntry(file_system_, hidden, target, file).and_then([&] {
+        return file_system_.SyncFile(target.directory);
+      });
+    }
+    return restored.and_then([&] { return RemoveHiddenLink(file_system_, path, file); });
+  }
+
+  // Completes a replacement whose new name differs from the target's in case.
+  SystemResult<> ChangeCase(const EntryName& target) {
+    if (target.name == rename_.new_name()) return {};
+    auto has_old_case = RefersToFile(file_system_, target, file_);
+    if (has_old_case == true) has_old_case = IsAbsent(target.directory, rename_.new_name());
+    if (has_old_case != true) return has_old_case.map([](bool) {});
+    const auto renamed = RenameEntry(file_system_, target, {target.directory, rename_.new_name()},
+                                     file_, RenameMode::kNoReplace);
+    const bool keeps_case =
+        !renamed && can_undo_ && RefersToFile(file_system_, target, file_) == true;
+    return keeps_case ? SystemResult<>() : renamed;
+  }
+
+  FileSystem& file_system_;
+  const bool can_undo_;
+  const proto::Intent& intent_;
+  const proto::Intent::Rename& rename_;
+  const FileIdentity file_;
+};
+
+}  // namespace
+
+proto::Intent MakeRenameIntent(const NamingJob& job) {
+  proto::Intent intent;
+  intent.set_file_system_id(job.tree.options.file_system_id);
+  intent.set_inode(job.source.metadata->inode);
+  intent.set_name_hash(ToInteger(job.target.GetNameHash()));
+  *intent.mutable_file() =
+      DescribeRemovalTarget(job.tree, job.source.path, GetIdentity(*job.source.metadata));
+  proto::Intent::Rename& rename = *intent.mutable_rename();
+  rename.set_source_parent_inode(job.source.parent.metadata.inode);
+  rename.set_target_parent_inode(job.target.parent.metadata.inode);
+  rename.set_target_path(job.target.path);
+  rename.set_new_name(job.new_name);
+  rename.set_is_replacing(job.is_replacing);
+  if (job.CanRemoveTargetFirst()) {
+    rename.set_hidden_path(job.GetUnlinkedTargetPath());
+    rename.set_replaced_inode(job.target.metadata->inode);
+    rename.set_replaced_birth_time(job.target.metadata->birth_time.time_since_epoch().count());
+  }
+  return intent;
+}
+
+Task<Status> RecoverRename(Context& context, const proto::Intent& intent, bool can_undo) {
+  const proto::Intent::Rename& rename = intent.rename();
+  const std::string& source_path = intent.file().opened_path();
+  const auto make_location = [&](const std::string& path, std::uint64_t parent_inode) {
+    return Location{
+        .path = path,
+        .parent = {.file_system_id = intent.file_system_id(), .metadata = {.inode = parent_inode}}};
+  };
+  const Location source = make_location(source_path, rename.source_parent_inode());
+  const Location target = make_location(rename.target_path(), rename.target_parent_inode());
+  std::vector<records::ScopedLock> name_locks;
+  for (const records::RecordKey key : std::set{source.GetNameKey(), target.GetNameKey()})
+    name_locks.push_back(co_await context.locks.LockName(key));
+  const std::string& cluster_directory = context.options.cluster_directory;
+  const auto stored = co_await context.intent_reader.ReadIntent(intent);
+  if (!stored || !*stored || (*stored)->SerializeAsString() != intent.SerializeAsString())
+    co_return ToStatus(stored);
+
+  const auto tree = co_await ConnectRemovalTree(context, intent.file_system_id(), intent.file());
+  if (!tree) co_return tree.error();
+  const std::array claims{
+      co_await context.claims.ClaimEntry(source.parent.GetKey(), source.GetName()),
+      co_await context.claims.ClaimEntry(target.parent.GetKey(), target.GetName()),
+      co_await context.claims.ClaimEntry(target.parent.GetKey(), rename.new_name())};
+  const JobKey key = MakeFileJobKey(intent.file_system_id(), intent.inode());
+  const SystemResult<> recovered = co_await context.storage.Run(key, [&](FileSystem& file_system) {
+    return RecoveryJob(file_system, intent, can_undo).Run().and_then([&] {
+      return RemoveIntent(file_system, cluster_directory, intent);
+    });
+  });
+  context.environment.counters.Increment("files.recovered_renames");
+  co_await ReportNameChange(context, **tree, {source_path, rename.target_path()},
+                            Status::kUnexpectedIoError);
+  co_return ToStatus(recovered);
+}
+
+}  // namespace godwit::files

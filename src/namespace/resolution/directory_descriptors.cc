@@ -1,0 +1,145 @@
+#include "namespace/resolution/directory_descriptors.h"
+
+#include "volumes/share_roots.h"
+
+namespace godwit::files {
+namespace {
+
+constexpr Duration kMaxIdleTime = 60s;
+constexpr Duration kSweepInterval = 2s;
+
+// Opens the part of the directory's path that follows `base`, or all of it if `base` is closed.
+Result<ScopedDescriptor> OpenAndCompare(FileSystem& file_system, const Directory& directory,
+                                        const OwnedDescriptor& base, std::size_t base_path_size) {
+  const auto to_failure = [](std::errc error) {
+    const bool is_outdated = IsRemovalError(error) || error == std::errc::not_a_directory ||
+                             error == std::errc::too_many_symbolic_link_levels;
+    return Fail(is_outdated ? Status::kRetry : ToStatus(error));
+  };
+  const auto opened =
+      base.IsOpen()
+          ? file_system.OpenFile(*base, directory.path.substr(base_path_size + 1), OpenMode::kPath)
+          : file_system.OpenRoot(ToSystemPath(directory.path));
+  if (!opened) return to_failure(opened.error());
+  ScopedDescriptor descriptor(file_system, *opened);
+  const auto metadata = file_system.GetMetadata(*descriptor);
+  if (!metadata) return to_failure(metadata.error());
+  if (!IsDirectory(*metadata) || GetIdentity(*metadata) != GetIdentity(directory.metadata)) {
+    return Fail(Status::kRetry);
+  }
+  return descriptor;
+}
+
+// A handle's directory can have left its share, through another share that contains that one.
+OwnedDescriptor BorrowRoot(const Tree& tree, const Directory& directory) {
+  return IsBelow(directory.path, tree.root->path) ? tree.root->descriptor.Borrow()
+                                                  : OwnedDescriptor();
+}
+
+}  // namespace
+
+Task<Result<OwnedDescriptor>> DirectoryDescriptors::AcquireDescriptor(const Tree& tree,
+                                                                      const Directory& directory) {
+  if (directory.path == tree.root->path) co_return tree.root->descriptor.Borrow();
+  // A burst of requests for one directory shares one open.
+  while (true) {
+    Entry* entry = FindEntry(tree, directory.path);
+    if (entry != nullptr && entry->identity == GetIdentity(directory.metadata))
+      co_return MarkUsed(*entry);
+    if (opening_paths_.insert(directory.path).second) break;
+    co_await open_completion_.Wait();
+  }
+  auto descriptor = co_await OpenBelowAncestor(tree, directory);
+  opening_paths_.erase(directory.path);
+  open_completion_.NotifyAll();
+  co_return descriptor;
+}
+
+Task<Result<OwnedDescriptor>> DirectoryDescriptors::OpenBelowAncestor(const Tree& tree,
+                                                                      const Directory& directory) {
+  const std::string& root_path = tree.root->path;
+  // The nearest open ancestor is only a guess: it may have been renamed or removed since.
+  for (std::string path(GetParentPath(directory.path)); IsBelow(path, root_path);
+       path.resize(GetParentPath(path).size())) {
+    Entry* ancestor = FindEntry(tree, path);
+    if (ancestor == nullptr) continue;
+    auto descriptor = co_await OpenAndCache(tree, directory, MarkUsed(*ancestor), path.size());
+    if (descriptor || descriptor.error() != Status::kRetry) co_return descriptor;
+    DiscardDescriptor(path);
+    break;
+  }
+  co_return co_await OpenAndCache(tree, directory, BorrowRoot(tree, directory), root_path.size());
+}
+
+Task<Status> DirectoryDescriptors::VerifyPath(const Tree& tree, const Directory& directory) {
+  if (directory.path == tree.root->path) co_return Status::kSuccess;
+  const OwnedDescriptor root = BorrowRoot(tree, directory);
+  co_return co_await storage_.Run(MakePathJobKey(directory.file_system_id, directory.path),
+                                  JobLength::kShort, [&](FileSystem& file_system) {
+                                    const auto opened = OpenAndCompare(file_system, directory, root,
+                                                                       tree.root->path.size());
+                                    return opened ? Status::kSuccess : opened.error();
+                                  });
+}
+
+DirectoryDescriptors::Entry* DirectoryDescriptors::FindEntry(const Tree& tree,
+                                                             const std::string& path) {
+  const auto entry = entries_.find(path);
+  const bool is_usable = entry != entries_.end() && entry->second.device == tree.root->device;
+  return is_usable ? &entry->second : nullptr;
+}
+
+OwnedDescriptor DirectoryDescriptors::MarkUsed(Entry& entry) {
+  entry.use_time = scheduler_.GetTime();
+  entry.unlink();
+  use_order_.push_back(entry);
+  return OwnedDescriptor(entry.descriptor);
+}
+
+Task<Result<OwnedDescriptor>> DirectoryDescriptors::OpenAndCache(const Tree& tree,
+                                                                 const Directory& directory,
+                                                                 OwnedDescriptor base,
+                                                                 std::size_t base_path_size) {
+  while (closer_.IsCongested()) co_await closer_.WaitForBatch();
+  const std::uint64_t device = tree.root->device;
+  const auto opened = co_await storage_.Run(
+      MakePathJobKey(directory.file_system_id, directory.path), JobLength::kShort,
+      [&](FileSystem& file_system) {
+        return OpenAndCompare(file_system, directory, base, base_path_size)
+            .map([](ScopedDescriptor descriptor) { return descriptor.Release(); });
+      });
+  if (!opened) co_return Fail(opened.error());
+
+  auto& [path, entry] = *entries_.try_emplace(directory.path).first;
+  entry.path = &path;
+  entry.descriptor = std::make_shared<OwnedDescriptor>(closer_, *opened);
+  entry.identity = GetIdentity(directory.metadata);
+  entry.device = device;
+  entry.root = tree.root;
+  OwnedDescriptor descriptor = MarkUsed(entry);
+  if (entries_.size() > capacity_) entries_.erase(entries_.find(*use_order_.front().path));
+  if (!sweep_timer_.IsPending()) {
+    sweep_timer_.Start(kSweepInterval, [this] { DiscardUnusedDescriptors(); });
+  }
+  co_return descriptor;
+}
+
+void DirectoryDescriptors::SetCapacity(std::size_t capacity) {
+  capacity_ = capacity;
+  while (entries_.size() > capacity_) entries_.erase(entries_.find(*use_order_.front().path));
+}
+
+// A volume cannot be unmounted while one of its directories is open.
+void DirectoryDescriptors::DiscardUnusedDescriptors() {
+  const Time limit = scheduler_.GetTime() - kMaxIdleTime;
+  for (auto next = use_order_.begin(); next != use_order_.end();) {
+    const Entry& entry = *next++;
+    const std::shared_ptr<const ShareRoot> root = entry.root.lock();
+    if (entry.use_time < limit || !root || root->device != entry.device) {
+      entries_.erase(entries_.find(*entry.path));
+    }
+  }
+  if (!entries_.empty()) sweep_timer_.Start(kSweepInterval, [this] { DiscardUnusedDescriptors(); });
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+#include <set>
+#include <string>
+
+#include <boost/intrusive/list.hpp>
+#include <boost/unordered/unordered_map.hpp>
+
+#include "file_store/location.h"
+#include "file_store/tree.h"
+
+namespace godwit::files {
+
+// Keeps the most recently used directories open, because network storage makes a call for each name
+// of a path. A descriptor is reused only for the same path and identity: some FUSE file systems
+// bind it to the path, and others to the directory.
+class DirectoryDescriptors {
+ public:
+  DirectoryDescriptors(Scheduler& scheduler, Storage& storage, DescriptorCloser& closer,
+                       std::size_t capacity)
+      : scheduler_(scheduler),
+        storage_(storage),
+        closer_(closer),
+        capacity_(capacity),
+        open_completion_(scheduler),
+        sweep_timer_(scheduler) {}
+
+  // Fails with kRetry if the directory no longer has its path.
+  Task<Result<OwnedDescriptor>> AcquireDescriptor(const Tree& tree, const Directory& directory);
+
+  // Returns kRetry in that case too, whatever is cached.
+  Task<Status> VerifyPath(const Tree& tree, const Directory& directory);
+
+  void SetCapacity(std::size_t capacity);
+  void DiscardDescriptor(const std::string& path) { entries_.erase(path); }
+  void DiscardAllDescriptors() { entries_.clear(); }
+
+ private:
+  struct Entry : boost::intrusive::list_base_hook<
+                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    const std::string* path = nullptr;
+    std::shared_ptr<const OwnedDescriptor> descriptor;
+    FileIdentity identity;
+    std::uint64_t device = 0;  // Differs from the root's once the volume is mounted again.
+    std::weak_ptr<const ShareRoot> root;
+    Time use_time;
+  };
+
+  Task<Result<OwnedDescriptor>> OpenBelowAncestor(const Tree& tree, const Directory& directory);
+  Entry* FindEntry(const Tree& tree, const std::string& path);
+  OwnedDescriptor MarkUsed(Entry& entry);
+  Task<Result<OwnedDescriptor>> OpenAndCache(const Tree& tree, const Directory& directory,
+                                             OwnedDescriptor base, std::size_t base_path_size);
+  void DiscardUnusedDescriptors();
+
+  Scheduler& scheduler_;
+  Storage& storage_;
+  DescriptorCloser& closer_;
+  std::size_t capacity_;
+  boost::unordered_map<std::string, Entry> entries_;
+  boost::intrusive::list<Entry, boost::intrusive::constant_time_size<false>> use_order_;
+  std::set<std::string> opening_paths_;
+  WaitQueue open_completion_;
+  Timer sweep_timer_;
+};
+
+}  // namespace godwit::files

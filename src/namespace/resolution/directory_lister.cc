@@ -1,0 +1,144 @@
+#include "namespace/resolution/directory_lister.h"
+
+#include "effects/interruption.h"
+#include "file_store/access_rules.h"
+#include "files/context.h"
+
+namespace godwit::files {
+
+Task<Result<ListPage>> DirectoryLister::ReadPage() {
+  Status status = (co_await AwaitInterruptibly(
+                       context_.gate.WaitForPath(directory_.path, RecoveryGate::Scope::kChildren)))
+                      .value_or(Status::kWithdrawn);
+  if (status != Status::kSuccess) co_return Fail(status);
+  if (options_.max_entry_count == 0 || options_.cursor.size() > kMaxPathSize) {
+    co_return Fail(Status::kInvalidParameter);
+  }
+  const std::string_view pattern = options_.pattern;
+  if (!IsValidPattern(pattern)) co_return Fail(Status::kObjectNameInvalid);
+
+  // SMB clients often ask for one name, which needs no scan. A valid name has no wildcard.
+  if (IsValidName(pattern) && pattern != "." && pattern != ".." && options_.cursor.empty()) {
+    auto entries = co_await LookUpName(std::string(pattern));
+    if (!entries) co_return Fail(entries.error());
+    page_.is_last = AddEntries(*entries);
+  } else {
+    status = co_await ListMatchingNames();
+  }
+  if (status == Status::kSuccess) status = co_await FollowSymbolicLinks();
+  if (status != Status::kSuccess) co_return Fail(status);
+  co_return std::move(page_);
+}
+
+// A later page accepts any scan, because the record has learned of every change since.
+Task<Status> DirectoryLister::ListMatchingNames() {
+  names::Query query{.directory = directory_.GetId(), .max_age = tree_.options.max_cache_age};
+  const std::string_view cursor = options_.cursor;
+  if (!cursor.empty()) {
+    query.key = cursor.starts_with('/') ? FoldName(cursor.substr(1)) : FoldName(cursor) + '\0';
+  }
+  bool is_continuation = !cursor.empty();
+  for (int scan_count = 0; scan_count < kMaxLookupRaceCount;) {
+    names::Answer answer = co_await context_.names.ListNames(
+        query, options_.pattern, options_.max_entry_count - page_.entries.size(), is_continuation);
+    query.first_stamp = answer.first_stamp;
+    const Status status =
+        co_await context_.filler.HandleAnswer(tree_, directory_, query.directory, answer);
+    if (status != Status::kSuccess) co_return status;
+    if (answer.needs_scan) {
+      ++scan_count;
+      continue;
+    }
+
+    auto groups = co_await CompleteEntries(answer);
+    if (!groups) co_return groups.error();
+    page_.entries.reserve(page_.entries.size() + groups->size());
+    for (Equivalents& entries : *groups) {
+      if (!AddEntries(entries)) co_return Status::kSuccess;
+    }
+    page_.is_last = !answer.next_key;
+    if (page_.is_last || page_.entries.size() == options_.max_entry_count) {
+      co_return Status::kSuccess;
+    }
+    query.key = *std::move(answer.next_key);
+    is_continuation = true;
+  }
+  co_return Status::kUnexpectedIoError;
+}
+
+Task<Result<std::vector<DirectoryLister::Equivalents>>> DirectoryLister::CompleteEntries(
+    names::Answer& answer) {
+  std::vector<Equivalents> groups(answer.entries.size());
+  std::vector<const names::Spellings*> unknown_entries;
+  for (std::size_t index = 0; index < groups.size(); ++index) {
+    names::Entry& entry = answer.entries[index];
+    if (auto value = context_.lookup.DecodeValue(entry)) {
+      groups[index].emplace_back(std::move(entry.spellings.front()), *std::move(value));
+    } else {
+      unknown_entries.push_back(&entry.spellings);
+    }
+  }
+  if (unknown_entries.empty()) co_return groups;
+
+  auto read = co_await context_.reader.ReadEntries(tree_, directory_, unknown_entries);
+  if (!read) co_return Fail(read.error());
+  auto found = read->begin();
+  for (std::size_t index = 0; index < groups.size(); ++index) {
+    if (!groups[index].empty()) continue;
+    groups[index] = std::move(*found++);
+    if (!groups[index].empty()) {
+      context_.filler.StoreEntries(directory_, answer.stamp, groups[index]);
+      continue;
+    }
+    // It may only have changed its case, or have been replaced.
+    auto entries = co_await LookUpName(answer.entries[index].spellings.front());
+    if (!entries) co_return Fail(entries.error());
+    groups[index] = *std::move(entries);
+  }
+  co_return groups;
+}
+
+Task<Result<DirectoryLister::Equivalents>> DirectoryLister::LookUpName(const std::string& name) {
+  auto found = co_await context_.lookup.LookUpName(
+      tree_, directory_, name, {.max_age = tree_.options.max_cache_age, .can_lock_name = true});
+  if (!found) co_return Fail(found.error());
+  Equivalents entries;
+  if (found->entry) entries.push_back(*std::move(found->entry));
+  co_return entries;
+}
+
+bool DirectoryLister::AddEntries(Equivalents& entries) {
+  std::ranges::sort(entries, {}, &StoredEntry::name);
+  const std::string_view cursor = options_.cursor;
+  for (StoredEntry& entry : entries) {
+    // Such a cursor continues among equivalent names.
+    if (cursor.starts_with('/') && entry.name <= cursor.substr(1) &&
+        FoldName(entry.name) == FoldName(cursor.substr(1))) {
+      continue;
+    }
+    if (page_.entries.size() == options_.max_entry_count) return false;
+    if (entry.value.metadata.type == FileType::kSymbolicLink) {
+      links_.emplace_back(page_.entries.size(), entry.name);
+    }
+    page_.entries.push_back({.name = EscapeName(entry.name),
+                             .info = ToFileInfo(entry.value.metadata, entry.value.attributes),
+                             .ambiguous_name = &entry != &entries.back() ? entry.name : ""});
+  }
+  return true;
+}
+
+// Replaces each link's metadata with that of its target, if the client can reach that.
+Task<Status> DirectoryLister::FollowSymbolicLinks() {
+  for (const auto& [index, name] : links_) {
+    const std::string path = JoinPath(directory_.path, name);
+    if (!IsBelow(path, tree_.root->path)) break;
+    const auto target =
+        co_await context_.resolver.ResolvePath(tree_, path.substr(tree_.root->path.size()), {});
+    if (!target && !IsUnreachable(target)) co_return target.error();
+    FileInfo& info = page_.entries[index].info;
+    if (target && target->metadata) info = GetVisibleInfo(tree_, *target).value_or(info);
+  }
+  co_return Status::kSuccess;
+}
+
+}  // namespace godwit::files

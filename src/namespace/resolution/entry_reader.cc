@@ -1,0 +1,225 @@
+#include "namespace/resolution/entry_reader.h"
+
+#include <algorithm>
+
+#include "effects/concurrent_tasks.h"
+#include "file_store/entry_jobs.h"
+#include "namespace/resolution/entry_claims.h"
+#include "volumes/mount_session.h"
+
+namespace godwit::files {
+namespace {
+
+using std::errc;
+
+// On network storage each entry takes several round trips, so many jobs share a page of a listing.
+constexpr std::size_t kMaxJobCount = 64;
+constexpr std::size_t kEntriesPerLocalJob = 64;
+
+// Reads the entries of one directory, inside a Storage job.
+struct ReadJob {
+  SystemResult<std::vector<StoredEntry>> ReadSpellings(FileSystem& file_system,
+                                                       const names::Spellings& spellings) const {
+    std::vector<StoredEntry> entries;
+    // A change of case can move the entry from a later spelling to an earlier one, but only once:
+    // a second change needs another claim, which the directory's master notices.
+    for (std::size_t pass = 0; pass < std::min<std::size_t>(spellings.size(), 2); ++pass) {
+      for (const std::string& name : spellings) {
+        auto value = ReadValue(file_system, name);
+        if (!value && value.error() != errc::no_such_file_or_directory) return Fail(value.error());
+        const auto is_same_link = [&](const StoredEntry& entry) {
+          return IsCacheable(value->metadata) &&
+                 GetIdentity(entry.value.metadata) == GetIdentity(value->metadata);
+        };
+        if (value && std::ranges::none_of(entries, is_same_link)) {
+          entries.emplace_back(name, *std::move(value));
+        }
+      }
+      if (!entries.empty()) break;
+    }
+    // A rename that replaces "A" and then makes it "a" can show each spelling with another file.
+    // Two names coexist only if the first is still there after the second was read.
+    for (std::size_t index = 0; index + 1 < entries.size();) {
+      const auto current = file_system.GetMetadataAt(directory, entries[index].name);
+      if (!current && !IsRemovalError(current.error())) return Fail(current.error());
+      if (current && GetIdentity(*current) == GetIdentity(entries[index].value.metadata)) {
+        ++index;
+      } else {
+        entries.erase(entries.begin() + static_cast<std::ptrdiff_t>(index));
+      }
+    }
+    return entries;
+  }
+
+  // Fails with no_such_file_or_directory only if the name was absent, and with kStaleFileError if
+  // its file was removed or replaced between two calls.
+  SystemResult<EntryValue> ReadValue(FileSystem& file_system, const std::string& name) const {
+    // The escaped form of a stored name can be too long for the storage.
+    if (name.size() > kMaxNameSize) return Fail(errc::no_such_file_or_directory);
+    const bool is_own_entry = name == kOwnEntryName;
+    std::optional<ScopedDescriptor> opened;
+    if (root.is_on_fuse && !is_own_entry) {
+      const auto file = file_system.OpenFile(directory, name, OpenMode::kPath);
+      if (!file) return Fail(file.error());
+      opened.emplace(file_system, *file);
+    }
+    const Descriptor base = opened ? **opened : directory;
+    const std::string base_name = opened || is_own_entry ? "" : name;
+    const auto metadata = base_name.empty() ? file_system.GetMetadata(base)
+                                            : file_system.GetMetadataAt(base, base_name);
+    if (!metadata && !base_name.empty()) return Fail(metadata.error());
+    auto value = metadata.and_then([&](const FileMetadata& file) {
+      return ExtendedAttributes::List(file_system, base, base_name, file)
+          .and_then([&](const ExtendedAttributes& attributes) {
+            return CompleteValue(attributes, name);
+          });
+    });
+    if (value && opened && kept_file != nullptr && value->metadata.type == FileType::kRegular)
+      *kept_file = opened->Release();
+    return !value && IsRemovalError(value.error()) ? Fail(kStaleFileError) : value;
+  }
+
+  SystemResult<EntryValue> CompleteValue(const ExtendedAttributes& file,
+                                         const std::string& name) const {
+    const auto attributes = ReadStoredAttributes(file);
+    if (!attributes) return Fail(attributes.error());
+    EntryValue value{.metadata = file.GetMetadata(), .attributes = *attributes, .read_time = time};
+    FileMetadata& metadata = value.metadata;
+    // A subvolume is no mount point, but has its own inode numbers too.
+    metadata.is_mount_point =
+        name != kOwnEntryName &&
+        (metadata.is_mount_point || (IsDirectory(metadata) && !root.HasDevice(metadata.device)));
+    if (needs_permissions) {
+      auto permissions = ReadPermissions(file);
+      if (!permissions) return Fail(permissions.error());
+      value.permissions = std::make_shared<FilePermissions>(*std::move(permissions));
+    }
+    if (metadata.type == FileType::kSymbolicLink) {
+      auto target = file.GetFileSystem().ReadSymbolicLink(directory, name);
+      if (target == Fail(errc::invalid_argument)) return Fail(kStaleFileError);
+      if (!target) return Fail(target.error());
+      value.link_target = *std::move(target);
+    }
+    return value;
+  }
+
+  const ShareRoot& root;
+  Descriptor directory{};
+  bool needs_permissions = false;
+  Time time;
+  std::optional<Descriptor>* kept_file = nullptr;  // Requires: one spelling.
+};
+
+JobKey GetJobKey(const Directory& directory) {
+  return MakeDirectoryJobKey(directory.file_system_id, directory.metadata.inode);
+}
+
+SystemResult<std::vector<names::ScannedName>> ReadNames(FileSystem& file_system,
+                                                        const MountInfo& mount,
+                                                        Descriptor directory, int scan_count) {
+  std::vector<names::ScannedName> scanned;
+  for (int index = 0; index < scan_count; ++index) {
+    auto entries = file_system.ListDirectory(directory);
+    if (!entries) return Fail(entries.error());
+    scanned.reserve(scanned.size() + entries->size());
+    for (DirectoryEntry& entry : *entries) {
+      if (IsInternalName(entry.name) || IsNfsTemporaryName(mount, entry.name)) continue;
+      std::string key = FoldName(entry.name);
+      scanned.emplace_back(std::move(key), std::move(entry.name));
+    }
+  }
+  std::ranges::sort(scanned);
+  scanned.erase(std::ranges::unique(scanned).begin(), scanned.end());
+  return scanned;
+}
+
+}  // namespace
+
+Task<Result<std::vector<StoredEntry>>> EntryReader::ReadEntry(const Tree& tree,
+                                                              const Directory& directory,
+                                                              const names::Spellings& spellings,
+                                                              OwnedDescriptor* file) {
+  const auto descriptor = co_await descriptors_.AcquireDescriptor(tree, directory);
+  if (!descriptor) co_return Fail(descriptor.error());
+  ReadJob job{*tree.root, **descriptor, /*needs_permissions=*/true, scheduler_.GetTime()};
+  std::optional<Descriptor> kept_file;
+  if (file != nullptr && spellings.size() == 1) job.kept_file = &kept_file;
+  auto entries = co_await storage_.Run(
+      MakePathJobKey(directory.file_system_id, JoinPath(directory.path, spellings.front())),
+      JobLength::kShort,
+      [&](FileSystem& file_system) { return job.ReadSpellings(file_system, spellings); });
+  if (kept_file) *file = OwnedDescriptor(closer_, *kept_file);
+  if (!entries) co_return Fail(ToDirectoryStatus(directory, entries.error()));
+  MarkMissingMounts(directory, *entries);
+  co_return *std::move(entries);
+}
+
+Task<Result<std::vector<std::vector<StoredEntry>>>> EntryReader::ReadEntries(
+    const Tree& tree, const Directory& directory,
+    std::span<const names::Spellings* const> entries) {
+  const auto descriptor = co_await descriptors_.AcquireDescriptor(tree, directory);
+  if (!descriptor) co_return Fail(descriptor.error());
+  const ReadJob job{*tree.root, **descriptor, /*needs_permissions=*/false, scheduler_.GetTime()};
+  const std::size_t part_size = tree.root->mount.info.is_local
+                                    ? kEntriesPerLocalJob
+                                    : (entries.size() + kMaxJobCount - 1) / kMaxJobCount;
+  const JobLength length = entries.size() <= part_size ? JobLength::kShort : JobLength::kLong;
+
+  std::vector<std::vector<StoredEntry>> results(entries.size());
+  std::vector<Task<SystemResult<>>> parts;
+  for (std::size_t start = 0; start < entries.size(); start += part_size) {
+    const auto read_part = [&, start](FileSystem& file_system) -> SystemResult<> {
+      const std::size_t end = std::min(start + part_size, entries.size());
+      for (std::size_t index = start; index < end; ++index) {
+        auto found = job.ReadSpellings(file_system, *entries[index]);
+        // The caller looks up each entry that it does not get, and so one that was replaced too.
+        if (!found && found.error() != kStaleFileError) return Fail(found.error());
+        if (found) results[index] = *std::move(found);
+      }
+      return {};
+    };
+    parts.push_back(storage_.Run(GetJobKey(directory), length, read_part));
+  }
+  for (const SystemResult<>& read : co_await RunConcurrently(scheduler_, std::move(parts))) {
+    if (!read) co_return Fail(ToDirectoryStatus(directory, read.error()));
+  }
+  for (auto& result : results) MarkMissingMounts(directory, result);
+  co_return results;
+}
+
+Task<Result<std::vector<names::ScannedName>>> EntryReader::ScanDirectory(const Tree& tree,
+                                                                         const Directory& directory,
+                                                                         int scan_count) {
+  const auto descriptor = co_await descriptors_.AcquireDescriptor(tree, directory);
+  if (!descriptor) co_return Fail(descriptor.error());
+  auto scanned = co_await storage_.Run(GetJobKey(directory), [&](FileSystem& file_system) {
+    return ReadNames(file_system, tree.root->mount.info, **descriptor, scan_count);
+  });
+  if (!scanned) co_return Fail(ToDirectoryStatus(directory, scanned.error()));
+  const Status status = co_await ConfirmMountSession(storage_, *tree.root);
+  if (status != Status::kSuccess) co_return Fail(status);
+  co_return *std::move(scanned);
+}
+
+// The directory below a mount that this host lacks must be neither served nor cached.
+void EntryReader::MarkMissingMounts(const Directory& directory,
+                                    std::vector<StoredEntry>& entries) const {
+  const auto& mount_paths = volumes_.get_root_paths().nested_volumes;
+  if (mount_paths.empty()) return;
+  for (StoredEntry& entry : entries) {
+    FileMetadata& metadata = entry.value.metadata;
+    if (IsDirectory(metadata) && !metadata.is_mount_point &&
+        mount_paths.contains(JoinPath(directory.path, entry.name))) {
+      metadata.is_mount_point = true;
+      metadata.device = 0;
+    }
+  }
+}
+
+// The descriptor can be the cause of the error, so the next request gets a new one.
+Status EntryReader::ToDirectoryStatus(const Directory& directory, errc error) {
+  descriptors_.DiscardDescriptor(directory.path);
+  return IsRemovalError(error) ? Status::kRetry : ToStatus(error);
+}
+
+}  // namespace godwit::files

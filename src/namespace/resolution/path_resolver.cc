@@ -1,0 +1,418 @@
+#include "namespace/resolution/path_resolver.h"
+
+#include "access/access_check.h"
+#include "access/posix_mapping.h"
+#include "effects/interruption.h"
+#include "file_store/access_rules.h"
+#include "volumes/share_roots.h"
+
+namespace godwit::files {
+namespace {
+
+constexpr int kMaxSymbolicLinkCount = 16;
+constexpr int kMaxUnlockedRaceCount = 2;
+
+// Samba leaves traversal to the kernel, so its trees can have descriptors that do not allow it. The
+// kernel cannot tell the users of an unprivileged daemon apart, nor a guest from another user.
+bool IsTraversable(const Tree& tree, const FilePermissions& directory) {
+  if (CanTraverse(tree, directory)) return true;
+  const access::TokenOptions& user = tree.token->GetOptions();
+  if (!directory.is_stored || !directory.enforces_posix || user.is_guest) return false;
+  access::PosixPermissions posix = directory.posix;
+  // Every user has the share's GID, but its bits can stand for an entry of that group's members.
+  if (std::ranges::count(user.supplementary_gids, user.gid) == 0) {
+    if (posix.gid == user.gid) posix.acl.group &= posix.acl.other;
+    const auto entry = posix.acl.named_entries.find({access::UnixIdType::kGroup, user.gid});
+    if (entry != posix.acl.named_entries.end()) entry->second &= posix.acl.other;
+  }
+  return HasAny(access::GetGrantedAccess(*tree.token, access::DeriveDescriptor(posix)),
+                AccessMask::kExecute);
+}
+
+bool HasOwnPermissions(const Tree& tree, const FilePermissions& directory) {
+  return directory.enforces_posix && !directory.is_stored &&
+         tree.root->mount.info.type.starts_with("nfs") && !OwnsFilesOfRoot(tree);
+}
+
+bool IsOnOtherVolume(const Tree& tree, const FileMetadata& file) {
+  return file.is_mount_point && !tree.root->HasDevice(file.device);
+}
+
+// Removes the first name from `path`, and returns it. It is empty between two separators.
+std::string_view TakeFirstName(std::string_view& path) {
+  const std::string_view name = path.substr(0, path.find('/'));
+  path.remove_prefix(std::min(path.size(), name.size() + 1));
+  return name;
+}
+
+// Resolves the absolute, escaped `path` until it enters the share at `root`. Returns the rest,
+// which can contain ".." after its first name. Only the names of `root` are known to be no symbolic
+// links, so no other name outside the share is followed.
+Result<std::string> EnterShare(std::string_view root, std::string_view path) {
+  std::string directory;
+  std::string rest;
+  while (!path.empty()) {
+    const std::string_view name = TakeFirstName(path);
+    if (name.empty() || name == ".") continue;
+    if (name == ".." && rest.empty()) {
+      directory.resize(GetParentPath(directory).size());
+    } else if (directory != root) {
+      directory = JoinPath(directory, name);
+      if (!IsAtOrBelow(root, directory)) return Fail(Status::kAccessDenied);
+    } else {
+      if (name != ".." && !IsValidName(name)) return Fail(Status::kAccessDenied);
+      rest.append("/").append(name);
+    }
+  }
+  if (directory != root) return Fail(Status::kAccessDenied);
+  return rest;
+}
+
+}  // namespace
+
+bool IsUnreachable(const Result<Location>& location) {
+  if (location) return !location->metadata;
+  const Status status = location.error();
+  return status == Status::kAccessDenied || status == Status::kObjectPathNotFound ||
+         status == Status::kObjectNameInvalid;
+}
+
+// One resolution. It starts at the root again after a symbolic link, and after a step has found
+// that its directory is gone.
+class PathResolver::Walk {
+ public:
+  // With `is_for_user`, it checks the user's access and follows links.
+  Walk(PathResolver& resolver, const Tree& tree, std::string path, ResolveOptions options,
+       bool is_for_user)
+      : resolver_(resolver),
+        tree_(tree),
+        path_(std::move(path)),
+        options_(options),
+        is_for_user_(is_for_user) {}
+
+  Task<Result<Location>> FindEntry() {
+    while (true) {
+      Status status = Status::kSuccess;
+      if (link_count_ > 0) status = co_await ResolveParentReference();
+      if (status == Status::kSuccess)
+        status = co_await EnterDirectories(GetParentPath(path_).size());
+      if (status == Status::kSuccess) status = co_await LookUpLastName();
+      if (status == Status::kSuccess) co_return std::move(location_);
+      if (!ShouldRestart(status)) co_return Fail(status);
+    }
+  }
+
+  Task<Result<Directory>> FindDirectory(bool bypasses_cache) {
+    is_path_suspect_ = bypasses_cache;
+    while (true) {
+      Status status = co_await EnterDirectories(path_.size());
+      if (status == Status::kSuccess) co_return TakeDirectory();
+      if (!ShouldRestart(status)) co_return Fail(status);
+    }
+  }
+
+  // Returns the path of the symbolic link in the requested path's last name, if it has one.
+  const std::optional<std::string>& GetLastLinkPath() const { return last_link_path_; }
+  const std::optional<MountPoint>& GetMountPoint() const { return mount_point_; }
+
+ private:
+  // Turns kRetry into an error if the storage keeps reporting removed files.
+  bool ShouldRestart(Status& status) {
+    if (status != Status::kRetry) return false;
+    if (std::exchange(is_restart_planned_, false)) return true;
+    is_path_suspect_ = true;
+    if (++race_count_ < kMaxLookupRaceCount) return true;
+    status = Status::kUnexpectedIoError;
+    return false;
+  }
+
+  // Makes `directory_` the one at the first `size` bytes of `path_`.
+  Task<Status> EnterDirectories(std::size_t size) {
+    if (tree_.root->path.size() + path_.size() > kMaxPathSize) co_return Status::kObjectNameInvalid;
+    directory_ = {.file_system_id = tree_.options.file_system_id,
+                  .metadata = {.type = FileType::kDirectory, .inode = tree_.root->inode},
+                  .path = tree_.root->path};
+    directory_.path.reserve(directory_.path.size() + path_.size());
+    entry_ = nullptr;
+    for (std::size_t start = 0, end = 0;; start = end + 1, end = FindNameEnd(start)) {
+      const bool is_root = end == 0;
+      const std::string_view name =
+          is_root ? kOwnEntryName : std::string_view(path_).substr(start, end - start);
+      PathEntryPointer entry =
+          is_path_suspect_ ? nullptr : resolver_.paths_.FindEntry(tree_, directory_, name);
+      if (!entry) {
+        auto loaded = co_await resolver_.paths_.LoadEntry(tree_, directory_, std::string(name),
+                                                          is_path_suspect_);
+        if (!loaded) co_return loaded.error();
+        entry = *std::move(loaded);
+      }
+      if (!entry) co_return is_root ? Status::kUnexpectedIoError : Status::kObjectPathNotFound;
+      const EntryValue& value = entry->value;
+      if (value.metadata.type == FileType::kSymbolicLink && is_for_user_) {
+        co_return FollowLink(value.link_target, end);
+      }
+      if (!IsDirectory(value.metadata)) co_return Status::kObjectPathNotFound;
+      if (IsOnOtherVolume(tree_, value.metadata)) co_return StopAtMountPoint(*entry, end);
+
+      // The root needs no traversal to be its own last name. Most directories have their parent's
+      // permissions, which are then one object.
+      const bool is_checked = !is_for_user_ || path_.empty() ||
+                              (entry_ && entry_->value.permissions == value.permissions);
+      if (!is_checked && !IsTraversable(tree_, *value.permissions)) {
+        co_return co_await HandleRefusal(*entry);
+      }
+      directory_.metadata = value.metadata;
+      if (!is_root) directory_.path.append("/").append(entry->name);
+      entry_ = std::move(entry);
+      if (is_for_user_ && !path_.empty() && HasOwnPermissions(tree_, *value.permissions)) {
+        const Status status = co_await CheckStorageTraversal();
+        if (status != Status::kSuccess) co_return status;
+      }
+      if (end >= size) co_return Status::kSuccess;
+    }
+  }
+
+  std::size_t FindNameEnd(std::size_t start) const {
+    return std::min(path_.find('/', start), path_.size());
+  }
+
+  Task<Result<records::ScopedLock>> LockName(std::string_view name) const {
+    return AwaitInterruptibly(
+        resolver_.locks_.LockName(directory_.GetNameKey(name), locking::RangeMode::kShared));
+  }
+
+  // `entry` is in `directory_`. Its creator holds its name lock until it has its permissions.
+  Task<Status> HandleRefusal(const PathEntry& entry) {
+    if (!IsIncomplete(entry.value.metadata) || !std::exchange(options_.can_lock_names, false)) {
+      co_return Status::kAccessDenied;
+    }
+    if (!co_await LockName(entry.name)) co_return Status::kWithdrawn;
+    is_restart_planned_ = true;
+    co_return Status::kRetry;
+  }
+
+  Task<Status> CheckStorageTraversal() {
+    const std::uint32_t uid = tree_.token->GetOptions().uid;
+    if (entry_->admitted_uids.contains(uid)) co_return Status::kSuccess;
+    Directory directory = directory_.CopyAddress();
+    directory.permissions = *entry_->value.permissions;
+    const Status status = co_await resolver_.CheckStorageAccess(tree_, directory, OpenMode::kPath);
+    if (status == Status::kSuccess) entry_->admitted_uids.insert(uid);
+    co_return status;
+  }
+
+  Task<Status> LookUpLastName() {
+    const bool is_root = path_.empty();
+    const std::string name(is_root ? kOwnEntryName : GetLastName(path_));
+    // Renames that keep changing the name's case would otherwise defeat every attempt.
+    Result<records::ScopedLock> name_lock;
+    const bool is_locking =
+        race_count_ >= kMaxUnlockedRaceCount && options_.can_lock_names && !is_root;
+    if (is_locking) name_lock = co_await LockName(name);
+    if (!name_lock) co_return name_lock.error();
+    Result<LookupResult> found;
+    if (!options_.skips_last_name || is_root) {
+      found = co_await resolver_.lookup_.LookUpName(
+          tree_, directory_, name,
+          {.max_age = tree_.options.max_cache_age,
+           .bypasses_cache = options_.bypasses_cache || is_path_suspect_,
+           .can_lock_name = options_.can_lock_names && !is_locking,
+           .keeps_descriptor = options_.keeps_descriptor});
+    }
+    if (!found) co_return found.error();
+    if (const std::string path = JoinPath(directory_.path, name);
+        options_.can_lock_names && resolver_.gate_.IsBlocked(path)) {
+      name_lock = records::ScopedLock();
+      found = {};
+      if (const Status status = (co_await AwaitInterruptibly(resolver_.gate_.WaitForPath(path)))
+                                    .value_or(Status::kWithdrawn);
+          status != Status::kSuccess)
+        co_return status;
+      is_restart_planned_ = true;
+      co_return Status::kRetry;
+    }
+    if (!found->entry && is_root) co_return Status::kUnexpectedIoError;
+    if (found->entry) {
+      const EntryValue& value = found->entry->value;
+      const FileType type = value.metadata.type;
+      if (type == FileType::kSymbolicLink && options_.follows_last_link) {
+        if (!last_link_path_) last_link_path_ = path_;
+        co_return FollowLink(value.link_target, path_.size());
+      }
+      const bool has_data = type == FileType::kRegular || type == FileType::kDirectory;
+      if (AccessesData(options_.mode) && !has_data) co_return Status::kAccessDenied;
+      if (IsOnOtherVolume(tree_, value.metadata))
+        co_return StopAtMountPoint(*found->entry, path_.size());
+      location_ = {.metadata = value.metadata,
+                   .permissions = *value.permissions,
+                   .attributes = value.attributes,
+                   .stamp = found->stamp,
+                   .read_time = value.read_time,
+                   .is_undeleted = value.is_undeleted,
+                   .lookup_descriptor = std::move(found->descriptor)};
+    }
+    location_.path = is_root ? directory_.path
+                             : JoinPath(directory_.path, found->entry ? found->entry->name : name);
+    location_.parent = TakeDirectory();
+    location_.is_root = is_root;
+    location_.is_symbolic_link_target = last_link_path_.has_value();
+    location_.is_parent_empty = found->is_directory_empty;
+    co_return Status::kSuccess;
+  }
+
+  // `entry` is in `directory_`, and has the first `size` bytes of `path_`.
+  Status StopAtMountPoint(const StoredEntry& entry, std::size_t size) {
+    if (!is_for_user_ || link_count_ > 0 || !IsDirectory(entry.value.metadata))
+      return Status::kAccessDenied;
+    mount_point_ = {JoinPath(directory_.path, entry.name), entry.value.metadata.device,
+                    path_.substr(std::min(size + 1, path_.size()))};
+    return Status::kNotSameDevice;
+  }
+
+  Directory TakeDirectory() {
+    directory_.permissions = *entry_->value.permissions;
+    return std::move(directory_);
+  }
+
+  // Replaces the first `size` bytes of `path_`, which name a link in `directory_`, with its target.
+  Status FollowLink(const std::string& target, std::size_t size) {
+    if (++link_count_ > kMaxSymbolicLinkCount) return Status::kAccessDenied;
+    return ReplacePrefix(size,
+                         target.starts_with('/') ? target : JoinPath(directory_.path, target));
+  }
+
+  // Removes the first ".." that a link's target has put in `path_`, and then returns kRetry. It
+  // names the parent of what precedes it on the storage, which can be another link.
+  Task<Status> ResolveParentReference() {
+    const std::size_t position = JoinPath(path_, "").find("/../");
+    if (position == std::string::npos) co_return Status::kSuccess;
+    const Status status = co_await EnterDirectories(position);
+    if (status != Status::kSuccess) co_return status;
+    if (position > 0) co_return ReplacePrefix(position + 3, GetParentPath(directory_.path));
+    co_return ReplacePrefix(path_.size(), tree_.root->path + path_);
+  }
+
+  // Replaces the first `size` bytes of `path_` with the absolute, stored `path`.
+  Status ReplacePrefix(std::size_t size, std::string_view path) {
+    const auto prefix = EnterShare(EscapeName(tree_.root->path), EscapeName(path));
+    if (!prefix) return prefix.error();
+    path_.replace(0, size, *prefix);
+    is_restart_planned_ = true;
+    return Status::kRetry;
+  }
+
+  PathResolver& resolver_;
+  const Tree& tree_;
+  std::string path_;
+  ResolveOptions options_;
+  bool is_for_user_;
+  Directory directory_;
+  PathEntryPointer entry_;  // That of `directory_`.
+  Location location_;
+  std::optional<std::string> last_link_path_;
+  std::optional<MountPoint> mount_point_;
+  bool is_path_suspect_ = false;  // Every name is read from the storage.
+  bool is_restart_planned_ = false;
+  int link_count_ = 0;
+  int race_count_ = 0;
+};
+
+Task<Result<Location>> PathResolver::ResolvePath(const Tree& tree, std::string path,
+                                                 ResolveOptions options) {
+  {
+    Walk walk(*this, tree, std::move(path), options, /*is_for_user=*/true);
+    auto location = co_await walk.FindEntry();
+    const std::optional<std::string>& link_path = walk.GetLastLinkPath();
+    if (!link_path || AccessesData(options.mode) || !IsUnreachable(location)) co_return location;
+    path = *link_path;
+  }
+  options.follows_last_link = false;
+  co_return co_await Walk(*this, tree, std::move(path), options, /*is_for_user=*/true).FindEntry();
+}
+
+Task<Result<MountPoint>> PathResolver::FindMountPoint(const Tree& tree, std::string path) {
+  Walk walk(*this, tree, std::move(path), {.follows_last_link = false}, /*is_for_user=*/true);
+  const auto location = co_await walk.FindEntry();
+  if (const auto& mount_point = walk.GetMountPoint()) co_return *mount_point;
+  co_return Fail(location ? Status::kNotSameDevice : location.error());
+}
+
+Task<Result<Directory>> PathResolver::FindDirectory(const Tree& tree, std::string path) {
+  if (!IsAtOrBelow(path, tree.root->path)) co_return co_await ReadOuterDirectory(tree, path);
+  path.erase(0, tree.root->path.size());
+  co_return co_await Walk(*this, tree, std::move(path), {}, /*is_for_user=*/false)
+      .FindDirectory(/*bypasses_cache=*/false);
+}
+
+Task<Result<Directory>> PathResolver::ReadOuterDirectory(const Tree& tree, std::string path) {
+  Directory directory{.file_system_id = tree.options.file_system_id, .path = std::move(path)};
+  const SystemResult<> read = co_await storage_.Run(
+      MakePathJobKey(directory.file_system_id, directory.path), [&](FileSystem& file_system) {
+        return file_system.OpenRoot(ToSystemPath(directory.path)).and_then([&](Descriptor opened) {
+          const ScopedDescriptor descriptor(file_system, opened);
+          return ExtendedAttributes::List(file_system, opened)
+              .and_then([&](const ExtendedAttributes& attributes) {
+                directory.metadata = attributes.GetMetadata();
+                return ReadPermissions(attributes);
+              })
+              .map([&](FilePermissions permissions) {
+                directory.permissions = std::move(permissions);
+              });
+        });
+      });
+  if (read) co_return directory;
+  co_return Fail(IsRemovalError(read.error()) ? Status::kObjectPathNotFound : ToStatus(read));
+}
+
+Task<Status> PathResolver::OpenDirectory(const Tree& tree, Directory& directory) {
+  if (directory.descriptor.IsOpen()) co_return Status::kSuccess;
+  auto descriptor = co_await descriptors_.AcquireDescriptor(tree, directory);
+  if (descriptor) {
+    directory.descriptor = *std::move(descriptor);
+    co_return Status::kSuccess;
+  }
+  if (descriptor.error() == Status::kRetry) co_await RefreshPath(tree, directory);
+  co_return descriptor.error();
+}
+
+Task<Status> PathResolver::VerifyDirectory(const Tree& tree, const Directory& directory) {
+  const Status status = co_await descriptors_.VerifyPath(tree, directory);
+  if (status == Status::kRetry) {
+    descriptors_.DiscardDescriptor(directory.path);
+    co_await RefreshPath(tree, directory);
+  }
+  co_return status;
+}
+
+Task<> PathResolver::RefreshPath(const Tree& tree, const Directory& directory) {
+  if (!IsBelow(directory.path, tree.root->path)) co_return;
+  std::ignore = co_await Walk(*this, tree, directory.path.substr(tree.root->path.size()), {},
+                              /*is_for_user=*/false)
+                    .FindDirectory(/*bypasses_cache=*/true);
+}
+
+Task<bool> PathResolver::IsUnchanged(const Location& location) {
+  if (location.stamp.time == 0 || !location.metadata || !IsCacheable(*location.metadata)) {
+    co_return false;
+  }
+  const std::string name = location.is_root ? kOwnEntryName : location.GetName();
+  co_return co_await names_.VerifyEntry(GetRecordId(location.parent.GetId(), name), FoldName(name),
+                                        location.stamp);
+}
+
+Task<Status> PathResolver::CheckStorageAccess(const Tree& tree, Directory& directory,
+                                              OpenMode mode) {
+  if (!HasOwnPermissions(tree, directory.permissions.value())) co_return Status::kSuccess;
+  const Status status = co_await OpenDirectory(tree, directory);
+  if (status != Status::kSuccess) co_return status;
+  const SystemResult<> opened = co_await storage_.Run(
+      MakeDirectoryJobKey(directory.file_system_id, directory.metadata.inode),
+      [&](FileSystem& file_system) {
+        file_system.SetCredentials(tree.options.credentials);
+        return file_system.OpenFile(*directory.descriptor, ".", mode)
+            .and_then([&](Descriptor file) { return file_system.CloseFile(file); });
+      });
+  co_return !opened && IsRemovalError(opened.error()) ? Status::kRetry : ToStatus(opened);
+}
+
+}  // namespace godwit::files

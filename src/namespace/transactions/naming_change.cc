@@ -1,0 +1,181 @@
+#include "namespace/transactions/naming_change.h"
+
+#include "effects/concurrent_tasks.h"
+#include "effects/interruption.h"
+#include "file_store/access_rules.h"
+#include "file_store/entry_jobs.h"
+#include "namespace/transactions/removed_names.h"
+#include "records/leases/lease_breaker.h"
+
+namespace godwit::files {
+namespace {
+
+FileTime GetCreationTime(const Location& location) {
+  return ToFileInfo(location.metadata.value(), location.attributes.value()).creation_time;
+}
+
+bool AreEqualInSmb(FileTime left, FileTime right) {
+  return ToWindowsTime(left) == ToWindowsTime(right);
+}
+
+bool IsRegularFile(const Location& location) {
+  return location.metadata && location.metadata->type == FileType::kRegular;
+}
+
+// Returns the creation time that the source gets with its new name, if that differs from its own.
+std::optional<FileTime> PlanCreationTime(TunnelCache& tunnels, const NamingJob& job) {
+  if (job.is_hard_link || !IsRegularFile(job.source) || job.source.metadata->link_count > 1)
+    return std::nullopt;
+  std::optional<FileTime> time;
+  if (!job.target.metadata) time = tunnels.FindCreationTime(job.target.parent, job.new_name);
+  if (job.is_replacing && IsRegularFile(job.target)) time = GetCreationTime(job.target);
+  return time == GetCreationTime(job.source) ? std::nullopt : time;
+}
+
+// An editor that keeps a backup renames the document first, and then gives its name to the source.
+std::optional<FilePermissions> PlanTunnelledPermissions(TunnelCache& tunnels, const NamingJob& job,
+                                                        WallTime now) {
+  constexpr Duration kMaxNewVersionAge = 60s;
+  if (job.is_hard_link || !IsRegularFile(job.source) ||
+      job.source.parent.GetKey() != job.target.parent.GetKey()) {
+    return std::nullopt;
+  }
+  const TunnelCache::Predecessor* document =
+      tunnels.FindDocument(job.target.parent, job.new_name, job.tree.token->GetOptions().uid);
+  if (document == nullptr) return std::nullopt;
+  auto permissions =
+      PlanSuccession(job.tree, job.source.permissions.value(), document->permissions.value());
+  if (!permissions) return std::nullopt;
+  // The change time would also count the source's previous rename.
+  const auto is_recent = [&](FileTime time) {
+    return time > now - kMaxNewVersionAge && time < now + kMaxNewVersionAge;
+  };
+  const FileTime creation_time = GetCreationTime(job.source);
+  // Files that were created within one tick of the storage's clock have equal times too.
+  const bool has_copied_time = AreEqualInSmb(creation_time, document->creation_time) &&
+                               !AreEqualInSmb(creation_time, job.source.metadata->birth_time);
+  const bool is_new_version =
+      (creation_time > document->creation_time || has_copied_time) &&
+      (is_recent(creation_time) || is_recent(job.source.metadata->modification_time));
+  if (!is_new_version) return permissions;
+  return PlanReplacement(job.tree, job.source, document->permissions.value(),
+                         job.target.parent.permissions.value());
+}
+
+// Returns the claims of the source, of the new name, and of the target if that has another case.
+Task<std::vector<EntryClaim>> ClaimEntries(Context& context, const NamingJob& job) {
+  const ClaimKind kind =
+      IsDirectory(*job.source.metadata) ? ClaimKind::kDirectory : ClaimKind::kEntry;
+  const records::RecordKey directory = job.target.parent.GetKey();
+  std::vector<Task<EntryClaim>> requests;
+  requests.push_back(
+      context.claims.ClaimEntry(job.source.parent.GetKey(), job.source.GetName(), kind));
+  requests.push_back(context.claims.ClaimEntry(directory, job.new_name));
+  if (job.is_replacing && job.target.GetName() != job.new_name)
+    requests.push_back(context.claims.ClaimEntry(directory, job.target.GetName()));
+  return RunConcurrently(context.environment.scheduler, std::move(requests));
+}
+
+// A rename that does not replace can consist of a link and an unlink of the source.
+Task<records::ScopedLock> CloseDescriptorsOfRemovedName(Context& context, const NamingJob& job) {
+  const bool removes_name = job.is_replacing || !(job.can_replace || job.is_hard_link ||
+                                                  IsDirectory(*job.source.metadata));
+  if (!removes_name || !RenamesOpenFiles(job.tree.root->mount.info)) co_return {};
+  records::ScopedLock suspension = co_await context.descriptors.SuspendFile(
+      (job.is_replacing ? job.target : job.source).GetFileKey());
+  co_await context.closer.WaitForEarlierCloses();
+  co_return suspension;
+}
+
+// Returns the part of the source's value that a rename leaves true.
+std::optional<EntryValue> GetMovedValue(const EntryClaim& source_claim, const NamingJob& job) {
+  if (job.is_hard_link || job.source_permissions) return std::nullopt;
+  auto value = source_claim.GetPreviousValue();
+  return value && IsSameFile(value->metadata, *job.source.metadata) ? value : std::nullopt;
+}
+
+}  // namespace
+
+Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
+  job.creation_time = PlanCreationTime(context.tunnels, job);
+  if (!job.target.metadata)
+    job.source_permissions =
+        PlanTunnelledPermissions(context.tunnels, job, context.environment.scheduler.GetWallTime());
+  job.unlinks_target_first = job.is_replacing && job.target.metadata->link_count > 1 &&
+                             HidesOtherLinksOfReplacedFiles(job.tree.root->mount.info);
+  std::optional<TunnelCache::Predecessor> predecessor;
+  const auto link_target = co_await ResolvePrivateTarget(context, job.tree, job.source);
+  const Location& document = link_target ? *link_target : job.source;
+  if (!job.is_hard_link && IsRegularFile(document)) {
+    predecessor = MakePredecessor(job.tree, document, GetCreationTime(document),
+                                  ClassifyRename(document, job.target.parent, job.new_name,
+                                                 context.environment.scheduler.GetWallTime()));
+    // This node can fail as soon as the storage has renamed the file.
+    if (predecessor->is_private) co_await RememberName(context, job.source, *predecessor);
+  }
+  Result<records::ScopedLock> attribute_lock;
+  if (job.creation_time || job.source_permissions) {
+    attribute_lock = co_await AwaitInterruptibly(
+        context.locks.LockName(GetAttributeLockKey(GetFileKey(handle))));
+  }
+  if (!attribute_lock) co_return attribute_lock.error();
+  context.modifications.ReleaseClaims(handle);  // It would overlap the source's.
+  std::vector<EntryClaim> claims = co_await ClaimEntries(context, job);
+  for (Directory* parent : {&job.source.parent, &job.target.parent}) {
+    Status status = Status::kSuccess;
+    if (parent == &job.source.parent || parent->GetKey() != job.source.parent.GetKey())
+      status = co_await context.resolver.VerifyDirectory(job.tree, *parent);
+    if (status == Status::kSuccess)
+      status = co_await context.resolver.OpenDirectory(job.tree, *parent);
+    if (status != Status::kSuccess) co_return status;
+  }
+
+  const records::ScopedLock suspension = co_await CloseDescriptorsOfRemovedName(context, job);
+  if (context.locks.GetLeaseBreaker().IsSessionEnding(
+          records::LockService::GetSession(*handle.claim)))
+    co_return Status::kCancelled;
+  // A call that fails may have changed the name, which is then not synced.
+  const bool was_name_durable = std::exchange(handle.is_name_durable, false);
+  std::optional<EntryValue> value = GetMovedValue(claims[0], job);
+  records::ScopedLock tracked_call;
+  if (job.source_permissions) tracked_call = context.lost_writes.TrackCall(GetFileKey(handle));
+  const SystemResult<> changed = co_await context.storage.Run(
+      GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
+        return job.Run(file_system).map([&] {
+          value = job.CompleteEntry(file_system, std::move(value));
+        });
+      });
+  if (!job.sync_result)
+    co_await context.lost_writes.ReportLoss(GetFileKey(handle), job.sync_result.error());
+  tracked_call = {};
+  if (job.has_intent) co_await context.name_recovery.RequestPass();
+  if (changed) {
+    handle.is_name_durable = was_name_durable;
+    if (value) claims[1].SetValue(*value);
+    if (!job.is_hard_link) claims[0].SetAbsent();
+    if (predecessor) {
+      if (predecessor->is_private) {
+        // Its lifetime starts again, since the call can have been slow.
+        context.tunnels.AddName(job.source.parent, job.source.GetName(), *predecessor);
+      } else {
+        co_await RememberName(context, job.source, *predecessor);
+      }
+      if (!job.source_permissions && !job.is_replacing)
+        context.tunnels.AddTransitName(job.target.parent, job.new_name, document.permissions);
+    }
+  } else if (IsRemovalError(changed.error())) {
+    context.directory_descriptors.DiscardDescriptor(job.source.parent.path);
+    context.directory_descriptors.DiscardDescriptor(job.target.parent.path);
+  }
+
+  if (changed && job.is_replacing)
+    co_await ReportNameChange(context, *handle.tree, {.old_path = job.target.path});
+  const std::string new_path = JoinPath(job.target.parent.path, job.new_name);
+  const auto old_path = job.is_hard_link ? std::string_view() : job.source.path;
+  co_await ReportNameChange(context, *handle.tree, {old_path, new_path, handle.is_directory},
+                            ToStatus(changed));
+  // After kAccessDenied, the Linux client would delete the target.
+  co_return job.is_hidden_link_refused ? Status::kSharingViolation : ToRetryOrStatus(changed);
+}
+
+}  // namespace godwit::files

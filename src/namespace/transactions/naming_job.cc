@@ -1,0 +1,220 @@
+#include "namespace/transactions/naming_job.h"
+
+#include <fmt/format.h>
+
+#include "file_store/hidden_links.h"
+#include "file_store/open_jobs.h"
+#include "namespace/intents/intents.h"
+#include "namespace/intents/rename_recovery.h"
+
+namespace godwit::files {
+namespace {
+
+using std::errc;
+
+// Calls `apply` with the attributes of the source, unless its name has another file.
+auto AccessSource(FileSystem& file_system, const NamingJob& job, auto apply) {
+  return file_system.OpenFile(*job.source.parent.descriptor, job.source.GetName(), OpenMode::kPath)
+      .and_then([&](Descriptor opened) {
+        const ScopedDescriptor file(file_system, opened);
+        return ExtendedAttributes::List(file_system, *file)
+            .and_then([&](const ExtendedAttributes& attributes) {
+              const bool is_source = IsSameFile(attributes.GetMetadata(), *job.source.metadata);
+              return is_source ? apply(attributes) : Fail(errc::no_such_file_or_directory);
+            });
+      });
+}
+
+// link() cannot replace a name, so this renames a hidden link.
+SystemResult<> ReplaceWithLink(FileSystem& file_system, const NamingJob& job) {
+  const FileIdentity file = GetIdentity(*job.source.metadata);
+  const std::string path = GetHiddenLinkPath(
+      job.tree, file, fmt::format("new-{:x}", ToInteger(job.target.GetNameHash())));
+  const auto renamed =
+      CreateHiddenLink(file_system, job.tree, GetEntryName(job.source), file, path)
+          .and_then([&](const ScopedDescriptor& directory) {
+            return RenameEntry(file_system, {*directory, std::string(GetLastName(path))},
+                               GetEntryName(job.target), file, RenameMode::kReplace);
+          });
+  std::ignore = RemoveHiddenLink(file_system, path, file);  // The sweeper would remove it too.
+  return renamed;
+}
+
+SystemResult<> RenameWithPermissions(FileSystem& file_system, NamingJob& job,
+                                     absl::FunctionRef<SystemResult<>()> rename_source) {
+  if (!job.source_permissions) return rename_source();
+
+  const auto previous = AccessSource(file_system, job, ReadPermissions);
+  if (!previous) return Fail(previous.error());
+  // A host's failure must not keep the new name, and lose the permissions that protect it.
+  const auto apply_permissions = [&](const ExtendedAttributes& file) {
+    return WriteDurablePermissions(file, *job.source_permissions, job.sync_result);
+  };
+  const auto restore_permissions = [&](const ExtendedAttributes& file) {
+    return WritePermissions(file, *previous);
+  };
+  const SystemResult<> result =
+      AccessSource(file_system, job, apply_permissions).and_then(rename_source);
+  // Any error but io_error tells the client that nothing has changed. After that one, the source
+  // can have the document's name.
+  return result || result.error() == errc::io_error ||
+                 AccessSource(file_system, job, restore_permissions)
+             ? result
+             : Fail(errc::io_error);
+}
+
+SystemResult<> ReplaceTarget(FileSystem& file_system, NamingJob& job) {
+  if (job.is_hard_link) return ReplaceWithLink(file_system, job);
+  return RenameWithPermissions(file_system, job, [&] {
+    return RenameEntry(file_system, GetEntryName(job.source), GetEntryName(job.target),
+                       GetIdentity(*job.source.metadata), RenameMode::kReplace);
+  });
+}
+
+bool IsUnsupportedLinkError(errc error) {
+  return error == errc::cross_device_link || error == errc::too_many_links ||
+         error == errc::operation_not_supported || error == errc::function_not_supported ||
+         ToStatus(error) == Status::kAccessDenied;
+}
+
+// A hidden link lets a failed replacement restore the target.
+SystemResult<> LinkAndReplaceTarget(FileSystem& file_system, NamingJob& job) {
+  const EntryName target = GetEntryName(job.target);
+  const FileIdentity file = GetIdentity(*job.target.metadata);
+  const std::string path = job.GetUnlinkedTargetPath();
+  const auto directory = CreateHiddenLink(file_system, job.tree, target, file, path);
+  if (!directory && !job.unlinks_target_first && IsUnsupportedLinkError(directory.error()))
+    return ReplaceTarget(file_system, job);
+  if (!directory) return Fail(directory.error());
+  SystemResult<bool> removed;
+  if (job.unlinks_target_first)
+    removed = RemoveEntry(file_system, target, file, /*is_directory=*/false);
+  const SystemResult<> result =
+      removed.and_then([&](bool) { return ReplaceTarget(file_system, job); });
+  // Any error but io_error tells the client that nothing has changed.
+  if (!result &&
+      !LinkEntry(file_system, {**directory, std::string(GetLastName(path))}, target, file))
+    return Fail(errc::io_error);                            // RecoverRename needs the hidden link.
+  std::ignore = RemoveHiddenLink(file_system, path, file);  // The sweeper would remove it too.
+  return result;
+}
+
+// The lookups can predate a direct change. Without this check, the job could then move another
+// file, or replace one whose permissions and handles were not checked.
+SystemResult<> VerifyEntries(FileSystem& file_system, const NamingJob& job) {
+  const auto verify_entry = [&](const Location& location) -> SystemResult<> {
+    const EntryName entry = GetEntryName(location);
+    const auto current = file_system.GetMetadataAt(entry.directory, entry.name);
+    if (!location.metadata) {
+      if (current) return Fail(errc::file_exists);
+      return IsRemovalError(current.error()) ? SystemResult<>() : Fail(current.error());
+    }
+    if (!current) return Fail(current.error());
+    const FileMetadata& expected = *location.metadata;
+    if (GetIdentity(*current) == GetIdentity(expected) && current->mode == expected.mode &&
+        current->uid == expected.uid && current->link_count == expected.link_count) {
+      return {};
+    }
+    return Fail(errc::no_such_file_or_directory);
+  };
+  const SystemResult<> verified = verify_entry(job.source);
+  return verified && job.can_replace ? verify_entry(job.target) : verified;
+}
+
+// Precedes the first of several calls, between which the node can fail.
+SystemResult<> StoreIntent(FileSystem& file_system, NamingJob& job) {
+  job.has_intent = true;
+  const proto::Intent intent = MakeRenameIntent(job);
+  SystemResult<> written = WriteIntent(file_system, job.cluster_directory, intent);
+  if (ToStatus(written) == Status::kDiskFull)
+    written = WriteIntentToReserve(file_system, job.cluster_directory, job.node, intent);
+  return written.map_error(
+      [](errc error) { return ToStatus(error) == Status::kDiskFull ? error : errc::io_error; });
+}
+
+SystemResult<> ChangeEntries(FileSystem& file_system, NamingJob& job) {
+  const FileIdentity file = GetIdentity(*job.source.metadata);
+  const EntryName new_entry{*job.target.parent.descriptor, job.new_name};
+  if (!job.is_replacing) {
+    if (job.is_hard_link) return LinkEntry(file_system, GetEntryName(job.source), new_entry, file);
+    EntryName old_entry = GetEntryName(job.source);
+    // RenameEntry recognizes a change of case by one descriptor of the directory.
+    if (job.source.parent.GetKey() == job.target.parent.GetKey())
+      old_entry.directory = new_entry.directory;
+    return RenameWithPermissions(file_system, job, [&] {
+      return RenameEntry(file_system, old_entry, new_entry, file,
+                         job.can_replace ? RenameMode::kReplace : RenameMode::kNoReplace,
+                         [&] { return StoreIntent(file_system, job); });
+    });
+  }
+
+  const EntryName old_entry = GetEntryName(job.target);
+  const FileIdentity old_file = GetIdentity(*job.target.metadata);
+  if (job.CanRemoveTargetFirst() || old_entry.name != job.new_name) {
+    if (const auto stored = StoreIntent(file_system, job); !stored) return stored;
+  }
+  if (job.hidden_path) {
+    if (const auto linked =
+            CreateHiddenLink(file_system, job.tree, old_entry, old_file, *job.hidden_path);
+        !linked) {
+      job.is_hidden_link_refused = IsUnsupportedLinkError(linked.error());
+      return Fail(linked.error());
+    }
+  }
+  const auto replace_target = job.CanRemoveTargetFirst() ? LinkAndReplaceTarget : ReplaceTarget;
+  if (const auto replaced = replace_target(file_system, job); !replaced) {
+    if (job.hidden_path && RefersToFile(file_system, old_entry, old_file) == true) {
+      std::ignore =
+          RemoveHiddenLink(file_system, *job.hidden_path, old_file);  // Or the last close.
+    }
+    return replaced;
+  }
+
+  // The target was replaced under its stored name, so that the directory never has both spellings.
+  if (old_entry.name == job.new_name) return {};
+  // Any other error would tell the client that the old target still exists.
+  return RenameEntry(file_system, old_entry, new_entry, file, RenameMode::kNoReplace)
+      .map_error([](errc) { return errc::io_error; });
+}
+
+}  // namespace
+
+std::optional<EntryValue> NamingJob::CompleteEntry(FileSystem& file_system,
+                                                   std::optional<EntryValue> value) const {
+  const Descriptor directory = *target.parent.descriptor;
+  const FileIdentity file = GetIdentity(*source.metadata);
+  if (!creation_time) {
+    if (!value) return std::nullopt;
+    const auto metadata = file_system.GetMetadataAt(directory, new_name);
+    if (!metadata || GetIdentity(*metadata) != file) return std::nullopt;
+    value->metadata = *metadata;
+    return value;
+  }
+  const auto opened = file_system.OpenFile(directory, new_name, OpenMode::kPath);
+  if (!opened) return std::nullopt;
+  const ScopedDescriptor descriptor(file_system, *opened);
+  const auto metadata = file_system.GetMetadata(*opened);
+  if (!metadata || GetIdentity(*metadata) != file) return std::nullopt;
+  const auto keys = ExtendedAttributes::List(file_system, *opened, "", *metadata);
+  if (!keys) return std::nullopt;
+  const auto applied = ApplyAttributes(*keys, {.creation_time = creation_time});
+  if (!applied || !value) return std::nullopt;
+  value->metadata = applied->metadata;
+  value->attributes = applied->attributes;
+  return value;
+}
+
+std::string NamingJob::GetUnlinkedTargetPath() const {
+  return GetHiddenLinkPath(tree, GetIdentity(*target.metadata),
+                           fmt::format("old-{:x}", ToInteger(target.GetNameHash())));
+}
+
+SystemResult<> NamingJob::Run(FileSystem& file_system) {
+  const SystemResult<> changed =
+      VerifyEntries(file_system, *this).and_then([&] { return ChangeEntries(file_system, *this); });
+  if (has_intent && changed != Fail(errc::io_error))
+    has_intent = !RemoveIntent(file_system, cluster_directory, MakeRenameIntent(*this));
+  return changed;
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "file_store/entry_jobs.h"
+#include "file_store/entry_value.h"
+#include "file_store/location.h"
+#include "file_store/tree.h"
+
+namespace godwit::files {
+
+// The storage calls of a rename or hard link. The caller holds both name locks, and has checked
+// the user's permissions.
+struct NamingJob {
+  // Fails with file_exists or a removal error only if nothing has changed. That happens if a
+  // program that bypasses the cluster has changed either entry.
+  SystemResult<> Run(FileSystem& file_system);
+
+  bool CanRemoveTargetFirst() const {
+    return unlinks_target_first || (is_replacing && IsNfs(tree.root->mount.info));
+  }
+
+  // Returns the hidden link that keeps the target if CanRemoveTargetFirst.
+  std::string GetUnlinkedTargetPath() const;
+
+  // Follows a successful Run: stores `creation_time`, which may fail. Returns `value`, which is the
+  // source's from before, with what has changed.
+  std::optional<EntryValue> CompleteEntry(FileSystem& file_system,
+                                          std::optional<EntryValue> value) const;
+
+  const Tree& tree;
+  const std::string& cluster_directory;
+  NodeId node;  // The owner of the reserve for its intent.
+  Location& source;
+  Location& target;
+  std::string new_name;  // Equivalent to the target's.
+  bool is_hard_link = false;
+  bool is_replacing = false;
+  // Also an entry that appears after the lookup. That rename is one atomic call on any storage.
+  bool can_replace = false;
+  bool unlinks_target_first = false;  // See HidesOtherLinksOfReplacedFiles.
+  // Where the target's handles will find its content, if it has any.
+  std::optional<std::string> hidden_path;
+  std::optional<FilePermissions> source_permissions;  // From AuthorizeNaming.
+  std::optional<FileTime> creation_time;              // From the TunnelCache.
+
+  // Set by Run if it changed nothing because the storage cannot give the target that path.
+  bool is_hidden_link_refused = false;
+  // Set by Run if it has left an intent, which NameRecovery must complete.
+  bool has_intent = false;
+  // Set by Run; see WriteDurablePermissions.
+  SystemResult<> sync_result;
+};
+
+}  // namespace godwit::files

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+
+#include "base/task.h"
+#include "file_store/location.h"
+#include "file_store/tree.h"
+
+namespace godwit::files {
+
+struct Context;
+
+// Sets `directory.is_write_refused`, before a check that lets the daemon remove or add one of its
+// entries.
+Task<Status> CheckStorageWriteAccess(Context& context, const Tree& tree, Directory& directory);
+
+// Checks that the tree's user may give `source` the name of `target`. A rename's right to remove
+// the old name is its handle's.
+Result<void> AuthorizeNaming(const Tree& tree, const Location& source, const Location& target,
+                             bool is_hard_link, bool is_replacing);
+
+// Returns the permissions that `source` must get before a rename replaces `target`, if any; see
+// PlanReplacement. `target_path` is relative to the tree.
+Task<std::optional<FilePermissions>> PlanSavePermissions(Context& context, const Tree& tree,
+                                                         const Location& source,
+                                                         const Location& target,
+                                                         const std::string& target_path);
+
+}  // namespace godwit::files

@@ -1,0 +1,555 @@
+// FileService::Rename, FileService::PublishFile and FileService::CreateHardLink.
+
+#include <set>
+
+#include <fmt/format.h>
+
+#include "effects/interruption.h"
+#include "file_store/hidden_links.h"
+#include "files/attributes/attribute_jobs.h"
+#include "files/context.h"
+#include "files/io/durability.h"
+#include "namespace/transactions/addition_locks.h"
+#include "namespace/transactions/attempt_sequence.h"
+#include "namespace/transactions/deletion_request.h"
+#include "namespace/transactions/evicted_opens.h"
+#include "namespace/transactions/link_names.h"
+#include "namespace/transactions/naming_change.h"
+#include "namespace/transactions/naming_rules.h"
+
+namespace godwit::files {
+namespace {
+
+using locking::Access;
+
+struct NamingRequest {
+  const Tree& tree;
+  std::string path;
+  bool can_replace = false;
+  bool is_hard_link = false;
+  bool can_replace_open_file = true;
+};
+
+// One attempt to give an open file a new name. It fails with kRetry if it loses a race for either
+// name.
+class NamingAttempt {
+ public:
+  NamingAttempt(FileService& service, Context& context, AttemptSequence& attempts, Handle& handle,
+                const NamingRequest& request)
+      : service_(service),
+        context_(context),
+        attempts_(attempts),
+        handle_(handle),
+        tree_(request.tree),
+        request_(request) {}
+
+  Task<Status> Run() {
+    Status status = co_await SyncSource();
+    if (status == Status::kSuccess) status = co_await ChangeNames();
+    if (new_link_handle_ != nullptr) std::ignore = co_await service_.Close(*new_link_handle_);
+    // Without a hidden link, the target's inode number is free, and a new file may be waiting for
+    // its record.
+    if (target_handle_ != nullptr && !hidden_name_) co_await CloseTarget();
+    if (status == Status::kSuccess) status = co_await SyncNames();
+    new_path_barrier_ = records::ScopedLock();
+    if (target_handle_ != nullptr) co_await CloseTarget();
+    if (status == Status::kSuccess && handle_.call_count == 1 &&
+        !(handle_.cached_descriptor && handle_.cached_descriptor->IsDirty())) {
+      handle_.has_unflushed_changes = false;
+    }
+    if (may_have_moved_) handle_.has_unconfirmed_rename = status != Status::kSuccess;
+    if (status == Status::kSuccess) co_await MarkForArchiving();
+    if (is_recovery_awaited_) status = co_await WaitForRecovery();
+    co_return status;
+  }
+
+ private:
+  Task<Status> WaitForRecovery() {
+    Status status =
+        (co_await AwaitInterruptibly(context_.gate.WaitForPath(source_.path, GetSourceScope())))
+            .value_or(Status::kWithdrawn);
+    if (status == Status::kSuccess)
+      status = (co_await AwaitInterruptibly(context_.gate.WaitForPath(target_.path)))
+                   .value_or(Status::kWithdrawn);
+    co_return status == Status::kSuccess ? Status::kRetry : status;
+  }
+
+  // An incremental backup does not have the new path. An error would deny that the names changed.
+  Task<> MarkForArchiving() {
+    if (!IsArchived(ToFileInfo(*source_.metadata, source_.attributes.value()))) co_return;
+    std::ignore = co_await context_.modifications.RunModification(
+        handle_, Modification::kAttributes,
+        RunAttributeJob(context_, handle_, SetArchiveAttribute));
+    co_await ReportModification(context_, handle_, notification::Filter::kAttributes);
+  }
+
+  Task<Status> SyncNames() {
+    // The new name comes first, so that a power loss leaves at least one.
+    SystemResult<> synced = co_await context_.directory_syncer.SyncNames(target_.parent);
+    if (synced && !request_.is_hard_link && !HasOneParent()) {
+      synced = co_await context_.directory_syncer.SyncNames(source_.parent);
+      // The old directory may have been deleted since, and its entry is then no longer needed.
+      if (!synced && IsRemovalError(synced.error())) synced = {};
+    }
+    // Another call of the handle may have changed the name again since the sync began.
+    if (synced && !request_.is_hard_link && handle_.call_count == 1) handle_.is_name_durable = true;
+    // A repeated sync could succeed without storing the name, so a later flush must fail too.
+    if (!synced && handle_.sync_status == Status::kSuccess)
+      handle_.sync_status = Status::kUnexpectedIoError;
+    // After any other status, a client assumes that the names are unchanged.
+    co_return synced ? Status::kSuccess : Status::kUnexpectedIoError;
+  }
+
+  // The data must be durable before the name is, whichever handle wrote it.
+  Task<Status> SyncSource() {
+    // A sync covers the whole file, so the handle's own makes another one needless.
+    const bool is_dirty = handle_.cached_descriptor && handle_.cached_descriptor->IsDirty() &&
+                          !handle_.cached_descriptor->is_syncing;
+    const Status status = co_await context_.descriptors.SyncWrites(handle_);
+    if (status != Status::kSuccess) co_return status;
+    bool needs_sync = !is_dirty && !handle_.is_special_file;
+    const auto names = GetCandidateNames(handle_, context_.locks.FindLinkState(*handle_.claim));
+    if (!needs_sync && names.size() == 1 && attempts_.IsFirstAttempt()) {
+      // RefreshLocations reads the entry. Until then only its path and its name's key matter.
+      source_ = {.path = names.front().path,
+                 .parent = {.file_system_id = tree_.options.file_system_id,
+                            .metadata = {.inode = names.front().parent_inode}}};
+      if (!IsSourceReachable()) co_return GetUnreachableStatus();
+      co_return context_.lost_writes.GetStatus(GetFileKey(handle_));
+    }
+    DescriptorBudget::Permit permit(context_.budget, Location::kDescriptorCount,
+                                    GetJobKey(handle_));
+    co_await permit.Acquire();
+    auto source = co_await context_.locator.LocateLink(
+        handle_, needs_sync ? std::optional(OpenMode::kRead) : std::nullopt);
+    // A daemon that does not run as root can rename files that it can neither read nor write.
+    if (needs_sync && !handle_.is_directory && !source && source.error() == Status::kAccessDenied) {
+      source = co_await context_.locator.LocateLink(handle_, OpenMode::kWrite);
+      needs_sync = source || source.error() != Status::kAccessDenied;
+      if (!needs_sync) source = co_await context_.locator.LocateLink(handle_, std::nullopt);
+    }
+    if (!source) co_return source.error();
+    source_ = {.path = source->path, .parent = source->parent.CopyAddress()};
+    if (!IsSourceReachable()) co_return GetUnreachableStatus();
+    if (!needs_sync) co_return context_.lost_writes.GetStatus(GetFileKey(handle_));
+    co_return co_await SyncAllWrites(context_, handle_, std::move(source->descriptor));
+  }
+
+  // Acquires the barrier, the operation and the name locks in the only order that cannot deadlock.
+  Task<Status> ChangeNames() {
+    Result<records::ScopedLock> barrier;
+    if (handle_.is_directory) barrier = co_await RaiseBarrier();
+    if (!barrier) co_return barrier.error();
+    const std::string delayed_path = handle_.is_directory ? GetNewPath() : "";
+    if (handle_.is_directory) {
+      new_path_barrier_ =
+          co_await context_.barriers.RaiseBarrier(delayed_path, /*checks_use=*/false);
+      if (!new_path_barrier_) co_return new_path_barrier_.error();
+    }
+
+    RenameBarriers::Operation operation(context_.barriers);
+    Status status = co_await ResolveTarget();
+    if (status != Status::kSuccess) co_return status;
+    if (IsBelow(target_.path, source_.path)) co_return Status::kAccessDenied;
+    if (operation.IsBlocked(target_.path)) {
+      barrier = records::ScopedLock();  // The other barrier's owner may be waiting for this one.
+      new_path_barrier_ = records::ScopedLock();
+      const bool is_lowered = co_await operation.YieldToBarrier(target_.path);
+      co_return is_lowered ? Status::kRetry : Status::kWithdrawn;
+    }
+
+    operation.ReservePath(target_.path);
+    const std::set<records::RecordKey> name_keys{source_.GetNameKey(), target_.GetNameKey()};
+    std::vector<records::ScopedLock> name_locks;
+    name_locks.reserve(name_keys.size());
+    for (const records::RecordKey key : name_keys) {
+      auto lock = co_await AwaitInterruptibly(context_.locks.LockName(key));
+      if (!lock) co_return lock.error();
+      name_locks.push_back(*std::move(lock));
+    }
+    is_recovery_awaited_ = context_.gate.IsBlocked(source_.path, GetSourceScope()) ||
+                           context_.gate.IsBlocked(target_.path);
+    if (is_recovery_awaited_) co_return attempts_.HandleRecordStatus(Status::kRetry);
+    status = co_await RefreshLocations();
+    if (status != Status::kSuccess) co_return status;
+    if (handle_.is_directory && GetNewPath() != delayed_path) co_return Status::kRetry;
+    if (handle_.is_bound_to_name && !request_.is_hard_link &&
+        source_.GetNameKey() != GetNameKey(handle_, GetCandidateNames(handle_, nullptr).front())) {
+      co_return Status::kObjectNameNotFound;
+    }
+    const auto addition_lock =
+        co_await AwaitInterruptibly(LockForNewName(context_.locks, target_.parent));
+    if (!addition_lock) co_return addition_lock.error();
+    status = co_await CheckTarget();
+    if (status == Status::kSuccess)
+      status = attempts_.HandleRecordStatus(co_await CheckNoStreamIsDeleted(context_, handle_));
+    if (status == Status::kSuccess) {
+      status = attempts_.CheckRecovery({GetFileKey(handle_), target_.parent.GetKey(),
+                                        (target_.metadata ? target_ : source_).GetFileKey()});
+    }
+    if (status == Status::kSuccess) {
+      status = co_await SyncNameOfEmptyParent(context_.storage, tree_, target_);
+    }
+    if (status != Status::kSuccess) co_return status;
+    if (IsOwnName() && GetNewPath() == source_.path)
+      co_return co_await context_.resolver.OpenDirectory(tree_, target_.parent);
+    co_return co_await (IsReplacing() ? ReplaceTarget() : AssignName());
+  }
+
+  // A barrier delays opens, so the refusals that need none come first.
+  Task<Result<records::ScopedLock>> RaiseBarrier() {
+    Status status = co_await ResolveTarget();
+    // Without the name locks, another handle may just have given the directory the new name.
+    if (status == Status::kSuccess && !IsTargetSameFile()) {
+      const bool is_cycle = IsBelow(target_.path, source_.path);
+      status = is_cycle ? Status::kAccessDenied : co_await CheckTarget();
+    }
+    if (status != Status::kSuccess) co_return Fail(status);
+    const Directory directory{.file_system_id = tree_.options.file_system_id,
+                              .metadata = {.inode = handle_.identity.inode},
+                              .path = source_.path};
+    co_return co_await RaiseRenameBarrier(context_, directory,
+                                          records::LockService::GetSession(*handle_.claim));
+  }
+
+  Task<Status> ResolveTarget() {
+    auto target =
+        co_await context_.resolver.ResolvePath(tree_, request_.path, {.follows_last_link = false});
+    if (!target) co_return target.error();
+    target_ = std::move(*target);
+    co_return Status::kSuccess;
+  }
+
+  // Reads both entries again, now that their names are locked, and checks their permissions.
+  Task<Status> RefreshLocations() {
+    const auto get_locked_names = [this] {
+      return std::tuple(source_.path, source_.GetNameKey(),
+                        std::string(GetParentPath(target_.path)), target_.GetNameKey());
+    };
+    const auto locked_names = get_locked_names();
+    auto source = co_await context_.locator.ReadLink(handle_, attempts_.IsFirstAttempt());
+    if (!source) co_return source.error();
+    source_ = std::move(*source);
+    Status status = co_await ResolveTarget();
+    if (status != Status::kSuccess) co_return status;
+    if (get_locked_names() != locked_names) co_return Status::kRetry;
+    status = co_await CheckStorageWriteAccess(context_, tree_, target_.parent);
+    if (status != Status::kSuccess) co_return status;
+    const bool replaces = IsReplacing() && request_.can_replace;
+    const auto authorized =
+        AuthorizeNaming(tree_, source_, target_, request_.is_hard_link, replaces);
+    if (!authorized) co_return authorized.error();
+    if (replaces && !request_.is_hard_link) {
+      source_permissions_ =
+          co_await PlanSavePermissions(context_, tree_, source_, target_, request_.path);
+    }
+    co_return Status::kSuccess;
+  }
+
+  Task<Status> CheckTarget() {
+    if (IsDeletePending()) co_return Status::kAccessDenied;
+    if (IsReplacing()) {
+      if (!request_.can_replace) co_return Status::kObjectNameCollision;
+      if (IsDirectory(*target_.metadata) || target_.IsReadOnly() || IsTargetSameFile()) {
+        co_return Status::kAccessDenied;
+      }
+    }
+    // Windows opens the destination directory in this mode.
+    co_return attempts_.HandleRecordStatus(co_await context_.locks.ProbeOpen(
+        target_.parent.GetKey(),
+        {.mode = {Access::kWrite, Access::kRead | Access::kWrite}, .name = kDirectoryLinkHash}));
+  }
+
+  // The target's handles, which all share delete access, keep its content through a hidden link.
+  // They learn that name before it exists, and so find the content whenever this node dies.
+  Task<Status> ReplaceTarget() {
+    const records::OpenRequest request{
+        .mode = {Access::kDelete, request_.can_replace_open_file ? Access::kAll : Access::kNone},
+        .name = target_.GetNameHash(),
+        .is_replacing = true,
+        .lease = {.intent = records::OpenIntent::kReplacement, .wait = attempts_.GetBreakWait()}};
+    const auto grant = co_await context_.locks.Open(target_.GetFileKey(), request);
+    if (!grant && grant.error() == Status::kAccessDenied && !request_.can_replace_open_file) {
+      co_return Status::kSharingViolation;
+    }
+    if (!grant && grant.error() == Status::kOtherLinkConflict) {
+      co_return co_await attempts_.HandleOtherLinkConflict(target_.GetFileKey(), request);
+    }
+    if (!grant) co_return attempts_.HandleRecordStatus(grant.error());
+    records::HandleClaim& claim = *grant->claim;
+    target_handle_ = &context_.handles.AddHandle(tree_, target_, claim);
+    const locking::LinkState* link = context_.locks.FindLinkState(claim);
+    if (link == nullptr) co_return co_await AssignName();
+
+    const std::string tag = fmt::format("{:x}", ToInteger(link->id));
+    hidden_name_ = link->FindHiddenName() != nullptr
+                       ? *link->FindHiddenName()
+                       : locking::LinkName{locking::kHiddenNameHash,
+                                           GetHiddenLinkPath(tree_, target_handle_->identity, tag)};
+    locking::LinkUpdate update{.names = {GetLinkName(target_), *hidden_name_},
+                               .is_withdrawable = true};
+    if (co_await context_.locks.UpdateLink(claim, std::move(update)) == Status::kWithdrawn)
+      co_return Status::kWithdrawn;
+    context_.environment.counters.Increment("files.open_targets");
+    context_.sweeper.StartSweep(service_, tree_);
+    const Status status = co_await AssignName();
+    if (status == Status::kUnexpectedIoError) co_await context_.name_recovery.RequestPass();
+    if (status != Status::kSuccess) co_return status;
+    link = context_.locks.FindLinkState(claim);
+    if (link->is_delete_pending &&
+        co_await RemoveDeletionIntents(context_, target_.GetFileKey(), *link) != Status::kSuccess) {
+      co_await context_.name_recovery.RequestPass();
+    }
+    co_await SetNames(claim, *hidden_name_);
+    co_return status;
+  }
+
+  // Its status concerns only the file that has been replaced, or a deletion by another client.
+  Task<> CloseTarget() {
+    std::ignore = co_await service_.Close(*std::exchange(target_handle_, nullptr));
+  }
+
+  Task<Status> AssignName() { return request_.is_hard_link ? AddLink() : MoveLink(); }
+
+  Task<Status> AddLink() {
+    // After a rename whose node died, a link of the file may still claim the name of the new one.
+    const locking::NameHash name = target_.GetNameHash();
+    const auto grant = co_await context_.locks.Open(GetFileKey(handle_), {.name = name});
+    if (!grant && grant.error() == Status::kDeletePending) co_return Status::kRetry;
+    if (!grant) co_return attempts_.HandleRecordStatus(grant.error());
+    new_link_handle_ = &context_.handles.AddHandle(tree_, source_, *grant->claim);
+    new_link_handle_->is_opening = true;
+    if (const locking::LinkState* link = context_.locks.FindLinkState(*grant->claim)) {
+      locking::LinkUpdate update{.names = link->names, .is_withdrawable = true};
+      std::erase_if(update.names, [name](const auto& other) { return other.hash == name; });
+      if (!update.names.empty() && co_await context_.locks.UpdateLink(
+                                       *grant->claim, std::move(update)) == Status::kWithdrawn) {
+        co_return Status::kWithdrawn;
+      }
+    }
+    co_return co_await ChangeEntries();
+  }
+
+  // Every node that has the link open learns each name that it may have before it has that name,
+  // and so finds the file whenever this node dies.
+  Task<Status> MoveLink() {
+    const locking::LinkName new_name{target_.GetLinkHash(*source_.metadata), GetNewPath(),
+                                     target_.parent.metadata.inode};
+    locking::LinkUpdate update{
+        .names = {GetLinkName(source_), {new_name.hash, GetInitialPath(), new_name.parent_inode}}};
+    if (update.names.back() != new_name) update.names.push_back(new_name);
+    update.is_withdrawable = true;
+    Status status = co_await context_.locks.UpdateLink(*handle_.claim, std::move(update));
+    if (status == Status::kDeletePending) co_return Status::kAccessDenied;
+    if (status == Status::kOtherLinkConflict)
+      co_return attempts_.HandleClaimedName(GetFileKey(handle_));
+    if (status != Status::kSuccess) co_return attempts_.HandleRecordStatus(status);
+
+    context_.environment.counters.Increment("files.renames_announced");
+    status = IsDeletePending() ? Status::kAccessDenied : co_await ChangeEntries();
+    may_have_moved_ = status == Status::kSuccess || status == Status::kUnexpectedIoError;
+    if (status == Status::kSuccess) {
+      context_.environment.counters.Increment("files.renames");
+      co_await SetNames(*handle_.claim, new_name);
+      co_return status;
+    }
+    // NameRecovery then completes the rename, and keeps the resulting name.
+    if (has_intent_) co_return status;
+    // A call that failed may have taken effect.
+    const auto actual = co_await context_.locator.ReadLink(handle_, /*uses_cache=*/false);
+    if (!actual) {
+      co_await context_.name_recovery.RequestPass();
+      co_return status;
+    }
+    if (actual->path == source_.path) may_have_moved_ = false;
+    co_await SetNames(*handle_.claim, GetLinkName(*actual));
+    co_return status;
+  }
+
+  // Discards the link's other candidate names. It adds none, so it cannot fail.
+  Task<> SetNames(records::HandleClaim& claim, locking::LinkName name) {
+    locking::LinkUpdate update{.names = {std::move(name)}};
+    std::ignore = co_await context_.locks.UpdateLink(claim, std::move(update));
+  }
+
+  Task<Status> ChangeEntries() {
+    NamingJob job{.tree = tree_,
+                  .cluster_directory = context_.options.cluster_directory,
+                  .node = context_.environment.self.id,
+                  .source = source_,
+                  .target = target_,
+                  .new_name = std::string(GetLastName(GetNewPath())),
+                  .is_hard_link = request_.is_hard_link,
+                  .is_replacing = IsReplacing(),
+                  .can_replace = request_.can_replace && !handle_.is_directory,
+                  .source_permissions = source_permissions_};
+    if (hidden_name_) job.hidden_path = hidden_name_->path;
+    const Status status = co_await ApplyNamingJob(context_, handle_, job);
+    has_intent_ = job.has_intent;
+    co_return status;
+  }
+
+  // Returns the target's path with its last name in the requested case. A name that the client
+  // knows in escaped form stays as it is stored. So does one that a hard link replaces: an open
+  // between the replacement and the change of case would keep a path that no longer exists.
+  std::string GetNewPath() const {
+    const std::string_view name = GetLastName(request_.path);
+    const bool keeps_stored_name =
+        target_.metadata && (request_.is_hard_link || EscapeName(target_.GetName()) == name);
+    if (keeps_stored_name) return target_.path;
+    return JoinPath(GetParentPath(target_.path), name);
+  }
+
+  // A target is replaced under its stored name, so that the directory never has both spellings.
+  std::string GetInitialPath() const { return IsReplacing() ? target_.path : GetNewPath(); }
+
+  RecoveryGate::Scope GetSourceScope() const {
+    return handle_.is_directory ? RecoveryGate::Scope::kSubtree : RecoveryGate::Scope::kEntry;
+  }
+
+  bool HasOneParent() const { return source_.parent.GetKey() == target_.parent.GetKey(); }
+  bool IsOwnName() const { return !request_.is_hard_link && target_.path == source_.path; }
+  bool IsReplacing() const { return target_.metadata && !IsOwnName(); }
+
+  bool IsTargetSameFile() const {
+    return target_.metadata && GetIdentity(*target_.metadata) == handle_.identity;
+  }
+
+  // False after a rename out of this share, through an enclosing one, and after a replacement.
+  bool IsSourceReachable() const {
+    return IsBelow(source_.path, tree_.root->path) &&
+           !IsInternalName(GetLastName(GetParentPath(source_.path)));
+  }
+
+  Status GetUnreachableStatus() const {
+    return handle_.is_bound_to_name ? Status::kFileClosed : Status::kAccessDenied;
+  }
+
+  bool IsDeletePending() const {
+    const locking::LinkState* link = context_.locks.FindLinkState(*handle_.claim);
+    return link != nullptr && link->is_delete_pending;
+  }
+
+  FileService& service_;
+  Context& context_;
+  AttemptSequence& attempts_;
+  Handle& handle_;
+  const Tree& tree_;
+  const NamingRequest& request_;
+  Location source_;
+  Location target_;
+  Handle* target_handle_ = nullptr;    // Delays the opens of a target that is being replaced.
+  Handle* new_link_handle_ = nullptr;  // Open under the name that a hard link adds.
+  // Until a directory's rename is durable, a power loss would take the paths of the files below it.
+  Result<records::ScopedLock> new_path_barrier_;
+  bool is_recovery_awaited_ = false;
+  bool may_have_moved_ = false;  // The source can have the new name, whatever the status.
+  bool has_intent_ = false;      // See NamingJob.
+  std::optional<locking::LinkName> hidden_name_;
+  std::optional<FilePermissions> source_permissions_;
+};
+
+Task<Status> AddName(FileService& service, Context& context, Handle& handle,
+                     NamingRequest request) {
+  if (handle.stream) co_return Status::kNotSupported;
+  if (request.tree.options.path_in_share != handle.tree->options.path_in_share) {
+    if (!request.is_hard_link && !CanRemoveName(handle)) co_return Status::kAccessDenied;
+    const auto nested = co_await context.volumes.EnterVolume(service, request.tree, request.path);
+    if (!nested) co_return nested.error();
+    if (nested->path.empty()) co_return Status::kAccessDenied;
+    co_return co_await AddName(service, context, handle,
+                               {*nested->tree, nested->path, request.can_replace,
+                                request.is_hard_link, request.can_replace_open_file});
+  }
+  auto path = NormalizePath(request.path);
+  if (!path) co_return path.error();
+  if (path->empty()) co_return Status::kObjectNameInvalid;
+  request.path = std::move(*path);
+  if (request.is_hard_link && handle.is_directory) co_return Status::kFileIsADirectory;
+  if (request.tree.options.is_read_only || request.tree.root->path != handle.tree->root->path ||
+      (!request.is_hard_link && !CanRemoveName(handle))) {
+    co_return Status::kAccessDenied;
+  }
+
+  const HandleTable::Call call(context.handles, handle);
+  // The daemon creates the link, and could enlarge its directory into the reserve for root.
+  if (request.is_hard_link && HasRootReserve(handle.tree->root->mount.info)) {
+    const auto usage = co_await service.GetSpaceUsage(*handle.tree);
+    if (usage && usage->available_bytes == 0) co_return Status::kDiskFull;
+  }
+  if (!request.is_hard_link && !handle.is_directory) {
+    const Status status = co_await context.locks.BreakHandleLeases(*handle.claim);
+    if (status != Status::kSuccess) co_return status;
+  }
+  records::BreakWait break_wait(records::LockService::GetSession(*handle.claim));
+  AttemptSequence attempts(context, &break_wait);
+  while (true) {
+    const Status status = co_await NamingAttempt(service, context, attempts, handle, request).Run();
+    // The storage frees a replaced file's space when its last descriptor is closed.
+    if (status == Status::kSuccess && request.can_replace)
+      co_await context.closer.WaitForEarlierCloses();
+    if (status == Status::kSuccess || !attempts.ShouldRepeat(status)) co_return status;
+    if (!co_await attempts.WaitForNextAttempt()) co_return Status::kWithdrawn;
+  }
+}
+
+}  // namespace
+
+void FileService::SetEvictedLinkFinder(RenameBarriers::EvictedLinkFinder finder) {
+  context_->barriers.SetEvictedLinkFinder(std::move(finder));
+}
+
+Task<Status> FileService::Rename(Handle& handle, std::string_view new_path, bool can_replace,
+                                 const Tree* caller) {
+  return AddName(*this, *context_, handle,
+                 {.tree = caller != nullptr ? *caller : *handle.tree,
+                  .path = std::string(new_path),
+                  .can_replace = can_replace});
+}
+
+Task<Status> FileService::PublishFile(Handle& handle, std::string_view new_path, bool can_replace,
+                                      const Tree* caller) {
+  const HandleTable::Call call(context_->handles, handle);
+  // After the success of this one, the failure of the other would delete the file.
+  if (handle.is_publishing) co_return Status::kInvalidParameter;
+  handle.is_publishing = true;
+  bool needs_deletion = GetHandleInfo(handle).is_delete_pending;
+  Status status = co_await SetDeletePending(handle, false);
+  if (status == Status::kWithdrawn) needs_deletion = false;  // It is still delete-pending.
+  if (status == Status::kSuccess) {
+    status = co_await AddName(*this, *context_, handle,
+                              {.tree = *caller,
+                               .path = std::string(new_path),
+                               .can_replace = can_replace,
+                               .can_replace_open_file = false});
+    if (status == Status::kSuccess || status == Status::kUnexpectedIoError) needs_deletion = false;
+  }
+  const bool is_file = !handle.is_directory && !handle.stream;
+  // SetDeletePending refuses a file that has become read-only while it was delete-pending. After a
+  // withdrawal, its lease breaks could wait for a fence.
+  if (needs_deletion && !(is_file && status == Status::kWithdrawn)) {
+    const Status restored = co_await SetDeletePending(handle, true).WithInterruption(nullptr);
+    // An ended session starts no deletion, except that of its closes.
+    if (restored == Status::kCancelled) handle.is_delete_on_close = true;
+    needs_deletion = is_file && restored == Status::kCannotDelete;
+  }
+  if (needs_deletion) {
+    handle.has_set_delete_pending = true;
+    std::ignore =
+        co_await RequestDeletion(*context_, handle, DeletionAcknowledgement::kImmediate, {})
+            .WithInterruption(nullptr);
+  }
+  handle.is_publishing = false;
+  co_return status;
+}
+
+Task<Status> FileService::CreateHardLink(Handle& handle, std::string_view new_path,
+                                         bool can_replace, const Tree* caller) {
+  return AddName(*this, *context_, handle,
+                 {.tree = caller != nullptr ? *caller : *handle.tree,
+                  .path = std::string(new_path),
+                  .can_replace = can_replace,
+                  .is_hard_link = true});
+}
+
+}  // namespace godwit::files

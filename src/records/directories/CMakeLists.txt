@@ -1,0 +1,12 @@
+godwit_add_library(directory_records
+  SOURCES
+    directory_master.cc
+    directory_store.cc
+    entry_table.cc
+    generation_confirmer.cc
+    name_service.cc
+    outbox.cc
+    query_server.cc
+    takeover_tracker.cc
+  DEPENDS absl::flat_hash_map absl::inlined_vector absl::node_hash_set godwit::effects
+          godwit::membership godwit::namespace_proto godwit::records)

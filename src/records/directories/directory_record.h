@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include <absl/container/btree_set.h>
+#include <boost/intrusive/list.hpp>
+
+#include "records/directories/entry_table.h"
+#include "records/directories/refresh_state.h"
+
+namespace godwit::names {
+
+// A node may be changing an entry on the storage. Claims do not exclude each other.
+struct ClaimState {
+  NodeId origin{};
+  std::uint64_t id = 0;
+  std::string spelling;
+  bool recalls_holds = false;
+  bool is_granted = false;
+  // No other claim has overlapped it, so the outcome that its origin reports is still true.
+  bool is_sole = false;
+  wire::Entry previous_entry;  // For the grant.
+};
+
+// The nodes that change one name, and those that have it in their cached paths.
+struct NameUsers {
+  std::vector<ClaimState> claims;
+  absl::btree_set<NodeId> holders;
+};
+
+struct DeferredRequest {
+  NodeId sender{};
+  wire::Request request;
+};
+
+// The scans that a master has asked for, and that have not ended.
+struct ScanState {
+  Time deadline = Time::min();  // Until then, no other node is asked.
+  Duration timeout{};
+  bool is_refresh = false;  // One began while the names were valid.
+  std::vector<DeferredRequest> waiters;
+};
+
+// One directory at its master.
+struct DirectoryRecord
+    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  DirectoryRecord(Storage& storage, Scheduler& scheduler, DirectoryId directory,
+                  std::uint64_t stamp)
+      : id(directory), entries(storage, stamp), scan_timer(scheduler) {}
+
+  bool IsClaimed(std::string_view key) const {
+    const auto entry = users.find(key);
+    return entry != users.end() && !entry->second.claims.empty();
+  }
+
+  // Discards what is cached. A claimed name keeps its spellings, which a scan can miss.
+  void ClearEntries(std::uint64_t stamp) {
+    entries.Clear(stamp);
+    for (auto& [key, name] : users) {
+      for (ClaimState& claim : name.claims) {
+        entries.InvalidateEntry(key, claim.spelling, stamp);
+        claim.is_sole = false;
+      }
+    }
+  }
+
+  DirectoryId id;
+  records::Epoch epoch{};  // In which it was created.
+  bool is_provisional = false;
+  EntryTable entries;
+  std::map<std::string, NameUsers, std::less<>> users;
+  ScanState scan;
+  Timer scan_timer;
+  RefreshState refresh;
+  Time use_time;
+  std::size_t counted_byte_count = 0;
+};
+
+}  // namespace godwit::names

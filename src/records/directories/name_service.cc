@@ -1,0 +1,258 @@
+#include "records/directories/name_service.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace godwit::names {
+namespace {
+
+// A master merges so many names in about 1 ms.
+constexpr std::size_t kNamesPerRequest = 2048;
+
+std::uint64_t ToNanoseconds(Duration duration) {
+  return static_cast<std::uint64_t>(duration.count());
+}
+
+}  // namespace
+
+Claim& Claim::operator=(Claim&& other) noexcept {
+  std::swap(service_, other.service_);
+  std::swap(id_, other.id_);
+  std::swap(previous_value_, other.previous_value_);
+  return *this;
+}
+
+Claim::~Claim() {
+  if (service_ != nullptr) service_->ReleaseClaim(id_);
+}
+
+void Claim::SetValue(Value value) {
+  service_->claims_.at(id_).value = std::move(value);
+  service_->claims_.at(id_).is_absent = false;
+}
+
+void Claim::SetAbsent() {
+  service_->claims_.at(id_).value.reset();
+  service_->claims_.at(id_).is_absent = true;
+}
+
+NameService::NameService(Environment environment, Storage& storage,
+                         const records::BucketMap& buckets, membership::NodeLease& lease,
+                         PeerSender<wire::NamesMessage> sender, PatternMatcher match_pattern,
+                         const Options& options)
+    : environment_(environment),
+      buckets_(buckets),
+      outbox_(environment.scheduler, lease, std::move(sender)),
+      confirmer_(environment, buckets, outbox_),
+      master_(environment, storage, buckets, outbox_, options.max_cache_byte_count, match_pattern),
+      bucket_change_(environment.scheduler) {}
+
+void NameService::HandleMessage(NodeId sender, const wire::NamesMessage& message) {
+  for (const wire::Request& request : message.requests()) master_.HandleRequest(sender, request);
+  for (const wire::Reply& reply : message.replies()) HandleReply(reply);
+  for (const wire::Recall& recall : message.recalls()) {
+    const DirectoryId directory = DecodeDirectory(recall.directory());
+    if (handle_recall_) handle_recall_(directory.key, recall.key());
+    ReleaseHold(directory, recall.key());
+  }
+  confirmer_.HandleMessage(sender, message);
+  if (message.takeover() != 0) outbox_.GetMessage(sender).set_marker(message.takeover());
+  if (message.marker() != 0) master_.HandleMarker(sender, records::Epoch{message.marker()});
+}
+
+void NameService::HandleView(const cluster_log::View& view) {
+  master_.HandleView(view);
+  HandleBucketChange();
+}
+
+void NameService::HandleBucketChange() {
+  if (!buckets_.IsInitialized()) return;
+  master_.HandleBucketChange();
+  confirmer_.HandleBucketChange();
+  for (auto& [id, claim] : claims_) {
+    if (buckets_.IsCurrent(claim.directory.key, claim.epoch)) continue;
+    environment_.counters.Increment("names.restored_claims");
+    claim.epoch = buckets_.GetEpoch();
+    wire::Request& request = AddRequest(claim.directory, claim.key);
+    request.set_id(id);
+    *request.mutable_claim() = claim.request;
+    request.mutable_claim()->set_is_restored(true);
+  }
+  for (const auto& [id, pending] : pending_requests_) pending->completion.NotifyAll();
+  bucket_change_.NotifyAll();
+}
+
+Task<Answer> NameService::LookUpName(const Query& query, std::string_view spelling,
+                                     Stamp absence_stamp, bool requests_hold) {
+  co_return co_await SendRequest(query.directory, query.key, [&](wire::Request& request) {
+    wire::Request::LookUp& lookup = *request.mutable_look_up();
+    lookup.set_spelling(std::string(spelling));
+    lookup.set_max_age(ToNanoseconds(query.max_age));
+    lookup.set_first_stamp(GetCurrentTime(query.directory, query.first_stamp));
+    lookup.set_absence_stamp(GetCurrentTime(query.directory, absence_stamp));
+    lookup.set_requests_hold(requests_hold);
+  });
+}
+
+Task<Answer> NameService::ListNames(const Query& query, std::string_view pattern,
+                                    std::size_t max_entry_count, bool is_continuation) {
+  co_return co_await SendRequest(query.directory, query.key, [&](wire::Request& request) {
+    wire::Request::List& list = *request.mutable_list();
+    list.set_pattern(std::string(pattern));
+    list.set_max_entry_count(
+        static_cast<std::uint32_t>(std::min(max_entry_count, kNamesPerRequest)));
+    list.set_max_age(ToNanoseconds(query.max_age));
+    list.set_first_stamp(GetCurrentTime(query.directory, query.first_stamp));
+    list.set_is_continuation(is_continuation);
+  });
+}
+
+Task<Answer> NameService::GetRefreshWork(const Query& query) {
+  co_return co_await SendRequest(query.directory, query.key, [&](wire::Request& request) {
+    request.set_refresh(ToNanoseconds(query.max_age));
+  });
+}
+
+Task<bool> NameService::VerifyEntry(DirectoryId directory, std::string key, Stamp stamp) {
+  const Answer answer = co_await SendRequest(directory, key, [&](wire::Request& request) {
+    request.set_verify(GetCurrentTime(directory, stamp));
+  });
+  co_return answer.is_unchanged;
+}
+
+void NameService::StoreEntry(const DirectoryId& directory, std::string_view key, Stamp stamp,
+                             Entry entry) {
+  if (!IsCurrent(directory.key, stamp)) return;
+  wire::Request::StoreEntry& store = *AddRequest(directory, key).mutable_store_entry();
+  store.set_stamp(stamp.time);
+  wire::Entry& message = *store.mutable_entry();
+  for (std::string& spelling : entry.spellings) message.add_spellings(std::move(spelling));
+  if (!entry.value) return;
+  EncodeValue(*std::move(entry.value), environment_.scheduler.GetTime(), *message.mutable_value());
+}
+
+// The last part is not awaited: the caller's next request follows it in the same message.
+Task<> NameService::StoreNames(DirectoryId directory, Stamp stamp,
+                               std::optional<std::vector<ScannedName>> names) {
+  std::span<ScannedName> rest;
+  if (names) rest = *names;
+  for (std::string start_key; IsCurrent(directory.key, stamp);) {
+    wire::Request& request = AddRequest(directory, start_key);
+    wire::Request::StoreNames& part = *request.mutable_store_names();
+    part.set_stamp(stamp.time);
+    part.set_has_failed(!names);
+    std::size_t count = std::min(rest.size(), kNamesPerRequest);
+    while (count < rest.size() && rest[count].key == rest[count - 1].key) ++count;
+    for (ScannedName& name : rest.first(count)) {
+      part.add_keys(std::move(name.key));
+      part.add_spellings(std::move(name.spelling));
+    }
+    rest = rest.subspan(count);
+    part.set_is_last(rest.empty());
+    if (rest.empty()) break;
+    start_key = *part.keys().rbegin() + '\0';
+    request.set_id(++last_request_id_);
+    std::ignore = co_await AwaitAnswer(directory.key, last_request_id_);
+  }
+}
+
+Task<Claim> NameService::ClaimEntry(DirectoryId directory, std::string key, std::string spelling,
+                                    bool recalls_holds) {
+  wire::Request::Claim message;
+  message.set_spelling(std::move(spelling));
+  message.set_recalls_holds(recalls_holds);
+  Claim claim;
+  Answer answer = co_await SendRequest(directory, key, [&](wire::Request& request) {
+    claim.id_ = request.id();
+    *request.mutable_claim() = message;
+  });
+  environment_.counters.Increment("names.claims");
+  claims_.emplace(claim.id_,
+                  GrantedClaim{directory, std::move(key), std::move(message), answer.stamp.epoch});
+  claim.service_ = this;
+  if (!answer.entries.empty()) claim.previous_value_ = std::move(answer.entries.front().value);
+  co_return claim;
+}
+
+void NameService::ReleaseClaim(std::uint64_t id) {
+  GrantedClaim claim = std::move(claims_.extract(id).mapped());
+  wire::Request::ReleaseClaim& release =
+      *AddRequest(claim.directory, claim.key).mutable_release_claim();
+  release.set_claim_id(id);
+  if (claim.is_absent) release.set_is_absent(true);
+  if (!claim.value) return;
+  EncodeValue(*std::move(claim.value), environment_.scheduler.GetTime(), *release.mutable_value());
+}
+
+void NameService::ReleaseHold(const DirectoryId& directory, std::string_view key) {
+  AddRequest(directory, key).set_release_hold(true);
+}
+
+wire::Request& NameService::AddRequest(const DirectoryId& directory, std::string_view key) {
+  wire::Request& request = *outbox_.GetMessage(buckets_.GetMaster(directory.key)).add_requests();
+  request.set_epoch(ToInteger(buckets_.GetEpoch()));
+  EncodeDirectory(directory, *request.mutable_directory());
+  request.set_key(std::string(key));
+  return request;
+}
+
+Task<Answer> NameService::SendRequest(const DirectoryId& directory, std::string_view key,
+                                      absl::FunctionRef<void(wire::Request&)> set_body) {
+  while (!buckets_.IsInitialized()) co_await bucket_change_.Wait();
+  while (true) {
+    wire::Request& request = AddRequest(directory, key);
+    request.set_id(++last_request_id_);
+    set_body(request);
+    const bool is_claim = request.has_claim();
+    const std::uint64_t peer_loss_count = master_.GetPeerLossCount();
+    auto answer = co_await AwaitAnswer(directory.key, last_request_id_);
+    if (answer && master_.GetPeerLossCount() == peer_loss_count) co_return *std::move(answer);
+    // No peer has confirmed the answer. A claim stands even so, but its value may be outdated.
+    if (answer && is_claim) co_return Answer{.stamp = answer->stamp};
+    environment_.counters.Increment("names.repeated_requests");
+  }
+}
+
+// Returns nullopt once the bucket has moved: its previous master has then discarded the request,
+// and the new one may already have allowed a change that the answer lacks.
+Task<std::optional<Answer>> NameService::AwaitAnswer(const records::RecordKey& directory,
+                                                     std::uint64_t id) {
+  const records::Epoch epoch = buckets_.GetEpoch();
+  PendingRequest pending(environment_.scheduler);
+  pending_requests_.emplace_hint(pending_requests_.end(), id, &pending);
+  const absl::Cleanup cleanup = [this, id] { pending_requests_.erase(id); };
+  if (buckets_.GetMaster(directory) == environment_.self.id) {
+    co_await confirmer_.ConfirmGeneration();
+  }
+  while (buckets_.IsCurrent(directory, epoch)) {
+    if (pending.answer) {
+      pending.answer->stamp.epoch = epoch;
+      pending.answer->first_stamp.epoch = epoch;
+      co_return std::move(pending.answer);
+    }
+    co_await pending.completion.Wait();
+  }
+  co_return std::nullopt;
+}
+
+void NameService::HandleReply(const wire::Reply& reply) {
+  const auto entry = pending_requests_.find(reply.id());
+  if (entry == pending_requests_.end()) return;
+  entry->second->completion.NotifyAll();
+  Answer& answer =
+      entry->second->answer.emplace(Answer{.stamp = {.time = reply.stamp()},
+                                           .first_stamp = {.time = reply.first_stamp()},
+                                           .needs_scan = reply.needs_scan(),
+                                           .is_refresher = reply.is_refresher(),
+                                           .is_provisional = reply.is_provisional(),
+                                           .is_held = reply.is_held(),
+                                           .is_unchanged = reply.is_unchanged(),
+                                           .may_be_empty = reply.may_be_empty()});
+  if (reply.has_next_key()) answer.next_key = reply.next_key();
+  const Time now = environment_.scheduler.GetTime();
+  answer.entries.reserve(static_cast<std::size_t>(reply.entries_size()));
+  for (const wire::Entry& message : reply.entries()) {
+    answer.entries.push_back(DecodeEntry(message, now));
+  }
+}
+
+}  // namespace godwit::names

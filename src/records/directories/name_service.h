@@ -1,0 +1,161 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "records/directories/directory_master.h"
+#include "records/directories/generation_confirmer.h"
+
+namespace godwit::names {
+
+struct Options {
+  std::size_t max_cache_byte_count = std::size_t{256} << 20;
+};
+
+// A lookup or a listing, which can take several requests. The first has zero stamps.
+struct Query {
+  DirectoryId directory;
+  std::string key;  // The folded name, or the first one of a listing.
+  Duration max_age{};
+  Stamp first_stamp;  // Answer::first_stamp of the previous request.
+};
+
+struct Answer {
+  Stamp stamp;
+  Stamp first_stamp;
+  std::vector<Entry> entries;  // A lookup has one, unless the name is absent.
+  // The caller scans and calls StoreNames. A lookup or listing has no result, and is then repeated.
+  bool needs_scan = false;
+  bool is_refresher = false;  // The caller calls GetRefreshWork periodically.
+  // A node's claims are unknown, so a change of case can hide a name from one scan.
+  bool is_provisional = false;
+  bool is_held = false;
+  bool is_unchanged = false;
+  bool may_be_empty = false;            // With an absent name: no entry has been seen.
+  std::optional<std::string> next_key;  // Where a listing continues.
+};
+
+class NameService;
+
+// While it exists, its entry is not cached, so this node may change that on the storage. It
+// excludes no other change. Destruction starts the release and does not wait for it.
+class [[nodiscard]] Claim {
+ public:
+  Claim() = default;
+  Claim(Claim&& other) noexcept { *this = std::move(other); }
+  Claim& operator=(Claim&& other) noexcept;
+  ~Claim();
+
+  // Returns what was cached at the grant. It can have any age.
+  const std::optional<Value>& GetPreviousValue() const { return previous_value_; }
+
+  // These state what the change has left on the storage, which saves the next reader its calls.
+  // The master ignores that if another claim has overlapped this one.
+  void SetValue(Value value);
+  void SetAbsent();
+
+ private:
+  friend class NameService;
+
+  NameService* service_ = nullptr;
+  std::uint64_t id_ = 0;
+  std::optional<Value> previous_value_;
+};
+
+// The cluster's cache of names and attributes, as one node uses it. A directory's record is at the
+// master of its bucket. The callers read the storage when that lacks an answer, and claim every
+// entry that they change, so each answer is one that the storage would have given during the call.
+class NameService {
+ public:
+  // The handler gives up what this node has cached under its hold of a name.
+  using RecallHandler = Function<void(const records::RecordKey& directory, const std::string& key)>;
+
+  NameService(Environment environment, Storage& storage, const records::BucketMap& buckets,
+              membership::NodeLease& lease, PeerSender<wire::NamesMessage> sender,
+              PatternMatcher match_pattern, const Options& options);
+
+  void HandleMessage(NodeId sender, const wire::NamesMessage& message);
+  // Requires: the bucket map has the view.
+  void HandleView(const cluster_log::View& view);
+  // Follows each change of the bucket map that no view causes.
+  void HandleBucketChange();
+
+  // A caller that finds none of an answer's spellings asks again, with its stamp as
+  // `absence_stamp`. A *hold* lets this node keep a directory's value until a recall, a bucket
+  // move (see IsCurrent) or ReleaseHold.
+  Task<Answer> LookUpName(const Query& query, std::string_view spelling, Stamp absence_stamp,
+                          bool requests_hold);
+  Task<Answer> ListNames(const Query& query, std::string_view pattern, std::size_t max_entry_count,
+                         bool is_continuation);
+  // Returns the scan and the entries that are due; see RefreshState.
+  Task<Answer> GetRefreshWork(const Query& query);
+  // Returns true if the entry has had no claim since `stamp`.
+  Task<bool> VerifyEntry(DirectoryId directory, std::string key, Stamp stamp);
+
+  // `entry` has those spellings of the answer with `stamp` that the caller has found since.
+  // Requires: it has a value only with one spelling.
+  void StoreEntry(const DirectoryId& directory, std::string_view key, Stamp stamp, Entry entry);
+  // Ends the scan that the answer with `stamp` asked for. `names` are sorted; nullopt is a failure.
+  Task<> StoreNames(DirectoryId directory, Stamp stamp,
+                    std::optional<std::vector<ScannedName>> names);
+
+  // With `recalls_holds`, it waits until no node has the entry in its cached paths.
+  Task<Claim> ClaimEntry(DirectoryId directory, std::string key, std::string spelling,
+                         bool recalls_holds);
+
+  void SetRecallHandler(RecallHandler handler) { handle_recall_ = std::move(handler); }
+  void ReleaseHold(const DirectoryId& directory, std::string_view key);
+  // Returns false if the directory's bucket has moved since `stamp`.
+  bool IsCurrent(const records::RecordKey& directory, Stamp stamp) const {
+    return stamp.time != 0 && buckets_.IsCurrent(directory, stamp.epoch);
+  }
+
+  // Discards the entries of the volume that this node has as a master.
+  void DiscardVolume(std::uint32_t file_system_id) { master_.DiscardVolume(file_system_id); }
+  std::size_t GetCachedByteCount() const { return master_.GetByteCount(); }
+
+ private:
+  friend class Claim;
+
+  struct PendingRequest {
+    explicit PendingRequest(Scheduler& scheduler) : completion(scheduler) {}
+
+    std::optional<Answer> answer;
+    WaitQueue completion;
+  };
+
+  struct GrantedClaim {
+    DirectoryId directory;
+    std::string key;
+    wire::Request::Claim request;
+    records::Epoch epoch{};  // In which its master was told of it.
+    std::optional<Value> value;
+    bool is_absent = false;
+  };
+
+  wire::Request& AddRequest(const DirectoryId& directory, std::string_view key);
+  // `set_body` completes the request. It is called again after each move of the bucket.
+  Task<Answer> SendRequest(const DirectoryId& directory, std::string_view key,
+                           absl::FunctionRef<void(wire::Request&)> set_body);
+  Task<std::optional<Answer>> AwaitAnswer(const records::RecordKey& directory, std::uint64_t id);
+  std::uint64_t GetCurrentTime(const DirectoryId& directory, Stamp stamp) const {
+    return IsCurrent(directory.key, stamp) ? stamp.time : 0;
+  }
+  void HandleReply(const wire::Reply& reply);
+  void ReleaseClaim(std::uint64_t id);
+
+  Environment environment_;
+  const records::BucketMap& buckets_;
+  Outbox outbox_;
+  GenerationConfirmer confirmer_;
+  DirectoryMaster master_;
+  RecallHandler handle_recall_;
+  std::uint64_t last_request_id_ = 0;
+  std::map<std::uint64_t, PendingRequest*> pending_requests_;
+  std::map<std::uint64_t, GrantedClaim> claims_;
+  WaitQueue bucket_change_;
+};
+
+}  // namespace godwit::names

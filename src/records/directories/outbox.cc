@@ -1,0 +1,24 @@
+#include "records/directories/outbox.h"
+
+namespace godwit::names {
+
+wire::NamesMessage& Outbox::GetMessage(NodeId recipient) {
+  for (auto& [node, message] : messages_) {
+    if (node == recipient) return message;
+  }
+  if (!std::exchange(is_flush_pending_, true)) scheduler_.Post([this] { tasks_.Spawn(Flush()); });
+  return messages_.emplace_back(recipient, wire::NamesMessage()).second;
+}
+
+void Outbox::DiscardMessage(NodeId recipient) {
+  std::erase_if(messages_, [recipient](const auto& entry) { return entry.first == recipient; });
+}
+
+Task<> Outbox::Flush() {
+  if (!lease_.IsValid()) co_await lease_.WaitUntilValid();
+  is_flush_pending_ = false;
+  for (auto& [recipient, message] : messages_) sender_(recipient, std::move(message));
+  messages_.clear();
+}
+
+}  // namespace godwit::names

@@ -1,0 +1,113 @@
+#include "sessions/continuity/backup_sender.h"
+
+#include "records/leases/lease_adopter.h"
+#include "sessions/continuity/cache_tag.h"
+
+namespace godwit::sessions {
+namespace {
+
+using records::LeaseTable;
+
+// Each change of a lock sends all of them.
+constexpr std::size_t kMaxLockCount = 256;
+
+}  // namespace
+
+void BackupSender::Store(DurableHandle& handle) {
+  StoreCachingEnd(handle);
+  const std::optional<NodeId> target = CanStore(handle) ? FindBackupNode(handle) : std::nullopt;
+  if (!target) return;
+  std::erase(handle.backup_nodes, *target);
+  for (const NodeId node : handle.backup_nodes) AddChange(node, handle.GetId());
+  handle.backup_nodes.push_back(*target);
+  LeaseTable::SetBackedUp(*handle.claim, true);
+  handle.UpdateState(files_);
+  proto::durable::Lease& lease = *AddChange(*target, handle.GetId()).mutable_lease();
+  EncodeLease(handle, lease);
+  *lease.add_handles() = handle.ExportState(environment_.scheduler.GetTime());
+  environment_.counters.Increment("durable.backups");
+}
+
+void BackupSender::Relocate(DurableHandle& handle) {
+  if (handle.claim == nullptr) return;
+  if (handle.backup_nodes.empty() || handle.backup_nodes.back() != FindBackupNode(handle)) {
+    Store(handle);
+  }
+}
+
+Task<> BackupSender::Synchronize(DurableHandlePointer handle) {
+  if (!CanStore(*handle) || !FindBackupNode(*handle)) co_return co_await Withdraw(handle);
+  Store(*handle);
+  co_await WaitForNodes(handle->backup_nodes);
+}
+
+Task<> BackupSender::Withdraw(DurableHandlePointer handle) {
+  if (handle->claim == nullptr) co_return;
+  ++handle->withdrawal_count;
+  for (const NodeId node : handle->backup_nodes)
+    AddChange(node, handle->GetId()).set_is_withdrawn(true);
+  co_await WaitForNodes(handle->backup_nodes);
+  --handle->withdrawal_count;
+  handle->backup_nodes.clear();
+  if (handle->claim != nullptr && handle->claim->lease != nullptr) {
+    LeaseTable::SetBackedUp(*handle->claim, false);
+  }
+}
+
+void BackupSender::Abandon(DurableHandle& handle) {
+  for (const NodeId node : std::exchange(handle.backup_nodes, {})) AddChange(node, handle.GetId());
+  if (handle.claim->lease != nullptr) LeaseTable::SetBackedUp(*handle.claim, false);
+}
+
+void BackupSender::RemoveCachingEnd(DurableHandle& handle) {
+  caching_ends_.RemoveEnd(handle.GetId());
+  if (handle.caching_end_node)
+    AddChange(*handle.caching_end_node, handle.GetId()).set_is_cache_flushed(false);
+}
+
+void BackupSender::StoreCachingEnd(DurableHandle& handle) {
+  if (handle.claim == nullptr || handle.caching_end_node || !handle.MayResendCachedWrites()) return;
+  if (MayHaveCachedWrites(*handle.claim)) {
+    handle.had_write_caching = true;
+  } else if (handle.had_write_caching) {
+    caching_ends_.AddEnd(handle.GetId(), kNoWriteCachingTag);
+    handle.caching_end_node = FindBackupNode(handle);
+    if (handle.caching_end_node)
+      AddChange(*handle.caching_end_node, handle.GetId()).set_is_cache_flushed(true);
+  }
+}
+
+bool BackupSender::CanStore(const DurableHandle& handle) const {
+  return handle.claim != nullptr && handle.phase != DurableHandle::Phase::kBusy &&
+         handle.withdrawal_count == 0 && handle.unsequenced_request_count == 0 &&
+         !handle.has_volatile_writes && handle.IsRestorable() &&
+         (!handle.claim->ranges || handle.claim->ranges->GetSize() <= kMaxLockCount);
+}
+
+std::optional<NodeId> BackupSender::FindBackupNode(const DurableHandle& handle) const {
+  return files_.GetLockService().GetLeaseAdopter().FindBackupNode(handle.claim->file->key);
+}
+
+proto::durable::Message::Backups::Change& BackupSender::AddChange(NodeId node, HandleId id) {
+  if (batches_.empty()) environment_.scheduler.Post([this] { SendBatches(); });
+  auto& change = *batches_[node].mutable_backups()->add_changes();
+  change.set_id(ToInteger(id));
+  return change;
+}
+
+// Each node answers an empty batch after those that precede it. An evicted node's copies do not
+// matter: it is no member of a view in which this node is dead, so it restores none.
+Task<> BackupSender::WaitForNodes(std::vector<NodeId> nodes) {
+  for (const NodeId node : nodes) {
+    proto::durable::Message batch;
+    if (auto queued = batches_.extract(node)) batch = std::move(queued.mapped());
+    batch.mutable_backups();
+    std::ignore = co_await poll_.AskMember(node, std::move(batch), /*needs_lease=*/true);
+  }
+}
+
+void BackupSender::SendBatches() {
+  for (auto& [node, batch] : std::exchange(batches_, {})) poll_.SendMessage(node, std::move(batch));
+}
+
+}  // namespace godwit::sessions

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+
+#include "membership/member_poll.h"
+#include "sessions/continuity/durable_handle.h"
+#include "sessions/continuity/write_caching_ends.h"
+
+namespace godwit::sessions {
+
+using DurablePoll = membership::MemberPoll<proto::durable::Message>;
+
+// Keeps a copy of each restorable handle on the node that could restore it if this node died.
+//
+// A new copy is sent without waiting: if it is lost, so is only the handle. An outdated copy could
+// restore too much, so whatever outdates it waits until it is replaced or withdrawn.
+class BackupSender {
+ public:
+  BackupSender(Environment environment, files::FileService& files, DurablePoll& poll,
+               WriteCachingEnds& caching_ends)
+      : environment_(environment), files_(files), poll_(poll), caching_ends_(caching_ends) {}
+
+  // Does nothing unless the handle can have a backup.
+  void Store(DurableHandle& handle);
+  // Does the same if the backup is not on the right node.
+  void Relocate(DurableHandle& handle);
+  // Completes when no node has an older copy than the handle's present state.
+  Task<> Synchronize(DurableHandlePointer handle);
+  // Completes when no node has a copy.
+  Task<> Withdraw(DurableHandlePointer handle);
+  // Does not wait, for a handle that its client closes.
+  void Abandon(DurableHandle& handle);
+  // Undoes StoreCachingEnd, for a handle that its client will not reconnect.
+  void RemoveCachingEnd(DurableHandle& handle);
+
+ private:
+  bool CanStore(const DurableHandle& handle) const;
+  std::optional<NodeId> FindBackupNode(const DurableHandle& handle) const;
+  // Notes on this node and another that the handle's client has given up its write caching.
+  void StoreCachingEnd(DurableHandle& handle);
+  // The changes of one iteration of the event loop share a message.
+  proto::durable::Message::Backups::Change& AddChange(NodeId node, HandleId id);
+  Task<> WaitForNodes(std::vector<NodeId> nodes);
+  void SendBatches();
+
+  Environment environment_;
+  files::FileService& files_;
+  DurablePoll& poll_;
+  WriteCachingEnds& caching_ends_;
+  std::map<NodeId, proto::durable::Message> batches_;
+};
+
+}  // namespace godwit::sessions

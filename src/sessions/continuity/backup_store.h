@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "sessions/continuity/durable_table.h"
+
+namespace godwit::sessions {
+
+// The backups that other nodes keep here. When such a node dies, its handles become disconnected
+// handles of this one, except those that a request has needed first.
+class BackupStore {
+ public:
+  BackupStore(Environment environment, files::FileService& files, DurableTable& table)
+      : environment_(environment), files_(files), table_(table) {}
+
+  void ApplyChanges(NodeId origin, const proto::durable::Message::Backups& batch);
+  bool HasBackup(const proto::durable::Message::Locate& query) const;
+  std::vector<records::LeaseKey> ListCachingKeys(const records::Guid& client) const;
+  void DiscardBackups(HandleFilter filter);
+  // See records::LeaseAdopter::ChangeHandler.
+  void HandleDeadNodes(std::span<const NodeId> dead_nodes);
+
+ private:
+  using Backups = absl::btree_map<HandleId, proto::durable::Lease>;
+
+  void CountCreate(const proto::durable::Lease& backup, int amount);
+  void RecordLostHandles(const proto::durable::Lease& lease);
+  Task<> RestoreLease(proto::durable::Lease lease);
+
+  Environment environment_;
+  files::FileService& files_;
+  DurableTable& table_;
+  // By origin, because a handle that moves has a backup from each of two nodes for a moment.
+  std::map<NodeId, Backups> backups_;
+  absl::btree_map<std::string, int> create_counts_;
+  TaskScope tasks_;
+};
+
+}  // namespace godwit::sessions

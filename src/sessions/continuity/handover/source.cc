@@ -1,0 +1,395 @@
+#include "sessions/continuity/handover/source.h"
+
+#include <algorithm>
+#include <limits>
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+namespace godwit::handover {
+namespace {
+
+using sessions::SessionPointer;
+using sessions::SessionTransfer;
+using sessions::Withdrawals;
+
+// For a destination to open a share root. It doubles with each failure of a session.
+constexpr Duration kFirstRootTimeout = 1s;
+constexpr int kMaxRootDoublingCount = 2;
+constexpr Duration kProbeTimeout = 500ms;  // In addition to that.
+
+// For the other masters' answers. One that has become silent is suspected by then.
+constexpr Duration kMasterProbeTimeout = 500ms;
+
+constexpr Duration kQuiescePollInterval = 1ms;
+// Doubles with each failure of a session, so that slow requests do not prevent its move. An idle
+// session waits for the others of its round no longer than the first timeout.
+constexpr Duration kFirstQuiesceTimeout = 500ms;
+constexpr int kMaxDoublingCount = 5;
+// After so many failures, a forced move also withdraws the blocking lock requests.
+constexpr int kWithdrawalFailureCount = 2;
+
+constexpr Duration kCommitTimeout = 5s;
+
+std::set<sessions::RootKey> ListRootKeys(const sessions::Session& session) {
+  std::set<sessions::RootKey> keys;
+  for (const auto& [key, root] : SessionTransfer::ExportRoots(session)) keys.insert(key);
+  return keys;
+}
+
+void SetWithdrawals(const Moves& moves, Withdrawals withdrawals) {
+  for (const auto& [destination, sessions] : moves) {
+    for (const SessionPointer& session : sessions) session->SetWithdrawals(withdrawals);
+  }
+}
+
+}  // namespace
+
+Task<SessionList> Source::MoveSessions(Moves moves, bool is_forced) {
+  ++transfer_id_;
+  // The sessions would otherwise stay quiesced for a silent destination.
+  if (HasDelayedClaim() || !co_await ProbeDestinations(moves) || HasDelayedClaim()) co_return {};
+  for (auto& [destination, sessions] : moves) {
+    std::erase_if(sessions, [](const SessionPointer& session) { return session->HasEnded(); });
+  }
+  for (const auto& [destination, sessions] : moves) {
+    for (const SessionPointer& session : sessions) context_.transfer.SetQuiesced(*session, true);
+  }
+  context_.counters.Increment("handover.quiesced");
+
+  // A busy session stays quiesced while the idle ones move, or it would start another slow request.
+  const int doubling_count = std::min(GetMinFailureCount(moves), kMaxDoublingCount);
+  const Time deadline = context_.scheduler.GetTime() + kFirstQuiesceTimeout * (1 << doubling_count);
+  if (doubling_count > 0) {
+    const bool is_urgent = is_forced && doubling_count >= kWithdrawalFailureCount;
+    SetWithdrawals(moves, is_urgent ? Withdrawals::kAll : Withdrawals::kExceptBlockingLocks);
+  }
+  while (true) {
+    co_await TransferSessions(
+        co_await TakeIdleSessions(moves, deadline, /*should_interrupt=*/doubling_count > 0));
+    if (moves.empty() || context_.scheduler.GetTime() >= deadline) break;
+    ++transfer_id_;
+  }
+  SetWithdrawals(moves, Withdrawals::kNone);
+  // The requests that have waited for a withdrawn one must be withdrawn before it starts again.
+  if (!moves.empty()) co_await SleepFor(context_.scheduler, kQuiescePollInterval);
+  for (const auto& [destination, sessions] : moves) {
+    for (const SessionPointer& session : sessions) ++failure_counts_[session->GetId()];
+    ContinueSessions(sessions);
+  }
+  for (const SessionPointer& session : oversized_sessions_) ++failure_counts_[session->GetId()];
+  co_return std::exchange(oversized_sessions_, {});
+}
+
+Task<bool> Source::ProbeDestinations(Moves& moves) {
+  const Duration root_timeout =
+      kFirstRootTimeout * (1 << std::min(GetMinFailureCount(moves), kMaxRootDoublingCount));
+  probes_.clear();
+  for (const auto& [destination, sessions] : moves) {
+    std::map<sessions::RootKey, proto::handover::TreeOptions> roots;
+    for (const SessionPointer& session : sessions) {
+      roots.merge(SessionTransfer::ExportRoots(*session));
+    }
+    Probe& probe = probes_[destination];
+    Message message;
+    message.mutable_probe()->set_timeout(root_timeout.count());
+    for (auto& [key, root] : roots) {
+      probe.roots.push_back(key);
+      *message.mutable_probe()->add_roots() = std::move(root);
+    }
+    context_.SendMessage(destination, transfer_id_, std::move(message));
+  }
+  for (const NodeId master : context_.buckets.GetMasters()) {
+    if (master == context_.self.id || !probes_.try_emplace(master).second) continue;
+    Message message;
+    message.mutable_probe();
+    context_.SendMessage(master, transfer_id_, std::move(message));
+  }
+  const auto is_answered = [this](const auto& entry) {
+    return probes_.at(entry.first).unavailable_roots.has_value();
+  };
+  const Time start_time = context_.scheduler.GetTime();
+  while (!std::ranges::all_of(probes_, is_answered)) {
+    const Duration timeout = std::ranges::all_of(moves, is_answered) ? kMasterProbeTimeout
+                                                                     : root_timeout + kProbeTimeout;
+    const Duration remaining_time = start_time + timeout - context_.scheduler.GetTime();
+    if (remaining_time <= Duration::zero()) break;
+    co_await poll_timer_.WaitFor(remaining_time);
+  }
+  if (!std::ranges::all_of(moves, is_answered)) {
+    context_.counters.Increment("handover.postponed");
+    co_return false;
+  }
+  for (auto& [destination, sessions] : moves) {
+    const std::set<sessions::RootKey>& unavailable = *probes_.at(destination).unavailable_roots;
+    if (unavailable.empty()) continue;
+    std::erase_if(sessions, [&, node = destination](const SessionPointer& session) {
+      std::set<sessions::RootKey> roots = ListRootKeys(*session);
+      std::erase_if(roots,
+                    [&](const sessions::RootKey& key) { return !unavailable.contains(key); });
+      if (roots.empty()) return false;
+      RecordRefusal(*session, node, std::move(roots));
+      return true;
+    });
+  }
+  co_return context_.buckets.IsActivated();
+}
+
+bool Source::HasDelayedClaim() const {
+  const records::BucketMap& buckets = context_.buckets;
+  const bool are_all_present = buckets.GetMasters().size() == buckets.GetMembers().size();
+  if (are_all_present && !context_.view.CanEvictedNodeAnswer()) return false;
+  bool is_delayed = false;
+  context_.records.GetClaims().VisitFiles([&](const records::RecordKey& key, const auto& /*file*/) {
+    is_delayed = is_delayed || context_.records.GetLocationMaster().WouldDelayAdoption(key);
+  });
+  return is_delayed;
+}
+
+void Source::RecordRefusal(const sessions::Session& session, NodeId destination,
+                           std::set<sessions::RootKey> roots) {
+  ++failure_counts_[session.GetId()];
+  context_.counters.Increment("handover.refused");
+  Refusals& refusals = refusals_[session.GetId()];
+  if (!refusals.contains(destination) && !roots.empty()) {
+    context_.logger.warn(
+        "cannot hand over the session of user={:?} client={}: destination={} cannot open path={:?}",
+        session.GetUser().name, session.GetAttachment().client_address, destination,
+        std::get<std::string>(*roots.begin()));
+  }
+  refusals[destination] = {transfer_id_, std::move(roots)};
+}
+
+Task<Moves> Source::TakeIdleSessions(Moves& moves, Time deadline, bool should_interrupt) {
+  Moves idle_moves;
+  while (true) {
+    for (auto& [destination, sessions] : moves) {
+      std::erase_if(sessions, [&, node = destination](const SessionPointer& session) {
+        // A lease break can outlast a stop. The client repeats such a request at the destination.
+        if (should_interrupt) session->InterruptBreakWaits();
+        if (!context_.transfer.PrepareExport(*session)) return false;
+        session->SetWithdrawals(Withdrawals::kNone);
+        idle_moves[node].push_back(session);
+        return true;
+      });
+    }
+    std::erase_if(moves, [](const auto& entry) { return entry.second.empty(); });
+    const Time now = context_.scheduler.GetTime();
+    if (!idle_moves.empty()) deadline = std::min(deadline, now + kFirstQuiesceTimeout);
+    if (moves.empty() || now >= deadline) co_return idle_moves;
+    co_await SleepFor(context_.scheduler, kQuiescePollInterval);
+  }
+}
+
+Task<> Source::TransferSessions(Moves moves) {
+  const bool is_delayed = HasDelayedClaim();
+  for (auto& [destination, sessions] : moves) {
+    LimitTransferSize(sessions);
+    if (is_delayed || !context_.view.GetServingNodes().contains(destination)) {
+      ContinueSessions(sessions);
+    } else if (!sessions.empty()) {
+      CopySessions(destination, std::move(sessions));
+    }
+  }
+  co_await WaitForDecisions();
+}
+
+// A session that does not fit moves in a later transfer, unless it exceeds the limit by itself.
+void Source::LimitTransferSize(SessionList& sessions) {
+  const std::size_t max_size = context_.transfer.GetMaxTransferSize();
+  std::size_t total_size = 0;
+  std::erase_if(sessions, [&](const SessionPointer& session) {
+    const std::size_t size = context_.transfer.EstimateExportSize(*session);
+    if (total_size + size <= max_size) {
+      total_size += size;
+      return false;
+    }
+    if (size > max_size) oversized_sessions_.push_back(session);
+    context_.transfer.SetQuiesced(*session, false);
+    return true;
+  });
+}
+
+void Source::CopySessions(NodeId destination, SessionList sessions) {
+  SendRemovedNames(destination);
+  Message message;
+  for (const SessionPointer& session : sessions) {
+    for (auto& part : context_.transfer.ExportSession(*session)) {
+      *message.mutable_session() = std::move(part);
+      context_.SendMessage(destination, transfer_id_, std::exchange(message, {}));
+    }
+  }
+  message.mutable_prepare();
+  context_.SendMessage(destination, transfer_id_, std::move(message));
+  transfers_[destination].sessions = std::move(sessions);
+  context_.counters.Increment("handover.copied");
+}
+
+void Source::SendRemovedNames(NodeId node) {
+  const Member member = *std::ranges::find(context_.view.members, node, &Member::id);
+  while (true) {
+    Message message;
+    context_.transfer.GetTunnelCache().ExportNames(sent_name_counts_[member],
+                                                   *message.mutable_removed_names());
+    if (message.removed_names().names().empty()) return;
+    context_.SendMessage(node, transfer_id_, std::move(message));
+  }
+}
+
+bool Source::HasEvictedDestination(const sessions::Session& session) const {
+  return std::ranges::any_of(transfers_, [&](const auto& entry) {
+    return !context_.view.HasNode(entry.first) &&
+           std::ranges::count(entry.second.sessions, &session, &SessionPointer::get) > 0;
+  });
+}
+
+Task<> Source::WaitForDecisions() {
+  const Time deadline = context_.scheduler.GetTime() + kCommitTimeout;
+  const auto is_awaited = [this](const auto& entry) { return context_.view.HasNode(entry.first); };
+  while (std::ranges::any_of(transfers_, is_awaited)) {
+    co_await poll_timer_.WaitFor(kCommitTimeout);
+    if (context_.scheduler.GetTime() < deadline) continue;
+    for (const NodeId destination : ListDestinations()) {
+      if (transfers_.at(destination).state != State::kYielded) AbortTransfer(destination);
+    }
+  }
+}
+
+void Source::HandleView() {
+  std::erase_if(sent_name_counts_,
+                [this](const auto& entry) { return !context_.view.HasMember(entry.first); });
+  for (const NodeId destination : ListDestinations()) {
+    if (transfers_.at(destination).state != State::kYielded) {
+      if (!context_.view.GetServingNodes().contains(destination)) AbortTransfer(destination);
+    } else if (!context_.IsLive(destination)) {
+      context_.counters.Increment("handover.destination_lost");
+      CompleteTransfer(destination);
+    }
+  }
+  poll_timer_.Expire();
+}
+
+void Source::HandleMessage(NodeId sender, const Message& message) {
+  if (message.has_probe_answer()) {
+    if (message.transfer_id() != transfer_id_) return;
+    Probe& probe = probes_.at(sender);
+    probe.unavailable_roots.emplace();
+    for (const std::uint32_t index : message.probe_answer().unavailable_root_indexes()) {
+      probe.unavailable_roots->insert(probe.roots.at(index));
+    }
+    return poll_timer_.Expire();
+  }
+  if (message.transfer_id() != transfer_id_ || !transfers_.contains(sender)) return;
+  if (message.has_prepared()) {
+    HandlePrepared(sender, message.prepared());
+  } else if (message.has_adopted()) {
+    CompleteTransfer(sender);
+  } else if (message.is_imported()) {
+    YieldSessions(sender);
+  } else {
+    AbortTransfer(sender);
+  }
+  poll_timer_.Expire();
+}
+
+void Source::HandlePrepared(NodeId destination, const Message::SessionIds& accepted) {
+  Transfer& transfer = transfers_.at(destination);
+  const boost::unordered_flat_set<std::uint64_t> ids(accepted.ids().begin(), accepted.ids().end());
+  std::erase_if(transfer.sessions, [&](const SessionPointer& session) {
+    if (ids.contains(ToInteger(session->GetId()))) return false;
+    RecordRefusal(*session, destination, ListRootKeys(*session));
+    context_.transfer.SetQuiesced(*session, false);
+    return true;
+  });
+  transfer.sessions.empty() ? AbortTransfer(destination) : CommitTransfer(destination, transfer);
+}
+
+void Source::CommitTransfer(NodeId destination, Transfer& transfer) {
+  transfer.state = State::kCommitted;
+  Message message;
+  for (const SessionPointer& session : transfer.sessions) {
+    context_.transfer.ExportUpdate(*session, *message.mutable_commit()->add_sessions());
+  }
+  // Since the copy, other sessions can have renamed the files to longer paths.
+  if (message.ByteSizeLong() > context_.transfer.GetMaxTransferSize())
+    return AbortTransfer(destination);
+  context_.SendMessage(destination, transfer_id_, std::move(message));
+  context_.counters.Increment("handover.committed");
+}
+
+void Source::YieldSessions(NodeId destination) {
+  Transfer& transfer = transfers_.at(destination);
+  transfer.state = State::kYielded;
+  for (const SessionPointer& session : transfer.sessions) {
+    SessionTransfer::YieldSession(*session, destination);
+  }
+  Message message;
+  message.mutable_adopt();
+  context_.SendMessage(destination, transfer_id_, std::move(message));
+  context_.counters.Increment("handover.yielded");
+}
+
+void Source::CompleteTransfer(NodeId destination) {
+  const SessionList sessions = std::move(transfers_.extract(destination).mapped().sessions);
+  const std::string address = context_.GetClientAddress(destination);
+  for (const SessionPointer& session : sessions) {
+    failure_counts_.erase(session->GetId());
+    refusals_.erase(session->GetId());
+    context_.transfer.DiscardSession(*session, address);
+  }
+  Message message;
+  message.mutable_release();
+  context_.SendMessage(destination, transfer_id_, std::move(message));
+  context_.logger.info("handed sessions over: destination={} session_count={}", destination,
+                       sessions.size());
+  context_.counters.Increment("handover.completed");
+}
+
+void Source::AbortTransfer(NodeId destination) {
+  Message message;
+  message.mutable_abort();
+  context_.SendMessage(destination, transfer_id_, std::move(message));
+  ContinueSessions(transfers_.extract(destination).mapped().sessions);
+  context_.counters.Increment("handover.aborted");
+}
+
+void Source::ContinueSessions(const SessionList& sessions) {
+  for (const SessionPointer& session : sessions) context_.transfer.SetQuiesced(*session, false);
+}
+
+std::map<NodeId, std::set<sessions::SessionId>> Source::ListYieldedSessions() const {
+  std::map<NodeId, std::set<sessions::SessionId>> ids;
+  for (const auto& [destination, transfer] : transfers_) {
+    if (transfer.state != State::kYielded) continue;
+    for (const SessionPointer& session : transfer.sessions)
+      ids[destination].insert(session->GetId());
+  }
+  return ids;
+}
+
+int Source::GetFailureCount(const sessions::Session& session) const {
+  const auto entry = failure_counts_.find(session.GetId());
+  return entry == failure_counts_.end() ? 0 : entry->second;
+}
+
+int Source::GetMinFailureCount(const Moves& moves) const {
+  int count = std::numeric_limits<int>::max();
+  for (const auto& [destination, sessions] : moves) {
+    for (const SessionPointer& session : sessions)
+      count = std::min(count, GetFailureCount(*session));
+  }
+  return count;
+}
+
+Refusals* Source::FindRefusals(const sessions::Session& session) {
+  const auto entry = refusals_.find(session.GetId());
+  return entry == refusals_.end() ? nullptr : &entry->second;
+}
+
+std::vector<NodeId> Source::ListDestinations() const {
+  std::vector<NodeId> destinations;
+  destinations.reserve(transfers_.size());
+  for (const auto& [destination, transfer] : transfers_) destinations.push_back(destination);
+  return destinations;
+}
+
+}  // namespace godwit::handover

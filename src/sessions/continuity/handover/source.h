@@ -1,0 +1,106 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "effects/poll_timer.h"
+#include "sessions/continuity/handover/context.h"
+
+namespace godwit::handover {
+
+using SessionList = std::vector<sessions::SessionPointer>;
+using Moves = std::map<NodeId, SessionList>;  // By destination.
+
+// A destination's latest refusal of a session.
+struct Refusal {
+  std::uint64_t transfer_id = 0;
+  std::set<sessions::RootKey> roots;  // Those that it could not open.
+};
+using Refusals = std::map<NodeId, Refusal>;
+
+// The sending side of transfers.
+//
+// It quiesces sessions and copies them, and the destination imports them. Up to that answer, any
+// failure leaves them here. Then this node *yields* them, and the destination adopts their claims.
+// Once it has, or is dead, this node discards them. The destination serves them only after that, so
+// it releases nothing that this node could still report to a takeover.
+class Source {
+ public:
+  explicit Source(Context& context) : context_(context), poll_timer_(context.scheduler) {}
+
+  // Returns the sessions that are too large to move. They stay and continue, as do those that are
+  // refused or whose transfer failed. Requires: no other call is in progress.
+  // With `is_forced`, their requests that wait for an unfenced node can get kRetry.
+  Task<SessionList> MoveSessions(Moves moves, bool is_forced);
+
+  // Sends the names that `node` needs to continue the saves of this node's clients.
+  void SendRemovedNames(NodeId node);
+  // Returns true if `session` is yielded to an evicted node. It stays quiesced until that node's
+  // death, and other transfers proceed.
+  bool HasEvictedDestination(const sessions::Session& session) const;
+
+  // Ends the transfers to dead nodes.
+  void HandleView();
+  void HandleMessage(NodeId sender, const Message& message);
+
+  // By destination.
+  std::map<NodeId, std::set<sessions::SessionId>> ListYieldedSessions() const;
+
+  // Returns how often `session` has stayed because it was busy or refused.
+  int GetFailureCount(const sessions::Session& session) const;
+  // Returns null if no destination has refused `session`.
+  Refusals* FindRefusals(const sessions::Session& session);
+  void ClearFailures() {
+    failure_counts_.clear();
+    refusals_.clear();
+  }
+
+ private:
+  enum class State : std::uint8_t { kCopied, kCommitted, kYielded };
+
+  struct Transfer {
+    State state = State::kCopied;
+    SessionList sessions;
+  };
+
+  struct Probe {
+    std::vector<sessions::RootKey> roots;
+    std::optional<std::set<sessions::RootKey>> unavailable_roots;  // Absent until the answer.
+  };
+
+  // Returns true if every destination answers. Removes the sessions that it refuses from `moves`.
+  Task<bool> ProbeDestinations(Moves& moves);
+  // Returns true if an adoption would wait for an absent node, while its session is quiesced.
+  bool HasDelayedClaim() const;
+  void RecordRefusal(const sessions::Session& session, NodeId destination,
+                     std::set<sessions::RootKey> roots);
+  int GetMinFailureCount(const Moves& moves) const;
+  // Removes the quiesced sessions that become idle from `moves`, and returns them. Waits at most
+  // until `deadline`, and only briefly once one is idle.
+  Task<Moves> TakeIdleSessions(Moves& moves, Time deadline, bool should_interrupt);
+  Task<> TransferSessions(Moves moves);
+  void LimitTransferSize(SessionList& sessions);
+  void CopySessions(NodeId destination, SessionList sessions);
+  Task<> WaitForDecisions();
+  void HandlePrepared(NodeId destination, const Message::SessionIds& accepted);
+  void CommitTransfer(NodeId destination, Transfer& transfer);
+  void YieldSessions(NodeId destination);
+  void CompleteTransfer(NodeId destination);
+  void AbortTransfer(NodeId destination);
+  void ContinueSessions(const SessionList& sessions);
+  std::vector<NodeId> ListDestinations() const;
+
+  Context& context_;
+  std::uint64_t transfer_id_ = 0;  // Of all transfers of the latest MoveSessions call.
+  std::map<NodeId, Transfer> transfers_;
+  std::map<NodeId, Probe> probes_;
+  std::map<Member, std::uint64_t> sent_name_counts_;
+  SessionList oversized_sessions_;
+  std::map<sessions::SessionId, Refusals> refusals_;
+  std::map<sessions::SessionId, int> failure_counts_;
+  PollTimer poll_timer_;
+};
+
+}  // namespace godwit::handover

@@ -1,0 +1,134 @@
+#include "sessions/continuity/session_drainer.h"
+
+#include <map>
+
+#include "files/handles/handle.h"
+#include "records/leases/lease_breaker.h"
+#include "sessions/continuity/durable_handle.h"
+#include "sessions/continuity/durable_service.h"
+#include "sessions/continuity/retained_handles.h"
+#include "sessions/session_manager.h"
+
+namespace godwit::sessions {
+namespace {
+
+using records::Caching;
+
+constexpr Duration kPreparationTimeout = 5s;
+
+bool HasWriteCaching(const records::HandleClaim& claim) {
+  const std::optional<records::LeaseState> lease = records::LeaseTable::GetState(claim);
+  return lease && HasAny(lease->caching, Caching::kWrite);
+}
+
+// Linux sends its cached writes after the restart. That needs the state of its file, which a stop
+// stores only for a handle with write caching.
+bool IsResentAfterRestart(const DurableHandlePointer& handle) {
+  return handle && handle->state.is_always_reconnected();
+}
+
+bool HasLocks(const files::Handle& handle) {
+  const records::HandleClaim& claim = handle.stream ? *handle.stream->claim : *handle.claim;
+  return claim.ranges && claim.ranges->HasLocks();
+}
+
+}  // namespace
+
+bool SessionDrainer::PrepareDisconnections() {
+  const Time now = manager_.context_.environment.scheduler.GetTime();
+  deadline_ = deadline_.value_or(now + kPreparationTimeout);
+  if (now >= *deadline_) return true;
+  bool is_complete = true;
+  std::set<records::RecordKey> cached_files;
+  manager_.VisitSessions([&](const Session& session) {
+    if (session.attachment_.is_transferable) return;
+    for (const auto& [id, entry] : session.handles_) {
+      const files::Handle& handle = *entry.handle;
+      if (!HasWriteCaching(*handle.claim)) {
+        is_complete &= !HasLocks(handle) || (entry.durable && entry.durable->WillReconnect());
+      } else if (!entry.durable || !entry.durable->IsRestorable()) {
+        is_complete = false;
+        if (!records::LeaseTable::GetState(*handle.claim)->is_breaking)
+          cached_files.insert(handle.claim->file->key);
+      }
+    }
+  });
+  BreakWriteCaching(cached_files);
+  return is_complete;
+}
+
+bool SessionDrainer::PrepareExit() {
+  const Time now = manager_.context_.environment.scheduler.GetTime();
+  if (!std::exchange(is_preparing_exit_, true)) deadline_ = now + kPreparationTimeout;
+  bool is_complete = true;
+  std::set<records::RecordKey> cached_files;
+  manager_.VisitSessions([&](const Session& session) {
+    for (const auto& [id, entry] : session.handles_) {
+      const records::HandleClaim& claim = *entry.handle->claim;
+      if (!HasWriteCaching(claim) || IsResentAfterRestart(entry.durable)) continue;
+      is_complete = false;
+      if (!records::LeaseTable::GetState(claim)->is_breaking) cached_files.insert(claim.file->key);
+    }
+  });
+  // A break would close these. Another stopping node can just have disconnected their clients.
+  DurableTable& table = manager_.GetDurableService().GetTable();
+  for (const HandleId id : table.ListHandleIds()) {
+    const DurableHandlePointer handle = table.Find(id);
+    if (handle->phase == DurableHandle::Phase::kConnected || handle->claim == nullptr ||
+        !HasWriteCaching(*handle->claim) || IsResentAfterRestart(handle)) {
+      continue;
+    }
+    is_complete = false;
+    cached_files.erase(handle->claim->file->key);
+  }
+  BreakWriteCaching(cached_files);
+  return is_complete || now >= deadline_;
+}
+
+void SessionDrainer::BreakWriteCaching(const std::set<records::RecordKey>& keys) {
+  records::LeaseBreaker& breaker = manager_.context_.files.GetLockService().GetLeaseBreaker();
+  for (const records::RecordKey& key : keys)
+    breaker.StartBreak(key, {.revoked = Caching::kWrite, .cause = Caching::kWrite}, {}, nullptr);
+}
+
+// A client with write caching sends the locks that it has granted itself, and acknowledges the
+// break only afterwards.
+bool SessionDrainer::ShouldDelayLock(const Session& session, HandleId handle_id) const {
+  if (!IsPreparing() || session.GetLockCount() > 0) return false;
+  const auto entry = session.handles_.find(handle_id);
+  return entry != session.handles_.end() && !HasWriteCaching(*entry->second.handle->claim) &&
+         !(entry->second.durable && entry->second.durable->WillReconnect());
+}
+
+std::vector<SessionPointer> SessionDrainer::DisconnectSessions() {
+  std::vector<SessionPointer> sessions = manager_.ListSessions();
+  std::erase_if(sessions,
+                [](const SessionPointer& session) { return session->attachment_.is_transferable; });
+  manager_.retained_handles_->RetainHandles(sessions);
+  // A connection that is closed abandons every session that still refers to it, without a sync.
+  std::vector<ClientLink*> links;
+  std::map<ClientLink*, std::vector<SessionPointer>> sessions_by_link;
+  for (const SessionPointer& session : sessions) {
+    session->drain_time_ = manager_.context_.environment.scheduler.GetTime();
+    ClientLink* const link = std::exchange(session->attachment_.link, nullptr);
+    if (link == nullptr) continue;
+    if (!sessions_by_link.contains(link)) links.push_back(link);
+    sessions_by_link[link].push_back(session);
+    session->has_closing_connection_ = true;
+  }
+  for (ClientLink* const link : links) {
+    std::vector<SessionPointer>& attached = sessions_by_link[link];
+    const auto address =
+        closing_addresses_.insert(GetHost(attached.front()->attachment_.server_address));
+    link->HandleDrained([this, address, attached = std::move(attached)] {
+      closing_addresses_.erase(address);
+      for (const SessionPointer& session : attached) {
+        session->has_closing_connection_ = false;
+        session->state_change_.NotifyAll();
+      }
+    });
+  }
+  return sessions;
+}
+
+}  // namespace godwit::sessions

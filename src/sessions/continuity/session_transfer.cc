@@ -1,0 +1,378 @@
+#include "sessions/continuity/session_transfer.h"
+
+#include <algorithm>
+#include <limits>
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "base/progress.h"
+#include "records/codec.h"
+#include "sessions/continuity/retained_handles.h"
+
+namespace godwit::sessions {
+namespace {
+
+namespace wire = proto::handover;
+
+constexpr int kMaxHandlesPerPart = 4096;
+constexpr std::size_t kMaxRangeSize = 46;
+constexpr std::size_t kMaxWaiterSize = 80;  // Without its range.
+// Makes the first use of an imported tree check the user's access, and connect it.
+constexpr std::uint64_t kUnknownPolicyVersion = std::numeric_limits<std::uint64_t>::max();
+
+void EncodeTreeOptions(const files::TreeOptions& options, wire::TreeOptions& message) {
+  message.set_root_path(options.root_path);
+  message.set_file_system_id(options.file_system_id);
+  message.set_volume_id(options.volume.id);
+  message.set_colocated_path(options.volume.colocated_path);
+  message.set_is_read_only(options.is_read_only);
+  message.set_path_in_share(options.path_in_share);
+  message.set_max_cache_age(options.max_cache_age.count());
+  if (!options.credentials) return;
+  message.mutable_credentials()->set_uid(options.credentials->uid);
+  message.mutable_credentials()->set_gid(options.credentials->gid);
+  const auto& gids = options.credentials->supplementary_gids;
+  message.mutable_credentials()->mutable_supplementary_gids()->Assign(gids.begin(), gids.end());
+  if (!options.token) return;
+  const access::TokenOptions& user = options.token->GetOptions();
+  wire::TreeOptions::Token& token = *message.mutable_token();
+  token.set_user_sid(access::FormatSid(user.user_sid));
+  for (const access::Sid& sid : user.group_sids) token.add_group_sids(access::FormatSid(sid));
+  token.set_is_guest(user.is_guest);
+  token.set_is_administrator(user.is_administrator);
+}
+
+access::TokenPointer DecodeToken(const wire::TreeOptions::Token& token, const Credentials& ids) {
+  access::TokenOptions user{.user_sid = access::ParseSid(token.user_sid()).value(),
+                            .uid = ids.uid,
+                            .gid = ids.gid,
+                            .supplementary_gids = ids.supplementary_gids,
+                            .is_guest = token.is_guest(),
+                            .is_administrator = token.is_administrator()};
+  for (const std::string& sid : token.group_sids()) {
+    user.group_sids.push_back(access::ParseSid(sid).value());
+  }
+  return std::make_shared<access::Token>(std::move(user));
+}
+
+files::TreeOptions DecodeTreeOptions(const wire::TreeOptions& message,
+                                     const access::IdentityMap& identities) {
+  files::TreeOptions options{message.root_path(), message.file_system_id(), message.is_read_only()};
+  options.volume = {message.volume_id(), message.colocated_path()};
+  options.path_in_share = message.path_in_share();
+  options.max_cache_age = Duration(message.max_cache_age());
+  if (!message.has_credentials()) return options;
+  const wire::TreeOptions::Credentials& ids = message.credentials();
+  options.credentials = {
+      ids.uid(), ids.gid(), {ids.supplementary_gids().begin(), ids.supplementary_gids().end()}};
+  if (!message.has_token()) return options;
+  options.token = DecodeToken(message.token(), *options.credentials);
+  options.identities = &identities;
+  return options;
+}
+
+void EncodeOutcome(const Result<Version>& outcome, wire::LockOutcome& message) {
+  if (outcome) {
+    records::Encode(*outcome, *message.mutable_version());
+  } else {
+    message.set_status(ToInteger(outcome.error()));
+  }
+}
+
+Result<Version> DecodeOutcome(const wire::LockOutcome& message) {
+  if (!message.has_version()) return Fail(Status{message.status()});
+  return records::Decode(message.version());
+}
+
+void EncodeUser(const User& user, wire::Session& state) {
+  state.set_user_name(user.name);
+  state.set_user_sid(user.sid);
+  if (!user.domain_groups) return;
+  wire::Session::DomainLogon& logon = *state.mutable_domain_logon();
+  for (const access::Sid& sid : user.domain_groups->sids) logon.add_group_sids(FormatSid(sid));
+  if (user.expiry_time) logon.set_expiry_time(user.expiry_time->time_since_epoch().count());
+}
+
+User DecodeUser(const wire::Session& state) {
+  User user{state.user_name(), state.user_sid()};
+  if (!state.has_domain_logon()) return user;
+  const wire::Session::DomainLogon& logon = state.domain_logon();
+  std::vector<access::Sid> sids;
+  for (const std::string& sid : logon.group_sids()) sids.push_back(access::ParseSid(sid).value());
+  user.domain_groups = std::make_shared<const identity::DomainGroups>(std::move(sids));
+  if (logon.has_expiry_time()) user.expiry_time = WallTime(Duration(logon.expiry_time()));
+  return user;
+}
+
+}  // namespace
+
+RootKey GetRootKey(const files::TreeOptions& options) {
+  return {options.root_path, options.file_system_id, options.volume.id};
+}
+
+RootKey GetRootKey(const wire::TreeOptions& message) {
+  return {message.root_path(), message.file_system_id(), message.volume_id()};
+}
+
+std::map<RootKey, wire::TreeOptions> SessionTransfer::ExportRoots(const Session& session) {
+  boost::unordered_flat_set<const files::TreeOptions*> known_options;
+  std::map<RootKey, wire::TreeOptions> roots;
+  for (const auto& [id, entry] : session.handles_) {
+    const files::TreeOptions& options = files::HandleTransfer::GetTreeOptions(*entry.handle);
+    if (known_options.insert(&options).second)
+      EncodeTreeOptions(options, roots[GetRootKey(options)]);
+  }
+  return roots;
+}
+
+void SessionTransfer::SetQuiesced(Session& session, bool is_quiesced) {
+  manager_.SetQuiesced(session, is_quiesced);
+}
+
+bool SessionTransfer::PrepareExport(Session& session) {
+  std::size_t waiting_request_count = session.withdrawn_request_ids_.size();
+  for (const auto& [request_id, waiter] : session.waiters_) {
+    // A waiter without a queue position would be submitted again by the destination, behind the
+    // requests that its data master has queued meanwhile.
+    const bool can_move = waiter.is_queued && session.handles_.contains(waiter.handle_id);
+    if (!waiter.outcome && !can_move) return false;
+    waiting_request_count += waiter.has_request ? 1 : 0;
+  }
+  if (session.request_count_ > waiting_request_count) return false;
+  bool is_prepared = true;
+  for (const auto& [id, entry] : session.handles_) {
+    is_prepared &= handles_.PrepareExport(*entry.handle);
+  }
+  session.is_export_prepared_ = is_prepared;
+  return is_prepared;
+}
+
+std::size_t SessionTransfer::EstimateExportSize(const Session& session) const {
+  std::size_t size = session.replay_log_.GetByteCount() + session.GetLockCount() * kMaxRangeSize +
+                     session.waiters_.size() * kMaxWaiterSize;
+  for (const auto& [id, entry] : session.handles_) {
+    size += handles_.EstimateExportSize(*entry.handle);
+  }
+  for (const auto& [id, state] : session.retained_states_) size += state->ByteSizeLong();
+  return size;
+}
+
+std::vector<wire::Session> SessionTransfer::ExportSession(const Session& session) const {
+  wire::Session state;
+  std::vector<files::TreeOptions> known_options;
+  const auto get_options_index = [&](const files::TreeOptions& options) {
+    const auto index = std::ranges::find(known_options, options) - known_options.begin();
+    if (index == std::ssize(known_options)) {
+      EncodeTreeOptions(known_options.emplace_back(options), *state.add_tree_options());
+    }
+    return static_cast<std::uint32_t>(index);
+  };
+
+  std::vector<wire::Session> parts;
+  for (const auto& [id, entry] : session.handles_) {
+    CountBulkStep();
+    if (state.handles_size() == kMaxHandlesPerPart) {
+      parts.emplace_back().mutable_handles()->Swap(state.mutable_handles());
+    }
+    wire::Handle& handle = *state.add_handles();
+    handle.set_id(ToInteger(id));
+    handle.set_tree_id(ToInteger(entry.tree_id));
+    handle.set_options_index(
+        get_options_index(files::HandleTransfer::GetTreeOptions(*entry.handle)));
+    handles_.ExportHandle(*entry.handle, handle);
+    if (session.retained_states_.contains(id)) {
+      *handle.mutable_retained_state() = *session.retained_states_.at(id);
+    }
+  }
+  for (const auto& [id, entry] : session.trees_) {
+    wire::Session::Tree& tree = *state.add_trees();
+    tree.set_id(ToInteger(id));
+    tree.set_share(entry.share);
+  }
+  for (const std::string& token : session.previous_resume_tokens_) state.add_resume_tokens(token);
+  state.add_resume_tokens(session.resume_token_);
+  EncodeUser(session.user_, state);
+  state.set_client_address(session.attachment_.client_address);
+  state.set_forced_close_status(ToInteger(session.GetForcedCloseStatus()));
+  const membership::ClientLeaseMarker* marker = manager_.context_.client_lease_marker;
+  state.set_may_rely_on_lease(marker != nullptr && marker->IsPublished());
+  state.set_probe_port(session.attachment_.probe_port);
+  state.set_resume_timeout(manager_.GetResumeTimeoutAfterMove(session).count());
+  state.set_home_node_id(ToInteger(session.home_node_));
+  state.set_last_handle_id(session.last_handle_id_);
+  session.replay_log_.ExportState(*state.mutable_replay_log());
+  for (const RequestId id : session.withdrawn_request_ids_)
+    state.mutable_replay_log()->add_withdrawn_request_ids(ToInteger(id));
+  parts.push_back(std::move(state));
+  for (wire::Session& part : parts) part.set_id(ToInteger(session.id_));
+  return parts;
+}
+
+void SessionTransfer::ExportUpdate(const Session& session, wire::SessionUpdate& update) const {
+  update.set_id(ToInteger(session.id_));
+  boost::unordered_flat_set<HandleId> waiting_handle_ids;
+  for (const auto& [request_id, waiter] : session.waiters_) {
+    wire::Waiter& state = *update.add_waiters();
+    state.set_request_id(ToInteger(request_id));
+    state.set_handle_id(ToInteger(waiter.handle_id));
+    waiting_handle_ids.insert(waiter.handle_id);
+    if (const auto outcome = waiter.outcome ? waiter.outcome : waiter.wait->GetOutcome()) {
+      EncodeOutcome(*outcome, *state.mutable_outcome());
+    } else {
+      handles_.ExportWaiter(*waiter.wait, *state.mutable_queued());
+    }
+  }
+  std::sort(
+      update.mutable_waiters()->begin(), update.mutable_waiters()->end(),
+      [](const auto& left, const auto& right) { return left.request_id() < right.request_id(); });
+  for (const auto& [id, entry] : session.handles_) {
+    if (!waiting_handle_ids.contains(id) && !handles_.HasLinkState(*entry.handle)) continue;
+    wire::SessionUpdate::HandleClaim& claim = *update.add_claims();
+    claim.set_handle_id(ToInteger(id));
+    handles_.ExportClaim(*entry.handle, *claim.mutable_claim());
+  }
+}
+
+void SessionTransfer::YieldSession(Session& session, NodeId destination) {
+  for (const auto& [id, entry] : session.handles_) {
+    files::HandleTransfer::YieldHandle(*entry.handle, destination);
+  }
+}
+
+void SessionTransfer::DiscardSession(Session& session, const std::string& new_server_address) {
+  for (const HandleId id : session.ListHandleIds()) {
+    CountBulkStep();
+    handles_.DiscardHandle(session.RemoveHandle(id));
+  }
+  session.trees_.clear();
+  session.has_ended_ = true;
+  session.has_moved_ = true;
+  // Without a link, the waiters that the discard ends send no response.
+  ClientLink* const link = std::exchange(session.attachment_.link, nullptr);
+  SetQuiesced(session, false);
+  manager_.sessions_.erase(session.id_);
+  if (link != nullptr) link->HandleMoved(new_server_address);
+}
+
+Task<bool> SessionTransfer::CanOpenRoot(const wire::TreeOptions& root) {
+  const files::TreeOptions options =
+      DecodeTreeOptions(root, manager_.context_.policy.GetIdentityMap());
+  co_return (co_await manager_.context_.files.ConnectTree(options)).has_value();
+}
+
+Task<std::optional<SessionCopy>> SessionTransfer::PrepareImport(wire::Session state) {
+  SessionCopy copy{.state = std::move(state)};
+  // A node that has just joined can lack the user. The listing waits for the latest records.
+  if (const User user = DecodeUser(copy.state); !manager_.context_.policy.IsUserActive(user)) {
+    std::ignore = co_await manager_.context_.policy.ListShares(user);
+  }
+  if (copy.state.may_rely_on_lease()) {
+    if (!co_await manager_.context_.client_lease_marker->Publish()) co_return std::nullopt;
+  }
+  for (const wire::TreeOptions& options : copy.state.tree_options()) {
+    auto tree = co_await manager_.context_.files.ConnectTree(
+        DecodeTreeOptions(options, manager_.context_.policy.GetIdentityMap()));
+    if (!tree) co_return std::nullopt;
+    copy.trees.push_back(std::move(*tree));
+  }
+  co_return copy;
+}
+
+bool SessionTransfer::ApplyUpdate(SessionCopy& copy, const wire::SessionUpdate& update) const {
+  boost::unordered_flat_map<std::uint64_t, const wire::Claim*> claims;
+  for (const auto& entry : update.claims()) claims.emplace(entry.handle_id(), &entry.claim());
+  for (wire::Handle& handle : *copy.state.mutable_handles()) {
+    if (const auto claim = claims.find(handle.id()); claim != claims.end()) {
+      *handle.mutable_claim() = *claim->second;
+    }
+    if (!handles_.CanImportHandle(*copy.trees.at(handle.options_index()), handle)) return false;
+  }
+  return true;
+}
+
+SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
+                                              const wire::SessionUpdate& update) {
+  const wire::Session& state = copy.state;
+  SessionPointer session = manager_.AddSession(SessionId{state.id()}, DecodeUser(state));
+  session->is_quiesced_ = true;
+  session->remaining_timeout_ = Duration(state.resume_timeout());
+  if (state.may_rely_on_lease()) session->RecordLeaseUse();
+  session->previous_resume_tokens_ = {state.resume_tokens().begin(), state.resume_tokens().end()};
+  session->attachment_.client_address = state.client_address();
+  session->forced_close_status_ = Status{state.forced_close_status()};
+  session->attachment_.probe_port = static_cast<std::uint16_t>(state.probe_port());
+  session->home_node_ = static_cast<NodeId>(state.home_node_id());
+  session->last_handle_id_ = state.last_handle_id();
+  session->replay_log_.ImportState(state.replay_log());
+  for (const wire::Session::Tree& tree : state.trees()) {
+    session->trees_[TreeId{tree.id()}] = {tree.share(), nullptr, kUnknownPolicyVersion};
+  }
+  session->handles_.reserve(state.handles_size());
+  for (const wire::Handle& handle : state.handles()) {
+    CountBulkStep();
+    const HandleId id{handle.id()};
+    session->AddHandle(id, handles_.ImportHandle(*copy.trees.at(handle.options_index()), handle),
+                       TreeId{handle.tree_id()}, handle.opened_path().size());
+    session->AdjustLockCount(id, handle.claim().ranges_size());
+    if (handle.has_retained_state()) {
+      session->retained_states_[id] =
+          std::make_shared<proto::durable::Handle>(handle.retained_state());
+    }
+  }
+  if (!session->retained_states_.empty())
+    manager_.context_.retained_handles->AddSession(session->id_);
+  for (const wire::Waiter& waiter : update.waiters()) {
+    manager_.tasks_.Spawn(ContinueWaiter(session, waiter));
+  }
+  return session;
+}
+
+Task<bool> SessionTransfer::AdoptSession(SessionPointer session) {
+  struct Progress {
+    WaitQueue completion;
+    std::size_t pending_count = 0;
+    bool has_failed = false;
+  } progress{WaitQueue(manager_.context_.environment.scheduler)};
+  const auto adopt_handle = [](Task<Status> adoption, Progress& state) -> Task<> {
+    ++state.pending_count;
+    state.has_failed |= co_await std::move(adoption) != Status::kSuccess;
+    if (--state.pending_count == 0) state.completion.NotifyAll();
+  };
+  TaskScope adoptions;
+  for (const HandleId id : session->ListHandleIds()) {
+    CountBulkStep();
+    adoptions.Spawn(adopt_handle(handles_.AdoptHandle(*session->handles_.at(id).handle), progress));
+  }
+  while (progress.pending_count > 0) co_await progress.completion.Wait();
+  co_return !progress.has_failed;
+}
+
+void SessionTransfer::StartSession(Session& session) {
+  for (const auto& [id, entry] : session.handles_) {
+    files::HandleTransfer::CompleteAdoption(*entry.handle);
+  }
+  SetQuiesced(session, false);
+}
+
+Task<> SessionTransfer::ContinueWaiter(SessionPointer session, const wire::Waiter& state) {
+  const RequestId request_id{state.request_id()};
+  const HandleId handle_id{state.handle_id()};
+  Session::Waiter& waiter =
+      session->waiters_[request_id] = {.handle_id = handle_id, .has_request = false};
+  Counters& counters = manager_.context_.environment.counters;
+  if (state.has_outcome()) {
+    counters.Increment("sessions.imported_lock_outcomes");
+    waiter.outcome = DecodeOutcome(state.outcome());
+    co_return;
+  }
+  counters.Increment("sessions.imported_waiters");
+  records::LockWait wait(std::nullopt, [&] { session->waiters_.at(request_id).is_queued = true; });
+  waiter.wait = &wait;
+  session->AdjustLockCount(handle_id, 1);
+  const auto outcome =
+      co_await handles_.ImportWaiter(*session->handles_.at(handle_id).handle, state.queued(), wait);
+  if (!outcome) session->AdjustLockCount(handle_id, -1);
+  session->StoreOutcome(request_id, outcome);
+}
+
+}  // namespace godwit::sessions

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "files/handles/handle_transfer.h"
+#include "sessions/session_manager.h"
+
+namespace godwit::sessions {
+
+// The path, file system ID and volume ID of a share root.
+using RootKey = std::tuple<std::string, std::uint32_t, std::uint64_t>;
+RootKey GetRootKey(const files::TreeOptions& options);
+RootKey GetRootKey(const proto::handover::TreeOptions& message);
+
+// Another node's session, ready to be imported. It holds no claim, so destroying it is an abort.
+struct SessionCopy {
+  proto::handover::Session state;
+  std::vector<files::TreePointer> trees;  // For each of `state.tree_options`.
+};
+
+// Moves sessions out of and into one node. handover/ decides when.
+class SessionTransfer {
+ public:
+  explicit SessionTransfer(SessionManager& manager)
+      : manager_(manager), handles_(manager.context_.files) {}
+
+  files::TunnelCache& GetTunnelCache() { return handles_.GetTunnelCache(); }
+
+  // The source's steps, in order.
+
+  // Returns the roots of the session's handles, which a destination must be able to open.
+  static std::map<RootKey, proto::handover::TreeOptions> ExportRoots(const Session& session);
+  // A quiesced session starts no request, answers no lock request that waited, and does not end.
+  void SetQuiesced(Session& session, bool is_quiesced);
+  // Returns true once the quiesced session's requests have ended or are queued for a lock, and its
+  // writes are durable.
+  bool PrepareExport(Session& session);
+  // Returns an upper bound on the bytes that its handles, locks and responses take in the results
+  // of ExportSession or ExportUpdate.
+  std::size_t EstimateExportSize(const Session& session) const;
+  std::size_t GetMaxTransferSize() const { return manager_.GetLimits().max_transfer_bytes; }
+  // Returns the state in parts of bounded size.
+  std::vector<proto::handover::Session> ExportSession(const Session& session) const;
+  void ExportUpdate(const Session& session, proto::handover::SessionUpdate& update) const;
+  // After this, the session can only be discarded.
+  static void YieldSession(Session& session, NodeId destination);
+  // Also for a destination that does not keep the session.
+  void DiscardSession(Session& session, const std::string& new_server_address);
+
+  // The destination's steps, in order.
+
+  Task<bool> CanOpenRoot(const proto::handover::TreeOptions& root);
+  // Returns nullopt if this node cannot open the root of one of the session's handles.
+  Task<std::optional<SessionCopy>> PrepareImport(proto::handover::Session state);
+  // Returns false if the session cannot be imported now.
+  bool ApplyUpdate(SessionCopy& copy, const proto::handover::SessionUpdate& update) const;
+  // Returns the session, quiesced. It holds nothing yet.
+  SessionPointer ImportSession(const SessionCopy& copy,
+                               const proto::handover::SessionUpdate& update);
+  // Requires: the source has yielded it. Returns false if that node was declared dead first.
+  Task<bool> AdoptSession(SessionPointer session);
+  // Requires: the source has discarded it, or is dead.
+  void StartSession(Session& session);
+
+ private:
+  // Uses `state` until its first suspension.
+  Task<> ContinueWaiter(SessionPointer session, const proto::handover::Waiter& state);
+
+  SessionManager& manager_;
+  files::HandleTransfer handles_;
+};
+
+}  // namespace godwit::sessions

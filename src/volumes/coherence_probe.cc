@@ -1,0 +1,189 @@
+#include "volumes/coherence_probe.h"
+
+#include <algorithm>
+
+namespace godwit::files {
+namespace {
+
+using std::errc;
+using Finding = CoherenceProbe::Finding;
+
+constexpr char kDataName[] = "data";
+// Unaligned, like a client's writes.
+constexpr std::uint64_t kOffset = 1;
+
+// Most rounds keep the size, because a changed size alone invalidates some caches.
+std::string GetContent(std::uint32_t round) {
+  return std::string(7 + round / 3 * 4096, static_cast<char>('a' + round));
+}
+
+std::string GetName(std::uint32_t round) { return std::to_string(round); }
+
+SystemResult<bool> HasName(FileSystem& file_system, Descriptor directory, const std::string& name) {
+  const auto metadata = file_system.GetMetadataAt(directory, name);
+  if (metadata || metadata.error() == errc::no_such_file_or_directory) return metadata.has_value();
+  return Fail(metadata.error());
+}
+
+SystemResult<bool> HasContent(FileSystem& file_system, Descriptor file, const std::string& expected,
+                              Coherence coherence) {
+  std::string actual(expected.size(), '\0');
+  return file_system.ReadFile(file, kOffset, actual, coherence).map([&](std::size_t) {
+    return actual == expected;
+  });
+}
+
+}  // namespace
+
+SystemResult<Finding> CoherenceProbe::RunRound(FileSystem& file_system, std::uint32_t round) {
+  SystemResult<Finding> finding;
+  if (round == 0) finding = CreateFiles(file_system).map([] { return Finding(); });
+  if (finding && round <= 1) {
+    SystemResult<> opened = OpenFiles(file_system);
+    if (opened && round == 0) opened = TestOwnWrites(file_system);
+    if (!opened && opened.error() == errc::no_such_file_or_directory && round == 1) {
+      return "does not see a new directory: the nodes mount different storage, or this mount "
+             "caches names";
+    }
+    if (!opened) return Fail(opened.error());
+  }
+  if (finding && round > 0) finding = CheckData(file_system, round);
+  if (finding && !*finding && round > 0) finding = CheckNames(file_system, round);
+  if (!finding || *finding || round == kLastRound) return finding;
+  return MakeChanges(file_system, round).map([] { return Finding(); });
+}
+
+void CoherenceProbe::CloseFile(FileSystem& file_system) {
+  if (file_.IsOpen()) std::ignore = file_system.CloseFile(file_.Release());
+}
+
+void CoherenceProbe::RemoveFiles(FileSystem& file_system) {
+  CloseFile(file_system);
+  if (!directory_.IsOpen()) return;
+  for (const DirectoryEntry& entry :
+       file_system.ListDirectory(*directory_).value_or(std::vector<DirectoryEntry>())) {
+    std::ignore = file_system.UnlinkFile(*directory_, entry.name);
+  }
+  std::ignore = file_system.RemoveDirectory(root_, name_);
+}
+
+SystemResult<> CoherenceProbe::CreateFiles(FileSystem& file_system) {
+  return file_system.CreateDirectory(root_, name_, 0700)
+      .and_then([&] { return file_system.OpenFile(root_, name_, OpenMode::kPath); })
+      .and_then([&](Descriptor directory) {
+        directory_ = OwnedDescriptor(closer_, directory);
+        return file_system.CreateFile(directory, kDataName, 0600);
+      })
+      .and_then([&](Descriptor created) {
+        ScopedDescriptor file(file_system, created);
+        return file_system.WriteFile(*file, 0, "--").and_then([&] { return file.Close(); });
+      });
+}
+
+SystemResult<> CoherenceProbe::OpenFiles(FileSystem& file_system) {
+  if (!directory_.IsOpen()) {
+    const auto directory = file_system.OpenFile(root_, name_, OpenMode::kPath);
+    if (!directory) return Fail(directory.error());
+    directory_ = OwnedDescriptor(closer_, *directory);
+  }
+  return SelectUncachedIoMode(file_system, *directory_, kDataName, IoMode::kDirect)
+      .and_then([&](IoMode io_mode) {
+        io_mode_ = io_mode;
+        return file_system.OpenFile(*directory_, kDataName, OpenMode::kReadWrite, io_mode);
+      })
+      .map([&](Descriptor file) { file_ = OwnedDescriptor(closer_, file); });
+}
+
+SystemResult<Finding> CoherenceProbe::CheckData(FileSystem& file_system, std::uint32_t round) {
+  const std::string expected = GetContent(round - 1);
+  // The read comes first, because any other call could refresh the cache.
+  auto is_current = HasContent(file_system, *file_, expected, Coherence::kEnforced);
+  if (!is_current) return Fail(is_current.error());
+  if (!*is_current) {
+    return io_mode_ == IoMode::kDirect
+               ? "read outdated data: a mount caches file data and ignores O_DIRECT"
+               : "read outdated data: a mount caches file data and rejects unaligned O_DIRECT "
+                 "transfers";
+  }
+  const auto metadata = file_system.GetMetadataAt(*directory_, kDataName);
+  if (!metadata) return Fail(metadata.error());
+  if (metadata->size != kOffset + expected.size())
+    return "read an outdated size: a mount caches attributes and does not revalidate them";
+  if (io_mode_ != IoMode::kDirect) return Finding();
+
+  is_current = HasCachedContent(file_system, round - 1);
+  return is_current.map([](bool is_equal) -> Finding {
+    if (is_equal) return std::nullopt;
+    return "read outdated data after opening the file again: a mount lacks close-to-open "
+           "consistency";
+  });
+}
+
+// Reads as a handle does whose share mode permits caching.
+SystemResult<bool> CoherenceProbe::HasCachedContent(FileSystem& file_system, std::uint32_t round) {
+  return file_system.OpenFile(*directory_, kDataName, OpenMode::kRead)
+      .and_then([&](Descriptor opened) {
+        const ScopedDescriptor file(file_system, opened);
+        return file_system.DiscardCachedData(*file).and_then(
+            [&] { return HasContent(file_system, *file, GetContent(round), Coherence::kSkipped); });
+      });
+}
+
+// The contents of rounds 1 and 2 have equal sizes.
+SystemResult<> CoherenceProbe::TestOwnWrites(FileSystem& file_system) {
+  return WriteContent(file_system, 1)
+      .and_then([&] { return HasCachedContent(file_system, 1); })
+      .and_then([&](bool) { return WriteContent(file_system, 2); })
+      .and_then([&] { return HasCachedContent(file_system, 2); })
+      .map([&](bool is_current) { sees_direct_writes_ = is_current; });
+}
+
+SystemResult<Finding> CoherenceProbe::CheckNames(FileSystem& file_system, std::uint32_t round) {
+  const auto has_new_name = HasName(file_system, *directory_, GetName(round - 1));
+  if (!has_new_name) return Fail(has_new_name.error());
+  if (!*has_new_name)
+    return "does not see a new name: this mount caches missing names (on NFS, use "
+           "lookupcache=none)";
+  if (round >= 2) {
+    // Unlike a stat, this lookup accepts a cached name without reading its attributes.
+    const auto removed = file_system.OpenFile(*directory_, GetName(round - 2), OpenMode::kPath);
+    if (removed) {
+      std::ignore = file_system.CloseFile(*removed);
+      return "still sees a removed name: this mount caches names (on NFS, use lookupcache=none)";
+    }
+    if (removed.error() != errc::no_such_file_or_directory) return Fail(removed.error());
+  }
+  return file_system.ListDirectory(*directory_).map([&](const auto& entries) -> Finding {
+    if (std::ranges::count(entries, GetName(round - 1), &DirectoryEntry::name) != 0)
+      return std::nullopt;
+    return "listed a directory without a new name: this mount caches directories";
+  });
+}
+
+// Round r creates the name r and removes the name r - 1.
+SystemResult<> CoherenceProbe::MakeChanges(FileSystem& file_system, std::uint32_t round) {
+  return file_system.CreateFile(*directory_, GetName(round), 0600)
+      .and_then([&](Descriptor file) { return file_system.CloseFile(file); })
+      .and_then([&] {
+        return round == 0 ? SystemResult<>()
+                          : file_system.UnlinkFile(*directory_, GetName(round - 1));
+      })
+      // These fill the caches.
+      .and_then([&] { return HasName(file_system, *directory_, GetName(round)); })
+      .and_then([&](bool) { return HasName(file_system, *directory_, GetName(round + 1)); })
+      .and_then([&](bool) { return file_system.ListDirectory(*directory_); })
+      // The write is last, so that a cache that delays writes has had no time to send it.
+      .and_then([&](const auto&) { return WriteContent(file_system, round); });
+}
+
+SystemResult<> CoherenceProbe::WriteContent(FileSystem& file_system, std::uint32_t round) {
+  const auto written = file_system.WriteFile(*file_, kOffset, GetContent(round));
+  if (io_mode_ != IoMode::kDirect || written != Fail(errc::invalid_argument)) return written;
+  // GlusterFS answers an unaligned direct read from its cache, and rejects only the write.
+  io_mode_ = IoMode::kBuffered;
+  return file_system.ReopenFile(*file_, OpenMode::kReadWrite, io_mode_).and_then([&] {
+    return WriteContent(file_system, round);
+  });
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "file_store/owned_descriptor.h"
+
+namespace godwit::files {
+
+// One host's side of a test in which two hosts take turns at a hidden directory of a share. In each
+// round a host checks the other's changes, by the calls that serve clients, and makes its own.
+// Names, sizes and data that it checks were in its caches, with older values, two rounds earlier.
+//
+// The methods block.
+class CoherenceProbe {
+ public:
+  // The initiator runs the even rounds.
+  static constexpr std::uint32_t kLastRound = 7;
+
+  // Completes the sentence "This node ...", or is nullopt if the round saw no stale state.
+  using Finding = std::optional<std::string>;
+
+  // `root` is the share's directory, and outlives this object.
+  CoherenceProbe(DescriptorCloser& closer, Descriptor root, std::string name)
+      : closer_(closer), root_(root), name_(std::move(name)) {}
+
+  // Round 0 creates the directory.
+  SystemResult<Finding> RunRound(FileSystem& file_system, std::uint32_t round);
+  void CloseFile(FileSystem& file_system);
+  // Leaves whatever it cannot remove.
+  void RemoveFiles(FileSystem& file_system);
+
+  // After this host's first round: the mode in which its shared handles transfer data.
+  IoMode GetIoMode() const { return io_mode_; }
+  // After round 0; see Mount::sees_direct_writes.
+  bool SeesDirectWrites() const { return sees_direct_writes_; }
+
+ private:
+  SystemResult<> CreateFiles(FileSystem& file_system);
+  SystemResult<> OpenFiles(FileSystem& file_system);
+  SystemResult<Finding> CheckNames(FileSystem& file_system, std::uint32_t round);
+  SystemResult<Finding> CheckData(FileSystem& file_system, std::uint32_t round);
+  SystemResult<bool> HasCachedContent(FileSystem& file_system, std::uint32_t round);
+  SystemResult<> TestOwnWrites(FileSystem& file_system);
+  SystemResult<> MakeChanges(FileSystem& file_system, std::uint32_t round);
+  SystemResult<> WriteContent(FileSystem& file_system, std::uint32_t round);
+
+  DescriptorCloser& closer_;
+  const Descriptor root_;
+  const std::string name_;
+  OwnedDescriptor directory_;
+  OwnedDescriptor file_;
+  IoMode io_mode_ = IoMode::kDirect;
+  bool sees_direct_writes_ = false;
+};
+
+}  // namespace godwit::files

@@ -1,0 +1,531 @@
+#include "volumes/registry/volume_registry.h"
+
+#include <algorithm>
+
+#include "volumes/registry/id_change.h"
+
+namespace godwit::identity {
+namespace {
+
+constexpr Duration kSecondMountTimeout = 5s;
+// Of one adoption's commit, while only the marker of id_change.h changes.
+constexpr int kMaxMarkerAttemptCount = 16;
+
+RequestResult<> ChangeNothing(Records& /*records*/) { return {}; }
+
+auto DescribeFailedCall(const std::string& path, std::errc error) {
+  return FailRequest(Status::kUnexpectedIoError, "cannot examine the volume of path={:?}: {}", path,
+                     std::make_error_code(error).message());
+}
+
+std::optional<std::uint32_t> GetRequestedId(const proto::ShareSetRequest& request) {
+  return request.has_file_system_id() ? std::optional(request.file_system_id()) : std::nullopt;
+}
+
+Task<RequestResult<>> CancelIdChange(Registry& registry) {
+  co_return co_await registry.CommitChange([&](Records& records) {
+    RemoveIdMarker(records, registry.GenerateRandomId());
+    return RequestResult<>();
+  });
+}
+
+// Returns true if the adoption of `owner` has failed, and so has removed its volume ID from its
+// directory on `device`. Blocks.
+bool HasAdoptionFailed(FileSystem& file_system, const VolumeRoot& owner, std::uint64_t device) {
+  const auto directory = ProbeRoot(file_system, {.path = owner.path}).value_or(std::nullopt);
+  if (!directory || directory->device != device) return false;
+  const auto identified = ProbeRoot(file_system, owner);
+  return identified && !*identified;
+}
+
+}  // namespace
+
+const std::vector<VolumeRoot>& VolumeRegistry::GetRoots() {
+  const std::uint64_t version = dependencies_.databases.GetReservedVersion();
+  if (std::exchange(cached_version_, version) == version) return *roots_;
+  roots_ = std::make_shared<std::vector<VolumeRoot>>(
+      ListVolumeRoots(Records(dependencies_.databases.GetStore())));
+  root_paths_ = {};
+  for (const VolumeRoot& root : *roots_)
+    (root.IsNested() ? root_paths_.nested_volumes : root_paths_.shares).insert(root.path);
+  return *roots_;
+}
+
+const RootPaths& VolumeRegistry::GetRootPaths() {
+  GetRoots();
+  return root_paths_;
+}
+
+bool VolumeRegistry::IsRegistered(const std::string& share_name, const std::string& path) {
+  const auto root = FindRoot({.share_name = share_name, .path = path});
+  return root && root->is_registered;
+}
+
+std::optional<VolumeRoot> VolumeRegistry::FindRoot(const VolumeRoot& key) {
+  for (const VolumeRoot& root : GetRoots()) {
+    if (root.HasSameRecord(key)) return root;
+  }
+  return std::nullopt;
+}
+
+Task<RequestResult<FileMetadata>> VolumeRegistry::LocateRoot(const VolumeRoot& root) {
+  const auto metadata = co_await dependencies_.storage.Run(
+      MakeRootJobKey(root.path),
+      [&](FileSystem& file_system) { return ProbeRoot(file_system, root); });
+  if (!metadata) co_return DescribeFailedCall(root.path, metadata.error());
+  if (*metadata) co_return **metadata;
+  co_return FailRequest(Status::kBadNetworkName, "the volume of path={:?} is not mounted",
+                        root.path);
+}
+
+Task<RequestResult<>> VolumeRegistry::AddShare(const proto::ShareSetRequest& request,
+                                               const ShareDirectory& directory,
+                                               Registry::Change change) {
+  VolumeRoot root{.share_name = request.name(),
+                  .path = directory.path,
+                  .is_mount_point = directory.is_mount_point};
+  return RegisterRoot({RegistrationMode::kNew, std::move(root), GetRequestedId(request)}, change);
+}
+
+Task<RequestResult<>> VolumeRegistry::AdoptShare(const proto::ShareSetRequest& request,
+                                                 const ShareDirectory& directory,
+                                                 Registry::Change change) {
+  const auto share = (co_await registry_.ReadRecords()).FindRecord(kShares, request.name());
+  Registration registration{RegistrationMode::kAdopted,
+                            {.share_name = share ? share->name() : request.name(),
+                             .path = directory.path,
+                             .is_mount_point = directory.is_mount_point},
+                            GetRequestedId(request)};
+  RequestResult<> result = co_await RegisterRoot(std::move(registration), change);
+  for (const VolumeRoot& root : std::vector(GetRoots())) {
+    if (result && root.IsNested() && IsPathAtOrBelow(root.path, directory.path))
+      result = co_await AdoptNestedRoot(root);
+  }
+  co_return result;
+}
+
+Task<RequestResult<>> VolumeRegistry::AdoptNestedRoot(VolumeRoot root) {
+  const auto current = FindRoot(root);
+  if (!current) co_return {};
+  // A record without a volume ID matches any volume.
+  if (const auto located = co_await LocateRoot(*current); located && current->volume.id != 0) {
+    if (co_await VerifyRoot(*current, located->device)) co_return {};
+  }
+  root.volume = {};
+  const auto mounted = co_await LocateRoot(root);
+  if (mounted) {
+    Registration registration{RegistrationMode::kAdopted, std::move(root)};
+    co_return co_await RegisterRoot(std::move(registration), ChangeNothing);
+  }
+  if (mounted.error().status != Status::kBadNetworkName) co_return Fail(mounted.error());
+  co_return co_await registry_.CommitChange([&](Records& records) {
+    DeleteNestedRoot(records, root);
+    return RequestResult<>();
+  });
+}
+
+Task<RequestResult<VolumeRoot>> VolumeRegistry::ResolveRoot(std::string share_name,
+                                                            std::string path) {
+  const VolumeRoot key{.share_name = std::move(share_name), .path = path, .is_mount_point = true};
+  while (true) {
+    co_await WaitForLatestRecords();
+    const std::optional<VolumeRoot> root = FindRoot(key);
+    // Release 0.2.0 gave a snapshot a volume ID, which the next one at its path lacks.
+    if (root && root->volume.id != 0 && IsSnapshot(*root) && !co_await LocateRoot(*root)) {
+      if (auto adopted = co_await AdoptNestedRoot(*root); !adopted) co_return Fail(adopted.error());
+      continue;
+    }
+    if (root && root->is_registered) co_return *root;
+    if (!root && !key.IsNested())
+      co_return FailRequest(Status::kBadNetworkName, "{} was removed", DescribeRoot(key));
+    if (!resolving_paths_.insert(path).second) {
+      co_await completion_.Wait();
+      continue;
+    }
+    Registration registration{root ? RegistrationMode::kConfirmed : RegistrationMode::kNew,
+                              root.value_or(key)};
+    const RequestResult<> result = co_await RegisterRoot(std::move(registration), ChangeNothing);
+    resolving_paths_.erase(path);
+    completion_.NotifyAll();
+    // Another node can have come first.
+    if (!result && FindRoot(key) == root) co_return Fail(result.error());
+  }
+}
+
+Task<RequestResult<>> VolumeRegistry::VerifyRoot(VolumeRoot root, std::uint64_t device) {
+  const Records stored_records = co_await registry_.ReadRecords();
+  const bool is_marked = ListMarkedIds(stored_records).contains(root.file_system_id);
+  const std::vector<VolumeRoot> marker_owners = ListMarkerOwners(stored_records);
+  std::optional<VolumeRoot> record;
+  for (const VolumeRoot& other : GetRoots()) {
+    if (other.path == root.path && other.file_system_id == root.file_system_id &&
+        (!record || other.is_registered)) {
+      record = other;
+    }
+  }
+  bool is_provisional = false;
+  if (record && !record->is_registered) {
+    const auto resolved = co_await ResolveRoot(record->share_name, record->path);
+    // Only clients can free the volume of the cluster log, if it is also that of a share.
+    is_provisional = !resolved && resolved.error().status == Status::kDiskFull;
+    if (!resolved && !is_provisional) co_return Fail(resolved.error());
+    if (resolved) record->is_second_mount = resolved->is_second_mount;
+  }
+  if (record && (root.volume.id == 0 || record->IsNested())) {
+    if (auto located = co_await LocateRoot(*record); !located) co_return Fail(located.error());
+  }
+  root.is_second_mount = !record || record->is_second_mount;
+  GetRoots();
+  const auto roots = roots_;
+  auto survey =
+      co_await dependencies_.storage.Run(MakeRootJobKey(root.path), [&](FileSystem& file_system) {
+        return SurveyRoots(file_system, root, device, *roots, SurveyPurpose::kVerification);
+      });
+  if (!survey) co_return DescribeFailedCall(root.path, survey.error());
+  for (SurveyedRoot& other : *survey) other.root.is_registered |= is_provisional;
+  if (auto checked = CheckConflicts(root, *survey); !checked) co_return checked;
+  if (auto checked = co_await CheckOtherNodes(root, device); !checked || !is_marked)
+    co_return checked;
+  if (auto canceled = co_await CancelIdChange(registry_); !canceled) {
+    // On a full cluster volume, a failed adoption cannot remove its marker either.
+    const bool is_obsolete =
+        co_await dependencies_.storage.Run(MakeRootJobKey(root.path), [&](FileSystem& file_system) {
+          return std::ranges::all_of(marker_owners, [&](const VolumeRoot& owner) {
+            return HasAdoptionFailed(file_system, owner, device);
+          });
+        });
+    co_return is_obsolete ? RequestResult<>() : canceled;
+  }
+  // The change can have been committed before the cancellation.
+  co_return co_await VerifyRoot(std::move(root), device);
+}
+
+Task<RequestResult<>> VolumeRegistry::CheckOtherNodes(const VolumeRoot& root,
+                                                      std::uint64_t device) {
+  const auto confirmed = confirmed_devices_.find(root.file_system_id);
+  if (root.is_second_mount || !dependencies_.find_volume_use ||
+      (confirmed != confirmed_devices_.end() && confirmed->second == device)) {
+    co_return {};
+  }
+  const auto directory = co_await LocateRoot(root);
+  if (!directory) co_return Fail(directory.error());
+  VolumeUseQuery query{root.path,
+                       root.volume,
+                       directory->inode,
+                       {root.file_system_id},
+                       /*needs_all_nodes=*/false};
+  const auto use = co_await dependencies_.find_volume_use(std::move(query));
+  if (use && !use->copied_ids.empty()) {
+    co_return FailRequest(Status::kInvalidParameter,
+                          "clients use file_system_id={} on another volume than that of "
+                          "path={:?}; run `godwit share set NAME --adopt-directory`",
+                          root.file_system_id, root.path);
+  }
+  confirmed_devices_[root.file_system_id] = device;
+  co_return {};
+}
+
+Task<RequestResult<>> VolumeRegistry::RegisterRoot(Registration registration,
+                                                   Registry::Change change) {
+  VolumeRoot& root = registration.root;
+  const auto directory = co_await LocateRoot(root);
+  if (!directory) co_return Fail(directory.error());
+  const bool needs_volume_id = root.volume.id == 0;
+  RequestResult<> result;
+  // A record without a volume ID also matches the next snapshot at its path.
+  if (IsSnapshot(root)) co_return co_await CommitRegistration(registration, *directory, change);
+  if (registration.mode != RegistrationMode::kConfirmed) {
+    // All nodes can be registering a new nested volume at once, with IDs that no record has yet.
+    if (!root.IsNested() || registration.mode == RegistrationMode::kAdopted)
+      co_await PruneUnrecordedIds(root.path);
+    result = co_await registry_.IdentifyDirectory(root.path, root.volume);
+  } else if (needs_volume_id) {
+    result = co_await IdentifyUnverifiedRoot(root, directory->device);
+    if (root.is_registered && root.volume.id == 0) co_return result;
+  }
+  // A full volume that clients already use must stay accessible. It gets its ID at a later start.
+  const bool is_automatic = root.IsNested() || registration.mode == RegistrationMode::kConfirmed;
+  if (!result && result.error().status == Status::kDiskFull && is_automatic) result = {};
+  if (result) result = co_await CommitRegistration(registration, *directory, change);
+  // If this fails too, the next node that serves a marked ID removes the marker.
+  if (!result && registration.mode == RegistrationMode::kAdopted)
+    std::ignore = co_await CancelIdChange(registry_);
+  if (!result && needs_volume_id && root.volume.id != 0) {
+    co_await dependencies_.storage.Run(
+        [&](FileSystem& file_system) { RemoveVolumeId(file_system, root.path, root.volume.id); });
+  }
+  co_return result;
+}
+
+Task<> VolumeRegistry::PruneUnrecordedIds(const std::string& path) {
+  co_await WaitForLatestRecords();
+  std::set<std::uint64_t> ids;
+  for (const VolumeRoot& root : GetRoots()) ids.insert(root.volume.id);
+  co_await dependencies_.storage.Run(
+      [&](FileSystem& file_system) { PruneVolumeIds(file_system, path, ids); });
+}
+
+Task<RequestResult<>> VolumeRegistry::IdentifyUnverifiedRoot(VolumeRoot& root,
+                                                             std::uint64_t device) {
+  // Without its volume, the path names a directory of this host's root file system.
+  const VolumeRoot host_root{.path = "/"};
+  const auto host_directory = co_await LocateRoot(host_root);
+  if (!host_directory) co_return Fail(host_directory.error());
+  if (host_directory->device == device) co_return {};
+  co_return co_await registry_.IdentifyDirectory(root.path, root.volume);
+}
+
+// The selection depends on every root, so it is repeated if any has changed before the commit.
+Task<RequestResult<>> VolumeRegistry::CommitRegistration(const Registration& registration,
+                                                         const FileMetadata& directory,
+                                                         Registry::Change change) {
+  for (int attempt_count = 0; attempt_count < kMaxMarkerAttemptCount;) {
+    const Records stored_records = co_await registry_.ReadRecords();
+    const std::uint64_t revision = GetVolumeRevision(stored_records);
+    IdSelection selection{.mode = registration.mode,
+                          .subject = registration.root,
+                          .requested_id = registration.requested_id,
+                          .issued_ids = ListIssuedFileSystemIds(stored_records)};
+    const std::vector<VolumeRoot> roots = GetRoots();
+    const std::optional<VolumeRoot> previous = FindRoot(selection.subject);
+    const bool is_outdated =
+        selection.mode == RegistrationMode::kNew
+            ? previous && previous->IsNested()
+            : !previous || (selection.mode == RegistrationMode::kConfirmed &&
+                            (previous->is_registered != selection.subject.is_registered ||
+                             (previous->is_registered && previous->volume.id != 0)));
+    if (is_outdated) {
+      co_return FailRequest(Status::kRetry, "{} was changed meanwhile",
+                            DescribeRoot(selection.subject));
+    }
+    if (previous) {
+      selection.subject.file_system_id = previous->file_system_id;
+      selection.subject.is_second_mount = previous->is_second_mount;
+      selection.has_unchanged_id = HasUnchangedId(stored_records, *previous);
+    }
+    if (previous && previous->is_registered) {
+      const auto located = co_await LocateRoot(*previous);
+      if (!located && located.error().status != Status::kBadNetworkName)
+        co_return Fail(located.error());
+      selection.is_served = located.has_value();
+    }
+    selection.other_roots = roots;
+    std::erase(selection.other_roots, previous);
+
+    const auto selected = co_await SelectRoots(std::move(selection), directory);
+    bool has_changed = false;
+    const RequestResult<> result =
+        co_await registry_.CommitChange([&](Records& records) -> RequestResult<> {
+          has_changed = ListVolumeRoots(records) != roots;
+          if (!has_changed && registration.mode == RegistrationMode::kAdopted &&
+              GetVolumeRevision(records) != revision) {
+            has_changed = true;
+            ++attempt_count;
+          }
+          if (has_changed) return {};
+          if (auto changed = change(records); !changed) return changed;
+          if (!selected) return Fail(selected.error());
+          const std::uint64_t new_revision = registry_.GenerateRandomId();
+          RemoveIdMarker(records, new_revision);
+          PutRegisteredRoots(records, *selected, new_revision);
+          return {};
+        });
+    if (!has_changed) co_return result;
+  }
+  co_return FailRequest(Status::kSharingViolation,
+                        "cannot give path={:?} a new file system ID: clients keep connecting with "
+                        "the present one; disconnect them",
+                        registration.root.path);
+}
+
+Task<RequestResult<std::vector<VolumeRoot>>> VolumeRegistry::SelectRoots(
+    IdSelection selection, const FileMetadata& directory) {
+  // No root has the ID of one without a record, so no other volume is touched because of it.
+  if (selection.mode == RegistrationMode::kNew) selection.subject.file_system_id = UINT32_MAX;
+  if (selection.mode == RegistrationMode::kAdopted && !selection.is_served)
+    selection.subject.is_second_mount = false;
+  const VolumeRoot& subject = selection.subject;
+  auto survey = co_await dependencies_.storage.Run([&](FileSystem& file_system) {
+    return IsOnLocalMount(file_system, subject.path).and_then([&](bool is_local) {
+      selection.is_local = is_local;
+      return SurveyRoots(file_system, subject, directory.device, selection.other_roots,
+                         SurveyPurpose::kSelection);
+    });
+  });
+  if (!survey) co_return DescribeFailedCall(subject.path, survey.error());
+  selection.survey = *std::move(survey);
+
+  VolumeUseQuery query{subject.path, subject.volume, directory.inode, selection.ListUnprovenIds()};
+  if (!query.file_system_ids.empty() && dependencies_.find_volume_use) {
+    auto use = co_await dependencies_.find_volume_use(std::move(query));
+    if (!use) {
+      co_return FailRequest(Status::kRetry, "cannot select a file system ID for path={:?}: {}",
+                            subject.path, use.error());
+    }
+    selection.use = *std::move(use);
+  }
+  if (auto candidates = selection.ListSecondMountCandidates(); !candidates.empty()) {
+    auto found = co_await FindSecondMountWithTimeout(subject, std::move(candidates));
+    if (!found) co_return Fail(found.error());
+    selection.second_mount = *std::move(found);
+  }
+  auto roots = selection.SelectRoots();
+  if (!roots || IsSnapshot(subject)) co_return roots;
+  const std::uint32_t id = roots->front().file_system_id;
+  if (const auto replaced_ids = ListReplacedIds(selection, id); !replaced_ids.empty()) {
+    VolumeRoot owner{.path = subject.path, .volume = {subject.volume.id}};
+    // A directory on the cluster directory's volume need not have its volume ID.
+    if (!co_await LocateRoot(owner)) owner.volume = {};
+    bool was_marked = false;
+    const auto marked = co_await registry_.CommitChange([&](Records& records) {
+      was_marked = std::ranges::includes(ListMarkedIds(records), replaced_ids) &&
+                   std::ranges::count(ListMarkerOwners(records), owner) > 0;
+      if (!was_marked) MarkIds(records, replaced_ids, owner, registry_.GenerateRandomId());
+      return RequestResult<>();
+    });
+    if (!marked) co_return Fail(marked.error());
+    // The new revision makes CommitRegistration select, and so ask the nodes, again.
+    if (!was_marked) {
+      co_return FailRequest(Status::kRetry, "the use of path={:?} must be checked again",
+                            subject.path);
+    }
+  }
+  if (selection.MayReplaceId(id) && !co_await AdvanceGeneration(directory.device)) {
+    co_return FailRequest(Status::kRetry,
+                          "cannot give path={:?} a new file system ID: no new view was appended",
+                          subject.path);
+  }
+  co_return roots;
+}
+
+// The records under a new ID start again at low sequence numbers, so only a later generation keeps
+// their files' fencing tokens increasing. A registration whose commit keeps failing needs only one.
+Task<bool> VolumeRegistry::AdvanceGeneration(std::uint64_t device) {
+  const std::uint64_t version = dependencies_.databases.GetReservedVersion();
+  if (!dependencies_.advance_generation || advanced_devices_.contains({version, device}))
+    co_return true;
+  if (!co_await dependencies_.advance_generation()) co_return false;
+  std::erase_if(advanced_devices_, [version](const auto& entry) { return entry.first < version; });
+  advanced_devices_.emplace(version, device);
+  co_return true;
+}
+
+Task<RequestResult<std::optional<VolumeRoot>>> VolumeRegistry::FindSecondMountWithTimeout(
+    VolumeRoot subject, std::vector<VolumeRoot> candidates) {
+  using Outcome = std::optional<RequestResult<std::optional<VolumeRoot>>>;
+  const auto run_job = [](VolumeRegistry& self, VolumeRoot root, std::vector<VolumeRoot> others,
+                          std::shared_ptr<Outcome> outcome) -> Task<> {
+    const std::uint64_t probe_id = self.registry_.GenerateRandomId();
+    *outcome =
+        co_await self.dependencies_.storage.Run(MakeRootJobKey("/"), [&](FileSystem& file_system) {
+          return FindSecondMount(file_system, root, others, probe_id);
+        });
+    self.completion_.NotifyAll();
+  };
+  const auto outcome = std::make_shared<Outcome>();
+  tasks_.Spawn(run_job(*this, subject, std::move(candidates), outcome));
+  Timer timer(dependencies_.environment.scheduler);
+  timer.Start(kSecondMountTimeout, [this] { completion_.NotifyAll(); });
+  while (!*outcome && timer.IsPending()) co_await completion_.Wait();
+  if (*outcome) co_return **outcome;
+  co_return FailRequest(Status::kUnexpectedIoError,
+                        "cannot compare path={:?} with the other mounts of its type: one gave no "
+                        "answer within {} s",
+                        subject.path, kSecondMountTimeout / 1s);
+}
+
+Task<SystemResult<std::set<std::string>>> VolumeRegistry::FindAliases(std::string path) {
+  const VolumeRoot* nearest = nullptr;
+  for (const VolumeRoot& root : GetRoots()) {
+    if (IsPathAtOrBelow(path, root.path) && (!nearest || root.path.size() > nearest->path.size()))
+      nearest = &root;
+  }
+  std::vector<VolumeRoot> roots;
+  std::ranges::copy_if(GetRoots(), std::back_inserter(roots), [&](const VolumeRoot& root) {
+    return nearest && root.file_system_id == nearest->file_system_id && root.path != nearest->path;
+  });
+  if (roots.empty()) co_return std::set<std::string>();
+  co_return co_await dependencies_.storage.Run(
+      MakeRootJobKey(nearest->path),
+      [&](FileSystem& file_system) { return ListAliases(file_system, path, roots); });
+}
+
+Task<SystemResult<RootAliases>> VolumeRegistry::FindRootAliases(std::uint32_t file_system_id) {
+  std::vector<VolumeRoot> roots;
+  std::ranges::copy_if(GetRoots(), std::back_inserter(roots), [&](const VolumeRoot& root) {
+    return root.file_system_id == file_system_id;
+  });
+  if (roots.size() <= 1) co_return RootAliases();
+  co_return co_await dependencies_.storage.Run(
+      MakeRootJobKey(roots.front().path),
+      [&](FileSystem& file_system) { return ListRootAliases(file_system, roots); });
+}
+
+bool VolumeRegistry::IsSnapshot(const VolumeRoot& root) {
+  const std::string& directory = dependencies_.snapshot_directory;
+  return root.IsNested() && !directory.empty() &&
+         std::ranges::any_of(GetRootPaths().shares, [&](const std::string& share_path) {
+           return IsPathAtOrBelow(root.path, fmt::format("{}/{}", share_path, directory));
+         });
+}
+
+// A snapshot does not count: its mount is removed when it expires, and no client can write below
+// it.
+bool VolumeRegistry::IsInsideShare(const std::string& path) {
+  return !IsSnapshot({.path = path}) &&
+         std::ranges::any_of(GetRootPaths().shares, [&](const std::string& share_path) {
+           return path != share_path && IsPathAtOrBelow(path, share_path);
+         });
+}
+
+Task<std::vector<VolumeRoot>> VolumeRegistry::ListServedRoots() {
+  co_await WaitForLatestRecords();
+  std::vector<VolumeRoot> roots = GetRoots();
+  std::erase_if(roots, [this](const VolumeRoot& root) {
+    return root.IsNested() && !IsInsideShare(root.path);
+  });
+  co_return roots;
+}
+
+void VolumeRegistry::HandleChange() {
+  if (!std::exchange(is_examining_, true)) tasks_.Spawn(RegisterInBackground());
+}
+
+// A failure is repeated and reported when a client or `godwit doctor` needs the root.
+Task<> VolumeRegistry::RegisterInBackground() {
+  // The change that is being announced is not completely applied yet.
+  co_await SleepFor(dependencies_.environment.scheduler, Duration{});
+  co_await WaitForLatestRecords();
+  while (examined_roots_ != GetRoots()) {
+    const bool is_first = !std::exchange(examined_roots_, GetRoots());
+    for (const VolumeRoot& root : *examined_roots_) {
+      if (!root.is_registered) {
+        std::ignore = co_await ResolveRoot(root.share_name, root.path);
+      } else if (is_first && root.volume.id == 0 && !IsSnapshot(root)) {
+        Registration registration{RegistrationMode::kConfirmed, root};
+        std::ignore = co_await RegisterRoot(std::move(registration), ChangeNothing);
+      }
+    }
+    std::ignore = co_await RegisterNestedMounts();
+  }
+  is_examining_ = false;
+}
+
+// A host that lacks one of these mounts learns of it before a client has entered the volume.
+Task<std::vector<std::string>> VolumeRegistry::RegisterNestedMounts() {
+  co_await WaitForLatestRecords();
+  std::vector<std::string> errors;
+  const auto mounts = co_await dependencies_.storage.Run(
+      [](FileSystem& file_system) { return file_system.ListMounts(); });
+  if (!mounts) co_return errors;
+  for (const MountEntry& mount : *mounts) {
+    if (!IsInsideShare(mount.path) || mount.info.type == "autofs") continue;
+    const auto root = co_await ResolveRoot("", mount.path);
+    // That status means that the mount is a file, or is covered by another.
+    if (!root && root.error().status != Status::kBadNetworkName)
+      errors.push_back(root.error().message);
+  }
+  co_return errors;
+}
+
+}  // namespace godwit::identity

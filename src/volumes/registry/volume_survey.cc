@@ -1,0 +1,216 @@
+#include "volumes/registry/volume_survey.h"
+
+#include <algorithm>
+#include <map>
+
+#include "identity/shares.h"
+
+namespace godwit::identity {
+namespace {
+
+using std::errc;
+
+// The daemon cannot serve a directory that it may not open.
+bool IsAbsenceError(errc error) {
+  return error == errc::no_such_file_or_directory || error == errc::not_a_directory ||
+         error == errc::too_many_symbolic_link_levels || error == errc::permission_denied;
+}
+
+// Returns the default if the table does not cover `path`, as in a chroot.
+const MountEntry& FindMount(const std::vector<MountEntry>& mounts, std::string_view path) {
+  std::vector<const MountEntry*> ancestors;
+  for (const MountEntry& mount : mounts) {
+    if (IsPathAtOrBelow(path, mount.path)) ancestors.push_back(&mount);
+  }
+  std::ranges::sort(ancestors, {},
+                    [](auto* mount) { return std::pair(mount->path.size(), mount); });
+  // A mount whose parent has been covered is not reachable.
+  const MountEntry* current = nullptr;
+  for (const MountEntry* mount : ancestors) {
+    if (current == nullptr || mount->parent_id == current->id) current = mount;
+  }
+  static const MountEntry no_mount;
+  return current == nullptr ? no_mount : *current;
+}
+
+// Returns true if the directory at `path` is also at `mount_path` plus some end of `path`.
+SystemResult<bool> IsReachableThroughMount(FileSystem& file_system, const std::string& path,
+                                           const std::string& mount_path, std::uint64_t probe_id) {
+  const auto original = ProbeRoot(file_system, {.path = path});
+  if (!original || !*original) return original.map([](const auto&) { return false; });
+  for (std::size_t start = path.size();; start = path.rfind('/', start - 1)) {
+    VolumeRoot alias{.path = mount_path + path.substr(start)};
+    auto found = ProbeRoot(file_system, alias);
+    if (found && *found && (*found)->inode == (*original)->inode) {
+      const auto stored = StoreVolumeId(file_system, path, probe_id, /*cluster_directory=*/"");
+      if (!stored) return Fail(stored.error());
+      alias.volume.id = probe_id;
+      found = ProbeRoot(file_system, alias);
+      RemoveVolumeId(file_system, path, probe_id);
+      if (found && *found) return true;
+    }
+    if (!found) return Fail(found.error());
+    if (start == 0) return false;
+  }
+}
+
+}  // namespace
+
+SystemResult<std::optional<FileMetadata>> ProbeRoot(FileSystem& file_system,
+                                                    const VolumeRoot& root) {
+  std::optional<FileMetadata> metadata;
+  auto is_present = OpenRootWithoutLinks(file_system, root.path).and_then([&](Descriptor opened) {
+    const ScopedDescriptor directory(file_system, opened);
+    return file_system.GetMetadata(opened).and_then([&](const FileMetadata& value) {
+      metadata = value;
+      return IsOnVolume(file_system, opened, value.device, root.volume);
+    });
+  });
+  if (is_present == true && root.is_mount_point && !metadata->is_mount_point &&
+      (root.volume.id == 0 || root.IsNested()))
+    is_present = IsMountPoint(file_system, root.path);
+  if (!is_present && !IsAbsenceError(is_present.error())) return Fail(is_present.error());
+  return is_present == true ? metadata : std::nullopt;
+}
+
+SystemResult<VolumeSurvey> SurveyRoots(FileSystem& file_system, const VolumeRoot& subject,
+                                       std::uint64_t device, std::span<const VolumeRoot> roots,
+                                       SurveyPurpose purpose) {
+  const auto mounts = file_system.ListMounts();
+  if (!mounts) return Fail(mounts.error());
+  const MountEntry& own_mount = FindMount(*mounts, subject.path);
+  const auto is_on_own_mount = [&](const VolumeRoot& root) {
+    return FindMount(*mounts, root.path).device == own_mount.device;
+  };
+  // A second mount is expected on another device than the other roots of its ID.
+  std::set<std::uint32_t> related_ids;
+  if (!subject.is_second_mount) related_ids.insert(subject.file_system_id);
+  for (const VolumeRoot& root : roots) {
+    if (purpose == SurveyPurpose::kSelection && !root.is_second_mount && is_on_own_mount(root))
+      related_ids.insert(root.file_system_id);
+  }
+  // A subvolume is another device than its mount, and than its siblings.
+  const bool is_subvolume = own_mount.info.is_local && own_mount.device != device;
+
+  VolumeSurvey survey;
+  for (const VolumeRoot& root : roots) {
+    const bool is_on_mount = is_on_own_mount(root);
+    if (!is_on_mount && (root.is_second_mount || !related_ids.contains(root.file_system_id)))
+      continue;
+    if (purpose == SurveyPurpose::kVerification && is_on_mount && !is_subvolume &&
+        root.file_system_id == subject.file_system_id) {
+      continue;
+    }
+    const auto metadata = ProbeRoot(file_system, root);
+    if (!metadata) {
+      survey.push_back({root, is_on_mount, metadata.error()});
+    } else if (*metadata) {
+      survey.push_back({root, (*metadata)->device == device});
+    }
+  }
+  return survey;
+}
+
+SystemResult<bool> IsOnLocalMount(FileSystem& file_system, const std::string& path) {
+  return file_system.ListMounts().map(
+      [&](const std::vector<MountEntry>& mounts) { return FindMount(mounts, path).info.is_local; });
+}
+
+RequestResult<std::optional<VolumeRoot>> FindSecondMount(FileSystem& file_system,
+                                                         const VolumeRoot& subject,
+                                                         std::span<const VolumeRoot> candidates,
+                                                         std::uint64_t probe_id) {
+  const auto fail = [&](std::string_view other, errc error) {
+    return FailRequest(Status::kUnexpectedIoError, "cannot compare path={:?} with {}: {}",
+                       subject.path, other, std::make_error_code(error).message());
+  };
+  const auto mounts = file_system.ListMounts();
+  if (!mounts) return fail("the mount table", mounts.error());
+  const MountEntry& own_mount = FindMount(*mounts, subject.path);
+  if (own_mount.info.is_local) return std::nullopt;
+  // Without its volume, a share's path is on a local mount, which says nothing about the volume.
+  std::map<std::uint32_t, const VolumeRoot*> absent_shares;
+  std::set<std::uint32_t> present_ids;
+  for (const VolumeRoot& root : candidates) {
+    const MountEntry& mount = FindMount(*mounts, root.path);
+    if (!mount.info.is_local || !root.volume.colocated_path.empty() || root.IsNested() ||
+        root.file_system_id == subject.file_system_id ||
+        ProbeRoot(file_system, root).value_or(std::nullopt)) {
+      present_ids.insert(root.file_system_id);
+    } else {
+      absent_shares[root.file_system_id] = &root;
+    }
+    if (mount.device == own_mount.device || mount.info.type != own_mount.info.type) continue;
+    auto is_same = IsReachableThroughMount(file_system, subject.path, mount.path, probe_id);
+    if (is_same == false)
+      is_same = IsReachableThroughMount(file_system, root.path, own_mount.path, probe_id);
+    if (!is_same) return fail(DescribeRoot(root), is_same.error());
+    if (!*is_same) continue;
+    const auto metadata = ProbeRoot(file_system, root);
+    if (!metadata) return fail(DescribeRoot(root), metadata.error());
+    if (*metadata) return root;
+  }
+  for (const auto& [id, root] : absent_shares) {
+    if (present_ids.contains(id)) continue;
+    return FailRequest(Status::kUnexpectedIoError,
+                       "cannot compare path={:?} with {}, whose directory is missing; mount its "
+                       "volume or remove it",
+                       subject.path, DescribeRoot(*root));
+  }
+  return std::nullopt;
+}
+
+SystemResult<std::set<std::string>> ListAliases(FileSystem& file_system, const std::string& path,
+                                                std::span<const VolumeRoot> roots) {
+  const auto mounts = file_system.ListMounts();
+  if (!mounts) return Fail(mounts.error());
+  const MountEntry& own_mount = FindMount(*mounts, path);
+  const std::string inner_path = own_mount.root + path.substr(own_mount.path.size());
+  std::set<std::string> candidates;
+  for (const VolumeRoot& root : roots) {
+    const MountEntry& mount = FindMount(*mounts, root.path);
+    if (mount.id == own_mount.id) continue;
+    if (IsPathAtOrBelow(inner_path, mount.root))
+      candidates.insert(mount.path + inner_path.substr(mount.root.size()));
+    // The table does not say which part of network storage a mount shows.
+    for (std::size_t start = path.size(); start > 0 && mount.device != own_mount.device;) {
+      start = path.rfind('/', start - 1);
+      candidates.insert(mount.path + path.substr(start));
+    }
+  }
+  std::set<std::string> aliases;
+  if (candidates.empty()) return aliases;
+  const auto original = ProbeRoot(file_system, {.path = path});
+  if (!original) return Fail(original.error());
+  for (const std::string& candidate : candidates) {
+    const auto found = ProbeRoot(file_system, {.path = candidate});
+    if (!found) return Fail(found.error());
+    if (*found && *original && (*found)->inode == (*original)->inode) aliases.insert(candidate);
+  }
+  return aliases;
+}
+
+SystemResult<RootAliases> ListRootAliases(FileSystem& file_system,
+                                          std::span<const VolumeRoot> roots) {
+  const auto mounts = file_system.ListMounts();
+  if (!mounts) return Fail(mounts.error());
+  std::map<std::uint64_t, VolumeRoot> roots_by_mount;
+  for (const VolumeRoot& root : roots)
+    roots_by_mount.emplace(FindMount(*mounts, root.path).id, root);
+  RootAliases table;
+  if (roots_by_mount.size() <= 1) return table;
+  std::vector<VolumeRoot> representatives;
+  representatives.reserve(roots_by_mount.size());
+  for (const auto& [id, root] : roots_by_mount) representatives.push_back(root);
+  for (const VolumeRoot& root : roots) {
+    const auto aliases = ListAliases(file_system, root.path, representatives);
+    if (!aliases) return Fail(aliases.error());
+    for (const std::string& alias : *aliases) {
+      table.emplace(root.path, alias);
+      table.emplace(alias, root.path);
+    }
+  }
+  return table;
+}
+
+}  // namespace godwit::identity

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "volumes/member_poll.h"
+#include "volumes/share_directory.h"
+
+namespace godwit::records {
+class LeaseTable;
+}  // namespace godwit::records
+
+namespace godwit::files {
+
+class HandleTable;
+struct ShareRoot;
+
+// Finds the file system IDs under which the nodes' clients use a volume. Trees and handles keep
+// theirs when their share is removed or restored.
+class VolumeUsers {
+ public:
+  VolumeUsers(Storage& storage, DescriptorCloser& closer, MemberPoll& poll,
+              const HandleTable& handles, const records::LeaseTable& leases)
+      : storage_(storage), closer_(closer), poll_(poll), handles_(handles), leases_(leases) {}
+
+  void AddRoot(const std::shared_ptr<const ShareRoot>& root, std::uint32_t file_system_id);
+
+  // Fails with the cause if a node that is not dead gives no answer.
+  Task<Result<VolumeUse, std::string>> FindVolumeUse(VolumeUseQuery query);
+
+  void HandleRequest(NodeId sender, const proto::FilesMessage& request);
+
+ private:
+  Task<> AnswerQuery(Member sender, proto::FilesMessage request);
+  // Returns true if `device` has a copy of the volume of `root`, which is on another device.
+  Task<bool> IsCopyOfRoot(std::shared_ptr<const ShareRoot> root, std::uint64_t device);
+
+  Storage& storage_;
+  DescriptorCloser& closer_;
+  MemberPoll& poll_;
+  const HandleTable& handles_;
+  const records::LeaseTable& leases_;
+  std::vector<std::pair<std::weak_ptr<const ShareRoot>, std::uint32_t>> roots_;
+  TaskScope tasks_;
+};
+
+}  // namespace godwit::files

@@ -1,0 +1,132 @@
+#include "unit/records/directories/name_cluster.h"
+
+namespace godwit::names {
+namespace {
+
+using TakeoverTest = NameClusterTest;
+
+TEST_F(TakeoverTest, RestoresClaimsAtTheNewMaster) {
+  Claim claim = ClaimEntry(1, "a");
+  DeclareNodeDead(0);
+  CacheValue(2, "a", "old");
+  EXPECT_EQ(GetState(2, "a"), "unknown");
+  claim = {};
+  RunUntilIdle();
+  CacheValue(2, "a", "new");
+  EXPECT_EQ(GetState(3, "a"), "new");
+}
+
+TEST_F(TakeoverTest, CachesNothingWhileASilentNodeMayHaveClaims) {
+  const Claim unknown_claim = ClaimEntry(0, "a");
+  IsolateNode(0);
+  EvictNode(0, /*has_lease_ended=*/true);
+  ClaimEntry(1, "b").SetValue(MakeValue(1, "new"));
+  CacheValue(1, "a", "old");
+  EXPECT_EQ(GetState(2, "a"), "unknown");
+  EXPECT_EQ(GetState(2, "b"), "unknown");
+  EXPECT_FALSE(LookUp(2, "a", {}, /*requests_hold=*/true).is_held);
+  const Stamp stamp = simulation.RunTask(StartListing(1)).stamp;
+
+  DeclareNodeDead(0);
+  StoreNames(1, stamp, {});
+  EXPECT_EQ(GetState(2, "a"), "unknown");
+  CacheValue(1, "a", "new");
+  EXPECT_EQ(GetState(2, "a"), "new");
+}
+
+TEST_F(TakeoverTest, KeepsAnOutdatedMasterFromAnsweringItsOwnClient) {
+  CacheValue(1, "a", "old");
+  IsolateNode(0);
+  SuspectNode(0);
+  std::ignore = ClaimEntry(1, "a");
+  Future lookup(StartLookUp(0, "a"));
+  simulation.RunFor(1s);
+  EXPECT_FALSE(lookup.IsReady());
+  ReconnectNode(0);
+  EXPECT_EQ(DescribeAnswer(lookup.GetResult()), "unknown");
+}
+
+TEST_F(TakeoverTest, DiscardsItsValuesWhenItEvictsAllWhoSuspectedIt) {
+  CacheValue(1, "a", "old");
+  IsolateNode(0);
+  SuspectNode(0);
+  std::ignore = ClaimEntry(1, "a");
+  Future lookup(StartLookUp(0, "a"));
+  RunUntilIdle();
+
+  view.evicted.assign(view.members.begin() + 1, view.members.end());
+  view.members.resize(1);
+  PublishView();
+  EXPECT_EQ(DescribeAnswer(lookup.GetResult()), "unknown");
+  CacheValue(0, "a", "old");
+  EXPECT_EQ(GetState(0, "a"), "unknown");
+  for (int node = 1; node < kNodeCount; ++node) DeclareNodeDead(node);
+  CacheValue(0, "a", "new");
+  EXPECT_EQ(GetState(0, "a"), "new");
+}
+
+TEST_F(TakeoverTest, AsksOtherPeersIfTheWitnessIsSilent) {
+  CacheValue(1, "a", "old");
+  IsolateNode(1);
+  EXPECT_EQ(GetState(0, "a"), "old");
+}
+
+TEST_F(TakeoverTest, AllowsNoChangeWhileTwoNodesCanAgreeOnTheOldMap) {
+  IsolateNode(0);
+  IsolateNode(1);
+  std::erase(view.members, nodes[1].process.GetMember());
+  view.evicted.push_back(nodes[1].process.GetMember());
+  EvictNode(0);
+  Future claim(StartClaim(2, "a"));
+  simulation.RunFor(1s);
+  EXPECT_FALSE(claim.IsReady());
+  EvictNode(0, /*has_lease_ended=*/true);
+  EXPECT_TRUE(claim.IsReady());
+}
+
+TEST_F(TakeoverTest, ChangesADirectoryOnlyOnceUnknownHoldersCannotAnswer) {
+  IsolateNode(0);
+  EvictNode(0);
+  Future claim(StartClaim(2, "a", /*recalls_holds=*/true));
+  simulation.RunFor(1s);
+  EXPECT_FALSE(claim.IsReady());
+  EvictNode(0, /*has_lease_ended=*/true);
+  EXPECT_TRUE(claim.IsReady());
+}
+
+TEST_F(TakeoverTest, EndsAHoldWithItsLeaseAndAClaimWithItsNode) {
+  EXPECT_TRUE(LookUp(1, "directory", {}, /*requests_hold=*/true).is_held);
+  const Claim silent_claim = ClaimEntry(1, "a");
+  IsolateNode(1);
+  Future claim(StartClaim(2, "directory", /*recalls_holds=*/true));
+  EvictNode(1);
+  EXPECT_FALSE(claim.IsReady());
+  EvictNode(1, /*has_lease_ended=*/true);
+  EXPECT_TRUE(claim.IsReady());
+  const Stamp stamp = LookUp(2, "a").stamp;
+  StoreValue(2, "a", stamp, "old");
+  EXPECT_EQ(GetState(2, "a"), "unknown");
+
+  DeclareNodeDead(1);
+  StoreValue(2, "a", stamp, "old");
+  EXPECT_EQ(GetState(2, "a"), "unknown");
+  CacheValue(2, "a", "new");
+  EXPECT_EQ(GetState(3, "a"), "new");
+}
+
+TEST_F(TakeoverTest, DiscardsWhatADeadNodeSupplied) {
+  CacheNames(2, {"a", "b"});
+  CacheValue(1, "a", "unsynced");
+  CacheValue(2, "b", "kept");
+  DeclareNodeDead(1);
+  EXPECT_EQ(GetState(2, "a"), "unknown");
+  EXPECT_EQ(GetState(2, "b"), "kept");
+
+  ClaimEntry(3, "a").SetAbsent();
+  EXPECT_EQ(GetState(2, "a"), "absent");
+  DeclareNodeDead(3);
+  EXPECT_EQ(GetState(2, "a"), "unknown");
+}
+
+}  // namespace
+}  // namespace godwit::names

@@ -1,0 +1,233 @@
+#include "godwit/proto/handover.pb.h"
+#include "records/leases/lease_adopter.h"
+#include "unit/records/recovery/record_cluster.h"
+
+namespace godwit::recovery {
+namespace {
+
+using records::Caching;
+using simulation::Future;
+using enum Caching;
+
+constexpr locking::RangeLock kWriteRange{{0, 10}, locking::RangeMode::kWrite};
+
+// Node 0 is the location master, and no client answers a break by itself.
+class LeaseTest : public RecordCluster {
+ protected:
+  void SetUp() override {
+    StartCluster({});
+    for (int node = 0; node < kNodeCount; ++node) {
+      GetLeases(node).SetHandlers({.send_break = [this](auto, const records::LeaseBreak& sent) {
+        retained_states.push_back(sent.retained);
+      }});
+    }
+  }
+
+  records::LeaseTable& GetLeases(int node) { return GetRecords(node).GetLockService().GetLeases(); }
+
+  // Repeats the open after each break, and grants an oplock with `requested`.
+  Task<records::HandleClaim*> StartOpen(int node, Caching requested) {
+    records::LockService& service = GetRecords(node).GetLockService();
+    const records::LeaseRequest request{.caching = requested};
+    for (records::BreakWait wait;; std::ignore = co_await service.WaitForLeaseBreak(wait)) {
+      const auto grant = co_await service.Open(
+          key, {.mode = kShareAll, .lease = {records::OpenIntent::kData, &request, &wait}});
+      if (!grant) continue;
+      GetLeases(node).Grant({grant->claim}, request);
+      co_return grant->claim;
+    }
+  }
+
+  Handle OpenLeased(int node, Caching requested) {
+    return {GetRecords(node).GetLockService(), *simulation.RunTask(StartOpen(node, requested))};
+  }
+  static Caching GetCaching(Handle handle) {
+    return records::LeaseTable::GetState(handle.claim)->caching;
+  }
+
+  std::vector<Caching> retained_states;
+};
+
+TEST_F(LeaseTest, LeaseTakesNoFurtherMessage) {
+  needs_versions = false;
+  RunUntilIdle();
+  record_message_count = 0;
+  Open(1);
+  const int plain_message_count = std::exchange(record_message_count, 0);
+  ++key.inode;
+  SelectKeyOf(kLocationMaster);
+  EXPECT_EQ(GetCaching(OpenLeased(1, kAll)), kAll);
+  EXPECT_EQ(record_message_count, plain_message_count);
+}
+
+TEST_F(LeaseTest, HandleThatMovedToTheNodePreventsWriteCaching) {
+  const Handle moving = OpenLeased(1, kNone);
+  proto::handover::Claim state;
+  GetRecords(1).GetLockService().ExportClaim(moving.claim, state);
+  records::LockService& destination = GetRecords(2).GetLockService();
+  records::HandleClaim& imported = destination.ImportClaim(state);
+  GetRecords(1).GetLockService().YieldClaim(moving.claim, NodeId{2});
+  ASSERT_EQ(simulation.RunTask(destination.Adopt(imported)), Status::kSuccess);
+  EXPECT_EQ(GetCaching(OpenLeased(2, kAll)), kRead);
+}
+
+TEST_F(LeaseTest, HandleThatLeftTheNodeDuringAnOpenPreventsWriteCaching) {
+  const Handle moving = OpenLeased(1, kNone);
+  const records::LeaseRequest request{.caching = kAll};
+  const auto grant = simulation.RunTask(moving.service.Open(
+      key, {.mode = kShareAll, .lease = {records::OpenIntent::kData, &request}}));
+  proto::handover::Claim state;
+  moving.service.ExportClaim(moving.claim, state);
+  records::LockService& destination = GetRecords(2).GetLockService();
+  records::HandleClaim& imported = destination.ImportClaim(state);
+  records::LockService::YieldClaim(moving.claim, NodeId{2});
+  ASSERT_EQ(simulation.RunTask(destination.Adopt(imported)), Status::kSuccess);
+  moving.service.DiscardClaim(moving.claim);
+  RunUntilIdle();
+  EXPECT_FALSE(HasAny(GetLeases(1).Grant({grant->claim}, request)->caching, kWrite));
+}
+
+TEST_F(LeaseTest, OriginTimesOutItsClient) {
+  const Handle holder = OpenLeased(1, kAll);
+  const Future opening(StartOpen(2, kRead));
+  simulation.RunFor(34s);
+  EXPECT_FALSE(opening.IsReady());
+  simulation.RunFor(2s);
+  EXPECT_TRUE(opening.IsReady());
+  EXPECT_EQ(GetCaching(holder), kNone);
+  EXPECT_EQ(retained_states, std::vector{kRead});
+}
+
+TEST_F(LeaseTest, CachedWriteFailsAfterATimeoutAndAnotherClientsWrite) {
+  const auto write = [this](Handle handle) {
+    return simulation.RunTask(handle.service.ReserveRange(handle.claim, kWriteRange)).has_value();
+  };
+  const Handle holder = OpenLeased(1, kAll);
+  const Handle other = OpenLeased(2, kNone);  // It waits for the timeout.
+  EXPECT_TRUE(write(holder));
+  EXPECT_TRUE(write(other));
+  EXPECT_EQ(retained_states, (std::vector{kRead, kNone}));
+  EXPECT_FALSE(write(holder));
+  EXPECT_FALSE(GetLeases(1).Acknowledge(holder.claim, kRead));
+  EXPECT_TRUE(write(holder));
+}
+
+TEST_F(LeaseTest, SizeChangeBetweenAnOpenAndItsAnswerPreventsTheLease) {
+  const Handle writer = OpenLeased(1, kNone);
+  const records::LeaseRequest request{.caching = kRead};
+  const auto grant = simulation.RunTask(writer.service.Open(
+      key, {.mode = kShareAll, .lease = {records::OpenIntent::kData, &request}}));
+  std::ignore = simulation.RunTask(writer.service.ReserveSizeChange(writer.claim));
+  RunUntilIdle();
+  EXPECT_EQ(GetLeases(1).Grant({grant->claim}, request)->caching, kNone);
+}
+
+TEST_F(LeaseTest, LockFollowsTheBreakOfReadCaching) {
+  OpenLeased(1, kRead);
+  const Handle locker = OpenLeased(2, kNone);
+  HoldLink(2, 1);
+  const locking::RangeLock lock{{0, 1}, locking::RangeMode::kExclusive};
+  const Future locking(locker.service.Lock(locker.claim, {&lock, 1}));
+  RunUntilIdle();
+  EXPECT_FALSE(locking.IsReady());
+  ReleaseLink(2, 1);
+  RunUntilIdle();
+  EXPECT_TRUE(locking.IsReady());
+  EXPECT_EQ(retained_states, std::vector{kNone});
+}
+
+TEST_F(LeaseTest, BreakSurvivesTheDeathOfTheMaster) {
+  const Handle holder = OpenLeased(1, kAll);
+  const Future opening(StartOpen(2, kRead));
+  RunUntilIdle();
+  CrashNode(kLocationMaster);
+  Recover();
+  const Future later_opening(StartOpen(3, kRead));
+  RunUntilIdle();
+  EXPECT_FALSE(opening.IsReady() || later_opening.IsReady());
+  EXPECT_EQ(GetLeases(1).Acknowledge(holder.claim, kRead), kRead);
+  RunUntilIdle();
+  EXPECT_TRUE(opening.IsReady() && later_opening.IsReady());
+}
+
+TEST_F(LeaseTest, SilentReaderDelaysOnlyWritesAndOnlyUntilItIsDead) {
+  OpenLeased(1, kRead);
+  const Handle writer = OpenLeased(2, kNone);
+  SilenceNode(1);
+  OpenLeased(3, kNone);
+  const Future write(writer.service.ReserveRange(writer.claim, kWriteRange));
+  simulation.RunFor(60s);
+  EXPECT_FALSE(write.IsReady());
+  CrashNode(1);
+  Recover();
+  EXPECT_TRUE(write.IsReady());
+}
+
+TEST_F(LeaseTest, ChangeInProgressPreventsALeaseOnEveryNode) {
+  const Handle writer = OpenLeased(1, kRead);
+  for (const bool is_resize : {false, true}) {
+    std::optional change =
+        is_resize ? simulation.RunTask(writer.service.ReserveSizeChange(writer.claim))
+                  : *simulation.RunTask(writer.service.ReserveRange(writer.claim, kWriteRange));
+    EXPECT_EQ(GetCaching(OpenLeased(1, kRead)), kNone);
+    EXPECT_EQ(GetCaching(OpenLeased(2, kRead)), kNone);
+    change.reset();
+    RunUntilIdle();
+    EXPECT_EQ(GetCaching(OpenLeased(3, kRead)), kRead);
+  }
+}
+
+TEST_F(LeaseTest, BreakThatOvertakesTheGrantPreventsTheLease) {
+  const Handle writer = OpenLeased(2, kNone);
+  OpenLeased(3, kNone);
+  HoldLink(kLocationMaster, 1);
+  Future opening(StartOpen(1, kRead));
+  RunUntilIdle();
+  std::ignore = simulation.RunTask(writer.service.ReserveRange(writer.claim, kWriteRange));
+  ReleaseLink(kLocationMaster, 1);
+  RunUntilIdle();
+  EXPECT_EQ(records::LeaseTable::GetState(*opening.GetResult())->caching, kNone);
+}
+
+TEST_F(LeaseTest, OpenInProgressGetsNoWriteCachingBesideAnAdoptedLease) {
+  const Handle holder = OpenLeased(1, kRead);
+  records::HandleClaim& placeholder = GetLeases(1).AddPlaceholder(holder.claim, 1);
+  Close(holder);
+  const records::LeaseRequest request{.caching = kAll};
+  const auto grant = simulation.RunTask(holder.service.Open(
+      key, {.mode = kShareAll, .lease = {records::OpenIntent::kData, &request}}));
+  records::HandleClaim& adopted = *GetLeases(2).CreatePlaceholder(key, {.caching = kRead}, 1);
+  EXPECT_TRUE(simulation.RunTask(GetLeases(2).AdoptCaching(adopted)));
+  GetLeases(1).RemovePlaceholder(placeholder);
+  EXPECT_FALSE(HasAny(GetLeases(1).Grant({grant->claim}, request)->caching, kWrite));
+}
+
+class LeaseDelegationTest : public LeaseTest {
+ protected:
+  void SetUp() override {
+    needs_versions = false;
+    StartCluster({.delegation_threshold = 1, .recall_penalty = 0});
+  }
+};
+
+// The Spin model of adoptions has no delegations.
+TEST_F(LeaseDelegationTest, AdoptionOfWriteCachingRecallsAnotherNodesOpenDelegation) {
+  Open(kLocationMaster, {});
+  Close(Open(1));
+  const records::Record& record = *GetRecords(kLocationMaster).GetStore().Find(key);
+  ASSERT_NE(record.delegations, nullptr);
+  records::HandleClaim& adopted = *GetLeases(2).CreatePlaceholder(key, {.caching = kAll}, 1);
+  EXPECT_TRUE(simulation.RunTask(GetLeases(2).AdoptCaching(adopted)));
+  EXPECT_EQ(record.delegations, nullptr);
+}
+
+TEST_F(LeaseTest, LeaseOfADeadNodeIsNotRestoredBesideWriteCaching) {
+  OpenLeased(2, kAll);
+  records::HandleClaim& placeholder =
+      *GetLeases(kLocationMaster).CreatePlaceholder(key, {.caching = kRead}, 1);
+  records::LeaseAdopter& adopter = GetRecords(kLocationMaster).GetLockService().GetLeaseAdopter();
+  EXPECT_FALSE(simulation.RunTask(adopter.AdoptFromDeadNode(placeholder)));
+}
+
+}  // namespace
+}  // namespace godwit::recovery

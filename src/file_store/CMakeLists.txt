@@ -14,6 +14,7 @@ godwit_add_library(file_store
     names.cc
     open_jobs.cc
     owned_descriptor.cc
+    save_permissions.cc
     stored_attributes.cc
     stored_permissions.cc
     stream_format.cc

@@ -11,6 +11,21 @@
 
 namespace godwit::files {
 
+// The rights that access a file's data, or let their holder get such a right.
+inline constexpr AccessMask kDataRights = AccessMask::kReadData | AccessMask::kWriteData |
+                                          AccessMask::kAppendData | AccessMask::kExecute |
+                                          AccessMask::kWritePermissions | AccessMask::kWriteOwner;
+
+// Returns the SID with which the user owns files. Samba resolves it too, whatever SID the user has
+// there.
+access::Sid GetOwnerSid(const Tree& tree);
+
+bool IsDescriptorOwner(const Tree& tree, const FilePermissions& file);
+
+// Returns `current` with `descriptor`, and with the POSIX permissions that follow from it.
+FilePermissions AssignDescriptor(const Tree& tree, FilePermissions current,
+                                 access::SecurityDescriptor descriptor);
+
 // Returns true if the user has the owner's rights to root's files, which the kernel does not know.
 bool OwnsFilesOfRoot(const Tree& tree);
 
@@ -38,28 +53,6 @@ access::DescriptorPointer GetVisibleDescriptor(const Tree& tree, const FilePermi
 // Returns a descriptor that by itself grants other users no more than `file` does.
 access::DescriptorPointer GetLimitedDescriptor(const Tree& tree, const FilePermissions& file);
 
-// Returns true if `file` has the permissions that `parent` passes on.
-bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions& parent);
-
-// Returns true if nobody has set the entries of `file`, or of a document that has restricted it.
-bool HasOnlyDefaultEntries(const FilePermissions& file);
-
-// Returns the permissions that `source` must get, if any, before it takes the name that
-// `predecessor` has just lost. That need not be a save, so they allow nothing new.
-std::optional<FilePermissions> PlanSuccession(const Tree& tree, const FilePermissions& source,
-                                              const FilePermissions& predecessor);
-
-// Returns true if a file that the user creates in `parent` may let others read or write, and `file`
-// does not.
-bool IsPrivateFile(const Tree& tree, const FilePermissions& file, const FilePermissions& parent);
-
-// Returns the permissions that a new file must get instead of `planned`, the result of
-// PlanNewPermissions, if it takes the name of `document` and they would allow more. Unless
-// `is_save`, the file can be unrelated, so they allow others only what both do.
-std::optional<FilePermissions> PlanRecreation(const Tree& tree, const FilePermissions& parent,
-                                              std::optional<FilePermissions> planned,
-                                              const FilePermissions& document, bool is_save);
-
 // As in Samba, the owner in a stored descriptor needs no entry for it.
 bool CanTraverse(const Tree& tree, const FilePermissions& directory);
 
@@ -85,12 +78,5 @@ Result<std::optional<FilePermissions>> PlanNewPermissions(
 // Returns the permissions that result from `update`. Fails as access::ApplyUpdate does.
 Result<FilePermissions> PlanPermissionUpdate(const Tree& tree, const FilePermissions& current,
                                              const access::DescriptorUpdate& update);
-
-// A save renames a new file over the old one, which has `permissions`, in the directory `parent`.
-// Returns those that the source needs so that this widens no access, or nullopt if it keeps its
-// own: because they are equivalent, a user has chosen them, or this user may not change them.
-std::optional<FilePermissions> PlanReplacement(const Tree& tree, const Location& source_location,
-                                               FilePermissions permissions,
-                                               const FilePermissions& parent);
 
 }  // namespace godwit::files

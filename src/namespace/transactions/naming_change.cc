@@ -2,8 +2,8 @@
 
 #include "effects/concurrent_tasks.h"
 #include "effects/interruption.h"
-#include "file_store/access_rules.h"
 #include "file_store/entry_jobs.h"
+#include "file_store/save_permissions.h"
 #include "namespace/transactions/removed_names.h"
 #include "records/leases/lease_breaker.h"
 

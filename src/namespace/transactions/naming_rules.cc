@@ -1,6 +1,7 @@
 #include "namespace/transactions/naming_rules.h"
 
 #include "file_store/access_rules.h"
+#include "file_store/save_permissions.h"
 #include "files/context.h"
 #include "volumes/share_roots.h"
 

@@ -3,6 +3,7 @@
 #include <initializer_list>
 
 #include "file_store/access_rules.h"
+#include "file_store/save_permissions.h"
 
 namespace godwit::files {
 namespace {

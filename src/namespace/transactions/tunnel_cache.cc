@@ -3,9 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/progress.h"
-#include "file_store/access_rules.h"
 #include "file_store/entry_value.h"
 #include "file_store/names.h"
+#include "file_store/save_permissions.h"
 #include "records/codec.h"
 
 namespace godwit::files {

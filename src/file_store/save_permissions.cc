@@ -1,0 +1,246 @@
+#include "file_store/save_permissions.h"
+
+#include "access/access_check.h"
+#include "access/inheritance.h"
+#include "access/intersection.h"
+#include "file_store/access_rules.h"
+
+namespace godwit::files {
+namespace {
+
+using enum AccessMask;
+using access::PosixAcl;
+using access::SecurityDescriptor;
+using access::UnixIdType;
+
+// Returns permissions that keep the limit of `file` when they are written with a digest.
+FilePermissions ApplyPosixLimit(const Tree& tree, FilePermissions file) {
+  file.descriptor = GetLimitedDescriptor(tree, file);
+  file.is_limited_by_posix = false;
+  return file;
+}
+
+PosixAcl GetInheritedPosixAcl(const FilePermissions& parent) {
+  const std::uint32_t mode = GetInheritedMode(parent, /*is_directory=*/false);
+  const auto& default_acl = parent.posix.default_acl;
+  return default_acl ? default_acl->ApplyCreationMode(mode) : PosixAcl::FromMode(mode);
+}
+
+// Returns true if a save would give `target` to an owner who is neither its own nor the user.
+bool HasThirdOwner(const Tree& tree, const FilePermissions& source, const FilePermissions& target) {
+  return (source.is_stored || source.enforces_posix) && !IsDescriptorOwner(tree, source) &&
+         source.descriptor->owner != target.descriptor->owner;
+}
+
+// Returns permissions for `source` that allow others no more than it does now, and no more than
+// `target` does, or nullopt if it has such permissions. An owner can read, so unless both files
+// have the same one, the user becomes that.
+std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermissions source,
+                                                    const FilePermissions& target) {
+  const bool has_third_owner = HasThirdOwner(tree, source, target);
+  if (!source.is_stored && !target.is_stored) {
+    const std::uint32_t uid = tree.token->GetOptions().uid;
+    std::uint32_t limit = target.posix.acl.GetConservativeMode();
+    // A member of either group can be in the other file's group, or among its others.
+    // Every user is in the share's group.
+    if (source.posix.gid != target.posix.gid) {
+      if (target.posix.gid == tree.token->GetOptions().gid) limit |= (limit >> 3) & 07;
+      limit = (limit & (limit >> 3) & 07) * 011;
+    }
+    if ((source.posix.acl == target.posix.acl && source.posix.gid == target.posix.gid) ||
+        ((source.posix.acl.GetMode() & ~limit & 066) == 0 &&
+         (!source.posix.acl.mask || (source.posix.acl.GetMode() & 060) == 0))) {
+      source.posix.uid = uid;
+      return has_third_owner ? std::optional(std::move(source)) : std::nullopt;
+    }
+    source.posix.acl = PosixAcl::FromMode(source.posix.acl.GetConservativeMode() & (limit | 0711));
+    if (source.enforces_posix && source.posix.uid != target.posix.uid) source.posix.uid = uid;
+    return source;
+  }
+  const access::Acl own_dacl = access::GetEffectiveDacl(*source.descriptor);
+  access::Acl target_dacl = access::GetEffectiveDacl(*target.descriptor);
+  // A denial for the owner of `target` must not move to the user.
+  const std::optional<access::Sid>& target_owner = target.descriptor->owner;
+  if (target_owner && target_owner != source.descriptor->owner &&
+      !IsDescriptorOwner(tree, target)) {
+    for (access::Ace& entry : target_dacl) {
+      if (entry.IsDenying() && entry.sid == access::kOwnerRightsSid) entry.sid = *target_owner;
+    }
+  }
+  const access::IdentityMap* identities = tree.options.identities;
+  if (!has_third_owner && RestrictDacl(own_dacl, target_dacl, *tree.token, identities) == own_dacl)
+    return std::nullopt;
+  SecurityDescriptor descriptor = *GetVisibleDescriptor(tree, source);
+  descriptor.control |= SecurityDescriptor::kDaclProtected;
+  descriptor.dacl = IntersectDacls(target_dacl, own_dacl, *tree.token, identities);
+  if (!CanEncode(descriptor)) descriptor.dacl = access::Acl();
+  // The user's rights can come from different groups in the two lists. The user could delete
+  // `target`, perhaps by a rule that does not apply to a stored descriptor.
+  const AccessMask own_access = GetOwnAccess(tree, source) & (GetOwnAccess(tree, target) | kDelete);
+  if (!HasAll(access::GetGrantedAccess(*tree.token, descriptor), own_access)) {
+    descriptor.dacl->push_back({.access = own_access, .sid = GetOwnerSid(tree)});
+  }
+  if (!descriptor.owner || descriptor.owner != target.descriptor->owner)
+    descriptor.owner = GetOwnerSid(tree);
+  descriptor.group =
+      descriptor.group.value_or(access::MakeUnixSid({UnixIdType::kGroup, source.posix.gid}));
+  return AssignDescriptor(tree, std::move(source), std::move(descriptor));
+}
+
+// Returns the permissions that a new file has if PlanNewPermissions has returned `planned`.
+FilePermissions GetNewFilePermissions(const Tree& tree, const FilePermissions& parent,
+                                      std::optional<FilePermissions> planned) {
+  if (planned) return *std::move(planned);
+  const Credentials owner = GetNewOwner(tree, parent);
+  FilePermissions file{
+      .posix = {.uid = owner.uid, .gid = owner.gid, .acl = GetInheritedPosixAcl(parent)},
+      .enforces_posix = parent.enforces_posix};
+  file.descriptor = DeriveDescriptor(file, {});
+  return file;
+}
+
+// Returns true if `file` may let another user read or write, and `document` does not.
+bool AllowsMoreDataAccess(const Tree& tree, const FilePermissions& file,
+                          const FilePermissions& document) {
+  if (!file.is_stored && !document.is_stored)
+    return IntersectPermissions(tree, file, document).has_value();
+  access::Acl dacl = access::GetEffectiveDacl(*file.descriptor);
+  for (access::Ace& entry : dacl) {
+    if (entry.IsDenying()) continue;
+    entry.access &= kDataRights;
+    if (document.is_stored) continue;
+    // A mode has no such rights, so they count as the access that they lead to.
+    entry.access = (HasAny(entry.access, ~(kWriteData | kAppendData)) ? kReadData : kNone) |
+                   (HasAny(entry.access, ~(kReadData | kExecute)) ? kWriteData : kNone);
+  }
+  std::erase_if(dacl, [](const access::Ace& entry) { return entry.access == kNone; });
+  return RestrictDacl(dacl, access::GetEffectiveDacl(*GetLimitedDescriptor(tree, document)),
+                      *tree.token, tree.options.identities) != dacl;
+}
+
+// Returns `file` with its owner's write bit. A mode lacks that because of the read-only attribute,
+// which a file that may be unrelated does not take.
+FilePermissions AddOwnerWriteBit(FilePermissions file) {
+  const std::uint32_t mode = file.posix.acl.GetMode();
+  if (file.is_stored || file.posix.acl.mask) return file;
+  file.posix.acl = PosixAcl::FromMode(mode | 0200);
+  file.descriptor = DeriveDescriptor(file, {});
+  return file;
+}
+
+}  // namespace
+
+bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions& parent) {
+  if (file.is_stored != parent.is_stored) return false;
+  if (file.is_stored) {
+    const SecurityDescriptor& descriptor = *file.descriptor;
+    return descriptor.owner && descriptor.group &&
+           descriptor.dacl == access::InheritDescriptor(
+                                  *parent.descriptor, {false, *descriptor.owner, *descriptor.group})
+                                  .dacl;
+  }
+  return file.posix.acl == GetInheritedPosixAcl(parent);
+}
+
+bool HasOnlyDefaultEntries(const FilePermissions& file) {
+  return file.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted) &&
+         !file.descriptor->HasControl(SecurityDescriptor::kDaclProtected);
+}
+
+std::optional<FilePermissions> PlanSuccession(const Tree& tree, const FilePermissions& source,
+                                              const FilePermissions& predecessor) {
+  if (!IsDescriptorOwner(tree, source) && (source.is_stored || source.enforces_posix))
+    return std::nullopt;
+  if (source.is_stored && !source.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted))
+    return std::nullopt;
+  return IntersectPermissions(tree, source, ApplyPosixLimit(tree, predecessor));
+}
+
+bool IsPrivateFile(const Tree& tree, const FilePermissions& file, const FilePermissions& parent) {
+  if (!file.is_limited_by_posix && HasInheritedPermissions(file, parent) &&
+      (file.is_stored || file.posix.gid == GetNewOwner(tree, parent).gid)) {
+    return false;
+  }
+  const auto planned = PlanNewPermissions(tree, parent, /*is_directory=*/false, nullptr);
+  return planned && AllowsMoreDataAccess(tree, GetNewFilePermissions(tree, parent, *planned), file);
+}
+
+std::optional<FilePermissions> PlanRecreation(const Tree& tree, const FilePermissions& parent,
+                                              std::optional<FilePermissions> planned,
+                                              const FilePermissions& document, bool is_save) {
+  const bool is_owner = IsDescriptorOwner(tree, document);
+  const AccessMask document_access = GetOwnAccess(tree, document);
+  // The new file cannot have the content of a document that its creator cannot read.
+  if (!is_owner && !HasAny(document_access, kReadData)) return std::nullopt;
+  const FilePermissions file = GetNewFilePermissions(tree, parent, std::move(planned));
+  if (is_save && (is_owner || HasAny(document_access, kWriteData))) {
+    if (!PlanSuccession(tree, file, document)) return std::nullopt;
+    Location source;
+    source.metadata = FileMetadata{.link_count = 1};
+    source.permissions = file;
+    return PlanReplacement(tree, source, document, parent);
+  }
+  const FilePermissions limit = AddOwnerWriteBit(ApplyPosixLimit(tree, document));
+  if (!AllowsMoreDataAccess(tree, file, limit)) return std::nullopt;
+  FilePermissions restricted = IntersectPermissions(tree, file, limit).value_or(file);
+  if (!restricted.is_stored) {
+    restricted.descriptor = DeriveDescriptor(restricted, {});
+    return restricted;
+  }
+  // The file can be unrelated to `document`. So its creator loses no right, and its entries do not
+  // count as chosen, which would let it publish a more private file that it replaces.
+  SecurityDescriptor descriptor = *restricted.descriptor;
+  descriptor.control |= SecurityDescriptor::kDaclDefaulted;
+  const AccessMask own_access = GetOwnAccess(tree, file);
+  if (!HasAll(access::GetGrantedAccess(*tree.token, descriptor), own_access)) {
+    access::Acl& dacl = descriptor.dacl.value();
+    dacl.insert(dacl.begin(), {.access = own_access, .sid = GetOwnerSid(tree)});
+  }
+  return AssignDescriptor(tree, std::move(restricted), std::move(descriptor));
+}
+
+std::optional<FilePermissions> PlanReplacement(const Tree& tree, const Location& source_location,
+                                               FilePermissions permissions,
+                                               const FilePermissions& parent) {
+  const FilePermissions source = ApplyPosixLimit(tree, source_location.permissions.value());
+  permissions = ApplyPosixLimit(tree, std::move(permissions));
+  // Otherwise the right to delete another user's file would suffice to read it, after a rename over
+  // a file of one's own.
+  if (!HasAny(GetOwnAccess(tree, source_location.permissions.value()), kReadData) &&
+      !IsDescriptorOwner(tree, source)) {
+    return std::nullopt;
+  }
+  const bool has_other_names = source_location.metadata.value().link_count > 1;
+  if (has_other_names && !HasAny(GetOwnAccess(tree, source), kWritePermissions))
+    return std::nullopt;
+  const bool is_equivalent =
+      source.is_stored == permissions.is_stored &&
+      (source.is_stored ? source.descriptor->dacl == permissions.descriptor->dacl
+                        : source.posix.acl == permissions.posix.acl &&
+                              source.posix.gid == permissions.posix.gid);
+  const bool has_rights_as_owner =
+      permissions.is_stored ? std::ranges::count(access::GetEffectiveDacl(*permissions.descriptor),
+                                                 access::kOwnerRightsSid, &access::Ace::sid) > 0
+                            : permissions.posix.acl.mask.has_value();
+  const bool needs_owner =
+      has_rights_as_owner && source.descriptor->owner != permissions.descriptor->owner;
+  if (is_equivalent && !needs_owner && !HasThirdOwner(tree, source, permissions))
+    return std::nullopt;
+  if (has_other_names || !HasInheritedPermissions(source, parent)) {
+    // It can be a new version whose directory has changed since, or an older file that was moved
+    // or linked here. Without a stored descriptor, nothing records a user's choice either.
+    const bool is_chosen = source.is_stored && !HasInheritedPermissions(source, parent) &&
+                           !source.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted);
+    return is_chosen ? std::nullopt : IntersectPermissions(tree, source, permissions);
+  }
+  // A user who could not have overwritten the file must not publish content in its owner's name.
+  if (!HasAny(GetOwnAccess(tree, permissions), kWriteData)) {
+    permissions.posix.uid = source.enforces_posix ? tree.token->GetOptions().uid : source.posix.uid;
+    SecurityDescriptor descriptor = *permissions.descriptor;
+    descriptor.owner = GetOwnerSid(tree);
+    permissions.descriptor = std::make_shared<SecurityDescriptor>(std::move(descriptor));
+  }
+  return permissions;
+}
+
+}  // namespace godwit::files

@@ -177,6 +177,7 @@ class Compound {
       const Time start_time =
           index_ == 0 ? entry.GetStartTime() : server.environment.scheduler.GetTime();
       if (status == Status::kSuccess) status = co_await ExecuteRequest(exchange);
+      exchange.EndRequest();
       if (!has_waited) RecordLatency(server, request.header.GetCommand(), start_time);
       if (IsCancellable(frame_, request))
         connection_.RemoveCancellableRequest(request.header.message_id);

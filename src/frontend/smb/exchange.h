@@ -27,7 +27,7 @@ struct Exchange {
   }
 
   // Sets the chain's handle, unless the request inherits one, and checks that it is open.
-  Status SelectHandle(const FileId& file_id) const {
+  Status SelectHandle(const FileId& file_id) {
     const bool is_inherited =
         header.HasFlag(Header::kRelated) && chain.handle_id != Fail(Status::kFileClosed);
     if (!is_inherited) {
@@ -38,8 +38,32 @@ struct Exchange {
     if (chain.snapshot) return Status::kSuccess;
     // The requests of the create's own compound are replayed with it.
     if (!is_inherited) GetCoreSession().EndReplay(*chain.handle_id);
-    return chain.session->FindTreeId(*chain.handle_id) == chain.tree_id ? Status::kSuccess
-                                                                        : Status::kFileClosed;
+    if (chain.session->FindTreeId(*chain.handle_id) != chain.tree_id) return Status::kFileClosed;
+    return CheckChannelSequence();
+  }
+
+  std::uint16_t GetChannelSequence() const {
+    const bool is_defined = connection.GetNegotiation().GetDialect() >= Dialect::kSmb300;
+    return is_defined ? header.GetChannelSequence() : 0;
+  }
+
+  Status CheckChannelSequence() {
+    OpenState* const open = FindOpen();
+    if (open == nullptr) return Status::kSuccess;  // A pipe.
+    const Command command = header.GetCommand();
+    if (command != Command::kWrite && command != Command::kSetInfo && command != Command::kIoctl) {
+      open->channel_sequence.AdvanceTo(GetChannelSequence());
+      return Status::kSuccess;
+    }
+    has_begun_change =
+        open->channel_sequence.BeginChange(GetChannelSequence(), header.HasFlag(Header::kReplay));
+    return has_begun_change ? Status::kSuccess : Status::kRetry;
+  }
+
+  // Follows the handler.
+  void EndRequest() const {
+    if (OpenState* const open = has_begun_change ? FindOpen() : nullptr)
+      open->channel_sequence.EndChange(GetChannelSequence());
   }
 
   // For a request with a `file_id`. Returns null if the handle was closed during a suspension.
@@ -82,7 +106,8 @@ struct Exchange {
   // CLOSE.
   bool is_attribute_query = false;
   bool is_encrypted = false;
-  bool has_grant = false;  // Set by the handler that has granted a lease or a lock.
+  bool has_grant = false;         // Set by the handler that has granted a lease or a lock.
+  bool has_begun_change = false;  // See ChannelSequence.
   // If the handler sets it, the response is added to it.
   PreauthHash* preauth_hash = nullptr;
 };

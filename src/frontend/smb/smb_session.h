@@ -12,6 +12,7 @@
 #include "frontend/rpc/pipe.h"
 #include "frontend/smb/authentication/authenticator.h"
 #include "frontend/smb/authentication/negotiation.h"
+#include "frontend/smb/channel_sequence.h"
 #include "frontend/smb/wire/file_id.h"
 #include "platform/tls/random.h"
 #include "sessions/session.h"
@@ -33,6 +34,7 @@ struct WatchState;
 struct OpenState final : sessions::HandleExtension {
   std::uint64_t position = 0;  // FilePositionInformation; no read or write depends on it.
   std::uint32_t next_attribute_index = 0;  // Of a scan of the extended attributes.
+  ChannelSequence channel_sequence;
   std::unique_ptr<Enumeration> enumeration;
   // Keeps pipelined requests from returning the same entries.
   std::shared_ptr<Semaphore> enumeration_mutex;

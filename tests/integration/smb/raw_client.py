@@ -135,7 +135,7 @@ class RawClient:
         host, port = address.rsplit(":", 1)
         self.socket = socket.create_connection((host, int(port)), timeout=30)
         self._input = self.socket.makefile("rb")
-        self.message_id = self.session_id = self.tree_id = 0
+        self.message_id = self.session_id = self.tree_id = self.channel_sequence = 0
         self.session_key = None
 
     def close(self):
@@ -148,8 +148,9 @@ class RawClient:
             message_id = self.message_id
             self.message_id += credit_charge
         flags |= SIGNED if self.session_key else 0
-        message = HEADER.pack(b"\xfeSMB", 64, credit_charge, 0, command, 256, flags, next_command,
-                              message_id, 0, self.tree_id, self.session_id, b"") + body
+        message = HEADER.pack(b"\xfeSMB", 64, credit_charge, self.channel_sequence, command, 256,
+                              flags, next_command, message_id, 0, self.tree_id, self.session_id,
+                              b"") + body
         return self._sign_message(message) if self.session_key else message
 
     def send_request(self, command, body, payload_size=1):

@@ -349,6 +349,9 @@ Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
   const auto* const durable = std::get_if<sessions::DurableRequest>(&extras.durability);
   if (durable != nullptr && durable->is_replay) LimitReplayedGrant(extras.lease, *opened);
   exchange.has_grant = opened->lease.has_value();
+  if (const std::uint16_t sequence = exchange.GetChannelSequence(); sequence != 0) {
+    if (OpenState* open = exchange.FindOpen()) open->channel_sequence.SetValue(sequence);
+  }
   CreateResponse response{.oplock_level = ToInteger(ToOplockLevel(opened->lease)),
                           .action = ToInteger(opened->action),
                           .summary = SummarizeFile(opened->info),

@@ -6,8 +6,6 @@
 namespace godwit::frontend::smb {
 namespace {
 
-constexpr std::uint32_t kReplayFlag = 0x20000000;  // Of Header::flags.
-
 constexpr std::uint32_t kPersistentFlag = 0x2;  // Of RequestV2::flags.
 
 // A request for a persistent handle gets a durable one, so no response has a flag.
@@ -71,7 +69,7 @@ Result<Durability> ParseDurability(DurableContexts contexts, const Header& heade
       return Durability(sessions::DurableRequest{
           .create_id = std::string(GetBytes(client_guid)).append(GetBytes(context.create_guid)),
           .timeout = std::chrono::milliseconds(context.timeout_ms.value()),
-          .is_replay = header.HasFlag(kReplayFlag),
+          .is_replay = header.HasFlag(Header::kReplay),
           .is_persistent = (context.flags & kPersistentFlag) != 0});
     });
   }

@@ -56,9 +56,12 @@ struct Header {
   static constexpr std::uint32_t kAsync = 0x2;
   static constexpr std::uint32_t kRelated = 0x4;
   static constexpr std::uint32_t kSigned = 0x8;
+  static constexpr std::uint32_t kReplay = 0x20000000;
 
   Command GetCommand() const { return Command{command.value()}; }
   std::size_t GetCreditCharge() const { return std::max<std::size_t>(credit_charge, 1); }
+  // Of a request, from dialect 3.0 on.
+  std::uint16_t GetChannelSequence() const { return static_cast<std::uint16_t>(status); }
   bool HasFlag(std::uint32_t flag) const { return (flags & flag) != 0; }
   // Only Linux's kernel client sends process IDs. Windows and macOS send 0xFEFF, and others zero.
   bool IsFromLinux() const { return !HasFlag(kAsync) && process_id != 0 && process_id != 0xFEFF; }

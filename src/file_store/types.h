@@ -119,7 +119,8 @@ struct OpenOptions {
   // For a file that the open creates or truncates. The caller keeps them alive.
   std::span<const ClientAttribute> client_attributes;
   bool needs_maximal_access = false;
-  bool can_modify_stream = false;    // The handle is going to have a stream that it can change.
+  bool is_for_stream = false;        // The handle is going to have a named stream.
+  bool can_modify_stream = false;    // It can change that stream.
   std::optional<SessionId> session;  // See records::OpenRequest.
   // Both can be null; see records::LeaseOptions. The caller keeps them alive.
   const records::LeaseRequest* lease = nullptr;

@@ -35,6 +35,7 @@ OpenOptions MakeFileOptions(const OpenOptions& options) {
       .descriptor = options.descriptor,
       .client_attributes = options.client_attributes,
       .needs_maximal_access = true,
+      .is_for_stream = true,
       .can_modify_stream = options.disposition != Disposition::kOpen ||
                            HasAny(options.access, kStreamModifyingRights),
       .session = options.session,

@@ -10,7 +10,7 @@ from smb.leasing_client import BATCH_OPLOCK, Break
 from smb.raw_client import EXCLUSIVE, Command, Status, encode_lock, encode_text
 
 DISPOSITION, END_OF_FILE, RENAME = 13, 20, 10
-OVERWRITE = 4
+OPEN, CREATE, OVERWRITE = 1, 2, 4
 TOLERATED_BREAK_COUNT = 16
 
 
@@ -32,6 +32,27 @@ def send_set_info(client, file_id, info_class, value):
 def encode_rename(path, can_replace=False):
     name = encode_text(path.replace("/", "\\"))
     return struct.pack("<?15xI", can_replace, len(name)) + name
+
+
+@pytest.mark.parametrize("share", ["rwd", "r"])
+def test_requests_on_streams_break_no_lease_of_their_file(holder, other, path, share):
+    handle = holder.open_leased(path, share="r")
+    absent_status = other.try_open(f"{path}:Zone.Identifier", "r", share, disposition=1)
+    assert absent_status == Status.OBJECT_NAME_NOT_FOUND
+    for disposition in (CREATE, OPEN, OVERWRITE):
+        stream_id = other.open_file(f"{path}:Zone.Identifier", "rwp", share, disposition)
+        assert other.write_data(stream_id, 0, b"3") == other.lock_range(stream_id) == Status.SUCCESS
+        assert other.close_file(stream_id) == Status.SUCCESS
+    assert holder.take_breaks() == []
+    other.send_open(path, access="r")
+    assert holder.receive_break() == Break(handle.key, "RHW", "RH", True)
+
+
+def test_stream_open_breaks_a_cached_handle_that_refuses_it(holder, other, path):
+    handle = holder.open_leased(path, access="rd")
+    other.send_open(f"{path}:stream", share="r")
+    assert holder.receive_break().retained == "RW"
+    assert holder.close_file(handle.file_id) == other.receive_open().status == Status.SUCCESS
 
 
 def test_open_follows_the_flush_of_cached_writes(holder, other, path):

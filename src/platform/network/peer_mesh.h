@@ -19,8 +19,8 @@ struct PeerMeshOptions {
   std::map<NodeId, Endpoint> endpoints;  // Of every node, including this one.
   // Nodes connect if their ranges overlap. For a rolling upgrade, a release that raises the maximum
   // must also implement the previous release's.
-  std::uint32_t min_protocol_version = 3;
-  std::uint32_t max_protocol_version = 3;
+  std::uint32_t min_protocol_version = 4;
+  std::uint32_t max_protocol_version = 4;
 };
 
 // Keeps one mutually authenticated connection to every other node, and identifies the incarnation

@@ -24,7 +24,6 @@ godwit_add_library(bench
 godwit_add_executable(godwit-bench
   SOURCES
     command_line.cc
-    driver/acl_writer.cc
     driver/client.cc
     driver/cluster_control.cc
     driver/connect.cc
@@ -32,8 +31,6 @@ godwit_add_executable(godwit-bench
     driver/run_workload.cc
     main.cc
     sessions/native_session.cc
-    sessions/smb_connector.cc
-    sessions/smb_session.cc
     workloads/data_transfer.cc
     workloads/failure.cc
     workloads/failure_results.cc
@@ -45,7 +42,11 @@ godwit_add_executable(godwit-bench
     workloads/replay.cc
     workloads/save_storm.cc
     workloads/shared_database.cc
-  DEPENDS godwit::access godwit::allocator godwit::bench godwit::client godwit::smb_channel)
+  DEPENDS godwit::allocator godwit::client godwit::smb_desktop)
+
+godwit_add_library(smb_desktop
+  SOURCES driver/acl_writer.cc sessions/smb_connector.cc sessions/smb_session.cc
+  DEPENDS godwit::access godwit::bench godwit::smb_channel)
 
 godwit_add_library(smb_channel
   SOURCES smb/ntlm_client.cc smb/smb_channel.cc smb/smb_compound.cc

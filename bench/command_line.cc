@@ -50,6 +50,10 @@ constexpr Parameter kReaders{"--readers", &Options::reader_count, 0, 1'000'000,
                              "Further clients, which stat, list and read"};
 constexpr Parameter kWriters{"--writers", &Options::writer_count, 0, kMaxCount,
                              "Clients whose transactions write"};
+constexpr Parameter kConcurrentSaveRate{"--save-rate", &Options::saves_per_second, 0, 100'000,
+                                        "Saves per second by further clients, as in save-storm"};
+constexpr Parameter kAssemblyUsers{"--assembly-users", &Options::assembly_user_count, 0, 1'000'000,
+                                   "Further clients, which run assembly-storm after the warm-up"};
 
 using Defaults = std::vector<std::pair<Parameter, std::uint32_t>>;
 
@@ -68,11 +72,13 @@ std::vector<WorkloadDefinition> GetWorkloadDefinitions() {
   const Defaults stream = {{kClients, 1}, {kServers, 24}, {kRequestSize, kMebibyte}};
   const Defaults office = {{kClients, 30'000},  {kHandles, 120'000}, {kRate, 150'000},
                            {kFiles, 1'000'000}, {kFileSize, 4096},   {kHotClients, 800}};
+  auto office_peak = office;
+  office_peak.insert(office_peak.end(), {{kConcurrentSaveRate, 0}, {kAssemblyUsers, 0}});
   auto recovery = office;
   recovery.emplace_back(kRecords, 2'000'000);
   // clang-format off
   return {
-      {"office-peak", "An office's mix of requests, at a fixed rate", MakeOfficePeak, office},
+      {"office-peak", "An office's mix of requests, at a fixed rate", MakeOfficePeak, office_peak},
       {"failover", "A node fails during office-peak", FailureCommand{}, office},
       {"recovery", "A node fails during office-peak, with many records held", FailureCommand{},
        recovery},
@@ -84,12 +90,13 @@ std::vector<WorkloadDefinition> GetWorkloadDefinitions() {
       {"private-files", "Clients open, lock, unlock and close their own files", MakePrivateFiles,
        {{kClients, 800}, {kFiles, 100'000}}},
       {"assembly-storm", "Clients arrive during --duration and load the same files",
-       MakeAssemblyStorm, {{kClients, 800}, {kFiles, 300}, {kFileSize, 16 * 1024}}, 5s},
+       MakeAssemblyStorm, {{kClients, 800}, {kFiles, kAssemblyPartCount},
+                           {kFileSize, kAssemblyPartSize}}, 5s},
       {"first-listing", "Clients list directories that no node has read", MakeFirstListing,
        {{kClients, 1}, {kDirectoryFiles, 10'000}}},
       {"save-storm", "Clients save documents as Word, Excel and AutoCAD do", MakeSaveStorm,
        {{kClients, 800}, {kSaveRate, 10'000}, {kReaders, 200}, {kFiles, 100'000},
-        {kFileSize, 64 * 1024}}},
+        {kFileSize, kSavedDocumentSize}}},
       {"shared-database", "Clients run SQLite's lock protocol on one file", MakeSharedDatabase,
        {{kClients, 800}, {kRate, 100'000}, {kWriters, 4}, {kFileSize, 16 * kMebibyte}}},
       {"bulk-io", "Sequential writes, then reads", MakeBulkIo,
@@ -212,6 +219,9 @@ CommandLine ParseCommandLine(int argc, char** argv) {
       ->capture_default_str();
   app.add_option("--leases", result.requests_leases,
                  "Whether SMB clients ask for leases: yes or no")
+      ->default_str("yes");
+  app.add_option("--durable", result.requests_durability,
+                 "Whether SMB clients ask for a durable handle with each lease: yes or no")
       ->default_str("yes");
   app.add_option("--timeline-ms", result.timeline_period_ms,
                  "Also report the latency in each period of this length");

@@ -48,6 +48,7 @@ struct CommandLine {
   std::uint32_t worker_count = 0;  // Zero selects it from the core count.
   std::uint32_t timeline_period_ms = 0;
   bool requests_leases = true;
+  bool requests_durability = true;
   bool has_json_output = false;
 };
 

@@ -20,6 +20,7 @@ namespace {
 
 constexpr std::size_t kMaxClientsPerWorker = 4000;
 constexpr std::size_t kMaxRatePerWorker = 20'000;
+constexpr std::size_t kClientsPerConcurrentWorker = 100;
 constexpr std::size_t kMaxPrintedCount = 10;
 
 // The best counts on 32 cores; see journal/runtime-costs.md.
@@ -82,7 +83,9 @@ Target PrepareTarget(const CommandLine& command_line,
         std::clamp(workload.GetClientCount(), 1U, command_line.user_count);
     target.smb = PrepareSmbAccess(*configuration, user_count);
   }
-  if (target.smb) target.smb->requests_leases = command_line.requests_leases;
+  if (target.smb) {
+    target.smb->open_options = {command_line.requests_leases, command_line.requests_durability};
+  }
   return target;
 }
 
@@ -127,46 +130,78 @@ void PrintReport(const CommandLine& command_line, const Measurement& measurement
   std::fflush(stdout);
 }
 
+// Checks the answers of one workload and fills `report`. Returns false if the run has failed.
+bool EvaluateRun(const WorkloadRun& run, const RunResult& result, const Target& target,
+                 Timestamp start_time, boost::json::object& report) {
+  const Measurement measurement{run.history.GetOperations(), result.measured_interval};
+  CheckResult check = CheckHistory(measurement.history, run.workload);
+  run.workload.AddViolations(measurement, check.violations);
+  std::vector<Timestamp> recovery_times;
+  if (target.configuration &&
+      std::ranges::count(measurement.history, Status::kRetry, &Operation::status) > 0) {
+    recovery_times = QueryRecoveryTimes(*target.configuration, start_time);
+  }
+
+  report = SummarizeRequests(measurement);
+  report["open_latency_ms"] = SummarizeOpens(measurement);
+  report["violation_count"] = check.violations.size();
+  report["unchecked_count"] = check.unchecked_count;
+  report["client_count"] = run.workload.GetClientCount();
+  report["lost_session_count"] = result.lost_session_count;
+  report["max_worker_cpu_percent"] = result.max_worker_cpu_percent;
+  report["generator_delay_ms"] = SummarizeGeneratorDelays(measurement);
+  if (target.smb) {
+    report["timeout_count"] = result.timeout_count;
+    report["durable_percent"] = GetDurablePercent(measurement);
+  }
+  run.workload.AddResults(measurement, report);
+  return PrintFindings(measurement.history, run.workload, result, check, recovery_times);
+}
+
 int MeasureWorkload(const CommandLine& command_line,
                     const std::optional<client::Configuration>& configuration, Workload& workload) {
   const Target target = PrepareTarget(command_line, configuration, workload);
-  std::vector<DataSetBuilder> builders;
-  for (const DataSet* data_set : workload.GetDataSets()) {
-    builders.emplace_back(*data_set, target, ChooseShareDirectory(command_line)).Build();
+  const std::vector<ConcurrentWorkload> others = MakeConcurrentWorkloads(command_line.options);
+  std::vector<History> histories(1 + others.size());
+  std::vector<WorkloadRun> runs = {
+      {workload, ChooseWorkerCount(command_line, workload.GetClientCount()), histories.front()}};
+  for (const ConcurrentWorkload& other : others) {
+    const std::size_t worker_count =
+        std::min<std::size_t>(other.workload->GetClientCount() / kClientsPerConcurrentWorker,
+                              platform::GetCoreCount() / 4);
+    runs.push_back(
+        {*other.workload, std::max<std::size_t>(worker_count, 1), histories[runs.size()]});
+  }
+  std::vector<std::vector<DataSetBuilder>> builders;
+  for (const WorkloadRun& run : runs) {
+    auto& run_builders = builders.emplace_back();
+    for (const DataSet* data_set : run.workload.GetDataSets()) {
+      run_builders.emplace_back(*data_set, target, ChooseShareDirectory(command_line)).Build();
+    }
   }
 
-  const std::uint32_t client_count = workload.GetClientCount();
-  PrintDiagnostic(fmt::format("preparing {} clients", client_count));
-  History history;
+  PrintDiagnostic(fmt::format("preparing {} clients", workload.GetClientCount()));
   const Timestamp start_time = Clock::now();
-  const RunResult run =
-      RunWorkload(workload, target, ChooseWorkerCount(command_line, client_count), history);
-  const Measurement measurement{history.GetOperations(), run.measured_interval};
+  const std::vector<RunResult> results = RunWorkloads(runs, target);
 
   PrintDiagnostic("checking the answers");
-  CheckResult result = CheckHistory(measurement.history, workload);
-  workload.AddViolations(measurement, result.violations);
-  std::vector<Timestamp> recovery_times;
-  if (configuration && std::ranges::count(measurement.history, Status::kRetry, &Operation::status))
-    recovery_times = QueryRecoveryTimes(*configuration, start_time);
-  const bool has_succeeded =
-      PrintFindings(measurement.history, workload, run, result, recovery_times);
-
-  boost::json::object report = SummarizeRequests(measurement);
-  report["open_latency_ms"] = SummarizeOpens(measurement);
-  report["violation_count"] = result.violations.size();
-  report["unchecked_count"] = result.unchecked_count;
-  report["client_count"] = client_count;
-  report["lost_session_count"] = run.lost_session_count;
-  report["max_worker_cpu_percent"] = run.max_worker_cpu_percent;
-  workload.AddResults(measurement, report);
+  boost::json::object report;
+  bool has_succeeded = EvaluateRun(runs.front(), results.front(), target, start_time, report);
+  for (std::size_t index = 1; index < runs.size(); ++index) {
+    has_succeeded &= EvaluateRun(runs[index], results[index], target, start_time,
+                                 report[others[index - 1].name].emplace_object());
+  }
+  const Measurement measurement{histories.front().GetOperations(),
+                                results.front().measured_interval};
   PrintReport(command_line, measurement, std::move(report));
   if (!command_line.history_path.empty()) {
     WriteHistory(command_line.history_path, measurement.history, workload);
   }
 
   if (!has_succeeded) return kFailureExitCode;
-  builders.front().Restore(measurement.history);
+  for (std::size_t index = 0; index < runs.size(); ++index) {
+    builders[index].front().Restore(histories[index].GetOperations());
+  }
   return 0;
 }
 
@@ -221,8 +256,9 @@ int RunCommand(const CommandLine& command_line, HoldCommand hold) {
   DataSetBuilder(*workload, target, ChooseShareDirectory(command_line)).Build();
   StopHoldOnSignals();
   History history;
-  RunWorkload(*workload, target, ChooseWorkerCount(command_line, workload->GetClientCount()),
-              history);
+  const WorkloadRun run{*workload, ChooseWorkerCount(command_line, workload->GetClientCount()),
+                        history};
+  RunWorkloads({&run, 1}, target);
   return 0;
 }
 

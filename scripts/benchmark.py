@@ -7,9 +7,11 @@ import json
 import os
 import re
 import shlex
+import statistics
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -27,6 +29,8 @@ OMITTED_FIELDS = {
     "client_count", "completed_count", "duration_s", "handle_count", "mix_percent",
     "offered_requests_per_second", "open_not_found_percent", "request_count", "send_delay_ms",
     "status_counts"}
+# Of a workload that runs beside `office-peak`: its field in the report, and its main result.
+CONCURRENT_RESULTS = {"saves": "save_time_ms", "assembly": "load_time_ms"}
 HEADLINE_OPERATIONS = ("open", "lock")
 REJOIN_TIMEOUT_SECONDS = 30
 MEMORY_SAMPLE_INTERVAL_SECONDS = 0.1
@@ -37,6 +41,27 @@ CEPH_SIZE_GIB = 16
 NETWORK_STORAGE_WARMUP_SECONDS = 65
 WARMED_WORKLOADS = ("office-peak", "save-storm")
 SYNC_CALLS = ("fsync", "fsyncdir")
+STORAGE_PROBE_INTERVAL_SECONDS = 0.01
+
+Report = dict[str, Any]
+
+
+class Suite(NamedTuple):
+    storage: str
+    echo: str  # The roofline, with the same connections and rate.
+    workloads: dict[str, str]  # They run in this order, on one new cluster.
+
+
+QUARTER_OFFICE = ("office-peak --protocol smb --clients 7500 --handles 30000 --files 250000 "
+                  "--hot-clients 200 --rate 37500")
+WHOLE_OFFICE = "office-peak --protocol smb --warmup 5"
+SUITES = {
+    "headline": Suite("slow", "open-loop-echo --clients 7500 --servers 6 --rate 37500 --duration 3",
+                      {"cold": f"{QUARTER_OFFICE} --warmup 12 --save-rate 25",
+                       "warm": QUARTER_OFFICE}),
+    "firm": Suite("tmpfs", "open-loop-echo --duration 3",
+                  {"peak": WHOLE_OFFICE, "assembly": f"{WHOLE_OFFICE} --assembly-users 800"}),
+}
 
 
 class Cluster(NamedTuple):
@@ -45,6 +70,8 @@ class Cluster(NamedTuple):
     is_on_network: bool = True
     # Returns the calls since the previous invocation, if the storage counts them.
     take_call_counts: Callable[[], collections.Counter[str]] = collections.Counter
+    # Its `fstat` makes one storage call that is not counted.
+    probe_descriptor: int | None = None
 
 
 class Usage(NamedTuple):
@@ -65,11 +92,14 @@ def format_value(value: Any) -> str:
     return str(value)
 
 
-def summarize_report(report: dict[str, Any]) -> str:
+def summarize_report(report: Report) -> str:
     """Omits zeros, and joins the members of a field, such as p50/p99/p999/max, with slashes.
 
     A timeline is reduced to each period's p50/p99.
     """
+    report = dict(report)
+    for name, result in CONCURRENT_RESULTS.items():
+        report[result] = report.pop(name, report).get(result)
     report["timeline"] = [{name: period["latency_ms"][name] for name in ("p50", "p99")}
                           for period in report.get("timeline", [])]
     latencies = report.pop("latency_ms")
@@ -77,7 +107,28 @@ def summarize_report(report: dict[str, Any]) -> str:
     opens = {f"open_{name}": value for name, value in report.pop("open_latency_ms", {}).items()}
     fields = report | (headline or latencies) | (opens if len(opens) > 1 else {})
     return " ".join(f"{name}={format_value(value)}" for name, value in fields.items()
-                    if value and name not in OMITTED_FIELDS)
+                    if (value or name == "stolen_percent") and name not in OMITTED_FIELDS)
+
+
+def summarize_target_results(report: Report, echo_report: Report) -> str:
+    """Returns the figures that the targets name, with p50/p99 for a latency, and keeps zeros."""
+    parts = [report, *(report[name] for name in CONCURRENT_RESULTS if name in report)]
+    latencies = {f"{name}_ms": report["latency_ms"].get(name) for name in HEADLINE_OPERATIONS}
+    latencies |= {result: report[name][result]
+                  for name, result in CONCURRENT_RESULTS.items() if name in report}
+    latencies |= {name: report.get(name) for name in ("storage_call_ms", "generator_delay_ms")}
+    fields = {
+        "served_per_second": report["completed_per_second"],
+        **{name: {"p50": latency["p50"], "p99": latency["p99"]}
+           for name, latency in latencies.items() if latency},
+        "echo_p99_ms": echo_report["latency_ms"]["echo"]["p99"],
+        **{name: report[name]
+           for name in ("storage_calls_per_request", "node_cpu_us_per_request") if report[name]},
+        **{name: sum(part[name] for part in parts)
+           for name in ("timeout_count", "unsent_count", "error_count", "violation_count")},
+        "max_worker_cpu_percent": max(part["max_worker_cpu_percent"] for part in parts),
+        "stolen_percent": report["stolen_percent"]}
+    return " ".join(f"{name}={format_value(value)}" for name, value in fields.items())
 
 
 def wait_for_all_nodes(config: Path) -> list[int]:
@@ -123,11 +174,24 @@ def summarize_costs(start: Usage, end: Usage, call_counts: collections.Counter[s
         "syncs_per_request": sum(call_counts[name] for name in SYNC_CALLS) / request_count,
         "storage_calls_by_kind": ",".join(f"{name}:{count / request_count:.2g}"
                                           for name, count in call_counts.most_common()),
-        "stolen_percent": 100 * stolen_ticks / max(host_ticks, 1)}
+        "stolen_percent": round(100 * stolen_ticks / max(host_ticks, 1), 1)}
 
 
-def run_bench(cluster: Cluster, workload: str, process_ids: list[int]) -> tuple[str, bool]:
-    """Returns the summary, and whether the run has succeeded."""
+def time_storage_calls(descriptor: int | None, stop: threading.Event) -> dict[str, float]:
+    """Returns the p50 and p99 in ms. They exceed the storage's delay if it is overloaded."""
+    latencies = []
+    while descriptor is not None and not stop.wait(STORAGE_PROBE_INTERVAL_SECONDS):
+        start_time = time.perf_counter()
+        os.fstat(descriptor)
+        latencies.append(1000 * (time.perf_counter() - start_time))
+    if len(latencies) < 2:
+        return {}
+    percentiles = statistics.quantiles(latencies, n=100, method="inclusive")
+    return {"p50": percentiles[49], "p99": percentiles[98]}
+
+
+def run_bench(cluster: Cluster, workload: str, process_ids: list[int]) -> tuple[Report, bool]:
+    """Returns the report with the costs, if there is one, and whether the run has succeeded."""
     command = [str(PROGRAM_DIRECTORY / "godwit-bench"), "--config", str(cluster.config_path),
                "--json", *([] if workload.startswith("replay ") else ["run"]),
                *shlex.split(workload)]
@@ -139,30 +203,38 @@ def run_bench(cluster: Cluster, workload: str, process_ids: list[int]) -> tuple[
     end = None
     call_counts = collections.Counter[str]()
     diagnostics = []
-    with tempfile.TemporaryFile("w+") as output:
+    probe = None
+    probe_stop = threading.Event()
+    with (tempfile.TemporaryFile("w+") as output, ThreadPoolExecutor() as executor,
+          contextlib.ExitStack() as cleanup):
+        cleanup.callback(probe_stop.set)
         with subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE, text=True) as process:
             for line in process.stderr or ():
                 diagnostics.append(line)
                 if line == "godwit-bench: measuring\n":
                     start = read_usage(process_ids)
                     cluster.take_call_counts()
+                    probe = executor.submit(time_storage_calls, cluster.probe_descriptor,
+                                            probe_stop)
                 elif line in ("godwit-bench: measured\n", "godwit-bench: finished\n") and not end:
                     end, call_counts = read_usage(process_ids), cluster.take_call_counts()
+                    probe_stop.set()
         output.seek(0)
         report = json.loads(output.read() or "null")
     if process.returncode != 0:
         print(*diagnostics, sep="", file=sys.stderr)
     if not report:
-        return "no result", False
+        return {}, False
     # A roofline has no nodes, and prints none of those diagnostics.
-    costs = summarize_costs(start, end or read_usage([]), call_counts,
-                            max(report["completed_count"], 1))
-    stolen_percent = costs.pop("stolen_percent")
-    summary = summarize_report(report | costs)
-    return f"{summary} stolen_percent={stolen_percent:.1f}", process.returncode == 0
+    request_count = report["completed_count"] + sum(
+        report[name]["completed_count"] for name in CONCURRENT_RESULTS if name in report)
+    report["storage_call_ms"] = probe.result() if probe else {}
+    report |= summarize_costs(start, end or read_usage([]), call_counts, max(request_count, 1))
+    return report, process.returncode == 0
 
 
-def run_workload(cluster: Cluster, workload: str) -> bool:
+def run_workload(cluster: Cluster, workload: str) -> tuple[Report, bool]:
+    """Prints a line of results, and returns what run_bench does."""
     process_ids = wait_for_all_nodes(cluster.config_path)
     peak_memory_mib = 0
     with ThreadPoolExecutor() as executor:
@@ -170,9 +242,21 @@ def run_workload(cluster: Cluster, workload: str) -> bool:
         while not run.done():
             peak_memory_mib = max(peak_memory_mib, read_anonymous_memory_mib(process_ids))
             time.sleep(MEMORY_SAMPLE_INTERVAL_SECONDS)
-    summary, has_succeeded = run.result()
+    report, has_succeeded = run.result()
+    summary = summarize_report(report) if report else "no result"
     print(f"{workload}: {summary} peak_node_memory_mib={peak_memory_mib}", flush=True)
-    return has_succeeded
+    return report, has_succeeded
+
+
+def run_suite(cluster: Cluster, suite: Suite) -> bool:
+    """Ends with a line for each workload. Returns whether all have succeeded."""
+    echo_report, has_echo_succeeded = run_workload(cluster, suite.echo)
+    if not has_echo_succeeded:
+        return False
+    runs = {name: run_workload(cluster, workload) for name, workload in suite.workloads.items()}
+    for name, (report, _) in runs.items():
+        print(f"{name}: {summarize_target_results(report, echo_report) if report else 'no result'}")
+    return all(has_succeeded for _, has_succeeded in runs.values())
 
 
 @contextlib.contextmanager
@@ -192,10 +276,12 @@ def run_slow_cluster(directory: Path, arguments: argparse.Namespace) -> Iterator
     polling_count = len(os.sched_getaffinity(0)) // CORES_PER_POLLING_THREAD
     with (SlowStorage(directory / "backing", directory / "storage", SLOW_STORAGE_DELAY_SECONDS,
                       polling_count or 4, poll=polling_count > 0) as storage,
-          run_local_cluster(directory, arguments) as cluster):
+          run_local_cluster(directory, arguments) as cluster,
+          open(storage.mount_point / "cluster/benchmark-probe", "w") as probe_file):
         yield Cluster(cluster.config_path, storage.backing_directory / "data",
                       take_call_counts=lambda: collections.Counter(
-                          storage.take_statistics().call_counts))
+                          storage.take_statistics().call_counts),
+                      probe_descriptor=probe_file.fileno())
 
 
 @contextlib.contextmanager
@@ -216,16 +302,23 @@ DEFAULT_NODE_COUNTS = {"tmpfs": 24, "slow": 6, "cephfs": 4}
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("workloads", nargs="+",
+    parser.add_argument("workloads", nargs="*",
                         help="arguments of `godwit-bench run`, or `replay TRACE`, quoted")
-    parser.add_argument("--storage", choices=CLUSTER_RUNNERS, default="tmpfs",
-                        help="slow is FUSE with 0.5 ms per call; it and cephfs need root")
+    parser.add_argument("--suite", choices=SUITES,
+                        help="runs the workloads of a target instead, beside their roofline")
+    parser.add_argument("--storage", choices=CLUSTER_RUNNERS,
+                        help="by default tmpfs, or the suite's; slow is FUSE with 0.5 ms per call; "
+                             "it and cephfs need root")
     parser.add_argument("--nodes", type=int, help=f"by default {DEFAULT_NODE_COUNTS}")
     parser.add_argument("--parent-directory", default="/dev/shm", help="of the cluster's storage")
     parser.add_argument("--server-directory", type=Path, default=PROGRAM_DIRECTORY,
                         help="has the godwit and godwitd to measure")
     parser.add_argument("--set", action="append", default=[], help="a node setting, KEY=VALUE")
     arguments = parser.parse_args()
+    if bool(arguments.suite) == bool(arguments.workloads):
+        parser.error("expected either --suite or workloads")
+    if arguments.storage is None:
+        arguments.storage = SUITES[arguments.suite].storage if arguments.suite else "tmpfs"
     if arguments.storage != "tmpfs" and os.geteuid() != 0:
         parser.error(f"--storage {arguments.storage} needs root")
     if arguments.nodes is None:
@@ -238,7 +331,9 @@ def main() -> int:
     arguments = parse_arguments()
     with tempfile.TemporaryDirectory(prefix="godwit-", dir=arguments.parent_directory) as directory:
         with CLUSTER_RUNNERS[arguments.storage](Path(directory).resolve(), arguments) as cluster:
-            successes = [run_workload(cluster, workload) for workload in arguments.workloads]
+            successes = [run_workload(cluster, workload)[1] for workload in arguments.workloads]
+            if arguments.suite:
+                successes.append(run_suite(cluster, SUITES[arguments.suite]))
     return 0 if all(successes) else 1
 
 

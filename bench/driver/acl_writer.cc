@@ -9,12 +9,10 @@
 #include "bench/driver/workers.h"
 
 namespace godwit::bench {
-namespace {
 
-using access::Ace;
-using Rights = access::AccessMask;
-
-std::string EncodeAttribute(std::uint8_t flags) {
+std::string EncodeDepartmentAcl(bool is_directory) {
+  using access::Ace;
+  using Rights = access::AccessMask;
   constexpr Rights kReadRights = Rights::kFileRead | Rights::kFileExecute;
   constexpr Rights kModifyRights = kReadRights | Rights::kFileWrite | Rights::kDelete;
   // No user is a member of these.
@@ -26,7 +24,7 @@ std::string EncodeAttribute(std::uint8_t flags) {
       {.access = kModifyRights, .sid = make_group_sid(1102)},
       {.access = kReadRights, .sid = make_group_sid(1103)},
       {.access = kModifyRights, .sid = access::kAuthenticatedUsersSid}};
-  for (Ace& entry : acl) entry.flags = flags | Ace::kInherited;
+  for (Ace& entry : acl) entry.flags = Ace::kInherited | (is_directory ? Ace::kInheritable : 0);
   return access::EncodeNtacl({.control = access::SecurityDescriptor::kDaclAutoInherited,
                               .owner = access::kAdministratorsSid,
                               .group = access::kUsersSid,
@@ -34,12 +32,10 @@ std::string EncodeAttribute(std::uint8_t flags) {
                              /*digest=*/std::nullopt);
 }
 
-}  // namespace
-
 AclWriter::AclWriter(std::filesystem::path share_directory)
     : share_directory_(std::move(share_directory)),
-      file_attribute_(EncodeAttribute(0)),
-      directory_attribute_(EncodeAttribute(Ace::kInheritable)) {}
+      file_attribute_(EncodeDepartmentAcl(/*is_directory=*/false)),
+      directory_attribute_(EncodeDepartmentAcl(/*is_directory=*/true)) {}
 
 void AclWriter::StoreAcls(const std::filesystem::path& path) {
   StoreAttribute(path, file_attribute_);
@@ -52,7 +48,7 @@ void AclWriter::StoreAcls(const std::filesystem::path& path) {
 
 void AclWriter::StoreAttribute(const std::filesystem::path& path, const std::string& value) const {
   const std::filesystem::path full_path = share_directory_ / path;
-  if (setxattr(full_path.c_str(), "security.NTACL", value.data(), value.size(), 0) != 0) {
+  if (setxattr(full_path.c_str(), kAclAttributeName, value.data(), value.size(), 0) != 0) {
     ExitWithError(
         fmt::format("cannot store the ACL of {:?}: {}", full_path.native(), std::strerror(errno)));
   }

@@ -7,8 +7,13 @@
 
 namespace godwit::bench {
 
-// Stores a department's typical ACL directly on the storage, in Samba's format. Its last entry lets
-// every user change and delete the files. Requires root, and exits the program on failure.
+inline constexpr const char* kAclAttributeName = "security.NTACL";
+
+// Returns a department's typical ACL in Samba's format. Its last entry lets every user change and
+// delete the files.
+std::string EncodeDepartmentAcl(bool is_directory);
+
+// Stores that ACL directly on the storage. Requires root, and exits the program on failure.
 class AclWriter {
  public:
   explicit AclWriter(std::filesystem::path share_directory);

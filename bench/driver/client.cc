@@ -66,6 +66,7 @@ Task<Handle> Client::Open(Path path, OpenMode mode) {
     context_.history[context_.history.Append(operation)].status = Status::kSessionLost;
   }
   operation.was_created = answer.was_created;
+  operation.is_durable = answer.is_durable;
   co_return Handle{answer.handle, context_.history.Append(operation), path.id};
 }
 

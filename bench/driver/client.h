@@ -56,6 +56,7 @@ class Client {
 
   std::uint32_t GetIndex() const { return index_; }
   std::uint32_t GetLostSessionCount() const { return session_->GetLossCount(); }
+  std::uint32_t GetTimeoutCount() const { return session_->GetTimeoutCount(); }
 
   bool IsOpen(Handle handle) const {
     return handle.remote.id != 0 && handle.remote.epoch == session_->GetEpoch();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "bench/sessions/protocol_session.h"
+#include "bench/sessions/smb_session.h"
 #include "client/session.h"
 
 namespace godwit::bench {
@@ -16,7 +17,7 @@ struct SmbAccess {
   std::vector<platform::Endpoint> servers;  // In the order of the configuration's nodes.
   std::vector<std::string> users;
   std::string password;  // Of every user.
-  bool requests_leases = false;
+  SmbOpenOptions open_options;
 };
 
 // The cluster under load.
@@ -32,6 +33,7 @@ Task<std::unique_ptr<client::Session>> ConnectSession(platform::EventLoop& loop,
                                                       const client::Configuration& configuration,
                                                       std::optional<std::uint32_t> client_id = {});
 Task<std::unique_ptr<ProtocolSession>> ConnectClient(platform::EventLoop& loop,
-                                                     const Target& target, std::uint32_t client_id);
+                                                     const Target& target, std::uint32_t client_id,
+                                                     bool will_reconnect = false);
 
 }  // namespace godwit::bench

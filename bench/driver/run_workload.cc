@@ -46,7 +46,9 @@ std::vector<std::optional<Client>> ConnectClients(const Workload& workload, cons
   const auto connect = [&](std::size_t position) -> Task<> {
     const std::uint32_t index = indexes[position];
     clients[position].emplace(
-        context, index, co_await ConnectClient(context.loop, target, workload.GetClientId(index)));
+        context, index,
+        co_await ConnectClient(context.loop, target, workload.GetClientId(index),
+                               workload.WillReconnect(index)));
   };
   RunTasks(context.loop, clients.size(), connect, kMaxConcurrentLogons);
   return clients;
@@ -54,16 +56,26 @@ std::vector<std::optional<Client>> ConnectClients(const Workload& workload, cons
 
 }  // namespace
 
-RunResult RunWorkload(Workload& workload, const Target& target, std::size_t worker_count,
-                      History& history) {
-  const std::vector<ClientIndexes> workers = AssignClients(workload, worker_count);
+std::vector<RunResult> RunWorkloads(std::span<const WorkloadRun> runs, const Target& target) {
+  struct Worker {
+    std::size_t run_index = 0;
+    ClientIndexes clients;
+  };
+  std::vector<Worker> workers;
+  for (std::size_t index = 0; index < runs.size(); ++index) {
+    for (ClientIndexes& clients : AssignClients(runs[index].workload, runs[index].worker_count)) {
+      workers.push_back({index, std::move(clients)});
+    }
+  }
   Barrier start_barrier(workers.size());
   Barrier end_barrier(workers.size());
   const SharedArray<RunResult> worker_results(workers.size());
   RunWorkers(workers.size(), [&](std::size_t worker_index) {
+    const WorkloadRun& run = runs[workers[worker_index].run_index];
+    Workload& workload = run.workload;
     platform::EventLoop loop;
-    const ClientContext context{loop, workload, history, workload.GetClientCount()};
-    auto clients = ConnectClients(workload, target, context, workers[worker_index]);
+    const ClientContext context{loop, workload, run.history, workload.GetClientCount()};
+    auto clients = ConnectClients(workload, target, context, workers[worker_index].clients);
     const std::size_t task_count = clients.size() * workload.GetQueueDepth();
     const auto get_client = [&](std::size_t index) -> Client& {
       return *clients[index % clients.size()];
@@ -71,7 +83,7 @@ RunResult RunWorkload(Workload& workload, const Target& target, std::size_t work
 
     const auto prepare = [&](std::size_t index) { return workload.Prepare(get_client(index)); };
     RunTasks(loop, task_count, prepare, kMaxConcurrentSetUpTasks);
-    if (start_barrier.Arrive()) workload.HandlePrepared();
+    if (start_barrier.Arrive()) runs.front().workload.HandlePrepared();
     const Timestamp start_time = WaitForRelease(loop, start_barrier);
     Timer start_timer(loop);
     Timer end_timer(loop);
@@ -93,6 +105,7 @@ RunResult RunWorkload(Workload& workload, const Target& target, std::size_t work
     result.max_worker_cpu_percent = 100 * cpu_seconds * 1s / (Clock::now() - start_time);
     for (const auto& client : clients) {
       result.lost_session_count += client->GetLostSessionCount();
+      result.timeout_count += client->GetTimeoutCount();
       if (workload.WillReconnect(client->GetIndex())) continue;
       result.unexpected_loss_count += client->GetLostSessionCount();
     }
@@ -106,14 +119,21 @@ RunResult RunWorkload(Workload& workload, const Target& target, std::size_t work
     RunTasks(loop, clients.size(), clean_up, kMaxConcurrentSetUpTasks);
   });
 
-  RunResult total{workload.GetMeasuredInterval(*start_barrier.GetReleaseTime())};
-  for (const RunResult& result : worker_results.GetElements()) {
+  std::vector<RunResult> totals;
+  totals.reserve(runs.size());
+  for (const WorkloadRun& run : runs) {
+    totals.push_back({run.workload.GetMeasuredInterval(*start_barrier.GetReleaseTime())});
+  }
+  for (std::size_t index = 0; index < workers.size(); ++index) {
+    const RunResult& result = worker_results[index];
+    RunResult& total = totals[workers[index].run_index];
+    total.timeout_count += result.timeout_count;
     total.lost_session_count += result.lost_session_count;
     total.unexpected_loss_count += result.unexpected_loss_count;
     total.max_worker_cpu_percent =
         std::max(total.max_worker_cpu_percent, result.max_worker_cpu_percent);
   }
-  return total;
+  return totals;
 }
 
 }  // namespace godwit::bench

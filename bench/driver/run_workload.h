@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstddef>
+#include <span>
+#include <vector>
 
 #include "bench/driver/connect.h"
 #include "bench/driver/workload.h"
@@ -8,17 +10,24 @@
 
 namespace godwit::bench {
 
+struct WorkloadRun {
+  Workload& workload;
+  std::size_t worker_count = 0;
+  History& history;
+};
+
 struct RunResult {
   Interval measured_interval;
   std::size_t lost_session_count = 0;
   std::size_t unexpected_loss_count = 0;  // See Workload::WillReconnect.
+  std::size_t timeout_count = 0;          // See ProtocolSession::GetTimeoutCount.
   double max_worker_cpu_percent = 0;      // Of one core, while the clients ran.
 };
 
-// Connects, prepares and runs the workload's clients in worker processes. Prints the diagnostics
-// `measuring` and `measured` at the bounds of a timed measurement, and `finished` when the last
-// client has ended. Requires: the workload's files exist.
-RunResult RunWorkload(Workload& workload, const Target& target, std::size_t worker_count,
-                      History& history);
+// Connects and prepares the clients of each workload in its own worker processes, and starts all
+// at the same time. Prints the diagnostics `measuring` and `measured` at the bounds of the first
+// workload's timed measurement, and `finished` when the last client has ended. Returns a result
+// for each of `runs`. Requires: the workloads' files exist, and no two of them share one.
+std::vector<RunResult> RunWorkloads(std::span<const WorkloadRun> runs, const Target& target);
 
 }  // namespace godwit::bench

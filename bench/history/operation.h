@@ -93,6 +93,7 @@ struct Operation {
   bool is_exclusive : 1 = false;
   bool is_replacing : 1 = false;
   bool was_created : 1 = false;
+  bool is_durable : 1 = false;
   bool was_queued : 1 = false;
   bool was_cancelled : 1 = false;      // The client ended a wait at its timeout, as over SMB.
   bool has_wrong_content : 1 = false;  // The workload knew the right answer and got another.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include <boost/json/array.hpp>
 #include <boost/json/serialize.hpp>
@@ -119,6 +120,30 @@ boost::json::object SummarizeOpens(const Measurement& measurement) {
     summary[name] = SummarizeDurations(std::move(latencies));
   }
   return summary;
+}
+
+double GetDurablePercent(const Measurement& measurement) {
+  double granted_count = 0;
+  double durable_count = 0;
+  for (const Operation& open : measurement.GetOperations(OperationKind::kOpen)) {
+    granted_count += open.IsSuccess() ? 1 : 0;
+    durable_count += open.is_durable ? 1 : 0;
+  }
+  return 100 * durable_count / std::max(granted_count, 1.0);
+}
+
+boost::json::object SummarizeGeneratorDelays(const Measurement& measurement) {
+  boost::unordered_flat_map<std::uint32_t, Timestamp> end_times;  // By client.
+  std::vector<Duration> delays;
+  for (const Operation& request : measurement.history | std::views::filter(&Operation::IsRequest)) {
+    const Timestamp ready_time = std::max(
+        request.scheduled_time, std::exchange(end_times[request.client], request.end_time));
+    // An overloaded cluster gets requests of the warm-up during the measurement.
+    if (request.send_time < measurement.interval.start) continue;
+    if (request.send_time >= measurement.interval.end) continue;
+    delays.push_back(std::max(request.send_time - ready_time, Duration::zero()));
+  }
+  return SummarizeDurations(std::move(delays));
 }
 
 boost::json::array MakeTimeline(const Measurement& measurement, Duration period) {

@@ -46,6 +46,13 @@ boost::json::object SummarizeRequests(const Measurement& measurement);
 // its path in the history, or `repeated` an earlier one.
 boost::json::object SummarizeOpens(const Measurement& measurement);
 
+// Returns the percentage of the granted opens whose handle is durable.
+double GetDurablePercent(const Measurement& measurement);
+
+// Summarizes how late the load generator sent the requests: since their scheduled time, or since
+// the end of their client's previous request if that is later.
+boost::json::object SummarizeGeneratorDelays(const Measurement& measurement);
+
 // Summarizes the requests that were scheduled in each `period` of the measurement.
 boost::json::array MakeTimeline(const Measurement& measurement, Duration period);
 

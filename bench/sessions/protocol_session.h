@@ -27,6 +27,7 @@ struct OpenAnswer {
   Status status{};
   RemoteHandle handle;  // Its `id` is 0 unless `status` is kSuccess.
   bool was_created = false;
+  bool is_durable = false;
 };
 
 struct LockOptions {
@@ -46,6 +47,8 @@ class ProtocolSession {
   // Increases when the session is lost, which ends all of its handles.
   virtual std::uint32_t GetEpoch() const = 0;
   virtual std::uint32_t GetLossCount() const = 0;
+  // Counts the SMB requests that got kRetry, or no response in time.
+  virtual std::uint32_t GetTimeoutCount() const { return 0; }
   // Returns null unless the protocol is the native one.
   virtual client::Session* GetNativeSession() { return nullptr; }
 

@@ -17,51 +17,68 @@ bool HasStatus(const SmbResponses& responses, Status status) {
 
 }  // namespace
 
-SmbConnector::SmbConnector(platform::EventLoop& loop, std::span<const platform::Endpoint> servers,
-                           std::uint32_t client_id, SmbCredentials credentials)
-    : loop_(loop),
-      servers_(servers),
+SmbConnector::SmbConnector(Scheduler& scheduler, std::size_t server_count,
+                           ChannelFactory create_channel, std::uint32_t client_id,
+                           SmbCredentials credentials)
+    : scheduler_(scheduler),
+      server_count_(server_count),
+      create_channel_(std::move(create_channel)),
       client_id_(client_id),
       credentials_(std::move(credentials)),
-      server_index_(client_id % servers.size()),
-      channel_(std::make_shared<SmbChannel>(loop, servers[server_index_])),
-      reconnection_end_(loop) {}
-
-Task<Status> SmbConnector::Connect() { return channel_->ConnectShare(credentials_, kShareName); }
+      server_index_(client_id % server_count),
+      channel_(create_channel_(server_index_)),
+      reconnection_end_(scheduler) {}
 
 Task<SmbResponses> SmbConnector::ExecuteCompound(SmbCompound compound,
-                                                 SmbChannel::InterimHandler interim_handler) {
+                                                 SmbChannel::InterimHandler interim_handler,
+                                                 Duration max_wait) {
   if (IsLost()) co_await Reconnect();
   const std::shared_ptr<SmbChannel> channel = channel_;
-  const Time deadline = loop_.GetTime() + kRetryTimeout;
+  bool has_timed_out = false;
+  const auto count_timeout = [&] { timeout_count_ += std::exchange(has_timed_out, true) ? 0 : 1; };
+  const Time deadline = scheduler_.GetTime() + kRetryTimeout;
+  Timer timer(scheduler_);
   while (true) {
+    timer.Start(kResponseTimeout + max_wait, [&] {
+      count_timeout();
+      channel->Close();
+    });
     SmbResponses responses = co_await channel->ExecuteCompound(compound, [&](const auto& header) {
       if (interim_handler) interim_handler(header);
     });
+    timer.Cancel();
+    if (HasStatus(responses, Status::kRetry)) count_timeout();
     if (HasStatus(responses, Status::kSessionLost)) channel->Close();
     // A compound is repeated only if it has neither taken effect nor left its file open.
     const bool is_repeatable =
         responses.front().status == Status::kRetry ||
         (HasStatus(responses, Status::kRetry) && responses.back().status == Status::kSuccess &&
          responses.back().GetHeader().GetCommand() == smb::Command::kClose);
-    if (!is_repeatable || loop_.GetTime() >= deadline) co_return responses;
-    co_await SleepFor(loop_, kRetryDelay);
+    if (!is_repeatable || scheduler_.GetTime() >= deadline) co_return responses;
+    co_await SleepFor(scheduler_, kRetryDelay);
   }
+}
+
+Task<Status> SmbConnector::LogOn(SmbChannel& channel) {
+  Timer timer(scheduler_);
+  timer.Start(kResponseTimeout, [&channel] { channel.Close(); });
+  co_return co_await channel.ConnectShare(credentials_, kShareName);
 }
 
 Task<> SmbConnector::Reconnect() {
   if (std::exchange(is_reconnecting_, true)) co_return co_await reconnection_end_.Wait();
   // The clients of one server spread over all the others.
-  server_index_ += client_id_ / servers_.size() % std::max<std::size_t>(servers_.size() - 1, 1);
-  for (const Time deadline = loop_.GetTime() + kRetryTimeout; loop_.GetTime() < deadline;) {
-    server_index_ = (server_index_ + 1) % servers_.size();
-    auto channel = std::make_shared<SmbChannel>(loop_, servers_[server_index_]);
-    if (co_await channel->ConnectShare(credentials_, kShareName) == Status::kSuccess) {
+  server_index_ += client_id_ / server_count_ % std::max<std::size_t>(server_count_ - 1, 1);
+  for (const Time deadline = scheduler_.GetTime() + kRetryTimeout;
+       scheduler_.GetTime() < deadline;) {
+    server_index_ = (server_index_ + 1) % server_count_;
+    auto channel = create_channel_(server_index_);
+    if (co_await LogOn(*channel) == Status::kSuccess) {
       channel_ = std::move(channel);
       ++replaced_count_;
       break;
     }
-    co_await SleepFor(loop_, kRetryDelay);
+    co_await SleepFor(scheduler_, kRetryDelay);
   }
   is_reconnecting_ = false;
   reconnection_end_.NotifyAll();

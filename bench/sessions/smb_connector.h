@@ -2,41 +2,52 @@
 
 #include <cstdint>
 #include <memory>
-#include <span>
 
 #include "bench/smb/smb_channel.h"
 
 namespace godwit::bench {
 
 // Keeps one user's SMB session: after a loss, the next request logs on to another server. It
-// repeats requests that get kRetry, as Windows does.
+// repeats requests that get kRetry, and resets a connection that does not answer, as Windows does.
 class SmbConnector {
  public:
-  // `servers` outlives the connector. The first session is on `client_id` modulo their count.
-  SmbConnector(platform::EventLoop& loop, std::span<const platform::Endpoint> servers,
+  using ChannelFactory = Function<std::shared_ptr<SmbChannel>(std::size_t server_index)>;
+
+  // The default SessionTimeout of Windows.
+  static constexpr Duration kResponseTimeout = 60s;
+
+  // The first session is on the server with the index `client_id` modulo `server_count`.
+  SmbConnector(Scheduler& scheduler, std::size_t server_count, ChannelFactory create_channel,
                std::uint32_t client_id, SmbCredentials credentials);
 
   // Starts the first session.
-  Task<Status> Connect();
+  Task<Status> Connect() { return LogOn(*channel_); }
 
   std::uint32_t GetLossCount() const { return replaced_count_ + (IsLost() ? 1 : 0); }
   bool IsLost() const { return channel_->IsClosed(); }
+  // Counts the compounds that got kRetry, or no response in time.
+  std::uint32_t GetTimeoutCount() const { return timeout_count_; }
 
+  // `max_wait` is how long the request may be queued, which extends kResponseTimeout.
   Task<SmbResponses> ExecuteCompound(SmbCompound compound,
-                                     SmbChannel::InterimHandler interim_handler = nullptr);
+                                     SmbChannel::InterimHandler interim_handler = nullptr,
+                                     Duration max_wait = {});
   // Requires: the request is in progress.
   void CancelRequest(const smb::Header& interim_header) { channel_->CancelRequest(interim_header); }
 
  private:
+  Task<Status> LogOn(SmbChannel& channel);
   Task<> Reconnect();
 
-  platform::EventLoop& loop_;
-  std::span<const platform::Endpoint> servers_;
+  Scheduler& scheduler_;
+  std::size_t server_count_;
+  ChannelFactory create_channel_;
   std::uint32_t client_id_;
   SmbCredentials credentials_;
   std::size_t server_index_;
   std::shared_ptr<SmbChannel> channel_;  // Its requests in progress share it.
   std::uint32_t replaced_count_ = 0;
+  std::uint32_t timeout_count_ = 0;
   bool is_reconnecting_ = false;
   WaitQueue reconnection_end_;
 };

@@ -4,11 +4,13 @@
 #include <array>
 #include <bit>
 
+#include <absl/container/btree_map.h>
 #include <absl/strings/ascii.h>
 
 #include "access/access_mask.h"
 #include "file_store/types.h"
 #include "frontend/smb/wire/information_classes.h"
+#include "platform/tls/random.h"
 
 namespace godwit::bench {
 namespace {
@@ -64,11 +66,55 @@ struct LeaseRequest {
   Le32 padding;
 };
 
+// MS-SMB2 2.2.13.2.11. It precedes LeaseRequest.
+struct DurabilityRequest {
+  CreateContext context{.next_offset = sizeof(DurabilityRequest),
+                        .data_offset = sizeof(CreateContext),
+                        .data_size = sizeof(DurabilityRequest) - sizeof(CreateContext),
+                        .padded_name = {"DH2Q"}};
+  Le32 timeout_ms;  // Zero selects the server's default.
+  Le32 flags;
+  smb::Le64 reserved;
+  smb::Guid create_guid;
+};
+
+struct CachingRequest {
+  std::optional<smb::Guid> lease_key;
+  std::optional<smb::Guid> create_guid;  // Of a durable handle.
+};
+
+smb::Guid MakeGuid(std::uint64_t first_word, std::uint64_t second_word) {
+  return std::bit_cast<smb::Guid>(std::array{first_word, second_word});
+}
+
 // Windows uses one key for all of a client's opens of a file. `salt` selects another one.
 smb::Guid MakeLeaseKey(const std::string& path, std::uint64_t salt) {
-  const std::array<std::uint64_t, 2> words = {std::hash<std::string>()(absl::AsciiStrToUpper(path)),
-                                              salt};
-  return std::bit_cast<smb::Guid>(words);
+  return MakeGuid(std::hash<std::string>()(absl::AsciiStrToUpper(path)), salt);
+}
+
+std::string EncodeCreateContexts(const CachingRequest& caching) {
+  std::string bytes;
+  if (caching.create_guid) {
+    smb::AppendStructure(bytes, DurabilityRequest{.create_guid = *caching.create_guid});
+  }
+  if (caching.lease_key) {
+    LeaseRequest lease_request;
+    lease_request.lease.key = *caching.lease_key;
+    smb::AppendStructure(bytes, lease_request);
+  }
+  smb::AppendStructure(bytes, CreateContexts{});
+  return bytes;
+}
+
+bool HasCreateContext(const SmbResponse& response, std::string_view name) {
+  std::string_view contexts =
+      response.GetBody<smb::CreateResponse>().contexts.ReadFrom(response.message).value();
+  while (const auto context = smb::ReadStructure<CreateContext>(contexts)) {
+    if (contexts.substr(context->name_offset, context->name_size) == name) return true;
+    if (context->next_offset == 0) break;
+    contexts = contexts.substr(context->next_offset);
+  }
+  return false;
 }
 
 smb::FileId ConvertHandle(RemoteHandle handle) { return {handle.persistent_id, handle.id}; }
@@ -87,31 +133,26 @@ Rights ConvertAccess(AccessMask access) {
 }
 
 SmbCompound MakeCreate(std::string path, OpenMode mode, std::uint32_t options = 0,
-                       std::optional<smb::Guid> lease_key = std::nullopt) {
+                       const CachingRequest& caching = {}) {
   static constexpr std::array kDispositions = {
       files::Disposition::kOpen, files::Disposition::kCreate, files::Disposition::kOpenIf,
       files::Disposition::kOverwriteIf};
   constexpr std::uint32_t kImpersonation = 2;
   constexpr std::uint16_t kPathOffset = kPayloadOffset<smb::CreateRequest>;
   std::string payload = EncodePath(std::move(path));
-  const std::size_t contexts_size = sizeof(CreateContexts) + (lease_key ? sizeof(LeaseRequest) : 0);
+  const std::string contexts = EncodeCreateContexts(caching);
   const smb::CreateRequest request{
-      .oplock_level = ToInteger(lease_key ? smb::OplockLevel::kLease : smb::OplockLevel::kNone),
+      .oplock_level =
+          ToInteger(caching.lease_key ? smb::OplockLevel::kLease : smb::OplockLevel::kNone),
       .impersonation_level = kImpersonation,
       .access = ToInteger(ConvertAccess(mode.access)),
       .share_access = mode.share,
       .disposition = ToInteger(kDispositions[ToInteger(mode.disposition)]),
       .options = options,
       .path = {kPathOffset, ToLe16(payload.size())},
-      .contexts = {ToLe32(kPathOffset + smb::AlignTo8(payload.size())), ToLe32(contexts_size)}};
+      .contexts = {ToLe32(kPathOffset + smb::AlignTo8(payload.size())), ToLe32(contexts.size())}};
   smb::PadTo8(payload);
-  if (lease_key) {
-    LeaseRequest lease_request;
-    lease_request.lease.key = *lease_key;
-    smb::AppendStructure(payload, lease_request);
-  }
-  smb::AppendStructure(payload, CreateContexts{});
-  return {Command::kCreate, request, payload};
+  return {Command::kCreate, request, payload.append(contexts)};
 }
 
 SmbCompound MakeLock(RemoteHandle handle, Range range, std::uint32_t flags) {
@@ -151,20 +192,24 @@ Status FindFirstFailure(const SmbResponses& responses) {
 
 class SmbSession final : public ProtocolSession {
  public:
-  SmbSession(platform::EventLoop& loop, std::unique_ptr<SmbConnector> connector,
-             bool requests_leases)
-      : loop_(loop), connector_(std::move(connector)), requests_leases_(requests_leases) {}
+  SmbSession(Scheduler& scheduler, std::unique_ptr<SmbConnector> connector, SmbOpenOptions options)
+      : scheduler_(scheduler), connector_(std::move(connector)), options_(options) {}
 
   std::uint32_t GetEpoch() const override { return GetLossCount(); }
   std::uint32_t GetLossCount() const override { return connector_->GetLossCount(); }
+  std::uint32_t GetTimeoutCount() const override { return connector_->GetTimeoutCount(); }
 
   Task<OpenAnswer> Open(std::string path, OpenMode mode) override {
     // The connection can be lost between the response and the continuation of this task.
     const std::uint32_t epoch = GetEpoch();
     const auto send_create = [&](std::uint64_t key_salt) {
-      const bool has_lease = requests_leases_ && (mode.access & kReadWriteAccess) != 0;
-      return connector_->ExecuteCompound(MakeCreate(
-          path, mode, 0, has_lease ? std::optional(MakeLeaseKey(path, key_salt)) : std::nullopt));
+      CachingRequest caching;
+      if (options_.requests_lease && (mode.access & kReadWriteAccess) != 0) {
+        caching.lease_key = MakeLeaseKey(path, key_salt);
+        if (options_.requests_durability)
+          caching.create_guid = MakeGuid(guid_prefix_, ++create_count_);
+      }
+      return connector_->ExecuteCompound(MakeCreate(path, mode, 0, caching));
     };
     SmbResponses responses = co_await send_create(0);
     // The key is in use for a file that this client has open, and that was renamed or replaced.
@@ -172,12 +217,14 @@ class SmbSession final : public ProtocolSession {
       responses = co_await send_create(++last_key_salt_);
     if (responses[0].status != Status::kSuccess) co_return OpenAnswer{responses[0].status};
     const auto body = responses[0].GetBody<smb::CreateResponse>();
-    co_return OpenAnswer{Status::kSuccess,
-                         {body.file_id.volatile_id, body.file_id.persistent_id, epoch},
-                         body.action == kCreatedAction};
+    const RemoteHandle handle{body.file_id.volatile_id, body.file_id.persistent_id, epoch};
+    const bool is_durable = HasCreateContext(responses[0], "DH2Q");
+    if (is_durable) durable_handles_[handle.id] = handle;
+    co_return OpenAnswer{Status::kSuccess, handle, body.action == kCreatedAction, is_durable};
   }
 
   Task<Status> Close(RemoteHandle handle) override {
+    durable_handles_.erase(handle.id);
     return Execute({Command::kClose, smb::CloseRequest{.flags = smb::CloseRequest::kQueryAttributes,
                                                        .file_id = ConvertHandle(handle)}});
   }
@@ -187,17 +234,17 @@ class SmbSession final : public ProtocolSession {
     const std::uint32_t flags =
         (options.is_exclusive ? LockElement::kExclusive : LockElement::kShared) |
         (options.timeout_ms == 0 ? LockElement::kFailImmediately : 0);
-    const Time deadline = loop_.GetTime() + options.timeout_ms * 1ms;
-    Timer timer(loop_);
+    const Time deadline = scheduler_.GetTime() + options.timeout_ms * 1ms;
+    Timer timer(scheduler_);
     const auto handle_interim = [&](const smb::Header& header) {
       if (options.timeout_ms == 0) return;  // The request is only slow.
       options.queued_handler();
-      timer.Start(deadline - loop_.GetTime(), [this, handle, header] {
+      timer.Start(deadline - scheduler_.GetTime(), [this, handle, header] {
         if (handle.epoch == GetEpoch()) connector_->CancelRequest(header);
       });
     };
     co_return FindFirstFailure(co_await connector_->ExecuteCompound(
-        MakeLock(handle, options.range, flags), handle_interim));
+        MakeLock(handle, options.range, flags), handle_interim, options.timeout_ms * 1ms));
   }
 
   Task<Status> Unlock(RemoteHandle handle, Range range) override {
@@ -296,7 +343,11 @@ class SmbSession final : public ProtocolSession {
 
   Task<Status> Echo() override { return Execute({Command::kEcho, smb::EmptyBody{}}); }
 
+  // Durable handles would outlive the session.
   Task<> LogOff() override {
+    for (const auto& [id, handle] : std::exchange(durable_handles_, {})) {
+      if (handle.epoch == GetEpoch()) std::ignore = co_await Close(handle);
+    }
     if (!connector_->IsLost())
       co_await connector_->ExecuteCompound({Command::kLogoff, smb::EmptyBody{}});
   }
@@ -318,18 +369,22 @@ class SmbSession final : public ProtocolSession {
     return Execute(std::move(compound));
   }
 
-  platform::EventLoop& loop_;
+  Scheduler& scheduler_;
   std::unique_ptr<SmbConnector> connector_;
-  const bool requests_leases_;
+  const SmbOpenOptions options_;
+  const std::uint64_t guid_prefix_ =
+      smb::ReadStructure<smb::Le64>(platform::GenerateRandomBytes(sizeof(smb::Le64))).value();
+  std::uint64_t create_count_ = 0;
+  absl::btree_map<std::uint64_t, RemoteHandle> durable_handles_;  // By RemoteHandle::id.
   std::uint64_t last_key_salt_ = 0;
 };
 
 }  // namespace
 
-std::unique_ptr<ProtocolSession> MakeSmbSession(platform::EventLoop& loop,
+std::unique_ptr<ProtocolSession> MakeSmbSession(Scheduler& scheduler,
                                                 std::unique_ptr<SmbConnector> connector,
-                                                bool requests_leases) {
-  return std::make_unique<SmbSession>(loop, std::move(connector), requests_leases);
+                                                SmbOpenOptions options) {
+  return std::make_unique<SmbSession>(scheduler, std::move(connector), options);
 }
 
 }  // namespace godwit::bench

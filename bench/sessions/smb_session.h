@@ -7,10 +7,16 @@
 
 namespace godwit::bench {
 
-// Sends each operation as a Windows client does, but asks for no lease; see docs/benchmarks.md.
-// Requires: `connector` is connected.
-std::unique_ptr<ProtocolSession> MakeSmbSession(platform::EventLoop& loop,
+// What an open with data access asks for. The defaults are those of Windows.
+struct SmbOpenOptions {
+  bool requests_lease = true;
+  bool requests_durability = true;  // Has no effect without a lease.
+};
+
+// Sends each operation as a Windows client does; see docs/benchmarks.md. It reclaims no durable
+// handle of a lost session. Requires: `connector` is connected.
+std::unique_ptr<ProtocolSession> MakeSmbSession(Scheduler& scheduler,
                                                 std::unique_ptr<SmbConnector> connector,
-                                                bool requests_leases);
+                                                SmbOpenOptions options);
 
 }  // namespace godwit::bench

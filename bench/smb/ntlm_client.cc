@@ -55,9 +55,9 @@ NtlmAuthentication AnswerNtlmChallenge(const SmbCredentials& credentials,
   std::string message = CreateMessage(credentials, /*type=*/3, /*flags_offset=*/60);
   if (credentials.user.empty()) return {.message = message};
 
-  const std::string response_key =
-      smb::ComputeHmacMd5(platform::ComputeNtHash(credentials.password),
-                          smb::EncodeUtf16(files::FoldName(credentials.user)));
+  const std::string response_key = smb::ComputeHmacMd5(
+      credentials.nt_hash.value_or(platform::ComputeNtHash(credentials.password)),
+      smb::EncodeUtf16(files::FoldName(credentials.user)));
   const std::string server_nonce(challenge_message.substr(kServerNonceOffset, kNonceSize));
   const std::string client_challenge = CreateClientChallenge();
   const std::string proof = smb::ComputeHmacMd5(response_key, server_nonce + client_challenge);

@@ -2,6 +2,7 @@
 
 // The client's side of NTLMv2 (MS-NLMP), without a MIC or a key exchange.
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -10,6 +11,7 @@ namespace godwit::bench {
 struct SmbCredentials {
   std::string user;  // Empty selects an anonymous logon.
   std::string password;
+  std::optional<std::string> nt_hash;  // Replaces the hash of `password`.
 };
 
 struct NtlmAuthentication {

@@ -51,11 +51,14 @@ std::array<char, Size> GenerateRandomArray() {
 
 }  // namespace
 
+SmbChannel::SmbChannel(Scheduler& scheduler, ConnectionFactory create_connection)
+    : scheduler_(scheduler), connection_(create_connection(*this)), credit_arrival_(scheduler) {}
+
 SmbChannel::SmbChannel(platform::EventLoop& loop, const platform::Endpoint& server,
                        const platform::ConnectionOptions& options)
-    : loop_(loop),
-      connection_(platform::Connection::Connect(loop, server, options, *this)),
-      credit_arrival_(loop) {}
+    : SmbChannel(loop, [&](platform::Connection::Handler& handler) {
+        return platform::Connection::Connect(loop, server, options, handler);
+      }) {}
 
 Task<Status> SmbChannel::ConnectShare(SmbCredentials credentials, std::string_view share) {
   const std::string path = smb::EncodeUtf16(
@@ -75,7 +78,7 @@ Task<Status> SmbChannel::ConnectShare(SmbCredentials credentials, std::string_vi
 Task<SmbResponses> SmbChannel::ExecuteCompound(SmbCompound compound,
                                                InterimHandler interim_handler) {
   while (credit_count_ < compound.GetCreditCharge() && !is_closed_) co_await credit_arrival_.Wait();
-  PendingCompound pending(loop_);
+  PendingCompound pending(scheduler_);
   pending.responses.resize(compound.GetRequestCount());
   if (is_closed_) co_return std::move(pending.responses);
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include <absl/functional/function_ref.h>
 #include <boost/intrusive/list.hpp>
 
 #include "bench/smb/ntlm_client.h"
@@ -25,7 +26,11 @@ class SmbChannel final : private platform::Connection::Handler {
  public:
   // Receives the header of each response with kPending.
   using InterimHandler = Function<void(const smb::Header&)>;
+  using ConnectionFactory =
+      absl::FunctionRef<std::unique_ptr<platform::Connection>(platform::Connection::Handler&)>;
 
+  SmbChannel(Scheduler& scheduler, ConnectionFactory create_connection);
+  // Connects over TCP.
   SmbChannel(platform::EventLoop& loop, const platform::Endpoint& server,
              const platform::ConnectionOptions& options = {});
 
@@ -80,7 +85,7 @@ class SmbChannel final : private platform::Connection::Handler {
   Task<Status> SendToken(std::string_view token);
   void SendFrame(std::string_view plaintext);
 
-  platform::EventLoop& loop_;
+  Scheduler& scheduler_;
   std::unique_ptr<platform::Connection> connection_;
   bool is_closed_ = false;
   std::optional<smb::PreauthHash> preauth_hash_;  // Exists during a user's logon.

@@ -23,9 +23,13 @@ class AssemblyStorm : public Workload {
 
   std::uint32_t GetClientCount() const override { return options_.client_count; }
 
+  Interval GetMeasuredInterval(Timestamp start_time) const override {
+    return {start_time + options_.warmup_duration, Timestamp::max()};
+  }
+
   // The parts stay open, as in a CAD application.
   Task<> Run(Client& client, Timestamp start_time) override {
-    co_await client.ScheduleRequest(start_time +
+    co_await client.ScheduleRequest(GetMeasuredInterval(start_time).start +
                                     options_.duration / options_.client_count * client.GetIndex());
     for (PathId part = 0; part < options_.file_count; ++part) {
       const Handle handle = co_await client.Open(part, {kReadAccess, kReadAccess});

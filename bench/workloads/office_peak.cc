@@ -361,4 +361,30 @@ std::unique_ptr<Workload> MakeOfficePeak(const WorkloadOptions& options) {
   return std::make_unique<OfficePeak>(options);
 }
 
+std::vector<ConcurrentWorkload> MakeConcurrentWorkloads(const WorkloadOptions& options) {
+  // So that a client's save rarely waits for its previous one.
+  constexpr std::uint32_t kSecondsBetweenSaves = 8;
+  constexpr std::uint32_t kFilesPerSavingClient = 50;
+  std::vector<ConcurrentWorkload> workloads;
+  if (options.saves_per_second > 0) {
+    const std::uint32_t client_count = options.saves_per_second * kSecondsBetweenSaves;
+    workloads.push_back({"saves", MakeSaveStorm({.client_count = client_count,
+                                                 .file_count = client_count * kFilesPerSavingClient,
+                                                 .file_size = kSavedDocumentSize,
+                                                 .requests_per_second = options.saves_per_second,
+                                                 .seed = options.seed,
+                                                 .tree_shape = TreeShape::kDeep,
+                                                 .warmup_duration = options.warmup_duration,
+                                                 .duration = options.duration})});
+  }
+  if (options.assembly_user_count > 0) {
+    workloads.push_back({"assembly", MakeAssemblyStorm({.client_count = options.assembly_user_count,
+                                                        .file_count = kAssemblyPartCount,
+                                                        .file_size = kAssemblyPartSize,
+                                                        .warmup_duration = options.warmup_duration,
+                                                        .duration = options.duration / 2})});
+  }
+  return workloads;
+}
+
 }  // namespace godwit::bench

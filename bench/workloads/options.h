@@ -25,6 +25,8 @@ struct WorkloadOptions {
   std::uint32_t record_count = 0;
   std::uint32_t reader_count = 0;
   std::uint32_t writer_count = 0;
+  std::uint32_t saves_per_second = 0;     // Beside office-peak.
+  std::uint32_t assembly_user_count = 0;  // Beside office-peak.
   std::uint32_t seed = 1;
   TreeShape tree_shape = TreeShape::kFlat;
   bool uses_one_node = false;

@@ -26,6 +26,20 @@ std::unique_ptr<Workload> MakePersistent(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeReplay(Trace trace);
 std::unique_ptr<Workload> MakeHold(std::uint32_t record_count, std::uint32_t node_count);
 
+// The defaults of assembly-storm and save-storm, which also apply when they run beside office-peak.
+inline constexpr std::uint32_t kAssemblyPartCount = 300;
+inline constexpr std::uint32_t kAssemblyPartSize = 16 << 10;
+inline constexpr std::uint32_t kSavedDocumentSize = 64 << 10;
+
+// It runs at the same time as office-peak, with its own clients and files.
+struct ConcurrentWorkload {
+  std::string name;  // Of its field in the report.
+  std::unique_ptr<Workload> workload;
+};
+
+// Returns those that `saves_per_second` and `assembly_user_count` of `options` ask for.
+std::vector<ConcurrentWorkload> MakeConcurrentWorkloads(const WorkloadOptions& options);
+
 // Makes SIGTERM and SIGINT end the workload of MakeHold, which otherwise runs forever.
 void StopHoldOnSignals();
 

@@ -141,6 +141,37 @@ def test_smb_clients_ask_for_leases_and_acknowledge_breaks(start_cluster, leases
     assert "leases_break_timeouts_total" not in metrics
 
 
+@pytest.mark.parametrize("options, is_durable", [
+    ("", True), ("--durable no", False), ("--leases no", False)])
+def test_smb_clients_get_durable_handles_and_close_them(cluster, options, is_durable):
+    arguments = "run assembly-storm --clients 3 --files 4 --warmup 0 --duration 0.1 --protocol smb"
+    report = get_report(cluster, *arguments.split(), *options.split(), "--users", 1)
+    assert (report["durable_percent"], report["timeout_count"]) == (100 * is_durable, 0)
+    holders = cluster.run_cli("who", "data/godwit-bench/assembly-storm/0.prt", "--json").stdout
+    assert json.loads(holders)["handles"] == []
+
+
+def test_saves_and_assembly_loads_run_beside_the_office(cluster, protocol):
+    options = "--save-rate 20 --assembly-users 2 --warmup 0.2 --duration 1"
+    report = get_report(cluster, "run", *SMALL_OFFICE.split(), *options.split(), *protocol)
+    saves, assembly = report["saves"], report["assembly"]
+    assert report["client_count"] == 30 and "flush" not in report["mix_percent"]
+    assert saves["save_time_ms"]["max"] > saves["latency_ms"]["rename"]["p50"]
+    assert assembly["request_count"] == 2 * 300 * 2
+    assert assembly["load_time_ms"]["max"] > 100 * assembly["latency_ms"]["open"]["p50"]
+
+
+def test_an_error_in_a_concurrent_workload_fails_the_run(start_slow_cluster):
+    cluster, storage = start_slow_cluster(1)
+    storage.add_rule("read", path="*/7.prt", error=errno.EIO)
+    result = run_bench(
+        cluster, "run", *SMALL_OFFICE.split(), *"--assembly-users 1 --duration 0.1 --json".split(),
+        "--share-directory", storage.backing_directory / "data", check=False)
+    report = json.loads(result.stdout)
+    assert (result.returncode, report["error_count"]) == (1, 0)
+    assert report["assembly"]["error_count"] == 1
+
+
 def test_smb_clients_are_ordinary_users_in_a_deep_tree(cluster):
     get_report(cluster, "run", *SMALL_OFFICE.split(), "--protocol", "smb", "--users", 2,
                "--warmup", 0, "--duration", 0.2)
@@ -211,8 +242,10 @@ def test_another_smb_server_needs_no_configuration(cluster):
 
 
 @pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
+# A lost client reclaims no durable handle, whose lock would stop the queue until it expires.
 @pytest.mark.parametrize(
-    "workload", [SMALL_OFFICE, "hot-queue --clients 9"], ids=["office-peak", "hot-queue"]
+    "workload", [SMALL_OFFICE, "hot-queue --clients 9 --durable no"],
+    ids=["office-peak", "hot-queue"]
 )
 def test_node_failure_under_load_causes_no_violation(
     fresh_cluster, start_bench, workload, fault, protocol

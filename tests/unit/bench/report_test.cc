@@ -43,6 +43,21 @@ TEST(ReportTest, MeasuresFromScheduledTimeToFirstAnswerAndExcludesTheWarmUp) {
   EXPECT_EQ(report.at_pointer("/send_delay_ms/max"), 3.0);
 }
 
+TEST(ReportTest, GeneratorDelayExcludesTheWaitForThePreviousRequest) {
+  const auto make_stat = [](Duration scheduled_time, Duration send_time, Duration end_time) {
+    return Operation{.scheduled_time = Timestamp(scheduled_time),
+                     .send_time = Timestamp(send_time),
+                     .end_time = Timestamp(end_time),
+                     .kind = OperationKind::kStat};
+  };
+  const std::vector history = {make_stat(10ms, 12ms, 500ms), make_stat(20ms, 503ms, 504ms)};
+
+  const auto delays = SummarizeGeneratorDelays({history, {Timestamp(0s), Timestamp(1s)}});
+
+  EXPECT_EQ(delays.at("p50"), 2.0);
+  EXPECT_EQ(delays.at("max"), 3.0);
+}
+
 TEST(ReportTest, CountsAnUnsentRequestInTheLatencyAndAWarmUpRequestAsCompleted) {
   const auto make_entry = [](OperationKind kind, Duration scheduled_time, Duration end_time) {
     return Operation{.scheduled_time = Timestamp(scheduled_time),

@@ -6,6 +6,7 @@
 #include "frontend/smb/client_connection.h"
 #include "frontend/smb/leases.h"
 #include "frontend/smb/wire/create_contexts.h"
+#include "simulation/memory_socket.h"
 #include "unit/sessions/session_fixture.h"
 
 namespace godwit::frontend::smb {
@@ -16,56 +17,6 @@ using std::string_literals::operator""s;
 // Of pipes, sparse files, object IDs, server-side copy and snapshots.
 constexpr std::uint32_t kControlCodes[] = {0x11C017, 0x900C4,  0x940CF,  0x980C8,
                                            0x900C0,  0x140078, 0x1480F2, 0x144064};
-
-// Keeps the last frame.
-class FakeConnection final : public platform::Connection {
- public:
-  explicit FakeConnection(std::string& frame) : frame_(frame) {}
-
-  char* AllocateFrame(std::size_t payload_size) override {
-    return frame_.assign(payload_size, '\0').data();
-  }
-  std::size_t GetUnsentByteCount() const override { return 0; }
-  std::size_t GetBufferedByteCount() const override { return 0; }
-  bool HasInputBacklog() const override { return false; }
-  void FinishOutput() override {}
-  void SetResetAtExit(bool /*should_reset*/) override {}
-  void PauseReading() override {}
-  void ResumeReading() override {}
-  void SetMaxFrameSize(std::size_t /*max_frame_size*/) override {}
-  void Abort() override {}
-  const platform::Endpoint& GetLocalEndpoint() const override { return endpoint_; }
-  const platform::Endpoint& GetRemoteEndpoint() const override { return endpoint_; }
-  std::optional<NodeId> GetPeerNodeId() const override { return std::nullopt; }
-
- private:
-  std::string& frame_;
-  platform::Endpoint endpoint_;
-};
-
-class FakeSocket final : public platform::ClientSocket {
- public:
-  explicit FakeSocket(std::string& frame) : connection_(frame) {}
-
-  void PostWriter(std::size_t /*byte_count*/, Writer writer) override { writer(connection_); }
-  std::size_t GetUnsentByteCount() const override { return 0; }
-  std::size_t GetBufferedByteCount() const override { return 0; }
-  void PauseReading() override {}
-  void ResumeReading() override {}
-  void SetMaxFrameSize(std::size_t /*max_frame_size*/) override {}
-  void Abort() override {}
-  const platform::Endpoint& GetLocalEndpoint() const override {
-    return connection_.GetLocalEndpoint();
-  }
-  const platform::Endpoint& GetRemoteEndpoint() const override {
-    return connection_.GetRemoteEndpoint();
-  }
-
- private:
-  void CloseAndDelete() override { delete this; }
-
-  FakeConnection connection_;
-};
 
 class Harness final : public sessions::SessionFixture {
  public:
@@ -258,7 +209,7 @@ class Harness final : public sessions::SessionFixture {
   }
 
   FuzzedDataProvider& input_;
-  std::string response_;
+  std::string response_;  // The last frame.
   std::uint64_t message_id_ = 0;
   std::uint64_t session_id_ = 0;
   std::uint32_t tree_id_ = 0;
@@ -268,7 +219,8 @@ class Harness final : public sessions::SessionFixture {
   ClientConnectionPointer connection_{
       new ClientConnection(server_, ConnectionId{}, [this](auto decoder, auto& /*handler*/) {
         decoder_ = std::move(decoder);
-        return platform::ClientSocket::Pointer(new FakeSocket(response_));
+        return platform::ClientSocket::Pointer(new godwit::simulation::MemorySocket(
+            [this](std::size_t size) { return response_.assign(size, '\0').data(); }));
       })};
 };
 

@@ -7,3 +7,6 @@ target_include_directories(godwit_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 godwit_add_test(simulation SOURCES simulation_test.cc storage_fault_test.cc DEPENDS godwit::simulation)
 
 add_subdirectory(cluster)
+if(GODWIT_BUILD_TESTS)
+  add_subdirectory(budgets)
+endif()

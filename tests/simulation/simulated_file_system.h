@@ -196,7 +196,7 @@ std::invoke_result_t<Apply, SimulatedFileSystem::File&> SimulatedFileSystem::Run
     FileOperation operation, Descriptor descriptor, std::string_view name, Apply apply) {
   const Inode* inode = descriptors_.GetFile(descriptor).inode.get();
   const std::string path = JoinPath(descriptors_.GetFile(descriptor).path, name);
-  if (gate_ && operation != FileOperation::kClose) gate_({caller_, operation, path});
+  if (gate_ && operation != FileOperation::kClose) gate_({caller_, operation, path, name});
   File& file = descriptors_.GetFile(descriptor);
   GODWIT_CHECK(file.inode.get() == inode, "descriptor {} was reused during a call",
                ToInteger(descriptor));

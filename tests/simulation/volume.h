@@ -45,6 +45,8 @@ struct FileCall {
   FileOperation operation{};
   // The absolute path by which the caller reached the file; the new name for kLink and kRename.
   std::string_view path;
+  // The end of `path` that the call resolves, below its descriptor. Set only for the CallGate.
+  std::string_view relative_path;
 };
 
 struct FileFault {

@@ -229,6 +229,26 @@ def test_the_benchmark_script_reports_costs(request, storage):
     assert ("open:" in fields.get("storage_calls_by_kind", "")) == (storage == "slow")
 
 
+def test_a_suite_ends_with_the_figures_of_its_target(fuse_support):
+    suite = ("slow", "open-loop-echo --clients 4 --servers 2 --rate 100 --duration 0.2 --warmup 0",
+             {"small": f"{SMALL_OFFICE} --protocol smb --users 2 --warmup 0 --duration 1 "
+                       "--save-rate 10 --assembly-users 1"})
+    program = (f"import benchmark; benchmark.SUITES['small'] = benchmark.Suite{suite}; "
+               "exit(benchmark.main())")
+    output = subprocess.check_output(
+        [sys.executable, "-B", "-c", program, "--suite", "small", "--nodes", "2"], text=True,
+        cwd=REPOSITORY_DIRECTORY / "scripts")
+    name, *fields = output.splitlines()[-1].split()
+    values = dict(field.split("=") for field in fields)
+    assert name == "small:"
+    assert list(values) == [
+        "served_per_second", "open_ms", "lock_ms", "save_time_ms", "load_time_ms",
+        "storage_call_ms", "generator_delay_ms", "echo_p99_ms", "storage_calls_per_request",
+        "node_cpu_us_per_request", "timeout_count", "unsent_count", "error_count",
+        "violation_count", "max_worker_cpu_percent", "stolen_percent"]
+    assert float(values["storage_call_ms"].split("/")[0]) >= 0.5
+
+
 def test_another_smb_server_needs_no_configuration(cluster):
     cluster.run_cli("user", "add", "alice", input="Test-Passw0rd\n")
     cluster.run_cli("share", "access", "data", "alice", "write")

@@ -26,6 +26,7 @@ set(GODWIT_MODULES
   locking
   cluster_log
   membership
+  intent_log
   records
   persistent
   access

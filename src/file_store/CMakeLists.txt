@@ -19,4 +19,5 @@ godwit_add_library(file_store
     stored_permissions.cc
     stream_format.cc
   DEPENDS godwit::access godwit::directory_records godwit::effects godwit::entries_proto
-          godwit::files_proto godwit::volumes absl::time PkgConfig::utf8proc PkgConfig::xxhash)
+          godwit::files_proto godwit::intent_log
+          godwit::volumes absl::time PkgConfig::utf8proc PkgConfig::xxhash)

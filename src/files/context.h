@@ -16,6 +16,7 @@
 #include "files/io/end_of_file.h"
 #include "files/io/modification_claims.h"
 #include "files/io/transfer_monitor.h"
+#include "intent_log/intent_log.h"
 #include "namespace/intents/intent_reader.h"
 #include "namespace/intents/name_recovery.h"
 #include "namespace/intents/recovery_gate.h"
@@ -54,6 +55,12 @@ struct Context {
   names::NameService& names;
   FileServiceOptions options;
   MemberPoll poll;
+  intent_log::IntentLog intent_log{environment, storage, options.cluster_directory,
+                                   [this](NodeId recipient, auto content) {
+                                     proto::FilesMessage message;
+                                     *message.mutable_intent_log() = std::move(content);
+                                     poll.SendMessage(recipient, std::move(message));
+                                   }};
   RecoveryGate gate{environment.scheduler};
   EntryDecoder decoder;
   EntryClaims claims{names, decoder};

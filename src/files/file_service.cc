@@ -57,6 +57,7 @@ void FileService::HandleView(const cluster_log::View& view) {
   if (!std::ranges::includes(view.members, context_->poll.GetView().members))
     context_->tunnels.ExtendPrivateNames();
   context_->poll.HandleView(view);
+  context_->intent_log.HandleView(view);
   context_->notifier.HandleView(view);
   context_->barriers.HandleView();
   context_->roots.HandleView();
@@ -74,6 +75,8 @@ void FileService::HandleMessage(NodeId sender, const proto::FilesMessage& messag
     context_->poll.SendResponse(sender, message.request_id(), {});
   } else if (message.has_read_intents()) {
     context_->intent_reader.HandleRequest(sender, message);
+  } else if (message.has_intent_log()) {
+    context_->intent_log.HandleMessage(sender, message.intent_log());
   } else if (message.has_notification()) {
     context_->notifier.HandleMessage(sender, message.notification());
   } else if (message.has_removed_names()) {
@@ -177,6 +180,8 @@ std::size_t FileService::GetHandleCount() const { return context_->handles.GetSi
 records::LockService& FileService::GetLockService() { return context_->locks; }
 
 AbandonedChanges& FileService::GetAbandonedChanges() { return context_->abandoned_changes; }
+
+intent_log::IntentLog& FileService::GetIntentLog() { return context_->intent_log; }
 
 ActivityProfiler& FileService::GetProfiler() { return context_->profiler; }
 

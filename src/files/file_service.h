@@ -25,6 +25,10 @@ namespace godwit::names {
 class NameService;
 }  // namespace godwit::names
 
+namespace godwit::intent_log {
+class IntentLog;
+}  // namespace godwit::intent_log
+
 namespace godwit::files {
 
 class AbandonedChanges;
@@ -213,6 +217,7 @@ class FileService {
   std::size_t GetHandleCount() const;
   AbandonedChanges& GetAbandonedChanges();
   ActivityProfiler& GetProfiler();
+  intent_log::IntentLog& GetIntentLog();
   records::LockService& GetLockService();
 
  private:

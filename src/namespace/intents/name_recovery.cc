@@ -76,6 +76,7 @@ Task<> NameRecovery::CompleteIntents(std::uint64_t pass_id) {
   for (const Backoff backoff(context_.environment.scheduler); pass_id == last_pass_id_;) {
     const Time start_time = context_.environment.scheduler.GetTime();
     IntentList list = co_await context_.intent_reader.ListIntents();
+    if (list.result) list.result = co_await context_.intent_log.ReadOrphans();
     for (proto::Intent& intent : list.intents) {
       if (started_names.insert(GetIntentName(intent)).second)
         tasks_.Spawn(CompleteIntent(pass_id, std::move(intent)));

@@ -42,10 +42,10 @@ class NameRace {
     EXPECT_EQ(clients_[0].service.GetHandleCount(), 0);
     // Until the idle directories are closed. Background work can use one in the first minute.
     cluster_.simulation.RunFor(130s);
-    // The check of the share's root has a second descriptor for 10 ms of each second.
+    // The share's root and the intent log remain. The root's check opens one more for 10 ms.
     const std::size_t descriptor_count = clients_[0].process.GetDescriptorCount();
     cluster_.simulation.RunFor(500ms);
-    EXPECT_EQ(std::min(descriptor_count, clients_[0].process.GetDescriptorCount()), 1);
+    EXPECT_EQ(std::min(descriptor_count, clients_[0].process.GetDescriptorCount()), 2);
     cluster_.LosePower();
   }
 

@@ -65,10 +65,11 @@ TEST(DescriptorLoanTest, CachesBorrowSpareDescriptorsAndReturnThem) {
     client.Open(name + "/file", MakeOptions("rw", "rw", Disposition::kCreate));
   }
   cluster.RunUntilIdle();
-  EXPECT_EQ(client.process.GetDescriptorCount(), 1 + 50 + 50);  // The first is the share's root.
+  // The first two are the share's root and the intent log.
+  EXPECT_EQ(client.process.GetDescriptorCount(), 2 + 50 + 50);
   spare_count = 0;
   cluster.simulation.RunFor(1s);
-  EXPECT_EQ(client.process.GetDescriptorCount(), 1 + kIdleCount + 2);
+  EXPECT_EQ(client.process.GetDescriptorCount(), 2 + kIdleCount + 2);
 }
 
 TEST_F(DescriptorLimitTest, OperationsThatWaitForASilentNodeDoNotBlockOtherFiles) {

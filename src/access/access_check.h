@@ -5,15 +5,33 @@
 
 #include "access/security_descriptor.h"
 #include "access/token.h"
+#include "base/status.h"
 
 namespace godwit::access {
+
+inline constexpr Status kPrivilegeNotHeld{0xC0000061};
 
 // An administrator gets these on request, whatever the descriptor says.
 inline constexpr AccessMask kAdministratorRights =
     AccessMask::kReadPermissions | AccessMask::kWritePermissions | AccessMask::kWriteOwner;
 
+// What a user needs to see a file where unreadable entries are hidden, as in Windows.
+inline constexpr AccessMask kVisibilityRights = AccessMask::kFileRead & ~AccessMask::kSynchronize;
+
 // Returns every right that `descriptor` grants. The first entry that applies to a right decides it.
-// The owner can read and change the DACL, unless that has an entry for kOwnerRightsSid.
+// The owner can read and change the DACL, unless that has an entry for kOwnerRightsSid. Backup
+// intent gives every right.
 AccessMask GetGrantedAccess(const Token& token, const SecurityDescriptor& descriptor);
+
+// Returns true if the level of the integrity label `label` is above the user's. As in a network
+// logon to Windows, that is high for an administrator or a backup operator, and otherwise medium.
+bool IsAboveUserLevel(const Token& token, const Ace& label);
+
+// Returns the rights that the integrity label of `descriptor`, if it has one, leaves the user.
+AccessMask GetLabelLimit(const Token& token, const SecurityDescriptor& descriptor);
+
+// These return the rights that a handle needs to read and to change `parts`.
+AccessMask GetRightsToQuery(DescriptorParts parts);
+AccessMask GetRightsToUpdate(DescriptorParts parts);
 
 }  // namespace godwit::access

@@ -20,11 +20,15 @@ enum class AccessMask : std::uint32_t {
   kReadAttributes = 0x80,
   kWriteAttributes = 0x100,
   kStreamData = 0x200,  // Reserved in Windows, and needs no permission; see locking::Access.
+  // Reserved too. The open uses the privileges of a backup operator. As a part of the handle's
+  // access, it also applies to a reconnection.
+  kBackupIntent = 0x400,
   kDelete = 0x10000,
   kReadPermissions = 0x20000,
   kWritePermissions = 0x40000,
   kWriteOwner = 0x80000,
   kSynchronize = 0x100000,
+  kSystemSecurity = 0x1000000,  // To the audit entries. A privilege grants it, and no entry can.
   kMaximumAllowed = 0x2000000,  // Only in a request: every right that can be granted.
   kGenericAll = 0x10000000,
   kGenericExecute = 0x20000000,
@@ -39,6 +43,8 @@ enum class AccessMask : std::uint32_t {
 
   kModifyingRights = kWriteData | kAppendData | kWriteExtendedAttributes | kDeleteChild |
                      kWriteAttributes | kDelete | kWritePermissions | kWriteOwner,
+  // The parts of a handle's access that no descriptor decides.
+  kUncheckedRights = kStreamData | kBackupIntent | kSystemSecurity,
 };
 
 constexpr AccessMask operator|(AccessMask left, AccessMask right) {

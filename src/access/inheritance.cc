@@ -4,6 +4,8 @@
 #include <set>
 #include <tuple>
 
+#include "access/access_check.h"
+
 namespace godwit::access {
 namespace {
 
@@ -25,14 +27,11 @@ bool IsUserSid(const Token& token, const Sid& sid) {
   return sid == user.user_sid || sid == MakeUnixSid({UnixIdType::kUser, user.uid});
 }
 
-}  // namespace
-
-Acl InheritEntries(const SecurityDescriptor& parent, const NewFile& file) {
+Acl InheritAcl(const Acl& parent_acl, std::uint8_t origin_flag, const NewFile& file) {
+  constexpr std::uint8_t kAuditFlags = 0xC0;  // Whether successes and failures are audited.
   Acl entries;
-  if (!parent.dacl) return entries;
-  const std::uint8_t origin_flag =
-      parent.HasControl(SecurityDescriptor::kDaclAutoInherited) ? Ace::kInherited : 0;
-  for (const Ace& ace : *parent.dacl) {
+  for (const Ace& ace : parent_acl) {
+    const auto own_flags = static_cast<std::uint8_t>(origin_flag | (ace.flags & kAuditFlags));
     const bool applies =
         ace.HasAnyFlag(file.is_directory ? Ace::kContainerInherit : Ace::kObjectInherit);
     const bool propagates = file.is_directory && ace.HasAnyFlag(Ace::kInheritable) &&
@@ -44,16 +43,87 @@ Acl InheritEntries(const SecurityDescriptor& parent, const NewFile& file) {
     // A placeholder SID or a generic right must reach the next level as it is, in its own entry.
     const bool is_one_entry = applies && propagates && effective == ace;
     if (applies && !is_one_entry) {
-      effective.flags = origin_flag;
+      effective.flags = own_flags;
       entries.push_back(std::move(effective));
     }
     if (propagates) {
       entries.push_back(ace);
-      entries.back().flags = static_cast<std::uint8_t>(
-          (ace.flags & Ace::kInheritable) | origin_flag | (is_one_entry ? 0 : Ace::kInheritOnly));
+      entries.back().flags = static_cast<std::uint8_t>((ace.flags & Ace::kInheritable) | own_flags |
+                                                       (is_one_entry ? 0 : Ace::kInheritOnly));
     }
   }
   return entries;
+}
+
+// Appends what `file` inherits to the SACL of `descriptor`. A file has only one label.
+void InheritSacl(const SecurityDescriptor& parent, const NewFile& file,
+                 SecurityDescriptor& descriptor) {
+  if (!parent.sacl || descriptor.HasControl(SecurityDescriptor::kSaclProtected)) return;
+  Acl sacl = descriptor.sacl.value_or(Acl());
+  const bool has_label = std::ranges::count(sacl, AceType::kLabel, &Ace::type) > 0;
+  std::erase_if(sacl, [](const Ace& ace) {
+    return ace.type != AceType::kLabel && ace.HasAnyFlag(Ace::kInherited);
+  });
+  for (Ace& ace : InheritAcl(*parent.sacl, Ace::kInherited, file)) {
+    if (!has_label || ace.type != AceType::kLabel) sacl.push_back(std::move(ace));
+  }
+  if (sacl.empty()) return;
+  descriptor.sacl = std::move(sacl);
+  descriptor.control |= parent.control & SecurityDescriptor::kSaclAutoInherited;
+}
+
+// Windows keeps an ACL's bit `auto_inherited` only if the bit `required` accompanies it.
+std::uint16_t GetStoredControl(const SecurityDescriptor& values, std::uint16_t protection,
+                               std::uint16_t auto_inherited, std::uint16_t required) {
+  return (values.control & protection) |
+         (values.HasControl(auto_inherited | required) ? auto_inherited : 0);
+}
+
+// Replaces the entries of the parts of `update`, and keeps the others.
+void UpdateSacl(const DescriptorUpdate& update, SecurityDescriptor& descriptor) {
+  const auto is_updated = [&](const Ace& ace) { return HasAny(update.parts, GetSaclPart(ace)); };
+  const SecurityDescriptor& values = update.values;
+  Acl sacl = descriptor.sacl.value_or(Acl());
+  std::erase_if(sacl, is_updated);
+  if (values.sacl) std::ranges::copy_if(*values.sacl, std::back_inserter(sacl), is_updated);
+  const bool sets_audit_entries = HasAny(update.parts, DescriptorParts::kAuditEntries);
+  if (!sacl.empty() || (sets_audit_entries ? values.sacl : descriptor.sacl)) {
+    descriptor.sacl = std::move(sacl);
+  } else {
+    descriptor.sacl.reset();
+  }
+  if (!sets_audit_entries) return;
+  descriptor.control = (descriptor.control & ~SecurityDescriptor::kSaclControl) |
+                       GetStoredControl(values, SecurityDescriptor::kSaclProtected,
+                                        SecurityDescriptor::kSaclAutoInherited,
+                                        SecurityDescriptor::kSaclAutoInheritRequired);
+}
+
+void UpdateDacl(const SecurityDescriptor& values, SecurityDescriptor& descriptor) {
+  descriptor.control = (descriptor.control & SecurityDescriptor::kSaclControl) |
+                       GetStoredControl(values, SecurityDescriptor::kDaclProtected,
+                                        SecurityDescriptor::kDaclAutoInherited,
+                                        SecurityDescriptor::kDaclAutoInheritRequired);
+  descriptor.dacl = values.dacl;
+  if (!descriptor.dacl) return;
+  for (Ace& ace : *descriptor.dacl) {
+    if (!ace.HasAnyFlag(Ace::kInheritOnly)) ace.access = MapGenericRights(ace.access);
+  }
+}
+
+bool SetsLabelAboveUser(const Token& token, const DescriptorUpdate& update) {
+  return HasAny(update.parts, DescriptorParts::kLabel) && update.values.sacl &&
+         std::ranges::any_of(*update.values.sacl, [&](const Ace& ace) {
+           return ace.type == AceType::kLabel && IsAboveUserLevel(token, ace);
+         });
+}
+
+}  // namespace
+
+Acl InheritEntries(const SecurityDescriptor& parent, const NewFile& file) {
+  if (!parent.dacl) return {};
+  const bool is_auto_inherited = parent.HasControl(SecurityDescriptor::kDaclAutoInherited);
+  return InheritAcl(*parent.dacl, is_auto_inherited ? Ace::kInherited : 0, file);
 }
 
 SecurityDescriptor InheritDescriptor(const SecurityDescriptor& parent, const NewFile& file) {
@@ -71,13 +141,18 @@ SecurityDescriptor InheritDescriptor(const SecurityDescriptor& parent, const New
 
 Result<SecurityDescriptor> BuildNewDescriptor(const Token& token, const SecurityDescriptor& parent,
                                               NewFile file, const DescriptorUpdate& requested) {
+  if (HasAny(GetRightsToUpdate(requested.parts), AccessMask::kSystemSecurity) &&
+      !token.IsPrivileged())
+    return Fail(kPrivilegeNotHeld);
   const SecurityDescriptor defaults{.owner = file.owner, .group = file.group};
   auto descriptor = ApplyUpdate(token, defaults, requested);
   if (!descriptor) return descriptor;
   file.owner = descriptor->owner.value();
   file.group = descriptor->group.value();
   if (!HasAny(requested.parts, DescriptorParts::kDacl)) {
-    descriptor = InheritDescriptor(parent, file);
+    SecurityDescriptor inherited = InheritDescriptor(parent, file);
+    descriptor->control |= inherited.control;
+    descriptor->dacl = std::move(inherited.dacl);
   } else if (descriptor->dacl && parent.HasControl(SecurityDescriptor::kDaclAutoInherited) &&
              !descriptor->HasControl(SecurityDescriptor::kDaclProtected)) {
     // An entry that was inherited elsewhere is kept, and inheriting others as well would widen the
@@ -89,6 +164,7 @@ Result<SecurityDescriptor> BuildNewDescriptor(const Token& token, const Security
     }
     descriptor->control |= SecurityDescriptor::kDaclAutoInherited;
   }
+  InheritSacl(parent, file, *descriptor);
   if (!CanEncode(*descriptor)) return Fail(Status::kInvalidParameter);
   return descriptor;
 }
@@ -98,7 +174,7 @@ Result<SecurityDescriptor> ApplyUpdate(const Token& token, SecurityDescriptor cu
   const SecurityDescriptor& values = update.values;
   if (HasAny(update.parts, DescriptorParts::kOwner) && values.owner != current.owner) {
     if (!values.owner) return Fail(Status::kInvalidParameter);
-    if (!IsUserSid(token, *values.owner) && !token.GetOptions().is_administrator) {
+    if (!IsUserSid(token, *values.owner) && !token.IsPrivileged()) {
       return Fail(Status::kInvalidOwner);
     }
     current.owner = values.owner;
@@ -107,22 +183,14 @@ Result<SecurityDescriptor> ApplyUpdate(const Token& token, SecurityDescriptor cu
     if (!values.group) return Fail(Status::kInvalidParameter);
     current.group = values.group;
   }
-  if (!HasAny(update.parts, DescriptorParts::kDacl)) return current;
-
-  if (!CanEncode(values)) return Fail(Status::kInvalidParameter);
-  // Windows keeps kDaclAutoInherited only if kDaclAutoInheritRequired accompanies it.
-  const bool is_auto_inherited = values.HasControl(SecurityDescriptor::kDaclAutoInherited |
-                                                   SecurityDescriptor::kDaclAutoInheritRequired);
-  current.control =
-      static_cast<std::uint16_t>((current.control & SecurityDescriptor::kSaclControl) |
-                                 (values.control & SecurityDescriptor::kDaclProtected) |
-                                 (is_auto_inherited ? SecurityDescriptor::kDaclAutoInherited : 0));
-  current.dacl = values.dacl;
-  if (!current.dacl) return current;
-  for (Ace& ace : *current.dacl) {
-    if (!ace.HasAnyFlag(Ace::kInheritOnly)) ace.access = MapGenericRights(ace.access);
+  if (!token.IsPrivileged() && SetsLabelAboveUser(token, update)) return Fail(kPrivilegeNotHeld);
+  if (HasAny(update.parts, DescriptorParts::kSacl)) UpdateSacl(update, current);
+  if (HasAny(update.parts, DescriptorParts::kDacl)) {
+    UpdateDacl(values, current);
+    if (current.dacl && !token.GetOptions().has_backup_intent && HasContradiction(*current.dacl))
+      return Fail(Status::kAccessDenied);
   }
-  if (HasContradiction(*current.dacl)) return Fail(Status::kAccessDenied);
+  if (!CanEncode(current)) return Fail(Status::kInvalidParameter);
   return current;
 }
 

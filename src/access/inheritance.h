@@ -23,14 +23,15 @@ SecurityDescriptor InheritDescriptor(const SecurityDescriptor& parent, const New
 
 // The same for a creator that has supplied parts of the descriptor. Its DACL precedes the inherited
 // entries if `parent` is auto-inherited and the DACL is not protected, and otherwise replaces them.
-// Fails as ApplyUpdate does.
+// Fails as ApplyUpdate does, and with kPrivilegeNotHeld if audit entries need a privilege.
 Result<SecurityDescriptor> BuildNewDescriptor(const Token& token, const SecurityDescriptor& parent,
                                               NewFile file, const DescriptorUpdate& requested);
 
-// Returns `current` with the owner, group and DACL of `update`. Fails with kInvalidOwner if the
-// owner changes to another SID than the user's, unless that is an administrator; with
-// kAccessDenied, as Samba does, if an entry denies exactly what an earlier one allows; and with
-// kInvalidParameter if an owner or group is missing, or the result cannot be encoded.
+// Returns `current` with the parts of `update`. Unless the token is privileged, it fails with
+// kInvalidOwner if the owner changes to another SID than the user's, and with kPrivilegeNotHeld for
+// a label above the user's level. Without backup intent it fails with kAccessDenied, as Samba does,
+// if an entry denies exactly what an earlier one allows. It fails with kInvalidParameter if an
+// owner or group is missing, or the result cannot be encoded.
 Result<SecurityDescriptor> ApplyUpdate(const Token& token, SecurityDescriptor current,
                                        const DescriptorUpdate& update);
 

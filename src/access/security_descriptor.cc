@@ -36,8 +36,21 @@ struct AceHeader {
   Le32 access;
 };
 
+bool IsDaclType(AceType type) {
+  using enum AceType;
+  return type == kAllow || type == kDeny || type == kConditionalAllow || type == kConditionalDeny;
+}
+
+// Other types can have further fields before their SID.
+bool StartsWithSid(AceType type) {
+  using enum AceType;
+  return IsDaclType(type) || type == kAudit || type == kConditionalAudit || type == kLabel ||
+         type == kResourceAttribute || type == kScopedPolicy;
+}
+
 std::size_t GetEncodedSize(const Ace& ace) {
-  return sizeof(AceHeader) + GetEncodedSize(ace.sid) + ace.condition.size();
+  return sizeof(AceHeader) + (StartsWithSid(ace.type) ? GetEncodedSize(ace.sid) : 0) +
+         ace.condition.size();
 }
 
 std::size_t GetEncodedSize(const Acl& acl) {
@@ -56,22 +69,21 @@ std::optional<std::string_view> ReadSizedElement(std::string_view bytes, std::si
 
 std::optional<Ace> DecodeAce(std::string_view bytes) {
   const AceHeader header = ReadStructure<AceHeader>(bytes).value();
-  const auto sid = DecodeSid(bytes, sizeof(header));
+  const auto sid = StartsWithSid(header.type) ? DecodeSid(bytes, sizeof(header)) : Sid();
   if (!sid) return std::nullopt;
   Ace ace{header.type, header.flags, AccessMask{header.access.value()}, *sid};
-  if (ace.type == AceType::kConditionalAllow || ace.type == AceType::kConditionalDeny) {
+  if (ace.type != AceType::kAllow && ace.type != AceType::kDeny)
     ace.condition = bytes.substr(GetEncodedSize(ace));
-  } else if (ace.type != AceType::kAllow && ace.type != AceType::kDeny) {
-    return std::nullopt;
-  }
   return ace;
 }
 
-std::optional<Acl> DecodeAcl(std::string_view bytes) {
-  const AclHeader header = ReadStructure<AclHeader>(bytes).value();
+std::optional<Acl> DecodeAcl(std::string_view descriptor, std::size_t acl_offset) {
+  const auto bytes = ReadSizedElement<AclHeader>(descriptor, acl_offset);
+  if (!bytes) return std::nullopt;
+  const AclHeader header = ReadStructure<AclHeader>(*bytes).value();
   Acl acl;
   for (std::size_t offset = sizeof(header); acl.size() < header.entry_count;) {
-    const auto entry = ReadSizedElement<AceHeader>(bytes, offset);
+    const auto entry = ReadSizedElement<AceHeader>(*bytes, offset);
     auto ace = entry ? DecodeAce(*entry) : std::nullopt;
     if (!ace) return std::nullopt;
     acl.push_back(std::move(*ace));
@@ -81,12 +93,13 @@ std::optional<Acl> DecodeAcl(std::string_view bytes) {
 }
 
 void AppendAcl(std::string& output, const Acl& acl) {
-  constexpr std::uint16_t kRevision = 2;
-  AppendStructure(output, AclHeader{kRevision, ToLe16(GetEncodedSize(acl)), ToLe16(acl.size()), 0});
+  // Entries for directory objects need the later revision.
+  const std::uint16_t revision = std::ranges::all_of(acl, StartsWithSid, &Ace::type) ? 2 : 4;
+  AppendStructure(output, AclHeader{revision, ToLe16(GetEncodedSize(acl)), ToLe16(acl.size()), 0});
   for (const Ace& ace : acl) {
     AppendStructure(
         output, AceHeader{ace.type, ace.flags, ToLe16(GetEncodedSize(ace)), ToInteger(ace.access)});
-    AppendSid(output, ace.sid);
+    if (StartsWithSid(ace.type)) AppendSid(output, ace.sid);
     output += ace.condition;
   }
 }
@@ -95,6 +108,13 @@ void AppendAcl(std::string& output, const Acl& acl) {
 
 Acl GetEffectiveDacl(const SecurityDescriptor& descriptor) {
   return descriptor.dacl.value_or(Acl{{.access = AccessMask::kFileAll, .sid = kEveryoneSid}});
+}
+
+DescriptorParts GetSaclPart(const Ace& entry) {
+  if (entry.type == AceType::kLabel) return DescriptorParts::kLabel;
+  if (entry.type == AceType::kResourceAttribute) return DescriptorParts::kResourceAttributes;
+  return entry.type == AceType::kScopedPolicy ? DescriptorParts::kScopedPolicy
+                                              : DescriptorParts::kAuditEntries;
 }
 
 std::optional<DescriptorUpdate> DecodeDescriptor(std::string_view bytes, std::size_t offset) {
@@ -116,15 +136,14 @@ std::optional<DescriptorUpdate> DecodeDescriptor(std::string_view bytes, std::si
     update.parts = update.parts | DescriptorParts::kGroup;
   }
   if (header->sacl_offset != 0) {
-    const auto sacl = ReadSizedElement<AclHeader>(bytes, header->sacl_offset);
-    if (!sacl) return std::nullopt;
-    descriptor.sacl = *sacl;
-    update.parts = update.parts | DescriptorParts::kSacl;
+    descriptor.sacl = DecodeAcl(bytes, header->sacl_offset);
+    if (!descriptor.sacl) return std::nullopt;
+    for (const Ace& entry : *descriptor.sacl) update.parts = update.parts | GetSaclPart(entry);
   }
   if (header->dacl_offset != 0) {
-    const auto dacl = ReadSizedElement<AclHeader>(bytes, header->dacl_offset);
-    if (dacl) descriptor.dacl = DecodeAcl(*dacl);
-    if (!descriptor.dacl) return std::nullopt;
+    descriptor.dacl = DecodeAcl(bytes, header->dacl_offset);
+    if (!descriptor.dacl || !std::ranges::all_of(*descriptor.dacl, IsDaclType, &Ace::type))
+      return std::nullopt;
   }
   if (descriptor.dacl || (header->control & DescriptorHeader::kHasDacl) != 0) {
     update.parts = update.parts | DescriptorParts::kDacl;
@@ -133,8 +152,10 @@ std::optional<DescriptorUpdate> DecodeDescriptor(std::string_view bytes, std::si
 }
 
 bool CanEncode(const SecurityDescriptor& descriptor) {
-  return !descriptor.dacl ||
-         GetEncodedSize(*descriptor.dacl) <= std::numeric_limits<std::uint16_t>::max();
+  const auto has_valid_size = [](const std::optional<Acl>& acl) {
+    return !acl || GetEncodedSize(*acl) <= std::numeric_limits<std::uint16_t>::max();
+  };
+  return has_valid_size(descriptor.dacl) && has_valid_size(descriptor.sacl);
 }
 
 std::string EncodeDescriptor(const SecurityDescriptor& descriptor, DescriptorParts parts,
@@ -151,11 +172,15 @@ std::string EncodeDescriptor(const SecurityDescriptor& descriptor, DescriptorPar
     header.group_offset = ToLe32(output.size());
     AppendSid(output, *descriptor.group);
   }
-  if (HasAny(parts, DescriptorParts::kSacl) && !descriptor.sacl.empty()) {
-    header.control |=
-        DescriptorHeader::kHasSacl | (descriptor.control & SecurityDescriptor::kSaclControl);
-    header.sacl_offset = ToLe32(output.size());
-    output += descriptor.sacl;
+  if (HasAny(parts, DescriptorParts::kSacl)) {
+    header.control |= descriptor.control & SecurityDescriptor::kSaclControl;
+    if (descriptor.sacl) {
+      Acl entries = *descriptor.sacl;
+      std::erase_if(entries, [&](const Ace& entry) { return !HasAny(parts, GetSaclPart(entry)); });
+      header.control |= DescriptorHeader::kHasSacl;
+      header.sacl_offset = ToLe32(output.size());
+      AppendAcl(output, entries);
+    }
   }
   if (HasAny(parts, DescriptorParts::kDacl)) {
     header.control |=

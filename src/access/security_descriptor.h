@@ -15,12 +15,18 @@
 
 namespace godwit::access {
 
-// No condition is evaluated, so a conditional entry never allows and always denies.
+// No condition is evaluated, so a conditional entry never allows and always denies. A DACL has only
+// the types that allow or deny. A SACL can have any type, also one without a name here.
 enum class AceType : std::uint8_t {
   kAllow = 0,
   kDeny = 1,
+  kAudit = 2,
   kConditionalAllow = 9,
   kConditionalDeny = 10,
+  kConditionalAudit = 13,
+  kLabel = 17,
+  kResourceAttribute = 18,
+  kScopedPolicy = 19,
 };
 
 // An access control entry.
@@ -39,7 +45,9 @@ struct Ace {
   std::uint8_t flags = 0;
   AccessMask access = AccessMask::kNone;
   Sid sid;
-  std::string condition;  // Opaque.
+  // Opaque: what follows the SID. In a type without a name, it includes the SID, and `sid` is
+  // unset.
+  std::string condition;
 
   friend bool operator==(const Ace&, const Ace&) = default;
 };
@@ -55,6 +63,9 @@ struct SecurityDescriptor {
   static constexpr std::uint16_t kDaclAutoInherited = 0x400;
   static constexpr std::uint16_t kDaclProtected = 0x1000;  // It inherits nothing.
   static constexpr std::uint16_t kDaclControl = 0x1500;
+  static constexpr std::uint16_t kSaclAutoInheritRequired = 0x200;
+  static constexpr std::uint16_t kSaclAutoInherited = 0x800;
+  static constexpr std::uint16_t kSaclProtected = 0x2000;
   static constexpr std::uint16_t kSaclControl = 0x2A00;
 
   bool HasControl(std::uint16_t bits) const { return (control & bits) == bits; }
@@ -63,8 +74,7 @@ struct SecurityDescriptor {
   std::optional<Sid> owner;
   std::optional<Sid> group;
   std::optional<Acl> dacl;  // nullopt is the null DACL, which allows everything.
-  // The encoded SACL, or empty. One that Samba stored is kept, and never interpreted.
-  std::string sacl;
+  std::optional<Acl> sacl;  // Of its entries, only the integrity label has an effect.
 
   friend bool operator==(const SecurityDescriptor&, const SecurityDescriptor&) = default;
 };
@@ -80,8 +90,13 @@ enum class DescriptorParts : std::uint8_t {
   kOwner = 0x1,
   kGroup = 0x2,
   kDacl = 0x4,
-  kSacl = 0x8,
-  kAll = 0xF,
+  // Each of these is the SACL's entries of one kind.
+  kAuditEntries = 0x8,
+  kLabel = 0x10,
+  kResourceAttributes = 0x20,
+  kScopedPolicy = 0x40,
+  kSacl = 0x78,
+  kAll = 0x7F,
 };
 
 constexpr DescriptorParts operator|(DescriptorParts left, DescriptorParts right) {
@@ -91,6 +106,9 @@ constexpr bool HasAny(DescriptorParts parts, DescriptorParts other) {
   return (ToInteger(parts) & ToInteger(other)) != 0;
 }
 
+// Returns the part to which an entry of a SACL belongs.
+DescriptorParts GetSaclPart(const Ace& entry);
+
 // New values for some parts of a descriptor.
 struct DescriptorUpdate {
   DescriptorParts parts = DescriptorParts::kNone;
@@ -99,10 +117,10 @@ struct DescriptorUpdate {
 
 // Decodes the descriptor that starts at `offset`, and whose own offsets count from the start of
 // `bytes`. `parts` are those that it contains. Returns nullopt if it is malformed, or if its DACL
-// has an entry of another type than AceType.
+// has an entry that neither allows nor denies.
 std::optional<DescriptorUpdate> DecodeDescriptor(std::string_view bytes, std::size_t offset = 0);
 
-// Returns false if the DACL exceeds the encoding's 65,535 bytes.
+// Returns false if an ACL exceeds the encoding's 65,535 bytes.
 bool CanEncode(const SecurityDescriptor& descriptor);
 
 // Returns `prefix`, followed by `parts` of the descriptor. Requires: CanEncode(descriptor).

@@ -80,6 +80,7 @@ inline constexpr Sid kSystemSid{5, {18}};
 inline constexpr Sid kAdministratorsSid{5, {32, 544}};
 inline constexpr Sid kUsersSid{5, {32, 545}};
 inline constexpr Sid kGuestsSid{5, {32, 546}};
+inline constexpr Sid kBackupOperatorsSid{5, {32, 551}};
 
 enum class UnixIdType : std::uint8_t { kUser = 1, kGroup = 2 };
 

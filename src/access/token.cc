@@ -18,6 +18,15 @@ Token::Token(TokenOptions options)
     sids_.insert({kAuthenticatedUsersSid, kUsersSid});
   }
   if (options_.is_administrator) sids_.insert(kAdministratorsSid);
+  if (options_.is_backup_operator) sids_.insert(kBackupOperatorsSid);
+}
+
+TokenPointer EnableBackupIntent(TokenPointer token) {
+  const TokenOptions& user = token->GetOptions();
+  if (user.has_backup_intent || !(user.is_administrator || user.is_backup_operator)) return token;
+  TokenOptions options = user;
+  options.has_backup_intent = true;
+  return std::make_shared<const Token>(std::move(options));
 }
 
 }  // namespace godwit::access

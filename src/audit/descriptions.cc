@@ -53,6 +53,16 @@ std::string DescribeUpdate(const access::DescriptorUpdate& update) {
                                   FormatSid(entry.sid), ToInteger(entry.access), entry.flags));
     }
   }
+  if (HasAny(update.parts, DescriptorParts::kSacl)) {
+    parts.push_back(
+        fmt::format("sacl:{:#x}", ToInteger(update.parts) & ToInteger(DescriptorParts::kSacl)));
+    for (const access::Ace& entry : values.sacl.value_or(access::Acl())) {
+      if (!HasAny(update.parts, GetSaclPart(entry))) continue;
+      parts.push_back(fmt::format("{}:{}:{:#x}:{:#x}",
+                                  entry.type == access::AceType::kLabel ? "label" : "audit",
+                                  FormatSid(entry.sid), ToInteger(entry.access), entry.flags));
+    }
+  }
   return fmt::to_string(fmt::join(parts, " "));
 }
 

@@ -38,6 +38,7 @@ bool CanDelete(const Tree& tree, const Location& location, AccessMask own_access
   const FilePermissions& file = location.permissions.value();
   const bool is_parent_stored = location.parent.permissions.value().is_stored;
   const AccessMask parent_access = GetDirectoryAccess(tree, location.parent);
+  if (!HasAny(access::GetLabelLimit(*tree.token, *file.descriptor), kDelete)) return false;
   if (HasAny(parent_access, kDeleteChild)) return true;
   if (file.is_stored && HasAny(own_access, kDelete)) return true;
   if (is_parent_stored && file.is_stored) return false;
@@ -75,7 +76,7 @@ FilePermissions AssignDescriptor(const Tree& tree, FilePermissions current,
     if (owner && owner->type == UnixIdType::kUser) posix.uid = owner->value;
     const auto group = access::MapToUnixId(tree.options.identities, descriptor.group.value());
     if (group && group->type == UnixIdType::kGroup &&
-        (tree.token->HasSid(*descriptor.group) || tree.token->GetOptions().is_administrator)) {
+        (tree.token->HasSid(*descriptor.group) || tree.token->IsPrivileged())) {
       posix.gid = group->value;
     }
     posix = ProjectDescriptor(descriptor, tree.options.identities, posix);
@@ -95,7 +96,23 @@ access::Sid GetOwnerSid(const Tree& tree) {
   return access::MakeUnixSid({UnixIdType::kUser, tree.token->GetOptions().uid});
 }
 
-bool OwnsFilesOfRoot(const Tree& tree) { return IsOwner(tree, 0); }
+const Tree& SelectTree(const Tree& tree, AccessMask desired_access) {
+  if (!HasAny(desired_access, kBackupIntent)) return tree;
+  if (!tree.backup_tree) {
+    access::TokenPointer token = access::EnableBackupIntent(tree.token);
+    if (token == tree.token) return tree;
+    auto backup_tree = std::make_unique<Tree>();
+    backup_tree->options = tree.options;
+    backup_tree->root = tree.root;
+    backup_tree->token = backup_tree->options.token = std::move(token);
+    tree.backup_tree = backup_tree.release();
+  }
+  return *tree.backup_tree;
+}
+
+bool CanOverridePosix(const Tree& tree) {
+  return IsOwner(tree, 0) || tree.token->GetOptions().has_backup_intent;
+}
 
 AccessMask GetOwnAccess(const access::Token& token, const FilePermissions& file) {
   AccessMask access = access::GetGrantedAccess(token, *file.descriptor);
@@ -155,10 +172,9 @@ Result<AccessMask> GrantAccess(const Tree& tree, const Location& location,
   const AccessMask granted =
       required | (HasAny(desired_access, kMaximumAllowed) ? maximal_access : kNone);
   // Every open shows the file's attributes.
-  if (!HasAll(available, granted == kNone ? kReadAttributes : granted)) {
-    return Fail(Status::kAccessDenied);
-  }
-  return granted | (desired_access & kStreamData);
+  const bool is_empty = granted == kNone && !HasAny(desired_access, kSystemSecurity);
+  if (!HasAll(available, is_empty ? kReadAttributes : granted)) return Fail(Status::kAccessDenied);
+  return granted | (desired_access & kUncheckedRights);
 }
 
 Result<FileInfo> GetVisibleInfo(const Tree& tree, const Location& location) {
@@ -205,8 +221,8 @@ bool CanTraverse(const Tree& tree, const FilePermissions& directory) {
          (directory.is_stored && IsDescriptorOwner(tree, directory));
 }
 
-bool CanListAndTraverse(const access::Token& token, const SecurityDescriptor& descriptor) {
-  return HasAll(access::GetGrantedAccess(token, descriptor), kReadData | kExecute);
+bool HidesUnreadableEntries(const Tree& tree, const access::Token& token) {
+  return tree.options.hides_unreadable_entries && !token.IsPrivileged();
 }
 
 bool CanAddEntry(const Tree& tree, const Directory& directory, bool is_directory) {

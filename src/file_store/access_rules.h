@@ -26,8 +26,13 @@ bool IsDescriptorOwner(const Tree& tree, const FilePermissions& file);
 FilePermissions AssignDescriptor(const Tree& tree, FilePermissions current,
                                  access::SecurityDescriptor descriptor);
 
-// Returns true if the user has the owner's rights to root's files, which the kernel does not know.
-bool OwnsFilesOfRoot(const Tree& tree);
+// Returns the tree in which an open with `desired_access` runs. That is `tree`, unless the open has
+// the backup intent of a backup operator: then it is a copy whose token has that intent.
+const Tree& SelectTree(const Tree& tree, AccessMask desired_access);
+
+// Returns true if the user has rights that the kernel does not know of: the owner's to root's
+// files, or those of backup intent.
+bool CanOverridePosix(const Tree& tree);
 
 // Returns the rights that `file` itself grants.
 AccessMask GetOwnAccess(const access::Token& token, const FilePermissions& file);
@@ -56,8 +61,10 @@ access::DescriptorPointer GetLimitedDescriptor(const Tree& tree, const FilePermi
 // As in Samba, the owner in a stored descriptor needs no entry for it.
 bool CanTraverse(const Tree& tree, const FilePermissions& directory);
 
-// Returns true if the user can see the names in a directory with `descriptor`, and those below it.
-bool CanListAndTraverse(const access::Token& token, const access::SecurityDescriptor& descriptor);
+// Returns true if listings and notifications omit the files to which `token` lacks
+// access::kVisibilityRights. An administrator sees all, or its recursive change of permissions
+// would miss some.
+bool HidesUnreadableEntries(const Tree& tree, const access::Token& token);
 
 // Requires: directory.permissions.
 bool CanAddEntry(const Tree& tree, const Directory& directory, bool is_directory);

@@ -158,7 +158,8 @@ SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, co
   file_system.SetCredentials(credentials);
   auto opened = CreateAndOpen(file_system, location, is_directory, mode, tree.root->io_mode);
   // The user may have a right that the kernel does not know of.
-  if (opened == Fail(std::errc::permission_denied) && (parent.is_stored || OwnsFilesOfRoot(tree))) {
+  if (opened == Fail(std::errc::permission_denied) &&
+      (parent.is_stored || CanOverridePosix(tree))) {
     // A local file system, which is always buffered, can have a reserve that root would use.
     if (tree.root->io_mode == IoMode::kBuffered) {
       const auto usage = file_system.GetSpaceUsage(*location.parent.descriptor);

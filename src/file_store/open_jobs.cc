@@ -49,7 +49,7 @@ SystemResult<Descriptor> OpenAsUser(FileSystem& file_system, const Tree& tree, O
   const auto opened = open_entry();
   file_system.SetCredentials(std::nullopt);
   const bool may_have_other_right =
-      is_stored || location.parent.permissions.value().is_stored || OwnsFilesOfRoot(tree);
+      is_stored || location.parent.permissions.value().is_stored || CanOverridePosix(tree);
   return opened == Fail(errc::permission_denied) && may_have_other_right ? open_entry() : opened;
 }
 

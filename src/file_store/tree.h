@@ -29,12 +29,17 @@ struct TreeOptions {
   Duration max_cache_age = 10s;  // For how long a direct change of a name can go unnoticed.
   // For a volume that is mounted inside a share: the end of `root_path` that is below that share.
   std::string path_in_share;
+  // Since when a directory's stored descriptor need not allow its traversal. Earlier snapshots can
+  // rely on that check. If absent, it always applies.
+  std::optional<std::chrono::sys_seconds> traverse_bypass_time;
+  bool hides_unreadable_entries = false;  // Access-based enumeration.
 
   friend bool operator==(const TreeOptions& left, const TreeOptions& right) {
     const auto get_values = [](const TreeOptions& options) {
       return std::tie(options.root_path, options.file_system_id, options.is_read_only,
                       options.credentials, options.volume, options.identities,
-                      options.max_cache_age, options.path_in_share);
+                      options.max_cache_age, options.path_in_share, options.traverse_bypass_time,
+                      options.hides_unreadable_entries);
     };
     return get_values(left) == get_values(right) &&
            (left.token == right.token ||
@@ -52,6 +57,7 @@ struct Tree : boost::intrusive_ref_counter<Tree, boost::thread_unsafe_counter> {
   access::TokenPointer token;  // Never null.
   // By root path; see NestedVolumes.
   mutable std::map<std::string, boost::intrusive_ptr<const Tree>> nested_trees;
+  mutable boost::intrusive_ptr<const Tree> backup_tree;  // See SelectTree.
 };
 
 using TreePointer = boost::intrusive_ptr<const Tree>;

@@ -72,6 +72,7 @@ Task<AdminResult> ListGroups(Registry& registry, const proto::GroupListRequest& 
     entry.set_name(group.name());
     entry.set_sid(group.sid());
     entry.set_gid(records.FindRecord(kMappingsBySid, group.sid()).value().gid());
+    *entry.mutable_roles() = group.roles();
     return entry.ByteSizeLong();
   }));
   co_return response;
@@ -138,15 +139,16 @@ Task<AdminResult> ExecuteShareSet(Registry& registry, VolumeRegistry& volumes,
                                   const proto::ShareSetRequest& request) {
   const auto existing = (co_await registry.ReadRecords()).FindRecord(kShares, request.name());
   if (!request.create() && !(request.adopt_directory() && existing)) {
-    co_return co_await CommitChange(
-        registry, [&](Records& records) { return UpdateShare(records, request); });
+    co_return co_await CommitChange(registry, [&](Records& records) {
+      return UpdateShare(records, request, registry.GetWallTime());
+    });
   }
   const std::string path = request.create() ? request.path() : existing->path();
   auto directory = co_await registry.InspectDirectory(path);
   if (!directory) co_return Fail(directory.error());
   const auto change = [&](Records& records) {
     return request.create() ? CreateShare(records, request, *directory)
-                            : UpdateShare(records, request);
+                            : UpdateShare(records, request, registry.GetWallTime());
   };
   // An invalid request touches no volume.
   Records trial_records = co_await registry.ReadRecords();
@@ -173,7 +175,7 @@ Task<AdminResult> ListShares(Registry& registry, const proto::ShareListRequest& 
 
 bool IsIdentityRequest(const AdminRequest& request) {
   return request.body_case() >= AdminRequest::kUserSet &&
-         request.body_case() <= AdminRequest::kDomainStatus;
+         request.body_case() <= AdminRequest::kGroupRole;
 }
 
 Task<AdminResult> ExecuteIdentityRequest(Registry& registry, VolumeRegistry& volumes,
@@ -197,6 +199,9 @@ Task<AdminResult> ExecuteIdentityRequest(Registry& registry, VolumeRegistry& vol
     case AdminRequest::kGroupMember:
       return CommitChange(
           registry, [&](Records& records) { return SetMembers(records, request.group_member()); });
+    case AdminRequest::kGroupRole:
+      return CommitChange(registry,
+                          [&](Records& records) { return SetRole(records, request.group_role()); });
     case AdminRequest::kGroupList:
       return ListGroups(registry, request.group_list());
     case AdminRequest::kReseal:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/ids.h"
 #include "identity/accounts.h"
 #include "identity/id_map.h"
 #include "identity/users.h"
@@ -89,6 +90,22 @@ RequestResult<> SetMembers(Records& records, const proto::GroupMemberRequest& re
   return {};
 }
 
+RequestResult<> SetRole(Records& records, const proto::GroupRoleRequest& request) {
+  if (request.role() == proto::GROUP_ROLE_NONE || !proto::GroupRole_IsValid(request.role())) {
+    return FailRequest(Status::kInvalidParameter, "role={} is invalid; expected 1 to {}",
+                       ToInteger(request.role()), ToInteger(proto::GroupRole_MAX));
+  }
+  return GetGroup(records, request.group()).map([&](proto::GroupRecord group) {
+    std::set<int> roles(group.roles().begin(), group.roles().end());
+    roles.erase(request.role());
+    if (request.is_granted()) roles.insert(request.role());
+    group.mutable_roles()->Assign(roles.begin(), roles.end());
+    records.PutRecord(kGroups, group.name(), group);
+    records.PutRecord(kGroupsById, std::to_string(group.id()), group);
+    records.InvalidateTokens();
+  });
+}
+
 std::vector<proto::GroupRecord> GetGroups(const Records& records, const proto::UserRecord& user) {
   std::vector<proto::GroupRecord> groups;
   for (const std::uint32_t id : user.group_ids()) {
@@ -97,6 +114,23 @@ std::vector<proto::GroupRecord> GetGroups(const Records& records, const proto::U
     }
   }
   return groups;
+}
+
+Roles GetRoles(const Records& records, const proto::UserRecord& user,
+               const DomainGroups* domain_groups) {
+  Roles roles;
+  if (user.is_administrator()) roles.insert(proto::GROUP_ROLE_ADMINISTRATOR);
+  const auto add_roles = [&](const proto::GroupRecord& group) {
+    for (const int role : group.roles()) roles.insert(static_cast<proto::GroupRole>(role));
+  };
+  std::ranges::for_each(GetGroups(records, user), add_roles);
+  if (domain_groups == nullptr) return roles;
+  for (const access::Sid& sid : domain_groups->sids) {
+    const auto entry = records.FindRecord(kNamesBySid, FormatSid(sid));
+    if (const auto group = entry ? records.FindRecord(kGroups, entry->name()) : std::nullopt)
+      add_roles(*group);
+  }
+  return roles;
 }
 
 }  // namespace godwit::identity

@@ -92,15 +92,14 @@ Task<std::vector<std::string>> IdentityService::ListReadableShares(const User& u
   co_return names;
 }
 
-Task<bool> IdentityService::IsAdministrator(const User& user) {
-  const auto record = FindActiveUser(co_await registry_.ReadRecords(), user);
-  co_return record.has_value() && record->is_administrator();
+Task<Roles> IdentityService::GetRoles(const User& user) {
+  const Records records = co_await registry_.ReadRecords();
+  const auto record = FindActiveUser(records, user);
+  co_return record ? identity::GetRoles(records, *record, user.domain_groups.get()) : Roles();
 }
 
-Task<bool> IdentityService::IsInGroup(const User& user, std::string group_name) {
-  const auto group = (co_await principals_.FindPrincipals({std::move(group_name)})).front();
-  if (!group || group->type != PrincipalType::kGroup) co_return false;
-  co_return authorizer_.IsInGroup(co_await registry_.ReadRecords(), user, group->sid);
+Task<bool> IdentityService::IsInGroup(const User& user, access::Sid group) {
+  co_return authorizer_.IsInGroup(co_await registry_.ReadRecords(), user, group);
 }
 
 }  // namespace godwit::identity

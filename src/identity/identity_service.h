@@ -7,6 +7,7 @@
 #include "identity/account_map.h"
 #include "identity/administration.h"
 #include "identity/bootstrap.h"
+#include "identity/groups.h"
 #include "identity/import.h"
 #include "identity/principal_resolver.h"
 #include "identity/registry.h"
@@ -46,9 +47,9 @@ class IdentityService {
   // Returns the names of those that `user` may read.
   Task<std::vector<std::string>> ListReadableShares(const User& user);
 
-  Task<bool> IsAdministrator(const User& user);
-  // For a domain's group, it can wait for a domain controller.
-  Task<bool> IsInGroup(const User& user, std::string group_name);
+  // A user that is not active has no role and no group.
+  Task<Roles> GetRoles(const User& user);
+  Task<bool> IsInGroup(const User& user, access::Sid group);
 
   // Requires: IsIdentityRequest(request), and the caller has authorized the user.
   Task<AdminResult> ExecuteRequest(proto::AdminRequest request);

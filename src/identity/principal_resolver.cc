@@ -39,6 +39,8 @@ std::vector<std::string*> ListAccountNames(proto::AdminRequest& request) {
     add_names(*request.mutable_share_set()->mutable_write_list());
   } else if (request.has_group_member()) {
     add_names(*request.mutable_group_member()->mutable_users());
+  } else if (request.has_group_role()) {
+    names.push_back(request.mutable_group_role()->mutable_group());
   } else if (request.has_user_set() && !request.user_set().create()) {
     names.push_back(request.mutable_user_set()->mutable_name());
   } else if (request.has_identity_import()) {

@@ -51,6 +51,7 @@ class Registry {
   Task<RequestResult<ShareDirectory>> InspectDirectory(const std::string& path);
   // Stores a new volume ID in the directory at `path`, and in `volume`.
   Task<RequestResult<>> IdentifyDirectory(const std::string& path, VolumeIdentity& volume);
+  WallTime GetWallTime() const { return dependencies_.environment.scheduler.GetWallTime(); }
   std::uint64_t GenerateRandomId() const;  // Never zero.
   PasswordChecker& GetPasswordChecker() { return passwords_; }
   Cryptography& GetCryptography() const { return dependencies_.cryptography; }

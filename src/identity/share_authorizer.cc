@@ -32,19 +32,20 @@ void AddDomainGroups(const access::IdentityMap& identities, const DomainGroups& 
 }
 
 TokenOptions BuildTokenOptions(const Records& records, const proto::UserRecord& user,
-                               std::uint32_t gid) {
+                               const Roles& roles, std::uint32_t gid) {
   const std::uint32_t uid = records.FindRecord(kMappingsBySid, user.sid()).value().uid();
   TokenOptions options{.user_sid = access::ParseSid(user.sid()).value(),
                        .uid = SquashRootUid(uid),
                        .gid = gid,
-                       .is_administrator = user.is_administrator()};
+                       .is_administrator = roles.contains(proto::GROUP_ROLE_ADMINISTRATOR),
+                       .is_backup_operator = roles.contains(proto::GROUP_ROLE_BACKUP_OPERATOR)};
   for (const proto::GroupRecord& group : GetGroups(records, user)) {
     options.group_sids.push_back(access::ParseSid(group.sid()).value());
     options.supplementary_gids.push_back(
         records.FindRecord(kMappingsBySid, group.sid()).value().gid());
   }
   // Root's files are the administrators', who get the owner's permissions on those and no others.
-  if (user.is_administrator()) {
+  if (options.is_administrator) {
     options.group_sids.push_back(MakeUnixSid({UnixIdType::kUser, 0}));
   }
   return options;
@@ -138,7 +139,8 @@ access::TokenPointer ShareAuthorizer::FindToken(const Records& records, const Us
   }
   const auto record = FindActiveUser(records, user);
   if (!record) return nullptr;
-  TokenOptions options = BuildTokenOptions(records, *record, gid);
+  TokenOptions options = BuildTokenOptions(
+      records, *record, GetRoles(records, *record, user.domain_groups.get()), gid);
   if (user.domain_groups) AddDomainGroups(identities_, *user.domain_groups, options);
   auto token = std::make_shared<const access::Token>(std::move(options));
   cached = {*encoded_user, token_revision, token};

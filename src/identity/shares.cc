@@ -103,6 +103,9 @@ RequestResult<> PutWithOptions(Records& records, proto::ShareEntry share,
     }
     share.set_max_cache_age_seconds(request.max_cache_age_seconds());
   }
+  if (request.checks_traversal()) share.clear_traverse_bypass_time();
+  if (request.has_hides_unreadable_entries())
+    share.set_hides_unreadable_entries(request.hides_unreadable_entries());
   records.PutRecord(kShares, share.name(), share);
   return {};
 }
@@ -157,6 +160,7 @@ RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& requ
   share.set_name(request.name());
   share.set_path(directory.path);
   share.set_gid(SquashRootGid(directory.gid));
+  share.set_traverse_bypass_time(0);
   RequestResult<> result;
   for (const std::string& user : request.read_list()) {
     if (result) result = MoveToList(records, share, user, ShareAccessRequest::READ);
@@ -167,7 +171,7 @@ RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& requ
   return result.and_then([&] { return PutWithOptions(records, std::move(share), request); });
 }
 
-RequestResult<> UpdateShare(Records& records, const proto::ShareSetRequest& request) {
+RequestResult<> UpdateShare(Records& records, const proto::ShareSetRequest& request, WallTime now) {
   if (!request.path().empty() || !request.read_list().empty() || !request.write_list().empty()) {
     return FailRequest(Status::kInvalidParameter,
                        "path, read_list and write_list require create=true");
@@ -177,6 +181,8 @@ RequestResult<> UpdateShare(Records& records, const proto::ShareSetRequest& requ
                        "file_system_id requires create=true or adopt_directory=true");
   }
   return GetShare(records, request.name()).and_then([&](proto::ShareEntry share) {
+    if (request.has_checks_traversal() && !share.has_traverse_bypass_time())
+      share.set_traverse_bypass_time(now.time_since_epoch() / 1s);
     return PutWithOptions(records, std::move(share), request);
   });
 }

@@ -28,6 +28,12 @@ inline std::chrono::seconds GetMaxCacheAge(const proto::ShareEntry& share) {
                                                                 : kDefaultSeconds);
 }
 
+inline std::optional<std::chrono::sys_seconds> GetTraverseBypassTime(
+    const proto::ShareEntry& share) {
+  if (!share.has_traverse_bypass_time()) return std::nullopt;
+  return std::chrono::sys_seconds(std::chrono::seconds(share.traverse_bypass_time()));
+}
+
 inline VolumeIdentity GetVolumeIdentity(const proto::ShareEntry& share) {
   return {share.volume_id(), share.colocated_path()};
 }
@@ -44,7 +50,7 @@ RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system,
 // The caller registers it in the same transaction; see volume_records.h.
 RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& request,
                             const ShareDirectory& directory);
-RequestResult<> UpdateShare(Records& records, const proto::ShareSetRequest& request);
+RequestResult<> UpdateShare(Records& records, const proto::ShareSetRequest& request, WallTime now);
 RequestResult<> RemoveShare(Records& records, std::string_view name);
 
 RequestResult<> SetShareAccess(Records& records, const proto::ShareAccessRequest& request);

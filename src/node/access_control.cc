@@ -30,7 +30,9 @@ Task<Result<files::TreeOptions>> AccessControl::AuthorizeShare(const sessions::U
       .volume = identity::GetVolumeIdentity(*grant->share),
       .token = grant->token,
       .identities = &GetIdentityMap(),
-      .max_cache_age = identity::GetMaxCacheAge(*grant->share)};
+      .max_cache_age = identity::GetMaxCacheAge(*grant->share),
+      .traverse_bypass_time = identity::GetTraverseBypassTime(*grant->share),
+      .hides_unreadable_entries = grant->share->hides_unreadable_entries()};
 }
 
 Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user,
@@ -87,10 +89,12 @@ Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user
 
 Task<bool> AccessControl::MayAdminister(const sessions::User& user,
                                         const proto::AdminRequest& request) {
-  if (co_await identities_.IsAdministrator(user)) co_return true;
+  const identity::Roles roles = co_await identities_.GetRoles(user);
+  if (roles.contains(proto::GROUP_ROLE_ADMINISTRATOR)) co_return true;
   if (!IsHelpDeskRequest(request)) co_return false;
+  if (roles.contains(proto::GROUP_ROLE_HELP_DESK)) co_return true;
   std::string sid = co_await settings_.FindHelpDeskSid(/*should_look_up=*/false);
-  co_return !sid.empty() && co_await identities_.IsInGroup(user, std::move(sid));
+  co_return !sid.empty() && co_await identities_.IsInGroup(user, access::ParseSid(sid).value());
 }
 
 }  // namespace godwit::node

@@ -37,8 +37,9 @@ boost::container::small_vector<PathHash, 16> HashAncestors(std::string_view path
 }
 
 std::size_t EstimateByteCount(const access::SecurityDescriptor& descriptor) {
-  return sizeof(descriptor) + descriptor.sacl.size() +
-         (descriptor.dacl ? descriptor.dacl->size() * sizeof(access::Ace) : 0);
+  return sizeof(descriptor) + ((descriptor.dacl ? descriptor.dacl->size() : 0) +
+                               (descriptor.sacl ? descriptor.sacl->size() : 0)) *
+                                  sizeof(access::Ace);
 }
 
 }  // namespace godwit::notification

@@ -45,6 +45,8 @@ enum class Filter : std::uint16_t {
   kStreamSize = 0x400,
   kStreamWrite = 0x800,
   kAll = 0xFFF,
+  // Not on the wire. In a watch's filter, it requests Change::descriptor.
+  kNeedsDescriptor = 0x1000,
 };
 
 // Drops the other bits of `bits`.
@@ -52,7 +54,7 @@ constexpr Filter ToFilter(std::uint32_t bits) {
   return static_cast<Filter>(bits & ToInteger(Filter::kAll));
 }
 constexpr Filter operator|(Filter left, Filter right) {
-  return ToFilter(ToInteger(left) | ToInteger(right));
+  return static_cast<Filter>(ToInteger(left) | ToInteger(right));
 }
 constexpr bool HasAny(Filter filter, Filter other) {
   return (ToInteger(filter) & ToInteger(other)) != 0;
@@ -74,7 +76,8 @@ struct Change {
   // Of the directory that has the name, of its parent, and so on. They decide who may see the
   // change, so they are read when it happens: by its delivery, the directories can be gone.
   Descriptors ancestors;
-  WallTime time;  // By the clock of the node that made the change.
+  WallTime time;                         // By the clock of the node that made the change.
+  access::DescriptorPointer descriptor;  // Of the file itself. Null unless requested and known.
 };
 
 using ChangePointer = std::shared_ptr<const Change>;

@@ -19,6 +19,9 @@ void Channel::RemoveCursor(Cursor cursor) {
 void Channel::AppendChange(ChangePointer change) {
   std::size_t byte_count = sizeof(Entry) + change->GetByteCount();
   // Descriptors are interned, and consecutive changes mostly have the same ones.
+  if (change->descriptor &&
+      (entries_.empty() || entries_.back().change->descriptor != change->descriptor))
+    byte_count += EstimateByteCount(*change->descriptor);
   const Descriptors* previous = entries_.empty() ? nullptr : &entries_.back().change->ancestors;
   for (auto ancestor = change->ancestors.begin(); ancestor != change->ancestors.end(); ++ancestor) {
     if (std::find(change->ancestors.begin(), ancestor, *ancestor) == ancestor &&

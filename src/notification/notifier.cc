@@ -57,7 +57,8 @@ void Notifier::HandleMessage(NodeId sender, const proto::NotificationMessage& me
   for (const auto& update : message.subscriptions()) {
     std::optional<Subscription> subscription;
     if (!update.is_removed()) {
-      subscription = {ToFilter(update.direct_filter()), ToFilter(update.recursive_filter())};
+      subscription = {static_cast<Filter>(update.direct_filter()),
+                      static_cast<Filter>(update.recursive_filter())};
     }
     subscribers_.SetSubscription(sender, PathHash{update.path_hash()}, subscription);
   }
@@ -95,13 +96,16 @@ Task<> Notifier::ReportChange(Change change, AncestorReader read_ancestors) {
   if (unknown_peer_count_ > 0) max_distance = 0;
   subscribers_.VisitMatches(
       change, [&](NodeId, PathHash, std::size_t distance) { max_distance = distance; });
-  if (!max_distance || DelayModification(change)) co_return;
+  if (!max_distance) co_return;
+  if (IsDelayed(change)) {
+    modifications_.at(change.path).is_repeated = true;
+    co_return;
+  }
 
+  if (change.descriptor) change.descriptor = InternDescriptor(*change.descriptor);
   if (*max_distance > 0) {
     for (const access::DescriptorPointer& ancestor : co_await read_ancestors(*max_distance)) {
-      if (!CanEncode(*ancestor)) break;
-      const std::string bytes = EncodeDescriptor(*ancestor, access::DescriptorParts::kAll);
-      access::DescriptorPointer interned = descriptors_.InternDescriptor(bytes, 0);
+      access::DescriptorPointer interned = InternDescriptor(*ancestor);
       if (!interned) break;
       change.ancestors.push_back(std::move(interned));
     }
@@ -185,16 +189,31 @@ void Notifier::ReceiveChanges(NodeId sender, const proto::NotificationMessage& m
     for (const std::uint32_t index : encoded.ancestor_indexes()) {
       change.ancestors.push_back(descriptors.at(index));
     }
+    if (encoded.has_descriptor_index())
+      change.descriptor = descriptors.at(encoded.descriptor_index());
     DeliverChange(sender, std::make_shared<const Change>(std::move(change)));
   }
 }
 
-bool Notifier::DelayModification(const Change& change) {
+bool Notifier::NeedsDescriptor(std::string path) const {
+  bool is_needed = false;
+  subscribers_.VisitMatches({.filter = Filter::kNeedsDescriptor, .path = std::move(path)},
+                            [&](NodeId, PathHash, std::size_t) { is_needed = true; });
+  return is_needed;
+}
+
+bool Notifier::IsDelayed(const Change& change) const {
   if (!change.IsModification()) return false;
   const auto entry = modifications_.find(change.path);
   if (entry == modifications_.end() || entry->second.change->filter != change.filter) return false;
-  entry->second.is_repeated = true;
-  return true;
+  // The repetition would have the previous descriptor.
+  return !entry->second.change->descriptor || !HasAny(change.filter, Filter::kSecurity);
+}
+
+access::DescriptorPointer Notifier::InternDescriptor(const access::SecurityDescriptor& descriptor) {
+  if (!CanEncode(descriptor)) return nullptr;
+  return descriptors_.InternDescriptor(EncodeDescriptor(descriptor, access::DescriptorParts::kAll),
+                                       0);
 }
 
 // The entries are not kept, so that a file's next report has the ancestors' current descriptors.

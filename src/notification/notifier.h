@@ -39,6 +39,10 @@ class Notifier {
 
   // Returns false if no report would have an effect.
   bool HasSubscribers() const { return !subscribers_.IsEmpty() || unknown_peer_count_ > 0; }
+  // Returns true if a watch of `path` has requested Change::descriptor.
+  bool NeedsDescriptor(std::string path) const;
+  // Returns true if ReportChange would only repeat an earlier change, after kModificationInterval.
+  bool IsDelayed(const Change& change) const;
   // Suspends only in `read_ancestors`, which only a change in a subdirectory of a watch needs.
   Task<> ReportChange(Change change, AncestorReader read_ancestors);
   // Sends the modification of `path` that kModificationInterval has delayed, if there is one.
@@ -83,7 +87,7 @@ class Notifier {
   void ConfirmUpdates();
   void ReceiveChanges(NodeId sender, const proto::NotificationMessage& message);
   // Returns true if `change` repeats a recent one, which is then published again later.
-  bool DelayModification(const Change& change);
+  access::DescriptorPointer InternDescriptor(const access::SecurityDescriptor& descriptor);
   void PublishDelayedModifications();
   void PublishChange(const ChangePointer& change);
   void DeliverChange(NodeId origin, const ChangePointer& change);

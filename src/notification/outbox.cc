@@ -92,6 +92,15 @@ void Outbox::MoveChanges(proto::NotificationMessage& message) {
   // The keys are owned, because a freed descriptor's address could be reused meanwhile.
   boost::unordered_flat_map<access::DescriptorPointer, std::uint32_t> descriptor_indexes;
   std::size_t byte_count = 0;
+  const auto add_descriptor = [&](const access::DescriptorPointer& descriptor) {
+    const auto [entry, is_new] =
+        descriptor_indexes.try_emplace(descriptor, message.descriptors_size());
+    if (is_new) {
+      message.add_descriptors(EncodeDescriptor(*descriptor, access::DescriptorParts::kAll));
+      byte_count += message.descriptors().rbegin()->size();
+    }
+    return entry->second;
+  };
   for (; !changes_.empty() && byte_count < kMaxMessageBytes; changes_.pop_front()) {
     const Change& change = *changes_.front();
     auto& encoded = *message.add_changes();
@@ -100,15 +109,9 @@ void Outbox::MoveChanges(proto::NotificationMessage& message) {
     encoded.set_path(change.path);
     encoded.set_new_name(change.new_name);
     encoded.set_time(change.time.time_since_epoch().count());
-    for (const access::DescriptorPointer& ancestor : change.ancestors) {
-      const auto [entry, is_new] =
-          descriptor_indexes.try_emplace(ancestor, message.descriptors_size());
-      if (is_new) {
-        message.add_descriptors(EncodeDescriptor(*ancestor, access::DescriptorParts::kAll));
-        byte_count += message.descriptors().rbegin()->size();
-      }
-      encoded.add_ancestor_indexes(entry->second);
-    }
+    for (const access::DescriptorPointer& ancestor : change.ancestors)
+      encoded.add_ancestor_indexes(add_descriptor(ancestor));
+    if (change.descriptor) encoded.set_descriptor_index(add_descriptor(change.descriptor));
     byte_count += change.GetByteCount();
     queued_byte_count_ -= change.GetByteCount();
     unacknowledged_messages_.back().changes.push_back(changes_.front());

@@ -5,6 +5,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "access/access_check.h"
+
 namespace godwit::notification {
 
 Watch::Watch(ChannelTable& channels, WatchKey key) : channels_(channels), key_(std::move(key)) {
@@ -19,10 +21,10 @@ void Watch::SetPath(std::string path) {
   has_overflowed_ = true;
 }
 
-Events Watch::TakeEvents(std::size_t max_count, ListCheck can_list) {
+Events Watch::TakeEvents(std::size_t max_count, AccessCheck get_access) {
   Events events;
   if (!has_overflowed_ && !channel_->HasOverflowed(cursor_)) {
-    events = ReadEvents(max_count, can_list);
+    events = ReadEvents(max_count, get_access);
   }
   channel_->RemoveCursor(std::exchange(cursor_, channel_->AddCursor()));
   has_overflowed_ = !events && !IsActive();
@@ -46,12 +48,19 @@ void Watch::LeaveChannel() {
   channels_.ReleaseChannel(key_);
 }
 
-Events Watch::ReadEvents(std::size_t max_count, ListCheck can_list) const {
-  boost::unordered_flat_map<const access::SecurityDescriptor*, bool> check_results;
-  const auto is_listable = [&](const access::DescriptorPointer& directory) {
-    const auto [entry, is_new] = check_results.try_emplace(directory.get());
-    if (is_new) entry->second = can_list(*directory);
-    return entry->second;
+Events Watch::ReadEvents(std::size_t max_count, AccessCheck get_access) const {
+  using access::AccessMask;
+  boost::unordered_flat_map<const access::SecurityDescriptor*, AccessMask> check_results;
+  const auto has_rights = [&](const access::DescriptorPointer& descriptor, AccessMask rights) {
+    const auto [entry, is_new] = check_results.try_emplace(descriptor.get());
+    if (is_new) entry->second = get_access(*descriptor);
+    return HasAll(entry->second, rights);
+  };
+  const bool hides_files = HasAny(key_.filter, Filter::kNeedsDescriptor);
+  const AccessMask directory_rights =
+      AccessMask::kExecute | (hides_files ? access::kVisibilityRights : AccessMask::kReadData);
+  const auto is_listable = [&](const auto& directory) {
+    return has_rights(directory, directory_rights);
   };
 
   std::vector<Event> events;
@@ -61,6 +70,8 @@ Events Watch::ReadEvents(std::size_t max_count, ListCheck can_list) const {
     const auto distance = static_cast<std::size_t>(std::ranges::count(event.path, '/'));
     if (distance > change.ancestors.size()) return std::nullopt;
     if (!std::ranges::all_of(std::span(change.ancestors).first(distance), is_listable)) continue;
+    if (hides_files && !change.descriptor) return std::nullopt;
+    if (hides_files && !has_rights(change.descriptor, access::kVisibilityRights)) continue;
     if (change.IsModification() && !events.empty() && events.back() == event) continue;
 
     events.push_back(std::move(event));

@@ -25,8 +25,8 @@ using Events = std::optional<std::vector<Event>>;
 // matching change on any node leads to an event or to an overflow.
 class Watch {
  public:
-  // Decides whether the watch's user may list a directory, and reach those below it.
-  using ListCheck = absl::FunctionRef<bool(const access::SecurityDescriptor&)>;
+  // Returns the rights that a descriptor gives the watch's user.
+  using AccessCheck = absl::FunctionRef<access::AccessMask(const access::SecurityDescriptor&)>;
 
   Watch(ChannelTable& channels, WatchKey key);
   Watch(const Watch&) = delete;
@@ -41,9 +41,10 @@ class Watch {
   void ForceOverflow() { has_overflowed_ = true; }
 
   // Returns the events since the previous call, of which there may be none. Omits those in
-  // directories that `can_list` refuses. More than `max_count` give an overflow. An inactive watch
-  // postpones its overflow, because the client's new listing could still miss a change.
-  Events TakeEvents(std::size_t max_count, ListCheck can_list);
+  // directories that the user cannot list and traverse, and with Filter::kNeedsDescriptor those of
+  // files without access::kVisibilityRights. More than `max_count` give an overflow. An inactive
+  // watch postpones its overflow, because the client's new listing could still miss a change.
+  Events TakeEvents(std::size_t max_count, AccessCheck get_access);
 
   // Calls `callback` once, from the scheduler, when the result of IsActive or TakeEvents may have
   // changed. Replaces a pending callback.
@@ -52,7 +53,7 @@ class Watch {
  private:
   void JoinChannel();
   void LeaveChannel();
-  Events ReadEvents(std::size_t max_count, ListCheck can_list) const;
+  Events ReadEvents(std::size_t max_count, AccessCheck get_access) const;
 
   ChannelTable& channels_;
   WatchKey key_;

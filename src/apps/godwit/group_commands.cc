@@ -21,6 +21,18 @@ struct MemberArguments {
   bool is_member = false;
 };
 
+struct RoleArguments {
+  std::string group;
+  std::string role;
+  bool is_granted = false;
+};
+
+constexpr std::pair<proto::GroupRole, std::string_view> kRoleNames[] = {
+    {proto::GROUP_ROLE_ADMINISTRATOR, "administrator"},
+    {proto::GROUP_ROLE_HELP_DESK, "help-desk"},
+    {proto::GROUP_ROLE_BACKUP_OPERATOR, "backup-operator"}};
+constexpr char kRoleChoices[] = "administrator, help-desk or backup-operator";
+
 CommandTask AddGroup(Context& context, const AddArguments& arguments) {
   AdminRequest request;
   proto::GroupEntry& group = *request.mutable_group_add();
@@ -45,14 +57,40 @@ CommandTask SetMembers(Context& context, const MemberArguments& arguments) {
   return SendChange(context, std::move(request));
 }
 
+CommandTask SetRole(Context& context, const RoleArguments& arguments) {
+  for (const auto& [role, name] : kRoleNames) {
+    if (name != arguments.role) continue;
+    AdminRequest request;
+    request.mutable_group_role()->set_group(arguments.group);
+    request.mutable_group_role()->set_role(role);
+    request.mutable_group_role()->set_is_granted(arguments.is_granted);
+    co_return co_await SendChange(context, std::move(request));
+  }
+  co_return FailUsage(
+      fmt::format("ROLE {:?} is invalid; expected {}", arguments.role, kRoleChoices));
+}
+
+std::vector<std::string> ListRoleNames(const proto::GroupEntry& group) {
+  std::vector<std::string> names;
+  for (const auto& [role, name] : kRoleNames) {
+    if (std::ranges::count(group.roles(), role) > 0) names.emplace_back(name);
+  }
+  return names;
+}
+
 CommandTask ListGroups(Context& context) {
   const auto listing = co_await FetchGroups(context);
   if (!listing) co_return Fail(listing.error());
   boost::json::array groups;
-  Table table = {{"NAME", "SID", "GID"}};
+  Table table = {{"NAME", "SID", "GID", "ROLES"}};
   for (const proto::GroupEntry& group : listing->group_list().groups()) {
-    groups.push_back({{"name", group.name()}, {"sid", group.sid()}, {"gid", group.gid()}});
-    table.push_back({group.name(), group.sid(), fmt::to_string(group.gid())});
+    const std::vector<std::string> roles = ListRoleNames(group);
+    groups.push_back({{"name", group.name()},
+                      {"sid", group.sid()},
+                      {"gid", group.gid()},
+                      {"roles", boost::json::array(roles.begin(), roles.end())}});
+    table.push_back({group.name(), group.sid(), fmt::to_string(group.gid()),
+                     fmt::to_string(fmt::join(roles, ","))});
   }
   context.is_json ? PrintJson(groups) : PrintTable(std::move(table));
   co_return {};
@@ -63,6 +101,13 @@ void SetMemberAction(Command command, bool is_member) {
   arguments.is_member = is_member;
   command.AddRequired("GROUP", arguments.group, "The group");
   command.AddRequired("USER", arguments.users, "One or more users");
+}
+
+void SetRoleAction(Command command, bool is_granted) {
+  RoleArguments& arguments = command.SetAction(SetRole);
+  arguments.is_granted = is_granted;
+  command.AddRequired("GROUP", arguments.group, "A local group, or one of the domain");
+  command.AddRequired("ROLE", arguments.role, kRoleChoices);
 }
 
 }  // namespace
@@ -82,6 +127,12 @@ void AddGroupCommands(Command root) {
   SetMemberAction(group.AddCommand("remove-member", "Remove users from a group",
                                    "godwit group remove-member engineering bob"),
                   /*is_member=*/false);
+  SetRoleAction(group.AddCommand("grant", "Give a role to a group's members",
+                                 "godwit group grant operations backup-operator"),
+                /*is_granted=*/true);
+  SetRoleAction(group.AddCommand("revoke", "Take a role from a group's members",
+                                 "godwit group revoke operations backup-operator"),
+                /*is_granted=*/false);
   group
       .AddCommand("list", "List the groups; `user list` shows their members",
                   "godwit group list --json")

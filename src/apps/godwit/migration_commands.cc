@@ -159,6 +159,7 @@ class Applier {
       fields.set_path(share.path);
       // By default every user would get the directory's group, which Samba gives only its members.
       fields.set_gid(identity::kAnonymousId);
+      fields.set_checks_traversal(true);  // As Samba does.
     } else if (std::filesystem::path(existing->second) / "" !=
                (std::filesystem::path(share.path) / "").lexically_normal()) {
       Omit(header, fmt::format("a share with this name has path={:?}", existing->second));

@@ -27,6 +27,8 @@ struct SetArguments {
   std::optional<std::uint32_t> gid;
   std::optional<std::string> guests;
   std::optional<std::uint32_t> max_cache_age_seconds;
+  std::optional<std::string> traverse_check;
+  std::optional<std::string> access_based_enumeration;
 };
 
 struct AccessArguments {
@@ -54,6 +56,12 @@ CommandTask SendThroughFirstActiveNode(Context& context, AdminRequest request) {
   co_return {};
 }
 
+Result<bool, Error> ParseYesOrNo(std::string_view option, const std::string& text) {
+  bool value = false;
+  if (absl::SimpleAtob(text, &value)) return value;
+  return FailUsage(fmt::format("{} {:?} is invalid; expected yes or no", option, text));
+}
+
 CommandTask SetShare(Context& context, const SetArguments& arguments) {
   AdminRequest request;
   proto::ShareSetRequest& share = *request.mutable_share_set();
@@ -76,6 +84,17 @@ CommandTask SetShare(Context& context, const SetArguments& arguments) {
           fmt::format("--guests {:?} is invalid; expected yes or no, or write", *arguments.guests));
     }
     share.set_allows_guests(allows_guests);
+  }
+  if (arguments.traverse_check) {
+    const auto value = ParseYesOrNo("--traverse-check", *arguments.traverse_check);
+    if (!value) co_return Fail(value.error());
+    share.set_checks_traversal(*value);
+  }
+  if (arguments.access_based_enumeration) {
+    const auto value =
+        ParseYesOrNo("--access-based-enumeration", *arguments.access_based_enumeration);
+    if (!value) co_return Fail(value.error());
+    share.set_hides_unreadable_entries(*value);
   }
   if (!context.node && (share.create() || share.adopt_directory())) {
     co_return co_await SendThroughFirstActiveNode(context, std::move(request));
@@ -131,6 +150,8 @@ CommandTask ListShares(Context& context) {
                       {"allows_guests", share.allows_guests()},
                       {"allows_guest_writes", share.allows_guest_writes()},
                       {"max_cache_age_seconds", identity::GetMaxCacheAge(share).count()},
+                      {"traverse_check", !share.has_traverse_bypass_time()},
+                      {"access_based_enumeration", share.hides_unreadable_entries()},
                       {"write_list", boost::json::array(writers.begin(), writers.end())},
                       {"read_list", boost::json::array(readers.begin(), readers.end())}});
     table.push_back({share.name(), share.path(), fmt::to_string(share.file_system_id()),
@@ -152,6 +173,10 @@ SetArguments& SetShareAction(Command command) {
   command.AddOption("--max-cache-age SECONDS", arguments.max_cache_age_seconds,
                     "How long a name that changes directly on the storage can go unnoticed "
                     "(initially 10)");
+  command.AddOption("--traverse-check yes|no", arguments.traverse_check,
+                    "Whether a path needs the right to traverse each directory (initially no)");
+  command.AddOption("--access-based-enumeration yes|no", arguments.access_based_enumeration,
+                    "Whether listings omit what the user cannot read (initially no)");
   return arguments;
 }
 

@@ -171,6 +171,10 @@ Task<Result<FileInfo>> FileService::CheckPathAccess(const Tree& tree, std::strin
 
 Task<Status> FileService::CheckHandleAccess(Handle& handle, const Tree& tree, bool is_creator) {
   using enum AccessMask;
+  if (const Tree& selected = SelectTree(tree, handle.access); &selected != &tree)
+    co_return co_await CheckHandleAccess(handle, selected, is_creator);
+  if (HasAny(handle.access, kSystemSecurity) && !tree.token->IsPrivileged())
+    co_return Status::kAccessDenied;
   if (tree.options.is_read_only && HasAny(handle.access, kModifyingRights))
     co_return Status::kAccessDenied;
   if (is_creator) co_return Status::kSuccess;

@@ -1,5 +1,6 @@
 // The operations of FileService that read and set security descriptors.
 
+#include "access/access_check.h"
 #include "access/inheritance.h"
 #include "access/traversal.h"
 #include "effects/interruption.h"
@@ -21,13 +22,6 @@ Task<Result<FilePermissions>> ReadHandlePermissions(Context& context, Handle& ha
       });
   if (!permissions) co_return Fail(ToStatus(permissions));
   co_return *std::move(permissions);
-}
-
-AccessMask GetRequiredAccess(const access::DescriptorUpdate& update) {
-  using enum AccessMask;
-  return (HasAny(update.parts, DescriptorParts::kDacl) ? kWritePermissions : kNone) |
-         (HasAny(update.parts, DescriptorParts::kOwner | DescriptorParts::kGroup) ? kWriteOwner
-                                                                                  : kNone);
 }
 
 // Fails if the entry is absent.
@@ -148,7 +142,7 @@ Task<Status> FileService::SetPathDescriptor(const Tree& tree, std::string_view p
   }
   while (true) {
     const auto opened =
-        co_await Open(tree, path, {.access = GetRequiredAccess(update), .session = session});
+        co_await Open(tree, path, {.access = GetRightsToUpdate(update.parts), .session = session});
     if (!opened) co_return opened.error();
     const Status status = co_await SetDescriptor(*opened->handle, update);
     const Status close_status = co_await Close(*opened->handle);
@@ -159,7 +153,8 @@ Task<Status> FileService::SetPathDescriptor(const Tree& tree, std::string_view p
 }
 
 Task<Result<access::DescriptorPointer>> FileService::QueryDescriptor(Handle& handle) {
-  if (!HasAny(handle.access, AccessMask::kReadPermissions)) co_return Fail(Status::kAccessDenied);
+  if (!HasAny(handle.access, AccessMask::kReadPermissions | AccessMask::kSystemSecurity))
+    co_return Fail(Status::kAccessDenied);
   const HandleTable::Call call(context_->handles, handle);
   if (!handle.cached_descriptor) {
     if (const auto location = co_await context_->locator.LookUpLink(handle))
@@ -171,11 +166,12 @@ Task<Result<access::DescriptorPointer>> FileService::QueryDescriptor(Handle& han
 }
 
 Task<Status> FileService::SetDescriptor(Handle& handle, access::DescriptorUpdate update) {
-  if (HasAny(update.parts, DescriptorParts::kSacl) ||
-      !HasAll(handle.access, GetRequiredAccess(update))) {
-    co_return Status::kAccessDenied;
-  }
+  if (!HasAll(handle.access, GetRightsToUpdate(update.parts))) co_return Status::kAccessDenied;
   if (update.parts == DescriptorParts::kNone) co_return Status::kSuccess;
+  // kSystemSecurity is also the right to read audit entries, so a handle can have it there.
+  if (handle.tree->options.is_read_only ||
+      handle.tree->root->IsInSnapshots(GetStoredPath(*context_, handle)))
+    co_return Status::kAccessDenied;
   if (handle.is_special_file) co_return Status::kInvalidDeviceRequest;
   const HandleTable::Call call(context_->handles, handle);
   const auto name_lock = co_await LockLinkName(*context_, handle);

@@ -31,6 +31,9 @@ Task<> ReportChange(Context& context, const Tree& tree, std::string_view path,
   const auto read_ancestors = [&](std::size_t count) {
     return ReadAncestors(context, tree, path, count);
   };
+  const bool is_name_change = HasAny(change.filter, Filter::kFileName | Filter::kDirectoryName);
+  if (!is_name_change && !change.descriptor && !context.notifier.IsDelayed(change))
+    change.descriptor = co_await ReadWatchedDescriptor(context, tree, path);
   co_await context.notifier.ReportChange(std::move(change), read_ancestors);
 }
 
@@ -40,14 +43,48 @@ void OverflowDirectory(Context& context, const Tree& tree, std::string_view path
                                    /*is_directory_removed=*/true);
 }
 
+bool NeedsDescriptor(const Context& context, std::string_view path) {
+  return context.notifier.HasSubscribers() && context.notifier.NeedsDescriptor(EscapeName(path));
+}
+
+// A save can have changed the permissions of a renamed file. A watch that sees it under only one
+// of its names then overflows.
+Task<access::DescriptorPointer> FindDescriptor(Context& context, const Tree& tree,
+                                               const NameChange& change) {
+  if (!NeedsDescriptor(context, change.new_path))
+    co_return NeedsDescriptor(context, change.old_path) ? change.descriptor : nullptr;
+  if (change.old_path.empty() && change.descriptor) co_return change.descriptor;
+  const auto current = co_await ReadWatchedDescriptor(context, tree, change.new_path);
+  co_return current&& change.descriptor && *current != *change.descriptor ? nullptr : current;
+}
+
 }  // namespace
+
+Task<access::DescriptorPointer> ReadWatchedDescriptor(Context& context, const Tree& tree,
+                                                      std::string_view path) {
+  if (!NeedsDescriptor(context, path)) co_return nullptr;
+  const auto parent =
+      co_await context.resolver.FindDirectory(tree, std::string(GetParentPath(path)));
+  if (!parent) co_return nullptr;
+  const auto found = co_await context.lookup.LookUpName(
+      tree, *parent, std::string(GetLastName(path)), {.max_age = tree.options.max_cache_age});
+  if (!found || !found->entry) co_return nullptr;
+  const EntryValue& file = found->entry->value;
+  // A symbolic link is as visible as its target, and an incomplete file is private only meanwhile.
+  if (file.metadata.type == FileType::kSymbolicLink ||
+      (IsIncomplete(file.metadata) && parent->permissions.value().is_stored))
+    co_return nullptr;
+  co_return GetLimitedDescriptor(tree, *file.permissions);
+}
 
 Task<> ReportNameChange(Context& context, const Tree& tree, NameChange change, Status status) {
   if (!context.notifier.HasSubscribers() ||
       (status != Status::kSuccess && status != Status::kUnexpectedIoError)) {
     co_return;
   }
-  const auto [old_path, new_path, is_directory] = change;
+  const std::string_view old_path = change.old_path;
+  const std::string_view new_path = change.new_path;
+  const bool is_directory = change.is_directory;
   const Filter filter = is_directory ? Filter::kDirectoryName : Filter::kFileName;
   // The directory's own watches find its new path when they overflow.
   if (is_directory && !old_path.empty()) OverflowDirectory(context, tree, old_path);
@@ -59,21 +96,24 @@ Task<> ReportNameChange(Context& context, const Tree& tree, NameChange change, S
     }
     co_return;
   }
+  const access::DescriptorPointer descriptor = co_await FindDescriptor(context, tree, change);
+  const auto report = [&](std::string_view path, notification::Change event) {
+    event.descriptor = descriptor;
+    return ReportChange(context, tree, path, std::move(event));
+  };
   const bool is_rename = !old_path.empty() && !new_path.empty();
   if (is_rename && GetParentPath(old_path) == GetParentPath(new_path)) {
     notification::Change rename{.action = Action::kRenamedFrom,
                                 .filter = filter,
                                 .new_name = EscapeName(GetLastName(new_path))};
-    co_await ReportChange(context, tree, old_path, std::move(rename));
+    co_await report(old_path, std::move(rename));
   } else {
-    if (!old_path.empty())
-      co_await ReportChange(context, tree, old_path, {Action::kRemoved, filter});
-    if (!new_path.empty()) co_await ReportChange(context, tree, new_path, {Action::kAdded, filter});
+    if (!old_path.empty()) co_await report(old_path, {Action::kRemoved, filter});
+    if (!new_path.empty()) co_await report(new_path, {Action::kAdded, filter});
   }
   // As on NTFS, where a rename can change the file's archive attribute and creation time.
   if (is_rename && !is_directory) {
-    co_await ReportChange(context, tree, new_path,
-                          {Action::kModified, Filter::kAttributes | Filter::kCreation});
+    co_await report(new_path, {Action::kModified, Filter::kAttributes | Filter::kCreation});
   }
 }
 

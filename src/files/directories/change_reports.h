@@ -26,7 +26,14 @@ struct NameChange {
   std::string_view old_path;  // Empty for a new file or hard link.
   std::string_view new_path;  // Empty for a removal.
   bool is_directory = false;
+  // For the watches that hide unreadable entries: that of the file before the change, or the one
+  // that a new file is going to get. Without it, a removal overflows them.
+  access::DescriptorPointer descriptor;
 };
+
+// Returns the descriptor of the file at `path` if it has such a watch, and otherwise null.
+Task<access::DescriptorPointer> ReadWatchedDescriptor(Context& context, const Tree& tree,
+                                                      std::string_view path);
 
 // `status` is that of the storage call. kUnexpectedIoError states no outcome, so it overflows the
 // watches; any other error reports nothing.

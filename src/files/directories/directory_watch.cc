@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "access/access_check.h"
 #include "file_store/access_rules.h"
 #include "files/context.h"
 #include "files/directories/change_reports.h"
@@ -9,11 +10,20 @@
 namespace godwit::files {
 namespace {
 
-Task<bool> CanListDirectory(Context& context, Handle& directory, const access::Token& token) {
+Task<bool> CanKeepWatch(Context& context, Handle& directory, const access::Token& token) {
+  // The watch of a former administrator hides nothing.
+  const Tree& tree = *directory.tree;
+  if (HidesUnreadableEntries(tree, token) && !HidesUnreadableEntries(tree, *tree.token))
+    co_return false;
   const HandleTable::Call call(context.handles, directory);
   const auto location = co_await context.locator.ReadLink(directory, /*uses_cache=*/true);
   co_return location&& HasAny(GetOwnAccess(token, location->permissions.value()),
                               AccessMask::kReadData);
+}
+
+notification::Filter SelectFilter(const Tree& tree, notification::Filter filter) {
+  return HidesUnreadableEntries(tree, *tree.token) ? filter | notification::Filter::kNeedsDescriptor
+                                                   : filter;
 }
 
 }  // namespace
@@ -29,8 +39,9 @@ DirectoryWatch::DirectoryWatch(Context& context, Handle& directory, WatchOptions
     : context_(context),
       directory_(directory),
       token_(directory.tree->token),
-      watch_(context.notifier.StartWatch(
-          {EscapeName(GetStoredPath(context, directory)), options.filter, options.is_recursive})) {}
+      watch_(context.notifier.StartWatch({EscapeName(GetStoredPath(context, directory)),
+                                          SelectFilter(*directory.tree, options.filter),
+                                          options.is_recursive})) {}
 
 Task<Result<notification::Events>> DirectoryWatch::WaitForEvents(Request& request) {
   requests_.push_back(request);
@@ -55,16 +66,18 @@ void DirectoryWatch::Stop() {
 }
 
 Task<Result<notification::Events>> DirectoryWatch::RunRequest(Request& request) {
-  const auto can_list = [this](const access::SecurityDescriptor& descriptor) {
-    return CanListAndTraverse(*token_, descriptor);
+  const auto get_access = [this](const access::SecurityDescriptor& descriptor) {
+    return access::GetGrantedAccess(*token_, descriptor);
   };
   while (watch_ && !request.is_cancelled_) {
     if (&request == &requests_.front()) {
       auto path = co_await LocateDirectory();
       Result<access::TokenPointer> token = token_;
       if (watch_ && request.get_token_) token = co_await request.get_token_();
+      if (watch_ && directory_.tree->token->GetOptions().has_backup_intent)
+        token = token.map(access::EnableBackupIntent);
       const bool is_token_new = token && *token != token_ && **token != *token_;
-      if (watch_ && is_token_new && !co_await CanListDirectory(context_, directory_, **token)) {
+      if (watch_ && is_token_new && !co_await CanKeepWatch(context_, directory_, **token)) {
         token = Fail(Status::kAccessDenied);
       }
       if (!watch_ || request.is_cancelled_) break;
@@ -73,7 +86,7 @@ Task<Result<notification::Events>> DirectoryWatch::RunRequest(Request& request) 
       if (is_token_new) watch_->ForceOverflow();
       token_ = *std::move(token);
       watch_->SetPath(*std::move(path));
-      notification::Events events = watch_->TakeEvents(request.max_event_count_, can_list);
+      notification::Events events = watch_->TakeEvents(request.max_event_count_, get_access);
       if (!events || !events->empty()) co_return events;
       watch_->SetListener([this] { WakeRequests(); });
     }

@@ -146,6 +146,7 @@ Task<Result<TreePointer>> FileService::ConnectVersion(const Tree& tree, VersionT
       kVersionIdFlag | static_cast<std::uint32_t>(HashName(name, tree.options.file_system_id));
   version->options.is_read_only = true;
   version->options.volume = {};
+  if (tree.options.traverse_bypass_time >= time) version->options.traverse_bypass_time.reset();
   version->root = *std::move(root);
   version->token = tree.token;
   co_return version;

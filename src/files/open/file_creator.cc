@@ -135,10 +135,17 @@ class FileCreator {
         GetJobKey(), JobLength::kShort, [this](FileSystem& file_system) {
           return CreateEntry(file_system, context_.closer, tree_, options_, location_);
         });
-    co_await ReportNameChange(context_, tree_,
-                              {.new_path = location_.path, .is_directory = is_directory_},
-                              ToStatus(created));
+    co_await ReportCreation(ToStatus(created));
     co_return ToRetryOrStatus(created);
+  }
+
+  Task<> ReportCreation(Status status) {
+    return ReportNameChange(
+        context_, tree_,
+        {.new_path = location_.path,
+         .is_directory = is_directory_,
+         .descriptor = location_.permissions ? location_.permissions->descriptor : nullptr},
+        status);
   }
 
   // A file that was removed directly keeps its handles, whose share modes and locks would bind a
@@ -193,8 +200,7 @@ class FileCreator {
         co_return Fail(Status::kWithdrawn);
       }
       // A listing can have missed the name meanwhile.
-      co_await ReportNameChange(context_, tree_,
-                                {.new_path = location_.path, .is_directory = is_directory_});
+      co_await ReportCreation(Status::kSuccess);
       attempt_.permit.AllowRevocation();
     }
   }

@@ -1,6 +1,7 @@
 // FileService::Open: finds the entry, and repeats attempts that lose a race.
 
 #include "effects/interruption.h"
+#include "file_store/access_rules.h"
 #include "file_store/client_attributes.h"
 #include "files/open/open_attempt.h"
 #include "files/open/open_rules.h"
@@ -135,6 +136,8 @@ Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view pa
     if (!version) co_return Fail(version.error());
     co_return co_await Open(**version, path, options);
   }
+  if (const Tree& selected = SelectTree(tree, options.access); &selected != &tree)
+    co_return co_await Open(selected, path, options);
   if (!options.stream_name.empty())
     co_return co_await OpenStream(*this, *context_, tree, path, options);
   const auto normalized_path = NormalizePath(path);

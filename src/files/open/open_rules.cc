@@ -1,5 +1,6 @@
 #include "files/open/open_rules.h"
 
+#include "access/access_check.h"
 #include "file_store/access_rules.h"
 #include "files/handles/handle.h"
 #include "volumes/share_roots.h"
@@ -40,6 +41,8 @@ Status CheckOptions(const Tree& tree, const OpenOptions& options) {
        (IsTruncating(options.disposition) || IsTemporary(options.dos_attributes)))) {
     return Status::kInvalidParameter;
   }
+  if (HasAny(options.access, AccessMask::kSystemSecurity) && !tree.token->IsPrivileged())
+    return access::kPrivilegeNotHeld;
   const bool is_modifying = HasAny(GetInitialAccess(options), Access::kWrite | Access::kDelete) ||
                             HasAny(options.access, AccessMask::kWriteAttributes);
   return tree.options.is_read_only && is_modifying ? Status::kAccessDenied : Status::kSuccess;
@@ -78,9 +81,9 @@ Result<AccessMask> CheckNewFile(const Tree& tree, const Location& location,
   if (options.is_delete_on_close && options.is_created_read_only)
     return Fail(Status::kCannotDelete);
   // As in Windows, a creator gets what it requests, whatever the new file's descriptor says.
-  return HasAny(options.access, AccessMask::kMaximumAllowed)
-             ? AccessMask::kFileAll
-             : options.access & (AccessMask::kFileAll | AccessMask::kStreamData);
+  using enum AccessMask;
+  return (options.access & (kFileAll | kUncheckedRights)) |
+         (HasAny(options.access, kMaximumAllowed) ? kFileAll : kNone);
 }
 
 std::optional<AttributeUpdate> GetAttributeUpdate(const OpenOptions& options,

@@ -49,6 +49,8 @@ Task<bool> IsUndeleted(Context& context, const Tree& tree, Location& location, b
 
 Task<Result<PathSnapshot>> FileService::TakeSnapshot(const Tree& tree, std::string_view path,
                                                      const OpenOptions& options) {
+  if (const Tree& selected = SelectTree(tree, options.access); &selected != &tree)
+    co_return co_await TakeSnapshot(selected, path, options);
   const auto normalized_path = NormalizePath(path);
   if (!normalized_path || !IsWithoutEffect(tree, options)) co_return Fail(Status::kRetry);
   Context& context = *context_;

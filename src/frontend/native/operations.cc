@@ -92,7 +92,7 @@ Task<Status> OpenFile(Session& session, Exchange& exchange) {
   }
   const auto opened = co_await session.Open(
       TreeId{request.tree_id()}, request.path(),
-      {.access = files::AccessMask{request.access()} & ~files::AccessMask::kStreamData,
+      {.access = files::AccessMask{request.access()} & ~files::AccessMask::kUncheckedRights,
        .share = static_cast<locking::Access>(request.share_access()),
        .disposition = kDispositions[disposition],
        .kind = kKinds[kind],

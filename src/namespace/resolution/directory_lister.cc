@@ -1,5 +1,6 @@
 #include "namespace/resolution/directory_lister.h"
 
+#include "access/access_check.h"
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
 #include "files/context.h"
@@ -21,6 +22,7 @@ Task<Result<ListPage>> DirectoryLister::ReadPage() {
   if (IsValidName(pattern) && pattern != "." && pattern != ".." && options_.cursor.empty()) {
     auto entries = co_await LookUpName(std::string(pattern));
     if (!entries) co_return Fail(entries.error());
+    status = co_await RemoveHiddenEntries({&*entries, 1});
     page_.is_last = AddEntries(*entries);
   } else {
     status = co_await ListMatchingNames();
@@ -32,15 +34,19 @@ Task<Result<ListPage>> DirectoryLister::ReadPage() {
 
 // A later page accepts any scan, because the record has learned of every change since.
 Task<Status> DirectoryLister::ListMatchingNames() {
-  names::Query query{.directory = directory_.GetId(), .max_age = tree_.options.max_cache_age};
+  names::Query query{.directory = directory_.GetId(),
+                     .max_age = tree_.options.max_cache_age,
+                     .needs_permissions = HidesEntries()};
   const std::string_view cursor = options_.cursor;
   if (!cursor.empty()) {
     query.key = cursor.starts_with('/') ? FoldName(cursor.substr(1)) : FoldName(cursor) + '\0';
   }
   bool is_continuation = !cursor.empty();
   for (int scan_count = 0; scan_count < kMaxLookupRaceCount;) {
-    names::Answer answer = co_await context_.names.ListNames(
-        query, options_.pattern, options_.max_entry_count - page_.entries.size(), is_continuation);
+    // Otherwise the page's last entry could take a message for each hidden one before it.
+    const std::size_t count = options_.max_entry_count - page_.entries.size() + hidden_count_;
+    names::Answer answer =
+        co_await context_.names.ListNames(query, options_.pattern, count, is_continuation);
     query.first_stamp = answer.first_stamp;
     const Status status =
         co_await context_.filler.HandleAnswer(tree_, directory_, query.directory, answer);
@@ -52,6 +58,8 @@ Task<Status> DirectoryLister::ListMatchingNames() {
 
     auto groups = co_await CompleteEntries(answer);
     if (!groups) co_return groups.error();
+    if (const Status removed = co_await RemoveHiddenEntries(*groups); removed != Status::kSuccess)
+      co_return removed;
     page_.entries.reserve(page_.entries.size() + groups->size());
     for (Equivalents& entries : *groups) {
       if (!AddEntries(entries)) co_return Status::kSuccess;
@@ -72,7 +80,8 @@ Task<Result<std::vector<DirectoryLister::Equivalents>>> DirectoryLister::Complet
   std::vector<const names::Spellings*> unknown_entries;
   for (std::size_t index = 0; index < groups.size(); ++index) {
     names::Entry& entry = answer.entries[index];
-    if (auto value = context_.lookup.DecodeValue(entry)) {
+    if (auto value = context_.lookup.DecodeValue(entry);
+        value && (value->permissions || !HidesEntries())) {
       groups[index].emplace_back(std::move(entry.spellings.front()), *std::move(value));
     } else {
       unknown_entries.push_back(&entry.spellings);
@@ -80,7 +89,8 @@ Task<Result<std::vector<DirectoryLister::Equivalents>>> DirectoryLister::Complet
   }
   if (unknown_entries.empty()) co_return groups;
 
-  auto read = co_await context_.reader.ReadEntries(tree_, directory_, unknown_entries);
+  auto read = co_await context_.reader.ReadEntries(tree_, directory_, unknown_entries,
+                                                   /*needs_permissions=*/HidesEntries());
   if (!read) co_return Fail(read.error());
   auto found = read->begin();
   for (std::size_t index = 0; index < groups.size(); ++index) {
@@ -107,6 +117,37 @@ Task<Result<DirectoryLister::Equivalents>> DirectoryLister::LookUpName(const std
   co_return entries;
 }
 
+bool DirectoryLister::HidesEntries() const { return HidesUnreadableEntries(tree_, *tree_.token); }
+
+Task<Status> DirectoryLister::RemoveHiddenEntries(std::span<Equivalents> groups) {
+  if (!HidesEntries()) co_return Status::kSuccess;
+  const auto is_readable = [this](const FilePermissions& file) {
+    return HasAll(GetOwnAccess(tree_, file), access::kVisibilityRights);
+  };
+  for (Equivalents& entries : groups) {
+    for (auto entry = entries.begin(); entry != entries.end();) {
+      bool is_visible = false;
+      if (entry->value.metadata.type == FileType::kSymbolicLink) {
+        const auto target = co_await ResolveLink(entry->name);
+        if (!target && !IsUnreachable(target)) co_return target.error();
+        is_visible = target && target->metadata && target->is_symbolic_link_target &&
+                     is_readable(target->permissions.value());
+      } else {
+        is_visible = is_readable(*entry->value.permissions);
+      }
+      if (!is_visible) ++hidden_count_;
+      entry = is_visible ? std::next(entry) : entries.erase(entry);
+    }
+  }
+  co_return Status::kSuccess;
+}
+
+Task<Result<Location>> DirectoryLister::ResolveLink(const std::string& name) {
+  const std::string path = JoinPath(directory_.path, name);
+  if (!IsBelow(path, tree_.root->path)) co_return Fail(Status::kAccessDenied);
+  co_return co_await context_.resolver.ResolvePath(tree_, path.substr(tree_.root->path.size()), {});
+}
+
 bool DirectoryLister::AddEntries(Equivalents& entries) {
   std::ranges::sort(entries, {}, &StoredEntry::name);
   const std::string_view cursor = options_.cursor;
@@ -130,10 +171,7 @@ bool DirectoryLister::AddEntries(Equivalents& entries) {
 // Replaces each link's metadata with that of its target, if the client can reach that.
 Task<Status> DirectoryLister::FollowSymbolicLinks() {
   for (const auto& [index, name] : links_) {
-    const std::string path = JoinPath(directory_.path, name);
-    if (!IsBelow(path, tree_.root->path)) break;
-    const auto target =
-        co_await context_.resolver.ResolvePath(tree_, path.substr(tree_.root->path.size()), {});
+    const auto target = co_await ResolveLink(name);
     if (!target && !IsUnreachable(target)) co_return target.error();
     FileInfo& info = page_.entries[index].info;
     if (target && target->metadata) info = GetVisibleInfo(tree_, *target).value_or(info);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,10 @@ class DirectoryLister {
   Task<Status> ListMatchingNames();
   Task<Result<std::vector<Equivalents>>> CompleteEntries(names::Answer& answer);
   Task<Result<Equivalents>> LookUpName(const std::string& name);
+  bool HidesEntries() const;
+  // Applies access-based enumeration. A symbolic link is as visible as its target.
+  Task<Status> RemoveHiddenEntries(std::span<Equivalents> groups);
+  Task<Result<Location>> ResolveLink(const std::string& name);
   // Returns false if the page has no room for all of them.
   bool AddEntries(Equivalents& entries);
   Task<Status> FollowSymbolicLinks();
@@ -38,6 +43,7 @@ class DirectoryLister {
   const Directory& directory_;
   ListOptions options_;
   ListPage page_;
+  std::size_t hidden_count_ = 0;
   std::vector<std::pair<std::size_t, std::string>> links_;  // Indexes in the page, and names.
 };
 

@@ -155,11 +155,11 @@ Task<Result<std::vector<StoredEntry>>> EntryReader::ReadEntry(const Tree& tree,
 }
 
 Task<Result<std::vector<std::vector<StoredEntry>>>> EntryReader::ReadEntries(
-    const Tree& tree, const Directory& directory,
-    std::span<const names::Spellings* const> entries) {
+    const Tree& tree, const Directory& directory, std::span<const names::Spellings* const> entries,
+    bool needs_permissions) {
   const auto descriptor = co_await descriptors_.AcquireDescriptor(tree, directory);
   if (!descriptor) co_return Fail(descriptor.error());
-  const ReadJob job{*tree.root, **descriptor, /*needs_permissions=*/false, scheduler_.GetTime()};
+  const ReadJob job{*tree.root, **descriptor, needs_permissions, scheduler_.GetTime()};
   const std::size_t part_size = tree.root->mount.info.is_local
                                     ? kEntriesPerLocalJob
                                     : (entries.size() + kMaxJobCount - 1) / kMaxJobCount;

@@ -34,10 +34,10 @@ class EntryReader {
                                                    const names::Spellings& spellings,
                                                    OwnedDescriptor* file = nullptr);
 
-  // Does the same for each of `entries`, concurrently and without their permissions.
+  // Does the same for each of `entries`, concurrently.
   Task<Result<std::vector<std::vector<StoredEntry>>>> ReadEntries(
       const Tree& tree, const Directory& directory,
-      std::span<const names::Spellings* const> entries);
+      std::span<const names::Spellings* const> entries, bool needs_permissions);
 
   // Returns the sorted union of `scan_count` scans.
   Task<Result<std::vector<names::ScannedName>>> ScanDirectory(const Tree& tree,

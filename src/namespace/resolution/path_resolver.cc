@@ -31,7 +31,7 @@ bool IsTraversable(const Tree& tree, const FilePermissions& directory) {
 
 bool HasOwnPermissions(const Tree& tree, const FilePermissions& directory) {
   return directory.enforces_posix && !directory.is_stored &&
-         tree.root->mount.info.type.starts_with("nfs") && !OwnsFilesOfRoot(tree);
+         tree.root->mount.info.type.starts_with("nfs") && !CanOverridePosix(tree);
 }
 
 bool IsOnOtherVolume(const Tree& tree, const FileMetadata& file) {
@@ -134,6 +134,7 @@ class PathResolver::Walk {
                   .path = tree_.root->path};
     directory_.path.reserve(directory_.path.size() + path_.size());
     entry_ = nullptr;
+    is_bypassing_ = false;
     for (std::size_t start = 0, end = 0;; start = end + 1, end = FindNameEnd(start)) {
       const bool is_root = end == 0;
       const std::string_view name =
@@ -146,7 +147,11 @@ class PathResolver::Walk {
         if (!loaded) co_return loaded.error();
         entry = *std::move(loaded);
       }
-      if (!entry) co_return is_root ? Status::kUnexpectedIoError : Status::kObjectPathNotFound;
+      if (!entry && is_root) co_return Status::kUnexpectedIoError;
+      const bool is_inner = entry && IsDirectory(entry->value.metadata) &&
+                            !IsOnOtherVolume(tree_, entry->value.metadata);
+      if (!is_inner && IsProtectedByAncestor(entry.get())) co_return Status::kAccessDenied;
+      if (!entry) co_return Status::kObjectPathNotFound;
       const EntryValue& value = entry->value;
       if (value.metadata.type == FileType::kSymbolicLink && is_for_user_) {
         co_return FollowLink(value.link_target, end);
@@ -158,11 +163,12 @@ class PathResolver::Walk {
       // permissions, which are then one object.
       const bool is_checked = !is_for_user_ || path_.empty() ||
                               (entry_ && entry_->value.permissions == value.permissions);
-      if (!is_checked && !IsTraversable(tree_, *value.permissions)) {
-        co_return co_await HandleRefusal(*entry);
-      }
+      if (!is_checked && !CheckTraversal(*entry)) co_return co_await HandleRefusal(*entry);
       directory_.metadata = value.metadata;
       if (!is_root) directory_.path.append("/").append(entry->name);
+      // Nobody can correct the permissions in a snapshot, and its path does not tell its time.
+      if (is_bypassing_ && tree_.root->IsInSnapshots(directory_.path))
+        co_return Status::kAccessDenied;
       entry_ = std::move(entry);
       if (is_for_user_ && !path_.empty() && HasOwnPermissions(tree_, *value.permissions)) {
         const Status status = co_await CheckStorageTraversal();
@@ -170,6 +176,25 @@ class PathResolver::Walk {
       }
       if (end >= size) co_return Status::kSuccess;
     }
+  }
+
+  // Returns true if the user may enter the directory `entry`, and updates `is_bypassing_`.
+  bool CheckTraversal(const PathEntry& entry) {
+    const FilePermissions& permissions = *entry.value.permissions;
+    const bool is_traversable = IsTraversable(tree_, permissions);
+    if (!permissions.is_stored) return is_traversable;
+    is_bypassing_ = !is_traversable;
+    return is_traversable || tree_.options.traverse_bypass_time;
+  }
+
+  // POSIX permissions rely on those of the directories above, so only a stored descriptor can grant
+  // what is below a bypassed directory. `entry` is in `directory_`, and null for an absent name.
+  bool IsProtectedByAncestor(const StoredEntry* entry) const {
+    // An administrator must reach a file to give it a descriptor.
+    if (!is_bypassing_ || tree_.token->IsPrivileged()) return false;
+    if (entry == nullptr) return !entry_->value.permissions->is_stored;
+    // Such a file is private, and gets its descriptor before its creator releases the name.
+    return !entry->value.permissions->is_stored && !IsIncomplete(entry->value.metadata);
   }
 
   std::size_t FindNameEnd(std::size_t start) const {
@@ -232,6 +257,8 @@ class PathResolver::Walk {
       co_return Status::kRetry;
     }
     if (!found->entry && is_root) co_return Status::kUnexpectedIoError;
+    if (IsProtectedByAncestor(found->entry ? &*found->entry : nullptr))
+      co_return Status::kAccessDenied;
     if (found->entry) {
       const EntryValue& value = found->entry->value;
       const FileType type = value.metadata.type;
@@ -271,6 +298,7 @@ class PathResolver::Walk {
 
   Directory TakeDirectory() {
     directory_.permissions = *entry_->value.permissions;
+    directory_.is_write_refused = IsProtectedByAncestor(nullptr);
     return std::move(directory_);
   }
 
@@ -312,6 +340,9 @@ class PathResolver::Walk {
   std::optional<std::string> last_link_path_;
   std::optional<MountPoint> mount_point_;
   bool is_path_suspect_ = false;  // Every name is read from the storage.
+  // The user may not traverse the last directory with a stored descriptor that the walk has
+  // entered.
+  bool is_bypassing_ = false;
   bool is_restart_planned_ = false;
   int link_count_ = 0;
   int race_count_ = 0;

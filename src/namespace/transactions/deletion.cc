@@ -56,6 +56,7 @@ Task<Result<bool>> UnlinkEntry(Context& context, const Handle& handle, Location&
   const auto name_lock = co_await LockRemovedName(context, location);
   if (!name_lock) co_return Fail(name_lock.error());
   context.environment.counters.Increment("files.deletions");
+  const auto descriptor = co_await ReadWatchedDescriptor(context, tree, location.path);
   EntryClaim claim = co_await context.claims.ClaimEntry(
       location.parent.GetKey(), location.GetName(),
       handle.is_directory ? ClaimKind::kDirectory : ClaimKind::kEntry);
@@ -73,9 +74,10 @@ Task<Result<bool>> UnlinkEntry(Context& context, const Handle& handle, Location&
   if (removed != true) context.directory_descriptors.DiscardDescriptor(location.parent.path);
   if (removed == false) co_return false;
   if (removed) claim.SetAbsent();
-  co_await ReportNameChange(context, tree,
-                            {.old_path = location.path, .is_directory = handle.is_directory},
-                            ToStatus(removed));
+  co_await ReportNameChange(
+      context, tree,
+      {.old_path = location.path, .is_directory = handle.is_directory, .descriptor = descriptor},
+      ToStatus(removed));
   // Storage becomes read-only after an error of its own.
   if (removed == Fail(std::errc::read_only_file_system) && !handle.is_only_deleter)
     co_return Fail(Status::kUnexpectedIoError);

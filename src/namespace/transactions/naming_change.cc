@@ -2,6 +2,7 @@
 
 #include "effects/concurrent_tasks.h"
 #include "effects/interruption.h"
+#include "file_store/access_rules.h"
 #include "file_store/entry_jobs.h"
 #include "file_store/save_permissions.h"
 #include "namespace/transactions/removed_names.h"
@@ -168,11 +169,17 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
     context.directory_descriptors.DiscardDescriptor(job.target.parent.path);
   }
 
+  const auto get_descriptor = [&](const Location& file) {
+    return file.permissions ? GetLimitedDescriptor(*handle.tree, *file.permissions) : nullptr;
+  };
   if (changed && job.is_replacing)
-    co_await ReportNameChange(context, *handle.tree, {.old_path = job.target.path});
+    co_await ReportNameChange(
+        context, *handle.tree,
+        {.old_path = job.target.path, .descriptor = get_descriptor(job.target)});
   const std::string new_path = JoinPath(job.target.parent.path, job.new_name);
   const auto old_path = job.is_hard_link ? std::string_view() : job.source.path;
-  co_await ReportNameChange(context, *handle.tree, {old_path, new_path, handle.is_directory},
+  co_await ReportNameChange(context, *handle.tree,
+                            {old_path, new_path, handle.is_directory, get_descriptor(job.source)},
                             ToStatus(changed));
   // After kAccessDenied, the Linux client would delete the target.
   co_return job.is_hidden_link_refused ? Status::kSharingViolation : ToRetryOrStatus(changed);

@@ -9,7 +9,8 @@ namespace godwit::files {
 // The storage can have ACLs of its own kind, as NFS has, or be read-only. FUSE would need a request
 // to tell, and the file systems behind it have only the permissions that this daemon reads.
 Task<Status> CheckStorageWriteAccess(Context& context, const Tree& tree, Directory& directory) {
-  if (directory.permissions.value().is_stored || OwnsFilesOfRoot(tree) || tree.root->is_on_fuse)
+  if (directory.is_write_refused || directory.permissions.value().is_stored ||
+      CanOverridePosix(tree) || tree.root->is_on_fuse)
     co_return Status::kSuccess;
   Status status = co_await context.resolver.OpenDirectory(tree, directory);
   if (status != Status::kSuccess) co_return status;

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "effects/interruption.h"
+#include "file_store/access_rules.h"
 #include "file_store/hidden_links.h"
 #include "files/attributes/attribute_jobs.h"
 #include "files/context.h"
@@ -502,7 +503,7 @@ void FileService::SetEvictedLinkFinder(RenameBarriers::EvictedLinkFinder finder)
 Task<Status> FileService::Rename(Handle& handle, std::string_view new_path, bool can_replace,
                                  const Tree* caller) {
   return AddName(*this, *context_, handle,
-                 {.tree = caller != nullptr ? *caller : *handle.tree,
+                 {.tree = SelectTree(caller != nullptr ? *caller : *handle.tree, handle.access),
                   .path = std::string(new_path),
                   .can_replace = can_replace});
 }
@@ -546,7 +547,7 @@ Task<Status> FileService::PublishFile(Handle& handle, std::string_view new_path,
 Task<Status> FileService::CreateHardLink(Handle& handle, std::string_view new_path,
                                          bool can_replace, const Tree* caller) {
   return AddName(*this, *context_, handle,
-                 {.tree = caller != nullptr ? *caller : *handle.tree,
+                 {.tree = SelectTree(caller != nullptr ? *caller : *handle.tree, handle.access),
                   .path = std::string(new_path),
                   .can_replace = can_replace,
                   .is_hard_link = true});

@@ -103,6 +103,7 @@ Task<Answer> NameService::ListNames(const Query& query, std::string_view pattern
     list.set_max_age(ToNanoseconds(query.max_age));
     list.set_first_stamp(GetCurrentTime(query.directory, query.first_stamp));
     list.set_is_continuation(is_continuation);
+    list.set_needs_permissions(query.needs_permissions);
   });
 }
 

@@ -19,7 +19,8 @@ struct Query {
   DirectoryId directory;
   std::string key;  // The folded name, or the first one of a listing.
   Duration max_age{};
-  Stamp first_stamp;  // Answer::first_stamp of the previous request.
+  Stamp first_stamp;               // Answer::first_stamp of the previous request.
+  bool needs_permissions = false;  // In a listing's values. Those of a lookup always have them.
 };
 
 struct Answer {

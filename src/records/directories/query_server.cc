@@ -5,7 +5,8 @@
 namespace godwit::names {
 namespace {
 
-constexpr std::size_t kMaxExaminedEntryCount = 2048;  // Per reply.
+constexpr std::size_t kMaxExaminedEntryCount = 2048;                 // Per reply.
+constexpr std::size_t kMaxPermissionsSize = std::size_t{256} << 10;  // Per reply.
 
 // A scan of a large directory can outlast its names, which then stay valid until it ends.
 constexpr std::size_t kLargeDirectoryEntryCount = 4096;
@@ -109,11 +110,13 @@ void QueryServer::ListNames(const Query& query) {
   // A match takes time in proportion to the pattern's length.
   const std::size_t max_examined_count = kMaxExaminedEntryCount / (1 + list.pattern().size() / 16);
   std::size_t examined_count = 0;
+  std::size_t permissions_size = 0;
   const EntryTable::Candidates& candidates = entries.GetCandidates();
   for (auto candidate = candidates.lower_bound(query.request.key()); candidate != candidates.end();
        ++candidate) {
     const bool is_selected = std::ranges::any_of(candidate->second.spellings, is_match);
-    const bool is_full = std::cmp_greater_equal(reply.entries_size(), list.max_entry_count());
+    const bool is_full = std::cmp_greater_equal(reply.entries_size(), list.max_entry_count()) ||
+                         permissions_size >= kMaxPermissionsSize;
     if (++examined_count > max_examined_count || (is_selected && is_full)) {
       return reply.set_next_key(candidate->first);
     }
@@ -121,7 +124,8 @@ void QueryServer::ListNames(const Query& query) {
     wire::Entry& entry = *reply.add_entries();
     CopySpellings(candidate->second, entry);
     CopyValue(query.record, candidate->first, kValueAgeFactor * query.max_age,
-              /*needs_permissions=*/false, query.stamp, entry);
+              list.needs_permissions(), query.stamp, entry);
+    permissions_size += entry.value().permissions().size();
   }
 }
 

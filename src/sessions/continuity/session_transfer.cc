@@ -28,6 +28,9 @@ void EncodeTreeOptions(const files::TreeOptions& options, wire::TreeOptions& mes
   message.set_is_read_only(options.is_read_only);
   message.set_path_in_share(options.path_in_share);
   message.set_max_cache_age(options.max_cache_age.count());
+  if (const auto time = options.traverse_bypass_time)
+    message.set_traverse_bypass_time(time->time_since_epoch().count());
+  message.set_hides_unreadable_entries(options.hides_unreadable_entries);
   if (!options.credentials) return;
   message.mutable_credentials()->set_uid(options.credentials->uid);
   message.mutable_credentials()->set_gid(options.credentials->gid);
@@ -40,6 +43,8 @@ void EncodeTreeOptions(const files::TreeOptions& options, wire::TreeOptions& mes
   for (const access::Sid& sid : user.group_sids) token.add_group_sids(access::FormatSid(sid));
   token.set_is_guest(user.is_guest);
   token.set_is_administrator(user.is_administrator);
+  token.set_is_backup_operator(user.is_backup_operator);
+  token.set_has_backup_intent(user.has_backup_intent);
 }
 
 access::TokenPointer DecodeToken(const wire::TreeOptions::Token& token, const Credentials& ids) {
@@ -48,7 +53,9 @@ access::TokenPointer DecodeToken(const wire::TreeOptions::Token& token, const Cr
                             .gid = ids.gid,
                             .supplementary_gids = ids.supplementary_gids,
                             .is_guest = token.is_guest(),
-                            .is_administrator = token.is_administrator()};
+                            .is_administrator = token.is_administrator(),
+                            .is_backup_operator = token.is_backup_operator(),
+                            .has_backup_intent = token.has_backup_intent()};
   for (const std::string& sid : token.group_sids()) {
     user.group_sids.push_back(access::ParseSid(sid).value());
   }
@@ -61,6 +68,9 @@ files::TreeOptions DecodeTreeOptions(const wire::TreeOptions& message,
   options.volume = {message.volume_id(), message.colocated_path()};
   options.path_in_share = message.path_in_share();
   options.max_cache_age = Duration(message.max_cache_age());
+  if (message.has_traverse_bypass_time())
+    options.traverse_bypass_time.emplace(std::chrono::seconds(message.traverse_bypass_time()));
+  options.hides_unreadable_entries = message.hides_unreadable_entries();
   if (!message.has_credentials()) return options;
   const wire::TreeOptions::Credentials& ids = message.credentials();
   options.credentials = {

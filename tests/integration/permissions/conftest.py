@@ -1,3 +1,4 @@
+import contextlib
 import os
 import shutil
 import tempfile
@@ -7,6 +8,9 @@ import pytest
 
 from local_cluster import LocalCluster, get_program_path, run_program
 from permissions.share_site import GID, PASSWORD, UIDS, UNPRIVILEGED_ID, Site
+from permissions.windows_client import WindowsClient
+from smb.raw_client import Status
+from smb.samba_programs import get_smb_address
 
 
 class UnprivilegedCluster(LocalCluster):
@@ -73,6 +77,19 @@ def restricted_root_cluster():
 @pytest.fixture(scope="package")
 def unprivileged_cluster():
     yield from run_site_cluster(UnprivilegedCluster)
+
+
+@pytest.fixture
+def connect_user(exit_stack):
+    """A function (site, user, node_id=0) that returns a WindowsClient in the site's share."""
+
+    def connect(site, user, node_id=0):
+        client = WindowsClient(get_smb_address(site.cluster, node_id))
+        exit_stack.enter_context(contextlib.closing(client))
+        assert client.log_on(user, PASSWORD) == client.connect_tree(site.share) == Status.SUCCESS
+        return client
+
+    return connect
 
 
 @pytest.fixture

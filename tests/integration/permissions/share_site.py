@@ -38,6 +38,9 @@ class Site:
         with self.sessions[user].open(self.share, path, "w", disposition="create") as handle:
             handle.write(0, content)
 
+    def set_acl(self, path, *arguments):
+        self.cluster.run_cli("acl", "set", f"{self.share}/{path}", *arguments)
+
     def run_smbclient(self, user, commands):
         return run_smbclient(self.cluster, commands, credentials=(user, PASSWORD), share=self.share)
 

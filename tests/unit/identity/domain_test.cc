@@ -153,7 +153,8 @@ TEST_F(DomainTest, DomainUserTakesNoPasswordAndIsNotTheLastAdministrator) {
   domain.SetUser("alice", 1101);
   EXPECT_EQ(ExecuteChange(R"(user_set { name: 'CORP\\alice' password: 'x' })"), kInvalidParameter);
   EXPECT_EQ(ExecuteChange(R"(user_set { name: 'CORP\\alice' is_administrator: true })"), kSuccess);
-  EXPECT_TRUE(simulation.RunTask(services[2].IsAdministrator(LogOnWithTicket("alice"))));
+  EXPECT_TRUE(simulation.RunTask(services[2].GetRoles(LogOnWithTicket("alice")))
+                  .contains(proto::GROUP_ROLE_ADMINISTRATOR));
   EXPECT_EQ(ExecuteChange("user_remove { name: 'admin' }"), kAccessDenied);
 }
 

@@ -16,7 +16,8 @@ using simulation::Future;
 
 TEST_F(IdentityTest, BootstrapAppliesOnce) {
   const User administrator = LogOn("admin", "password").value();
-  EXPECT_TRUE(simulation.RunTask(services[1].IsAdministrator(administrator)));
+  EXPECT_TRUE(simulation.RunTask(services[1].GetRoles(administrator))
+                  .contains(proto::GROUP_ROLE_ADMINISTRATOR));
   const ShareGrant grant = AuthorizeShare(administrator, "DATA").value();
   EXPECT_EQ(grant.share->path(), "/storage/data");
   EXPECT_GE(grant.token->GetOptions().uid, kFirstAllocatedId);

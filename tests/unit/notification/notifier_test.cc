@@ -23,6 +23,10 @@ using testing::SizeIs;
 
 constexpr auto kOverflow = std::nullopt;
 
+access::AccessMask GrantAllAccess(const access::SecurityDescriptor& /*descriptor*/) {
+  return access::AccessMask::kFileAll;
+}
+
 // The notifiers of three nodes. The test takes the role of membership.
 class NotifierTest : public testing::Test {
  protected:
@@ -89,7 +93,7 @@ class NotifierTest : public testing::Test {
 
   Events TakeEvents(Watch& watch, std::size_t max_count = 100'000) {
     RunUntilIdle();
-    return watch.TakeEvents(max_count, [](const access::SecurityDescriptor&) { return true; });
+    return watch.TakeEvents(max_count, GrantAllAccess);
   }
 
   simulation::Simulation simulation;
@@ -168,7 +172,7 @@ TEST_F(NotifierTest, ManyWatchesShareOneLogAndOneMessage) {
   EXPECT_EQ(message_count, 2);  // With the acknowledgement.
   EXPECT_LT(nodes[0]->notifier.GetLogByteCount(), 512);
   for (const auto& watch : watches) {
-    ASSERT_THAT(watch->TakeEvents(1, [](const auto&) { return true; }), Optional(SizeIs(1)));
+    ASSERT_THAT(watch->TakeEvents(1, GrantAllAccess), Optional(SizeIs(1)));
   }
   EXPECT_EQ(nodes[0]->notifier.GetLogByteCount(), 0);
 }
@@ -270,7 +274,7 @@ TEST_F(NotifierTest, LateActivationOverflows) {
 TEST_F(NotifierTest, MovedWatchOverflowsOnceItIsActive) {
   const auto watch = StartWatch(0, "/a");
   watch->SetPath("/b");
-  EXPECT_THAT(watch->TakeEvents(1, [](const auto&) { return true; }), Optional(IsEmpty()));
+  EXPECT_THAT(watch->TakeEvents(1, GrantAllAccess), Optional(IsEmpty()));
   EXPECT_EQ(TakeEvents(*watch), kOverflow);
   AddFile(1, "/a/x");
   AddFile(1, "/b/y");

@@ -12,7 +12,6 @@ namespace godwit::frontend::smb {
 namespace {
 
 constexpr std::uint32_t kMaxImpersonationLevel = 3;
-constexpr std::uint32_t kSystemSecurityAccess = 0x01000000;
 constexpr std::uint32_t kReservedAccess = 0x0CE0FE00;
 constexpr std::uint32_t kReservedOptions = 0xFF000000;
 constexpr Duration kPollInterval = 10ms;
@@ -37,7 +36,6 @@ Result<files::OpenOptions> ParseOptions(const CreateRequest& request) {
     return Fail(Status::kNotSupported);
   }
   if ((request.access & kReservedAccess) != 0) return Fail(Status::kAccessDenied);
-  if ((request.access & kSystemSecurityAccess) != 0) return Fail(kPrivilegeNotHeld);
 
   files::OpenOptions options{
       .access = MapGenericRights(files::AccessMask{request.access.value()}),
@@ -47,6 +45,7 @@ Result<files::OpenOptions> ParseOptions(const CreateRequest& request) {
       .is_write_through = has_option(CreateRequest::kWriteThrough),
       .is_created_read_only = (request.attributes & kReadOnlyAttribute) != 0,
       .dos_attributes = files::ToDosAttributes(request.attributes)};
+  if (has_option(CreateRequest::kBackupIntent)) options.access |= files::AccessMask::kBackupIntent;
   if (is_directory) options.kind = files::FileKind::kDirectory;
   if (is_regular) options.kind = files::FileKind::kRegular;
   if (options.is_delete_on_close && HasAny(options.access, files::AccessMask::kMaximumAllowed)) {

@@ -71,7 +71,7 @@ AllInformation DescribeFile(const files::FileInfo& file, const files::HandleInfo
                        .is_delete_pending = handle.is_delete_pending,
                        .is_directory = file.is_directory},
           .inode = file.file_id,
-          .access = ToInteger(handle.access),
+          .access = ToInteger(handle.access & ~files::AccessMask::kBackupIntent),
           .position = position,
           .mode = (handle.is_write_through ? CreateRequest::kWriteThrough : 0) |
                   (handle.is_delete_on_close ? CreateRequest::kDeleteOnClose : 0)};

@@ -1,13 +1,14 @@
 #include "frontend/smb/commands/security_descriptor.h"
 
+#include "access/access_check.h"
+
 namespace godwit::frontend::smb {
 namespace {
 
 using access::DescriptorParts;
 using files::FileService;
 
-constexpr std::uint32_t kBackupInformation = 0x10000;       // All parts.
-constexpr std::uint32_t kLabelAndPolicyInformation = 0x70;  // Kinds of entries of the SACL.
+constexpr std::uint32_t kBackupInformation = 0x10000;  // All parts.
 
 DescriptorParts GetParts(std::uint32_t information) {
   if ((information & kBackupInformation) != 0) return DescriptorParts::kAll;
@@ -16,14 +17,11 @@ DescriptorParts GetParts(std::uint32_t information) {
 
 }  // namespace
 
-bool HasSystemEntries(const access::SecurityDescriptor& descriptor) {
-  constexpr std::size_t kEntryCountOffset = 4;
-  return ReadStructure<Le16>(descriptor.sacl, kEntryCountOffset).value_or(0) != 0;
-}
-
 Task<Result<std::string>> QuerySecurityInformation(Exchange& exchange, std::uint32_t information) {
   const DescriptorParts parts = GetParts(information);
-  if (HasAny(parts, DescriptorParts::kSacl)) co_return Fail(Status::kAccessDenied);
+  const auto handle = exchange.GetHandleInfo();
+  if (!handle) co_return Fail(handle.error());
+  if (!HasAll(handle->access, GetRightsToQuery(parts))) co_return Fail(Status::kAccessDenied);
   if (parts == DescriptorParts::kNone) co_return access::EncodeDescriptor({}, parts);
   const auto descriptor = co_await exchange.CallOnHandle(&FileService::QueryDescriptor);
   if (!descriptor) co_return Fail(descriptor.error());
@@ -34,9 +32,6 @@ Task<Status> SetSecurityInformation(Exchange& exchange, std::uint32_t informatio
                                     std::string_view descriptor) {
   auto update = access::DecodeDescriptor(descriptor);
   if (!update) co_return Status::kInvalidParameter;
-  if ((information & kLabelAndPolicyInformation) != 0 && HasSystemEntries(update->values)) {
-    co_return Status::kNotSupported;
-  }
   // Clients name the owner and the group even if they supply neither.
   const std::uint32_t supplied_parts =
       ToInteger(update->parts | DescriptorParts::kDacl | DescriptorParts::kSacl);

@@ -1,7 +1,7 @@
 #pragma once
 
 // QUERY_INFO and SET_INFO of a security descriptor. `information` has the SECURITY_INFORMATION bits
-// (MS-DTYP 2.4.7). SACLs, which hold audit entries and integrity labels, are not supported.
+// (MS-DTYP 2.4.7).
 
 #include <cstdint>
 #include <string>
@@ -11,8 +11,6 @@
 #include "frontend/smb/exchange.h"
 
 namespace godwit::frontend::smb {
-
-bool HasSystemEntries(const access::SecurityDescriptor& descriptor);
 
 // Returns the encoded descriptor.
 Task<Result<std::string>> QuerySecurityInformation(Exchange& exchange, std::uint32_t information);

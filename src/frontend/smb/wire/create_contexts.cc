@@ -1,6 +1,5 @@
 #include "frontend/smb/wire/create_contexts.h"
 
-#include "frontend/smb/commands/security_descriptor.h"
 #include "frontend/smb/leases.h"
 #include "frontend/smb/wire/extended_attribute_list.h"
 #include "frontend/smb/wire/messages.h"
@@ -44,7 +43,6 @@ Status AddContext(std::string_view name, std::string_view data, CreateContexts& 
   if (name == "SecD") {
     contexts.descriptor = access::DecodeDescriptor(data);
     if (!contexts.descriptor) return Status::kInvalidParameter;
-    if (HasSystemEntries(contexts.descriptor->values)) return kPrivilegeNotHeld;
   }
   return Status::kSuccess;
 }
@@ -88,7 +86,8 @@ void CreateContextWriter::AppendContext(std::string_view name, std::string_view 
 }
 
 void CreateContextWriter::AppendMaximalAccess(access::AccessMask access) {
-  AppendContext("MxAc", smb::GetBytes(MaximalAccessContext{.access = ToInteger(access)}));
+  AppendContext("MxAc", smb::GetBytes(MaximalAccessContext{
+                            .access = ToInteger(access & files::AccessMask::kFileAll)}));
 }
 
 }  // namespace godwit::frontend::smb

@@ -232,6 +232,7 @@ struct CreateRequest {
   static constexpr std::uint32_t kNonDirectory = 0x40;
   static constexpr std::uint32_t kDeleteOnClose = 0x1000;
   static constexpr std::uint32_t kOpenByFileId = 0x2000;
+  static constexpr std::uint32_t kBackupIntent = 0x4000;
   static constexpr std::uint32_t kReserveOpfilter = 0x100000;
 
   Le16 structure_size = 57;

@@ -21,7 +21,6 @@ inline constexpr Status kBufferTooSmall{0xC0000023};  // The response has the re
 inline constexpr Status kEasNotSupported{0xC000004F};
 inline constexpr Status kEaTooLarge{0xC0000050};
 inline constexpr Status kNoEasOnFile{0xC0000052};
-inline constexpr Status kPrivilegeNotHeld{0xC0000061};
 inline constexpr Status kBadImpersonationLevel{0xC00000A5};
 inline constexpr Status kPipeDisconnected{0xC00000B0};
 inline constexpr Status kPipeEmpty{0xC00000D9};

@@ -110,3 +110,15 @@ def test_a_restored_share_of_release_0_1_0_gets_a_volume_id(
     with cluster.connect() as session:
         volume_id = wait_until(lambda: session.administer("share_list").shares[0].volume_id, 10)
     assert f"user.godwit.volume.{volume_id:016x}" in os.listxattr(directory)
+
+
+def test_open_file_keeps_its_share_mode_if_a_restore_has_an_unused_id(sample_cluster, connect,
+                                                                      tmp_path):
+    """`plans` has got the ID of `archive`, so the one in the backup has never been registered."""
+    first, second = connect(sample_cluster, 0), connect(sample_cluster, 1)
+    second.listdir("archive")
+    with first.open("plans", "link", "r", share_mode=""):
+        (tmp_path / "volumes/third/archive").rename(tmp_path / "volumes/third/moved")
+        sample_cluster.run_cli("db", "restore", tmp_path / "sample/backup", "--with-identities")
+        outcome = get_outcome(lambda: second.open("plans", "link", "r").close())
+    assert outcome == "SHARING_VIOLATION"

@@ -165,9 +165,7 @@ RequestResult<> CheckConflicts(const VolumeRoot& subject, const VolumeSurvey& su
 }
 
 std::set<std::uint32_t> IdSelection::ListUnprovenIds() const {
-  const bool is_upgrade =
-      mode == RegistrationMode::kConfirmed && !issued_ids.contains(subject.file_system_id);
-  if (mode != RegistrationMode::kAdopted && (is_upgrade || HasRegisteredNeighbor(*this))) return {};
+  if (mode != RegistrationMode::kAdopted && HasRegisteredNeighbor(*this)) return {};
   return issued_ids;
 }
 

@@ -29,6 +29,7 @@ from godwit._setup import (
 
 _ECHO_INTERVAL = 1.0
 _SILENCE_TIMEOUT = 2.0
+_ANSWERING_HOST_SILENCE_TIMEOUT = 8.0  # Attempts would add to the load of a slow node.
 _TIMER_INTERVAL = 0.25
 _LOGOFF_RESUME_TIMEOUT = 1.0  # For a session without handles.
 _LOGOFF_REFUSAL_TIMEOUT = 3.0  # While every address refuses connections.
@@ -365,12 +366,20 @@ class Channel:
     def _handle_silence(self) -> None:
         now = time.monotonic()
         if self._echo is not None and self._echo.outcome is None:
-            if now - self._silence_start_time >= self._silence_timeout:
+            silence = now - self._silence_start_time
+            if silence >= self._silence_timeout and (
+                silence >= _ANSWERING_HOST_SILENCE_TIMEOUT or not self._is_host_answering()
+            ):
                 self._reconnect()
         elif now - self._silence_start_time >= _ECHO_INTERVAL:
             # The node gets its full time to answer, even if this process was paused.
             self._silence_start_time = now - _ECHO_INTERVAL
             self._send_echo()
+
+    def _is_host_answering(self) -> bool:
+        """Thread-safe."""
+        connection = self._connection
+        return connection is not None and connection.is_host_answering()
 
     def _dispatch_responses(self, connection: Connection) -> None:
         self._silence_start_time = time.monotonic()
@@ -452,7 +461,7 @@ class Channel:
                 acknowledged_sequence_number=self._sequence_number,
                 session_resume={"resume_token": self.session.resume_token},
             )
-            reconnection.start_resume(self._address, request)
+            reconnection.start_resume(self._address, request, self._is_host_answering)
         else:
             others = shuffle_addresses(self._config.get_all_addresses())
             reconnection.start_new_session([self._address, *others], self.session.node_id)

@@ -18,6 +18,8 @@ MAX_FRAME_SIZE = 2 << 20
 
 _BULK_RECEIVE_SIZE = 256 << 10
 _PROBE_BACKLOG = 128  # Each planned move during one pause takes an entry.
+_TCP_INFO = struct.Struct("BxBB")  # tcpi_state, tcpi_retransmits and tcpi_probes.
+_TCP_ESTABLISHED = 1
 
 _connections: "weakref.WeakSet[Connection]" = weakref.WeakSet()
 
@@ -133,6 +135,15 @@ class Connection:
         poller = select.poll()
         poller.register(self._descriptor, select.POLLRDHUP)
         return bool(poller.poll(timeout * 1000))
+
+    def is_host_answering(self) -> bool:
+        """Returns False while a retransmission or a window probe is unanswered. The node's kernel
+        answers those, however slow its process is. Thread-safe."""
+        try:
+            info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        except OSError:
+            return False
+        return bool(_TCP_INFO.unpack(info) == (_TCP_ESTABLISHED, 0, 0))
 
     def shut_down(self) -> None:
         """Sends FIN, and wakes the threads that wait for the connection. Thread-safe."""

@@ -163,11 +163,17 @@ class Reconnection:
         self._stop = threading.Event()
         self._first_failure = threading.Event()
         self._session_address: Address | None = None  # From the latest redirect.
+        self._is_host_answering: Callable[[], bool] = lambda: False
+        self._is_session_address_listening = True  # At the latest attempt that has failed.
 
     def start_new_session(self, addresses: list[Address], previous_node_id: int) -> None:
         self._start_thread(lambda: self._log_on(addresses, previous_node_id))
 
-    def start_resume(self, address: Address, request: messages.Request) -> None:
+    def start_resume(
+        self, address: Address, request: messages.Request, is_host_answering: Callable[[], bool]
+    ) -> None:
+        """`is_host_answering` tests the session's silent connection, if it still has one."""
+        self._is_host_answering = is_host_answering
         others = [other for other in self._config.get_all_addresses() if other != address]
         other_addresses = itertools.cycle(shuffle_addresses(others))
         session_addresses = (self._session_address or address for _ in itertools.count())
@@ -211,7 +217,12 @@ class Reconnection:
                     self._session_address = None  # The redirecting node is asked again.
                 if not isinstance(error, ConnectionRefusedError):
                     self.last_contact_time = time.monotonic()
-                if time.monotonic() >= self.start_time + self._timeout:
+                if delay == 0:
+                    self._is_session_address_listening = not isinstance(
+                        error, ConnectionRefusedError)
+                # Giving up would release the locks that a slow node still enforces.
+                is_node_slow = self._is_session_address_listening and self._is_host_answering()
+                if time.monotonic() >= self.start_time + self._timeout and not is_node_slow:
                     message = f"cannot resume within timeout={self._timeout} s: {error}"
                     return self._report(self, ConnectionFailed(message))
             self._first_failure.set()

@@ -2,15 +2,13 @@
 
 #include <google/protobuf/io/coded_stream.h>
 
-#include "platform/network/socket.h"
+#include "client/probe_listener.h"
 
 namespace godwit::client {
 namespace {
 
 using google::protobuf::io::CodedOutputStream;
 
-// Each planned move during one pause takes an entry.
-constexpr int kProbeBacklog = 128;
 constexpr std::uint8_t kLengthDelimitedWireType = 2;
 constexpr std::uint8_t kDataTag = proto::Request::kDataFieldNumber << 3 | kLengthDelimitedWireType;
 
@@ -18,20 +16,16 @@ constexpr std::uint8_t kDataTag = proto::Request::kDataFieldNumber << 3 | kLengt
 
 Channel::Channel(platform::EventLoop& loop, const platform::TlsContext& tls,
                  const platform::Endpoint& address, Receiver& receiver)
-    : address_(address),
+    : loop_(loop),
+      address_(address),
       receiver_(&receiver),
       connection_(platform::Connection::Connect(loop, address, {.tls = &tls}, *this)) {}
 
 std::uint16_t Channel::OpenProbePort() {
   const platform::Endpoint& source = connection_->GetLocalEndpoint();
   if (source.GetPort() == 0) return 0;  // The connection has already failed.
-  const platform::Endpoint any_port = platform::Endpoint::Parse(source.GetAddress(), 0).value();
-  probe_listener_ = platform::CreateTcpSocket(any_port);
-  if (bind(*probe_listener_, any_port.GetSocketAddress(), any_port.GetSocketAddressSize()) != 0 ||
-      listen(*probe_listener_, kProbeBacklog) != 0) {
-    return 0;
-  }
-  return platform::Endpoint::GetLocalEndpoint(*probe_listener_).GetPort();
+  probe_listener_ = AcquireProbeListener(loop_, source.GetAddress());
+  return probe_listener_ ? probe_listener_->GetLocalEndpoint().GetPort() : 0;
 }
 
 void Channel::SendRequest(const proto::Request& request, std::string_view data) {

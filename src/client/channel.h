@@ -5,6 +5,7 @@
 
 #include "godwit/proto/client.pb.h"
 #include "platform/network/connection.h"
+#include "platform/network/listener.h"
 
 namespace godwit::client {
 
@@ -26,6 +27,7 @@ class Channel final : private platform::Connection::Handler {
 
   const platform::Endpoint& GetAddress() const { return address_; }
   bool HasReachedHost() const { return has_reached_host_; }
+  bool IsHostAnswering() const { return connection_->IsPeerHostAnswering(); }
   void SetReceiver(Receiver& receiver) { receiver_ = &receiver; }
 
   // Listens until the channel is destroyed; see NegotiateRequest.probe_port. Returns the port, or
@@ -43,11 +45,12 @@ class Channel final : private platform::Connection::Handler {
   void HandleFrame(std::string_view payload) override;
   void HandleClosed(const platform::CloseReason& reason) override;
 
+  platform::EventLoop& loop_;
   platform::Endpoint address_;
   Receiver* receiver_;
   bool has_reached_host_ = false;
   std::unique_ptr<platform::Connection> connection_;
-  platform::UniqueDescriptor probe_listener_;
+  std::shared_ptr<platform::Listener> probe_listener_;
 };
 
 }  // namespace godwit::client

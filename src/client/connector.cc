@@ -40,7 +40,14 @@ Connector::Connector(platform::EventLoop& loop, const Configuration& configurati
   }
   preferred_attempts_.StartAttempt();
   if (options_.can_use_other_addresses) other_attempts_.ScheduleAttempt(kOtherAddressDelay);
+  StartTimeoutTimer();
+}
+
+void Connector::StartTimeoutTimer() {
   timeout_timer_.Start(options_.timeout, [this] {
+    // The node's process exists, and giving up would release the locks that it still enforces.
+    if (is_preferred_address_listening_ && handler_.IsSessionHostAnswering())
+      return StartTimeoutTimer();
     handler_.HandleConnectFailure(
         {Status::kSessionLost,
          fmt::format("no node accepted the session within {:g} s ({})",
@@ -93,6 +100,7 @@ void Connector::SwitchToNewSession(AttemptSequence& refused_attempts, const std:
 Connector::AttemptSequence::AttemptSequence(Connector& connector)
     : connector_(connector),
       attempt_timeout_(kAttemptTimeout),
+      extension_(kSlowAttemptTimeout),
       delay_timer_(connector.loop_),
       attempt_timer_(connector.loop_) {}
 
@@ -124,8 +132,13 @@ void Connector::AttemptSequence::StartAttempt() {
 void Connector::AttemptSequence::HandleTimeout() {
   const auto fail_attempt = [this] { FailAttempt("timed out"); };
   if (!channel_->HasReachedHost() && attempt_timeout_ >= kAttemptTimeout) return fail_attempt();
-  if (IsPreferred()) return attempt_timer_.Start(kSlowAttemptTimeout, fail_attempt);
-  attempt_timeout_ = std::min(2 * attempt_timeout_, kSlowAttemptTimeout);
+  if (IsPreferred()) {
+    return attempt_timer_.Start(std::exchange(extension_, 2 * extension_), fail_attempt);
+  }
+  attempt_timeout_ *= 2;
+  // Only another node can report the death of a silent one, so those are asked in turn.
+  if (!connector_.handler_.IsSessionHostAnswering())
+    attempt_timeout_ = std::min(attempt_timeout_, kSlowAttemptTimeout);
   fail_attempt();
 }
 
@@ -170,6 +183,7 @@ bool Connector::AttemptSequence::CreateKerberosToken(std::string& token) {
 
 void Connector::AttemptSequence::FailAttempt(std::string_view cause) {
   connector_.last_failure_ = fmt::format("{}: {}", channel_->GetAddress().ToString(), cause);
+  if (IsPreferred()) connector_.is_preferred_address_listening_ = channel_->HasReachedHost();
   connector_.RevertRedirect();
   if (!connector_.options_.can_use_other_addresses || connector_.other_attempts_.has_started_) {
     return ScheduleAttempt(kRetryDelay);
@@ -195,7 +209,7 @@ void Connector::AttemptSequence::HandleResponse(proto::Response& response) {
     // addresses, the attempt at the next would delay that by 8 s.
     AttemptSequence& others = connector_.other_attempts_;
     if (response.is_node_joining() && IsPreferred() &&
-        others.attempt_timeout_ == kSlowAttemptTimeout &&
+        others.attempt_timeout_ >= kSlowAttemptTimeout &&
         !std::exchange(connector_.has_reset_other_attempts_, true)) {
       others.attempt_timeout_ = kOtherAddressDelay;
       others.ScheduleAttempt(0s);

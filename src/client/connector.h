@@ -21,6 +21,8 @@ class Connector {
    public:
     virtual ~Handler() = default;
 
+    // Returns true if the session to resume still has a connection, whose host answers.
+    virtual bool IsSessionHostAnswering() const = 0;
     // The session to resume has ended. The connector goes on to start a new one, on the node that
     // said so, because that node already knows that the old handles are released. `cause` can be
     // empty.
@@ -69,6 +71,7 @@ class Connector {
     Connector& connector_;
     bool has_started_ = false;
     Duration attempt_timeout_;
+    Duration extension_;  // Of the next attempt at the preferred address that reaches its host.
     std::unique_ptr<Channel> channel_;
     Timer delay_timer_;
     Timer attempt_timer_;
@@ -76,6 +79,7 @@ class Connector {
     friend Connector;
   };
 
+  void StartTimeoutTimer();
   std::size_t GetAddressCount() const;
   platform::Endpoint GetAddress(std::size_t index) const;
   platform::Endpoint SelectOtherAddress();
@@ -95,6 +99,7 @@ class Connector {
   std::size_t protocol_error_count_ = 0;
   std::optional<platform::Endpoint> redirecting_address_;  // The first preferred one.
   bool is_redirected_ = false;
+  bool is_preferred_address_listening_ = true;  // At the latest attempt that has failed.
   bool has_reset_other_attempts_ = false;
   bool has_ticket_expired_ = false;  // Of the session to resume.
   std::string last_failure_ = "no answer";

@@ -17,11 +17,10 @@ constexpr Duration kInitialSilenceTimeout = 2s;
 // With kInitialSilenceTimeout, this is about the time after which a silent node is declared dead.
 constexpr Duration kIdleEchoInterval = 2s;
 constexpr Duration kMaxSilenceTimeout = 32s;
-// A node that answers after kSlowSilence is slow, not dead, and attempts to resume would add to its
-// load. For kSlowPeriod, the silence timeout is at least kSlowSilenceTimeout.
-constexpr Duration kSlowSilence = 1500ms;
-constexpr Duration kSlowPeriod = 15s;
-constexpr Duration kSlowSilenceTimeout = 8s;
+// While its host answers, a silent node is slow or paused. Attempts to resume would add to its
+// load, and its kill timer resets the connection before it is declared dead. They remain necessary
+// for a proxy that discards data, and for a process that the storage keeps from exiting.
+constexpr Duration kAnsweringHostSilenceTimeout = 8s;
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 50ms;
 constexpr std::size_t kTransactionIdSize = 16;
@@ -155,7 +154,8 @@ void Session::ScheduleRetry(Call& call, Duration elapsed_time) {
 
 void Session::HandleResponse(proto::Response& response) {
   const Time now = loop_.GetTime();
-  EndSilence(now);
+  silence_start_time_ = now;
+  is_awaiting_echo_ = false;
   connector_.reset();
   acknowledged_sequence_number_ =
       std::max(acknowledged_sequence_number_, response.sequence_number());
@@ -252,23 +252,16 @@ void Session::SendEcho() {
   is_awaiting_echo_ = true;
 }
 
-void Session::EndSilence(Time now) {
-  const bool was_waiting = IsAwaitingResponse() || !node_id_;
-  if (was_waiting && now - silence_start_time_ >= kSlowSilence)
-    slow_period_end_time_ = now + kSlowPeriod;
-  silence_start_time_ = now;
-  is_awaiting_echo_ = false;
-}
-
 void Session::CheckSilence() {
   if (!channel_) return;
   const Time now = loop_.GetTime();
   const Duration silence = now - silence_start_time_;
   if (IsAwaitingResponse()) {
     if (silence >= kEchoInterval) SendEcho();
-    const bool is_slow = silence_start_time_ < slow_period_end_time_;
-    if (silence >= silence_timeout_ && (!is_slow || silence >= kSlowSilenceTimeout))
+    if (silence >= silence_timeout_ &&
+        (silence >= kAnsweringHostSilenceTimeout || !IsSessionHostAnswering())) {
       StartConnector();
+    }
   } else if (silence >= kIdleEchoInterval) {
     silence_start_time_ = now;
     SendEcho();
@@ -279,7 +272,6 @@ void Session::CheckSilence() {
 
 void Session::StartConnector() {
   if (connector_) return;
-  if (!node_id_) silence_start_time_ = loop_.GetTime();
   const bool is_node_required = options_.node && !node_id_;
   if (is_node_required) {
     const auto node = configuration_.node_addresses.find(*options_.node);
@@ -314,7 +306,6 @@ void Session::ResumeAfterDisconnect() {
 void Session::HandleConnected(std::unique_ptr<Channel> channel,
                               const proto::SessionResponse& session) {
   const bool is_resumed = !resume_token_.empty();
-  if (!node_id_) EndSilence(loop_.GetTime());
   connector_.reset();
   if (channel_) {
     channel_->Abort();

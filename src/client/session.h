@@ -23,12 +23,13 @@ enum class SessionEvent : std::uint8_t {
 struct SessionOptions {
   // Starts on this node only. After a loss, and by default, any node is used.
   std::optional<NodeId> node;
-  // How long to try to start or resume a session, after which calls fail with kSessionLost.
+  // How long to try to start or resume a session, after which calls fail with kSessionLost. It does
+  // not end a session whose node is only slow: one that keeps its connection and accepts new ones.
   Duration connect_timeout = 60s;
   // How long a call repeats a request that gets kRetry. Zero gives kRetry to the caller.
   Duration retry_timeout = 60s;
-  // Takes a second TCP port, through which a node can tell that this process still exists while it
-  // is paused across a planned move. Without it, such a pause may last only 10 minutes.
+  // Takes one TCP port per loop, through which a node can tell that this process still exists while
+  // it is paused across a planned move. Without it, such a pause may last only 10 minutes.
   bool has_probe_port = true;
 };
 
@@ -98,7 +99,6 @@ class Session final : private Channel::Receiver, private Connector::Handler {
   void SendEcho();
 
   bool IsAwaitingResponse() const { return is_awaiting_echo_ || !sent_calls_.empty(); }
-  void EndSilence(Time now);
   void CheckSilence();
   void StartConnector();
   void ResumeAfterDisconnect();
@@ -110,6 +110,7 @@ class Session final : private Channel::Receiver, private Connector::Handler {
 
   void HandleResponse(proto::Response& response) override;
   void HandleClosed(const platform::CloseReason& reason) override;
+  bool IsSessionHostAnswering() const override { return channel_ && channel_->IsHostAnswering(); }
   void HandleResumeRefused(const std::string& cause) override { HandleLoss(cause); }
   bool HandleLoggedOff(std::uint32_t logoff_status) override;
   void HandleConnected(std::unique_ptr<Channel> channel,
@@ -147,7 +148,6 @@ class Session final : private Channel::Receiver, private Connector::Handler {
   Time silence_start_time_;
   Time move_time_{};  // `retry_timeout` starts again on each node.
   Duration silence_timeout_;
-  Time slow_period_end_time_;
   // Expires once per second while there is a channel, so that no request has to start a timer.
   Timer silence_timer_;
   Timer retry_timer_;

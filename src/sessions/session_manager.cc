@@ -13,8 +13,6 @@ namespace godwit::sessions {
 namespace {
 
 constexpr Duration kServingClockInterval = 100ms;
-// Extends the resume timeout to the 60 s for which clients try.
-constexpr int kLagTimeoutFactor = 6;
 constexpr Duration kAnswerDeliveryTime = 1s;
 // Short, because clients that log off in turn would otherwise keep an address from moving.
 constexpr Duration kLogoffDeliveryTime = 100ms;
@@ -313,14 +311,21 @@ void SessionManager::SetResumeTimeoutAfterMove(const SessionMessenger::MovedClie
   }
 }
 
-void SessionManager::HandleResumeTimeout(Session& session) {
-  const Attachment& attachment = session.attachment_;
+bool SessionManager::HasResumeTimedOut(const Session& session) const {
+  return session.attachment_.link == nullptr && !session.is_quiesced_ && !session.has_ended_ &&
+         session.expiry_time_ <= serving_time_;
+}
+
+Task<> SessionManager::HandleResumeTimeout(SessionPointer session) {
+  co_await AwaitClientInput();
+  if (!HasResumeTimedOut(*session)) co_return;
+  const Attachment& attachment = session->attachment_;
   if (attachment.probe_port != 0) {
-    return tasks_.Spawn(
-        ProbeClient({session.GetId(), attachment.client_address}, attachment.probe_port));
+    co_return co_await ProbeClient({session->GetId(), attachment.client_address},
+                                   attachment.probe_port);
   }
   context_.environment.counters.Increment("sessions.expired");
-  AbandonSession(session);
+  AbandonSession(*session);
 }
 
 // A paused client cannot follow its session, and its previous node may have stopped. But its kernel
@@ -474,16 +479,12 @@ void SessionManager::SendLeaseBreak(std::span<const records::LeaseHandle> handle
 // Counting intervals, instead of reading the clock, also excludes a pause of the process.
 void SessionManager::AdvanceServingClock() {
   if (IsMember() && context_.lease.IsValid() && !dependencies_.is_frozen())
-    serving_time_ += kServingClockInterval / (is_lagging_ && is_lagging_() ? kLagTimeoutFactor : 1);
+    serving_time_ += kServingClockInterval;
   while (!expiry_queue_.empty() && expiry_queue_.begin()->first <= serving_time_) {
     const auto entry = sessions_.find(expiry_queue_.begin()->second);
     expiry_queue_.erase(expiry_queue_.begin());
-    if (entry == sessions_.end()) continue;
-    Session& session = *entry->second;
-    if (session.attachment_.link == nullptr && !session.is_quiesced_ &&
-        session.expiry_time_ <= serving_time_) {
-      HandleResumeTimeout(session);
-    }
+    if (entry != sessions_.end() && HasResumeTimedOut(*entry->second))
+      tasks_.Spawn(HandleResumeTimeout(entry->second));
   }
   if (!expiry_queue_.empty()) {
     serving_clock_timer_.Start(kServingClockInterval, [this] { AdvanceServingClock(); });

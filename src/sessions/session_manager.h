@@ -41,8 +41,10 @@ class SessionManager {
 
   // Required by a front end that sets Attachment::probe_port.
   void SetClientProbe(ClientProbe probe) { client_probe_ = std::move(probe); }
-  // While `is_lagging` returns true, a resume waits long for its turn, so its timeout is longer.
-  void SetLagCheck(Function<bool()> is_lagging) { is_lagging_ = std::move(is_lagging); }
+  // `barrier` completes once the clients that had begun to connect have been served. A timeout of
+  // clients awaits it before it takes effect, so this node's backlog ends no session.
+  void SetInputBarrier(Function<Task<>()> barrier) { input_barrier_ = std::move(barrier); }
+  Task<> AwaitClientInput() { return input_barrier_(); }
 
   const Environment& GetEnvironment() const { return context_.environment; }
   AccessPolicy& GetPolicy() const { return context_.policy; }
@@ -165,7 +167,8 @@ class SessionManager {
   // Does nothing if the session's client has arrived, or has had a later connection.
   void SetResumeTimeoutAfterMove(const SessionMessenger::MovedClient& client, Duration timeout,
                                  bool has_disconnected);
-  void HandleResumeTimeout(Session& session);
+  bool HasResumeTimedOut(const Session& session) const;
+  Task<> HandleResumeTimeout(SessionPointer session);
   Task<> ProbeClient(SessionMessenger::MovedClient client, std::uint16_t port);
   // Logs an error of closing a handle, because no client receives it.
   Task<> EndUnattendedSession(SessionPointer session, CloseMode mode);
@@ -187,7 +190,7 @@ class SessionManager {
   std::multimap<Duration, SessionId> expiry_queue_;
   Timer serving_clock_timer_;
   ClientProbe client_probe_;
-  Function<bool()> is_lagging_;
+  Function<Task<>()> input_barrier_ = []() -> Task<> { co_return; };
   std::set<SessionMessenger::MovedClient> probed_clients_;
   WaitQueue thaw_{context_.environment.scheduler};
   SessionMessenger messenger_{*this, std::move(dependencies_.send)};

@@ -399,10 +399,16 @@ void ClientConnection::AwaitAuthentication() {
   server_.unauthenticated_ids.insert(id_);
   transport_->SetMaxFrameSize(server_.limits.max_unauthenticated_frame_size +
                               server_.sessions.GetMaxTicketSize());
-  close_timer_.Start(server_.limits.authentication_timeout, [this] {
-    server_.sessions.GetEnvironment().counters.Increment("native.authentication_timeouts");
-    Reset();
-  });
+  close_timer_.Start(server_.limits.authentication_timeout,
+                     [this] { server_.requests.Spawn(HandleAuthenticationTimeout()); });
+}
+
+Task<> ClientConnection::HandleAuthenticationTimeout() {
+  const ClientConnectionPointer self(this);
+  co_await server_.sessions.AwaitClientInput();
+  if (!server_.unauthenticated_ids.contains(id_) || close_timer_.IsPending()) co_return;
+  server_.sessions.GetEnvironment().counters.Increment("native.authentication_timeouts");
+  Reset();
 }
 
 void ClientConnection::RepeatResponses() {

@@ -81,6 +81,7 @@ class ClientConnection final
   sessions::Attachment MakeAttachment();
   void BindSession(sessions::SessionPointer session, Exchange& exchange);
   void AwaitAuthentication();
+  Task<> HandleAuthenticationTimeout();
   void RepeatResponses();
   void EndSessionAfterOverflow();
   void ResetAfterProtocolError(std::string_view cause);

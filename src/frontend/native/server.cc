@@ -17,7 +17,7 @@ Server::Server(platform::EventLoop& loop, platform::IoThreadPool& io_threads,
                .registry = registry,
                .limits = limits} {
   sessions.SetClientProbe(std::bind_front(ProbeClient, std::ref(loop)));
-  sessions.SetLagCheck([&io_threads] { return io_threads.IsLagging(); });
+  sessions.SetInputBarrier([&io_threads] { return io_threads.AwaitInputBacklog(); });
 }
 
 Result<void, std::string> Server::Listen(const platform::Endpoint& endpoint) {

@@ -215,10 +215,16 @@ void ClientConnection::HandleEnded() {
 
 void ClientConnection::AwaitAuthentication() {
   server_.unauthenticated_ids.insert(id_);
-  reset_timer_.Start(server_.options.authentication_timeout, [this] {
-    server_.environment.counters.Increment("smb.authentication_timeouts");
-    Reset();
-  });
+  reset_timer_.Start(server_.options.authentication_timeout,
+                     [this] { server_.requests.Spawn(HandleAuthenticationTimeout()); });
+}
+
+Task<> ClientConnection::HandleAuthenticationTimeout() {
+  const ClientConnectionPointer self(this);
+  co_await server_.sessions.AwaitClientInput();
+  if (!server_.unauthenticated_ids.contains(id_) || reset_timer_.IsPending()) co_return;
+  server_.environment.counters.Increment("smb.authentication_timeouts");
+  Reset();
 }
 
 // A session stays while it releases its handles, and while a request refers to it.

@@ -116,6 +116,7 @@ class ClientConnection final
   void HandleEnded() override;
 
   void AwaitAuthentication();
+  Task<> HandleAuthenticationTimeout();
   void RemoveEndedSessions();
 
   ServerContext& server_;

@@ -103,6 +103,10 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
 
   bool HasInputBacklog() const override { return is_delivery_pending_; }
 
+  bool IsPeerHostAnswering() const override {
+    return socket_.IsOpen() && GetUnansweredSegmentCount(*socket_) == 0;
+  }
+
   // The event mask changes only if input arrives during the pause, which saves two epoll_ctl calls.
   void PauseReading() override { is_paused_ = true; }
 

@@ -86,6 +86,9 @@ class Connection {
   virtual std::size_t GetBufferedByteCount() const = 0;
   // Returns true if received input waits for a later iteration of the loop.
   virtual bool HasInputBacklog() const = 0;
+  // Returns false while a retransmission or a window probe is unanswered. The peer's kernel answers
+  // those, however slow its process is.
+  virtual bool IsPeerHostAnswering() const { return false; }
 
   // While paused, no frame and no orderly close is delivered. A reset is.
   virtual void PauseReading() = 0;

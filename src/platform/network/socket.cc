@@ -26,6 +26,13 @@ void ConfigureKeepalive(int socket, std::chrono::seconds timeout) {
   SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, GetProbeIntervalSeconds(timeout));
 }
 
+tcp_info ReadTcpInfo(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 }  // namespace
 
 UniqueDescriptor CreateTcpSocket(const Endpoint& endpoint) {
@@ -50,12 +57,15 @@ OutputState GetOutputState(int socket, std::chrono::seconds timeout) {
   int queued_byte_count = 0;
   ioctl(socket, SIOCOUTQ, &queued_byte_count);
   if (queued_byte_count == 0) return OutputState::kAcknowledged;
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  const bool is_silent = std::chrono::milliseconds(info.tcpi_last_ack_recv) >= timeout &&
-                         std::max(info.tcpi_probes, info.tcpi_retransmits) >= kUnansweredProbeCount;
+  const bool is_silent =
+      std::chrono::milliseconds(ReadTcpInfo(socket).tcpi_last_ack_recv) >= timeout &&
+      GetUnansweredSegmentCount(socket) >= kUnansweredProbeCount;
   return is_silent ? OutputState::kTimedOut : OutputState::kPending;
+}
+
+int GetUnansweredSegmentCount(int socket) {
+  const tcp_info info = ReadTcpInfo(socket);
+  return std::max(info.tcpi_probes, info.tcpi_retransmits);
 }
 
 bool IsLocalAddress(const Endpoint& endpoint) {

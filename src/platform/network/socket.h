@@ -31,6 +31,10 @@ enum class OutputState : std::uint8_t {
 
 OutputState GetOutputState(int socket, std::chrono::seconds timeout);
 
+// Returns the number of consecutive retransmissions or probes that the peer's host has not
+// answered.
+int GetUnansweredSegmentCount(int socket);
+
 // Returns true if an interface of this host has the address of `endpoint`.
 bool IsLocalAddress(const Endpoint& endpoint);
 

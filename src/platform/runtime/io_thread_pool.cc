@@ -14,9 +14,8 @@ constexpr double kStopLoad = 1.0;
 constexpr Duration kStopSampleDuration = 50ms;
 // The number of threads stands for that of the spare cores.
 constexpr std::size_t kMinThreadCountForPolling = 3;
-// A resume takes four turns, and a client's first attempt has 2 s.
-constexpr Duration kLagThreshold = 500ms;
-constexpr Duration kLagHoldTime = 5s;
+// A native resume takes five turns and an SMB logon four. The first round can be in progress.
+constexpr int kBacklogRoundCount = 8;
 
 }  // namespace
 
@@ -25,9 +24,9 @@ IoThreadPool::IoThreadPool(EventLoop& owner, std::size_t thread_count,
     : owner_(owner), observer_(std::move(observer)), sample_time_(owner.GetTime()) {
   while (loops_.size() < thread_count) {
     loops_.push_back(std::make_unique<ThreadedIoLoop>(owner, [this] { CheckForOverload(); }));
-    probes_.emplace_back(*loops_.back());
+    probes_.emplace_back(*this, *loops_.back());
   }
-  if (loops_.empty()) probes_.emplace_back(local_loop_);
+  if (loops_.empty()) probes_.emplace_back(*this, local_loop_);
   if (thread_count >= kMinThreadCountForPolling) owner.EnableBusyPolling();
 }
 
@@ -45,23 +44,20 @@ void IoThreadPool::SetThreadsRunning(bool are_running) {
                          [this] { SetThreadsRunning(TakeLoad() > kStopLoad); });
 }
 
-bool IoThreadPool::IsLagging() {
-  const Time now = owner_.GetTime();
-  bool is_lagging = false;
-  for (LagProbe& probe : probes_) {
-    is_lagging |= now < probe.lag_end_time || now - probe.start_time.value_or(now) > kLagThreshold;
-    if (probe.start_time) continue;
-    probe.start_time = now;
-    probe.loop.Post([&probe] { probe.loop.GetEventLoop().ScheduleBackgroundWork(probe); });
+Task<> IoThreadPool::AwaitInputBacklog() {
+  for (int round = 0; round < kBacklogRoundCount; ++round) {
+    if (pending_probe_count_ == 0) {
+      pending_probe_count_ = probes_.size();
+      for (BacklogProbe& probe : probes_)
+        probe.loop.Post([&probe] { probe.loop.GetEventLoop().ScheduleBackgroundWork(probe); });
+    }
+    co_await round_end_.Wait();
   }
-  return is_lagging;
 }
 
-void IoThreadPool::LagProbe::HandleBackgroundWork() {
+void IoThreadPool::BacklogProbe::HandleBackgroundWork() {
   loop.PostToOwner([this] {
-    const Time now = loop.GetOwnerLoop().GetTime();
-    if (now - start_time.value_or(now) > kLagThreshold) lag_end_time = now + kLagHoldTime;
-    start_time.reset();
+    if (--pool.pending_probe_count_ == 0) pool.round_end_.NotifyAll();
   });
 }
 

@@ -3,9 +3,9 @@
 #include <cstddef>
 #include <list>
 #include <memory>
-#include <optional>
 #include <vector>
 
+#include "effects/wait_queue.h"
 #include "platform/runtime/event_loop.h"
 #include "platform/runtime/io_loop.h"
 
@@ -32,20 +32,19 @@ class IoThreadPool {
   // Starts or stops the threads, until the load decides otherwise.
   void SetThreadsRunning(bool are_running);
 
-  // Returns true if a new connection's handshake and first frame would wait long for their turn.
-  // It measures that from one call to the next, so the caller repeats it.
-  bool IsLagging();
+  // Completes once a client that had begun to connect has had its turns for the handshake and the
+  // logon. That takes microseconds without a backlog. A timeout of clients awaits it before it
+  // takes effect, so that it does not count this node's own delay against them.
+  Task<> AwaitInputBacklog();
 
  private:
   // Takes the path of a handshake and a frame through one loop.
-  struct LagProbe final : EventLoop::Watcher {
-    explicit LagProbe(IoLoop& io_loop) : loop(io_loop) {}
+  struct BacklogProbe final : EventLoop::Watcher {
+    BacklogProbe(IoThreadPool& owner, IoLoop& io_loop) : pool(owner), loop(io_loop) {}
     void HandleBackgroundWork() override;
 
+    IoThreadPool& pool;
     IoLoop& loop;
-    // These two belong to the owner loop.
-    std::optional<Time> start_time;
-    Time lag_end_time;
   };
 
   // Returns the fraction of one thread's time that the loops have used since the previous call.
@@ -55,7 +54,9 @@ class IoThreadPool {
   EventLoop& owner_;
   Function<void(bool)> observer_;
   LocalIoLoop local_loop_{owner_};
-  std::list<LagProbe> probes_;  // They outlive the threads.
+  std::list<BacklogProbe> probes_;  // They outlive the threads.
+  std::size_t pending_probe_count_ = 0;
+  WaitQueue round_end_{owner_};
   std::vector<std::unique_ptr<ThreadedIoLoop>> loops_;
   bool are_threads_running_ = false;
   Time sample_time_;

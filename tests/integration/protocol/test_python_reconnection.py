@@ -93,6 +93,15 @@ def test_abandoned_session_releases_its_locks(proxy, connect_through_proxy, path
     wait_until(lambda: not is_file_open(), timeout=5)
 
 
+def test_session_outlasts_its_timeout_while_its_node_is_only_slow(
+        proxy, connect_through_proxy, path):
+    handle = connect_through_proxy(timeout=1).open("data", path, "rw", "", "create")
+    proxy.start_delay = 2.2
+    proxy.drop_responses()
+    handle.lock(0, 1)
+    assert len(proxy.relays) > 2, "the first attempt was expected to time out"
+
+
 def test_short_pause_loses_nothing(fresh_cluster, connect):
     handle = connect(fresh_cluster, 1).open("data", "file", "rw", "", "create")
     fresh_cluster.pause_node(1)

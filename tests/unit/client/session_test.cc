@@ -1,9 +1,13 @@
 #include "client/session.h"
 
+#include <list>
+#include <set>
+
 #include <gmock/gmock.h>
 
 #include "base/check.h"
 #include "client/file.h"
+#include "client/probe_listener.h"
 #include "client/run_task.h"
 #include "frontend/native/client_probe.h"
 #include "platform/tls/certificates.h"
@@ -110,24 +114,40 @@ class SessionTest : public testing::Test {
   std::vector<SessionEvent> events;
 };
 
-TEST_F(SessionTest, ProbeOfItsPortLastsUntilTheSessionIsDestroyed) {
-  auto probed_session =
-      std::make_unique<Session>(loop, configuration, SessionOptions{.node = NodeId{0}});
-  ASSERT_TRUE(RunTask(loop, probed_session->Connect()));
-  const auto probe_client = [&] {
-    return frontend::native::ProbeClient(loop, "127.0.0.1", node.probe_port);
-  };
+TEST_F(SessionTest, ProbeLastsWhileTheClientsLoopDoesNotRun) {
+  platform::EventLoop client_loop;
+  auto listener = AcquireProbeListener(client_loop, "127.0.0.1");
+  const std::uint16_t port = listener->GetLocalEndpoint().GetPort();
+  const auto probe_client = [&] { return frontend::native::ProbeClient(loop, "127.0.0.1", port); };
   std::optional<bool> was_connected;
   const auto store_result = [&]() -> Task<> { was_connected = co_await probe_client(); };
   TaskScope tasks;
-  tasks.Spawn(store_result());
-  ASSERT_TRUE(RunTask(loop, probed_session->Connect()));
-  EXPECT_EQ(was_connected, std::nullopt);
-
-  probed_session.reset();
-  RunUntil([&] { return was_connected.has_value(); });
-  EXPECT_EQ(was_connected, true);
+  for (const bool should_exit : {false, true}) {
+    was_connected.reset();
+    tasks.Spawn(store_result());
+    ASSERT_TRUE(RunTask(loop, session.Connect()));
+    EXPECT_EQ(was_connected, std::nullopt);
+    should_exit ? listener.reset() : void(client_loop.RunIteration());
+    RunUntil([&] { return was_connected.has_value(); });
+    EXPECT_EQ(was_connected, true);
+  }
   EXPECT_FALSE(RunTask(loop, probe_client()));
+}
+
+TEST_F(SessionTest, SessionsOfALoopShareAProbePortUntilTheLastIsDestroyed) {
+  std::list<Session> sessions;
+  std::set<std::uint16_t> ports;
+  while (sessions.size() < 2) {
+    sessions.emplace_back(loop, configuration, SessionOptions{.node = NodeId{0}});
+    ASSERT_TRUE(RunTask(loop, sessions.back().Connect()));
+    ports.insert(node.probe_port);
+  }
+  EXPECT_EQ(ports.size(), 1);
+  for (const bool is_listening : {true, false}) {
+    sessions.pop_back();
+    EXPECT_EQ(RunTask(loop, frontend::native::ProbeClient(loop, "127.0.0.1", node.probe_port)),
+              is_listening);
+  }
 }
 
 TEST_F(SessionTest, MatchesPipelinedResponsesInAnyOrder) {
@@ -318,22 +338,27 @@ TEST_F(SessionTest, IdleSessionLeavesSilentNode) {
   EXPECT_THAT(events, ElementsAre(SessionEvent::kLost));
 }
 
-TEST_F(SessionTest, TriesToResumeLaterAfterASlowAnswer) {
-  const auto count_resumes_during_slow_answer = [&] {
-    Call stat = StartStat();
-    const proto::Request request = ReceiveRequest(node);
-    node.is_silent = true;
-    const Time start_time = loop.GetTime();
-    RunUntil([&] { return loop.GetTime() > start_time + 1s; });
-    other_node.resume_count = 0;
-    RunUntil([&] { return other_node.resume_count > 0 || loop.GetTime() > start_time + 5s; });
-    node.is_silent = false;
-    node.SendStatus(request, Status::kSuccess);
-    EXPECT_EQ(WaitForStatus(stat), Status::kSuccess);
-    return other_node.resume_count;
-  };
-  EXPECT_GT(count_resumes_during_slow_answer(), 0);
-  EXPECT_EQ(count_resumes_during_slow_answer(), 0);
+TEST_F(SessionTest, WaitsBeyondItsTimeoutForANodeThatIsOnlySlow) {
+  Session slow_session(loop, configuration, {.node = NodeId{0}, .connect_timeout = 500ms});
+  Call lock = File(slow_session, slow_session.GetEpoch(), {}).StartLock({});
+  const proto::Request request = ReceiveRequest(node);
+  node.is_silent = true;
+  const Time start_time = loop.GetTime();
+  RunUntil([&] { return other_node.resume_count > 0; });
+  EXPECT_GE(loop.GetTime() - start_time, 7s);
+  RunUntil([&] { return loop.GetTime() > start_time + 10s; });
+  node.SendStatus(request, Status::kSuccess);
+  EXPECT_EQ(WaitForStatus(lock), Status::kSuccess);
+  EXPECT_EQ(slow_session.GetLossCount(), 0);
+}
+
+TEST_F(SessionTest, GivesUpASilentConnectionToAnAddressThatRefusesNewOnes) {
+  Session silent_session(loop, configuration, {.node = NodeId{0}, .connect_timeout = 500ms});
+  Call lock = File(silent_session, silent_session.GetEpoch(), {}).StartLock({});
+  ReceiveRequest(node);
+  node.is_silent = true;
+  node.StopListening();
+  EXPECT_EQ(WaitForStatus(lock), Status::kSessionLost);
 }
 
 TEST_F(SessionTest, DoesNotAskAJoiningNodeAgainBeforeTheNextAddress) {

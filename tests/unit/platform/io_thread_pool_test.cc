@@ -38,18 +38,27 @@ class IoThreadPoolTest : public testing::Test {
   IoLoop& io_loop = pool.SelectLoop();
 };
 
-TEST_F(IoThreadPoolTest, LagsWhileABacklogDelaysNewInput) {
-  EXPECT_FALSE(pool.IsLagging());
-  bool has_ended = false;
-  io_loop.Post([&] {
-    for (int index = 0; index < 1000; ++index)
-      io_loop.PostToOwner([] { std::this_thread::sleep_for(1ms); });
-    io_loop.PostToOwner([&] { has_ended = true; });
-  });
-  bool has_lagged = false;
-  ASSERT_TRUE(RunUntil(owner, [&] { return (has_lagged |= pool.IsLagging()) || has_ended; }));
-  EXPECT_TRUE(has_lagged);
-  ASSERT_TRUE(RunUntil(owner, [&] { return has_ended; }));
+TEST_F(IoThreadPoolTest, BarrierFollowsFiveTurnsOfEarlierInput) {
+  int turn_count = 0;
+  std::function<void()> start_turn = [&] {
+    io_loop.Post([&] {
+      for (int index = 0; index < 100; ++index)
+        io_loop.PostToOwner([] { std::this_thread::sleep_for(1ms); });
+      io_loop.PostToOwner([&] {
+        if (++turn_count < 5) start_turn();
+      });
+    });
+  };
+  start_turn();
+  std::optional<int> turn_count_at_barrier;
+  const auto await_barrier = [&]() -> Task<> {
+    co_await pool.AwaitInputBacklog();
+    turn_count_at_barrier = turn_count;
+  };
+  TaskScope tasks;
+  tasks.Spawn(await_barrier());
+  ASSERT_TRUE(RunUntil(owner, [&] { return turn_count_at_barrier && turn_count == 5; }));
+  EXPECT_EQ(turn_count_at_barrier, 5);
 }
 
 TEST_F(IoThreadPoolTest, UsesItsThreadsOnlyUnderLoad) {

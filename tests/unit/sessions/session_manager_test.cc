@@ -53,14 +53,21 @@ TEST_F(SessionManagerTest, StopsTimeoutWhileFrozen) {
   ExpectReleaseAfter(6s);
 }
 
-TEST_F(SessionManagerTest, ExtendsTimeoutWhileNewConnectionsLag) {
+TEST_F(SessionManagerTest, ExpiryWaitsForTheBacklogOfInput) {
   lease.ExtendTo(Time::max());
-  bool is_lagging = true;
-  manager.SetLagCheck([&] { return is_lagging; });
+  manager.SetInputBarrier([this] { return SleepFor(manager.GetEnvironment().scheduler, 200s); });
   manager.DetachSession(*session);
-  simulation.RunFor(48s);
-  is_lagging = false;
-  ExpectReleaseAfter(2s);
+  ExpectReleaseAfter(210s);
+}
+
+TEST_F(SessionManagerTest, ResumeInTheBacklogKeepsTheSession) {
+  lease.ExtendTo(Time::max());
+  manager.SetInputBarrier([this] { return SleepFor(manager.GetEnvironment().scheduler, 200s); });
+  manager.DetachSession(*session);
+  simulation.RunFor(200s);
+  manager.AttachSession(*session, {.link = &link});
+  simulation.RunFor(100s);
+  EXPECT_TRUE(IsFileOpen());
 }
 
 TEST_F(SessionManagerTest, StopsTimeoutWhileQuiesced) {

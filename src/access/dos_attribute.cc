@@ -29,7 +29,7 @@ struct Version3Fields {
   Le32 attributes;
   std::array<char, 20> unused_sizes{};
   Le64 creation_time;
-  Le64 unused_change_time = 0;
+  Le64 generation;  // Samba's change time, which it ignores without the field's flag.
 };
 
 constexpr std::size_t AlignUp(std::size_t size, std::size_t alignment) {
@@ -55,8 +55,10 @@ std::optional<DosAttribute> DecodeDosAttribute(std::string_view bytes) {
   const bool has_creation_time =
       !layout.has_field_flags ||
       (ReadStructure<Le32>(bytes, offset).value() & kHasCreationTime) != 0;
+  const auto fields = version == 3 ? ReadStructure<Version3Fields>(bytes, offset) : std::nullopt;
   return DosAttribute{ReadStructure<Le32>(bytes, offset + layout.attributes_offset).value(),
-                      has_creation_time ? creation_time->value() : 0};
+                      has_creation_time ? creation_time->value() : 0,
+                      fields ? fields->generation.value() : 0};
 }
 
 std::string EncodeDosAttribute(const DosAttribute& attribute) {
@@ -68,7 +70,8 @@ std::string EncodeDosAttribute(const DosAttribute& attribute) {
       bytes, Version3Fields{.field_flags = kHasAttributes |
                                            (attribute.creation_time != 0 ? kHasCreationTime : 0),
                             .attributes = attribute.attributes,
-                            .creation_time = attribute.creation_time});
+                            .creation_time = attribute.creation_time,
+                            .generation = attribute.generation});
   return bytes;
 }
 

@@ -12,6 +12,9 @@ namespace godwit::access {
 struct DosAttribute {
   std::uint32_t attributes = 0;     // MS-FSCC 2.6.
   std::uint64_t creation_time = 0;  // A FILETIME, or zero if none is stored.
+  // Distinguishes the files that have had one inode number, on storage without birth times. Unlike
+  // the creation time, no file passes it on with its name. Zero for a file of another creator.
+  std::uint64_t generation = 0;
 
   friend bool operator==(const DosAttribute&, const DosAttribute&) = default;
 };

@@ -31,11 +31,13 @@ std::string EncodeInfo(const EntryValue& value) {
   if (attributes.value) {
     info.set_dos_attributes(attributes.value->attributes);
     info.set_creation_time(attributes.value->creation_time);
+    info.set_generation(attributes.value->generation);
   }
   if (attributes.archived_time) info.set_archived_time(*attributes.archived_time);
   if (attributes.explicit_time)
     info.set_explicit_time(std::string(GetBytes(*attributes.explicit_time)));
   info.set_has_read_only_mode(attributes.has_read_only_mode);
+  info.set_has_cache_owners(attributes.has_cache_owners);
   info.set_is_undeleted(value.is_undeleted);
   if (!value.link_target.empty()) info.set_link_target(value.link_target);
   return info.SerializeAsString();
@@ -112,10 +114,11 @@ EntryValue EntryDecoder::DecodeValue(const names::Value& value) {
                    .read_time = value.read_time,
                    .is_undeleted = info.is_undeleted()};
   if (info.has_dos_attributes()) {
-    entry.attributes.value = {info.dos_attributes(), info.creation_time()};
+    entry.attributes.value = {info.dos_attributes(), info.creation_time(), info.generation()};
   }
   if (info.has_archived_time()) entry.attributes.archived_time = info.archived_time();
   entry.attributes.explicit_time = ReadStructure<ExplicitTime>(info.explicit_time());
+  entry.attributes.has_cache_owners = info.has_cache_owners();
   if (!value.permissions.empty()) entry.permissions = InternPermissions(value.permissions);
   return entry;
 }

@@ -44,7 +44,7 @@ SystemResult<ExtendedAttributes> ExtendedAttributes::ListAgain() const {
 SystemResult<> ExtendedAttributes::ProbeKeys() {
   can_list_keys_ = false;
   for (const char* key : {kNtaclKey, kUnprivilegedNtaclKey, kAccessAclKey, kDefaultAclKey,
-                          kDosAttributeKey, kArchivedTimeKey, kFirstFormatKey}) {
+                          kDosAttributeKey, kArchivedTimeKey, kCacheOwnersKey, kFirstFormatKey}) {
     const auto value = file_system_->ReadExtendedAttribute(directory_, name_, key);
     if (value || value.error() == std::errc::permission_denied) {
       keys_.emplace_back(key);

@@ -15,6 +15,7 @@ inline constexpr char kAccessAclKey[] = "system.posix_acl_access";
 inline constexpr char kDefaultAclKey[] = "system.posix_acl_default";
 inline constexpr char kDosAttributeKey[] = "user.DOSATTRIB";
 inline constexpr char kArchivedTimeKey[] = "user.godwit.archived_time";
+inline constexpr char kCacheOwnersKey[] = "user.godwit.cache_owners";
 // Version 0.1.0 wrote this one. It takes precedence until the next change removes it.
 inline constexpr char kFirstFormatKey[] = "user.godwit.attributes";
 

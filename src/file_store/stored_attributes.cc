@@ -35,6 +35,12 @@ void AddFirstFormat(const std::string& value, StoredAttributes& attributes) {
   attributes.archived_time = ToWindowsTime(WallTime(Duration(message.modification_time())));
 }
 
+// For the first attributes of a file. An older file keeps zero, which its clients may have seen.
+std::uint64_t MakeGeneration(const FileMetadata& file) {
+  const bool is_needed = file.birth_time == WallTime{} && HasCreationMarker(file);
+  return is_needed ? ToWindowsTime(file.change_time) : 0;
+}
+
 // Keeps the bits of `previous` that FileInfo does not have.
 SystemResult<StoredAttributes> WriteAttributes(const ExtendedAttributes& file,
                                                const StoredAttributes& previous,
@@ -44,7 +50,9 @@ SystemResult<StoredAttributes> WriteAttributes(const ExtendedAttributes& file,
       .attributes = (previous.value ? previous.value->attributes & ~kKnownBits : 0) |
                     ToInteger(info.dos_attributes) | (info.is_read_only ? kReadOnlyBit : 0) |
                     (info.is_directory ? kDirectoryBit : 0),
-      .creation_time = ToWindowsTime(info.creation_time)};
+      .creation_time = ToWindowsTime(info.creation_time),
+      .generation =
+          previous.value ? previous.value->generation : MakeGeneration(file.GetMetadata())};
   const Le64 modification_time = ToWindowsTime(info.modification_time);
   // In this order, a lack of space for either value leaves the visible attributes unchanged.
   SystemResult<> written_time;
@@ -59,7 +67,8 @@ SystemResult<StoredAttributes> WriteAttributes(const ExtendedAttributes& file,
       .map([&] {
         StoredAttributes written{.value = value,
                                  .explicit_time = previous.explicit_time,
-                                 .has_read_only_mode = previous.has_read_only_mode};
+                                 .has_read_only_mode = previous.has_read_only_mode,
+                                 .has_cache_owners = previous.has_cache_owners};
         if (IsArchived(info)) written.archived_time = ToWindowsTime(info.modification_time);
         return written;
       });
@@ -80,7 +89,8 @@ SystemResult<StoredAttributes> ReadStoredAttributes(const ExtendedAttributes& fi
   const FileMetadata& metadata = file.GetMetadata();
   StoredAttributes attributes{.has_read_only_mode = !IsDirectory(metadata) &&
                                                     (metadata.mode & kOwnerWriteBit) == 0 &&
-                                                    !file.HasDescriptor()};
+                                                    !file.HasDescriptor(),
+                              .has_cache_owners = file.HasKey(kCacheOwnersKey)};
   if (*value) attributes.value = access::DecodeDosAttribute(**value);
   if (*archived_time) attributes.archived_time = ReadStructure<Le64>(**archived_time);
   if (*explicit_time) attributes.explicit_time = ReadStructure<ExplicitTime>(**explicit_time);
@@ -96,6 +106,7 @@ FileInfo ToFileInfo(const FileMetadata& metadata, const StoredAttributes& attrib
   if (!attributes.value) return info;
   info.is_read_only |= (attributes.value->attributes & kReadOnlyBit) != 0;
   info.dos_attributes = ToDosAttributes(attributes.value->attributes);
+  info.generation = attributes.value->generation;
   if (attributes.value->creation_time != 0) {
     info.creation_time = FromWindowsTime(attributes.value->creation_time);
   }

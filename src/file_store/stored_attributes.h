@@ -21,6 +21,7 @@ struct StoredAttributes {
   std::optional<std::uint64_t> archived_time;
   std::optional<ExplicitTime> explicit_time;
   bool has_read_only_mode = false;  // It lacks the owner's write bit, and has no descriptor.
+  bool has_cache_owners = false;    // See cache_owner_format.h.
 };
 
 SystemResult<StoredAttributes> ReadStoredAttributes(const ExtendedAttributes& file);

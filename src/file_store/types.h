@@ -86,7 +86,8 @@ struct FileInfo {
   std::uint32_t link_count = 0;
   std::uint64_t inode = 0;
   std::uint64_t file_id = 0;  // Differs for successive files with one inode number; see GetFileId.
-  std::uint64_t size = 0;     // Zero for a directory, like `allocated_size`.
+  std::uint64_t generation = 0;  // Takes that role without birth times; see access::DosAttribute.
+  std::uint64_t size = 0;        // Zero for a directory, like `allocated_size`.
   std::uint64_t allocated_size = 0;
   FileTime creation_time;
   FileTime access_time;

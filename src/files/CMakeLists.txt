@@ -18,6 +18,7 @@ godwit_add_library(files
     handles/range_locks.cc
     io/abandoned_changes.cc
     io/absent_writers.cc
+    io/cache_owners.cc
     io/durability.cc
     io/io.cc
     io/lost_writes.cc

@@ -13,6 +13,7 @@
 #include "files/handles/handle_table.h"
 #include "files/handles/link_locator.h"
 #include "files/io/abandoned_changes.h"
+#include "files/io/cache_owners.h"
 #include "files/io/end_of_file.h"
 #include "files/io/modification_claims.h"
 #include "files/io/transfer_monitor.h"
@@ -105,6 +106,8 @@ struct Context {
                               options.max_idle_descriptor_count};
   DescriptorLoan loan{environment.scheduler, options, budget, descriptors, directory_descriptors};
   ModificationClaims modifications{environment, storage, locks, claims};
+  CacheOwners cache_owners{environment.scheduler, storage,      locks, handles,
+                           descriptors,           modifications};
   JobLimit connection_limit{Storage::kMaxJobsPerFile};  // Per share.
   TunnelCache tunnels{environment.scheduler};
   DirectorySyncer directory_syncer{environment, storage};

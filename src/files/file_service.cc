@@ -183,6 +183,8 @@ AbandonedChanges& FileService::GetAbandonedChanges() { return context_->abandone
 
 intent_log::IntentLog& FileService::GetIntentLog() { return context_->intent_log; }
 
+CacheOwners& FileService::GetCacheOwners() { return context_->cache_owners; }
+
 ActivityProfiler& FileService::GetProfiler() { return context_->profiler; }
 
 }  // namespace godwit::files

@@ -33,6 +33,7 @@ namespace godwit::files {
 
 class AbandonedChanges;
 class ActivityProfiler;
+class CacheOwners;
 struct Context;
 class DirectoryWatch;
 struct WatchOptions;
@@ -216,6 +217,7 @@ class FileService {
 
   std::size_t GetHandleCount() const;
   AbandonedChanges& GetAbandonedChanges();
+  CacheOwners& GetCacheOwners();
   ActivityProfiler& GetProfiler();
   intent_log::IntentLog& GetIntentLog();
   records::LockService& GetLockService();

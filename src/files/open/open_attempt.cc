@@ -35,6 +35,7 @@ void OpenAttempt::CompleteHandle(Handle& handle, CreateAction action) {
   handle.share = options.share;
   handle.is_delete_on_close = options.is_delete_on_close;
   handle.is_write_through = options.is_write_through;
+  handle.has_checked_cache_owners = !location.attributes || !location.attributes->has_cache_owners;
   if (!location.descriptor.IsOpen()) return;
   const DescriptorCache::Pin pin = context.descriptors.AddDescriptor(handle, location);
   if (action != CreateAction::kOpened && !handle.is_directory)

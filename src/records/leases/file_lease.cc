@@ -22,7 +22,7 @@ FileLease::FileLease(const LeaseRequest& request, Caching allowed)
 }
 
 Caching FileLease::GetEnforcedCaching() const {
-  if (lost_writes_ == LostWrites::kValid || is_watching_) return state_.caching | kRead;
+  if (lost_cache_ == LostCache::kValid || is_watching_) return state_.caching | kRead;
   if (expired_ != kNone) return is_outdated_ ? kNone : kRead;
   // Write caching keeps it, so that the record still has it if the break expires.
   const bool has_ended =
@@ -31,7 +31,7 @@ Caching FileLease::GetEnforcedCaching() const {
 }
 
 void FileLease::Upgrade(Caching requested, Caching allowed) {
-  if (expired_ != kNone || is_superseded_ || lost_writes_ != LostWrites::kNone) return;
+  if (expired_ != kNone || is_superseded_ || lost_cache_ != LostCache::kNone) return;
   // A lease without caching gets as much as a new one.
   if (state_.caching == kNone) requested = requested & allowed;
   requested = ReduceToValidState(requested, IsOplock());
@@ -47,11 +47,11 @@ void FileLease::Upgrade(Caching requested, Caching allowed) {
 void FileLease::ResumeLostLease(Caching requested, Caching allowed, bool is_unchanged) {
   if (std::exchange(is_resumed_, true)) return;
   if (!is_unchanged || !HasAny(allowed | GetEnforcedCaching(), kRead)) {
-    lost_writes_ = LostWrites::kOutdated;
+    lost_cache_ = LostCache::kOutdated;
     return;
   }
   if (HasAny(requested & allowed, kWrite)) Upgrade(requested, allowed);
-  if (!HasAny(state_.caching, kWrite)) lost_writes_ = LostWrites::kValid;
+  if (!HasAny(state_.caching, kWrite)) lost_cache_ = LostCache::kValid;
 }
 
 void FileLease::WatchChanges(Caching allowed) {
@@ -60,8 +60,8 @@ void FileLease::WatchChanges(Caching allowed) {
 }
 
 std::optional<LeaseBreak> FileLease::Revoke(Caching revoked) {
-  if (lost_writes_ == LostWrites::kValid && HasAny(revoked, kRead))
-    lost_writes_ = LostWrites::kOutdated;
+  if (lost_cache_ == LostCache::kValid && HasAny(revoked, kRead))
+    lost_cache_ = LostCache::kOutdated;
   if (HasAny(revoked, kRead) && std::exchange(is_watching_, false)) {
     if (state_.epoch) ++*state_.epoch;
     return LeaseBreak{{state_.key, kRead, state_.epoch}, kNone};

@@ -49,23 +49,23 @@ class FileLease {
   std::optional<LeaseBreak> AcknowledgeExpiry();
   bool HasExpired() const { return expired_ != Caching::kNone; }
   bool MayHaveCachedWrites() const {
-    return lost_writes_ != LostWrites::kNone || HasAny(state_.caching | expired_, Caching::kWrite);
+    return lost_cache_ != LostCache::kNone || HasAny(state_.caching | expired_, Caching::kWrite);
   }
   // Returns true if the client may still send writes that it cached before another's change.
   bool HasOutdatedWrites() const {
-    return lost_writes_ == LostWrites::kOutdated ||
+    return lost_cache_ == LostCache::kOutdated ||
            (is_outdated_ && HasAny(expired_, Caching::kWrite));
   }
 
   // For the open that replaces a handle whose lease was lost with write caching. Its client's
   // cached writes are valid only while no other client changes the file. If the file
   // `is_unchanged`, they get the protection of write caching again, or else are accepted until the
-  // next such change. Refused writes stay refused until ForgetLostWrites.
+  // next such change. Refused writes stay refused until ForgetLostCache.
   void ResumeLostLease(Caching requested, Caching allowed, bool is_unchanged);
   // Undoes that when the lease's last writer leaves. Its close has flushed or dropped the writes,
   // or else its replacement is checked again.
-  void ForgetLostWrites() {
-    if (std::exchange(lost_writes_, LostWrites::kNone) != LostWrites::kNone) is_resumed_ = false;
+  void ForgetLostCache() {
+    if (std::exchange(lost_cache_, LostCache::kNone) != LostCache::kNone) is_resumed_ = false;
   }
   // If the lease has no caching and `allowed` has read caching, another client's next change sends
   // a break all the same. Without one, Linux keeps the pages that a program has mapped.
@@ -74,9 +74,6 @@ class FileLease {
   void MarkResumed() { is_resumed_ = true; }
 
  private:
-  // What the client may have cached under an earlier lease, and no write caching protects.
-  enum class LostWrites : std::uint8_t { kNone, kValid, kOutdated };
-
   LeaseBreak StartBreak(Caching retained);
   // Takes what the expired break has let the client retain.
   std::optional<LeaseBreak> RevokeExpiredCaching();
@@ -88,7 +85,7 @@ class FileLease {
   // What the client had when its break expired, until it acknowledges that.
   Caching expired_ = Caching::kNone;
   bool is_outdated_ = false;  // Another client has changed or locked the file since.
-  LostWrites lost_writes_ = LostWrites::kNone;
+  LostCache lost_cache_ = LostCache::kNone;
   bool is_resumed_ = false;
   bool is_watching_ = false;  // Only without caching.
   // From SupersedeBreak to the second acknowledgement. The lease gets no caching meanwhile, because

@@ -15,8 +15,9 @@ constexpr std::size_t kMaxHandleCountPerLease = 1024;
 // A client can delay its acknowledgement until its own write completes, which may wait in turn.
 constexpr Duration kMaxReadBreakDelay = 1s;
 
-bool CanWrite(const LeaseHandle& handle) {
-  return HasAny(handle.claim->open.mode.access, locking::Access::kWrite);
+// Linux keeps the pages of a lost lease until its last close, and would use them again.
+bool CanUpgrade(const FileLease& lease, const LeaseRequest& request) {
+  return !request.is_key_of_inode || lease.GetState().caching != kNone;
 }
 
 bool IsAffected(const LeaseEntry& entry, const Revocation& revocation) {
@@ -99,14 +100,12 @@ std::optional<LeaseState> LeaseTable::Grant(LeaseHandle handle, const LeaseReque
   LeasedFile& file = *FindFile(claim.file->key);
   --file.request_count;
   file.truncation_keys.erase(&claim);
-  const auto known = request.key ? leases_by_key_.find(*request.key) : leases_by_key_.end();
-  LeaseEntry* entry = known == leases_by_key_.end() ? nullptr : known->second;
-  // The key can belong to a replaced file, or a concurrent open can have used it for another.
-  if (entry != nullptr && (&entry->file != &file || entry->is_provisional ||
-                           entry->handles.size() >= kMaxHandleCountPerLease)) {
+  const std::optional<LeaseEntry*> own_entry = FindOwnLease(file, request);
+  if (!own_entry) {
     UpdateFile(file);
     return std::nullopt;
   }
+  LeaseEntry* entry = *own_entry;
   const Caching allowed = GetAllowedCaching(file, claim, request, entry);
   if (request.replaces_lost_lease || !request.lost_cache_tags.empty()) {
     if (entry == nullptr) entry = &AddLease(file, FileLease(request, kNone));
@@ -120,8 +119,7 @@ std::optional<LeaseState> LeaseTable::Grant(LeaseHandle handle, const LeaseReque
     });
   } else if (entry == nullptr) {
     entry = &AddLease(file, FileLease(request, allowed));
-  } else if (!request.is_key_of_inode || entry->lease.GetState().caching != kNone) {
-    // Linux keeps the pages of a lost lease until its last close, and would use them again.
+  } else if (CanUpgrade(entry->lease, request)) {
     ChangeLease(*entry, [&](FileLease& lease) {
       lease.Upgrade(request.caching, allowed);
       return std::nullopt;
@@ -132,6 +130,29 @@ std::optional<LeaseState> LeaseTable::Grant(LeaseHandle handle, const LeaseReque
   UpdateFile(file);
   if (entry->lease.GetState().caching != kNone) environment_.counters.Increment("leases.granted");
   return entry->lease.GetState();
+}
+
+bool LeaseTable::WouldCacheWrites(const HandleClaim& handle, const LeaseRequest& request) {
+  if (!handle.awaits_lease) return false;
+  LeasedFile& file = *FindFile(handle.file->key);
+  const std::optional<LeaseEntry*> entry = FindOwnLease(file, request);
+  if (!entry) return false;
+  const Caching allowed = GetAllowedCaching(file, handle, request, *entry);
+  if (*entry == nullptr) return FileLease(request, allowed).MayHaveCachedWrites();
+  FileLease lease = (*entry)->lease;
+  if (CanUpgrade(lease, request)) lease.Upgrade(request.caching, allowed);
+  return lease.MayHaveCachedWrites();
+}
+
+std::optional<LeaseEntry*> LeaseTable::FindOwnLease(const LeasedFile& file,
+                                                    const LeaseRequest& request) const {
+  const auto known = request.key ? leases_by_key_.find(*request.key) : leases_by_key_.end();
+  if (known == leases_by_key_.end()) return nullptr;
+  // The key can belong to a replaced file, or a concurrent open can have used it for another.
+  LeaseEntry* const entry = known->second;
+  const bool is_usable = &entry->file == &file && !entry->is_provisional &&
+                         entry->handles.size() < kMaxHandleCountPerLease;
+  return is_usable ? std::optional(entry) : std::nullopt;
 }
 
 Caching LeaseTable::GetAllowedCaching(LeasedFile& file, const HandleClaim& handle,
@@ -160,7 +181,7 @@ Caching LeaseTable::GetAllowedCaching(LeasedFile& file, const HandleClaim& handl
   }
   // The cache tag of an earlier handle says that it cannot cache writes.
   if (own_entry != nullptr && request.is_key_of_inode &&
-      std::ranges::any_of(own_entry->handles, CanWrite))
+      std::ranges::any_of(own_entry->handles, &LeaseHandle::CanWrite))
     allowed = allowed - kWrite;
   // As in Windows, an oplock and a handle lease exclude each other.
   if (!request.key && HasAny(file.GetEnforcedCaching(), kHandle)) return kNone;
@@ -235,9 +256,9 @@ void LeaseTable::RemoveHandle(HandleClaim& handle) {
       file.CountLease(entry->lease, -1);
       if (const auto& key = entry->lease.GetState().key) leases_by_key_.erase(*key);
       file.leases.erase(entry->position);
-    } else if (std::ranges::none_of(entry->handles, CanWrite)) {
+    } else if (std::ranges::none_of(entry->handles, &LeaseHandle::CanWrite)) {
       ChangeLease(*entry, [](FileLease& lease) {
-        lease.ForgetLostWrites();
+        lease.ForgetLostCache();
         return std::nullopt;
       });
     }

@@ -22,6 +22,8 @@ namespace godwit::records {
 
 // One handle of a lease.
 struct LeaseHandle {
+  bool CanWrite() const { return HasAny(claim->open.mode.access, locking::Access::kWrite); }
+
   HandleClaim* claim = nullptr;
   std::uint64_t id = 0;       // Opaque here.
   bool is_backed_up = false;  // Another node may have a copy from which it restores the lease.
@@ -110,6 +112,9 @@ class LeaseTable {
   // `file_tag` is that of the file's state, for `request.lost_cache_tags`.
   std::optional<LeaseState> Grant(LeaseHandle handle, const LeaseRequest& request,
                                   std::uint32_t file_tag = 0);
+  // Returns true if the handle's client could have cached writes after an immediate Grant.
+  // Requires: `request` has a key, and replaces no lost lease.
+  bool WouldCacheWrites(const HandleClaim& handle, const LeaseRequest& request);
   // These two return the lease's caching, or fail as FileLease::Acknowledge describes. An unknown
   // key gives kObjectNameNotFound.
   Result<Caching> Acknowledge(const LeaseKey& key, Caching retained);
@@ -203,6 +208,9 @@ class LeaseTable {
   bool IsReconnectionExpected(const LeasedFile& file, const Revocation& revocation);
   // Returns false if no lease that `revocation` concerns has a backup.
   bool WithdrawBackups(const RecordKey& key, const Revocation& revocation);
+  // Returns the lease that the handle's open joins, null for a new one, or nullopt if it gets none.
+  std::optional<LeaseEntry*> FindOwnLease(const LeasedFile& file,
+                                          const LeaseRequest& request) const;
   Caching GetAllowedCaching(LeasedFile& file, const HandleClaim& handle,
                             const LeaseRequest& request, const LeaseEntry* own_entry);
   // Applies `change` to the lease, and sends the notification that it returns.

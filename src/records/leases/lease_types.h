@@ -28,6 +28,9 @@ struct LeaseKey {
   friend auto operator<=>(const LeaseKey&, const LeaseKey&) = default;
 };
 
+// What a client may have cached under an earlier lease, and no write caching protects.
+enum class LostCache : std::uint8_t { kNone, kValid, kOutdated };
+
 struct LeaseRequest {
   std::optional<LeaseKey> key;  // Absent for an oplock.
   Caching caching = Caching::kNone;
@@ -44,6 +47,9 @@ struct LeaseRequest {
   // Not empty if the client may send writes that it has cached under a lost lease. They are valid
   // if the file's state has one of these tags; see sessions/durable/cache_tag.h.
   std::vector<std::uint32_t> lost_cache_tags;
+  // That of the replaced handle, if it had write access; see files::CacheOwners::PrepareGrant.
+  std::optional<std::uint32_t> lost_grant_id;
+  LostCache lost_cache = LostCache::kNone;
 };
 
 struct LeaseState {

@@ -1,0 +1,220 @@
+#include "files/io/cache_owners.h"
+
+#include <algorithm>
+
+#include "effects/interruption.h"
+#include "file_store/stored_attributes.h"
+#include "records/leases/lease_table.h"
+
+namespace godwit::files {
+namespace {
+
+using records::Caching;
+using records::LeaseTable;
+using records::LostCache;
+
+// Returns "" if the file has no such attribute.
+SystemResult<std::string> ReadValue(FileSystem& file_system, Descriptor file) {
+  auto value = file_system.ReadExtendedAttribute(file, "", kCacheOwnersKey);
+  const bool is_absent = value == Fail(std::errc::no_message_available) ||
+                         value == Fail(std::errc::operation_not_supported);
+  return is_absent ? std::string() : std::move(value);
+}
+
+SystemResult<CacheOwnerList> DecodeList(FileSystem& file_system, Descriptor file,
+                                        std::string_view value) {
+  CacheOwnerList owners(value);
+  if (!owners.HasClosedOwner()) return owners;
+  return file_system.GetMetadata(file).map([&](const FileMetadata& metadata) {
+    owners.DetectDirectChange(metadata);
+    return owners;
+  });
+}
+
+// Returns true if `update(list)` has changed the list.
+SystemResult<bool> UpdateList(FileSystem& file_system, Descriptor file, const auto& update) {
+  const auto value = ReadValue(file_system, file);
+  auto owners =
+      value.and_then([&](std::string_view bytes) { return DecodeList(file_system, file, bytes); });
+  if (!owners) return Fail(owners.error());
+  update(*owners);
+  const std::string new_value = owners->Encode();
+  if (new_value == *value) return false;
+  return (new_value.empty()
+              ? file_system.RemoveExtendedAttribute(file, "", kCacheOwnersKey)
+              : file_system.WriteExtendedAttribute(file, "", kCacheOwnersKey, new_value))
+      .map([] { return true; });
+}
+
+// Returns true if the file needs a sync, which keeps a power loss from restoring an owner beside
+// the change. Without space for the new value, the removal of all owners refuses their writes too.
+SystemResult<bool> RecordChange(FileSystem& file_system, Descriptor file,
+                                const std::optional<records::LeaseKey>& key) {
+  const SystemResult<bool> is_changed = UpdateList(file_system, file, [&](CacheOwnerList& owners) {
+    owners.RecordChange(key ? std::optional(key->key) : std::nullopt);
+  });
+  if (is_changed || !file_system.RemoveExtendedAttribute(file, "", kCacheOwnersKey))
+    return is_changed;
+  return true;
+}
+
+std::optional<records::LeaseKey> FindLeaseKey(const Handle& handle) {
+  const std::optional<records::LeaseState> lease = LeaseTable::GetState(*handle.claim);
+  return lease ? lease->key : std::nullopt;
+}
+
+}  // namespace
+
+template <typename Job>
+Task<Status> CacheOwners::RunUpdate(Handle& handle, bool is_exclusive, Job job) {
+  const HandleTable::Call call(handles_, handle);
+  // This precedes the lock: an open that waits for the lock may hold the last descriptor permit.
+  const auto pin = co_await descriptors_.AcquireDescriptor(handle);
+  if (!pin) co_return pin.error();
+  Result<records::ScopedLock> lock;
+  if (!is_exclusive)
+    lock =
+        co_await AwaitInterruptibly(locks_.LockInodeName(GetAttributeLockKey(GetFileKey(handle))));
+  if (!lock) co_return lock.error();
+  co_return ToStatus(co_await modifications_.RunModification(
+      handle, Modification::kAttributes,
+      storage_.Run(GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
+        return job(file_system, *(*pin)->descriptor);
+      })));
+}
+
+template <typename Update>
+Task<Status> CacheOwners::UpdateOwners(Handle& handle, Update update) {
+  return RunUpdate(handle, /*is_exclusive=*/false,
+                   [update](FileSystem& file_system, Descriptor file) {
+                     return UpdateList(file_system, file, update);
+                   });
+}
+
+Task<std::uint32_t> CacheOwners::PrepareGrant(Handle& handle, records::LeaseRequest& request) {
+  if (request.lost_grant_id) co_return co_await ResumeOwner(handle, request);
+  const records::HandleClaim* sibling = locks_.GetLeases().FindHandle(*request.key);
+  const bool is_outdated = request.lost_cache == LostCache::kOutdated ||
+                           (sibling != nullptr && sibling->lease->lease.HasOutdatedWrites());
+  const std::uint32_t grant_id = is_outdated ? kInvalidGrantId : co_await AddOwner(handle, request);
+  if (grant_id == kInvalidGrantId) request.caching = request.caching - Caching::kWrite;
+  co_return grant_id;
+}
+
+Task<std::uint32_t> CacheOwners::ResumeOwner(Handle& handle, records::LeaseRequest& request) {
+  const records::Guid key = request.key->key;
+  const Result<CacheOwnerList> owners = co_await ReadOwners(handle);
+  request.lost_cache =
+      owners ? owners->GetLostCache(key, *request.lost_grant_id) : LostCache::kOutdated;
+  if (request.lost_cache == LostCache::kValid) co_return owners->FindOwner(key)->grant_id.value();
+  co_return kInvalidGrantId;
+}
+
+Task<std::uint32_t> CacheOwners::AddOwner(Handle& handle, const records::LeaseRequest& request) {
+  const records::Guid key = request.key->key;
+  records::LeaseTable& leases = locks_.GetLeases();
+  const bool is_caching = leases.WouldCacheWrites(*handle.claim, request);
+  const std::uint64_t seed = scheduler_.GetWallTime().time_since_epoch() / 1us;
+  std::uint32_t grant_id = kInvalidGrantId;
+  const auto add_owner = [&](CacheOwnerList& owners) {
+    grant_id = owners.AddOwner(key, is_caching, seed);
+  };
+  Status status = Status::kSuccess;
+  if (!handle.has_checked_cache_owners) {
+    status = co_await UpdateOwners(handle, add_owner);
+  } else if (is_caching) {
+    // The file has no owners, and no other client has it open.
+    CacheOwnerList owners("");
+    add_owner(owners);
+    const std::string value = owners.Encode();
+    status = co_await RunUpdate(
+        handle, /*is_exclusive=*/true, [&value](FileSystem& file_system, Descriptor file) {
+          return file_system.WriteExtendedAttribute(file, "", kCacheOwnersKey, value);
+        });
+  }
+  if (status != Status::kSuccess || !is_caching) co_return kInvalidGrantId;
+  if (leases.WouldCacheWrites(*handle.claim, request)) co_return grant_id;
+  // Another client's open has prevented the grant, so no acknowledgement will follow.
+  std::ignore =
+      co_await UpdateOwners(handle, [key](CacheOwnerList& owners) { owners.MarkFlushed(key); });
+  co_return kInvalidGrantId;
+}
+
+Task<Result<LostCache>> CacheOwners::ReadLostCache(Handle& handle, records::Guid key,
+                                                   std::uint32_t grant_id) {
+  co_return (co_await ReadOwners(handle)).map([&](const CacheOwnerList& owners) {
+    return owners.GetLostCache(key, grant_id);
+  });
+}
+
+Task<Status> CacheOwners::PrepareChange(Handle& handle) {
+  const HandleTable::Call call(handles_, handle);
+  const auto key = FindLeaseKey(handle);
+  SystemResult<bool> needs_sync = false;
+  Status status = co_await RunUpdate(handle, /*is_exclusive=*/false,
+                                     [&](FileSystem& file_system, Descriptor file) {
+                                       return needs_sync = RecordChange(file_system, file, key);
+                                     });
+  if (needs_sync == true) status = co_await descriptors_.SyncWrites(handle, /*is_forced=*/true);
+  handle.has_checked_cache_owners = status == Status::kSuccess;
+  co_return status;
+}
+
+SystemResult<> CacheOwners::PrepareTruncation(FileSystem& file_system, Descriptor file,
+                                              const records::LeaseRequest* lease) {
+  return RecordChange(file_system, file, lease != nullptr ? lease->key : std::nullopt)
+      .and_then([&](bool needs_sync) {
+        return needs_sync ? file_system.SyncFile(file) : SystemResult<>();
+      });
+}
+
+Task<> CacheOwners::RecordFlush(Handle& handle) {
+  const records::Guid key = FindLeaseKey(handle)->key;
+  std::ignore =
+      co_await UpdateOwners(handle, [key](CacheOwnerList& owners) { owners.MarkFlushed(key); });
+}
+
+Task<> CacheOwners::RecordClose(Handle& handle) {
+  const auto key = FindLeaseKey(handle);
+  const auto siblings = LeaseTable::GetHandles(*handle.claim);
+  if (!key || std::ranges::count_if(siblings, &records::LeaseHandle::CanWrite) > 1) co_return;
+  std::ignore = co_await UpdateOwners(
+      handle, [key = key->key](CacheOwnerList& owners) { owners.RemoveOwner(key); });
+}
+
+// The last node of a cluster runs this after the others have exited, so it may await no master.
+// Write caching excludes other updates, and a cached change time that is outdated only expires.
+Task<> CacheOwners::RecordLoss(Handle& handle) {
+  const std::optional<records::LeaseState> lease = LeaseTable::GetState(*handle.claim);
+  if (!lease || !lease->key || !HasAny(lease->caching, Caching::kWrite)) co_return;
+  const HandleTable::Call call(handles_, handle);
+  const auto pin = co_await descriptors_.AcquireDescriptor(handle);
+  if (!pin) co_return;
+  handle.has_checked_cache_owners = false;
+  modifications_.RecordAttributeChange(handle);
+  std::ignore = co_await storage_.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+    const Descriptor file = *(*pin)->descriptor;
+    return file_system.GetMetadata(file).and_then([&](const FileMetadata& metadata) {
+      return UpdateList(file_system, file, [&](CacheOwnerList& owners) {
+        owners.MarkClosed(lease->key->key, metadata);
+      });
+    });
+  });
+}
+
+Task<Result<CacheOwnerList>> CacheOwners::ReadOwners(Handle& handle) {
+  const HandleTable::Call call(handles_, handle);
+  const auto pin = co_await descriptors_.AcquireDescriptor(handle);
+  if (!pin) co_return Fail(pin.error());
+  auto owners =
+      co_await storage_.Run(GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
+        const Descriptor file = *(*pin)->descriptor;
+        return ReadValue(file_system, file).and_then([&](std::string_view value) {
+          return DecodeList(file_system, file, value);
+        });
+      });
+  if (!owners) co_return Fail(ToStatus(owners));
+  co_return *std::move(owners);
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "file_store/cache_owner_format.h"
+#include "files/descriptors/descriptor_cache.h"
+#include "files/handles/handle_table.h"
+#include "files/io/modification_claims.h"
+
+namespace godwit::files {
+
+// Maintains each file's CacheOwnerList, which answers one question after any failure: has another
+// client changed the file since a Linux client got write caching? tests/model/lost_handle.pml has
+// the rules. A file without that attribute costs no other client anything.
+class CacheOwners {
+ public:
+  CacheOwners(Scheduler& scheduler, Storage& storage, records::LockService& locks,
+              HandleTable& handles, DescriptorCache& descriptors, ModificationClaims& modifications)
+      : scheduler_(scheduler),
+        storage_(storage),
+        locks_(locks),
+        handles_(handles),
+        descriptors_(descriptors),
+        modifications_(modifications) {}
+
+  // Precedes LeaseTable::Grant for a Linux client's handle with write access, and returns its grant
+  // ID. Sets `request.lost_cache`, and removes write caching that the file cannot record.
+  Task<std::uint32_t> PrepareGrant(Handle& handle, records::LeaseRequest& request);
+  // See CacheOwnerList::GetLostCache. The handle needs no data access.
+  Task<Result<records::LostCache>> ReadLostCache(Handle& handle, records::Guid key,
+                                                 std::uint32_t grant_id);
+
+  // Precedes each change of the file's data, unless the handle `has_checked_cache_owners`.
+  Task<Status> PrepareChange(Handle& handle);
+  // The same inside the Storage job of an open that truncates `file`, under the attribute lock.
+  static SystemResult<> PrepareTruncation(FileSystem& file_system, Descriptor file,
+                                          const records::LeaseRequest* lease);
+
+  // These three concern the handle's lease. A failure can only make a reconnection fail.
+
+  // Follows the acknowledgement that has ended its write caching.
+  Task<> RecordFlush(Handle& handle);
+  // Precedes its client's close.
+  Task<> RecordClose(Handle& handle);
+  // For a handle that is about to be lost. Its reconnection then notices direct changes too.
+  Task<> RecordLoss(Handle& handle);
+
+ private:
+  Task<std::uint32_t> ResumeOwner(Handle& handle, records::LeaseRequest& request);
+  Task<std::uint32_t> AddOwner(Handle& handle, const records::LeaseRequest& request);
+  Task<Result<CacheOwnerList>> ReadOwners(Handle& handle);
+  template <typename Update>
+  Task<Status> UpdateOwners(Handle& handle, Update update);
+  // Runs `job(file_system, descriptor)` under the attribute lock, unless `is_exclusive`.
+  template <typename Job>
+  Task<Status> RunUpdate(Handle& handle, bool is_exclusive, Job job);
+
+  Scheduler& scheduler_;
+  Storage& storage_;
+  records::LockService& locks_;
+  HandleTable& handles_;
+  DescriptorCache& descriptors_;
+  ModificationClaims& modifications_;
+};
+
+}  // namespace godwit::files

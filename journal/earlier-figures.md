@@ -112,3 +112,38 @@ godwit-bench --workers 4 --share-directory /mnt/storage/data run recovery --faul
 Three runs of `failover --duration 16` had the same load and fault, on other nodes and without the 2 million
 records. The first grant came after 4.0–4.2 s, and the last client's new session 0.15–0.27 s later. The
 freeze took 43–55 ms, and 50–60 ms for the rejoin.
+
+## The office over SMB without durable handles
+
+Version 0.3.0 alternately with 0.2.0, without leases, after 20 s of warm-up, for 6 s:
+
+| Workload | Measure | 0.3.0 | 0.2.0 |
+|---|---|--:|--:|
+| The office over SMB at 25,000 requests/s, slow storage, 6 nodes | Open p99, ms | 13.7, 14.0, 15.1 | 6.2, 7.0, 7.6 |
+| | Slowest open, ms | 214, 346, 1,461 | 16, 19, 20 |
+| | Lock p99, ms | 1.4, 1.6, 1.7 | 1.3, 1.6, 1.7 |
+| | Storage calls per request | 3.4, 3.6, 3.9 | 2.4, 2.5, 3.0 |
+
+The rest is of 0.2.0, without leases unless stated. Rows marked \* are of a build that made one storage call less in
+most lookups on FUSE. Brackets mean over 3% of the processor time stolen.
+
+`office-peak` over encrypted SMB 3.1.1, as ordinary users with ACLs, in deep directories of uneven size, with
+1,250 desktops and 6,250 requests/s per node. Times are in ms.
+
+| Storage, nodes | Requests/s | Open p50 | Open p99 | Lock p99 | Target for both |
+|---|--:|--:|--:|--:|---|
+| Slow, 6 | All 37,500; [overloaded twice] | 3.3 | 10.6, [15,100], [15,600] | 2.8, [15,100], [15,600] | 2.9: **missed** by opens |
+| The same, with leases and 4 s of warm-up | A backlog forms | 13.5 | 2,670, [8,600], [9,600] | 2,580, [8,500], [9,600] | |
+| Slow, 6\* | All 37,500 | 2.7, 2.8, [4.5] | 6.3, 7.4, [15] | 1.7, 2.1, [7.6] | |
+| The same, with leases and 4 s of warm-up\* | All 37,500 | 3.5, 3.6, [14] | 10.9, 11.3, [2,290] | 2.2, 2.9, [2,070] | |
+| tmpfs, 24\* | 148,500-149,900 of 150,000 | 3.4, 3.4, 7.8 | 20, 25, 280 | 18, 20, 276 | 1.2-1.6: **missed** |
+
+The first two rows have only one undisturbed run each; the others lost 24-44% of the processor time. The load
+leaves this host little reserve, so it does not keep up with much time stolen, or soon after its caches were emptied.
+
+The target is three times the sum of one storage call and the p99 of a bare TCP echo at the same load, which is
+0.45-0.48 ms for 6 servers and 0.41-0.52 for 24. On slow storage a request makes 2.6 calls. An open with data
+access waits for two round trips between nodes and at least four calls in a row; waking a thread adds about 0.08 ms
+to each step. The nodes use 320-340 us of processor time per request there, including their polling, and 155 us
+on tmpfs, where the target is 60. Version 0.1.0 [served](measuring-over-smb.md) 2,700-3,100
+requests/s on slow storage.

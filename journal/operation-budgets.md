@@ -38,11 +38,14 @@ Version 0.3.0 on 12 real nodes over FUSE, by the first option:
 | Absent name | 0, 0 | 1, 1 | 0, 0 | 2, 2 |
 | Listing | 8, 8 | 7, 7.5 | 0, 0 | 18, 17.8 |
 | Open of an unknown file | 5, 5 | 3, 3 | 0, 0 | 8, 6.8 without a lease |
-| Open for writing | 12, 16 | 2, 4.5 | 0, 0 | 5, 9 |
-| Create | 14, 17 | 5, 5.5 | 0, 0 | 13, 12.5 |
+| Open for writing | 15, 16 | 4, 4.5 | 0, 0 | 9, 9 |
+| Create | 16, 17 | 5, 5.5 | 0, 0 | 13, 12.5 |
 | Rename | 31, 36 | 11, 11.5 | 3, 2 | 23, 23 |
 | Deletion | 31, 42 | 11, 11.5 | 5, 4 | 38, 37.7 |
-| Word's save | 183, 235 | 51, 59 | 17, 16 | 155, 157.8 |
+| Word's save | 193, 235 | 51, 59 | 17, 16 | 156, 157.8 |
 
-The simulator's syncs include the audit log's, which the FUSE count omits. The kernel adds `getattr`, `flush` and
-`release` requests, and a lookup to a call by name.
+The kernel adds `getattr`, `flush` and `release` requests, and a lookup to a call by name. The simulator has one more sync
+in each of the last three rows; the cause was not found.
+
+The comparison found one defect of the test: an open for writing had 12 calls and 2 round trips, because the simulated
+storage had birth times. FUSE has none, so the first such open stores the creation time.

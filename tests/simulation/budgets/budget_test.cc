@@ -196,9 +196,10 @@ const UserOperation kOperations[] = {
     {"save_as_word", SaveAsWord},
 };
 
-// The shipped options, on storage like that of ceph-fuse.
+// The shipped options, on storage like the FUSE mount of the benchmarks.
 Scenario CreateScenario() {
-  Scenario scenario{.has_network_storage = true,
+  Scenario scenario{.has_birth_times = false,
+                    .has_network_storage = true,
                     .is_on_fuse = true,
                     .max_network_latency = 20us,
                     .max_storage_latency = 1us};

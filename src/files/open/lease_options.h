@@ -12,7 +12,8 @@ inline records::LeaseOptions MakeLeaseOptions(const OpenOptions& options, bool i
   if (is_directory || (options.lease != nullptr && options.lease->is_reconnection)) return {};
   // A lease covers only the unnamed stream (MS-FSA 2.1.1.5).
   if (options.is_for_stream) return {.wait = options.break_wait};
-  const AccessMask access = options.access & ~(kReadAttributes | kWriteAttributes | kSynchronize);
+  const AccessMask access =
+      options.access & ~(kReadAttributes | kWriteAttributes | kSynchronize | kBackupIntent);
   OpenIntent intent = access == kNone ? OpenIntent::kAttributes : OpenIntent::kData;
   if (access == kReadPermissions) intent = OpenIntent::kPermissions;
   if (IsTruncating(options.disposition)) intent = OpenIntent::kTruncation;

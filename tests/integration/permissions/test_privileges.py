@@ -205,6 +205,13 @@ def test_high_label_restricts_an_ordinary_user(site, connect_user, grant_role):
     assert hanna.probe_open("plan", WRITE) == Status.SUCCESS
 
 
+def test_backup_intent_of_an_attribute_open_breaks_no_lease(root_site, connect_user):
+    hanna, erik = connect_user(root_site, "hanna"), connect_user(root_site, "erik", 1)
+    assert hanna.open_leased("plan").caching == "RHW"
+    assert erik.probe_open("plan", 0x100080, BACKUP_INTENT) == Status.SUCCESS
+    assert hanna.take_breaks() == []
+
+
 def test_group_list_shows_roles_and_bad_input_changes_none(root_cluster, grant_role):
     group = grant_role(root_cluster, "lena", "help-desk")
     for arguments, message in (((group, "operator"), "expected administrator, help-desk or"),

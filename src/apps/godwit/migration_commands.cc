@@ -61,8 +61,9 @@ void PrintOmissions(const Plan& plan, bool needs_action, std::string_view headin
   for (const Omission& omission : plan.omissions) {
     if (omission.needs_action != needs_action) continue;
     if (!std::exchange(has_heading, true)) fmt::print("\n{}\n", heading);
-    fmt::print("  {}: {}\n      {}\n", EscapeText(omission.parameter.location),
-               EscapeText(DescribeLine(omission.parameter)), EscapeText(omission.reason));
+    fmt::print("  {}: {}\n      {}{}\n", EscapeText(omission.parameter.location),
+               EscapeText(DescribeLine(omission.parameter)),
+               omission.protects_data ? "PROTECTS DATA: " : "", EscapeText(omission.reason));
   }
 }
 
@@ -73,11 +74,12 @@ std::string JoinNames(const std::vector<migration::ListEntry>& entries) {
 }
 
 void PrintPlan(const Plan& plan) {
-  Table shares = {{"SHARE", "PATH", "GROUP", "GUESTS", "WRITE", "READ"}};
+  Table shares = {{"SHARE", "PATH", "GROUP", "GUESTS", "HIDES", "WRITE", "READ"}};
   for (const SharePlan& share : plan.shares) {
     shares.push_back({share.header.section, share.path, share.group,
-                      GetGuestAccessName(share.guest_access), JoinNames(share.write_list),
-                      JoinNames(share.read_list)});
+                      GetGuestAccessName(share.guest_access),
+                      share.hides_unreadable_entries ? "unreadable" : "",
+                      JoinNames(share.write_list), JoinNames(share.read_list)});
   }
   PrintTable(std::move(shares));
   for (const auto& [parameter, range] : plan.ranges) {
@@ -92,13 +94,14 @@ void PrintJsonPlan(const Plan& plan) {
   boost::json::array shares;
   for (const SharePlan& share : plan.shares) shares.emplace_back(share.header.section);
   boost::json::array omissions;
-  for (const auto& [parameter, reason, needs_action] : plan.omissions) {
+  for (const auto& [parameter, reason, needs_action, protects_data] : plan.omissions) {
     omissions.push_back({{"location", parameter.location},
                          {"section", parameter.section},
                          {"name", parameter.name},
                          {"value", parameter.value},
                          {"reason", reason},
-                         {"needs_action", needs_action}});
+                         {"needs_action", needs_action},
+                         {"protects_data", protects_data}});
   }
   PrintJson({{"shares", shares}, {"range_count", plan.ranges.size()}, {"omissions", omissions}});
 }
@@ -167,6 +170,7 @@ class Applier {
     }
     fields.set_allows_guests(share.guest_access != GuestAccess::kNone);
     fields.set_allows_guest_writes(share.guest_access == GuestAccess::kWrite);
+    if (share.hides_unreadable_entries) fields.set_hides_unreadable_entries(true);
     if (const auto gid = gids_.find(identity::FoldName(share.group)); gid != gids_.end()) {
       fields.set_gid(gid->second);
     } else if (!share.group.empty()) {

@@ -88,6 +88,29 @@ def test_share_with_another_restriction_needs_consent(line):
     assert "s" in parse_shares(run_plan(text, "--ignore", line.split(" =")[0]).stdout)
 
 
+@pytest.mark.parametrize("line, is_marked", [
+    ("vfs objects = acl_xattr recycle", True), ("vfs objects = acl_xattr", False),
+    ("full_audit:success = unlinkat", True), ("fruit:aapl = yes", False),
+    ("hide unwriteable files = yes", True), ("hide unwriteable files = no", False),
+    ("create mask = 0600", True), ("directory mask = 0777", False),
+    ("follow symlinks = no", True), ("follow symlinks = yes", False),
+    ("veto oplock files = /*.mdb/", True), ("veto files = /*.key/", True), ("comment = x", False)])
+def test_dropped_setting_that_protects_data_is_marked(line, is_marked):
+    output = run_plan(f"[s]\npath = /s\n{line}").stdout
+    assert line in output and (f"{line}\n      PROTECTS DATA: " in output) == is_marked
+
+
+def test_hide_unreadable_is_carried_over(start_cluster):
+    cluster = start_cluster(1)
+    path = cluster.share_directory
+    run_apply(cluster, input=f"hide unreadable = yes\n[hiding]\npath = {path}\n"
+                             f"[showing]\npath = {path}\nhide unreadable = no")
+    shares = json.loads(cluster.run_cli("share", "list", "--json").stdout)
+    assert {share["name"]: (share["access_based_enumeration"], share["traverse_check"])
+            for share in shares} == {
+        "data": (False, False), "hiding": (True, True), "showing": (False, True)}
+
+
 def test_copy_keeps_the_lines_that_precede_it():
     text = """
         [first]|path = /first|read only = no|guest ok = yes

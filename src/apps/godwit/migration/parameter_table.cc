@@ -17,9 +17,19 @@ bool HasKey(KeyList keys, std::string_view key) {
 }
 
 // A module is a name or a path, and can have an instance's name after a colon.
+std::string GetModuleName(const std::string& module) {
+  return std::filesystem::path(module.substr(0, module.find(':'))).stem();
+}
+
 bool IsRestrictingModule(const std::string& module) {
-  return HasKey("worm readonly acl_tdb xattr_tdb nfs4acl_xattr",
-                std::filesystem::path(module.substr(0, module.find(':'))).stem().native());
+  return HasKey("worm readonly acl_tdb xattr_tdb nfs4acl_xattr", GetModuleName(module));
+}
+
+bool IsProtectingModule(const std::string& module) {
+  return HasKey(
+      "recycle shadow_copy shadow_copy2 snapper ceph_snapshots audit extd_audit full_audit "
+      "virusfilter default_quota",
+      GetModuleName(module));
 }
 
 constexpr std::pair<KeyList, std::string_view> kSynonyms[] = {
@@ -48,7 +58,10 @@ constexpr std::pair<KeyList, std::string_view> kExplanations[] = {
     {"serversmbencrypt", "smb.encryption applies to all shares"},
     {"maptoguest guestaccount guestonly onlyguest",
      "only an anonymous logon is a guest, with UID 65534"},
-    {"adminusers forceuser", "each user accesses files as itself"},
+    {"forceuser", "each user accesses files as itself"},
+    {"adminusers", "a role applies to all shares; see `godwit group grant`"},
+    {"hidefiles hideunwriteablefiles hidespecialfiles hidenewfilestimeout",
+     "a share can hide only what a user cannot read; see --access-based-enumeration"},
     {"hostsallow hostsdeny", "limit the hosts with a firewall"},
     {"invalidusers", "a share has no list of exclusions; deny those users in its ACL"},
     {"vetofiles dontdescend", "Godwit serves all names; deny access in their ACLs"},
@@ -77,7 +90,8 @@ std::string_view ResolveSynonym(std::string_view key) {
 
 bool IsShareParameter(std::string_view key) {
   return HasKey(
-      "path readonly guestok validusers readlist writelist forcegroup available -valid printable",
+      "path readonly guestok validusers readlist writelist forcegroup available -valid printable "
+      "hideunreadable",
       key);
 }
 
@@ -109,10 +123,35 @@ bool RestrictsAccess(const Parameter& parameter) {
   return true;
 }
 
+bool ProtectsData(const Parameter& parameter) {
+  if (parameter.IsHeader()) return false;
+  if (RestrictsAccess(parameter)) return true;
+  const std::string_view key = ResolveSynonym(parameter.key);
+  const std::string value = absl::AsciiStrToLower(parameter.value);
+  if (value.empty()) return false;
+  if (key == "vfsobjects") return std::ranges::any_of(SplitList(value), IsProtectingModule);
+  // The options of a module.
+  if (HasKey("recycle shadow snapper full_audit virusfilter worm readonly",
+             key.substr(0, key.find(':'))))
+    return key.find(':') != std::string_view::npos;
+  const bool is_off = HasKey("no false off 0", value);
+  if (HasKey("followsymlinks oplocks level2oplocks smb2leases", key)) return is_off;
+  if (HasKey("createmask createmode directorymask directorymode", key))
+    return !value.ends_with("777");
+  if (HasKey("serverminprotocol minprotocol", key)) return value.starts_with("smb3");
+  return !is_off &&
+         HasKey(
+             "hideunreadable hidefiles hideunwriteablefiles hidespecialfiles hidenewfilestimeout "
+             "vetooplockfiles syncalways strictallocate maxdisksize",
+             key);
+}
+
 std::string_view ExplainOmission(const Parameter& parameter) {
   for (const auto& [keys, explanation] : kExplanations) {
     if (HasKey(keys, ResolveSynonym(parameter.key))) return explanation;
   }
+  if (parameter.key.starts_with("shadow:")) return "see smb.snapshot_directory";
+  if (parameter.key.starts_with("full_audit:")) return "see `godwit audit`, which has fixed events";
   return "Godwit has no such setting";
 }
 

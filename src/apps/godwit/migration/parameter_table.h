@@ -16,6 +16,9 @@ bool IsShareParameter(std::string_view key);
 // Returns whether some value of the parameter limits access in a way that no share's lists can.
 bool CanRestrictAccess(std::string_view key);
 bool RestrictsAccess(const Parameter& parameter);
+
+// Returns true also if it otherwise keeps data from disclosure, loss or untraceable changes.
+bool ProtectsData(const Parameter& parameter);
 // Returns whether the global value applies to every share, whatever the share's own is.
 bool AppliesToServer(std::string_view key);
 

@@ -64,7 +64,7 @@ class Planner {
     if (parameter.IsHeader()) return {};
     const std::string key(ResolveSynonym(parameter.key));
     const bool is_flag = key == "readonly" || key == "guestok" || key == "available" ||
-                         key == "-valid" || key == "printable";
+                         key == "-valid" || key == "printable" || key == "hideunreadable";
     if (is_flag && !ParseBoolean(parameter).has_value()) return FailValue(parameter, "yes or no");
 
     if (options_.ignored_keys.contains(key)) {
@@ -121,7 +121,8 @@ class Planner {
   }
 
   void Omit(const Parameter& parameter, std::string reason, bool needs_action = false) {
-    plan_.omissions.push_back({parameter, std::move(reason), needs_action});
+    plan_.omissions.push_back(
+        {parameter, std::move(reason), needs_action, ProtectsData(parameter)});
   }
 
   NameRules GetNameRules() const {
@@ -200,6 +201,7 @@ class Planner {
 
     SharePlan& plan = plan_.shares.emplace_back(SharePlan{.header = *header, .path = path});
     PlanShareLists(parameters, GetFlag(parameters, "readonly", true), rules, plan, plan_.omissions);
+    plan.hides_unreadable_entries = GetFlag(parameters, "hideunreadable", false);
     // The guest account is an ordinary user to Samba's lists.
     if (GetFlag(parameters, "guestok", false) && GetValue(globals_, "restrictanonymous") != "2") {
       if (std::ranges::count(plan.write_list, identity::kEveryUser, &ListEntry::name) > 0) {

@@ -31,6 +31,7 @@ struct SharePlan {
   std::vector<ListEntry> read_list;
   GuestAccess guest_access = GuestAccess::kNone;
   std::string group;  // Empty to keep the default.
+  bool hides_unreadable_entries = false;
 };
 
 struct RangePlan {
@@ -42,7 +43,8 @@ struct RangePlan {
 struct Omission {
   Parameter parameter;
   std::string reason;
-  bool needs_action = false;  // A share, a user's access or an ID range is missing because of it.
+  bool needs_action = false;   // A share, a user's access or an ID range is missing because of it.
+  bool protects_data = false;  // From disclosure, loss or untraceable changes.
 };
 
 // What corresponds to a Samba configuration. It gives nobody access that Samba's lists refuse.

@@ -37,6 +37,7 @@ def check_sample_contents(cluster):
     assert cluster.run_cli("idmap", "get", "S-1-5-21-7-8-9-1104").stdout == "1001\n"
     shares = select_fields(query_cli(cluster, "share", "list"), "path", "write_list", "read_list")
     assert shares == [("/tmp/godwit-sample/storage/data", ["admin"], ["Jörg"])]
+    assert select_fields(query_cli(cluster, "share", "list"), "traverse_check") == [(True,)]
 
 
 def test_cluster_starts_from_version_1_files(start_cluster, sample_directory):

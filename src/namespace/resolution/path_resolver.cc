@@ -184,7 +184,9 @@ class PathResolver::Walk {
     const bool is_traversable = IsTraversable(tree_, permissions);
     if (!permissions.is_stored) return is_traversable;
     is_bypassing_ = !is_traversable;
-    return is_traversable || tree_.options.traverse_bypass_time;
+    // The limit can come from a chmod that was meant to close the directory.
+    return is_traversable ||
+           (tree_.options.traverse_bypass_time && !permissions.is_limited_by_posix);
   }
 
   // POSIX permissions rely on those of the directories above, so only a stored descriptor can grant

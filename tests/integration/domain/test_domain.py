@@ -1,6 +1,8 @@
 """Active Directory, with a real controller."""
 
+import contextlib
 import json
+import os
 import re
 import subprocess
 import time
@@ -13,6 +15,7 @@ from domain.controller import ACCOUNT, CLOCK_SKEW, DOMAIN_SID, PASSWORD, REALM, 
 from godwit import AclEntry, Rights
 from domain.member_cluster import MemberCluster
 from local_cluster import get_program_path, wait_until
+from permissions.windows_client import BACKUP_INTENT, READ, WindowsClient
 from smb.raw_client import Command, RawClient, Status, encode_close, encode_create
 from smb.samba_programs import get_smb_address
 from test_lost_log import recreate_cluster_directory
@@ -106,6 +109,37 @@ def test_share_lists_take_users_and_nested_groups(member, controller, make_name)
     assert "tree connect failed: NT_STATUS_ACCESS_DENIED" in put_file(carol)
     result = member.run_cli("share", "access", share, "CORP\\absent", "read", check=False)
     assert result.returncode == 3 and "does not exist" in result.stderr
+
+
+def test_nested_domain_groups_have_roles_without_a_controller(member, controller, make_name):
+    roles = ("administrator", "help-desk", "backup-operator")
+    users = {role: make_name(role[:6]) for role in roles}
+    for role, user in users.items():
+        controller.add_user(user, [f"{user}-team"])
+        controller.add_member(f"{user}-staff", f"{user}-team")
+        member.run_cli("group", "grant", f"corp\\{user}-staff", role)
+    caches = {role: controller.log_on(user) for role, user in users.items()}
+    share, directory = member.add_share("--read", "*")
+    (directory / "mail").touch(0o600)
+    os.chown(directory / "mail", 20001, 20001)
+
+    def list_rights(role):
+        commands = (["user", "list"], ["session", "list"])
+        rights = [member.run_cli_with_ticket(caches[role], *command, check=False).returncode == 0
+                  for command in commands]
+        client = WindowsClient(get_smb_address(member, 1))
+        with contextlib.closing(client):
+            client.negotiate_dialect()
+            assert send_ticket(client, caches[role]) == client.connect_tree(share) == Status.SUCCESS
+            return [*rights, client.probe_open("mail", READ, BACKUP_INTENT) == Status.SUCCESS]
+
+    expected = [[True, True, True], [False, True, False], [False, False, True]]
+    assert [list_rights(role) for role in users] == expected
+    with controller.pause():
+        assert [list_rights(role) for role in users] == expected
+    for role, user in users.items():
+        member.run_cli("group", "revoke", f"corp\\{user}-staff", role)
+        assert list_rights(role) == [False] * 3
 
 
 def test_user_in_1000_groups_logs_on_with_every_dialect_and_cipher(member, controller, make_name):

@@ -1,11 +1,15 @@
 """Access-based enumeration."""
 
+import re
+
 import pytest
 
-from permissions.share_site import UIDS, get_sid
+from local_cluster import wait_until
+from permissions.share_site import PASSWORD, SOURCE, UIDS, get_sid
 from permissions.windows_client import (ALLOW, CREATE, DIRECTORY, FULL, READ, WRITE,
                                         encode_descriptor)
 from smb.raw_client import Status
+from smb.samba_programs import get_smb_address, run_smbclient
 from smb.test_notification import (ADDED, MODIFIED, NAME_FILTER, REMOVED, RENAMED_FROM, RENAMED_TO,
                                    SECURITY_FILTER, SIZE_FILTER, collect_events,
                                    start_watch)
@@ -113,6 +117,30 @@ def test_watch_sees_a_grant_that_closely_follows_another_change(hiding_site, con
     for user in ("lena", "erik"):
         assert hanna.set_descriptor(handle, 4, dacl=[(ALLOW, 0, READ, get_sid(user))]) == 0
     assert collect_events(erik, file_id, 1) == [(MODIFIED, "salaries")]
+
+
+def test_settings_hold_after_a_move_and_after_a_crash(start_cluster, connect):
+    cluster = start_cluster(3)
+    cluster.run_cli("user", "add", "erik", input=PASSWORD)
+    cluster.run_cli("share", "access", "data", "erik", "read")
+    cluster.run_cli("share", "set", "data", "--access-based-enumeration", "yes")
+    run_smbclient(cluster, f"mkdir hr; mkdir hr/erik; put {SOURCE} hr/erik/offer; "
+                           f"put {SOURCE} hr/erik/review")
+    for path in ("hr/erik/offer", "hr/erik"):
+        cluster.run_cli("acl", "set", f"data/{path}", "allow:erik:read")
+    for path in ("hr/erik/review", "hr"):
+        cluster.run_cli("acl", "set", f"data/{path}", "allow:admin:full")
+    session = connect(cluster, 2, user="erik", password=PASSWORD)
+    assert session.listdir("data", "hr/erik") == ["offer"]
+    cluster.terminate_node(2)
+    assert session.listdir("data", "hr/erik") == ["offer"]
+    cluster.start_node(2)
+    wait_until(lambda: cluster.get_active_node_ids() == {0, 1, 2})
+    cluster.kill_node(0)
+    for node_id in (1, 2):
+        output = run_smbclient(cluster, "ls hr/erik/*; ls", credentials=("erik", PASSWORD),
+                               address=get_smb_address(cluster, node_id))
+        assert re.findall(r"^  (\w+)", output, re.MULTILINE) == ["offer"]
 
 
 def test_recursive_change_by_an_administrator_reaches_hidden_files(hiding_site, connect_user):

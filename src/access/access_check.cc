@@ -5,7 +5,6 @@ namespace {
 
 using enum AccessMask;
 
-constexpr std::uint64_t kLabelAuthority = 16;
 constexpr Sid kMediumLevelSid{kLabelAuthority, {0x2000}};
 constexpr Sid kHighLevelSid{kLabelAuthority, {0x3000}};
 

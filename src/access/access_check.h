@@ -11,6 +11,8 @@ namespace godwit::access {
 
 inline constexpr Status kPrivilegeNotHeld{0xC0000061};
 
+inline constexpr std::uint64_t kLabelAuthority = 16;  // Of the SIDs of integrity levels.
+
 // An administrator gets these on request, whatever the descriptor says.
 inline constexpr AccessMask kAdministratorRights =
     AccessMask::kReadPermissions | AccessMask::kWritePermissions | AccessMask::kWriteOwner;

@@ -45,19 +45,33 @@ class FakeLookup final : public identity::PrincipalLookup {
   std::optional<identity::JoinedDomain> FindJoinedDomain() const override { return {}; }
 };
 
-Task<> ExecuteCall(Pipe& pipe, std::span<const std::string> share_names) {
+// The cluster has one share, and one session with one handle.
+Task<Result<proto::AdminResponse>> AdministerCluster(const proto::AdminRequest& request) {
+  proto::AdminResponse response;
+  if (request.has_share_list()) response.mutable_share_list()->add_shares()->add_read_list("*");
+  if (request.has_inspect()) {
+    proto::InspectResponse::Session& session = *response.mutable_inspect()->add_sessions();
+    session.add_handles()->set_path("data/plan");
+    (*session.mutable_handle_counts_by_share())["data"] = 1;
+  }
+  co_return response;
+}
+
+Task<> ExecuteCall(Pipe& pipe, const std::vector<std::string>& share_names) {
   const auto call = pipe.TakeCall();
   if (!call) co_return;
   FakeLookup lookup;
   pipe.CompleteCall(call->service == Service::kSrvsvc
-                        ? CallServerService(call->operation, call->arguments, share_names)
+                        ? co_await CallServerService(call->operation, call->arguments,
+                                                     {share_names, AdministerCluster, lookup, {}})
                         : co_await CallLocalSecurityAuthority(call->operation, call->arguments,
                                                               {"alice", "S-1-5-21-1"}, lookup));
 }
 
 std::string GenerateWrite(FuzzedDataProvider& input) {
   if (input.ConsumeBool()) return input.ConsumeRandomLengthString();
-  const char operation = input.PickValueInArray<char>({15, 16, 21, 0, 7, 14, 45, 57, 58, 68});
+  const char operation = input.PickValueInArray<char>(
+      {15, 16, 21, 8, 9, 10, 11, 12, 13, 28, 0, 7, 14, 45, 57, 58, 68, '\x82'});
   const auto flags = static_cast<std::uint8_t>(3 ^ input.ConsumeIntegral<std::uint8_t>());
   return MakePdu(0, flags,
                  std::string(6, '\0') + operation + '\0' + input.ConsumeRandomLengthString());

@@ -1,5 +1,5 @@
 godwit_add_library(ndr SOURCES ndr.cc DEPENDS godwit::access godwit::utf16)
 
 godwit_add_library(rpc
-  SOURCES dssetup.cc lsarpc.cc pipe.cc srvsvc.cc
-  DEPENDS godwit::files godwit::ndr)
+  SOURCES dssetup.cc lsarpc.cc net_api.cc pipe.cc session_calls.cc srvsvc.cc wkssvc.cc
+  DEPENDS godwit::files godwit::identity godwit::ndr absl::time)

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "access/access_check.h"
+#include "access/principal_names.h"
 #include "base/ids.h"
 #include "frontend/rpc/ndr.h"
 #include "identity/names.h"
@@ -26,6 +28,7 @@ enum class Operation : std::uint16_t {
   kLookUpSids2 = 57,
   kLookUpNames2 = 58,
   kLookUpNames3 = 68,
+  kOpenPolicy3 = 130,
 };
 
 // NTSTATUS codes.
@@ -41,18 +44,32 @@ struct QualifiedName {
   std::string name;
 };
 
-QualifiedName SplitName(const std::string& name, PrincipalType type) {
+QualifiedName SplitName(const std::string& name) {
   const std::size_t index = name.find('\\');
   if (index != std::string::npos) return {name.substr(0, index), name.substr(index + 1)};
-  return {std::string(type == PrincipalType::kWellKnown ? "" : identity::kLocalDomain), name};
+  return {std::string(identity::kLocalDomain), name};
+}
+
+QualifiedName GetQualifiedName(const Principal& principal) {
+  const access::WellKnownPrincipal* known = access::FindWellKnownPrincipal(principal.sid);
+  if (known == nullptr) return SplitName(principal.name);
+  return {std::string(known->domain), std::string(known->name)};
 }
 
 // Returns a SID_NAME_USE.
 std::uint32_t GetNameUse(const std::optional<Principal>& principal) {
-  enum : std::uint8_t { kUser = 1, kGroup = 2, kAlias = 4, kWellKnownGroup = 5, kUnknown = 8 };
+  enum : std::uint8_t {
+    kUser = 1,
+    kGroup = 2,
+    kAlias = 4,
+    kWellKnownGroup = 5,
+    kUnknown = 8,
+    kLabel = 10
+  };
   if (!principal) return kUnknown;
   if (principal->type == PrincipalType::kUser) return kUser;
   if (principal->type == PrincipalType::kGroup) return kGroup;
+  if (principal->sid.GetAuthority() == access::kLabelAuthority) return kLabel;
   return principal->sid.GetDomain() == access::kUsersSid.GetDomain() ? kAlias : kWellKnownGroup;
 }
 
@@ -94,7 +111,7 @@ class DomainList {
   using Domain = std::pair<std::string, access::Sid>;
 
   static Domain GetDomain(const Principal& principal) {
-    return {SplitName(principal.name, principal.type).domain, principal.sid.GetDomain()};
+    return {GetQualifiedName(principal).domain, principal.sid.GetDomain()};
   }
 
   std::vector<Domain> domains_;
@@ -119,7 +136,7 @@ std::vector<std::string> ReadQueries(NdrReader& reader, bool has_sids) {
 void WriteNames(NdrWriter& writer, Operation operation, const PrincipalList& principals,
                 const DomainList& domains) {
   const auto get_name = [](const std::optional<Principal>& principal) {
-    return principal ? SplitName(principal->name, principal->type).name : "";
+    return principal ? GetQualifiedName(*principal).name : "";
   };
   for (const auto& principal : principals) {
     writer.WriteInteger(GetNameUse(principal));
@@ -185,6 +202,15 @@ std::string EncodeHandle(bool is_open) {
   return writer.TakeBytes();
 }
 
+// The answer is revision 1 without optional features, which every client knows.
+std::string EncodeRevision() {
+  NdrWriter writer;
+  for (const std::uint32_t field :
+       {/*version=*/1, /*discriminant=*/1, /*revision=*/1, /*features=*/0})
+    writer.WriteInteger(field);
+  return writer.TakeBytes();
+}
+
 CallResult QueryPolicy(NdrReader reader, const identity::PrincipalLookup& lookup) {
   constexpr std::uint32_t kPrimaryDomainClass = 3;
   constexpr std::uint32_t kAccountDomainClass = 5;
@@ -223,7 +249,7 @@ CallResult GetUserName(NdrReader reader, const identity::User& caller) {
     writer.WriteStringHeader(text);
     writer.WriteCountedString(text);
   };
-  const QualifiedName name = SplitName(caller.name, PrincipalType::kUser);
+  const QualifiedName name = SplitName(caller.name);
   write_string(name.name);
   writer.WritePointer(needs_domain);
   if (needs_domain) write_string(name.domain);
@@ -244,6 +270,8 @@ Task<CallResult> CallLocalSecurityAuthority(std::uint16_t operation, std::string
     case kOpenPolicy2:
     case kClose:
       co_return EncodeHandle(/*is_open=*/Operation{operation} != kClose);
+    case kOpenPolicy3:
+      co_return EncodeRevision() + EncodeHandle(/*is_open=*/true);
     case kQueryPolicy:
     case kQueryPolicy2:
       co_return QueryPolicy(reader, principals);

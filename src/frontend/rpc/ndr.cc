@@ -93,6 +93,11 @@ void NdrWriter::WriteSid(const access::Sid& sid) {
   AppendSid(bytes_, sid);
 }
 
+void NdrWriter::WriteByteArray(std::string_view bytes) {
+  WriteInteger(static_cast<std::uint32_t>(bytes.size()));
+  bytes_ += bytes;
+}
+
 void NdrWriter::WriteCodeUnits(std::string_view code_units) {
   const auto count = static_cast<std::uint32_t>(code_units.size() / 2);
   for (const std::uint32_t field : {count, 0U, count}) WriteInteger(field);

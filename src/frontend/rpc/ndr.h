@@ -52,6 +52,7 @@ class NdrWriter {
   void WriteStringHeader(std::string_view text);
   void WriteCountedString(std::string_view text);
   void WriteSid(const access::Sid& sid);
+  void WriteByteArray(std::string_view bytes);
 
   std::string TakeBytes() { return std::move(bytes_); }
 

@@ -25,10 +25,11 @@ struct Interface {
 };
 
 // By Service.
-constexpr std::array<Interface, 3> kInterfaces = {{
+constexpr std::array<Interface, 4> kInterfaces = {{
     {"srvsvc", "\xC8\x4F\x32\x4B\x70\x16\xD3\x01\x12\x78\x5A\x47\xBF\x6E\xE1\x88\x03\0\0\0"sv},
     {"lsarpc", "\x78\x57\x34\x12\x34\x12\xCD\xAB\xEF\x00\x01\x23\x45\x67\x89\xAB\0\0\0\0"sv},
     {"lsarpc", "\x6A\x28\x19\x39\x0C\xB1\xD0\x11\x9B\xA8\x00\xC0\x4F\xD9\x2E\xF5\0\0\0\0"sv},
+    {"wkssvc", "\x98\xD0\xFF\x6B\x12\xA1\x10\x36\x98\x33\x46\xC3\xF8\x7E\x34\x5A\x01\0\0\0"sv},
 }};
 constexpr std::string_view kNdrSyntax =
     "\x04\x5D\x88\x8A\xEB\x1C\xC9\x11\x9F\xE8\x08\x00\x2B\x10\x48\x60\x02\0\0\0"sv;
@@ -108,7 +109,7 @@ ContextResult SelectSyntax(std::string_view transfer_syntaxes) {
 
 std::optional<Service> FindService(std::string_view name) {
   if (name.starts_with('\\')) name.remove_prefix(1);
-  for (const Service service : {Service::kSrvsvc, Service::kLsarpc}) {
+  for (const Service service : {Service::kSrvsvc, Service::kLsarpc, Service::kWkssvc}) {
     if (files::FoldName(name) == files::FoldName(kInterfaces[ToInteger(service)].pipe_name)) {
       return service;
     }

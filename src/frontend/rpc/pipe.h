@@ -13,7 +13,7 @@
 
 namespace godwit::frontend::rpc {
 
-enum class Service : std::uint8_t { kSrvsvc, kLsarpc, kDssetup };
+enum class Service : std::uint8_t { kSrvsvc, kLsarpc, kDssetup, kWkssvc };
 
 // Returns the first service of the pipe `name`, which is in any letter case.
 std::optional<Service> FindService(std::string_view name);

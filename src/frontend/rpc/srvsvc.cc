@@ -1,148 +1,231 @@
 #include "frontend/rpc/srvsvc.h"
 
 #include <algorithm>
-#include <vector>
+#include <map>
 
+#include <absl/time/time.h>
+
+#include "access/security_descriptor.h"
 #include "file_store/names.h"
-#include "frontend/rpc/ndr.h"
+#include "identity/names.h"
 
 namespace godwit::frontend::rpc {
 namespace {
 
-enum class Operation : std::uint16_t { kShareEnum = 15, kShareGetInfo = 16, kServerGetInfo = 21 };
+using files::FoldName;
+using ShareList = Result<std::vector<proto::ShareEntry>, NetError>;
 
-// Win32 error codes.
-constexpr std::uint32_t kAccessDenied = 5;
-constexpr std::uint32_t kInvalidLevel = 124;
-constexpr std::uint32_t kShareNotFound = 2310;
+enum class Operation : std::uint16_t {
+  kFileEnum = 9,
+  kFileGetInfo = 10,
+  kFileClose = 11,
+  kSessionEnum = 12,
+  kSessionDel = 13,
+  kShareEnum = 15,
+  kShareGetInfo = 16,
+  kServerGetInfo = 21,
+  kRemoteTod = 28,
+  kShareEnumSticky = 36,
+};
 
-constexpr std::string_view kIpcShareName = "IPC$";
+constexpr char kIpcShareName[] = "IPC$";
 constexpr std::uint32_t kDiskShareType = 0;
 constexpr std::uint32_t kIpcShareType = 0x80000003;
 constexpr std::uint32_t kShareFlagsLevel = 1005;
+constexpr std::uint32_t kUnlimitedUserCount = UINT32_MAX;
 
 // These levels have the share's path on the server, which Windows shows only to administrators.
 bool IsRestrictedShareLevel(std::uint32_t level) {
   return level == 2 || level == 502 || level == 503;
 }
 
-bool IsShareListLevel(std::uint32_t level) { return level == 0 || level == 1 || level == 501; }
+bool IsShareLevel(std::uint32_t level) {
+  return level == 0 || level == 1 || level == 501 || IsRestrictedShareLevel(level);
+}
 
-// Writes an array of SHARE_INFO_0, _1 or _501: first the structures, then their strings.
-void WriteShares(NdrWriter& writer, std::uint32_t level, std::span<const std::string> names) {
-  for (const std::string& name : names) {
-    writer.WritePointer();
-    if (level == 0) continue;
-    writer.WriteInteger(name == kIpcShareName ? kIpcShareType : kDiskShareType);
-    writer.WritePointer();
-    if (level == 501) writer.WriteInteger(0);  // The flags.
-  }
-  for (const std::string& name : names) {
-    writer.WriteString(name);
-    if (level != 0) writer.WriteString("");  // The remark.
+Task<ShareList> FetchAllShares(const AdminCall& administer) {
+  proto::AdminRequest request;
+  request.mutable_share_list();
+  std::vector<proto::ShareEntry> shares;
+  while (true) {
+    const auto response = co_await administer(request);
+    if (!response) co_return Fail(ToNetError(response.error()));
+    const proto::ShareListResponse& page = response->share_list();
+    shares.insert(shares.end(), page.shares().begin(), page.shares().end());
+    if (!page.has_more()) co_return shares;
+    request.mutable_share_list()->set_start_after(shares.back().name());
   }
 }
 
-// Returns all shares at once, whatever size the client prefers.
-void EnumerateShares(NdrReader& reader, NdrWriter& writer, std::span<const std::string> names) {
-  const std::uint32_t level = reader.ReadInteger();
-  reader.ReadInteger();  // The union's discriminant repeats the level.
-  if (reader.ReadPointer()) {
-    reader.ReadInteger();  // The container's count and its array, which are empty in a request.
-    reader.ReadPointer();
-  }
-  reader.ReadInteger();  // PreferedMaximumLength.
-  const bool has_resume_handle = reader.ReadPointer();
-
-  const bool is_listed = IsShareListLevel(level);
-  const auto count = static_cast<std::uint32_t>(is_listed ? names.size() : 0);
-  writer.WriteInteger(level);
-  writer.WriteInteger(level);
-  if (is_listed || IsRestrictedShareLevel(level)) writer.WritePointer(is_listed);
-  if (is_listed) {
-    writer.WriteInteger(count);
-    writer.WritePointer();
-    writer.WriteInteger(count);
-    WriteShares(writer, level, names);
-  }
-  writer.WriteInteger(count);
-  writer.WritePointer(has_resume_handle);
-  if (has_resume_handle) writer.WriteInteger(0);
-  const std::uint32_t error = IsRestrictedShareLevel(level) ? kAccessDenied : kInvalidLevel;
-  writer.WriteInteger(is_listed ? 0 : error);
-}
-
-void DescribeShare(NdrReader& reader, NdrWriter& writer, std::span<const std::string> names) {
-  const auto name =
-      std::ranges::find(names, files::FoldName(reader.ReadString()),
-                        [](const std::string& each) { return files::FoldName(each); });
-  const std::uint32_t level = reader.ReadInteger();
-  writer.WriteInteger(level);
+// At an unrestricted level, the result has only the names of the caller's shares.
+Task<ShareList> ListShares(const ServerView& server, std::uint32_t level) {
+  ShareList shares;
   if (IsRestrictedShareLevel(level)) {
-    writer.WritePointer(false);
-    return writer.WriteInteger(kAccessDenied);
-  }
-  if (!IsShareListLevel(level) && level != kShareFlagsLevel)
-    return writer.WriteInteger(kInvalidLevel);
-  writer.WritePointer(name != names.end());
-  if (name == names.end()) return writer.WriteInteger(kShareNotFound);
-  if (level == kShareFlagsLevel) {
-    writer.WriteInteger(0);
+    shares = co_await FetchAllShares(server.administer);
   } else {
-    WriteShares(writer, level, {name, 1});
+    for (const std::string& name : server.share_names) shares->emplace_back().set_name(name);
   }
-  writer.WriteInteger(0);
+  if (shares) shares->emplace_back().set_name(kIpcShareName);
+  co_return shares;
+}
+
+// Shows the share's lists. It is empty if they exceed the size of a DACL.
+Task<std::string> EncodeShareDescriptor(identity::PrincipalLookup& lookup,
+                                        const proto::ShareEntry& share) {
+  using enum access::AccessMask;
+  access::Acl dacl;
+  for (const auto& [list, rights] : {std::pair(&share.write_list(), kFileAll),
+                                     std::pair(&share.read_list(), kFileRead | kFileExecute)}) {
+    std::vector<std::string> names(list->begin(), list->end());
+    std::ranges::replace(names, std::string(identity::kEveryUser),
+                         FormatSid(access::kAuthenticatedUsersSid));
+    for (const auto& principal : co_await lookup.FindPrincipals(std::move(names))) {
+      if (principal) dacl.push_back({.access = rights, .sid = principal->sid});
+    }
+  }
+  if (share.allows_guests()) {
+    dacl.push_back({.access = share.allows_guest_writes() ? kFileAll : kFileRead | kFileExecute,
+                    .sid = access::kGuestsSid});
+  }
+  const access::SecurityDescriptor descriptor{.dacl = std::move(dacl)};
+  co_return CanEncode(descriptor) ? EncodeDescriptor(descriptor, access::DescriptorParts::kDacl)
+                                  : "";
+}
+
+// Windows programs expect a drive.
+std::string GetWindowsPath(std::string path) {
+  std::ranges::replace(path, '/', '\\');
+  return path.empty() ? path : "C:" + path;
+}
+
+Task<StructureList> DescribeShares(const ServerView& server, std::uint32_t level,
+                                   ShareList shares) {
+  if (!shares) co_return Fail(shares.error());
+  std::map<std::string, std::uint32_t> session_counts;  // By folded name.
+  if (IsRestrictedShareLevel(level)) {
+    // A silent node must not hide the shares, so the counts are then zero.
+    const auto sessions =
+        co_await FetchSessions(server.administer, proto::InspectRequest::SESSIONS);
+    for (const auto& session : sessions.value_or(SessionList())) {
+      for (const auto& [name, count] : session.handle_counts_by_share())
+        ++session_counts[FoldName(name)];
+    }
+  }
+  std::vector<Structure> structures;
+  for (const proto::ShareEntry& share : *shares) {
+    Structure& fields = structures.emplace_back();
+    const bool is_ipc = share.name() == kIpcShareName;
+    if (level != kShareFlagsLevel) fields.emplace_back(share.name());
+    if (level != 0 && level != kShareFlagsLevel)
+      fields.insert(fields.end(),
+                    {is_ipc ? kIpcShareType : kDiskShareType, /*remark=*/std::string()});
+    if (level == 501 || level == kShareFlagsLevel) fields.emplace_back(/*flags=*/0U);
+    if (!IsRestrictedShareLevel(level)) continue;
+    fields.insert(fields.end(),
+                  {/*permissions=*/0U, kUnlimitedUserCount, session_counts[FoldName(share.name())],
+                   GetWindowsPath(share.path()), /*password=*/nullptr});
+    if (level == 503) fields.emplace_back(std::string("*"));  // Every name of the server.
+    if (level == 2) continue;
+    std::string descriptor;
+    if (!is_ipc) descriptor = co_await EncodeShareDescriptor(server.principals, share);
+    fields.emplace_back(static_cast<std::uint32_t>(descriptor.size()));
+    fields.push_back(descriptor.empty() ? Field(nullptr) : ByteArray{std::move(descriptor)});
+  }
+  co_return structures;
+}
+
+Task<CallResult> EnumerateShares(NdrReader reader, const ServerView& server) {
+  const Enumeration request = ReadEnumeration(reader);
+  if (reader.HasFailed()) co_return Fail(Fault::kBadStubData);
+  if (!IsShareLevel(request.level))
+    co_return EncodeEnumeration(request, Fail(NetError::kInvalidLevel));
+  ShareList shares = co_await ListShares(server, request.level);
+  co_return EncodeEnumeration(request,
+                              co_await DescribeShares(server, request.level, std::move(shares)));
+}
+
+Task<CallResult> DescribeShare(NdrReader reader, const ServerView& server) {
+  const std::string name = FoldName(reader.ReadString());
+  const std::uint32_t level = reader.ReadInteger();
+  if (reader.HasFailed()) co_return Fail(Fault::kBadStubData);
+  if (!IsShareLevel(level) && level != kShareFlagsLevel)
+    co_return EncodeInformation(level, Fail(NetError::kInvalidLevel));
+  ShareList shares = co_await ListShares(server, level);
+  if (shares) {
+    std::erase_if(*shares, [&](const auto& share) { return FoldName(share.name()) != name; });
+    if (shares->empty()) shares = Fail(NetError::kShareNotFound);
+  }
+  co_return EncodeInformation(level, co_await DescribeShares(server, level, std::move(shares)));
 }
 
 // The cluster has no name of its own, so the answer repeats the one that the client has used.
-void DescribeServer(NdrReader& reader, NdrWriter& writer, std::string_view server_name) {
-  constexpr std::uint32_t kWindowsNtPlatform = 500;
-  constexpr std::uint32_t kMajorVersion = 10;        // The first with SMB 3.1.1.
+Task<CallResult> DescribeServer(NdrReader reader, const ServerView& server, std::string name) {
   constexpr std::uint32_t kFileServerType = 0x9002;  // SV_TYPE_SERVER, _NT and _SERVER_NT.
   const std::uint32_t level = reader.ReadInteger();
-  writer.WriteInteger(level);
-  if (level != 100 && level != 101) {
-    const bool is_restricted = level == 102 || level == 502 || level == 503;
-    if (is_restricted) writer.WritePointer(false);
-    return writer.WriteInteger(is_restricted ? kAccessDenied : kInvalidLevel);
+  if (reader.HasFailed()) co_return Fail(Fault::kBadStubData);
+  // These have tuning parameters of Windows.
+  if (level == 502 || level == 503)
+    co_return EncodeInformation(level, Fail(NetError::kAccessDenied));
+  if (level < 100 || level > 102) co_return EncodeInformation(level, Fail(NetError::kInvalidLevel));
+  Structure fields{kWindowsNtPlatform, std::move(name)};
+  if (level >= 101)
+    fields.insert(fields.end(), {kMajorVersion, 0U, kFileServerType, std::string("Godwit")});
+  if (level == 102) {
+    const ShareList shares = co_await FetchAllShares(server.administer);
+    if (!shares) co_return EncodeInformation(level, Fail(shares.error()));
+    fields.insert(fields.end(), {kUnlimitedUserCount, /*idle_timeout=*/UINT32_MAX, /*is_hidden=*/0U,
+                                 /*announcement_interval=*/0U, /*announcement_jitter=*/0U,
+                                 /*license_count=*/0U, GetWindowsPath("/")});
   }
+  co_return EncodeInformation(level, std::vector<Structure>{std::move(fields)});
+}
+
+// TIME_OF_DAY_INFO, in UTC.
+std::string EncodeTimeOfDay(WallTime time) {
+  constexpr std::int64_t kTickInterval = 10;  // In units of 0.1 ms.
+  const std::int64_t milliseconds = time.time_since_epoch() / 1ms;
+  const std::tm utc = absl::ToTM(absl::FromUnixMillis(milliseconds), absl::UTCTimeZone());
+  NdrWriter writer;
   writer.WritePointer();
-  writer.WriteInteger(kWindowsNtPlatform);
-  writer.WritePointer();
-  if (level == 101) {
-    for (const std::uint32_t field : {kMajorVersion, 0U, kFileServerType})
-      writer.WriteInteger(field);
-    writer.WritePointer();
+  for (const std::int64_t field :
+       std::initializer_list<std::int64_t>{milliseconds / 1000, milliseconds, utc.tm_hour,
+                                           utc.tm_min, utc.tm_sec, milliseconds % 1000 / 10,
+                                           /*time_zone=*/0, kTickInterval, utc.tm_mday,
+                                           utc.tm_mon + 1, utc.tm_year + 1900, utc.tm_wday}) {
+    writer.WriteInteger(static_cast<std::uint32_t>(field));
   }
-  writer.WriteString(server_name.substr(server_name.find_last_of('\\') + 1));
-  if (level == 101) writer.WriteString("Godwit");
-  writer.WriteInteger(0);
+  return writer.TakeBytes() + EncodeError(NetError::kSuccess);
 }
 
 }  // namespace
 
-CallResult CallServerService(std::uint16_t operation, std::string_view arguments,
-                             std::span<const std::string> share_names) {
+Task<CallResult> CallServerService(std::uint16_t operation, std::string_view arguments,
+                                   ServerView server) {
+  using enum Operation;
   NdrReader reader(arguments);
-  NdrWriter writer;
-  const std::string server_name = reader.ReadPointer() ? reader.ReadString() : "";
-  std::vector<std::string> names(share_names.begin(), share_names.end());
-  names.emplace_back(kIpcShareName);
+  std::string server_name = ReadComputerName(reader);
   switch (Operation{operation}) {
-    case Operation::kShareEnum:
-      EnumerateShares(reader, writer, names);
-      break;
-    case Operation::kShareGetInfo:
-      DescribeShare(reader, writer, names);
-      break;
-    case Operation::kServerGetInfo:
-      DescribeServer(reader, writer, server_name);
-      break;
-    default:
-      return Fail(Fault::kUnknownOperation);
+    case kFileEnum:
+      co_return co_await EnumerateFiles(reader, server.administer);
+    case kFileGetInfo:
+      co_return co_await DescribeFile(reader, server.administer);
+    case kFileClose:
+      co_return co_await CloseFile(reader, server.administer);
+    case kSessionEnum:
+      co_return co_await EnumerateSessions(reader, server.administer);
+    case kSessionDel:
+      co_return co_await CloseSessions(reader, server.administer);
+    case kShareEnum:
+    case kShareEnumSticky:
+      co_return co_await EnumerateShares(reader, server);
+    case kShareGetInfo:
+      co_return co_await DescribeShare(reader, server);
+    case kServerGetInfo:
+      co_return co_await DescribeServer(reader, server, std::move(server_name));
+    case kRemoteTod:
+      co_return EncodeTimeOfDay(server.time);
   }
-  if (reader.HasFailed()) return Fail(Fault::kBadStubData);
-  return writer.TakeBytes();
+  co_return Fail(Fault::kUnknownOperation);
 }
 
 }  // namespace godwit::frontend::rpc

@@ -1,19 +1,27 @@
 #pragma once
 
-// The calls of the server service (MS-SRVS) with which clients browse a server's shares.
+// The calls of the server service (MS-SRVS) with which clients browse a server's shares, and with
+// which Computer Management shows its shares, sessions and open files.
 
 #include <cstdint>
-#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
-#include "frontend/rpc/fault.h"
+#include "base/time.h"
+#include "frontend/rpc/session_calls.h"
+#include "identity/principal_lookup.h"
 
 namespace godwit::frontend::rpc {
 
-// `share_names` are those that the caller may use, without
-// IPC$.
-CallResult CallServerService(std::uint16_t operation, std::string_view arguments,
-                             std::span<const std::string> share_names);
+struct ServerView {
+  std::vector<std::string> share_names;  // Those that the caller may use, without IPC$.
+  AdminCall administer;
+  identity::PrincipalLookup& principals;
+  WallTime time;
+};
+
+Task<CallResult> CallServerService(std::uint16_t operation, std::string_view arguments,
+                                   ServerView server);
 
 }  // namespace godwit::frontend::rpc

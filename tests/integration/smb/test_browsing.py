@@ -44,11 +44,11 @@ def test_lists_only_the_shares_that_the_user_may_use(start_cluster, tmp_path):
 @pytest.mark.parametrize("command, expected", [
     ("netsharegetinfo DATA 1", "netname: data"),
     ("netsharegetinfo data 1005", "flags: 0x0"),
-    ("netsharegetinfo data 502", "WERR_ACCESS_DENIED"),
+    ("netsharegetinfo data 502", "type:\t0x0"),
     ("netsharegetinfo absent 1", "WERR_NERR_NETNAMENOTFOUND"),
-    ("netshareenumall 2", "WERR_ACCESS_DENIED"),
+    ("netshareenumall 2", "path:\tC:\\"),
     ("srvinfo", "Godwit"),
-    ("netremotetod", "0x0000002e"),  # The low bits of RPC_NT_PROCNUM_OUT_OF_RANGE.
+    ("netdiskenum", "0x0000002e"),  # The low bits of RPC_NT_PROCNUM_OUT_OF_RANGE.
     ("enumdomains", "OBJECT_NAME_NOT_FOUND"),
     ("lsaquery", "Domain Name: WORKGROUP"),
     ("dsroledominfo", "Machine Role = [2]"),

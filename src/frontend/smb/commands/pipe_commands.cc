@@ -3,6 +3,7 @@
 #include "frontend/rpc/dssetup.h"
 #include "frontend/rpc/lsarpc.h"
 #include "frontend/rpc/srvsvc.h"
+#include "frontend/rpc/wkssvc.h"
 #include "frontend/smb/commands/commands.h"
 #include "frontend/smb/wire/information_classes.h"
 
@@ -25,11 +26,26 @@ void UpdateCharge(OpenPipe& open) {
                      static_cast<std::ptrdiff_t>(open.pipe.GetBufferedByteCount() - charged_bytes));
 }
 
-Task<rpc::CallResult> ExecuteCall(sessions::Session& session, const rpc::Pipe::Call& call) {
-  if (call.service == rpc::Service::kSrvsvc) {
-    co_return rpc::CallServerService(call.operation, call.arguments, co_await session.ListShares());
-  }
+Task<Result<proto::AdminResponse>> AdministerCluster(sessions::Session& session,
+                                                     const proto::AdminRequest& request) {
+  co_return (co_await session.Administer(request)).map_error([](const sessions::AdminError& error) {
+    return error.status;
+  });
+}
+
+Task<rpc::CallResult> ExecuteCall(const Exchange& exchange, const rpc::Pipe::Call& call) {
+  sessions::Session& session = exchange.GetCoreSession();
   identity::PrincipalLookup& principals = session.GetPrincipalLookup();
+  if (call.service == rpc::Service::kSrvsvc) {
+    rpc::ServerView server{co_await session.ListShares(),
+                           std::bind_front(AdministerCluster, std::ref(session)), principals,
+                           exchange.connection.GetServer().environment.scheduler.GetWallTime()};
+    co_return co_await rpc::CallServerService(call.operation, call.arguments, std::move(server));
+  }
+  if (call.service == rpc::Service::kWkssvc) {
+    co_return rpc::CallWorkstationService(call.operation, call.arguments,
+                                          principals.FindJoinedDomain());
+  }
   if (call.service == rpc::Service::kDssetup) {
     co_return rpc::CallDirectorySetup(call.operation, call.arguments,
                                       principals.FindJoinedDomain());
@@ -47,7 +63,7 @@ Task<Status> WritePipe(Exchange& exchange, std::optional<std::string_view> bytes
   }
   const bool is_accepted = open->pipe.WriteBytes(*bytes);
   if (const auto call = open->pipe.TakeCall()) {
-    const rpc::CallResult result = co_await ExecuteCall(exchange.GetCoreSession(), *call);
+    const rpc::CallResult result = co_await ExecuteCall(exchange, *call);
     open = FindPipe(exchange);
     if (open == nullptr) co_return Status::kFileClosed;
     open->pipe.CompleteCall(result);

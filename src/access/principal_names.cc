@@ -47,6 +47,7 @@ constexpr WellKnownPrincipal kWellKnownPrincipals[] = {
     {{5, {113}}, kNtAuthority, "Local account"},
     {{5, {114}}, kNtAuthority, "Local account and member of Administrators group"},
     {{5, {1000}}, kNtAuthority, "Other Organization"},
+    {{5, {32}}, kBuiltin, kBuiltin},
     {{5, {32, 544}}, kBuiltin, "Administrators"},
     {{5, {32, 545}}, kBuiltin, "Users"},
     {{5, {32, 546}}, kBuiltin, "Guests"},
@@ -125,6 +126,7 @@ std::optional<std::string> FindPrincipalName(const IdentityMap& identities, cons
 std::optional<Sid> ResolvePrincipal(const IdentityMap& identities, std::string_view text) {
   if (auto sid = ParseSid(text)) return sid;
   if (auto sid = identities.FindSidByName(text)) return sid;
+  if (boost::iequals(text, std::string(kBuiltin) + '\\')) text = kBuiltin;
   const std::size_t name_offset = text.find('\\') + 1;  // Zero without a domain.
   for (const auto& [sid, domain, name] : kWellKnownPrincipals) {
     if (boost::iequals(name, text.substr(name_offset)) &&

@@ -39,6 +39,9 @@ constexpr std::size_t kHandleIntegerCount = 5;
 constexpr std::size_t kMaxLookupCount = 1000;
 constexpr std::uint32_t kNoDomainIndex = UINT32_MAX;
 
+// The only domain that is itself a principal here.
+constexpr access::Sid kBuiltinSid = access::kUsersSid.GetDomain();
+
 struct QualifiedName {
   std::string domain;
   std::string name;
@@ -61,6 +64,7 @@ std::uint32_t GetNameUse(const std::optional<Principal>& principal) {
   enum : std::uint8_t {
     kUser = 1,
     kGroup = 2,
+    kDomain = 3,
     kAlias = 4,
     kWellKnownGroup = 5,
     kUnknown = 8,
@@ -70,7 +74,12 @@ std::uint32_t GetNameUse(const std::optional<Principal>& principal) {
   if (principal->type == PrincipalType::kUser) return kUser;
   if (principal->type == PrincipalType::kGroup) return kGroup;
   if (principal->sid.GetAuthority() == access::kLabelAuthority) return kLabel;
-  return principal->sid.GetDomain() == access::kUsersSid.GetDomain() ? kAlias : kWellKnownGroup;
+  if (principal->sid == kBuiltinSid) return kDomain;
+  return principal->sid.GetDomain() == kBuiltinSid ? kAlias : kWellKnownGroup;
+}
+
+std::uint32_t GetRelativeId(const access::Sid& sid) {
+  return sid == kBuiltinSid ? UINT32_MAX : sid.GetSubauthorities().back();
 }
 
 // The domains to which the results of one lookup refer by index.
@@ -111,7 +120,8 @@ class DomainList {
   using Domain = std::pair<std::string, access::Sid>;
 
   static Domain GetDomain(const Principal& principal) {
-    return {GetQualifiedName(principal).domain, principal.sid.GetDomain()};
+    return {GetQualifiedName(principal).domain,
+            principal.sid == kBuiltinSid ? kBuiltinSid : principal.sid.GetDomain()};
   }
 
   std::vector<Domain> domains_;
@@ -156,7 +166,7 @@ void WriteSids(NdrWriter& writer, Operation operation, const PrincipalList& prin
     if (has_sids) {
       writer.WritePointer(principal.has_value());
     } else {
-      writer.WriteInteger(principal ? principal->sid.GetSubauthorities().back() : 0);
+      writer.WriteInteger(principal ? GetRelativeId(principal->sid) : 0);
     }
     writer.WriteInteger(domains.GetIndex(principal));
     if (operation != Operation::kLookUpNames) writer.WriteInteger(0);  // The flags.

@@ -195,13 +195,14 @@ def test_open_policy_3_returns_a_revision_and_a_handle(cluster):
     (security.SID_NT_TRUSTED_INSTALLER, r"NT SERVICE\TrustedInstaller", 5),
     (security.SID_BUILTIN_ADMINISTRATORS, r"BUILTIN\Administrators", 4),
     (security.SID_BUILTIN_BACKUP_OPERATORS, r"BUILTIN\Backup Operators", 4),
+    (security.SID_BUILTIN, "BUILTIN", 3),
     ("S-1-15-2-1", r"APPLICATION PACKAGE AUTHORITY\ALL APPLICATION PACKAGES", 5),
     ("S-1-16-12288", r"Mandatory Label\High Mandatory Level", 10),
 ])
 def test_well_known_principal_resolves_with_and_without_its_domain(cluster, sid, name, kind):
     output = run_on_server("rpcclient", cluster, "-c", f"lookupsids {sid}")
     assert output.strip() == f"{sid} {name} ({kind})"
-    for text in (name.lstrip("\\").upper(), name.split("\\")[1]):
+    for text in (name.lstrip("\\").upper(), name.split("\\")[-1]):
         quoted = f'"{text}"'
         output = run_on_server("rpcclient", cluster, "-c", f"lookupnames {quoted}")
         assert re.findall(r"S-1-[-\d]+", output) == [sid]

@@ -29,6 +29,7 @@ FilePermissions AssignDescriptor(const Tree& tree, FilePermissions current,
 // Returns the tree in which an open with `desired_access` runs. That is `tree`, unless the open has
 // the backup intent of a backup operator: then it is a copy whose token has that intent.
 const Tree& SelectTree(const Tree& tree, AccessMask desired_access);
+const Tree& SelectTree(Tree&& tree, AccessMask desired_access) = delete;
 
 // Returns true if the user has rights that the kernel does not know of: the owner's to root's
 // files, or those of backup intent.

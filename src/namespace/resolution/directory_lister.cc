@@ -133,7 +133,7 @@ Task<Status> DirectoryLister::RemoveHiddenEntries(std::span<Equivalents> groups)
         is_visible = target && target->metadata && target->is_symbolic_link_target &&
                      is_readable(target->permissions.value());
       } else {
-        is_visible = is_readable(*entry->value.permissions);
+        is_visible = entry->value.permissions && is_readable(*entry->value.permissions);
       }
       if (!is_visible) ++hidden_count_;
       entry = is_visible ? std::next(entry) : entries.erase(entry);

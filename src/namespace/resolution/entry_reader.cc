@@ -91,8 +91,10 @@ struct ReadJob {
         (metadata.is_mount_point || (IsDirectory(metadata) && !root.HasDevice(metadata.device)));
     if (needs_permissions) {
       auto permissions = ReadPermissions(file);
-      if (!permissions) return Fail(permissions.error());
-      value.permissions = std::make_shared<FilePermissions>(*std::move(permissions));
+      if (!permissions && !(is_listing && permissions.error() == errc::permission_denied))
+        return Fail(permissions.error());
+      if (permissions)
+        value.permissions = std::make_shared<FilePermissions>(*std::move(permissions));
     }
     if (metadata.type == FileType::kSymbolicLink) {
       auto target = file.GetFileSystem().ReadSymbolicLink(directory, name);
@@ -107,6 +109,7 @@ struct ReadJob {
   Descriptor directory{};
   bool needs_permissions = false;
   Time time;
+  bool is_listing = false;  // One file's unreadable permissions do not make it fail.
   std::optional<Descriptor>* kept_file = nullptr;  // Requires: one spelling.
 };
 
@@ -159,7 +162,8 @@ Task<Result<std::vector<std::vector<StoredEntry>>>> EntryReader::ReadEntries(
     bool needs_permissions) {
   const auto descriptor = co_await descriptors_.AcquireDescriptor(tree, directory);
   if (!descriptor) co_return Fail(descriptor.error());
-  const ReadJob job{*tree.root, **descriptor, needs_permissions, scheduler_.GetTime()};
+  const ReadJob job{*tree.root, **descriptor, needs_permissions, scheduler_.GetTime(),
+                    /*is_listing=*/true};
   const std::size_t part_size = tree.root->mount.info.is_local
                                     ? kEntriesPerLocalJob
                                     : (entries.size() + kMaxJobCount - 1) / kMaxJobCount;

@@ -34,7 +34,8 @@ class EntryReader {
                                                    const names::Spellings& spellings,
                                                    OwnedDescriptor* file = nullptr);
 
-  // Does the same for each of `entries`, concurrently.
+  // Does the same for each of `entries`, concurrently. An entry lacks its permissions unless
+  // `needs_permissions`, and if the daemon may not read them.
   Task<Result<std::vector<std::vector<StoredEntry>>>> ReadEntries(
       const Tree& tree, const Directory& directory,
       std::span<const names::Spellings* const> entries, bool needs_permissions);

@@ -1,5 +1,6 @@
 """Access-based enumeration."""
 
+import os
 import re
 
 import pytest
@@ -58,6 +59,15 @@ def test_listing_omits_what_the_user_cannot_read(site, connect_user):
     assert list_names(site, connect_user, "erik") == ["salaries", "to-salaries"]
     site.cluster.run_cli("share", "set", site.share, "--access-based-enumeration", "no")
     assert len(list_names(site, connect_user, "erik")) == 6
+
+
+def test_file_whose_descriptor_the_daemon_cannot_read_is_hidden(hiding_site, connect_user):
+    site = hiding_site
+    site.create_file("hanna", "public")
+    (site.directory / "foreign").touch(0o600)
+    os.setxattr(site.directory / "foreign", "user.NTACL", b"unknown")
+    site.cluster.run_cli("share", "refresh", site.share)
+    assert list_names(site, connect_user, "erik") == ["public"]
 
 
 def test_small_pages_skip_long_runs_of_hidden_entries(root_site, connect_user):

@@ -140,6 +140,15 @@ def test_chmod_supersedes_a_descriptor_whose_digest_has_no_space(root_site):
     assert site.list_readers("file") == ["hanna"]
 
 
+def test_chmod_of_a_directory_without_digest_is_not_bypassed(root_site):
+    write_samba_tree(root_site, ignores_system_acls=True)
+    root_site.set_acl("eng/document", "allow:Everyone:read")
+    assert root_site.list_readers("eng/document") == ["hanna", "erik", "lena"]
+    (root_site.directory / "eng").chmod(0o740)
+    root_site.cluster.run_cli("share", "refresh", root_site.share)
+    assert "hanna" not in root_site.list_readers("eng/document")
+
+
 def test_chmod_takes_write_access_from_a_descriptor_without_digest(root_site):
     write_samba_tree(root_site, ignores_system_acls=True)
     (root_site.directory / "eng/document").chmod(0o444)

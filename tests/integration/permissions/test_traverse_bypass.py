@@ -13,6 +13,7 @@ from permissions.windows_client import (ALLOW, DACL_PART, DELETE, FULL, READ, WR
 from smb.raw_client import RawClient, Status
 from smb.samba_programs import get_smb_address, run_smbclient
 from smb.test_previous_versions import open_version
+from volume_mounts import mount_tmpfs
 
 
 @pytest.fixture
@@ -100,6 +101,16 @@ def test_symbolic_link_reaches_only_what_its_target_path_does(offer_site):
     assert site.list_readers("offer") == ["hanna", "erik"]
     for path in ("unstored", "hr/link", "hr/up/public"):
         assert site.list_readers(path) == ["hanna"]
+
+
+def test_volume_without_a_descriptor_below_a_closed_directory_is_refused(fuse_support, root_site,
+                                                                         exit_stack):
+    site = root_site
+    site.run_smbclient("hanna", "mkdir hr")
+    site.set_acl("hr", "allow:hanna:full")
+    (mount_tmpfs(exit_stack, site.directory / "hr/archive") / "plan").write_text("content")
+    site.cluster.run_cli("share", "refresh", site.share)
+    assert site.list_readers("hr/archive/plan") == ["hanna"]
 
 
 def test_snapshots_from_before_the_switch_keep_the_check(start_cluster, exit_stack):

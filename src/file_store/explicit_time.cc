@@ -15,11 +15,18 @@ std::uint64_t ToNanoseconds(FileTime time) {
 
 }  // namespace
 
-FileTime ExplicitTime::CorrectTime(FileTime stored_time) const {
-  const std::uint64_t stored = ToNanoseconds(stored_time);
-  const bool is_recovered =
-      stored > time && stored >= earliest_write_time && stored <= latest_write_time;
-  return is_recovered ? FileTime(0, static_cast<std::int64_t>(time)) : stored_time;
+FileTime ExplicitTime::CorrectTime(const FileMetadata& file) const {
+  const std::uint64_t stored = ToNanoseconds(file.modification_time);
+  const bool is_write_time =
+      (stored >= earliest_write_time && stored <= latest_write_time) ||
+      (stored <= change_time && ToNanoseconds(file.access_time) == access_time);
+  return stored > time && is_write_time ? FileTime(0, static_cast<std::int64_t>(time))
+                                        : file.modification_time;
+}
+
+std::optional<ExplicitTime> DecodeExplicitTime(std::string value) {
+  if (value.size() == offsetof(ExplicitTime, change_time)) value.resize(sizeof(ExplicitTime));
+  return ReadStructure<ExplicitTime>(value);
 }
 
 SystemResult<bool> SetExplicitTimes(FileSystem& file_system, const MountInfo& mount,
@@ -40,16 +47,17 @@ SystemResult<bool> SetExplicitTimes(FileSystem& file_system, const MountInfo& mo
   if (!value) return Fail(value.error());
   const auto metadata = set_times().and_then([&] { return file_system.GetMetadata(file); });
   if (!metadata) return Fail(metadata.error());
-  auto record = ReadStructure<ExplicitTime>(value->value_or(""));
+  auto record = DecodeExplicitTime(value->value_or(""));
   // Otherwise the file has not been written since the record was.
-  if (!record || ToNanoseconds(record->CorrectTime(previous->GetMetadata().modification_time)) !=
-                     record->time) {
+  if (!record || ToNanoseconds(record->CorrectTime(previous->GetMetadata())) != record->time) {
     record = {.earliest_write_time = previous_time - std::min(previous_time, kMaxWriteDuration),
               .latest_write_time =
                   std::min(previous_time + kMaxWriteDuration,
                            std::max(previous_time, ToNanoseconds(metadata->change_time)))};
   }
   record->time = ToNanoseconds(metadata->modification_time);  // It may have been clamped.
+  record->change_time = ToNanoseconds(metadata->change_time);
+  record->access_time = ToNanoseconds(metadata->access_time);
   // Without space for the record, the time is still set.
   if (previous->WriteValue(kExplicitTimeKey, GetBytes(*record))) return true;
   return previous->RemoveValue(kExplicitTimeKey).map([] { return true; });

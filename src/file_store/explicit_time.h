@@ -13,14 +13,20 @@ inline constexpr char kExplicitTimeKey[] = "user.godwit.explicit_time";
 
 // The value of kExplicitTimeKey, in Unix nanoseconds.
 struct ExplicitTime {
-  // Returns the modification time of a file for which the storage reports `stored_time`.
-  FileTime CorrectTime(FileTime stored_time) const;
+  // Returns the modification time that `file` had before any recovery.
+  FileTime CorrectTime(const FileMetadata& file) const;
 
   Le64 time;
-  // The last write before `time` was set lies between these.
+  // If a write gave the file its previous time, it lies between these.
   Le64 earliest_write_time;
   Le64 latest_write_time;
+  // Every earlier write precedes `change_time`. A program that sets the time directly on the
+  // storage also sets the access time, and a recovery does not. Version 0.3.0 stored neither field.
+  Le64 change_time;
+  Le64 access_time;
 };
+
+std::optional<ExplicitTime> DecodeExplicitTime(std::string value);
 
 // FileSystem::SetTimes. Returns true if it may have changed an extended attribute.
 SystemResult<bool> SetExplicitTimes(FileSystem& file_system, const MountInfo& mount,

@@ -93,7 +93,7 @@ SystemResult<StoredAttributes> ReadStoredAttributes(const ExtendedAttributes& fi
                               .has_cache_owners = file.HasKey(kCacheOwnersKey)};
   if (*value) attributes.value = access::DecodeDosAttribute(**value);
   if (*archived_time) attributes.archived_time = ReadStructure<Le64>(**archived_time);
-  if (*explicit_time) attributes.explicit_time = ReadStructure<ExplicitTime>(**explicit_time);
+  if (*explicit_time) attributes.explicit_time = DecodeExplicitTime(**explicit_time);
   if (*first_format) AddFirstFormat(**first_format, attributes);
   return attributes;
 }
@@ -102,7 +102,7 @@ FileInfo ToFileInfo(const FileMetadata& metadata, const StoredAttributes& attrib
   FileInfo info = ToFileInfo(metadata);
   info.is_read_only = attributes.has_read_only_mode;
   if (attributes.explicit_time)
-    info.modification_time = attributes.explicit_time->CorrectTime(info.modification_time);
+    info.modification_time = attributes.explicit_time->CorrectTime(metadata);
   if (!attributes.value) return info;
   info.is_read_only |= (attributes.value->attributes & kReadOnlyBit) != 0;
   info.dos_attributes = ToDosAttributes(attributes.value->attributes);

@@ -61,6 +61,30 @@ def test_saved_time_survives_the_eviction_of_its_writer(start_ceph_cluster, conn
     assert {info.modification_time for _, info in reader.scandir("data")} == {10**18}
 
 
+def test_saved_time_survives_an_eviction_long_after_the_last_write(start_ceph_cluster, connect):
+    """The file's previous time does not tell when it was written, as in a migrated tree."""
+    cluster = start_ceph_cluster(2)
+    writer, reader = connect(cluster, 1), connect(cluster, 0, timeout=60)
+    paths = [f"file{index}" for index in range(8)]
+    for path in paths:
+        with writer.open("data", path, "wm", "", "create") as file:
+            file.write(0, b"x")
+            file.flush()
+            os.utime(cluster.storage_directories[1] / "data" / path, (1.5e9, 1.5e9))
+            file.set_info(modification_time=10**18)
+            file.flush()
+    cluster.kill_node(1)
+    for path in paths:
+        with reader.open("data", path, "r", "") as file:
+            file.read(0, 1)
+            assert file.stat().modification_time == 10**18
+    assert any((cluster.share_directory / path).stat().st_mtime_ns > 10**18 for path in paths)
+
+    os.utime(cluster.share_directory / paths[0], (1.2e9, 1.2e9))  # As `cp -p` does.
+    with reader.open("data", paths[0], "r", "") as file:
+        assert file.stat().modification_time == 12 * 10**17
+
+
 def assert_change_ends_set_time(session, path, change):
     with session.open("data", path.name, "wm", "", "create") as file:
         file.write(0, b"old")

@@ -16,9 +16,9 @@ from local_cluster import LOCK_RELEASE_TIMEOUT, wait_until
 GRANT_TIMEOUT = 45
 
 
-def run_agent(ceph, *lines, environment=None):
-    return subprocess.run([CEPHFS_AGENT, "--conf", ceph.config_path], input="\n".join(lines),
-                          capture_output=True, text=True, env=environment)
+def run_agent(ceph, *lines, environment=None, options=()):
+    return subprocess.run([CEPHFS_AGENT, "--conf", ceph.config_path, *options],
+                          input="\n".join(lines), capture_output=True, text=True, env=environment)
 
 
 def list_blocklist_years(ceph):
@@ -174,9 +174,12 @@ def test_the_agent_has_systemd_replace_a_fenced_mount(ceph, mount_client, tmp_pa
     environment = os.environ | {"LIBMOUNT_FSTAB": str(tmp_path / "fstab"),
                                 "PATH": f"{tmp_path}:{os.environ['PATH']}"}
     result = run_agent(ceph, "action=remount", f"path={mount_point}/cluster",
-                       environment=environment)
+                       environment=environment, options=["--unit-directory", tmp_path])
     assert result.returncode == 0, result.stderr
+    [drop_in] = tmp_path.glob("*.mount.d/godwit.conf")
+    assert drop_in.read_text() == "[Mount]\nOptions=_netdev,ceph.client_oc=false\n"
     assert (tmp_path / "commands").read_text().splitlines() == [
+        "systemctl daemon-reload",
         f"umount --namespace=1 --lazy --no-canonicalize {mount_point}",
         f"systemctl start {mount_point}"]
 

@@ -1,4 +1,4 @@
-"""File data on a real CephFS, through ceph-fuse with its default options."""
+"""File data on a real CephFS, through ceph-fuse."""
 
 import os
 import time
@@ -11,9 +11,12 @@ from ceph_storage import CephCluster, CephStorage
 from coherence_checks import assert_coherence
 from local_cluster import wait_until
 
+UNIT_OPTIONS = ["--client_oc=false"]  # What `godwitd --remount` adds.
 
-def test_data_is_coherent_between_hosts(start_ceph_cluster, connect):
-    cluster = start_ceph_cluster()
+
+@pytest.mark.parametrize("mount_options", [[], UNIT_OPTIONS], ids=["defaults", "unit"])
+def test_data_is_coherent_between_hosts(start_ceph_cluster, connect, mount_options):
+    cluster = start_ceph_cluster(mount_options=mount_options)
     assert_coherence(cluster, connect)
     assert cluster.run_cli("doctor", check=False).stdout.count("ok    storage") == 1
     assert not [name for name in os.listdir(cluster.share_directory) if name.startswith(".")]
@@ -76,10 +79,8 @@ def test_a_full_pool_loses_no_data_that_was_confirmed(
         assert path.read_bytes().count(b"x") >= block_count * len(block)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a direct write does not update the cache of the same ceph-fuse")
 def test_a_program_that_reads_through_a_nodes_mount_sees_its_writes(start_ceph_cluster, connect):
-    cluster = start_ceph_cluster(1)
+    cluster = start_ceph_cluster(1, mount_options=UNIT_OPTIONS)
     session, path = connect(cluster), cluster.share_directory / "file"
     with session.open("data", "file", "w", "", "create") as file:
         file.write(0, b"old")

@@ -37,6 +37,7 @@ POLL_INTERVAL_SECONDS = 0.05
 MAX_THREAD_COUNT = 64
 EXIT_TIMEOUT_SECONDS = 2
 PR_SET_PDEATHSIG = 1
+NO_CACHE_OPTION = "ceph.client_oc=false"
 
 
 class AgentError(Exception):
@@ -213,14 +214,29 @@ def watch_parent(paths: list[str]) -> None:
             os.write(abort_file, b"1")
 
 
-def remount_paths(paths: list[str]) -> None:
-    mount_points = set()
+def disable_object_cache(mount: Any, unit_directory: Path) -> None:
+    """Makes systemd add client_oc=false to the options of a ceph-fuse entry of /etc/fstab.
+
+    A node writes with O_DIRECT, which does not update that cache. So another program that reads
+    through the same mount would get outdated data from it."""
+    unit = subprocess.check_output(["systemd-escape", "--path", "--suffix=mount", mount["target"]],
+                                   text=True).strip()
+    path = unit_directory / f"{unit}.d/godwit.conf"
+    path.parent.mkdir(exist_ok=True)
+    path.write_text(f"[Mount]\nOptions={mount['options'].replace('%', '%%')},{NO_CACHE_OPTION}\n")
+    subprocess.run(["systemctl", "daemon-reload"], check=True)
+
+
+def remount_paths(paths: list[str], unit_directory: Path) -> None:
+    mounts = {}
     for path in paths:
         mount = find_mount(path, "--fstab")
         if not mount or "ceph" not in mount["fstype"]:
             raise AgentError(f"path={path!r} is not below a CephFS mount point of /etc/fstab")
-        mount_points.add(mount["target"])
-    for mount_point in sorted(mount_points):
+        mounts[mount["target"]] = mount
+    for mount_point, mount in sorted(mounts.items()):
+        if "fuse" in mount["fstype"] and NO_CACHE_OPTION not in mount["options"].split(","):
+            disable_object_cache(mount, unit_directory)
         if find_mount(mount_point)["target"] == mount_point:
             # Even the unit's privileged commands have a mount namespace of their own.
             subprocess.run(["umount", "--namespace=1", "--lazy", "--no-canonicalize", mount_point],
@@ -235,7 +251,7 @@ def run_action(options: argparse.Namespace, lines: list[str]) -> None:
 
     action = ",".join(get_values("action"))
     if action == "remount":
-        remount_paths(get_values("path"))
+        remount_paths(get_values("path"), options.unit_directory)
     elif action == "watch":
         watch_parent(get_values("path"))
     elif action == "identify":
@@ -261,6 +277,8 @@ def main() -> int:
     parser.add_argument("--name", default="client.godwit-fence", help="Default: %(default)s")
     parser.add_argument("--conf", default=rados.Rados.DEFAULT_CONF_FILES, metavar="FILE",
                         help="Default: /etc/ceph/ceph.conf")
+    parser.add_argument("--unit-directory", type=Path, default="/run/systemd/system", metavar="DIR",
+                        help="For the options of mounts. Default: %(default)s")
     options = parser.parse_args()
     try:
         run_action(options, sys.stdin.read().splitlines())

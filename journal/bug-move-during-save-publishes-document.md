@@ -19,3 +19,5 @@ for each such rename or deletion, and 200 ms while a member is silent.
 a lookup to each creation.
 
 **Test.** `tests/integration/permissions/test_moved_saves.py`, with the expected failure `test_all_nodes_crash_during_a_save`.
+
+**Superseded** by [one rule](save-permissions.md), which also ends what is called open here.

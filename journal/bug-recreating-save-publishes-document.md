@@ -22,3 +22,5 @@ through a group loses its entry, since memberships are unknown.
 
 **Open.** A document that is private only by inheritance, and was written within 15 s, looks like a staging file, so its rename to no backup name still publishes the next version
 (`test_creation_keeps_a_new_document_private_that_only_inherited`). Restricting it would let one change of a directory lock new users out of a job's output for good.
+
+**Superseded** by [one rule](save-permissions.md), which also ends what is called open here.

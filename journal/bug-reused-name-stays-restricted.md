@@ -20,3 +20,5 @@ that had been moved from a private directory. With write bits for every reader, 
 Ending it after 15 s was rejected, since that publishes a document that is saved every 10 s.
 
 **Cost.** A private document that itself has a staging suffix is published by a save that drops the suffix for no backup name (`test_document_with_a_staging_suffix_stays_private`).
+
+**Superseded** by [one rule](save-permissions.md), which also ends what is called open here.

@@ -43,6 +43,9 @@ class AclEntry:
 
     In an entry that the server has returned, `principal` is the name if there is one, and `sid` is
     set. That field takes precedence, so such an entry can be sent back unchanged.
+
+    A conditional entry has no `rights`. It allows `conditional_rights` to a user who is `principal`
+    and also has each of `required_sids`.
     """
 
     principal: str
@@ -50,6 +53,8 @@ class AclEntry:
     is_denying: bool = False
     inheritance: Inheritance = Inheritance.FILES | Inheritance.DIRECTORIES
     sid: str = dataclasses.field(default="", compare=False)
+    conditional_rights: Rights = Rights(0)
+    required_sids: tuple[str, ...] = ()
 
 
 @dataclasses.dataclass(frozen=True)
@@ -68,6 +73,8 @@ def encode_entry(entry: AclEntry) -> messages.AclEntry:
         is_denying=entry.is_denying,
         access=entry.rights,
         flags=entry.inheritance,
+        conditional_access=entry.conditional_rights,
+        required_principals=[{"sid": sid} for sid in entry.required_sids],
     )
 
 
@@ -79,6 +86,8 @@ def decode_acl(acl: messages.Acl) -> Acl:
             entry.is_denying,
             Inheritance(entry.flags),
             entry.principal.sid,
+            Rights(entry.conditional_access),
+            tuple(principal.sid for principal in entry.required_principals),
         )
         for entry in acl.entries
     ]

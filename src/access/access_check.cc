@@ -1,5 +1,7 @@
 #include "access/access_check.h"
 
+#include "access/membership_condition.h"
+
 namespace godwit::access {
 namespace {
 
@@ -33,7 +35,7 @@ AccessMask GetGrantedAccess(const Token& token, const SecurityDescriptor& descri
     } else if (!token.HasSid(ace.sid)) {
       continue;
     }
-    if (ace.type == AceType::kAllow) granted |= MapGenericRights(ace.access) & ~denied;
+    if (IsGrantFor(token, ace)) granted |= MapGenericRights(ace.access) & ~denied;
     if (ace.IsDenying()) denied |= MapGenericRights(ace.access);
   }
   return (granted | implicit_rights) & limit;

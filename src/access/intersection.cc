@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "access/membership_condition.h"
 #include "access/posix_mapping.h"
 
 namespace godwit::access {
@@ -42,12 +43,78 @@ void AppendGrants(Acl& dacl, const Acl& grants) {
   }
 }
 
-std::size_t GetEntrySize(const Ace& ace) { return 16 + 4 * ace.sid.GetSubauthorities().size(); }
+std::size_t GetEntrySize(const Ace& ace) {
+  return 8 + GetEncodedSize(ace.sid) + ace.condition.size();
+}
 
 std::size_t GetEntriesSize(const Acl& dacl) {
   std::size_t size = 0;
   for (const Ace& ace : dacl) size += GetEntrySize(ace);
   return size;
+}
+
+// What an entry allows to a user who has all of `sids`.
+struct Grant {
+  bool Implies(const Grant& other) const {
+    return HasAll(access, other.access) && std::ranges::includes(other.sids, sids);
+  }
+
+  std::set<Sid> sids;
+  AccessMask access = AccessMask::kNone;
+  Sid sid;  // The entry's own.
+};
+
+std::vector<Grant> ListGrants(const Acl& dacl, const Token& user) {
+  std::vector<Grant> grants;
+  for (const Ace& ace : dacl) {
+    auto sids = GetRequiredSids(ace);
+    // Each file has its own owner.
+    if (!sids || ace.HasAnyFlag(Ace::kInheritOnly) || ace.sid == kOwnerRightsSid) continue;
+    sids->insert(ace.sid);
+    sids->erase(kEveryoneSid);
+    sids->erase(MakeUnixSid({UnixIdType::kGroup, user.GetOptions().gid}));
+    grants.push_back({*std::move(sids), MapGenericRights(ace.access), ace.sid});
+  }
+  return grants;
+}
+
+// Appends a conditional entry for each two grants to different accounts, since a user can have
+// both. Requires: `result` has the denials of both lists.
+void AppendJointGrants(Acl& result, const Acl& first, const Acl& second, const Token& user,
+                       const IdentityMap* identities) {
+  constexpr std::size_t kMaxPairCount = 1024;  // It runs on the record loop.
+  if (first.size() * second.size() > kMaxPairCount) return;
+  const auto is_user = [&](const Sid& sid) {
+    const std::optional<UnixId> id = MapToUnixId(identities, sid);
+    return sid == kSystemSid || (id && id->type == UnixIdType::kUser);
+  };
+  std::vector<Grant> candidates;
+  const std::vector<Grant> second_grants = ListGrants(second, user);
+  for (const Grant& left : ListGrants(first, user)) {
+    for (const Grant& right : second_grants) {
+      Grant joint{left.sids, left.access & right.access, left.sid};
+      joint.sids.insert(right.sids.begin(), right.sids.end());
+      if (joint.access != AccessMask::kNone && std::ranges::count_if(joint.sids, is_user) < 2)
+        candidates.push_back(std::move(joint));
+    }
+  }
+  std::ranges::sort(candidates, {}, [](const Grant& grant) {
+    return std::tuple<std::size_t, const std::set<Sid>&, AccessMask>(grant.sids.size(), grant.sids,
+                                                                     ~grant.access);
+  });
+  std::vector<Grant> grants = ListGrants(result, user);
+  for (Grant& joint : candidates) {
+    // AppendAuthenticatedGrants needs no condition for a pair with one of these.
+    if (joint.sids.size() == 2 &&
+        (joint.sids.contains(kAuthenticatedUsersSid) || joint.sids.contains(kUsersSid))) {
+      continue;
+    }
+    if (std::ranges::any_of(grants, [&](const Grant& grant) { return grant.Implies(joint); }))
+      continue;
+    grants.push_back(joint);
+    joint.sids.erase(joint.sid);
+    result.push_back(MakeGrant(joint.sid, joint.sids, joint.access));
+  }
 }
 
 }  // namespace
@@ -117,6 +184,7 @@ Acl IntersectDacls(const Acl& first, const Acl& second, const Token& user,
   AppendGrants(result, second_grants);
   AppendAuthenticatedGrants(result, first, second, identities);
   AppendAuthenticatedGrants(result, second, first, identities);
+  AppendJointGrants(result, first, second, user, identities);
   // The storage has space for each list, but need not have it for the principals of both. Without
   // an appended grant, the result only allows less.
   constexpr std::size_t kPortableSize = 3 << 10;  // ext4 has 4 KiB for all attributes of a file.

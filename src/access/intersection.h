@@ -17,8 +17,9 @@ Acl RestrictDacl(const Acl& dacl, const Acl& limit, const Token& user,
 void AppendAuthenticatedGrants(Acl& restricted, const Acl& dacl, const Acl& limit,
                                const IdentityMap* identities);
 
-// Returns what both lists allow, by the rules of the two functions above. `user` itself keeps its
-// grants in `first`.
+// Returns what both lists allow, by the rules of the two functions above, and with conditional
+// entries for the users who are in a different group of each. `user` itself keeps its grants in
+// `first`.
 Acl IntersectDacls(const Acl& first, const Acl& second, const Token& user,
                    const IdentityMap* identities);
 

@@ -87,6 +87,15 @@ Task<Result<proto::Acl, Error>> Share::GetAcl(std::string path) const {
   co_return CheckResponse(response).map([&] { return response.acl(); });
 }
 
+Task<Result<proto::MoveCounts, Error>> Share::CountMoves(std::string path) const {
+  proto::Request request;
+  request.mutable_get_acl()->set_tree_id(tree_id_);
+  request.mutable_get_acl()->set_path(std::move(path));
+  request.mutable_get_acl()->set_counts_moves(true);
+  const proto::Response response = co_await Call(*session_, std::move(request));
+  co_return CheckResponse(response).map([&] { return response.acl().move_counts(); });
+}
+
 Task<Result<void, Error>> Share::SetAcl(std::string path, proto::SetAclRequest changes) const {
   changes.set_tree_id(tree_id_);
   changes.set_path(std::move(path));

@@ -43,6 +43,7 @@ class Share {
   // Deletes a file or an empty directory.
   Task<Result<void, Error>> Remove(std::string path) const;
   Task<Result<proto::Acl, Error>> GetAcl(std::string path) const;
+  Task<Result<proto::MoveCounts, Error>> CountMoves(std::string path) const;
   // Ignores the tree and the path in `changes`.
   Task<Result<void, Error>> SetAcl(std::string path, proto::SetAclRequest changes) const;
 

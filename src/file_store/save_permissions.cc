@@ -87,18 +87,6 @@ std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermis
   return AssignDescriptor(tree, std::move(source), std::move(descriptor));
 }
 
-// Returns the permissions that a new file has if PlanNewPermissions has returned `planned`.
-FilePermissions GetNewFilePermissions(const Tree& tree, const FilePermissions& parent,
-                                      std::optional<FilePermissions> planned) {
-  if (planned) return *std::move(planned);
-  const Credentials owner = GetNewOwner(tree, parent);
-  FilePermissions file{
-      .posix = {.uid = owner.uid, .gid = owner.gid, .acl = GetInheritedPosixAcl(parent)},
-      .enforces_posix = parent.enforces_posix};
-  file.descriptor = DeriveDescriptor(file, {});
-  return file;
-}
-
 // Returns true if `file` may let another user read or write, and `document` does not.
 bool AllowsMoreDataAccess(const Tree& tree, const FilePermissions& file,
                           const FilePermissions& document) {
@@ -142,18 +130,15 @@ bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions&
   return file.posix.acl == GetInheritedPosixAcl(parent);
 }
 
-bool HasOnlyDefaultEntries(const FilePermissions& file) {
-  return file.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted) &&
-         !file.descriptor->HasControl(SecurityDescriptor::kDaclProtected);
-}
-
-std::optional<FilePermissions> PlanSuccession(const Tree& tree, const FilePermissions& source,
-                                              const FilePermissions& predecessor) {
-  if (!IsDescriptorOwner(tree, source) && (source.is_stored || source.enforces_posix))
-    return std::nullopt;
-  if (source.is_stored && !source.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted))
-    return std::nullopt;
-  return IntersectPermissions(tree, source, ApplyPosixLimit(tree, predecessor));
+FilePermissions GetNewFilePermissions(const Tree& tree, const FilePermissions& parent,
+                                      std::optional<FilePermissions> planned) {
+  if (planned) return *std::move(planned);
+  const Credentials owner = GetNewOwner(tree, parent);
+  FilePermissions file{
+      .posix = {.uid = owner.uid, .gid = owner.gid, .acl = GetInheritedPosixAcl(parent)},
+      .enforces_posix = parent.enforces_posix};
+  file.descriptor = DeriveDescriptor(file, {});
+  return file;
 }
 
 bool IsPrivateFile(const Tree& tree, const FilePermissions& file, const FilePermissions& parent) {
@@ -165,29 +150,23 @@ bool IsPrivateFile(const Tree& tree, const FilePermissions& file, const FilePerm
   return planned && AllowsMoreDataAccess(tree, GetNewFilePermissions(tree, parent, *planned), file);
 }
 
-std::optional<FilePermissions> PlanRecreation(const Tree& tree, const FilePermissions& parent,
-                                              std::optional<FilePermissions> planned,
-                                              const FilePermissions& document, bool is_save) {
-  const bool is_owner = IsDescriptorOwner(tree, document);
-  const AccessMask document_access = GetOwnAccess(tree, document);
-  // The new file cannot have the content of a document that its creator cannot read.
-  if (!is_owner && !HasAny(document_access, kReadData)) return std::nullopt;
-  const FilePermissions file = GetNewFilePermissions(tree, parent, std::move(planned));
-  if (is_save && (is_owner || HasAny(document_access, kWriteData))) {
-    if (!PlanSuccession(tree, file, document)) return std::nullopt;
-    Location source;
-    source.metadata = FileMetadata{.link_count = 1};
-    source.permissions = file;
-    return PlanReplacement(tree, source, document, parent);
-  }
-  const FilePermissions limit = AddOwnerWriteBit(ApplyPosixLimit(tree, document));
-  if (!AllowsMoreDataAccess(tree, file, limit)) return std::nullopt;
-  FilePermissions restricted = IntersectPermissions(tree, file, limit).value_or(file);
+std::optional<FilePermissions> ComputeRestrictedPermissions(const Tree& tree,
+                                                            const FilePermissions& file,
+                                                            const FilePermissions& removed) {
+  if (!IsDescriptorOwner(tree, file) && (file.is_stored || file.enforces_posix))
+    return std::nullopt;
+  if (file.is_stored && !file.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted))
+    return std::nullopt;
+  const FilePermissions limit = AddOwnerWriteBit(ApplyPosixLimit(tree, removed));
+  const FilePermissions own = ApplyPosixLimit(tree, file);
+  if (*own.descriptor == *limit.descriptor || !AllowsMoreDataAccess(tree, own, limit))
+    return std::nullopt;
+  FilePermissions restricted = IntersectPermissions(tree, own, limit).value_or(own);
   if (!restricted.is_stored) {
     restricted.descriptor = DeriveDescriptor(restricted, {});
     return restricted;
   }
-  // The file can be unrelated to `document`. So its creator loses no right, and its entries do not
+  // The file can be unrelated to `removed`. So its owner loses no right, and its entries do not
   // count as chosen, which would let it publish a more private file that it replaces.
   SecurityDescriptor descriptor = *restricted.descriptor;
   descriptor.control |= SecurityDescriptor::kDaclDefaulted;

@@ -10,27 +10,24 @@
 
 namespace godwit::files {
 
+// Returns the permissions that a new regular file has if PlanNewPermissions has returned `planned`.
+FilePermissions GetNewFilePermissions(const Tree& tree, const FilePermissions& parent,
+                                      std::optional<FilePermissions> planned);
+
 // Returns true if `file` has the permissions that `parent` passes on.
 bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions& parent);
-
-// Returns true if nobody has set the entries of `file`, or of a document that has restricted it.
-bool HasOnlyDefaultEntries(const FilePermissions& file);
-
-// Returns the permissions that `source` must get, if any, before it takes the name that
-// `predecessor` has just lost. That need not be a save, so they allow nothing new.
-std::optional<FilePermissions> PlanSuccession(const Tree& tree, const FilePermissions& source,
-                                              const FilePermissions& predecessor);
 
 // Returns true if a file that the user creates in `parent` may let others read or write, and `file`
 // does not.
 bool IsPrivateFile(const Tree& tree, const FilePermissions& file, const FilePermissions& parent);
 
-// Returns the permissions that a new file must get instead of `planned`, the result of
-// PlanNewPermissions, if it takes the name of `document` and they would allow more. Unless
-// `is_save`, the file can be unrelated, so they allow others only what both do.
-std::optional<FilePermissions> PlanRecreation(const Tree& tree, const FilePermissions& parent,
-                                              std::optional<FilePermissions> planned,
-                                              const FilePermissions& document, bool is_save);
+// The rule for a save in two steps: the user has removed the name of a private file that had the
+// permissions `removed`, and now gives that name to `file`. Returns permissions that allow others
+// only what both do, and the user what `file` does. Returns nullopt if `file` keeps its own:
+// because they allow no more, a client has chosen them, or it is another user's.
+std::optional<FilePermissions> ComputeRestrictedPermissions(const Tree& tree,
+                                                            const FilePermissions& file,
+                                                            const FilePermissions& removed);
 
 // A save renames a new file over the old one, which has `permissions`, in the directory `parent`.
 // Returns those that the source needs so that this widens no access, or nullopt if it keeps its

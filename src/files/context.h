@@ -26,6 +26,8 @@
 #include "namespace/resolution/path_resolver.h"
 #include "namespace/transactions/deletion.h"
 #include "namespace/transactions/hidden_link_sweeper.h"
+#include "namespace/transactions/move_counter.h"
+#include "namespace/transactions/removed_entries.h"
 #include "namespace/transactions/rename_barriers.h"
 #include "namespace/transactions/tunnel_cache.h"
 #include "notification/notifier.h"
@@ -110,6 +112,8 @@ struct Context {
                            descriptors,           modifications};
   JobLimit connection_limit{Storage::kMaxJobsPerFile};  // Per share.
   TunnelCache tunnels{environment.scheduler};
+  RemovedEntries removed_entries{environment, poll, intent_log, options.has_lease};
+  MoveCounter moves{poll};
   DirectorySyncer directory_syncer{environment, storage};
   RenameBarriers barriers{environment, poll, roots, handles};
   HiddenLinkSweeper sweeper{*this};

@@ -4,7 +4,6 @@
 
 #include "files/context.h"
 #include "namespace/transactions/deletion_request.h"
-#include "namespace/transactions/removed_names.h"
 
 namespace godwit::files {
 namespace {
@@ -54,10 +53,9 @@ FileService::FileService(Environment environment, Storage& storage, records::Loc
 FileService::~FileService() = default;
 
 void FileService::HandleView(const cluster_log::View& view) {
-  if (!std::ranges::includes(view.members, context_->poll.GetView().members))
-    context_->tunnels.ExtendPrivateNames();
   context_->poll.HandleView(view);
   context_->intent_log.HandleView(view);
+  context_->removed_entries.HandleView();
   context_->notifier.HandleView(view);
   context_->barriers.HandleView();
   context_->roots.HandleView();
@@ -79,8 +77,10 @@ void FileService::HandleMessage(NodeId sender, const proto::FilesMessage& messag
     context_->intent_log.HandleMessage(sender, message.intent_log());
   } else if (message.has_notification()) {
     context_->notifier.HandleMessage(sender, message.notification());
-  } else if (message.has_removed_names()) {
-    ImportRemovedNames(*context_, sender, message);
+  } else if (message.has_removed_entries() || message.has_fetch_removed_entries()) {
+    context_->removed_entries.HandleMessage(sender, message);
+  } else if (message.has_count_moves()) {
+    context_->moves.HandleRequest(sender, message);
   } else if (message.has_write_loss()) {
     context_->lost_writes.HandleMessage(sender, message);
   } else if (message.has_abandoned_change()) {

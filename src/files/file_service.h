@@ -38,6 +38,8 @@ struct Context;
 class DirectoryWatch;
 struct WatchOptions;
 
+struct MoveCounts;
+
 struct FileServiceOptions {
   std::string cluster_directory;  // Exists. It gets the intents; see intents.h.
   std::size_t max_idle_descriptor_count = 6144;
@@ -50,6 +52,7 @@ struct FileServiceOptions {
   std::size_t max_cached_directory_count = 65536;  // See PathCache.
   // Below each share's root, except on CephFS, which has its own. Empty if there is none.
   std::string snapshot_directory;
+  std::function<bool()> has_lease = [] { return true; };  // See RemovedEntries::kWindow.
   MountGuard admit_mount;
   VolumeCallbacks volumes;
 };
@@ -196,6 +199,8 @@ class FileService {
   Task<Result<FileInfo>> CheckPathAccess(const Tree& tree, std::string_view path,
                                          AccessMask access);
   Task<Result<ListPage>> ListPath(const Tree& tree, std::string_view path, ListOptions options);
+  // Requires the right to list the directory. See MoveCounter.
+  Task<Result<MoveCounts>> CountMoves(const Tree& tree, std::string_view path);
   Task<Result<access::DescriptorPointer>> QueryPathDescriptor(const Tree& tree,
                                                               std::string_view path);
   Task<Result<SpaceUsage>> GetSpaceUsage(const Tree& tree);

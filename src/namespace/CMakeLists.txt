@@ -22,9 +22,11 @@ godwit_add_library(namespace
     transactions/evicted_opens.cc
     transactions/hidden_link_sweeper.cc
     transactions/link_names.cc
+    transactions/move_counter.cc
     transactions/naming_change.cc
     transactions/naming_job.cc
     transactions/naming_rules.cc
+    transactions/removed_entries.cc
     transactions/removed_names.cc
     transactions/rename.cc
     transactions/rename_barriers.cc

@@ -37,8 +37,10 @@ Task<files::ShareResult<files::ShareAddress>> ResolveNestedVolume(
 
 files::FileServiceOptions MakeFileOptions(const Options& node_options,
                                           ClusterAdministration& administration,
-                                          identity::IdentityService& identities) {
+                                          identity::IdentityService& identities,
+                                          const membership::NodeLease& lease) {
   files::FileServiceOptions options = node_options.files;
+  options.has_lease = [&lease] { return lease.IsValid(); };
   options.cluster_directory = node_options.membership.cluster_directory;
   options.volumes = {
       std::bind_front(VerifyVolume, std::ref(identities)),
@@ -97,7 +99,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
              files::MatchPattern, options.names),
       files_(environment_, record_loop.storage, records_.GetLockService(), names_,
              dispatcher_.ConnectModule<proto::FilesMessage>(PeerEnvelope::FILES, &files_),
-             MakeFileOptions(options, administration_, identities_)),
+             MakeFileOptions(options, administration_, identities_, lease_)),
       administration_(environment_.scheduler, control_loop_.environment.scheduler, membership_,
                       addresses_, files_, options.smb),
       settings_(databases_, record_loop.cryptography, administration_, daemon_),

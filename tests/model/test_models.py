@@ -60,6 +60,9 @@ MUTATIONS = {
         "OUTDATED_GRANT_ACCEPTED", "OUTDATED_RELEASE_ACCEPTED FAILURE_COUNT=0 MOVE_COUNT=2",
         "NO_REGISTRATION", "LOCKS_NOT_RETAINED MOVE_COUNT=1",
         "INCOMPLETE_BOUNDS_USED FAILURE_COUNT=2", "NO_BOUNDS", "REGISTRATION_KEPT_WHILE_IDLE"],
+    "removed_entries": [
+        "NO_LOG", "SILENT_MEMBER_SKIPPED", "NO_FETCH", "FETCH_IN_OLD_VIEW", "NO_SECOND_FETCH",
+        "INCOMPLETE_FETCH", "ORPHANS_IGNORED"],
     "fencing": [
         "NO_LEASE_WAIT", "NO_FENCE", "NO_REVOCATION", "CACHED_REVOCATION", "CACHED_COUNTER",
         "TIME_NOTED_AFTER_WRITE", "REVOCATION_READ_BEFORE_WRITE", "COUNTER_READ_BEFORE_REVOCATION",
@@ -101,6 +104,7 @@ def run_verifier(directory, model, definitions):
     ("entry_locks", ["FAILURE_COUNT=0", "MOVE_COUNT=1"]),
     ("entry_locks", ["STARTS_IN_DOUBT=1", "MOVE_COUNT=1"]),
     ("entry_locks", ["STARTS_IN_DOUBT=1", "FAILURE_COUNT=2"]),
+    ("removed_entries", []),
     ("fencing", []),
 ])
 def test_model_has_no_violation(tmp_path, model, definitions):

@@ -32,10 +32,17 @@ boost::json::object ConvertToJson(const proto::Principal& principal) {
 void PrintAclJson(const proto::Acl& acl) {
   boost::json::array entries;
   for (const proto::AclEntry& entry : acl.entries()) {
-    entries.push_back({{"type", FormatEntryType(entry)},
-                       {"principal", ConvertToJson(entry.principal())},
-                       {"access", entry.access()},
-                       {"flags", entry.flags()}});
+    boost::json::object object{{"type", FormatEntryType(entry)},
+                               {"principal", ConvertToJson(entry.principal())},
+                               {"access", entry.access()},
+                               {"flags", entry.flags()}};
+    if (!entry.required_principals().empty()) {
+      object["conditional_access"] = entry.conditional_access();
+      boost::json::array& principals = object["required_principals"].emplace_array();
+      for (const proto::Principal& principal : entry.required_principals())
+        principals.push_back(ConvertToJson(principal));
+    }
+    entries.push_back(std::move(object));
   }
   PrintJson({{"owner", ConvertToJson(acl.owner())},
              {"group", ConvertToJson(acl.group())},
@@ -47,8 +54,12 @@ void PrintAclTable(const proto::Acl& acl) {
   PrintTable({{"Owner:", GetDisplayName(acl.owner())}, {"Group:", GetDisplayName(acl.group())}});
   Table table = {{"TYPE", "PRINCIPAL", "RIGHTS", "FLAGS"}};
   for (const proto::AclEntry& entry : acl.entries()) {
-    table.push_back({FormatEntryType(entry), GetDisplayName(entry.principal()),
-                     FormatRights(entry.access()), FormatFlags(entry.flags())});
+    std::string principals = GetDisplayName(entry.principal());
+    for (const proto::Principal& principal : entry.required_principals())
+      principals += " & " + GetDisplayName(principal);
+    table.push_back({FormatEntryType(entry), std::move(principals),
+                     FormatRights(entry.access() | entry.conditional_access()),
+                     FormatFlags(entry.flags())});
   }
   PrintTable(std::move(table));
 }
@@ -69,8 +80,7 @@ CommandTask ApplyRequest(client::Session& session, RemotePath remote,
 
 // Applies a request to each file below a directory, parents first. An entry that fails keeps no
 // other one from the change. A rename can hide a file from one pass over the tree, so the passes
-// continue until one finds no outdated ACL and no changed directory. A tree in use always has one
-// of those directories, so only kMaxPassCount passes look for them.
+// continue until one finds no outdated ACL, and overlaps no such rename or no change at all.
 class TreeUpdater {
  public:
   TreeUpdater(client::Session& session, proto::SetAclRequest request)
@@ -78,12 +88,9 @@ class TreeUpdater {
 
   CommandTask UpdateDescendants(RemotePath root) {
     root_path_ = root.path;
-    int outdated_pass_count = 0;
-    do {
-      if (outdated_pass_count == kMaxPassCount) {
-        co_return FailLocally(fmt::format(
-            "files with another ACL keep appearing in {:?}; repeat the command", root.ToString()));
-      }
+    bool is_complete = false;
+    for (; !is_complete && pass_index_ < kMaxPassCount; ++pass_index_) {
+      const auto start_counts = co_await root.GetShare(session_).CountMoves(root.path);
       needs_pass_ = pass_index_ == 0;
       has_changed_directory_ = false;
       for (directories_ = {root}; !directories_.empty();) {
@@ -91,9 +98,16 @@ class TreeUpdater {
         directories_.pop_back();
         if (auto updated = co_await UpdateDirectory(directory); !updated) co_return updated;
       }
-      ++pass_index_;
-      if (needs_pass_) ++outdated_pass_count;
-    } while (needs_pass_ || (has_changed_directory_ && pass_index_ < kMaxPassCount));
+      if (needs_pass_) continue;
+      is_complete =
+          !has_changed_directory_ || (start_counts && co_await HasNoMoves(root, *start_counts));
+    }
+    if (!is_complete) {
+      co_return FailLocally(fmt::format(
+          "files in {:?} keep being moved, or keep appearing with another ACL, so some may have "
+          "their previous ACL; repeat the command, also for single subdirectories",
+          root.ToString()));
+    }
     if (!first_error_) co_return {};
     co_return Fail(
         Error{*first_error_, fmt::format("{} of the files and directories keep their previous ACL; "
@@ -102,7 +116,7 @@ class TreeUpdater {
   }
 
  private:
-  static constexpr int kMaxPassCount = 10;
+  static constexpr int kMaxPassCount = 20;
   // A change within one tick of the storage's clock leaves a directory's times as they are.
   static constexpr int kFullPassCount = 2;
 
@@ -114,6 +128,12 @@ class TreeUpdater {
 
   static bool HasVanished(Status status) {
     return GetExitCode(status) == GetExitCode(Status::kObjectNameNotFound);
+  }
+
+  Task<bool> HasNoMoves(const RemotePath& root, const proto::MoveCounts& start_counts) {
+    const auto counts = co_await root.GetShare(session_).CountMoves(root.path);
+    co_return counts && counts->generation() == start_counts.generation() &&
+        counts->started_count() == start_counts.completed_count();
   }
 
   CommandTask UpdateDirectory(const RemotePath& directory) {

@@ -109,6 +109,18 @@ Task<Result<access::DescriptorPointer>> FileService::QueryPathDescriptor(const T
   });
 }
 
+Task<Result<MoveCounts>> FileService::CountMoves(const Tree& tree, std::string_view path) {
+  const auto location = co_await ReadPathPermissions(*context_, tree, path, {});
+  if (!location && location.error() == Status::kNotSameDevice) {
+    const auto nested = co_await context_->volumes.EnterVolume(*this, tree, path);
+    if (!nested) co_return Fail(nested.error());
+    co_return co_await CountMoves(*nested->tree, nested->path);
+  }
+  if (!location) co_return Fail(location.error());
+  if (!GrantAccess(tree, *location, AccessMask::kReadData)) co_return Fail(Status::kAccessDenied);
+  co_return co_await AwaitInterruptibly(context_->moves.QueryCounts(location->path));
+}
+
 Task<Status> FileService::SetPathDescriptor(const Tree& tree, std::string_view path,
                                             access::DescriptorUpdate update, bool inherits,
                                             std::optional<SessionId> session) {

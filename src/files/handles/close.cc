@@ -70,28 +70,35 @@ Task<Result<DeletionLocks>> LockEmptyDirectory(Context& context, Handle& handle)
   co_return locks;
 }
 
-Task<> RememberCreationTime(Context& context, const Handle& handle, FileTime creation_time) {
-  if (handle.is_directory) co_return;
-  auto location = co_await context.locator.ReadLink(handle, /*uses_cache=*/true);
-  if (!location) co_return;
-  if (handle.is_special_file) {
-    auto target = co_await ResolvePrivateTarget(context, *handle.tree, *location);
-    if (!target) co_return;
-    location = *std::move(target);
+Task<Status> FindLink(Context& context, const Handle& handle) {
+  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount, GetJobKey(handle));
+  co_await permit.Acquire();
+  const auto location = co_await context.locator.FindLink(handle, std::nullopt);
+  co_return location ? Status::kSuccess : location.error();
+}
+
+// Precedes the deletion of the handle's link. Without `creation_time`, the name's next file keeps
+// its own.
+Task<Status> RecordDeletedName(Context& context, const Handle& handle,
+                               std::optional<FileTime> creation_time) {
+  if (handle.is_directory) co_return Status::kSuccess;
+  const auto location = co_await context.locator.ReadLink(handle, /*uses_cache=*/true);
+  if (!location) {
+    const bool is_removed = co_await FindLink(context, handle) == Status::kObjectNameNotFound;
+    co_return is_removed ? Status::kSuccess : location.error();
   }
-  co_await RememberName(
-      context, *location,
-      MakePredecessor(*handle.tree, *location, creation_time, TunnelCache::Removal::kFinal));
+  // A replaced file has lost its name already.
+  if (IsInternalName(GetLastName(location->parent.path))) co_return Status::kSuccess;
+  if (creation_time && !handle.is_special_file)
+    context.tunnels.AddName(location->parent, location->GetName(), *creation_time);
+  co_return co_await RecordRemovedName(context, *handle.tree, *location);
 }
 
 // A file that was removed directly keeps its inode number only while it has a descriptor. The
 // handle's link can then be that of a new file.
 Task<Status> VerifyFile(Context& context, const Handle& handle) {
   if (handle.cached_descriptor) co_return Status::kSuccess;
-  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount, GetJobKey(handle));
-  co_await permit.Acquire();
-  const auto location = co_await context.locator.FindLink(handle, std::nullopt);
-  co_return location ? Status::kSuccess : location.error();
+  co_return co_await FindLink(context, handle);
 }
 
 Task<Status> DeleteOnClose(FileService& service, Context& context, Handle& handle) {
@@ -99,12 +106,16 @@ Task<Status> DeleteOnClose(FileService& service, Context& context, Handle& handl
     co_return co_await DeleteLink(service, context, handle, DeletionAcknowledgement::kAfterClose);
   if (co_await VerifyFile(context, handle) == Status::kObjectNameNotFound)
     co_return Status::kObjectNameNotFound;
+  std::optional<FileTime> creation_time;
   if (!handle.is_abandoned) {
     const auto info = co_await service.QueryInfo(handle);
     handle.has_only_name = info && info->link_count == 1;
-    // A file that its own writer deletes is a temporary one.
-    if (info && !handle.is_modified)
-      co_await RememberCreationTime(context, handle, info->creation_time);
+    if (info && !handle.is_modified) creation_time = info->creation_time;
+  }
+  // A file that ends with the handle that created it has never been a document.
+  if (!handle.has_created_file) {
+    const Status status = co_await RecordDeletedName(context, handle, creation_time);
+    if (status != Status::kSuccess) co_return status;
   }
   co_return co_await RequestDeletion(context, handle, DeletionAcknowledgement::kAfterClose,
                                      DeletionLocks());
@@ -178,6 +189,8 @@ Task<Status> SyncBeforeClose(Context& context, Handle& handle) {
 Task<Status> CloseClaim(Context& context, std::unique_ptr<Handle> handle, bool is_deleted) {
   RenameBarriers::Operation operation(context.barriers);
   operation.ReservePath(GetCandidatePaths(*handle, nullptr).front());
+  records::ScopedLock retention;
+  if (is_deleted) retention = context.removed_entries.RetainEntries(GetFileKey(*handle));
   const Status status =
       co_await context.locks.Close(*handle->claim, [&](const locking::LinkState& link) {
         is_deleted = true;
@@ -209,7 +222,10 @@ Task<Status> DeleteLink(FileService& service, Context& context, Handle& handle,
   Result<DeletionLocks> locks;
   if (handle.is_directory) locks = co_await LockEmptyDirectory(context, handle);
   if (!locks) co_return locks.error();
-  co_await RememberCreationTime(context, handle, info->creation_time);
+  if (const Status status = co_await RecordDeletedName(context, handle, info->creation_time);
+      status != Status::kSuccess) {
+    co_return status;
+  }
   const bool had_set_delete_pending = handle.has_set_delete_pending;
   if (!handle.is_closing) handle.has_set_delete_pending = true;
   const Status status =

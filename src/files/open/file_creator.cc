@@ -36,8 +36,8 @@ class FileCreator {
     if (!access) co_return Fail(access.error());
     if (IsLeaseKeyUsed()) co_return Fail(Status::kInvalidParameter);
     attempt_.options.access = *access;
-    auto permissions =
-        PlanCreation(context_.tunnels, tree_, location_, is_directory_, options_.descriptor);
+    auto permissions = co_await PlanCreation(context_.removed_entries, tree_, location_,
+                                             is_directory_, options_.descriptor);
     if (!permissions) co_return Fail(permissions.error());
     location_.permissions = *std::move(permissions);
     if (const Status status = co_await AddEntry(); status != Status::kSuccess)
@@ -69,6 +69,7 @@ class FileCreator {
     }
     const FileInfo info = ToFileInfo(value->metadata, value->attributes);
     attempt_.CompleteHandle(handle, CreateAction::kCreated);
+    handle.has_created_file = true;
     value->read_time = attempt_.start_time;
     value->is_undeleted = true;
     context_.modifications.AdoptClaim(handle, std::move(claim_), *std::move(value));

@@ -215,8 +215,8 @@ class FileOpener {
 
   // Requires: the attribute lock.
   Task<Status> CompleteCreation(Handle& handle) {
-    auto permissions = PlanCreation(context_.tunnels, tree_, location_,
-                                    /*is_directory=*/false, attempt_.options.descriptor);
+    auto permissions = co_await PlanCreation(context_.removed_entries, tree_, location_,
+                                             /*is_directory=*/false, attempt_.options.descriptor);
     if (!permissions) co_return permissions.error();
     if (!*permissions) co_return Status::kSuccess;
     location_.permissions = *std::move(permissions);

@@ -4,7 +4,9 @@
 
 #include <fmt/format.h>
 
+#include "access/membership_condition.h"
 #include "identity/principal_lookup.h"
+#include "namespace/transactions/move_counter.h"
 
 namespace godwit::frontend::native {
 namespace {
@@ -41,8 +43,11 @@ Task<> AddNames(const sessions::Session& session, proto::Acl& acl) {
   std::vector<proto::Principal*> messages;
   if (acl.has_owner()) messages.push_back(acl.mutable_owner());
   if (acl.has_group()) messages.push_back(acl.mutable_group());
-  for (proto::AclEntry& entry : *acl.mutable_entries())
+  for (proto::AclEntry& entry : *acl.mutable_entries()) {
     messages.push_back(entry.mutable_principal());
+    for (proto::Principal& principal : *entry.mutable_required_principals())
+      messages.push_back(&principal);
+  }
   std::vector<std::string> sids(messages.size());
   std::ranges::transform(messages, sids.begin(), &proto::Principal::sid);
   PrincipalMap principals = co_await FindPrincipals(session, std::move(sids));
@@ -62,10 +67,14 @@ std::vector<std::string> ListNames(const proto::SetAclRequest& request) {
 void EncodeEntry(const Ace& ace, proto::AclEntry& message) {
   message.mutable_principal()->set_sid(FormatSid(ace.sid));
   message.set_is_denying(ace.IsDenying());
-  // A conditional grant never applies.
-  message.set_access(
-      ace.type == AceType::kConditionalAllow ? 0 : ToInteger(MapGenericRights(ace.access)));
   message.set_flags(ace.flags);
+  const std::uint32_t access = ToInteger(MapGenericRights(ace.access));
+  if (ace.type != AceType::kConditionalAllow) return message.set_access(access);
+  // A client that knows no conditions must not copy this as an unconditional grant.
+  const auto sids = access::GetRequiredSids(ace);
+  if (!sids) return;
+  message.set_conditional_access(access);
+  for (const access::Sid& sid : *sids) message.add_required_principals()->set_sid(FormatSid(sid));
 }
 
 Result<access::Sid, std::string> DecodePrincipal(const PrincipalMap& principals,
@@ -81,15 +90,26 @@ Result<Ace, std::string> DecodeEntry(const PrincipalMap& principals,
                                      const proto::AclEntry& message) {
   constexpr std::uint32_t kValidFlags =
       Ace::kInheritable | Ace::kNoPropagate | Ace::kInheritOnly | Ace::kInherited;
-  const AccessMask access = MapGenericRights(AccessMask{message.access()});
+  std::set<access::Sid> required_sids;
+  for (const proto::Principal& principal : message.required_principals()) {
+    const auto sid = access::ParseSid(principal.sid());
+    if (!sid || message.is_denying() || message.access() != 0)
+      return Fail("required_principals is invalid; expected SIDs, and a grant with access=0");
+    required_sids.insert(*sid);
+  }
+  const std::uint32_t mask =
+      required_sids.empty() ? message.access() : message.conditional_access();
+  const AccessMask access = MapGenericRights(AccessMask{mask});
   if (!HasAll(AccessMask::kFileAll, access) || (message.flags() & ~kValidFlags) != 0) {
-    return Fail(fmt::format(
-        "access={:#x} or flags={:#x} is invalid; expected only bits of {:#x} and {:#x}",
-        message.access(), message.flags(), ToInteger(AccessMask::kFileAll), kValidFlags));
+    return Fail(
+        fmt::format("access={:#x} or flags={:#x} is invalid; expected only bits of {:#x} and {:#x}",
+                    mask, message.flags(), ToInteger(AccessMask::kFileAll), kValidFlags));
   }
   return DecodePrincipal(principals, message.principal()).map([&](const access::Sid& sid) {
-    return Ace{message.is_denying() ? AceType::kDeny : AceType::kAllow,
-               static_cast<std::uint8_t>(message.flags()), access, sid};
+    Ace ace = access::MakeGrant(sid, required_sids, access);
+    if (message.is_denying()) ace.type = AceType::kDeny;
+    ace.flags = static_cast<std::uint8_t>(message.flags());
+    return ace;
   });
 }
 
@@ -120,10 +140,23 @@ Result<access::DescriptorUpdate, std::string> DecodeUpdate(const PrincipalMap& p
                           request.dacl().entries_size()));
 }
 
+Task<Status> CountMoves(sessions::Session& session, Exchange& exchange) {
+  const proto::GetAclRequest& request = exchange.GetRequest().get_acl();
+  const auto counts = co_await session.CallOnTree(TreeId{request.tree_id()},
+                                                  &FileService::CountMoves, request.path());
+  if (!counts) co_return counts.error();
+  proto::MoveCounts& response = *exchange.GetResponse().mutable_acl()->mutable_move_counts();
+  response.set_generation(ToInteger(counts->generation));
+  response.set_started_count(counts->started_count);
+  response.set_completed_count(counts->completed_count);
+  co_return Status::kSuccess;
+}
+
 }  // namespace
 
 Task<Status> GetAcl(sessions::Session& session, Exchange& exchange) {
   const proto::GetAclRequest& request = exchange.GetRequest().get_acl();
+  if (request.counts_moves()) co_return co_await CountMoves(session, exchange);
   const auto result = co_await session.CallOnTree(
       TreeId{request.tree_id()}, &FileService::QueryPathDescriptor, request.path());
   if (!result) co_return result.error();

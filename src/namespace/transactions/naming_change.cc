@@ -15,10 +15,6 @@ FileTime GetCreationTime(const Location& location) {
   return ToFileInfo(location.metadata.value(), location.attributes.value()).creation_time;
 }
 
-bool AreEqualInSmb(FileTime left, FileTime right) {
-  return ToWindowsTime(left) == ToWindowsTime(right);
-}
-
 bool IsRegularFile(const Location& location) {
   return location.metadata && location.metadata->type == FileType::kRegular;
 }
@@ -33,34 +29,14 @@ std::optional<FileTime> PlanCreationTime(TunnelCache& tunnels, const NamingJob& 
   return time == GetCreationTime(job.source) ? std::nullopt : time;
 }
 
-// An editor that keeps a backup renames the document first, and then gives its name to the source.
-std::optional<FilePermissions> PlanTunnelledPermissions(TunnelCache& tunnels, const NamingJob& job,
-                                                        WallTime now) {
-  constexpr Duration kMaxNewVersionAge = 60s;
-  if (job.is_hard_link || !IsRegularFile(job.source) ||
-      job.source.parent.GetKey() != job.target.parent.GetKey()) {
-    return std::nullopt;
-  }
-  const TunnelCache::Predecessor* document =
-      tunnels.FindDocument(job.target.parent, job.new_name, job.tree.token->GetOptions().uid);
-  if (document == nullptr) return std::nullopt;
-  auto permissions =
-      PlanSuccession(job.tree, job.source.permissions.value(), document->permissions.value());
-  if (!permissions) return std::nullopt;
-  // The change time would also count the source's previous rename.
-  const auto is_recent = [&](FileTime time) {
-    return time > now - kMaxNewVersionAge && time < now + kMaxNewVersionAge;
-  };
-  const FileTime creation_time = GetCreationTime(job.source);
-  // Files that were created within one tick of the storage's clock have equal times too.
-  const bool has_copied_time = AreEqualInSmb(creation_time, document->creation_time) &&
-                               !AreEqualInSmb(creation_time, job.source.metadata->birth_time);
-  const bool is_new_version =
-      (creation_time > document->creation_time || has_copied_time) &&
-      (is_recent(creation_time) || is_recent(job.source.metadata->modification_time));
-  if (!is_new_version) return permissions;
-  return PlanReplacement(job.tree, job.source, document->permissions.value(),
-                         job.target.parent.permissions.value());
+// A rename within a directory can hide a file from a listing of several pages. Saves are such
+// renames, so they count only if a recursive change of permissions could have missed their file.
+bool CanHideFiles(const NamingJob& job) {
+  if (IsDirectory(job.source.metadata.value()) ||
+      job.source.parent.GetKey() != job.target.parent.GetKey())
+    return true;
+  return !job.source.permissions ||
+         !HasInheritedPermissions(*job.source.permissions, job.target.parent.permissions.value());
 }
 
 // Returns the claims of the source, of the new name, and of the target if that has another case.
@@ -99,20 +75,18 @@ std::optional<EntryValue> GetMovedValue(const EntryClaim& source_claim, const Na
 
 Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
   job.creation_time = PlanCreationTime(context.tunnels, job);
-  if (!job.target.metadata)
-    job.source_permissions =
-        PlanTunnelledPermissions(context.tunnels, job, context.environment.scheduler.GetWallTime());
+  if (!job.target.metadata) {
+    auto permissions = co_await PlanNewName(context.removed_entries, job.tree, job.source,
+                                            job.target.parent, job.new_name);
+    if (!permissions) co_return permissions.error();
+    job.source_permissions = *std::move(permissions);
+  }
   job.unlinks_target_first = job.is_replacing && job.target.metadata->link_count > 1 &&
                              HidesOtherLinksOfReplacedFiles(job.tree.root->mount.info);
-  std::optional<TunnelCache::Predecessor> predecessor;
-  const auto link_target = co_await ResolvePrivateTarget(context, job.tree, job.source);
-  const Location& document = link_target ? *link_target : job.source;
-  if (!job.is_hard_link && IsRegularFile(document)) {
-    predecessor = MakePredecessor(job.tree, document, GetCreationTime(document),
-                                  ClassifyRename(document, job.target.parent, job.new_name,
-                                                 context.environment.scheduler.GetWallTime()));
-    // This node can fail as soon as the storage has renamed the file.
-    if (predecessor->is_private) co_await RememberName(context, job.source, *predecessor);
+  const records::ScopedLock retention = context.removed_entries.RetainEntries(GetFileKey(handle));
+  if (!job.is_hard_link) {
+    const Status status = co_await RecordRemovedName(context, job.tree, job.source);
+    if (status != Status::kSuccess) co_return status;
   }
   Result<records::ScopedLock> attribute_lock;
   if (job.creation_time || job.source_permissions) {
@@ -120,6 +94,8 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
         context.locks.LockName(GetAttributeLockKey(GetFileKey(handle))));
   }
   if (!attribute_lock) co_return attribute_lock.error();
+  records::ScopedLock move;
+  if (CanHideFiles(job)) move = context.moves.StartMove(job.target.path);
   context.modifications.ReleaseClaims(handle);  // It would overlap the source's.
   std::vector<EntryClaim> claims = co_await ClaimEntries(context, job);
   for (Directory* parent : {&job.source.parent, &job.target.parent}) {
@@ -154,16 +130,8 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
     handle.is_name_durable = was_name_durable;
     if (value) claims[1].SetValue(*value);
     if (!job.is_hard_link) claims[0].SetAbsent();
-    if (predecessor) {
-      if (predecessor->is_private) {
-        // Its lifetime starts again, since the call can have been slow.
-        context.tunnels.AddName(job.source.parent, job.source.GetName(), *predecessor);
-      } else {
-        co_await RememberName(context, job.source, *predecessor);
-      }
-      if (!job.source_permissions && !job.is_replacing)
-        context.tunnels.AddTransitName(job.target.parent, job.new_name, document.permissions);
-    }
+    if (!job.is_hard_link && IsRegularFile(job.source))
+      context.tunnels.AddName(job.source.parent, job.source.GetName(), GetCreationTime(job.source));
   } else if (IsRemovalError(changed.error())) {
     context.directory_descriptors.DiscardDescriptor(job.source.parent.path);
     context.directory_descriptors.DiscardDescriptor(job.target.parent.path);

@@ -136,7 +136,11 @@ SystemResult<> ChangeEntries(FileSystem& file_system, NamingJob& job) {
   const FileIdentity file = GetIdentity(*job.source.metadata);
   const EntryName new_entry{*job.target.parent.descriptor, job.new_name};
   if (!job.is_replacing) {
-    if (job.is_hard_link) return LinkEntry(file_system, GetEntryName(job.source), new_entry, file);
+    if (job.is_hard_link) {
+      return RenameWithPermissions(file_system, job, [&] {
+        return LinkEntry(file_system, GetEntryName(job.source), new_entry, file);
+      });
+    }
     EntryName old_entry = GetEntryName(job.source);
     // RenameEntry recognizes a change of case by one descriptor of the directory.
     if (job.source.parent.GetKey() == job.target.parent.GetKey())

@@ -3,7 +3,6 @@
 import pytest
 
 from local_cluster import wait_until
-from smb.drain_helpers import run_set_up
 
 
 def test_file_that_moves_to_a_listed_directory_is_updated(start_slow_cluster, start_cli, connect):
@@ -66,29 +65,33 @@ def test_file_that_two_moves_hide_is_updated(start_slow_cluster, start_cli, conn
     assert session.get_acl("data", "plan").entries == session.get_acl("data", "a/new").entries
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no pass lists the file")
-def test_file_that_moves_hide_from_every_pass_is_updated(start_slow_cluster, start_cli, connect):
+@pytest.mark.parametrize("move_count, exit_status", [(0, 0), (12, 0), (100, 1)])
+def test_file_that_moves_hide_from_every_pass_is_updated_or_reported(
+        start_slow_cluster, start_cli, connect, move_count, exit_status):
+    """New files keep appearing throughout. The moves use both nodes."""
     def block_update(path):
         session.open("data", path, "w", disposition="create").close()
         return storage.add_rule("setxattr", path=f"data/{path}", block=True)
 
-    with run_set_up():
-        cluster, storage = start_slow_cluster(1)
-        session = connect(cluster)
-        cluster.run_cli("acl", "set", "data", "allow:Everyone:full")
-        cluster.run_cli("mkdir", "-p", "data/a/b")
-        session.open("data", "a/b/plan", "w", disposition="create").close()
-        rule = block_update("a/0")
-        command = start_cli(cluster.config_path, "acl", "set", "data", "-r", "allow:admin:full")
-        for index in range(1, 100):
-            wait_until(lambda: rule.get_fault_count() > 0 or command.poll() is not None)
-            if command.poll() is not None:
-                break
-            # The command is between the listings of the root and of `a/b`, or has done both.
-            session.rename("data", *(("a/b/plan", "plan") if index % 2 else ("plan", "a/b/plan")))
-            with rule:
-                rule = block_update(f"a/b/{index}" if index % 2 else f"a/{index}")
-        rule.disable()
-        assert command.wait() == 0
-        entries = [session.get_acl("data", path).entries for path in ("a/b/plan", "a/0")]
-    assert entries[0] == entries[1]
+    cluster, storage = start_slow_cluster(2)
+    session, mover = connect(cluster, 0), connect(cluster, 1)
+    cluster.run_cli("acl", "set", "data", "allow:Everyone:full")
+    cluster.run_cli("mkdir", "-p", "data/a/b")
+    session.open("data", "a/b/plan", "w", disposition="create").close()
+    rule = block_update("a/0")
+    command = start_cli(cluster.config_path, "acl", "set", "data", "-r", "allow:admin:full")
+    paths = ["a/b/plan", "plan"]
+    for index in range(1, 100):
+        wait_until(lambda: rule.get_fault_count() > 0 or command.poll() is not None)
+        if command.poll() is not None:
+            break
+        # The command is between the listings of the root and of `a/b`, or has done both.
+        if index <= move_count:
+            (mover if index % 2 else session).rename("data", *paths)
+            paths.reverse()
+        with rule:
+            rule = block_update(f"a/b/{index}" if index % 2 else f"a/{index}")
+    rule.disable()
+    assert command.wait() == exit_status
+    entries = [session.get_acl("data", path).entries for path in (paths[0], "a/0")]
+    assert (entries[0] == entries[1]) == (exit_status == 0)

@@ -6,7 +6,6 @@ import pytest
 
 from godwit import AclEntry, Rights
 from local_cluster import wait_until
-from smb.drain_helpers import run_set_up
 from smb.samba_programs import get_smb_address, run_smbclient
 
 
@@ -60,7 +59,7 @@ def test_smb_client_reconnects_during_a_save(documents_cluster, connect, action,
     assert list_principals(connect(documents_cluster, 0)) == ["admin"]
 
 
-def test_smb_client_reconnects_later_than_a_names_lifetime(documents_cluster, connect):
+def test_smb_client_reconnects_later_than_the_tunnel_cache_lasts(documents_cluster, connect):
     run_smbclient(documents_cluster, "rename plan plan.bak",
                   address=get_smb_address(documents_cluster, 1))
     documents_cluster.kill_node(1)
@@ -70,12 +69,23 @@ def test_smb_client_reconnects_later_than_a_names_lifetime(documents_cluster, co
     assert list_principals(connect(documents_cluster, 0)) == ["admin"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="removed names are only in memory")
-def test_all_nodes_crash_during_a_save(documents_cluster, connect):
-    with run_set_up():
-        run_smbclient(documents_cluster, "rename plan plan.bak")
-        documents_cluster.kill_node(0, 1, 2)
+def terminate_all_nodes(cluster):
+    for node_id in range(3):
+        cluster.terminate_node(node_id)
+
+
+def kill_all_nodes(cluster):
+    cluster.kill_node(0, 1, 2)
+
+
+@pytest.mark.parametrize("stop_nodes", [terminate_all_nodes, kill_all_nodes])
+@pytest.mark.parametrize("first_step, second_step", [
+    ("rename plan plan.bak", "rename new plan"), ("del plan", "put /etc/passwd plan")])
+def test_all_nodes_crash_during_a_save(documents_cluster, connect, stop_nodes, first_step,
+                                       second_step):
+    run_smbclient(documents_cluster, first_step, address=get_smb_address(documents_cluster, 1))
+    for _ in range(2):
+        stop_nodes(documents_cluster)
         documents_cluster.start()
-        session = connect(documents_cluster, 0)
-        session.rename("data", "new", "plan")
-    assert list_principals(session) == ["admin"]
+    run_smbclient(documents_cluster, second_step, address=get_smb_address(documents_cluster, 2))
+    assert list_principals(connect(documents_cluster, 0)) == ["admin"]

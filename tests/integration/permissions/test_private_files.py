@@ -195,13 +195,16 @@ def test_save_that_creates_the_document_again_keeps_it_private(site, has_descrip
     assert site.list_readers("plan") == ["hanna", "erik"]
 
 
-def test_creation_continues_no_deleted_document(root_site):
+def test_creation_after_a_deletion_keeps_the_document_private(root_site):
     site = root_site
     set_acl(site, "", "allow:Authenticated Users:modify")
     site.create_file("hanna", "plan")
     set_acl(site, "plan", "allow:hanna:full")
     site.sessions["hanna"].delete(site.share, "plan")
     site.create_file("hanna", "plan")
+    assert site.list_readers("plan") == ["hanna"]
+    site.sessions["hanna"].delete(site.share, "plan")
+    site.create_file("erik", "plan")
     assert site.list_readers("plan") == ["hanna", "erik", "lena"]
 
 
@@ -262,28 +265,30 @@ def test_creation_after_a_rename_takes_no_read_only_attribute(root_site, mode, e
     assert path.stat().st_mode & 0o7777 == expected_mode
 
 
-def test_staging_name_gets_an_entry_that_was_added_during_a_write(root_site):
+def test_reused_name_gets_an_entry_that_was_added_during_a_write_only_on_request(root_site):
     site = root_site
     set_acl(site, "", *TEAM_ENTRIES, "allow:Everyone:read:none")
     site.create_file("hanna", "export.part")
     set_acl(site, "", *TEAM_ENTRIES, "allow:Everyone:read:none", "allow:lena:read")
     site.sessions["hanna"].rename(site.share, "export.part", "export-1")
     site.create_file("hanna", "export.part")
+    assert site.list_readers("export.part") == ["hanna", "erik"]
+    set_acl(site, "export.part", "--inherit")
+    site.sessions["hanna"].rename(site.share, "export.part", "export-2")
+    site.create_file("hanna", "export.part")
     assert site.list_readers("export.part") == ["hanna", "erik", "lena"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as a staging file")
 def test_creation_keeps_a_new_document_private_that_only_inherited(root_site):
-    with run_set_up():
-        site, hanna = root_site, root_site.sessions["hanna"]
-        set_acl(site, "", "allow:Authenticated Users:modify")
-        hanna.mkdir(site.share, "home")
-        set_acl(site, "home", "allow:hanna:full")
-        site.create_file("hanna", "home/plan")
-        hanna.rename(site.share, "home/plan", "plan")
-        hanna.rename(site.share, "plan", "plan.1")
-        site.create_file("hanna", "plan")
-        assert site.list_readers("plan.1") == ["hanna"]
+    site, hanna = root_site, root_site.sessions["hanna"]
+    set_acl(site, "", "allow:Authenticated Users:modify")
+    hanna.mkdir(site.share, "home")
+    set_acl(site, "home", "allow:hanna:full")
+    site.create_file("hanna", "home/plan")
+    hanna.rename(site.share, "home/plan", "plan")
+    hanna.rename(site.share, "plan", "plan.1")
+    site.create_file("hanna", "plan")
+    assert site.list_readers("plan.1") == ["hanna"]
     assert site.list_readers("plan") == ["hanna"]
 
 
@@ -315,7 +320,7 @@ def test_reused_name_keeps_no_revoked_entry(root_site, is_created):
 
 
 @pytest.mark.parametrize("backup_name", ["plan.bak", "~WRL0001.tmp"])
-def test_save_with_a_backup_keeps_authenticated_users(root_site, backup_name):
+def test_save_with_a_backup_keeps_the_authenticated_users_of_the_directory(root_site, backup_name):
     site, hanna = root_site, root_site.sessions["hanna"]
     set_acl(site, "", "allow:admin:full", "allow:hanna:modify", "allow:erik:modify",
             "allow:Everyone:read:none")
@@ -325,7 +330,7 @@ def test_save_with_a_backup_keeps_authenticated_users(root_site, backup_name):
     site.create_file("hanna", "new")
     hanna.rename(site.share, "plan", backup_name)
     hanna.rename(site.share, "new", "plan")
-    assert site.list_readers("plan") == ["hanna", "erik", "lena"]
+    assert site.list_readers("plan") == ["hanna", "erik"]
 
 
 def test_save_keeps_a_document_private_that_has_just_got_a_temporary_name(root_site):
@@ -359,16 +364,17 @@ def test_save_that_creates_the_document_again_keeps_its_mode(root_site):
     assert path.stat().st_mode & 0o7777 == 0o600 and "security.NTACL" not in os.listxattr(path)
 
 
-def test_temporary_name_passes_no_restriction_to_another_file(root_site):
+def test_temporary_name_restricts_only_the_next_file_of_the_same_user(root_site):
     site, hanna = root_site, root_site.sessions["hanna"]
     set_acl(site, "", "allow:Authenticated Users:modify")
-    for name in ("private", "shared"):
-        site.create_file("hanna", name)
+    for name, user in [("private", "hanna"), ("shared", "erik"), ("next", "hanna")]:
+        site.create_file(user, name)
     set_acl(site, "private", "allow:hanna:full")
-    for name in ("private", "shared"):
-        hanna.rename(site.share, name, "case.tmp")
-        hanna.rename(site.share, "case.tmp", name.upper())
-    assert site.list_readers("PRIVATE") == ["hanna"]
+    for name in ("private", "shared", "next"):
+        session = site.sessions["erik"] if name == "shared" else hanna
+        session.rename(site.share, name, "case.tmp")
+        session.rename(site.share, "case.tmp", name.upper())
+    assert site.list_readers("PRIVATE") == site.list_readers("NEXT") == ["hanna"]
     assert site.list_readers("SHARED") == ["hanna", "erik", "lena"]
 
 

@@ -1,4 +1,4 @@
-"""A removed name keeps the next version of its document private, and spares unrelated files."""
+"""A user's next file of a removed private name allows only what both files do."""
 
 import os
 import time
@@ -8,11 +8,9 @@ import pytest
 from permissions.samba_server import SHARE, run_samba
 from permissions.share_site import GID, PASSWORD, SOURCE
 from permissions.test_private_files import set_acl
-from smb.drain_helpers import run_set_up
 from smb.samba_programs import run_smbclient
 
 BASE_ENTRIES = ["allow:admin:full", "allow:hanna:full", "allow:Everyone:read:none"]
-NAME_LIFETIME = 15
 
 
 def create_private_file(site, path):
@@ -30,36 +28,83 @@ def rotate_file(site, path, new_path):
     site.create_file("hanna", path)
 
 
-def repeat_beyond_name_lifetime(operation):
-    for _ in range(NAME_LIFETIME + 1):
-        time.sleep(1)
-        operation()
-
-
-def test_deletion_renews_the_name_of_a_save_with_a_backup(root_site):
+def test_deletion_after_a_save_with_a_backup_keeps_the_document_private(root_site):
     site, hanna = root_site, root_site.sessions["hanna"]
     set_acl(site, "", *BASE_ENTRIES, "allow:erik:read")
     create_private_file(site, "plan")
     site.create_file("hanna", "new")
     rotate_file(site, "plan", "plan.bak")
-    time.sleep(NAME_LIFETIME - 5)
     hanna.delete(site.share, "plan")
-    time.sleep(6)
     hanna.rename(site.share, "new", "plan")
     assert site.list_readers("plan") == ["hanna"]
 
 
-def test_restriction_ends_for_a_job_that_deletes_its_file(root_site):
-    def recreate_file():
-        site.sessions["hanna"].delete(site.share, "status")
-        site.create_file("hanna", "status")
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_rotated_log_stays_private_until_it_inherits_again(root_site, is_deleted):
+    def rotate_log():
+        for _ in range(3):
+            if is_deleted:
+                site.sessions["hanna"].delete(site.share, "app.log")
+                site.create_file("hanna", "app.log")
+            else:
+                rotate_file(site, "app.log", "app.log.1")
 
     site = root_site
     set_acl(site, "", *BASE_ENTRIES, "allow:erik:read")
-    create_private_file(site, "status")
-    rotate_file(site, "status", "status.1")
-    repeat_beyond_name_lifetime(recreate_file)
-    assert site.list_readers("status") == ["hanna", "erik"]
+    create_private_file(site, "app.log")
+    rotate_log()
+    assert site.list_readers("app.log") == ["hanna"]
+    set_acl(site, "app.log", "--inherit")
+    rotate_log()
+    assert site.list_readers("app.log") == ["hanna", "erik"]
+
+
+@pytest.mark.parametrize("operation, source", [
+    ("rename", "new"), ("rename", "staging/new"), ("link", "new"), ("link", "staging/new")])
+def test_any_file_of_the_user_that_gets_the_name_is_restricted(root_site, operation, source):
+    site, hanna = root_site, root_site.sessions["hanna"]
+    set_acl(site, "", *BASE_ENTRIES, "allow:erik:read")
+    hanna.mkdir(site.share, "staging")
+    site.create_file("hanna", source)
+    create_private_file(site, "plan")
+    hanna.delete(site.share, "plan")
+    getattr(hanna, operation)(site.share, source, "PLAN")
+    assert site.list_readers("plan") == ["hanna"]
+
+
+def test_entries_that_the_editor_sets_apply(root_site):
+    site, hanna = root_site, root_site.sessions["hanna"]
+    set_acl(site, "", *BASE_ENTRIES, "allow:erik:read")
+    create_private_file(site, "plan")
+    for _ in range(2):  # The staging name is private when it is removed.
+        site.create_file("hanna", "plan.tmp")
+        set_acl(site, "plan.tmp", "allow:hanna:full", "allow:lena:read")
+        hanna.delete(site.share, "plan")
+        hanna.rename(site.share, "plan.tmp", "plan")
+        assert site.list_readers("plan") == ["hanna", "lena"]
+
+
+def test_save_keeps_the_members_of_both_groups(root_site):
+    """The directory admits hanna and erik, and the document has another group with all three."""
+    site, hanna = root_site, root_site.sessions["hanna"]
+    staff, team = f"staff-{site.share[:8]}", f"team-{site.share[:8]}"
+    for group, members in [(staff, ["hanna", "erik"]), (team, ["hanna", "erik", "lena"])]:
+        site.cluster.run_cli("group", "add", group)
+        site.cluster.run_cli("group", "add-member", group, *members)
+    set_acl(site, "", "allow:admin:full", f"allow:{staff}:modify", "allow:Everyone:read:none")
+    site.create_file("hanna", "plan")
+    set_acl(site, "plan", "allow:admin:full", f"allow:{team}:modify")
+    for _ in range(2):
+        rotate_file(site, "plan", "plan~")
+        assert site.list_readers("plan") == ["hanna", "erik"]
+    assert f"{team} & {staff}" in site.cluster.run_cli("acl", "show", f"{site.share}/plan").stdout
+
+    entries = hanna.get_acl(site.share, "plan").entries
+    site.create_file("hanna", "copy")
+    hanna.set_acl(site.share, "copy", entries)
+    assert hanna.get_acl(site.share, "copy").entries == entries
+    site.cluster.run_cli("group", "remove-member", team, "erik")
+    assert site.list_readers("plan") == site.list_readers("copy") == ["hanna"]
 
 
 def test_repeated_saves_keep_an_inherited_restriction(root_site):
@@ -70,55 +115,51 @@ def test_repeated_saves_keep_an_inherited_restriction(root_site):
     set_acl(site, "", *BASE_ENTRIES, "allow:lena:read")
     rotate_file(site, "plan", "plan.sav")
     assert site.list_readers("plan") == ["hanna"]
-    repeat_beyond_name_lifetime(lambda: rotate_file(site, "plan", "plan.sav"))
+    for _ in range(16):
+        rotate_file(site, "plan", "plan.sav")
     assert site.list_readers("plan") == ["hanna"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a save has the same requests")
-def test_chosen_restriction_ends_for_a_job_that_renames_its_file(root_site):
-    with run_set_up():
-        site = root_site
-        set_acl(site, "", *BASE_ENTRIES, "allow:erik:read")
-        create_private_file(site, "app.log")
-        repeat_beyond_name_lifetime(lambda: rotate_file(site, "app.log", "app.log.1"))
-    assert site.list_readers("app.log") == ["hanna", "erik"]
-
-
-def test_staging_name_restricts_no_shared_document(root_site):
+def test_restricted_file_is_not_published_by_replacing_a_shared_one(root_site):
     site = root_site
     set_acl(site, "", *BASE_ENTRIES, "allow:erik:modify")
     site.create_file("hanna", "shared")
     create_private_file(site, "upload.part")
     rotate_file(site, "upload.part", "private")
     site.sessions["hanna"].rename(site.share, "upload.part", "shared", replace=True)
+    assert site.list_readers("private") == site.list_readers("shared") == ["hanna"]
+
+
+def test_staging_name_of_a_private_documents_save_restricts_no_shared_document(root_site):
+    site = root_site
+    set_acl(site, "", *BASE_ENTRIES, "allow:erik:modify")
+    site.create_file("hanna", "shared")
+    create_private_file(site, "private")
+    for path in ("private", "shared"):
+        site.create_file("hanna", "upload.part")
+        site.sessions["hanna"].rename(site.share, "upload.part", path, replace=True)
     assert [site.list_readers(path) for path in ("private", "shared")] == [
         ["hanna"], ["hanna", "erik"]]
 
 
-@pytest.mark.parametrize("new_path", [
-    "wheel.part.1", "wheel.old", pytest.param("wheel.1", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="it counts as a staging file"))])
+@pytest.mark.parametrize("new_path", ["wheel.part.1", "wheel.old", "wheel.1"])
 def test_document_with_a_staging_suffix_stays_private(root_site, new_path):
-    with run_set_up():
-        set_acl(root_site, "", *BASE_ENTRIES, "allow:erik:modify")
-        create_private_file(root_site, "wheel.part")
-        rotate_file(root_site, "wheel.part", new_path)
+    set_acl(root_site, "", *BASE_ENTRIES, "allow:erik:modify")
+    create_private_file(root_site, "wheel.part")
+    rotate_file(root_site, "wheel.part", new_path)
     assert root_site.list_readers("wheel.part") == ["hanna"]
 
 
-@pytest.mark.parametrize("new_path", [
-    "scan.old", "scan.orig", "scan.tmp", "archive/scan.bak",
-    pytest.param("scan.bak", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="a save has the same requests"))])
+@pytest.mark.parametrize("new_path", ["scan.old", "scan.orig", "scan.tmp", "archive/scan.bak",
+                                      "scan.bak", "scan~"])
 def test_renamed_file_passes_on_no_grant(root_site, new_path):
-    with run_set_up():
-        site, hanna = root_site, root_site.sessions["hanna"]
-        set_acl(site, "", *BASE_ENTRIES, "allow:lena:read")
-        hanna.mkdir(site.share, "archive")
-        create_private_file(site, "salaries")
-        site.create_file("hanna", "scan")
-        set_acl(site, "scan", "allow:hanna:full", "allow:erik:read")
-        rotate_file(site, "scan", new_path)
+    site, hanna = root_site, root_site.sessions["hanna"]
+    set_acl(site, "", *BASE_ENTRIES, "allow:lena:read")
+    hanna.mkdir(site.share, "archive")
+    create_private_file(site, "salaries")
+    site.create_file("hanna", "scan")
+    set_acl(site, "scan", "allow:hanna:full", "allow:erik:read")
+    rotate_file(site, "scan", new_path)
     assert site.list_readers("scan") == ["hanna"]
     hanna.rename(site.share, "scan", "salaries", replace=True)
     assert site.list_readers("salaries") == ["hanna"]

@@ -18,6 +18,7 @@ godwit_add_test(files
     open_test.cc
     path_snapshot_test.cc
     permissions_test.cc
+    removed_entries_test.cc
     rename_test.cc
     repeated_deletion_test.cc
     replacement_test.cc

@@ -30,7 +30,7 @@ TEST(TunnelCacheTest, ExportsEveryNameOnceAndKeepsItsExpiry) {
   TunnelCache destination(process.GetEventLoop());
   const Directory directory{.path = "/share"};
   for (int index = 0; index < kNameCount; ++index)
-    source.AddName(directory, fmt::to_string(index), {.creation_time = kCreationTime});
+    source.AddName(directory, fmt::to_string(index), kCreationTime);
   simulation.RunFor(10s);
   std::uint64_t exported_count = 0;
   int name_count = 0;
@@ -44,22 +44,6 @@ TEST(TunnelCacheTest, ExportsEveryNameOnceAndKeepsItsExpiry) {
   EXPECT_EQ(destination.FindCreationTime(directory, "0"), FileTime(kCreationTime));
   simulation.RunFor(6s);
   EXPECT_EQ(destination.FindCreationTime(directory, "0"), std::nullopt);
-}
-
-TEST(TunnelCacheTest, KeepsPrivateNameWhileAnotherUserExceedsTheCapacity) {
-  simulation::Simulation simulation;
-  simulation::Process process(simulation, NodeId{0});
-  TunnelCache cache(process.GetEventLoop());
-  const Directory directory{.path = "/share"};
-  cache.AddName(directory, "plan", {.creation_time = kCreationTime, .uid = 1, .is_private = true});
-  for (int index = 0; index < 140'000; ++index) {
-    cache.AddName(directory, fmt::to_string(index),
-                  {.creation_time = kCreationTime, .uid = 2, .is_private = true});
-  }
-  EXPECT_EQ(cache.FindCreationTime(directory, "plan"), FileTime(kCreationTime));
-  EXPECT_EQ(cache.FindCreationTime(directory, "70000"), std::nullopt);
-  simulation.RunFor(15s);
-  EXPECT_EQ(cache.FindCreationTime(directory, "plan"), std::nullopt);
 }
 
 TEST_P(SemanticsTest, CreationTimeSurvivesEachKindOfSave) {

@@ -1,0 +1,227 @@
+#include "namespace/transactions/removed_entries.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/progress.h"
+#include "effects/concurrent_tasks.h"
+#include "effects/interruption.h"
+#include "file_store/entry_value.h"
+#include "records/codec.h"
+
+namespace godwit::files {
+namespace {
+
+constexpr std::int64_t kWindowTickCount = RemovedEntries::kWindow / 1s;
+constexpr std::int64_t kRenewalTickCount = kWindowTickCount / 3;
+constexpr std::size_t kMaxMessageSize = 1 << 20;
+
+RemovedEntries::Key GetKey(const proto::RemovedEntry& entry) {
+  return {records::Decode(entry.directory()), entry.name_hash(), entry.uid()};
+}
+
+}  // namespace
+
+RemovedEntries::RemovedEntries(Environment environment, MemberPoll& poll,
+                               intent_log::IntentLog& log, std::function<bool()> has_lease)
+    : environment_(environment), poll_(poll), log_(log), has_lease_(std::move(has_lease)) {
+  log_.SetOrphanHandler(
+      intent_log::IntentKind::kRemovedName, [this](const intent_log::Intent& intent) {
+        proto::RemovedEntry entry;
+        GODWIT_CHECK(entry.ParseFromString(intent.payload), "a removed entry is malformed");
+        ImportEntry(entry);
+      });
+}
+
+void RemovedEntries::HandleView() {
+  if (poll_.GetView().HasMember(environment_.self) && !std::exchange(is_fetch_started_, true))
+    tasks_.Spawn(FetchEntries());
+  progress_.NotifyAll();
+}
+
+void RemovedEntries::HandleMessage(NodeId sender, const proto::FilesMessage& message) {
+  if (sender != environment_.self.id) {
+    if (message.has_fetch_removed_entries())
+      SendEntries(sender, message.fetch_removed_entries().includes_other_nodes());
+    for (const proto::RemovedEntry& entry : message.removed_entries().entries()) ImportEntry(entry);
+  }
+  proto::FilesMessage::Response response;
+  response.set_has_fetched_entries(is_fetched_);
+  poll_.SendResponse(sender, message.request_id(), std::move(response));
+}
+
+Task<Status> RemovedEntries::RecordRemoval(Key key, records::RecordKey file,
+                                           const FilePermissions* permissions) {
+  const proto::RemovedEntry* previous = FindEntry(key);
+  if (permissions == nullptr && (previous == nullptr || previous->permissions().empty()))
+    co_return Status::kSuccess;
+  const auto [directory, name_hash, uid] = key;
+  proto::RemovedEntry entry;
+  records::Encode(directory, *entry.mutable_directory());
+  entry.set_name_hash(name_hash);
+  entry.set_uid(uid);
+  // The wall time orders it after an entry that has expired here, but not yet on every node.
+  entry.set_version(std::max(environment_.scheduler.GetWallTime().time_since_epoch().count(),
+                             previous != nullptr ? previous->version() + 1 : 0));
+  if (permissions != nullptr) entry.set_permissions(EncodePermissions(*permissions));
+
+  const records::ScopedLock retention = RetainEntries(file);
+  Result<Status> status = co_await AwaitInterruptibly(WaitForBudget(uid));
+  if (status) status = co_await AwaitInterruptibly(PublishEntry(std::move(entry), file));
+  co_return status.value_or(Status::kWithdrawn);
+}
+
+records::ScopedLock RemovedEntries::RetainEntries(records::RecordKey file) {
+  return records::ScopedLock(
+      [this, position = retained_files_.insert(file)] { retained_files_.erase(position); });
+}
+
+Task<Result<std::optional<FilePermissions>>> RemovedEntries::FindPermissions(Key key) {
+  if (!is_fetched_ && !co_await AwaitInterruptibly(WaitUntilFetched()))
+    co_return Fail(Status::kWithdrawn);
+  const proto::RemovedEntry* entry = FindEntry(key);
+  if (entry == nullptr || entry->permissions().empty()) co_return std::nullopt;
+  co_return DecodePermissions(entry->permissions());
+}
+
+const proto::RemovedEntry* RemovedEntries::FindEntry(const Key& key) const {
+  const auto entry = entries_.find(key);
+  return entry == entries_.end() ? nullptr : &entry->second.message;
+}
+
+void RemovedEntries::ImportEntry(const proto::RemovedEntry& message) {
+  const Key key = GetKey(message);
+  const proto::RemovedEntry* known = FindEntry(key);
+  if (known != nullptr && known->version() > message.version()) return;
+  entries_[key] = {message, tick_};
+  imports_.emplace_back(tick_, key);
+  ScheduleTick();
+}
+
+Task<Status> RemovedEntries::WaitForBudget(std::uint32_t uid) {
+  const auto has_reserve = [&] {
+    const auto size = published_sizes_.find(uid);
+    return size == published_sizes_.end() || size->second < kUserReserveSize;
+  };
+  while (budget_ <= 0 && !has_reserve()) {
+    environment_.counters.Increment("files.delayed_removals");
+    co_await progress_.Wait();
+  }
+  co_return Status::kSuccess;
+}
+
+Task<Status> RemovedEntries::PublishEntry(proto::RemovedEntry message, records::RecordKey file) {
+  environment_.counters.Increment("files.replicated_names");
+  ImportEntry(message);
+  intent_log::Intent intent{log_.AllocateId(intent_log::IntentKind::kRemovedName),
+                            message.SerializeAsString(), kWindow};
+  const std::int64_t size = std::ssize(intent.payload);
+  publications_.push_back({intent.id, GetKey(message), file, size, tick_});
+  published_sizes_[message.uid()] += size;
+  budget_ -= size;
+
+  proto::FilesMessage request;
+  *request.mutable_removed_entries()->add_entries() = std::move(message);
+  const auto append_intent = [&]() -> Task<Status> {
+    co_return ToStatus(co_await log_.AppendIntent(std::move(intent)));
+  };
+  // A member that does not answer this node can still be the client's next one.
+  const auto send_entry = [&]() -> Task<Status> {
+    co_await poll_.AskMembers([&](NodeId) { return request; }, std::nullopt, /*needs_lease=*/true);
+    co_return Status::kSuccess;
+  };
+  std::vector<Task<Status>> tasks;
+  tasks.push_back(append_intent());
+  tasks.push_back(send_entry());
+  co_return (co_await RunConcurrently(environment_.scheduler, std::move(tasks))).front();
+}
+
+Task<> RemovedEntries::RenewEntry(Publication publication) {
+  std::ignore = co_await PublishEntry(entries_.at(publication.key).message, publication.file);
+}
+
+// A member handles the request in a view that has this node, so it also sends its later entries.
+Task<> RemovedEntries::FetchEntries() {
+  proto::FilesMessage request;
+  const auto fetch_entries = [&](bool includes_other_nodes) {
+    request.mutable_fetch_removed_entries()->set_includes_other_nodes(includes_other_nodes);
+    return poll_.AskMembers([&](NodeId) { return request; }, std::nullopt, /*needs_lease=*/true);
+  };
+  co_await fetch_entries(/*includes_other_nodes=*/false);
+  // An evicted node has not answered, and its log cannot be read before its death. It has lost its
+  // lease by now, so a member that has joined has the entry of each name that it has removed.
+  while (!poll_.GetView().evicted.empty()) {
+    const Generation generation = poll_.GetView().generation;
+    const MemberPoll::Outcome outcome = co_await fetch_entries(/*includes_other_nodes=*/true);
+    if (std::ranges::any_of(outcome.responses,
+                            [](const auto& entry) { return entry.second.has_fetched_entries(); }))
+      break;
+    while (generation == poll_.GetView().generation) co_await progress_.Wait();
+  }
+  co_await log_.WaitForOrphans();
+  is_fetched_ = true;
+  progress_.NotifyAll();
+}
+
+Task<> RemovedEntries::WaitUntilFetched() {
+  while (!is_fetched_) co_await progress_.Wait();
+}
+
+void RemovedEntries::SendEntries(NodeId recipient, bool includes_other_nodes) {
+  proto::FilesMessage message;
+  std::size_t size = 0;
+  const auto add_entry = [&](const proto::RemovedEntry& entry) {
+    CountBulkStep();
+    *message.mutable_removed_entries()->add_entries() = entry;
+    size += entry.ByteSizeLong();
+    if (size < kMaxMessageSize) return;
+    poll_.SendMessage(recipient, std::exchange(message, {}));
+    size = 0;
+  };
+  if (includes_other_nodes) {
+    for (const auto& [key, entry] : entries_) add_entry(entry.message);
+  } else {
+    for (const Publication& publication : publications_)
+      add_entry(entries_.at(publication.key).message);
+  }
+  if (size > 0) poll_.SendMessage(recipient, std::move(message));
+}
+
+void RemovedEntries::ScheduleTick() {
+  if (timer_.IsPending() || (imports_.empty() && budget_ == kBurstSize)) return;
+  timer_.Start(1s, [this] {
+    if (has_lease_()) HandleTick();
+    ScheduleTick();
+  });
+}
+
+void RemovedEntries::HandleTick() {
+  ++tick_;
+  budget_ = std::min(budget_ + kBytesPerSecond, kBurstSize);
+  progress_.NotifyAll();
+
+  std::vector<Publication> renewals;
+  std::ranges::copy_if(
+      std::ranges::equal_range(publications_, tick_ - kRenewalTickCount, {}, &Publication::tick),
+      std::back_inserter(renewals),
+      [&](const Publication& publication) { return retained_files_.contains(publication.file); });
+  for (Publication& publication : renewals) tasks_.Spawn(RenewEntry(std::move(publication)));
+
+  const Tick expired_tick = tick_ - kWindowTickCount - 1;
+  for (; !publications_.empty() && publications_.front().tick <= expired_tick;
+       publications_.pop_front()) {
+    CountBulkStep();
+    const Publication& publication = publications_.front();
+    log_.DiscardOwnIntent(publication.intent_id);
+    const auto size = published_sizes_.find(std::get<std::uint32_t>(publication.key));
+    size->second -= publication.size;
+    if (size->second == 0) published_sizes_.erase(size);
+  }
+  for (; !imports_.empty() && imports_.front().first <= expired_tick; imports_.pop_front()) {
+    CountBulkStep();
+    const auto entry = entries_.find(imports_.front().second);
+    if (entry != entries_.end() && entry->second.import_tick <= expired_tick) entries_.erase(entry);
+  }
+}
+
+}  // namespace godwit::files

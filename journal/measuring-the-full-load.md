@@ -23,7 +23,7 @@ every open of a file. With them and at the full rate, 0.3.0 is overloaded on slo
 
 ## Results of 0.3.0
 
-Three runs on an otherwise idle machine with 32 cores; docs/performance.md has all figures.
+Three runs on an otherwise idle machine with 32 cores, with 4 FUSE threads. docs/performance.md has the later figures.
 
 | Load | Served of the offered requests/s | Open p99 | Storage calls, processor time per request |
 |---|---|---|---|
@@ -37,7 +37,12 @@ Three runs on an otherwise idle machine with 32 cores; docs/performance.md has a
 |---|---|---|
 | Generator, slow storage | Its busiest process used 23-27% of a core; its p99 delay was 0.3-0.5 ms | No |
 | Generator, tmpfs | 60-65% of a core; median delay 0.5-1.1 ms, p99 14-21 ms, while the host had no idle core | It adds up to a tenth of the p99, by waiting for a processor |
-| FUSE server | Alone, 4 threads answer 238,000-250,000 `getattr`/s to 256 callers, and 108,000-113,000 to 64 (0.58 ms each). The load made 110,000-118,000 calls/s, and a probe's call then took 0.73-0.87 ms in the median, 2.2-3.3 ms at p99 | It has no backlog, but adds 0.2-0.3 ms to a call at this rate |
+| FUSE server | Alone, 4 threads answer 238,000-250,000 `getattr`/s to 256 callers, and 108,000-113,000 to 64 (0.58 ms each). The load made 110,000-118,000 calls/s, and a probe's call then took 0.73-0.87 ms in the median, 2.2-3.3 ms at p99 | First taken as no limit, which was **wrong**; see below |
 
-A p99 of 2.7 ms is out of reach while the probe's own p99 is 2.5 ms. At the target of one call per request the FUSE server
-has a third of this load, so read `storage_call_ms` again then.
+The `getattr` capacity misled: it is the cheapest call. A control with 8 FUSE threads and 16 generator processes served
+29,800, 36,500 and 36,900 requests/s from 12 s, with a probe median of 0.63-0.65 ms and a p99 of 1.4-3.0. The control changed both, but
+the generator had been three quarters idle. So 0.1 ms more per call tips 0.3.0 from just below the rate into a deep backlog, in which
+it needs 630 instead of 390 us per request. The script now uses 8 threads on 32 cores. More were not tried, since each occupies a core.
+
+A p99 of 2.7 ms leaves little room beside the probe's own. At the target of one call per request the FUSE server
+has a quarter of this load, so read `storage_call_ms` again then.

@@ -35,7 +35,8 @@ HEADLINE_OPERATIONS = ("open", "lock")
 REJOIN_TIMEOUT_SECONDS = 30
 MEMORY_SAMPLE_INTERVAL_SECONDS = 0.1
 SLOW_STORAGE_DELAY_SECONDS = 0.0005
-CORES_PER_POLLING_THREAD = 8
+# With half as many threads, the FUSE server limits the headline: journal/measuring-the-full-load.md
+CORES_PER_POLLING_THREAD = 4
 CEPH_SIZE_GIB = 16
 # Longer than a node caches a file's attributes, so that the measurement includes their rereading.
 NETWORK_STORAGE_WARMUP_SECONDS = 65

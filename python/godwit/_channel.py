@@ -464,7 +464,7 @@ class Channel:
             reconnection.start_resume(self._address, request, self._is_host_answering)
         else:
             others = shuffle_addresses(self._config.get_all_addresses())
-            reconnection.start_new_session([self._address, *others], self.session.node_id)
+            reconnection.start_new_session([self._address, *others], self.session.session_id)
         self._reconnection = reconnection
 
     def _cancel_reconnection(self) -> None:

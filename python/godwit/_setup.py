@@ -58,18 +58,17 @@ def shuffle_addresses(addresses: Collection[Address]) -> list[Address]:
 
 def start_session(
     config: Config, addresses: list[Address], timeout: float, stop: threading.Event | None = None,
-    previous_node_id: int | None = None,
+    previous_session_id: int = 0,
 ) -> Attachment:
     """Logs on at the first of `addresses` that accepts, trying for `timeout` seconds.
 
     Without `stop`, fails as soon as no address has a running node. With it, waits for a node to
-    start until it is set. `previous_node_id` is the node of the session that this one replaces.
+    start until it is set. The logon ends the session `previous_session_id`.
     """
     request = messages.Request(
         id=SETUP_REQUEST_ID, session_setup={"user": config.user, "password": config.password}
     )
-    if previous_node_id is not None:
-        request.session_setup.previous_node_id = previous_node_id
+    request.session_setup.previous_session_id = previous_session_id
     deadline = time.monotonic() + timeout
     logon_timeout = min(timeout, _LOGON_TIMEOUT)
     while True:
@@ -166,8 +165,8 @@ class Reconnection:
         self._is_host_answering: Callable[[], bool] = lambda: False
         self._is_session_address_listening = True  # At the latest attempt that has failed.
 
-    def start_new_session(self, addresses: list[Address], previous_node_id: int) -> None:
-        self._start_thread(lambda: self._log_on(addresses, previous_node_id))
+    def start_new_session(self, addresses: list[Address], previous_session_id: int) -> None:
+        self._start_thread(lambda: self._log_on(addresses, previous_session_id))
 
     def start_resume(
         self, address: Address, request: messages.Request, is_host_answering: Callable[[], bool]
@@ -187,10 +186,10 @@ class Reconnection:
     def _start_thread(target: Callable[[], None]) -> None:
         threading.Thread(target=target, name=RECONNECTION_THREAD_NAME, daemon=True).start()
 
-    def _log_on(self, addresses: list[Address], previous_node_id: int) -> None:
+    def _log_on(self, addresses: list[Address], previous_session_id: int) -> None:
         try:
             self._report(self, start_session(
-                self._config, addresses, self._timeout, self._stop, previous_node_id))
+                self._config, addresses, self._timeout, self._stop, previous_session_id))
         except Error as error:
             self._report(self, error)
 

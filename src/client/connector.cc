@@ -149,8 +149,7 @@ void Connector::AttemptSequence::SendSessionRequest() {
   if (options.resume_token.empty()) {
     request.mutable_session_setup()->set_user(connector_.configuration_.user);
     request.mutable_session_setup()->set_password(connector_.configuration_.password);
-    if (options.previous_node_id)
-      request.mutable_session_setup()->set_previous_node_id(ToInteger(*options.previous_node_id));
+    request.mutable_session_setup()->set_previous_session_id(options.previous_session_id);
   } else {
     request.mutable_session_resume()->set_resume_token(options.resume_token);
     request.set_acknowledged_sequence_number(options.acknowledged_sequence_number);

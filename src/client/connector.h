@@ -39,8 +39,8 @@ class Connector {
   struct Options {
     std::optional<platform::Endpoint> preferred_address;  // By default a random one.
     bool can_use_other_addresses = true;
-    std::string resume_token;                // Empty starts a new session.
-    std::optional<NodeId> previous_node_id;  // Of the session that a new one replaces.
+    std::string resume_token;               // Empty starts a new session.
+    std::uint64_t previous_session_id = 0;  // The session that a new one replaces.
     std::uint64_t acknowledged_sequence_number = 0;
     Duration timeout{};
     bool has_probe_port = true;

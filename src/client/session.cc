@@ -287,7 +287,7 @@ void Session::StartConnector() {
       Connector::Options{.preferred_address = address_,
                          .can_use_other_addresses = !is_node_required,
                          .resume_token = resume_token_,
-                         .previous_node_id = node_id_,
+                         .previous_session_id = session_id_,
                          .acknowledged_sequence_number = acknowledged_sequence_number_,
                          .timeout = options_.connect_timeout,
                          .has_probe_port = options_.has_probe_port},
@@ -316,6 +316,7 @@ void Session::HandleConnected(std::unique_ptr<Channel> channel,
   channel_->SetResetAtExit(is_reset_at_exit_);
   address_ = channel_->GetAddress();
   resume_token_ = session.resume_token();
+  session_id_ = session.session_id();
   const auto node_id = static_cast<NodeId>(session.node_id());
   if (std::exchange(node_id_, node_id) != node_id) move_time_ = loop_.GetTime();
   silence_start_time_ = loop_.GetTime();

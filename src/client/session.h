@@ -126,6 +126,7 @@ class Session final : private Channel::Receiver, private Connector::Handler {
   std::uint32_t loss_count_ = 0;
   std::string loss_cause_;  // Of the latest loss, if the server has named one.
   std::optional<NodeId> node_id_;
+  std::uint64_t session_id_ = 0;  // It outlasts the session's loss.
   std::optional<platform::Endpoint> address_;
   std::string resume_token_;  // Empty while the server has no session for this object.
   std::uint64_t next_request_id_ = Connector::kFirstSessionRequestId;

@@ -13,10 +13,14 @@
 
 namespace godwit {
 
-// Lets the owner of a request withdraw it while it waits. The request's tasks inherit this object;
-// see Task::WithInterruption. Only a wait that precedes every effect of the request observes it,
-// and then fails with kWithdrawn.
+// A request is *waiting* until BeginEffect, and *committed* from then on. Its owner can withdraw it
+// while it is waiting: the wait then fails with kWithdrawn, and the request has had no effect. The
+// request's tasks inherit this object; see Task::WithInterruption.
 struct Interruption {
+  bool IsRequested() { return !is_committed && is_requested(); }
+  // Returns true if BeginEffect will fail, now and at any later time.
+  bool IsAbandoned() { return is_abandoned && is_abandoned(); }
+
   Scheduler& scheduler;
   TaskScope& abandoned_tasks;  // See AwaitInterruptibly.
   Function<bool()> is_requested;
@@ -25,10 +29,39 @@ struct Interruption {
   // Returns true if the session would end unless it moves, so that a request which has had an
   // effect should fail instead of waiting. Can be null.
   Function<bool()> is_urgent;
-  // Returns true during a move, even if `is_requested` does not. For a wait that another node's
-  // storage can prolong. Can be null.
-  Function<bool()> is_moving;
+  // Returns true once no client can get the answer. That client may already have repeated the
+  // request, or made a later one, in another session. Can be null.
+  Function<bool()> is_abandoned;
+  bool is_committed = false;
 };
+
+// Proves that a request is committed. A function that changes a share for a client takes one.
+class EffectToken {
+  friend struct EffectAwaiter;
+  EffectToken() = default;
+};
+
+struct EffectAwaiter : internal::InterruptionAwaiter {
+  Result<EffectToken> await_resume() const {
+    if (interruption == nullptr) return EffectToken();
+    if (interruption->IsAbandoned()) return Fail(Status::kCancelled);
+    interruption->is_committed = true;
+    return EffectToken();
+  }
+};
+
+// `co_await BeginEffect()` commits the calling task's request, or fails with kCancelled if that is
+// abandoned. It does not suspend. The caller holds whatever orders its effect among those of other
+// requests, and directly starts its storage job.
+inline EffectAwaiter BeginEffect() { return {}; }
+
+// Commits the request and awaits `effect(token)`, which returns a Task<Status>.
+template <typename Effect>
+Task<Status> RunEffect(Effect effect) {
+  const Result<EffectToken> token = co_await BeginEffect();
+  if (!token) co_return token.error();
+  co_return co_await effect(*token);
+}
 
 // While it exists, calls `on_request` at intervals if `interruption` is requested. The first call
 // comes after one interval, so a short wait is never interrupted.
@@ -52,7 +85,7 @@ class InterruptionMonitor {
   void ScheduleCheck() {
     timer_->Start(kCheckInterval, [this] {
       ScheduleCheck();
-      if (interruption_->is_requested()) on_request_();
+      if (interruption_->IsRequested()) on_request_();
     });
   }
 
@@ -101,7 +134,7 @@ Task<Result<Value>> AwaitInterruptibly(Task<Value> task) {
     const InterruptionMonitor monitor(interruption, [&state] { state->completion.NotifyAll(); });
     do {
       co_await state->completion.Wait();
-    } while (!state->result.has_value() && !interruption->is_requested());
+    } while (!state->result.has_value() && !interruption->IsRequested());
   }
   if (!state->result.has_value()) co_return Result<Value>(tl::unexpect, Status::kWithdrawn);
   co_return *std::move(state->result);

@@ -12,20 +12,22 @@ godwit_add_library(files
     file_service.cc
     handles/activity_profiler.cc
     handles/close.cc
+    handles/delayed_deletions.cc
     handles/handle_table.cc
     handles/handle_transfer.cc
     handles/link_locator.cc
     handles/range_locks.cc
-    io/abandoned_changes.cc
-    io/absent_writers.cc
     io/cache_owners.cc
+    io/data_jobs.cc
     io/durability.cc
-    io/io.cc
     io/lost_writes.cc
     io/modification_claims.cc
+    io/read.cc
     io/replaced_files.cc
     io/sparse_files.cc
     io/transfer_monitor.cc
+    io/write.cc
+    io/write_order.cc
     open/directory_completion.cc
     open/file_creator.cc
     open/file_opener.cc

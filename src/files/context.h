@@ -10,13 +10,13 @@
 #include "files/file_service.h"
 #include "files/handles/abandoned_handles.h"
 #include "files/handles/activity_profiler.h"
+#include "files/handles/delayed_deletions.h"
 #include "files/handles/handle_table.h"
 #include "files/handles/link_locator.h"
-#include "files/io/abandoned_changes.h"
 #include "files/io/cache_owners.h"
-#include "files/io/end_of_file.h"
 #include "files/io/modification_claims.h"
 #include "files/io/transfer_monitor.h"
+#include "files/io/write_order.h"
 #include "intent_log/intent_log.h"
 #include "namespace/intents/intent_reader.h"
 #include "namespace/intents/name_recovery.h"
@@ -36,8 +36,8 @@
 
 namespace godwit::files {
 
-// The state of a FileService. Its operations are in open.cc, close.cc, io.cc, range_locks.cc,
-// attributes.cc, permissions.cc, path_snapshot.cc, rename.cc and list.cc.
+// The state of a FileService. Its operations are in open.cc, close.cc, read.cc, write.cc,
+// range_locks.cc, attributes.cc, permissions.cc, path_snapshot.cc, rename.cc and list.cc.
 struct Context {
   Context(Environment node_environment, Storage& node_storage, records::LockService& lock_service,
           names::NameService& name_service, PeerSender<proto::FilesMessage> send,
@@ -82,8 +82,8 @@ struct Context {
                    options.admit_mount, options.volumes};
   HandleTable handles{environment.scheduler, locks};
   AbandonedHandles abandoned{environment.scheduler};
-  AbandonedChanges abandoned_changes{environment, poll};
-  AppendQueues appends{environment.scheduler};
+  DelayedDeletions delayed_deletions{environment, poll};
+  WriteOrder write_order{environment.scheduler};
   TransferMonitor transfers{environment};
   DirectoryDescriptors directory_descriptors{environment.scheduler, storage, closer,
                                              options.max_directory_descriptor_count};

@@ -60,7 +60,7 @@ void FileService::HandleView(const cluster_log::View& view) {
   context_->barriers.HandleView();
   context_->roots.HandleView();
   context_->lost_writes.HandleView();
-  context_->abandoned_changes.HandleView();
+  context_->delayed_deletions.HandleView();
   context_->sweeper.HandleView();
   context_->name_recovery.HandleView(*this);
 }
@@ -83,8 +83,8 @@ void FileService::HandleMessage(NodeId sender, const proto::FilesMessage& messag
     context_->moves.HandleRequest(sender, message);
   } else if (message.has_write_loss()) {
     context_->lost_writes.HandleMessage(sender, message);
-  } else if (message.has_abandoned_change()) {
-    context_->abandoned_changes.HandleMessage(sender, message);
+  } else if (message.has_delayed_deletion()) {
+    context_->delayed_deletions.HandleMessage(sender, message.delayed_deletion());
   } else if (message.has_check_volume_use() || message.has_probe_turn() ||
              message.has_storage_error() || message.has_find_volume_use()) {
     context_->roots.HandleMessage(sender, message);
@@ -179,7 +179,7 @@ std::size_t FileService::GetHandleCount() const { return context_->handles.GetSi
 
 records::LockService& FileService::GetLockService() { return context_->locks; }
 
-AbandonedChanges& FileService::GetAbandonedChanges() { return context_->abandoned_changes; }
+DelayedDeletions& FileService::GetDelayedDeletions() { return context_->delayed_deletions; }
 
 intent_log::IntentLog& FileService::GetIntentLog() { return context_->intent_log; }
 

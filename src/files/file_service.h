@@ -31,10 +31,10 @@ class IntentLog;
 
 namespace godwit::files {
 
-class AbandonedChanges;
 class ActivityProfiler;
 class CacheOwners;
 struct Context;
+class DelayedDeletions;
 class DirectoryWatch;
 struct WatchOptions;
 
@@ -118,7 +118,8 @@ class FileService {
   // Returns the byte count, which is below `buffer.size()` only at the end of the file. Fails
   // with kEndOfFile if `buffer` is not empty and there is no byte at `offset`.
   Task<Result<std::size_t>> Read(Handle& handle, std::uint64_t offset, std::span<char> buffer);
-  // A handle with kAppendData but not kWriteData writes at the end, whatever `offset` is.
+  // A handle with kAppendData but not kWriteData can pass kEndOfFileOffset. Its write fails with
+  // kAccessDenied if it would change an existing byte.
   Task<Status> Write(Handle& handle, std::uint64_t offset, std::string_view data);
 
   // Makes the file's completed writes durable. Once that has failed, every later write, flush and
@@ -221,7 +222,7 @@ class FileService {
                                  std::optional<SessionId> session = std::nullopt);
 
   std::size_t GetHandleCount() const;
-  AbandonedChanges& GetAbandonedChanges();
+  DelayedDeletions& GetDelayedDeletions();
   CacheOwners& GetCacheOwners();
   ActivityProfiler& GetProfiler();
   intent_log::IntentLog& GetIntentLog();

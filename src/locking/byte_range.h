@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <compare>
 #include <cstdint>
@@ -28,13 +29,30 @@ constexpr bool HasOverlap(ByteRange left, ByteRange right) {
   return left.offset < right.GetEnd() && right.offset < left.GetEnd();
 }
 
-// kShared and kExclusive are clients' locks. The others are reservations, which last for one I/O
-// call. kAppend conflicts with the same locks as kWrite. These two also delay each other, so no
-// other handle extends the file between an append's reading of the size and its write.
-enum class RangeMode : std::uint8_t { kShared, kExclusive, kRead, kWrite, kAppend };
+// Returns the part of `range` that is inside a file of `size` bytes.
+constexpr ByteRange ClipRange(ByteRange range, std::uint64_t size) {
+  return {range.offset, range.offset < size ? std::min(range.length, size - range.offset) : 0};
+}
 
-inline constexpr std::array kRangeModes = {RangeMode::kShared, RangeMode::kExclusive,
-                                           RangeMode::kRead, RangeMode::kWrite, RangeMode::kAppend};
+// kShared and kExclusive are clients' locks. The others are reservations, which last for one
+// request. A storage call cannot be recalled, so overlapping changes exclude each other.
+enum class RangeMode : std::uint8_t {
+  kShared,
+  kExclusive,
+  kRead,
+  kWrite,
+  kLockedWrite,  // A write under its handle's exclusive lock, which already excludes other writes.
+  kResize,       // A change of the size, which no lock restricts. Its range starts at the new size.
+};
+
+inline constexpr std::array kRangeModes = {RangeMode::kShared,      RangeMode::kExclusive,
+                                           RangeMode::kRead,        RangeMode::kWrite,
+                                           RangeMode::kLockedWrite, RangeMode::kResize};
+
+// Returns the range from `offset` to beyond the end of any file.
+constexpr ByteRange MakeUnboundedRange(std::uint64_t offset) {
+  return {offset, UINT64_MAX - offset};
+}
 
 constexpr bool IsReservation(RangeMode mode) {
   return mode != RangeMode::kShared && mode != RangeMode::kExclusive;

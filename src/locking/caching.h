@@ -11,8 +11,6 @@ enum class Caching : std::uint8_t {
   kHandle = 2,  // A handle that its application has closed.
   kWrite = 4,   // Writes and byte-range locks.
   kAll = 7,
-  // Only in a record: the entry's node is changing the file's size, so nobody may obtain kRead.
-  kResize = 8,
   // Only in a record: the entry's node has a disconnected handle whose share mode is not in the
   // record, so every open that is granted must have that node compare the modes.
   kPlaceholder = 16,

@@ -4,8 +4,6 @@
 
 namespace godwit::locking {
 
-using enum RangeMode;
-
 void DelegationSet::Insert(EntryId id, NodeId holder, const DelegationScope& scope) {
   if (const auto* lock = std::get_if<RangeLock>(&scope)) {
     ranges_[id] = {holder, *lock};
@@ -43,6 +41,15 @@ std::vector<EntryId> DelegationSet::FindHeldBy(NodeId holder) const {
   };
   append_ids(opens_);
   append_ids(ranges_);
+  return ids;
+}
+
+std::vector<EntryId> DelegationSet::FindHeldByOthers(NodeId node, RangeMode mode) const {
+  std::vector<EntryId> ids;
+  range_indexes_[ToInteger(mode)].VisitEntries([&](const IndexEntry& entry) {
+    if (entry.holder != node) ids.push_back(entry.id);
+    return true;
+  });
   return ids;
 }
 
@@ -104,7 +111,7 @@ std::optional<EntryId> DelegationSet::FindCoveringRange(NodeId holder, RangeLock
     return entry.holder == holder && entry.range.Contains(requested.range);
   };
   for (const RangeMode mode : kRangeModes) {
-    if (mode != requested.mode && mode != kExclusive && requested.mode != kRead) continue;
+    if (!CoversMode(mode, requested.mode)) continue;
     const auto& index = range_indexes_[ToInteger(mode)];
     if (!index.HasContaining(requested.range)) continue;
     if (const IndexEntry* entry = index.Find({requested.range}, may_match, is_covering)) {

@@ -37,6 +37,7 @@ class DelegationSet {
   NodeId GetHolder(EntryId id) const;
   std::vector<EntryId> ListIds() const;
   std::vector<EntryId> FindHeldBy(NodeId holder) const;
+  std::vector<EntryId> FindHeldByOthers(NodeId node, RangeMode mode) const;
   void VisitScopes(absl::FunctionRef<void(NodeId holder, const DelegationScope&)> visitor) const;
 
   // Returns a delegation of `holder` that covers `requested`.

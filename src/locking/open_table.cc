@@ -233,6 +233,15 @@ std::optional<EntryId> OpenTable::FindOpen(std::optional<LinkId> link,
   return std::nullopt;
 }
 
+bool OpenTable::HasWriterOutside(EntryId begin, EntryId end) const {
+  static_assert(kAccessClasses[1] == Access::kWrite);
+  const auto is_writer = [](const auto& entry) {
+    return HasAny(entry.second.mode.access, Access::kWrite);
+  };
+  return counts_[1].access_count >
+         std::count_if(opens_.lower_bound(begin), opens_.lower_bound(end), is_writer);
+}
+
 void OpenTable::AddToCounts(EntryId id, const Handle& handle, int amount) {
   if (index_) amount > 0 ? index_->InsertOpen(id, handle) : index_->EraseOpen(id, handle);
   if (handle.state == OpenState::kReplacing) replacing_count_ += amount;

@@ -95,6 +95,9 @@ class OpenTable {
   // Returns true if a handle other than `id` has the file open, through any link.
   bool HasOtherHandle(EntryId id) const;
 
+  // Returns true if an open with write access has an ID outside [begin, end).
+  bool HasWriterOutside(EntryId begin, EntryId end) const;
+
   // Returns the state of the link of the open `id`, or null.
   const LinkState* FindLinkState(EntryId id) const;
 

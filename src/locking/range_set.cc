@@ -5,13 +5,27 @@ namespace godwit::locking {
 using enum RangeMode;
 
 bool HasModeConflict(RangeMode requested, RangeMode held, bool is_same_owner) {
-  if (IsReservation(held)) {
-    if (IsReservation(requested)) return requested != held && requested != kRead && held != kRead;
-    std::swap(requested, held);
+  if (IsReservation(held) && !IsReservation(requested)) std::swap(requested, held);
+  switch (requested) {
+    case kExclusive:
+      return true;
+    case kShared:
+    case kRead:
+      return held == kExclusive && !is_same_owner;
+    case kWrite:  // A shared lock denies writes to its owner too.
+      if (held == kExclusive) return !is_same_owner;
+      return held == kShared || held == kWrite || held == kResize;
+    case kLockedWrite:
+      return held == kResize;
+    case kResize:
+      return held == kWrite || held == kLockedWrite || held == kResize;
   }
-  if (requested == kExclusive) return true;
-  // A shared lock denies writes to its owner too.
-  return held == kExclusive ? !is_same_owner : requested == kWrite || requested == kAppend;
+  return true;
+}
+
+bool CoversMode(RangeMode mode, RangeMode covered) {
+  return mode == covered || (mode == kExclusive && covered == kShared) ||
+         (covered == kRead && mode != kLockedWrite && mode != kResize);
 }
 
 void RangeSet::Insert(const RangeEntry& entry) {
@@ -78,11 +92,13 @@ std::optional<EntryId> RangeSet::FindConflictingLock(EntryId owner, RangeLock re
 
 std::optional<EntryId> RangeSet::FindConflictingReservation(EntryId owner,
                                                             RangeLock requested) const {
-  return FindConflict(owner, requested, {kRead, kWrite, kAppend}, /*includes_own_ranges=*/true);
+  return FindConflict(owner, requested, {kRead, kWrite, kLockedWrite, kResize},
+                      /*includes_own_ranges=*/true);
 }
 
 bool RangeSet::HasForeignConflict(const RangeEntry& entry) const {
-  return FindConflict(entry.owner, entry.lock, {kShared, kExclusive, kRead, kWrite, kAppend},
+  return FindConflict(entry.owner, entry.lock,
+                      {kShared, kExclusive, kRead, kWrite, kLockedWrite, kResize},
                       /*includes_own_ranges=*/false)
       .has_value();
 }

@@ -28,6 +28,9 @@ struct RangeEntry {
 // Returns true if `requested` cannot be granted while an overlapping range is `held`.
 bool HasModeConflict(RangeMode requested, RangeMode held, bool is_same_owner);
 
+// Returns true if whatever conflicts with `covered` conflicts with `mode`.
+bool CoversMode(RangeMode mode, RangeMode covered);
+
 // A multiset of granted ranges, which are never merged or split. A query takes O(log n) time.
 class RangeSet {
  public:

@@ -39,11 +39,10 @@ struct Resolution {
 //   blocks the request, it is refused even if it is blocking.
 // A *downgrade*, which is a shared request within its handle's exclusive lock, passes all waiters.
 //
-// Any request can also be *delayed*, which is brief and never a reason to refuse it: a lock by a
-// conflicting reservation, held or waiting, and a reservation by a delayed lock, so that I/O cannot
-// starve locks. An append's reservation and a write's delay each other in order of arrival. A
-// delayed non-blocking lock has no queue position and may never be granted, so it too only delays
-// later locks.
+// Any request can also be *delayed*, which is never a reason to refuse it: by a conflicting
+// reservation, held or waiting, and by an earlier delayed lock. So overlapping writes are granted
+// in order of arrival, and I/O cannot starve locks. A delayed non-blocking lock has no queue
+// position and may never be granted, so it too only delays later locks.
 //
 // A change only wakes the waiters that it may affect. ContinueWork decides on them, in queue order
 // and in portions; any other method can be called between those.

@@ -11,11 +11,6 @@ namespace {
 // SQLite's and Office's lock protocols need about five.
 constexpr std::size_t kMaxRangeCount = 8;
 
-// Returns true if whatever conflicts with `covered` conflicts with `mode`.
-constexpr bool CoversMode(RangeMode mode, RangeMode covered) {
-  return mode == covered || mode == RangeMode::kExclusive || covered == RangeMode::kRead;
-}
-
 bool IsUnlimited(const Scope& scope, RangeMode mode) {
   return (scope.unlimited_modes >> ToInteger(mode) & 1U) != 0;
 }
@@ -52,10 +47,9 @@ void CoalesceRanges(Scope& scope, RangeMode mode) {
 }  // namespace
 
 Scope Scope::MakeUnlimited() {
-  Scope scope{.has_link_state = true,
-              .caching = Caching::kAll | Caching::kResize | Caching::kPlaceholder};
+  Scope scope{.has_link_state = true, .caching = Caching::kAll | Caching::kPlaceholder};
   scope.AddOpen({Access::kAll | Access::kStream, Access::kNone});
-  scope.AddUnlimitedRange(RangeMode::kExclusive);
+  scope.AddAllRanges();
   return scope;
 }
 
@@ -72,6 +66,8 @@ void Scope::AddEntry(const OpenEntry& entry) {
 }
 
 void Scope::AddRange(RangeLock lock) {
+  // These would otherwise displace the exact ranges of their locks.
+  if (lock.mode == RangeMode::kLockedWrite) return AddUnlimitedRange(lock.mode);
   if (CoversRange(*this, lock)) return;
   ranges.push_back(lock);
   if (ranges.size() > kMaxRangeCount) CoalesceRanges(*this, lock.mode);

@@ -21,6 +21,7 @@ struct Scope {
   // Beyond a few ranges, those of one mode are replaced by an aligned block that contains them.
   void AddRange(RangeLock lock);
   void AddUnlimitedRange(RangeMode range_mode) { unlimited_modes |= 1U << ToInteger(range_mode); }
+  void AddAllRanges() { unlimited_modes = (1U << kRangeModes.size()) - 1; }
   void AddScope(const Scope& other);
 
   bool IsEmpty() const { return *this == Scope(); }

@@ -4,8 +4,6 @@
 #include <functional>
 
 #include "file_store/names.h"
-#include "files/io/abandoned_changes.h"
-#include "files/io/absent_writers.h"
 #include "namespace/transactions/evicted_links.h"
 
 namespace godwit::node {
@@ -138,8 +136,6 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
     identities_.GetVolumes().HandleChange();
   });
   files_.SetEvictedLinkFinder(std::bind_front(files::HasEvictedLinkBelow, std::ref(records_)));
-  files_.GetAbandonedChanges().SetAbsentWriterQuery(
-      std::bind_front(files::MayAbsentNodeWrite, std::ref(records_)));
   tasks_.Spawn(JoinCluster());
   identities_.GetVolumes().HandleChange();
   if (options.bootstrap) tasks_.Spawn(ApplyBootstrap(*options.bootstrap));

@@ -161,20 +161,9 @@ Task<Result<ScopedLock>> LockService::ReserveWrite(HandleClaim& handle,
   if (HasOutdatedWrites(handle)) co_return Fail(Status::kUnexpectedIoError);
   Result<ScopedLock> reserved = co_await AcquireReservation(handle, reservation);
   if (!reserved) co_return reserved;
-  Result<ScopedLock> change = co_await BeginChange(handle, *std::move(reserved));
-  // Another client's write can have completed during the breaks.
-  if (HasOutdatedWrites(handle)) co_return Fail(Status::kUnexpectedIoError);
-  co_return change;
-}
-
-bool LockService::HasOutdatedWrites(const HandleClaim& handle) {
-  return handle.lease != nullptr && handle.lease->lease.HasOutdatedWrites();
-}
-
-Task<Result<ScopedLock>> LockService::BeginChange(HandleClaim& handle, ScopedLock reservation) {
   FileClaims& file = *handle.file;
   ++file.change_count;
-  ScopedLock change([this, &file, id = handle.open.id, reservation = std::move(reservation)] {
+  ScopedLock change([this, &file, id = handle.open.id, reserved = *std::move(reserved)] {
     --file.change_count;
     leases_.NoteCompletedChange(file, id);
   });
@@ -182,22 +171,13 @@ Task<Result<ScopedLock>> LockService::BeginChange(HandleClaim& handle, ScopedLoc
   if (!revocation.own_key) revocation.own_key = leases_.FindTruncationKey(handle);
   const auto broken = co_await BreakReadCaching(file.key, revocation);
   if (!broken) co_return Fail(broken.error());
+  // Another client's write can have completed during the waits.
+  if (HasOutdatedWrites(handle)) co_return Fail(Status::kUnexpectedIoError);
   co_return change;
 }
 
-Task<Result<ScopedLock>> LockService::ReserveSizeChange(HandleClaim& handle) {
-  if (!HasAny(handle.open.mode.share, locking::kDataAccess)) {
-    co_return co_await BeginChange(handle, {});
-  }
-  auto claim = co_await AwaitInterruptibly(ClaimResize(handle.file->key));
-  if (!claim) co_return claim;
-  co_return co_await BeginChange(handle, *std::move(claim));
-}
-
-Task<ScopedLock> LockService::ClaimResize(RecordKey key) {
-  auto claim = std::make_unique<CachingClaim>(claims_, router_, key);
-  co_await breaker_.AcquireResizeClaim(key, *claim);
-  co_return ScopedLock([claim = std::move(claim)] { claim->Retain(kNone); });
+bool LockService::HasOutdatedWrites(const HandleClaim& handle) {
+  return handle.lease != nullptr && handle.lease->lease.HasOutdatedWrites();
 }
 
 }  // namespace godwit::records

@@ -306,7 +306,11 @@ Task<Result<ScopedLock>> LockService::AcquireReservation(HandleClaim& handle,
     if (handle.ranges->HasLockConflict(handle.open.id, reservation)) {
       co_return Fail(Status::kFileLockConflict);
     }
-    if (handle.ranges->HasCoveringLock(reservation.range)) co_return ScopedLock();
+    if (reservation.mode != locking::RangeMode::kResize &&
+        handle.ranges->HasCoveringLock(reservation.range)) {
+      if (reservation.mode == locking::RangeMode::kRead) co_return ScopedLock();
+      reservation.mode = locking::RangeMode::kLockedWrite;
+    }
   }
   if (!HasAny(handle.open.mode.share, locking::kDataAccess)) co_return ScopedLock();
 

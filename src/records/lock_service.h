@@ -145,14 +145,13 @@ class LockService {
   // Requires: the handle has no I/O in progress, since that may rely on the lock.
   Task<Status> Unlock(HandleClaim& handle, locking::ByteRange range, bool prefers_shared = false);
 
-  // Keeps conflicting locks from being granted during one read or write, or fails with
-  // kFileLockConflict. Takes no message if the handle's own lock or share mode already does so.
-  // A write also breaks other clients' read caching, and keeps new leases from being granted. It
-  // fails with kUnexpectedIoError if HasOutdatedWrites.
-  // Requires: a valid range and a reservation mode.
+  // Keeps conflicting locks from being granted during one request, or fails with
+  // kFileLockConflict. A write or a change of the size also waits for, and then excludes, the
+  // overlapping ones of other handles; the caller orders those of this handle. It breaks other
+  // clients' read caching, keeps new leases from being granted, and fails with kUnexpectedIoError
+  // if HasOutdatedWrites. It needs no message under the handle's own lock, or if that shares
+  // nothing. Requires: a valid range, and kRead, kWrite or kResize.
   Task<Result<ScopedLock>> ReserveRange(HandleClaim& handle, locking::RangeLock reservation);
-  // Has a write's effect on leases, for a change that locks do not restrict.
-  Task<Result<ScopedLock>> ReserveSizeChange(HandleClaim& handle);
   // See FileLease::HasOutdatedWrites. A client caches changes of the size too.
   static bool HasOutdatedWrites(const HandleClaim& handle);
 
@@ -282,8 +281,6 @@ class LockService {
   // For a handle that leaves this node, whose leases it has so far restricted locally.
   void ExcludeCachingAfterMove(const HandleClaim& handle);
   Task<Result<ScopedLock>> ReserveWrite(HandleClaim& handle, locking::RangeLock reservation);
-  Task<ScopedLock> ClaimResize(RecordKey key);
-  Task<Result<ScopedLock>> BeginChange(HandleClaim& handle, ScopedLock reservation);
 
   Router& router_;
   Delegate& delegate_;

@@ -6,8 +6,8 @@
 #include "audit/descriptions.h"
 #include "effects/concurrent_tasks.h"
 #include "effects/work_quota.h"
+#include "files/handles/delayed_deletions.h"
 #include "files/handles/handle.h"
-#include "files/io/abandoned_changes.h"
 #include "identity/names.h"
 #include "records/leases/lease_breaker.h"
 #include "sessions/continuity/durable_service.h"
@@ -35,14 +35,13 @@ std::ptrdiff_t EstimateGroupBytes(const User& user) {
 }
 
 // Has a value until a deletion on close is pending, or its close has completed.
-using TrackedDeletion = std::optional<files::AbandonedChanges::Change>;
+using TrackedDeletion = std::optional<files::DelayedDeletions::Deletion>;
 
 std::shared_ptr<TrackedDeletion> TrackDeletion(Context& context, const files::Handle& handle) {
   if (!handle.is_delete_on_close && !(handle.stream && handle.stream->is_delete_on_close))
     return nullptr;
-  return std::make_shared<TrackedDeletion>(std::in_place, context.files.GetAbandonedChanges(),
-                                           handle,
-                                           files::AbandonedChanges::Change::Phase::kDeletion);
+  return std::make_shared<TrackedDeletion>(std::in_place, context.files.GetDelayedDeletions(),
+                                           handle);
 }
 
 struct ClosingHandle {
@@ -253,8 +252,8 @@ Task<Status> Session::Close(HandleId handle_id, bool is_withdrawable) {
   std::optional<OperationTracker::Scope> deletion;
   if (DeletesAtClose(context_, handle)) deletion.emplace(handle_changes_);
   const std::shared_ptr<TrackedDeletion> tracked_deletion = TrackDeletion(context_, handle);
-  const InterruptionCondition is_moving = [this] { return withdrawals_ != Withdrawals::kNone; };
-  Interruption interruption = MakeInterruption(is_moving);
+  Interruption interruption =
+      MakeCloseInterruption([this] { return withdrawals_ != Withdrawals::kNone; });
   const bool is_interruptible = is_withdrawable || !attachment_.is_transferable;
   Status status = co_await context_.files.Close(handle, is_interruptible ? &interruption : nullptr,
                                                 is_withdrawable);
@@ -404,8 +403,7 @@ Task<Status> Session::CloseOrphanedHandles(std::vector<HandleId> handle_ids, Clo
       handles.push_back({&handle, std::move(durable), TrackDeletion(context_, handle)});
     }
   }
-  const InterruptionCondition is_urgent = [this] { return IsMoveUrgent(); };
-  Interruption interruption = MakeInterruption(is_urgent);
+  Interruption interruption = MakeCloseInterruption([this] { return IsMoveUrgent(); });
   // If slow requests delay the closes, their deletions must not follow a save by the client's next
   // session. A delete-pending file refuses that save, and keeps its name and its locks.
   TaskScope deletions;
@@ -479,7 +477,7 @@ Task<Status> Session::ReleaseAll(CloseMode mode, DurableHandles durable_handles)
   // The storage can delay even a deletion's first step, and a close can have begun earlier.
   Timer announcement_delay(scheduler);
   announcement_delay.Start(kMaxDeletionDelay,
-                           [this] { context_.files.GetAbandonedChanges().AnnounceDeletions(id_); });
+                           [this] { context_.files.GetDelayedDeletions().AnnounceDeletions(id_); });
   const Status status = co_await CloseOrphanedHandles(ListHandleIds(), mode, durable_handles);
   breaker.SetSessionEnding(id_, false);
   co_return status;

@@ -110,9 +110,9 @@ struct WaitOptions {
 // gives kNetworkNameDeleted and an unknown handle kFileClosed. A share's access lists are checked
 // for each use of a tree; as in Windows, a handle keeps the access that it was opened with.
 //
-// While an evicted node is not fenced, a request that waits before its first effect is withdrawn if
-// its tree or handle is closed by force or by a disconnection. It then fails with one of those two
-// statuses. After SetWithdrawals, it fails with kWithdrawn.
+// A request is withdrawn while it waits before its first effect (see Interruption) if the session
+// is abandoned, or after SetWithdrawals. It then fails with kWithdrawn. While an evicted node is
+// not fenced, the end of its tree or handle withdraws it too, with the status of that.
 class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsafe_counter> {
  public:
   // Spans each request of a transferable session, until its response is sent and retained.
@@ -155,6 +155,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   std::string DescribeLimits() const;
   NodeId GetHomeNode() const { return home_node_; }
   bool HasEnded() const { return has_ended_; }  // Or has moved to another node.
+  // States that its client gets no further answer. Only its committed requests take effect.
+  void Abandon() { is_abandoned_ = true; }
   bool IsQuiesced() const { return is_quiesced_; }
   // Echoes confirm this node's lease, so they continue until the session is ready for its export.
   bool CanStartRequest(bool is_echo) const {
@@ -391,21 +393,22 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   }
 
   using InterruptionCondition = Function<bool() const>;
-  // `condition` must outlive the result.
-  Interruption MakeInterruption(const InterruptionCondition& condition);
+  // For a request that a move withdraws from `min_withdrawals` on. `is_orphaned` must outlive the
+  // result.
+  Interruption MakeInterruption(const InterruptionCondition& is_orphaned,
+                                Withdrawals min_withdrawals = Withdrawals::kExceptBlockingLocks);
+  // For a close, which takes effect without a client too.
+  Interruption MakeCloseInterruption(Function<bool()> is_requested);
 
   template <typename Value>
   Task<Value> RunWithdrawable(Task<Value> call, TreeId tree_id, HandleId handle_id = {},
                               Withdrawals min_withdrawals = Withdrawals::kExceptBlockingLocks) {
-    const auto is_orphaned = [&] {
+    const InterruptionCondition is_orphaned = [&] {
       return !trees_.contains(tree_id) || forced_handle_ids_.contains(handle_id);
     };
-    const InterruptionCondition condition = [&] {
-      return withdrawals_ >= min_withdrawals || is_orphaned();
-    };
-    Interruption interruption = MakeInterruption(condition);
+    Interruption interruption = MakeInterruption(is_orphaned, min_withdrawals);
     Value result = co_await std::move(call).WithInterruption(&interruption);
-    if (!IsWithdrawn(result) || !is_orphaned()) co_return result;
+    if (!IsWithdrawn(result) || (!is_abandoned_ && !is_orphaned())) co_return result;
     co_return MakeFailure<Value>(handle_id == HandleId{} ? Status::kNetworkNameDeleted
                                                          : Status::kFileClosed);
   }
@@ -485,6 +488,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Status forced_close_status_ = Status::kSuccess;
   bool has_ended_ = false;
   bool has_moved_ = false;
+  bool is_abandoned_ = false;
   std::optional<Time> drain_time_;  // When a stop or a forced drain disconnected it.
   Time lease_use_end_time_{};  // Until then, the client can rely on a confirmation of the lease.
   bool relies_on_lease_ = false;

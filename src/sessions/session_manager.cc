@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "files/io/abandoned_changes.h"
 #include "godwit/proto/session.pb.h"
 #include "identity/constant_time.h"
 #include "sessions/continuity/durable_service.h"
@@ -42,15 +41,9 @@ SessionManager::SessionManager(const Context& context, Dependencies dependencies
   context_.durable_service = durable_service_.get();
   context_.files.GetLockService().GetLeases().SetHandlers(
       {.send_break = std::bind_front(&SessionManager::SendLeaseBreak, this),
-       .withdraw_backup =
-           [this](const records::LeaseHandle& handle) {
-             durable_service_->GetTable().StartWithdrawal(HandleId{handle.id});
-           },
-       // The cause can be a cached write that the storage blocks.
-       .on_break_timeout =
-           [this](const records::LeaseHandle& handle) {
-             context_.files.GetAbandonedChanges().AnnounceChanges(handle.claim->session);
-           }});
+       .withdraw_backup = [this](const records::LeaseHandle& handle) {
+         durable_service_->GetTable().StartWithdrawal(HandleId{handle.id});
+       }});
 }
 
 SessionManager::~SessionManager() = default;
@@ -272,7 +265,6 @@ void SessionManager::AttachSession(Session& session, Attachment attachment) {
 void SessionManager::DetachSession(Session& session) {
   session.attachment_.link = nullptr;
   session.attachment_.probe_port = 0;
-  context_.files.GetAbandonedChanges().AnnounceChanges(session.GetId());
   StartResumeTimeout(session, context_.limits.resume_timeout);
 }
 
@@ -353,29 +345,19 @@ void SessionManager::AbandonSession(Session& session) {
   tasks_.Spawn(EndUnattendedSession(&session, CloseMode::kUnconfirmed));
 }
 
-void SessionManager::AddSuccessor(const Session& session, std::vector<Member> silent_members) {
-  context_.files.GetAbandonedChanges().AddSuccessor(session.GetId(), std::move(silent_members));
-}
-
-void SessionManager::AddSuccessorOfNode(const Session& session, NodeId node) {
-  context_.files.GetAbandonedChanges().AddSuccessorOfNode(session.GetId(), node);
-}
-
 Task<Status> SessionManager::EndSession(SessionPointer session, CloseMode mode,
                                         DurableHandles durable_handles) {
   while (session->is_quiesced_) co_await session->state_change_.Wait();
   if (session->has_ended_) co_return Status::kSessionLost;
   sessions_.erase(session->GetId());
-  const records::ScopedLock release = messenger_.TrackRelease(session->GetId());
+  const records::ScopedLock release = messenger_.TrackRelease(*session);
   context_.environment.counters.Increment("sessions.ended");
-  context_.files.GetAbandonedChanges().AnnounceChanges(session->GetId());
   const Attachment& attachment = session->attachment_;
   Logoffs* const logoffs = attachment.link != nullptr && !attachment.is_transferable
                                ? &logoffs_[GetHost(attachment.server_address)]
                                : nullptr;
   if (logoffs != nullptr) ++logoffs->running_count;
   const Status status = co_await session->ReleaseAll(mode, durable_handles);
-  context_.files.GetAbandonedChanges().RemoveSuccessor(session->GetId());
   if (logoffs != nullptr) {
     --logoffs->running_count;
     logoffs->delivery_deadline = context_.environment.scheduler.GetTime() + kLogoffDeliveryTime;
@@ -392,7 +374,7 @@ Task<Status> SessionManager::ForceCloseSession(SessionId id, DurableHandles dura
   session->is_force_closed_ = true;
   ClientLink* const link = std::exchange(session->attachment_.link, nullptr);
   if (link != nullptr) link->HandleDetached();
-  const records::ScopedLock abandonment = context_.files.GetAbandonedChanges().AbandonSession(id);
+  session->Abandon();
   co_return co_await EndSession(std::move(session), CloseMode::kDurable, durable_handles);
 }
 
@@ -403,7 +385,6 @@ Task<> SessionManager::HandOverDurableHandles(std::vector<NodeId> peers) {
 void SessionManager::StoreCachingEnds(Callback completion) {
   const auto store_ends = [](SessionManager& manager, Callback callback) -> Task<> {
     co_await manager.durable_service_->StoreCachingEnds(manager.context_.lease);
-    co_await manager.context_.files.GetAbandonedChanges().AnnounceAllChanges();
     callback();
   };
   tasks_.Spawn(store_ends(*this, std::move(completion)));
@@ -454,8 +435,7 @@ SessionId SessionManager::GenerateSessionId() {
 }
 
 Task<> SessionManager::EndUnattendedSession(SessionPointer session, CloseMode mode) {
-  const records::ScopedLock abandonment =
-      context_.files.GetAbandonedChanges().AbandonSession(session->GetId());
+  session->Abandon();
   const Status status = co_await EndSession(session, mode);
   if (status != Status::kSuccess && status != Status::kSessionLost) {
     context_.environment.logger.warn("cannot close a file of disconnected user={:?} client={}: {}",

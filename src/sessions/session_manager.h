@@ -105,9 +105,6 @@ class SessionManager {
   // For a connection that was closed in an orderly way: ends the session in the background,
   // without syncing its files.
   void AbandonSession(Session& session);
-  // For a session whose logon has named a previous one; see AbandonedChanges::AddSuccessor.
-  void AddSuccessor(const Session& session, std::vector<Member> silent_members);
-  void AddSuccessorOfNode(const Session& session, NodeId node);
 
   // Releases everything that `session` holds, waiters first, and returns the first error of closing
   // a handle. The connection stays attached until then, to receive the waiters' responses.

@@ -7,7 +7,7 @@
 namespace godwit::sessions {
 namespace {
 
-constexpr Duration kEndSessionTimeout = 2s;
+constexpr Duration kReleaseTimeout = 2s;
 constexpr Duration kReleasePollInterval = 5ms;
 constexpr Duration kRenewalInterval = 30s;
 
@@ -32,32 +32,33 @@ void SessionMessenger::HandleMessage(NodeId sender, const Message& message) {
   }
 }
 
-Task<std::optional<std::vector<Member>>> SessionMessenger::EndSessionOfUser(SessionId id,
-                                                                            identity::User user) {
+Task<> SessionMessenger::EndSessionOfUser(SessionId id, identity::User user) {
   // All guests have the empty SID.
-  if (id == SessionId{} || user.sid.empty()) co_return std::nullopt;
+  if (id == SessionId{} || user.sid.empty()) co_return;
   Message request;
   request.mutable_end_session()->set_session_id(ToInteger(id));
   request.mutable_end_session()->set_user_sid(user.sid);
-  co_return (co_await poll_.AskMembers([&request](NodeId) { return request; }, kEndSessionTimeout))
-      .silent_members;
+  co_await poll_.AskMembers(std::move(request));
 }
 
-records::ScopedLock SessionMessenger::TrackRelease(SessionId id) {
-  releasing_ids_.insert(id);
-  return records::ScopedLock([this, id] { releasing_ids_.erase(id); });
+records::ScopedLock SessionMessenger::TrackRelease(Session& session) {
+  releasing_sessions_.emplace(session.GetId(), &session);
+  return records::ScopedLock([this, id = session.GetId()] { releasing_sessions_.erase(id); });
 }
 
 Task<> SessionMessenger::ServeEndSession(NodeId sender, Message request) {
   const SessionId id{request.end_session().session_id()};
-  const SessionPointer session = manager_.FindSession(id);
+  const auto releasing = releasing_sessions_.find(id);
+  const SessionPointer session =
+      releasing != releasing_sessions_.end() ? releasing->second : manager_.FindSession(id);
   if (session && session->GetUser().sid == request.end_session().user_sid()) {
     manager_.GetEnvironment().counters.Increment("sessions.replaced");
-    co_await manager_.EndUnattendedSession(session, CloseMode::kDurable);
+    tasks_.Spawn(manager_.EndUnattendedSession(session, CloseMode::kDurable));
+    const Time deadline = scheduler_.GetTime() + kReleaseTimeout;
+    while ((!session->HasEnded() || releasing_sessions_.contains(id)) &&
+           scheduler_.GetTime() < deadline)
+      co_await SleepFor(scheduler_, kReleasePollInterval);
   }
-  const Time deadline = scheduler_.GetTime() + kEndSessionTimeout;
-  while (releasing_ids_.contains(id) && scheduler_.GetTime() < deadline)
-    co_await SleepFor(scheduler_, kReleasePollInterval);
   poll_.SendResponse(sender, request.request_id(), {});
 }
 

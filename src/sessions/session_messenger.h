@@ -1,11 +1,8 @@
 #pragma once
 
 #include <map>
-#include <optional>
-#include <set>
 #include <string>
 #include <utility>
-#include <vector>
 
 #include "godwit/proto/session.pb.h"
 #include "identity/user.h"
@@ -15,6 +12,7 @@
 
 namespace godwit::sessions {
 
+class Session;
 class SessionManager;
 
 // Acts on sessions that may be on any node, by messages to all members.
@@ -32,14 +30,14 @@ class SessionMessenger {
     poll_.SendMessage(recipient, std::move(message));
   }
 
-  // Ends the session `id`, on any node, if it belongs to `user`. Returns when its handles are
-  // released. A silent member or blocked storage delays the return by a bounded time, and the
-  // release then follows later. Returns the silent members, or nullopt if `id` can name no session.
-  Task<std::optional<std::vector<Member>>> EndSessionOfUser(SessionId id, identity::User user);
+  // Abandons and ends the session `id`, on any node, if it belongs to `user`. Returns when each
+  // member has done so or is evicted, so that the session's waiting requests take no effect, and
+  // when its handles are released. If blocked storage delays that release, it follows later.
+  Task<> EndSessionOfUser(SessionId id, identity::User user);
 
-  // While the result exists, EndSessionOfUser waits for the session `id`, which has ended.
-  records::ScopedLock TrackRelease(SessionId id);
-  const std::set<SessionId>& GetReleasingSessionIds() const { return releasing_ids_; }
+  // While the result exists, EndSessionOfUser finds `session`, which has ended, and waits for it.
+  records::ScopedLock TrackRelease(Session& session);
+  const std::map<SessionId, Session*>& GetReleasingSessions() const { return releasing_sessions_; }
 
   // A paused client cannot follow its session, and only the node that has its connection can tell
   // that it still exists. So from AddMovedClient to RemoveMovedClient, this node keeps extending
@@ -57,7 +55,7 @@ class SessionMessenger {
   Scheduler& scheduler_;
   membership::MemberPoll<Message> poll_;
   std::map<MovedClient, Time> move_times_;
-  std::set<SessionId> releasing_ids_;
+  std::map<SessionId, Session*> releasing_sessions_;
   Message queued_timeouts_;
   Timer renewal_timer_{scheduler_};
   Timer send_timer_{scheduler_};

@@ -35,13 +35,10 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
   Result<files::OpenResult> opened;
   {
     ShareStatistics::Operation operation = StartOperation(tree_id, options.break_wait);
-    const auto is_cancelled = [&] {
-      return pending.break_wait->IsCancelled() || !trees_.contains(tree_id);
+    const InterruptionCondition is_cancelled = [&] {
+      return is_abandoned_ || pending.break_wait->IsCancelled() || !trees_.contains(tree_id);
     };
-    const InterruptionCondition condition = [&] {
-      return withdrawals_ != Withdrawals::kNone || is_cancelled();
-    };
-    Interruption interruption = MakeInterruption(condition);
+    Interruption interruption = MakeInterruption(is_cancelled);
     opened = co_await context_.files.Open(**tree, path, options).WithInterruption(&interruption);
     if (IsWithdrawn(opened) && is_cancelled()) opened = Fail(Status::kCancelled);
     operation.Complete();

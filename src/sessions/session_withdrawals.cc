@@ -1,4 +1,4 @@
-// The methods of Session that withdraw requests which would otherwise wait for a fence.
+// The methods of Session that withdraw waiting requests.
 
 #include <algorithm>
 
@@ -14,14 +14,23 @@ Task<> Session::WaitForRepetition(RequestId request_id) {
   state_change_.NotifyAll();
 }
 
-Interruption Session::MakeInterruption(const InterruptionCondition& condition) {
-  records::LockService& locks = context_.files.GetLockService();
+Interruption Session::MakeInterruption(const InterruptionCondition& is_orphaned,
+                                       Withdrawals min_withdrawals) {
+  // A client that ends its session or tree in order need not await its last writes.
+  Interruption interruption = MakeCloseInterruption([this, &is_orphaned, min_withdrawals] {
+    return is_abandoned_ || withdrawals_ >= min_withdrawals ||
+           (context_.files.GetLockService().HasEvictedNode() && is_orphaned());
+  });
+  interruption.is_abandoned = [this] { return is_abandoned_; };
+  return interruption;
+}
+
+Interruption Session::MakeCloseInterruption(Function<bool()> is_requested) {
   return {.scheduler = context_.environment.scheduler,
-          .abandoned_tasks = locks.GetBackgroundTasks(),
-          .is_requested = [&locks, &condition] { return locks.HasEvictedNode() && condition(); },
+          .abandoned_tasks = context_.files.GetLockService().GetBackgroundTasks(),
+          .is_requested = std::move(is_requested),
           .has_withdrawn_predecessor = [this] { return !withdrawn_request_ids_.empty(); },
-          .is_urgent = [this] { return IsMoveUrgent(); },
-          .is_moving = [this] { return withdrawals_ != Withdrawals::kNone; }};
+          .is_urgent = [this] { return IsMoveUrgent(); }};
 }
 
 bool Session::HasUndecidedLockRequest() const {

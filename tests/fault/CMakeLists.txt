@@ -67,6 +67,7 @@ endfunction()
 foreach(file
     files/io/modification_claims.cc
     inspection/force_close.cc
+    locking/range_set.cc
     membership/fencer.cc
     namespace/transactions/deletion.cc
     namespace/transactions/rename.cc

@@ -1,4 +1,4 @@
-"""The simulator detects the lease defects of tests/fault/daemon/defects.cmake."""
+"""The simulator detects these defects of tests/fault/daemon/defects.cmake."""
 
 import os
 
@@ -11,6 +11,8 @@ from local_cluster import run_program
     ("unbroken-write-lease", "an open broke no write lease"),
     ("unbroken-read-lease", "a change broke no read lease"),
     ("outdated-backup", "a handle has other locks than its client"),
+    ("unordered-writes", "a write landed after a later one"),
+    ("unordered-locked-writes", "a write landed after a later one"),
 ])
 def test_defect_is_detected(defect, violation):
     environment = {**os.environ, "GODWIT_DEFECT": defect}

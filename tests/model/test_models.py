@@ -41,6 +41,11 @@ MUTATIONS = {
     "withheld_grant": [
         "STATEMENT_NOT_AWAITED", "STATEMENT_PRECEDES_ANSWER", "GRANT_NOT_WITHHELD",
         "RELEASE_BEFORE_LEASE_END", "GRANT_NOT_SENT_AT_RETURN"],
+    "write_order": [
+        "WRITES_COMPATIBLE", "LOCKED_WRITE_UNRESERVED", "NO_HANDLE_ORDER", "NO_RECALL",
+        "RETURN_WITHOUT_GRANT", "RESERVATION_NOT_REPORTED", "DELEGATION_NOT_IN_BOUND",
+        "RELEASE_AT_EVICTION", "COMMIT_IGNORES_SESSION", "LOGON_BEFORE_EVICTION",
+        "COMMITTED_RESERVATION_REVOKED"],
     "directory": [
         "VALUE_SERVED_DURING_CLAIM", "READ_STORED_DURING_CLAIM", "READ_STORED_ACROSS_CLAIM",
         "OVERLAPPED_OUTCOME_STORED CHANGE_COUNT=2 MOVES=0", "CLAIM_NOT_RESTORED",
@@ -97,6 +102,7 @@ def run_verifier(directory, model, definitions):
     ("hand_off", ["LOCK_COUNT=3", "EVENT_COUNT=2"]),
     ("hand_off", ["LOCK_COUNT=4", "EVENT_COUNT=1"]),
     ("withheld_grant", []),
+    ("write_order", []),
     ("directory", []),
     ("directory", ["HOLDS=1"]),
     ("directory", ["MOVES=0", "CHANGE_COUNT=2", "READ_COUNT=2", "IS_CACHED=0"]),

@@ -47,15 +47,16 @@ SystemResult<std::size_t> SimulatedFileSystem::ReadFile(Descriptor file, std::ui
 
 SystemResult<> SimulatedFileSystem::WriteFile(Descriptor file, std::uint64_t offset,
                                               std::string_view data, Coherence coherence) {
-  if (const File& target = descriptors_.GetFile(file);
-      volume_.max_late_write_delay_ && IsWritable(target.mode)) {
-    write_in_progress_ = {caller_.id, target.inode, offset, std::string(data)};
-  }
+  const File& opened = descriptors_.GetFile(file);
+  const auto call = opened.inode->write_history.BeginCall(offset, offset + data.size());
+  if (volume_.max_late_write_delay_ && IsWritable(opened.mode))
+    write_in_progress_ = {caller_.id, opened.inode, opened.path, call, std::string(data)};
   const auto written =
       RunCall(FileOperation::kWrite, file, "", [&](File& target) -> SystemResult<> {
         if (!IsWritable(target.mode)) return Fail(errc::bad_file_descriptor);
         if (data.empty()) return {};
         Inode& inode = *target.inode;
+        volume_.CheckWriteOrder(inode, caller_.id, target.path, call);
         if (!target.known_loss_count) target.known_loss_count = inode.losses.size();
         if (UsesPageCache(target) && offset < volume_.capacity_) {
           PageCache& cache = FillPageCache(inode, caller_.id);
@@ -97,6 +98,7 @@ SystemResult<> SimulatedFileSystem::DiscardCachedData(Descriptor file) {
 }
 
 SystemResult<> SimulatedFileSystem::TruncateFile(Descriptor file, std::uint64_t size) {
+  const auto call = descriptors_.GetFile(file).inode->write_history.BeginCall(size, UINT64_MAX);
   return RunCall(FileOperation::kTruncate, file, "", [&](File& target) -> SystemResult<> {
     if (!IsWritable(target.mode)) return Fail(errc::invalid_argument);
     Inode& inode = *target.inode;
@@ -104,6 +106,7 @@ SystemResult<> SimulatedFileSystem::TruncateFile(Descriptor file, std::uint64_t 
       return Fail(errc::no_space_on_device);
     if (auto written = WriteBack(inode); !written) return written;
     if (!target.known_loss_count) target.known_loss_count = inode.losses.size();
+    volume_.CheckWriteOrder(inode, caller_.id, target.path, call);
     inode.data.resize(size);
     DiscardCleanCache(inode, caller_.id);
     volume_.MarkWritten(inode, caller_.id);

@@ -88,7 +88,13 @@ void Volume::ApplyLateWrite(std::uint64_t id) {
   const auto entry = late_writes_.extract(id);
   if (!entry) return;
   const LateWrite& write = entry.mapped();
-  std::ignore = StoreData(*write.inode, write.host, write.offset, write.data);
+  CheckWriteOrder(*write.inode, write.host, write.path, write.call);
+  std::ignore = StoreData(*write.inode, write.host, write.call.begin, write.data);
+}
+
+void Volume::CheckWriteOrder(Inode& inode, NodeId host, std::string_view path,
+                             WriteHistory::Call call) {
+  if (late_write_handler_ && !inode.write_history.ApplyCall(call)) late_write_handler_(host, path);
 }
 
 void Volume::LoseUnsyncedWrites(std::string_view path, std::errc error, LossReport report) {

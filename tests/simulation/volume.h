@@ -12,6 +12,7 @@
 #include "base/ids.h"
 #include "effects/file_system.h"
 #include "simulation/event_queue.h"
+#include "simulation/write_history.h"
 
 namespace godwit::simulation {
 
@@ -95,6 +96,7 @@ struct Inode {
   // Each loss of unsynced data. Descriptors remember how many they have reported.
   std::vector<std::pair<std::errc, LossReport>> losses;
   std::optional<NodeId> unlinking_host;  // Of the latest name.
+  WriteHistory write_history;
   int open_count = 0;
   bool is_locked = false;
 };
@@ -150,6 +152,10 @@ class Volume {
   using FaultInjector = Function<std::optional<FileFault>(const FileCall&)>;
   void SetFaultInjector(FaultInjector injector) { injector_ = std::move(injector); }
 
+  // `handler` gets the host and the path of each late write; see WriteHistory.
+  using LateWriteHandler = Function<void(NodeId, std::string_view)>;
+  void SetLateWriteHandler(LateWriteHandler handler) { late_write_handler_ = std::move(handler); }
+
   // A power loss of the storage: discards all unsynced data and names.
   // Requires: every process has exited.
   void LoseUnsyncedState();
@@ -164,7 +170,8 @@ class Volume {
   struct LateWrite {
     NodeId host{};
     std::shared_ptr<Inode> inode;
-    std::uint64_t offset = 0;
+    std::string path;
+    WriteHistory::Call call;
     std::string data;
   };
 
@@ -173,6 +180,7 @@ class Volume {
   SystemResult<> StoreData(Inode& inode, NodeId host, std::uint64_t offset, std::string_view data);
   void MarkWritten(Inode& inode, NodeId host) const;
   void ApplyLateWrite(std::uint64_t id);
+  void CheckWriteOrder(Inode& inode, NodeId host, std::string_view path, WriteHistory::Call call);
 
   WallTime GetTimestamp() const;
   std::uint64_t GetAvailableSpace() const;
@@ -199,6 +207,7 @@ class Volume {
   std::uint64_t next_late_write_id_ = 0;
   std::map<NodeId, int> mount_numbers_;
   FaultInjector injector_;
+  LateWriteHandler late_write_handler_;
   std::map<std::uint64_t, std::shared_ptr<Inode>> inodes_;  // Those with a name or a descriptor.
   std::shared_ptr<Inode> root_;
 };

@@ -1,6 +1,8 @@
 #include "files/io/durability.h"
 
 #include "effects/concurrent_tasks.h"
+#include "files/io/replaced_files.h"
+#include "files/streams/streams.h"
 
 namespace godwit::files {
 
@@ -68,6 +70,28 @@ Task<Status> SyncThroughNewDescriptor(Context& context, Handle& handle) {
   auto location = co_await context.locator.LocateLink(handle, OpenMode::kRead);
   if (!location) co_return location.error();
   co_return co_await SyncAllWrites(context, handle, std::move(location->descriptor));
+}
+
+Task<Status> FileService::Flush(Handle& handle) {
+  if (!HasAny(GetAccessClasses(GetDataAccess(handle)), locking::Access::kWrite))
+    co_return Status::kAccessDenied;
+  if (const Status status = co_await CheckFileIsNamed(*context_, handle);
+      status != Status::kSuccess)
+    co_return status;
+  if (handle.stream) co_return co_await SyncStream(*context_, handle);
+  const HandleTable::Call call(context_->handles, handle);
+  // A flush also covers what other handles wrote, and the names in a directory.
+  const bool had_changes = handle.has_unflushed_changes;
+  handle.has_unflushed_changes = false;
+  Status status = Status::kSuccess;
+  if (handle.is_directory) status = co_await SyncThroughNewDescriptor(*context_, handle);
+  if (status == Status::kSuccess)
+    status = co_await SyncHandle(*context_, handle, /*is_forced=*/!handle.is_directory);
+  // A replacement can have completed during the sync.
+  if (status == Status::kSuccess) status = co_await CheckFileIsNamed(*context_, handle);
+  if (status == Status::kSuccess) status = context_->lost_writes.GetStatus(GetFileKey(handle));
+  if (status != Status::kSuccess && had_changes) handle.has_unflushed_changes = true;
+  co_return status;
 }
 
 }  // namespace godwit::files

@@ -43,9 +43,8 @@ class TransferMonitor {
       : environment_(environment), timer_(environment.scheduler) {}
 
   bool HasBlockedTransfer(records::RecordKey file) const { return blocked_files_.contains(file); }
-  // Requires: HasBlockedTransfer(file).
-  WaitQueue::Awaiter WaitForBlockedTransfers(records::RecordKey file) {
-    return blocked_files_.at(file).completion.Wait();
+  Task<> WaitForBlockedTransfers(records::RecordKey file) {
+    if (HasBlockedTransfer(file)) co_await blocked_files_.at(file).completion.Wait();
   }
 
  private:

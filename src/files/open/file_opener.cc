@@ -9,19 +9,16 @@
 #include "file_store/creation_jobs.h"
 #include "file_store/open_jobs.h"
 #include "file_store/stream_format.h"
-#include "files/io/end_of_file.h"
 #include "files/open/open_attempt.h"
 #include "files/open/open_rules.h"
 #include "files/streams/streams.h"
 #include "namespace/transactions/naming_rules.h"
 #include "namespace/transactions/removed_names.h"
-#include "records/leases/lease_breaker.h"
 
 namespace godwit::files {
 namespace {
 
 using locking::Access;
-using Change = AbandonedChanges::Change;
 
 // Between hosts. Beyond it, a direct change of only an ACL can go unnoticed until its value
 // expires.
@@ -118,10 +115,6 @@ class FileOpener {
     return CheckExistingFile(tree_, location_, requested_options_).map([this](AccessMask access) {
       return access & access_limit_;
     });
-  }
-
-  bool IsSessionEnding() const {
-    return context_.locks.GetLeaseBreaker().IsSessionEnding(attempt_.options.session);
   }
 
   FileInfo GetInfo() const { return ToFileInfo(*location_.metadata, location_.attributes.value()); }
@@ -241,22 +234,22 @@ class FileOpener {
     }
     const OpenOptions& options = attempt_.options;
     if ((HasAny(GetInitialAccess(options), Access::kWrite) || options.can_modify_stream) &&
-        context_.abandoned_changes.HasDeletion(handle)) {
-      const Status status = co_await context_.abandoned_changes.WaitForDeletions(handle);
-      if (status != Status::kSuccess) co_return status;
+        context_.delayed_deletions.HasDeletion(GetFileKey(handle))) {
+      if (!co_await AwaitInterruptibly(
+              context_.delayed_deletions.WaitForDeletions(GetFileKey(handle))))
+        co_return Status::kWithdrawn;
       if (IsDeletePending(handle)) co_return Status::kDeletePending;
     }
     const bool is_truncating = IsTruncating(options.disposition);
-    std::optional<Change> change;
+    // The holders of these two can need a permit, so they precede that of VerifyFile.
+    WriteReservation reservation;
+    Result<records::ScopedLock> attribute_lock;
     if (is_truncating) {
-      const Status status = co_await context_.abandoned_changes.BeginRequest(handle, change);
+      const Status status = co_await reservation.Reserve(
+          context_.locks, *handle.claim,
+          {locking::MakeUnboundedRange(0), locking::RangeMode::kResize});
       if (status != Status::kSuccess) co_return status;
     }
-    // The holders of these two can need a permit, so they precede that of VerifyFile.
-    Result<records::ScopedLock> size_change;
-    Result<records::ScopedLock> attribute_lock;
-    if (is_truncating) size_change = co_await context_.locks.ReserveSizeChange(*handle.claim);
-    if (!size_change) co_return size_change.error();
     const bool can_write =
         !handle.is_directory && HasAny(GetInitialAccess(options), Access::kWrite);
     const bool needs_creation_time =
@@ -270,35 +263,40 @@ class FileOpener {
     if (status == Status::kSuccess && may_complete && IsRepeatedCreation())
       status = co_await CompleteCreation(handle);
     if (status == Status::kSuccess && is_truncating) status = co_await CheckStreamsClosed(handle);
-    if (status == Status::kSuccess && options.is_delete_on_close && IsSessionEnding())
-      co_return Status::kCancelled;
+    if (status != Status::kSuccess) co_return status;
+
+    if (is_truncating) {
+      co_return co_await context_.modifications.RunModification(
+          handle, Modification::kAttributes,
+          RunEffect([&](EffectToken token) { return OverwriteFile(token, needs_creation_time); }));
+    }
     const bool needs_tracking =
         can_write && NeedsModificationTracking(*location_.metadata, location_.attributes.value());
-    if (status != Status::kSuccess || (!is_truncating && !needs_tracking && !needs_creation_time))
-      co_return status;
-
-    Result<records::ScopedLock> end_lock;
-    if (is_truncating && HasAny(options.share, Access::kWrite))
-      end_lock = co_await AwaitInterruptibly(LockEndOfFile(context_.locks, GetFileKey(handle)));
-    if (!end_lock) co_return end_lock.error();
-    if (is_truncating && IsSessionEnding()) co_return Status::kCancelled;
-    co_return co_await context_.modifications.RunModification(
-        handle, Modification::kAttributes, ModifyFile(handle, needs_creation_time, needs_tracking));
+    if (needs_tracking || needs_creation_time) {
+      // No client can observe these, so they do not commit the request.
+      status = co_await context_.modifications.RunModification(
+          handle, Modification::kAttributes,
+          context_.storage.Run(GetJobKey(), [&](FileSystem& file_system) {
+            if (needs_creation_time) StoreCreationTime(file_system, location_);
+            return needs_tracking ? StartModificationTracking(file_system, location_)
+                                  : Status::kSuccess;
+          }));
+    }
+    if (status != Status::kSuccess || !options.is_delete_on_close) co_return status;
+    const auto token = co_await BeginEffect();  // Nothing revokes that deletion.
+    co_return token ? Status::kSuccess : token.error();
   }
 
-  Task<Status> ModifyFile(const Handle& handle, bool needs_creation_time, bool needs_tracking) {
-    const bool is_truncating = IsTruncating(attempt_.options.disposition);
-    const Status status = co_await context_.storage.Run(GetJobKey(), [&](FileSystem& file_system) {
+  Task<Status> OverwriteFile(EffectToken /*token*/, bool needs_creation_time) {
+    return context_.storage.Run(GetJobKey(), [this, needs_creation_time](FileSystem& file_system) {
       if (needs_creation_time) StoreCreationTime(file_system, location_);
-      if (is_truncating) return PrepareOverwrite(file_system, tree_, attempt_.options, location_);
-      return needs_tracking ? StartModificationTracking(file_system, location_) : Status::kSuccess;
-    });
-    if (status != Status::kSuccess || !is_truncating) co_return status;
-    // The truncation is the first call of its job, so no slow call separates it from this check.
-    if (IsSessionEnding()) co_return Status::kCancelled;
-    const Change job(context_.abandoned_changes, handle, Change::Phase::kStorageJob);
-    co_return co_await context_.storage.Run(GetJobKey(), [&](FileSystem& file_system) {
-      return RemoveContent(file_system, tree_, location_);
+      const bool has_cache_owners = location_.attributes->has_cache_owners;
+      Status status = PrepareOverwrite(file_system, tree_, attempt_.options, location_);
+      if (status == Status::kSuccess && has_cache_owners) {
+        status = ToStatus(CacheOwners::PrepareTruncation(file_system, *location_.descriptor,
+                                                         attempt_.options.lease));
+      }
+      return status == Status::kSuccess ? RemoveContent(file_system, tree_, location_) : status;
     });
   }
 

@@ -1,11 +1,12 @@
 // The data of named streams. The storage replaces an extended attribute as a whole, so each change
-// reads and writes the whole stream, under the file's attribute lock.
+// reads and writes the whole stream, under the file's attribute lock. That lock also orders them.
 
 #include <algorithm>
 
 #include "effects/interruption.h"
 #include "file_store/stream_format.h"
 #include "files/attributes/attribute_jobs.h"
+#include "files/io/append_rules.h"
 #include "files/io/durability.h"
 #include "files/io/replaced_files.h"
 #include "files/streams/streams.h"
@@ -41,7 +42,8 @@ Task<Status> ChangeStream(Context& context, Handle& handle, Change change) {
     if (!data) co_return data.error();
     const Result<records::ScopedLock> reservation = co_await change(*data);
     if (!reservation) co_return reservation.error();
-    if (context.abandoned_changes.HasTimedOut(handle)) co_return Status::kCancelled;
+    const auto token = co_await BeginEffect();
+    if (!token) co_return token.error();
     bool has_set_archive = false;
     context.descriptors.MarkStreamWritten(
         handle);  // A loss can be reported before the job has ended.
@@ -85,7 +87,10 @@ Task<Status> WriteStreamData(Context& context, Handle& handle, std::uint64_t off
   if (!HasStreamAccess(handle, Access::kWrite)) co_return Status::kAccessDenied;
   if (data.empty()) co_return Status::kSuccess;
   const auto write = [&](std::string& content) -> Task<Result<records::ScopedLock>> {
-    if (!HasAny(handle.stream->access, AccessMask::kWriteData)) offset = content.size();
+    if (IsAppendOnly(handle) && offset == kEndOfFileOffset) offset = content.size();
+    if (IsAppendOnly(handle) && offset < content.size() &&
+        !(CanRepeatData(handle) && data.starts_with(content.substr(offset, data.size()))))
+      co_return Fail(Status::kAccessDenied);
     if (offset > kMaxStreamSize || data.size() > kMaxStreamSize - offset)
       co_return Fail(Status::kDiskFull);
     content.resize(std::max(content.size(), offset + data.size()));
@@ -97,6 +102,9 @@ Task<Status> WriteStreamData(Context& context, Handle& handle, std::uint64_t off
 }
 
 Task<Status> ZeroStreamRange(Context& context, Handle& handle, locking::ByteRange range) {
+  const auto info = co_await QueryStreamInfo(context, handle);
+  if (!info) co_return info.error();
+  if (ClipRange(range, info->size).length == 0) co_return Status::kSuccess;
   const auto zero = [&](std::string& content) -> Task<Result<records::ScopedLock>> {
     if (range.offset >= content.size()) co_return records::ScopedLock();
     range.length = std::min(range.length, content.size() - range.offset);
@@ -109,6 +117,11 @@ Task<Status> ZeroStreamRange(Context& context, Handle& handle, locking::ByteRang
 
 Task<Status> SetStreamSize(Context& context, Handle& handle, std::uint64_t size, bool can_extend) {
   if (!HasAny(handle.stream->access, AccessMask::kWriteData)) co_return Status::kAccessDenied;
+  if (!can_extend) {
+    const auto info = co_await QueryStreamInfo(context, handle);
+    if (!info) co_return info.error();
+    if (info->size <= size) co_return Status::kSuccess;
+  }
   if (size > kMaxStreamSize) co_return Status::kDiskFull;
   const auto resize = [=](std::string& content) -> Task<Result<records::ScopedLock>> {
     if (can_extend || size < content.size()) content.resize(size);

@@ -302,14 +302,14 @@ Task<Status> ClientConnection::StartSession(Exchange& exchange) {
   if (exchange.GetResponse().has_session_moved()) co_return Status::kRetry;
   auto user = co_await Authenticate(exchange, attachment.client_address);
   if (!user) co_return user.error();
+  co_await server_.sessions.GetMessenger().EndSessionOfUser(
+      sessions::SessionId{exchange.GetRequest().session_setup().previous_session_id()}, *user);
   if (!transport_) co_return Status::kSessionLost;
   auto session = server_.sessions.CreateSession(std::move(*user), std::move(attachment));
   if (session == Fail(Status::kInsufficientResources)) {
     exchange.GetResponse().set_error_message("the user has too many sessions on this node");
   }
   if (!session) co_return session.error();
-  if (const auto& request = exchange.GetRequest().session_setup(); request.has_previous_node_id())
-    server_.sessions.AddSuccessorOfNode(**session, static_cast<NodeId>(request.previous_node_id()));
   BindSession(std::move(*session), exchange);
   co_return Status::kSuccess;
 }

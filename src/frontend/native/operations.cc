@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 
 #include "base/file_time.h"
+#include "files/io/append_rules.h"
 #include "frontend/native/acl_operations.h"
 #include "frontend/native/request_traits.h"
 #include "frontend/native/responses.h"
@@ -127,8 +128,13 @@ Task<Status> WriteFile(Session& session, Exchange& exchange) {
   if (!CheckMaximum(exchange, "data size", request.data().size(), kMaxIoSize)) {
     return ReturnStatus(Status::kInvalidParameter);
   }
-  return session.CallOnHandle(HandleId{request.write().handle_id()}, &FileService::Write,
-                              request.write().offset(), request.data());
+  const HandleId handle_id{request.write().handle_id()};
+  // The protocol defines that such a handle ignores the offset. Its client caches no data.
+  const files::Handle* handle = session.FindHandle(handle_id);
+  const bool is_append = handle != nullptr && files::IsAppendOnly(*handle);
+  return session.CallOnHandle(handle_id, &FileService::Write,
+                              is_append ? files::kEndOfFileOffset : request.write().offset(),
+                              request.data());
 }
 
 std::optional<sessions::WaitOptions> GetWaitOptions(Session& session,

@@ -71,15 +71,6 @@ void LeaseBreaker::StartReadBreak(const RecordKey& key, const wire::OperationRes
   CompleteNode(round_id, environment_.self.id);
 }
 
-Task<> LeaseBreaker::AcquireResizeClaim(RecordKey key, CachingClaim& claim) {
-  WaitQueue completion(environment_.scheduler);
-  claim.Request(Caching::kResize, [&](const wire::OperationResult& result) {
-    StartReadBreak(key, result);
-    completion.NotifyAll();
-  });
-  if (claim.IsRequestPending()) co_await completion.Wait();
-}
-
 void LeaseBreaker::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
   for (const wire::LeaseBreak& request : message.lease_breaks()) {
     Revocation revocation{static_cast<Caching>(request.revoked()),

@@ -57,8 +57,6 @@ class LeaseBreaker {
 
   // Breaks read caching on the nodes that `result` names.
   void StartReadBreak(const RecordKey& key, const wire::OperationResult& result);
-  // Does the same with the result of a request for Caching::kResize.
-  Task<> AcquireResizeClaim(RecordKey key, CachingClaim& claim);
   // A write follows these breaks, up to the point where the origins have notified their clients.
   // Otherwise this node could die after the write, and before its request has left.
   bool HasReadBreak(const RecordKey& key) const { return written_keys_.contains(key); }

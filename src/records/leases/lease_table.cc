@@ -407,9 +407,6 @@ void LeaseTable::ChangeLease(LeaseEntry& entry,
 
 void LeaseTable::ExpireLease(LeaseEntry& entry) {
   environment_.counters.Increment("leases.break_timeouts");
-  if (handlers_.on_break_timeout) {
-    for (const LeaseHandle& handle : entry.handles) handlers_.on_break_timeout(handle);
-  }
   ChangeLease(entry, [](FileLease& lease) {
     lease.Expire();
     return std::nullopt;

@@ -90,8 +90,6 @@ class LeaseTable {
     Function<void(std::span<const LeaseHandle> handles, const LeaseBreak&)> send_break;
     // Starts what ends with SetBackedUp. It can be repeated meanwhile.
     Function<void(const LeaseHandle&)> withdraw_backup;
-    // Precedes the end of a break by its timeout. Can be null.
-    Function<void(const LeaseHandle&)> on_break_timeout;
   };
 
   LeaseTable(Environment environment, const Options& options, ClaimTable& claims, Router& router)

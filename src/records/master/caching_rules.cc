@@ -1,10 +1,10 @@
 #include "records/master/caching_rules.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "records/codec.h"
 #include "records/protocol/entry_origin.h"
+#include "records/protocol/operation_scope.h"
 
 namespace godwit::records {
 namespace {
@@ -12,8 +12,8 @@ namespace {
 using locking::Access;
 using locking::Caching;
 
-// Read caching conflicts with the same ranges as this lock.
-constexpr locking::RangeLock kWholeFile{{0, std::numeric_limits<std::uint64_t>::max()},
+// Read caching conflicts with the same ranges as this lock, and with a change of the size.
+constexpr locking::RangeLock kWholeFile{locking::MakeUnboundedRange(0),
                                         locking::RangeMode::kShared};
 
 bool HasOtherCaching(const Record& record, NodeId node, Caching caching) {
@@ -37,12 +37,15 @@ bool HasWritableRange(Record& record, std::optional<NodeId> ignored_node) {
   };
   if (std::ranges::any_of(delegations, is_foreign)) return true;
   const bool has_ranges = record.table.GetSize() > record.table.GetOpens().GetSize();
-  return has_ranges && !record.table.GetRanges().IsUncontended(kWholeFile);
+  if (!has_ranges) return false;
+  const locking::RangeTable& ranges = record.table.GetRanges();
+  const bool has_resize =
+      !ranges.IsUncontended({kWholeFile.range, locking::RangeMode::kLockedWrite});
+  return has_resize || !ranges.IsUncontended(kWholeFile);
 }
 
 bool ConflictsWithReadCaching(Record& record, NodeId node) {
-  return HasOtherCaching(record, node, Caching::kResize) ||
-         (MayHaveSoleWriter(record) && HasOtherOpener(record, node)) ||
+  return (MayHaveSoleWriter(record) && HasOtherOpener(record, node)) ||
          HasWritableRange(record, node);
 }
 
@@ -137,11 +140,7 @@ bool ConflictsWithOrphanedLease(Record& record, NodeId adopter, Caching caching,
                       HasAny(caching, Caching::kWrite) ? Caching::kAll : Caching::kWrite))
     return true;
   const locking::OpenTable& opens = record.table.GetOpens();
-  const auto is_changing = [](const locking::CachingEntry& entry) {
-    return HasAny(entry.caching, Caching::kResize);
-  };
   if (MayHaveSoleWriter(record) || HasWritableRange(record, std::nullopt) ||
-      std::ranges::any_of(opens.GetCachingEntries(), is_changing) ||
       std::ranges::any_of(opens.GetLinkStates(), &locking::LinkState::NeedsUnlink)) {
     return true;
   }
@@ -175,11 +174,7 @@ void DescribeCachingConflicts(const Record& record, const wire::Operation& opera
     add_other_nodes(operation.update_link().id(), Caching::kHandle);
   } else if (operation.has_acquire() && status != Status::kLockNotGranted) {
     const wire::RangeEntry& range = operation.acquire().entries(0);
-    if (Decode(range).lock.mode != locking::RangeMode::kRead) {
-      add_other_nodes(range.id(), Caching::kRead);
-    }
-  } else if (result.caching() == ToInteger(Caching::kResize)) {
-    add_other_nodes(operation.acquire_caching().id(), Caching::kRead);
+    if (BreaksReadCaching(Decode(range).lock.mode)) add_other_nodes(range.id(), Caching::kRead);
   }
 }
 

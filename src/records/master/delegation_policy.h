@@ -20,7 +20,8 @@ class DelegationPolicy {
   explicit DelegationPolicy(const Options& options) : options_(options) {}
 
   // Counts an operation of `requester`, and returns the scopes that would save its next ones.
-  Scopes SelectScopes(const RecordKey& key, RecordUsage& usage, NodeId requester,
+  // Requires: `record.usage` is not null.
+  Scopes SelectScopes(const RecordKey& key, Record& record, NodeId requester,
                       const wire::Operation& operation);
 
   void CountRecall(RecordUsage& usage) const { usage.delegation_credit -= options_.recall_penalty; }

@@ -56,12 +56,17 @@ std::vector<EntryId> FindConflicts(const Record& record, const wire::Operation& 
   return ids;
 }
 
-// Returns the delegations that would deny later leases, and for which `operation` does not wait.
+// Returns the delegations that would deny later leases or delay a new writer, and for which
+// `operation` does not wait.
 std::vector<EntryId> FindObsoleteDelegations(const Record& record,
                                              const wire::Operation& operation) {
   // A new file can get the inode number at once.
   if (operation.update_link().is_delete_pending() || operation.open().is_replacing()) {
     return record.delegations->scopes.ListIds();
+  }
+  if (HasAny(DecodeShareMode(operation.open()).access, locking::Access::kWrite)) {
+    return record.delegations->scopes.FindHeldByOthers(GetOrigin(EntryId{operation.open().id()}),
+                                                       locking::RangeMode::kWrite);
   }
   if (!operation.has_acquire_caching()) return {};
   return FindDelegationsAgainstCaching(record, operation.acquire_caching());
@@ -92,7 +97,7 @@ bool CanDelegate(Record& record, NodeId node, const locking::DelegationScope& sc
 
 void Delegator::OfferDelegations(const RecordKey& key, Record& record, NodeId requester,
                                  const wire::Operation& operation) {
-  for (const auto& scope : policy_.SelectScopes(key, *record.usage, requester, operation)) {
+  for (const auto& scope : policy_.SelectScopes(key, record, requester, operation)) {
     if (!CanDelegate(record, requester, scope)) continue;
     record.IncrementSequenceNumber();
     if (!record.delegations) record.delegations = std::make_unique<RecordDelegations>();

@@ -231,7 +231,7 @@ std::map<NodeId, locking::Scope> SummarizeRecord(const Record& record) {
   // Only a name lock has ranges without an open or the delegation of one.
   const std::size_t range_count = record.table.GetSize() - opens.GetSize();
   if (range_count > kMaxSummarizedRangeCount && !scopes.empty()) {
-    for (auto& [node, scope] : scopes) scope.AddUnlimitedRange(locking::RangeMode::kExclusive);
+    for (auto& [node, scope] : scopes) scope.AddAllRanges();
   } else if (range_count > 0) {
     const locking::TableContents contents = record.table.ExportContents();
     for (const locking::RangeEntry& range : contents.ranges) {

@@ -45,8 +45,10 @@ std::optional<Version> Delegate::TryOpen(const HandleClaim& handle, locking::Nam
 
 bool Delegate::TryAcquire(const HandleClaim& handle, const locking::RangeEntry& entry) {
   if (handle.needs_versions && !IsReservation(entry.lock.mode)) return false;
-  // The handle's earlier requests take effect first. None of them can affect its reads.
-  if (handle.pending_request_count > 0 && entry.lock.mode != locking::RangeMode::kRead) {
+  // The handle's earlier requests take effect first. None of them can affect its reads, or its
+  // writes under a lock.
+  if (handle.pending_request_count > 0 && entry.lock.mode != locking::RangeMode::kRead &&
+      entry.lock.mode != locking::RangeMode::kLockedWrite) {
     return false;
   }
   Delegation* delegation = FindCovering(handle.file->key, entry.lock);

@@ -339,7 +339,7 @@ void RangeRequests::CompleteUndecided(EntryId id) {
     const bool is_cancelled = request->cancel_status == Status::kCancelled;
     return Complete(*request, Fail(is_cancelled ? Status::kCancelled : Status::kRetry));
   }
-  if (request->interruption != nullptr && request->interruption->is_requested())
+  if (request->interruption != nullptr && request->interruption->IsRequested())
     return Complete(*request, Fail(Status::kWithdrawn));
   // The interruption has ended, so later requests of the handle may already wait for this one.
   request->is_queued = false;

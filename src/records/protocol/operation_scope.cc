@@ -28,7 +28,7 @@ bool HasRangeConflict(const Scope& bound, const wire::RangeRequest& request) {
   return std::ranges::any_of(request.entries(), [&](const wire::RangeEntry& entry) {
     const locking::RangeLock lock = Decode(entry).lock;
     return bound.HasRangeConflict(lock) ||
-           (lock.mode != RangeMode::kRead && HasAny(bound.caching, Caching::kRead));
+           (BreaksReadCaching(lock.mode) && HasAny(bound.caching, Caching::kRead));
   });
 }
 
@@ -44,6 +44,13 @@ void AddAdoptedEntries(const wire::Operation::Adopt& adopt, Scope& scope) {
 
 }  // namespace
 
+bool PrecedesLockedWrites(const wire::Operation& operation) {
+  if (!operation.has_acquire()) return false;
+  const RangeMode mode = Decode(operation.acquire().entries(0)).lock.mode;
+  const bool is_name_lock = operation.acquire().session() == 0;
+  return mode == RangeMode::kLockedWrite || (mode == RangeMode::kExclusive && !is_name_lock);
+}
+
 Scope GetScope(const wire::Operation& operation) {
   Scope scope;
   if (operation.has_open()) scope.AddOpen(DecodeShareMode(operation.open()));
@@ -52,6 +59,7 @@ Scope GetScope(const wire::Operation& operation) {
   for (const wire::RangeEntry& entry : operation.acquire().entries()) {
     scope.AddRange(Decode(entry).lock);
   }
+  if (PrecedesLockedWrites(operation)) scope.AddUnlimitedRange(RangeMode::kLockedWrite);
   if (operation.has_adopt()) AddAdoptedEntries(operation.adopt(), scope);
   return scope;
 }
@@ -61,10 +69,7 @@ void WidenScope(Scope& scope) {
     scope.AddUnlimitedRange(lock.mode);
   }
   if (HasAny(scope.mode.access, Access::kRead)) scope.AddUnlimitedRange(RangeMode::kRead);
-  if (HasAny(scope.mode.access, Access::kWrite)) {
-    scope.AddUnlimitedRange(RangeMode::kExclusive);
-    scope.caching = scope.caching | Caching::kResize;
-  }
+  if (HasAny(scope.mode.access, Access::kWrite)) scope.AddAllRanges();
   scope.has_link_state |= HasAny(scope.mode.access, Access::kDelete);
 }
 
@@ -87,10 +92,8 @@ bool HasBoundConflict(const Scope& bound, const wire::Operation& operation,
     }
     case wire::Operation::kAcquire:
       return HasRangeConflict(bound, operation.acquire());
-    case wire::Operation::kAcquireCaching:  // Any other request gets nothing instead of waiting.
-      return operation.acquire_caching().caching() == ToInteger(Caching::kResize) &&
-             HasAny(bound.caching, Caching::kRead);
-    case wire::Operation::kAdopt:  // It adds nothing that the record lacks.
+    case wire::Operation::kAcquireCaching:  // It gets nothing instead of waiting.
+    case wire::Operation::kAdopt:           // It adds nothing that the record lacks.
     case wire::Operation::kReduceAccess:
     case wire::Operation::kReduceCaching:
     case wire::Operation::kRelease:

@@ -7,6 +7,15 @@
 // Relates operations to scopes, which bound what a silent node may hold.
 namespace godwit::records {
 
+// The lock of a kLockedWrite has already done so.
+constexpr bool BreaksReadCaching(locking::RangeMode mode) {
+  return mode != locking::RangeMode::kRead && mode != locking::RangeMode::kLockedWrite;
+}
+
+// Returns true for a client's exclusive lock, or a write under one. Its node then gets the right to
+// grant kLockedWrite itself, so those writes take no message until somebody changes the size.
+bool PrecedesLockedWrites(const wire::Operation& operation);
+
 // Returns what `operation` can add to its origin's entries.
 locking::Scope GetScope(const wire::Operation& operation);
 

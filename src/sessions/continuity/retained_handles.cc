@@ -4,7 +4,6 @@
 #include <map>
 
 #include "files/handles/handle.h"
-#include "files/io/abandoned_changes.h"
 #include "sessions/continuity/cache_tag.h"
 #include "sessions/continuity/durable_table.h"
 #include "sessions/session_manager.h"
@@ -130,9 +129,7 @@ void RetainedHandles::MoveHandles(Session& session, std::span<const HandleId> id
 Task<> RetainedHandles::AwaitChanges(SessionPointer retention, SessionPointer origin) {
   const Session::RequestScope request(*retention);
   const OperationTracker::Scope change(retention->path_changes_);
-  // The writes in progress now count as those of `retention`.
-  const records::ScopedLock abandonment =
-      retention->context_.files.GetAbandonedChanges().AbandonSession(retention->id_);
+  origin->Abandon();
   co_await origin->path_changes_.WaitForEarlierOperations();
   co_await origin->handle_changes_.WaitForEarlierOperations();
 }

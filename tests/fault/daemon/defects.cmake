@@ -55,6 +55,15 @@ insert_defect(records/origin/delegate.cc
       });
     }]])
 
+insert_defect(locking/range_set.cc
+  "switch (requested) {"
+  [[static const bool are_writes_unordered = HasDefect("unordered-writes");
+    static const bool are_locked_writes_unordered = HasDefect("unordered-locked-writes");
+    if (are_writes_unordered && requested == kWrite && held == kWrite) return false;
+    if (are_locked_writes_unordered && (requested == kLockedWrite || held == kLockedWrite)) {
+      return false;
+    }]])
+
 insert_defect(records/origin/hand_offs.cc
   "EncodeSuccessors("
   [[if (HasDefect("skipped-successor") && successors.size() > 1) {

@@ -1,4 +1,4 @@
-"""A change that is in the storage when its session or caching ends precedes later saves."""
+"""A change that the storage blocks precedes later changes of its range, or takes no effect."""
 
 import contextlib
 import functools
@@ -110,10 +110,17 @@ def test_blocked_write_does_not_replace_another_clients_save(mounted_cluster, co
     check_save(client, save)
 
 
-def test_blocked_write_of_a_connected_client_delays_no_save(mounted_cluster, connect_smb):
+def test_blocked_write_of_a_connected_client_delays_only_an_overlapping_save(
+        mounted_cluster, connect_smb):
     cluster, storage = mounted_cluster
-    with block_change(storage, connect_smb(cluster, 0), "write"):
-        rewrite_file(connect_smb(cluster, 1))
+    client = connect_smb(cluster, 1)
+    with ThreadPoolExecutor() as executor, block_change(storage, connect_smb(cluster, 0), "write"):
+        file_id = client.open_file("file")
+        assert client.write_data(file_id, 10, b"!") == client.close_file(file_id) == Status.SUCCESS
+        save = start_save(executor, client)
+        assert not save.done()
+    save.result()
+    assert read_file(client, "file") == b"newer data!"
 
 
 @pytest.mark.parametrize("disposition", ["open", "overwrite_if"])
@@ -237,8 +244,7 @@ def test_save_waits_for_a_node_that_is_present_only_through_a_third(
     assert observer.administer("cluster_status").generation > generation
 
 
-@pytest.mark.parametrize("is_moved", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a handover omits the previous session's node"))])
+@pytest.mark.parametrize("is_moved", [False, True])
 def test_native_save_waits_for_the_blocked_write_of_a_silent_node(
         mounted_cluster, connect, is_moved):
     cluster, storage = mounted_cluster
@@ -272,31 +278,30 @@ def test_native_save_waits_for_the_blocked_write_of_a_silent_node(
 
 @pytest.fixture
 def connect_successor(connect, monkeypatch):
-    """Returns a session on node 1, as after a failure of only its client's path to node 0."""
-    def start_session(cluster):
+    """Returns a session on node 1, as after a failure of only its client's path to `previous`."""
+    def start_session(cluster, previous):
         with monkeypatch.context() as patch:
-            patch.setattr(godwit._session, "start_session",
-                          functools.partial(godwit._setup.start_session, previous_node_id=0))
+            patch.setattr(godwit._session, "start_session", functools.partial(
+                godwit._setup.start_session, previous_session_id=previous.id))
             return connect(cluster, 1)
 
     return start_session
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kept session continues")
 def test_blocked_open_of_a_kept_session_truncates_no_later_save(
         mounted_cluster, connect, connect_successor):
     cluster, storage = mounted_cluster
     with run_set_up(), ThreadPoolExecutor() as executor, \
             storage.add_rule("open", path="data/file", block=True, max_count=1) as rule:
-        executor.submit(connect(cluster, 0).open, "data", "file", "rw", "rwd", "overwrite_if")
+        previous = connect(cluster, 0)
+        executor.submit(previous.open, "data", "file", "rw", "rwd", "overwrite_if")
         rule.wait_until_blocked()
-        handle = connect_successor(cluster).open("data", "file", "rw", "rwd")
+        handle = connect_successor(cluster, previous).open("data", "file", "rw", "rwd")
         handle.write(0, b"newer data")
         handle.flush()
     assert handle.read(0, 64) == b"newer data"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all sessions' jobs are announced")
 def test_unrelated_logon_delays_no_disjoint_write(mounted_cluster, connect, connect_successor):
     cluster, storage = mounted_cluster
     with run_set_up(), ThreadPoolExecutor() as executor, \
@@ -305,8 +310,8 @@ def test_unrelated_logon_delays_no_disjoint_write(mounted_cluster, connect, conn
                    for node_id in (0, 1)]
         executor.submit(handles[0].write, 0, b"first")
         rule.wait_until_blocked()
-        # This write completes only after the probe's answer.
-        connect_successor(cluster).open("data", "other", "w", "rwd", "create").write(0, b"data")
+        successor = connect_successor(cluster, connect(cluster, 0))
+        successor.open("data", "other", "w", "rwd", "create").write(0, b"data")
         is_written = wait([executor.submit(handles[1].write, 1 << 20, b"data")], SAVE_TIME).done
     assert is_written
 
@@ -314,20 +319,20 @@ def test_unrelated_logon_delays_no_disjoint_write(mounted_cluster, connect, conn
 def test_native_save_waits_for_the_blocked_write_of_a_session_that_its_node_keeps(
         mounted_cluster, connect, connect_successor):
     cluster, storage = mounted_cluster
-    handle = connect(cluster, 0).open("data", "file", "rw", "rwd")
+    previous = connect(cluster, 0)
+    handle = previous.open("data", "file", "rw", "rwd")
     with ThreadPoolExecutor() as executor:
         with storage.add_rule("write", path="data/file", block=True, max_count=1) as rule:
             executor.submit(handle.write, 0, b"stale data")
             rule.wait_until_blocked()
-            new_handle = connect_successor(cluster).open("data", "file", "rw", "rwd")
+            new_handle = connect_successor(cluster, previous).open("data", "file", "rw", "rwd")
             save = executor.submit(new_handle.write, 0, b"newer data")
             wait([save], SAVE_TIME)
         save.result()
     assert new_handle.read(0, 64) == b"newer data"
 
 
-@pytest.mark.parametrize("signal_name", ["SIGINT", pytest.param("SIGKILL", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a failed node announces nothing"))])
+@pytest.mark.parametrize("signal_name", ["SIGINT", "SIGKILL"])
 def test_blocked_write_of_a_failed_node_replaces_no_other_clients_save(
         mounted_cluster, connect_smb, signal_name):
     cluster, storage = mounted_cluster
@@ -347,7 +352,7 @@ def test_blocked_write_of_a_failed_node_replaces_no_other_clients_save(
 
 
 def test_write_that_starts_during_an_exit_replaces_no_save(mounted_cluster, connect_smb, connect):
-    """The exit lasts 50 ms. A write may start before, during or after it."""
+    """A write may start before, during or after the exit."""
     cluster, storage = mounted_cluster
     paths = [f"file{index}" for index in range(4)]
     handles = [connect(cluster, 0).open("data", path, "rw", "rwd", "create") for path in paths]

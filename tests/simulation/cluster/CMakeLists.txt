@@ -17,6 +17,7 @@ godwit_add_library(cluster_simulation
     lock_history.cc
     lock_workload.cc
     name_workload.cc
+    overwrite_workload.cc
     queue_workload.cc
     run.cc
     scenario.cc

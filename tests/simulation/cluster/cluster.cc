@@ -29,6 +29,10 @@ Cluster::Cluster(Simulation& simulation, Scenario scenario)
   const auto result = log_.CreateCluster(simulation_.GetRandom().DrawBits());
   GODWIT_CHECK(result, "cannot create the cluster in {}", kClusterDirectory);
   volume.SetFaultInjector(std::bind_front(&Cluster::HandleFileCall, this));
+  volume.SetLateWriteHandler([this](NodeId node, std::string_view path) {
+    if (!path.starts_with(kShareDirectory) || path.find("/.godwit:") != std::string::npos) return;
+    ReportViolation(fmt::format("a write landed after a later one: node={} path={}", node, path));
+  });
   for (const NodeId node : GetNodeIds()) SuperviseDaemon(node);
 }
 

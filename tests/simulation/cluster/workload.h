@@ -34,6 +34,10 @@ std::unique_ptr<Workload> CreateQueueWorkload(Cluster& cluster);
 // Counters in a file, incremented under a lock or a share mode. No saved increment is lost.
 std::unique_ptr<Workload> CreateCounterWorkload(Cluster& cluster);
 
+// Overlapping writes, with and without locks, truncations and overwrites of one file. The volume
+// reports a late one.
+std::unique_ptr<Workload> CreateOverwriteWorkload(Cluster& cluster);
+
 // Saves by renaming a temporary file. Readers get a complete version that no save has superseded.
 std::unique_ptr<Workload> CreateDocumentWorkload(Cluster& cluster);
 

@@ -26,4 +26,5 @@ godwit_add_test(files
     times_test.cc
     tunnel_test.cc
     watch_test.cc
+    write_order_test.cc
   DEPENDS godwit::files godwit::recovery godwit::simulation)

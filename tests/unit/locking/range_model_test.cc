@@ -11,9 +11,9 @@
 namespace godwit::locking {
 namespace {
 
-// [requested][held], in the order shared, exclusive, read, write, append. 'y' conflicts; 'o'
-// conflicts between different owners.
-constexpr const char* kConflicts[] = {"-o-yy", "yyooo", "-o---", "yo--y", "yo-y-"};
+// [requested][held], in the order shared, exclusive, read, write, locked write, resize. 'y'
+// conflicts; 'o' conflicts between different owners.
+constexpr const char* kConflicts[] = {"-o-y--", "yyoo--", "-o----", "yo-y-y", "-----y", "---yyy"};
 
 bool HasConflict(const RangeRequest& requested, const RangeRequest& held) {
   for (const auto [left, requested_mode] : requested.locks) {

@@ -170,8 +170,17 @@ TEST_F(SessionManagerTest, EndsPreviousSessionOnlyForItsUser) {
 TEST_F(SessionManagerTest, SilentMemberDoesNotPreventEndOfPreviousSession) {
   manager.HandleView({.generation = Generation{6},
                       .members = {environment.self, second.process.GetEnvironment().self}});
-  simulation.RunTask(manager.GetMessenger().EndSessionOfUser(session->GetId(), session->GetUser()));
+  const simulation::Future end(
+      manager.GetMessenger().EndSessionOfUser(session->GetId(), session->GetUser()));
+  simulation.RunFor(10s);
   EXPECT_FALSE(IsFileOpen());
+  // The silent member could still run a request of that session.
+  EXPECT_FALSE(end.IsReady());
+  manager.HandleView({.generation = Generation{7},
+                      .members = {environment.self},
+                      .evicted = {second.process.GetEnvironment().self}});
+  simulation.RunFor(1ms);
+  EXPECT_TRUE(end.IsReady());
 }
 
 // A detached session stands for one that has moved to this node.

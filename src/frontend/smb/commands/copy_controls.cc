@@ -1,5 +1,5 @@
-// Server-side copy. Each chunk is an ordinary read and an ordinary write, so it respects locks, and
-// other requests run between them.
+// Server-side copy. Each run of adjacent chunks is an ordinary read and an ordinary write, so it
+// respects locks, and is ordered with other writes as a whole.
 
 #include <memory>
 #include <vector>
@@ -62,6 +62,15 @@ std::optional<std::vector<Chunk>> ParseChunks(std::string_view input, std::size_
   return chunks;
 }
 
+// Returns true if copying `run` and `next` as one chunk has the result of copying them in turn,
+// even within one file.
+bool CanExtendRun(const Chunk& run, const Chunk& next) {
+  return next.source_offset - run.source_offset == run.length &&
+         next.target_offset - run.target_offset == run.length &&
+         (run.source_offset >= run.target_offset ||
+          run.target_offset - run.source_offset >= run.length + next.length);
+}
+
 Result<sessions::HandleId> FindSource(const Exchange& exchange, const ResumeKey& key) {
   const sessions::HandleId source_id = GetHandleId(key.file_id);
   const auto source = exchange.GetCoreSession().GetHandleInfo(source_id);
@@ -121,11 +130,21 @@ Task<Status> CopyChunks(FileControl& control, bool needs_readable_target) {
 
   CopyResponse response{};
   Status status = Status::kSuccess;
-  for (const Chunk& chunk : *chunks) {
-    status = co_await CopyChunk(control.exchange, *source_id, chunk);
-    if (status != Status::kSuccess) break;
-    ++response.chunk_count;
-    response.total_size += chunk.length;
+  bool merges_chunks = true;
+  while (response.chunk_count < chunks->size()) {
+    Chunk run = (*chunks)[response.chunk_count];
+    std::uint32_t end = response.chunk_count + 1;
+    for (; merges_chunks && end < chunks->size() && CanExtendRun(run, (*chunks)[end]); ++end)
+      run.length += (*chunks)[end].length;
+    status = co_await CopyChunk(control.exchange, *source_id, run);
+    if (status == Status::kSuccess) {
+      response.chunk_count = end;
+      response.total_size += run.length;
+      continue;
+    }
+    // These have no effect, and the chunks before their cause must be copied.
+    const bool is_refused = status == Status::kFileLockConflict || status == kInvalidViewSize;
+    if (!is_refused || !std::exchange(merges_chunks, false)) break;
   }
   if (status != Status::kInvalidParameter) AppendStructure(control.output, response);
   co_return status;

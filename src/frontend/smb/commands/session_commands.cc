@@ -54,12 +54,11 @@ Task<Status> EstablishSession(Exchange& exchange, const SessionSetupRequest& req
   }
   // A client that has lost a connection names its old session, whose locks would otherwise remain
   // until that session's node notices the loss too.
-  auto silent_members = co_await server.sessions.GetMessenger().EndSessionOfUser(
+  co_await server.sessions.GetMessenger().EndSessionOfUser(
       sessions::SessionId{request.previous_session_id.value()}, *step.user);
   auto core = co_await CreateCoreSession(connection, session.id, *step.user);
   if (!core) co_return core.error();
   session.core = std::move(*core);
-  if (silent_members) server.sessions.AddSuccessor(*session.core, *std::move(silent_members));
   session.has_predecessor = request.previous_session_id.value() != 0;
   // A guest's key is no secret. But if the server requires signing, Linux verifies it for a guest
   // too.

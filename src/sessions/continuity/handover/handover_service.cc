@@ -520,10 +520,10 @@ Task<> HandoverService::CloseSession(SessionPointer session) {
 }
 
 Task<> HandoverService::CompleteStop(Callback completion) {
-  const std::set<sessions::SessionId>& releasing_ids =
-      dependencies_.sessions.GetMessenger().GetReleasingSessionIds();
+  const auto& releasing_sessions = dependencies_.sessions.GetMessenger().GetReleasingSessions();
   // The last enabled node keeps serving, so further sessions can end meanwhile.
-  std::set<sessions::SessionId> awaited_ids = releasing_ids;
+  std::set<sessions::SessionId> awaited_ids;
+  for (const auto& [id, session] : releasing_sessions) awaited_ids.insert(id);
   const Time start_time = context_.scheduler.GetTime();
   while (!awaited_ids.empty()) {
     const bool is_fence_late = context_.buckets.IsFenceLate();
@@ -536,7 +536,8 @@ Task<> HandoverService::CompleteStop(Callback completion) {
       break;
     }
     co_await SleepFor(context_.scheduler, kBusyPollInterval);
-    std::erase_if(awaited_ids, [&](sessions::SessionId id) { return !releasing_ids.contains(id); });
+    std::erase_if(awaited_ids,
+                  [&](sessions::SessionId id) { return !releasing_sessions.contains(id); });
   }
   completion();
 }

@@ -9,6 +9,8 @@ using records::Caching;
 using simulation::Future;
 using enum Caching;
 
+constexpr locking::RangeLock kResizeRange{locking::MakeUnboundedRange(0),
+                                          locking::RangeMode::kResize};
 constexpr locking::RangeLock kWriteRange{{0, 10}, locking::RangeMode::kWrite};
 
 // Node 0 is the location master, and no client answers a break by itself.
@@ -117,7 +119,7 @@ TEST_F(LeaseTest, SizeChangeBetweenAnOpenAndItsAnswerPreventsTheLease) {
   const records::LeaseRequest request{.caching = kRead};
   const auto grant = simulation.RunTask(writer.service.Open(
       key, {.mode = kShareAll, .lease = {records::OpenIntent::kData, &request}}));
-  std::ignore = simulation.RunTask(writer.service.ReserveSizeChange(writer.claim));
+  std::ignore = simulation.RunTask(writer.service.ReserveRange(writer.claim, kResizeRange));
   RunUntilIdle();
   EXPECT_EQ(GetLeases(1).Grant({grant->claim}, request)->caching, kNone);
 }
@@ -167,7 +169,7 @@ TEST_F(LeaseTest, ChangeInProgressPreventsALeaseOnEveryNode) {
   const Handle writer = OpenLeased(1, kRead);
   for (const bool is_resize : {false, true}) {
     std::optional change =
-        is_resize ? simulation.RunTask(writer.service.ReserveSizeChange(writer.claim))
+        is_resize ? simulation.RunTask(writer.service.ReserveRange(writer.claim, kResizeRange))
                   : *simulation.RunTask(writer.service.ReserveRange(writer.claim, kWriteRange));
     EXPECT_EQ(GetCaching(OpenLeased(1, kRead)), kNone);
     EXPECT_EQ(GetCaching(OpenLeased(2, kRead)), kNone);

@@ -1,0 +1,261 @@
+// FileService::Write, ZeroRange, SetSize and SetAllocationSize.
+
+#include "files/io/append_rules.h"
+#include "files/io/data_jobs.h"
+#include "files/io/durability.h"
+#include "files/io/replaced_files.h"
+#include "files/streams/streams.h"
+
+namespace godwit::files {
+namespace {
+
+using locking::ByteRange;
+using locking::MakeUnboundedRange;
+using locking::RangeMode;
+
+constexpr std::uint64_t kMaxFileSize = 0xFFF'FFFF'0000;  // That of NTFS: 16 TiB less 64 KiB.
+constexpr std::uint64_t kMaxZeroWriteSize = 1 << 20;
+
+// One request that changes a file's data. It follows its handle's overlapping requests, reserves
+// its range, and only then takes a descriptor, for which the holder of a reservation could wait.
+class DataChange {
+ public:
+  DataChange(Context& context, Handle& handle) : context_(context), handle_(handle) {}
+
+  // Awaits `change`, which is a task of one of the methods below and stays within `range`.
+  Task<Status> Run(ByteRange range, Task<Status> change) {
+    if (handle_.sync_status != Status::kSuccess) co_return handle_.sync_status;
+    const HandleTable::Call call(context_.handles, handle_);
+    if (handle_.is_unlocking && !co_await context_.handles.WaitForUnlock(handle_))
+      co_return Status::kWithdrawn;
+    Status status = Status::kWithdrawn;
+    {
+      // Locks do not restrict the size, but a client that changes it under a lock relies on that.
+      const HandleTable::Call io(context_.handles, handle_, HandleTable::Call::Kind::kIo);
+      WriteOrder::Entry entry(context_.write_order, handle_, range);
+      if (!entry.HasPredecessor() || co_await entry.WaitForPredecessors()) status = co_await change;
+      transfer_.reset();
+      pin_.reset();
+      reservation_.Release();
+    }
+    // A job that has failed may have been applied in part.
+    if (!has_started_job_ || status == Status::kCancelled) co_return status;
+    co_await ReportModification(context_, handle_, kDataFilter);
+    if (status != Status::kSuccess || !handle_.is_write_through) co_return status;
+    co_return co_await SyncHandle(context_, handle_);
+  }
+
+  Task<Status> Write(std::uint64_t offset, std::string_view data) {
+    const Status status = co_await PrepareTransfer({offset, data.size()});
+    co_return status != Status::kSuccess ? status : co_await RunWriteJob(offset, data);
+  }
+
+  // For a handle with only append access.
+  Task<Status> WriteBeyondEnd(std::uint64_t offset, std::string_view data) {
+    if (const Status status = co_await PrepareTransfer({offset, data.size()});
+        status != Status::kSuccess)
+      co_return status;
+    const auto size = co_await ReadSize(context_, *pin_);
+    if (!size) co_return size.error();
+    std::string existing_data(ClipRange(ByteRange{offset, data.size()}, *size).length, '\0');
+    if (!existing_data.empty()) {
+      if (!CanRepeatData(handle_)) co_return Status::kAccessDenied;
+      const auto byte_count = co_await ReadData(context_, *pin_, offset, existing_data);
+      if (!byte_count) co_return byte_count.error();
+      if (*byte_count < existing_data.size() || !data.starts_with(existing_data))
+        co_return Status::kAccessDenied;
+    }
+    data.remove_prefix(existing_data.size());
+    co_return data.empty() ? Status::kSuccess
+                           : co_await RunWriteJob(offset + existing_data.size(), data);
+  }
+
+  // O_APPEND is not atomic between the hosts of an NFS mount.
+  Task<Status> Append(std::string_view data) {
+    const auto end = co_await ReserveEnd(data.size());
+    if (!end) co_return end.error();
+    const Status status = co_await BeginTransfer({*end, data.size()});
+    co_return status != Status::kSuccess ? status : co_await RunWriteJob(*end, data);
+  }
+
+  Task<Status> Zero(ByteRange range) {
+    // A lock beyond the end does not restrict it.
+    auto size = co_await QuerySize();
+    if (!size) co_return size.error();
+    range = ClipRange(range, *size);
+    if (range.length == 0) co_return Status::kSuccess;
+    Status status = co_await PrepareTransfer(range);
+    if (status != Status::kSuccess) co_return status;
+    has_started_job_ = true;
+    status = co_await PunchHole(context_, *pin_, range);
+    if (status != Status::kNotSupported) co_return status;
+
+    size = co_await ReadSize(context_, *pin_);  // A truncation can have preceded the reservation.
+    if (!size) co_return size.error();
+    range = ClipRange(range, *size);
+    static const std::string zeros(kMaxZeroWriteSize, '\0');
+    for (std::uint64_t count = 0; count < range.length; count += zeros.size()) {
+      if (handle_.is_closing) co_return Status::kFileClosed;
+      transfer_.emplace(context_.transfers, GetFileKey(handle_), nullptr);
+      status = co_await RunWriteJob(range.offset + count,
+                                    std::string_view(zeros).substr(0, range.length - count));
+      if (status != Status::kSuccess) co_return status;
+    }
+    co_return Status::kSuccess;
+  }
+
+  // Without `can_extend`, a file that is not longer than `size` remains as it is. As in Windows,
+  // that ends other clients' caching even so.
+  Task<Status> Resize(std::uint64_t size, bool can_extend) {
+    Status status = co_await Reserve({MakeUnboundedRange(size), RangeMode::kResize});
+    if (status == Status::kSuccess) status = co_await PinDescriptor();
+    if (status != Status::kSuccess) co_return status;
+    if (!can_extend) {
+      const auto current_size = co_await ReadSize(context_, *pin_);
+      if (!current_size) co_return current_size.error();
+      if (*current_size <= size) co_return Status::kSuccess;
+    }
+    has_started_job_ = true;
+    status = co_await TruncateData(context_, *pin_, size);
+    // A CephFS client keeps a new size in its cache, even for a direct descriptor.
+    const bool needs_sync = status == Status::kSuccess &&
+                            !handle_.tree->root->mount.info.is_local &&
+                            HasAny(handle_.share, locking::kDataAccess);
+    co_return needs_sync ? co_await context_.descriptors.SyncWrites(handle_) : status;
+  }
+
+ private:
+  Task<Status> Reserve(locking::RangeLock range) {
+    if (!handle_.has_checked_cache_owners) {
+      const Status status = co_await context_.cache_owners.PrepareChange(handle_);
+      if (status != Status::kSuccess) co_return status;
+    }
+    co_return co_await reservation_.Reserve(context_.locks, *handle_.claim, range);
+  }
+
+  Task<Status> PinDescriptor() {
+    auto pin = co_await context_.descriptors.AcquireDescriptor(handle_);
+    if (!pin) co_return pin.error();
+    pin_ = *std::move(pin);
+    co_return Status::kSuccess;
+  }
+
+  Task<Result<std::uint64_t>> QuerySize() {
+    const auto pin = co_await context_.descriptors.AcquireDescriptor(handle_);
+    if (!pin) co_return Fail(pin.error());
+    co_return co_await ReadSize(context_, **pin);
+  }
+
+  Task<Status> PrepareTransfer(ByteRange range) {
+    const Status status = co_await Reserve({range, RangeMode::kWrite});
+    co_return status != Status::kSuccess ? status : co_await BeginTransfer(range);
+  }
+
+  // Requires: `range` is reserved.
+  Task<Status> BeginTransfer(ByteRange range) {
+    // Checked only now, because locks are enforced beyond this limit too.
+    if (range.GetEnd() > kMaxFileSize) co_return Status::kInvalidParameter;
+    // It waits here, where it can still be withdrawn, instead of in the storage.
+    const records::RecordKey file = GetFileKey(handle_);
+    if (context_.transfers.HasBlockedTransfer(file) &&
+        !co_await AwaitInterruptibly(context_.transfers.WaitForBlockedTransfers(file)))
+      co_return Status::kWithdrawn;
+    const Status status = co_await PinDescriptor();
+    if (status == Status::kSuccess) transfer_.emplace(context_.transfers, file, nullptr);
+    co_return status;
+  }
+
+  // Returns the file's size, while no other handle can change the `length` bytes that follow it.
+  Task<Result<std::uint64_t>> ReserveEnd(std::uint64_t length) {
+    auto size = co_await QuerySize();
+    for (bool has_raced = false; size; has_raced = true) {
+      // A write that completes between two queries makes the append's own range the wrong one.
+      // Reserving all that follows stops every extending write, so the second size is final. But
+      // that is refused if a lock lies beyond the append, and waits if a silent node may have one.
+      Status status = Status::kFileLockConflict;
+      if (has_raced) status = co_await Reserve({MakeUnboundedRange(*size), RangeMode::kWrite});
+      const bool is_rest_reserved = status == Status::kSuccess;
+      if (status == Status::kFileLockConflict)
+        status = co_await Reserve({{*size, length}, RangeMode::kWrite});
+      if (status != Status::kSuccess && status != Status::kFileLockConflict) co_return Fail(status);
+      const std::uint64_t start = *std::exchange(size, co_await QuerySize());
+      if (!size || (is_rest_reserved ? *size < start : *size != start)) continue;
+      if (status != Status::kSuccess) co_return Fail(status);
+      break;
+    }
+    co_return size;
+  }
+
+  Task<Status> RunWriteJob(std::uint64_t offset, std::string_view data) {
+    has_started_job_ = true;
+    return WriteData(context_, *pin_, offset, data);
+  }
+
+  Context& context_;
+  Handle& handle_;
+  WriteReservation reservation_;
+  DescriptorCache::Pin pin_;
+  std::optional<TransferMonitor::Transfer> transfer_;
+  bool has_started_job_ = false;
+};
+
+// A handle without write access is refused for that cause.
+Task<Status> CheckWriterHasName(Context& context, Handle& handle) {
+  if (!HasAny(GetAccessClasses(GetDataAccess(handle)), locking::Access::kWrite))
+    co_return Status::kAccessDenied;
+  co_return co_await CheckFileIsNamed(context, handle);
+}
+
+Task<Status> ChangeSize(Context& context, Handle& handle, std::uint64_t size, bool can_extend) {
+  if (const Status status = co_await CheckWriterHasName(context, handle);
+      status != Status::kSuccess)
+    co_return status;
+  if (handle.stream) co_return co_await SetStreamSize(context, handle, size, can_extend);
+  if (IsAppendOnly(handle)) co_return Status::kAccessDenied;
+  if (handle.is_directory || size > kMaxFileSize) co_return Status::kInvalidParameter;
+  DataChange change(context, handle);
+  co_return co_await change.Run(MakeUnboundedRange(size), change.Resize(size, can_extend));
+}
+
+}  // namespace
+
+Task<Status> FileService::Write(Handle& handle, std::uint64_t offset, std::string_view data) {
+  if (const Status status = co_await CheckWriterHasName(*context_, handle);
+      status != Status::kSuccess)
+    co_return status;
+  if (handle.stream) co_return co_await WriteStreamData(*context_, handle, offset, data);
+  if (handle.is_directory) co_return Status::kInvalidDeviceRequest;
+  const ByteRange range{offset, data.size()};
+  const bool is_append = IsAppendOnly(handle) && offset == kEndOfFileOffset;
+  if (!is_append && (!range.IsValid() || (data.empty() && offset > kMaxOffset)))
+    co_return Status::kInvalidParameter;
+  if (data.empty()) co_return handle.sync_status;
+  context_->profiler.CountRequest(&FileActivity::io_count, handle);
+  DataChange change(*context_, handle);
+  if (!IsAppendOnly(handle)) co_return co_await change.Run(range, change.Write(offset, data));
+  // These depend on the size, so they run in order of arrival: a client sends a large one in parts.
+  co_return co_await change.Run(
+      MakeUnboundedRange(0), is_append ? change.Append(data) : change.WriteBeyondEnd(offset, data));
+}
+
+Task<Status> FileService::ZeroRange(Handle& handle, ByteRange range) {
+  if (IsAppendOnly(handle)) co_return Status::kAccessDenied;
+  if (const Status status = co_await CheckWriterHasName(*context_, handle);
+      status != Status::kSuccess)
+    co_return status;
+  if (handle.stream) co_return co_await ZeroStreamRange(*context_, handle, range);
+  if (handle.is_directory) co_return Status::kInvalidParameter;
+  context_->profiler.CountRequest(&FileActivity::io_count, handle);
+  DataChange change(*context_, handle);
+  co_return co_await change.Run(range, change.Zero(range));
+}
+
+Task<Status> FileService::SetSize(Handle& handle, std::uint64_t size) {
+  return ChangeSize(*context_, handle, size, /*can_extend=*/true);
+}
+
+Task<Status> FileService::SetAllocationSize(Handle& handle, std::uint64_t size) {
+  return ChangeSize(*context_, handle, size, /*can_extend=*/false);
+}
+
+}  // namespace godwit::files

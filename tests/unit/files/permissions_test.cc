@@ -445,5 +445,77 @@ TEST_F(PermissionsTest, ReadOnlyModeSurvivesANewDacl) {
   EXPECT_EQ(bob.TryOpen("directory/plan", MakeOptions("w")), kSuccess);
 }
 
+// Alice can read /share/directory and its files with an even number.
+class PermissionCostTest : public FileClusterTest {
+ protected:
+  PermissionCostTest() : FileClusterTest({}, MountInfo{.type = "fuse.simulated"}) {
+    for (int index = 0; index < 20; ++index) {
+      const std::string path = fmt::format("directory/{:02}", index);
+      EXPECT_EQ(first.Create(path), kSuccess);
+      GrantReading(path, index % 2 == 0 ? kAlice : kBob);
+    }
+    GrantReading("directory", kAlice);
+    volume.SetFaultInjector([this](const FileCall& call) {
+      ++call_count;
+      if (call.path.starts_with("/share/directory/")) ++entry_call_count;
+      return std::nullopt;
+    });
+  }
+  ~PermissionCostTest() override { volume.SetFaultInjector(nullptr); }
+
+  void GrantReading(std::string_view path, const access::Sid& sid) {
+    const DescriptorUpdate update{DescriptorParts::kDacl,
+                                  {.dacl = Acl{MakeAllowEntry(sid, kFileRead | kFileExecute)}}};
+    EXPECT_EQ(simulation.RunTask(first.service.SetPathDescriptor(*first.tree, path, update, false)),
+              kSuccess);
+  }
+
+  Client ConnectUser(int node, access::TokenOptions user, TreeOptions options = {}) {
+    options.root_path = "/share";
+    options.credentials = Credentials{user.uid, user.gid};
+    options.token = std::make_shared<access::Token>(std::move(user));
+    return Connect(node, std::move(options));
+  }
+
+  // Of a repeated open.
+  int CountCalls(Client& client, std::string_view path, AccessMask access) {
+    for (int round = 0; round < 2; ++round) {
+      call_count = 0;
+      EXPECT_EQ(client.TryOpen(path, {.access = access}), kSuccess);
+      RunUntilIdle();
+    }
+    return call_count;
+  }
+
+  int call_count = 0;
+  int entry_call_count = 0;
+};
+
+TEST_F(PermissionCostTest, RepeatedListingReadsNoEntryOnAnyNode) {
+  const access::TokenOptions& alice = access::kAliceToken.GetOptions();
+  // This leaves values without permissions in the directory's record.
+  ExpireCaches();
+  EXPECT_EQ(ConnectUser(0, alice).ListNames("directory").size(), 20);
+  for (int node = 0; node < kNodeCount; ++node) {
+    entry_call_count = 0;
+    EXPECT_THAT(ConnectUser(node, alice, {.hides_unreadable_entries = true}).ListNames("directory"),
+                ElementsAre("00", "02", "04", "06", "08", "10", "12", "14", "16", "18"));
+    EXPECT_EQ(entry_call_count > 0, node == 0);
+    RunUntilIdle();
+  }
+}
+
+TEST_F(PermissionCostTest, BypassAndBackupIntentAddNoStorageCall) {
+  const access::TokenOptions& bob = access::kBobToken.GetOptions();
+  EXPECT_EQ(ConnectUser(1, bob).TryOpen("directory/01", {.access = kFileRead}), kAccessDenied);
+  Client alice = ConnectUser(1, access::kAliceToken.GetOptions());
+  Client bypassing = ConnectUser(1, bob, {.traverse_bypass_time = std::chrono::sys_seconds()});
+  Client backup = ConnectUser(1, {.uid = 1003, .gid = 2001, .is_backup_operator = true});
+  const int expected = CountCalls(alice, "directory/00", kFileRead);
+  EXPECT_GT(expected, 0);
+  EXPECT_EQ(CountCalls(bypassing, "directory/01", kFileRead), expected);
+  EXPECT_EQ(CountCalls(backup, "directory/01", kFileRead | kBackupIntent), expected);
+}
+
 }  // namespace
 }  // namespace godwit::files

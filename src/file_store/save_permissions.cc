@@ -203,7 +203,12 @@ std::optional<FilePermissions> PlanReplacement(const Tree& tree, const Location&
                             : permissions.posix.acl.mask.has_value();
   const bool needs_owner =
       has_rights_as_owner && source.descriptor->owner != permissions.descriptor->owner;
-  if (is_equivalent && !needs_owner && !HasThirdOwner(tree, source, permissions))
+  const bool needs_sacl =
+      permissions.descriptor->sacl && permissions.descriptor->sacl != source.descriptor->sacl &&
+      std::ranges::all_of(
+          source.descriptor->sacl.value_or(access::Acl()),
+          [](const access::Ace& entry) { return entry.HasAnyFlag(access::Ace::kInherited); });
+  if (is_equivalent && !needs_sacl && !needs_owner && !HasThirdOwner(tree, source, permissions))
     return std::nullopt;
   if (has_other_names || !HasInheritedPermissions(source, parent)) {
     // It can be a new version whose directory has changed since, or an older file that was moved

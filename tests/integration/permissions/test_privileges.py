@@ -205,6 +205,19 @@ def test_high_label_restricts_an_ordinary_user(site, connect_user, grant_role):
     assert hanna.probe_open("plan", WRITE) == Status.SUCCESS
 
 
+def test_rename_over_a_document_keeps_its_label_and_audit_entries(site, connect_user, grant_role):
+    site.set_acl("", "allow:Everyone:full")
+    grant_role(site.cluster, "lena", "administrator")
+    lena = connect_user(site, "lena")
+    sacl = [AUDIT_ENTRY, (LABEL, 0, 3, HIGH_LEVEL)]
+    assert lena.probe_open("plan", READ, 0, CREATE, SecD=encode_descriptor(sacl=sacl)) == 0
+    site.create_file("lena", "draft")
+    site.sessions["lena"].rename(site.share, "draft", "plan", replace=True)
+    assert site.list_readers("plan") == ["lena"]
+    file_id = lena.open_handle("plan", READ_CONTROL | SYSTEM_SECURITY)
+    assert lena.query_descriptor(file_id, BACKUP_PART)["sacl"] == sacl
+
+
 def test_backup_intent_of_an_attribute_open_breaks_no_lease(root_site, connect_user):
     hanna, erik = connect_user(root_site, "hanna"), connect_user(root_site, "erik", 1)
     assert hanna.open_leased("plan").caching == "RHW"

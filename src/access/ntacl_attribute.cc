@@ -34,6 +34,9 @@ struct Version3Fields {
   std::array<char, 64> translation_digest{};
 };
 
+static_assert(sizeof(CommonPrefix) + offsetof(Version3Fields, translation_digest) ==
+              kNtaclSignatureOffset);
+
 // Version 4 continues with a null-terminated name of what `digest` covers, and then with this.
 constexpr std::string_view kPosixAclDescription{"posix_acl\0", 10};
 struct Version4Fields {

@@ -30,6 +30,11 @@ PosixFingerprint ComputeFingerprint(const PosixPermissions& permissions);
 PosixFingerprint MakeTransitionFingerprint(std::uint32_t previous_mode, bool had_posix_acl,
                                            std::uint32_t next_mode);
 
+// In version 4, these bytes are part of a digest that Samba compares only if the POSIX permissions
+// have changed. EncodeNtacl leaves them zero.
+inline constexpr std::size_t kNtaclSignatureOffset = 14;
+inline constexpr std::size_t kNtaclSignatureSize = 32;
+
 struct NtaclHeader {
   bool IsVerifiable() const { return digest || fingerprint; }
   // Returns true if the descriptor was stored for `permissions`. Requires: IsVerifiable().

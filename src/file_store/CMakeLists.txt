@@ -5,6 +5,7 @@ godwit_add_library(file_store
     client_attributes.cc
     creation_jobs.cc
     descriptor_budget.cc
+    descriptor_signature.cc
     directory_syncer.cc
     entry_jobs.cc
     entry_value.cc
@@ -21,4 +22,4 @@ godwit_add_library(file_store
     stream_format.cc
   DEPENDS godwit::access godwit::directory_records godwit::effects godwit::entries_proto
           godwit::files_proto godwit::intent_log
-          godwit::volumes absl::time PkgConfig::utf8proc PkgConfig::xxhash)
+          godwit::volumes absl::time OpenSSL::Crypto PkgConfig::utf8proc PkgConfig::xxhash)

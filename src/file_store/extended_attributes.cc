@@ -40,11 +40,18 @@ SystemResult<ExtendedAttributes> ExtendedAttributes::ListAgain() const {
   return List(*file_system_, directory_, name_, *metadata);
 }
 
+SystemResult<ScopedDescriptor> ExtendedAttributes::OpenFile() const {
+  return file_system_->OpenFile(directory_, name_, OpenMode::kPath).map([&](Descriptor file) {
+    return ScopedDescriptor(*file_system_, file);
+  });
+}
+
 // Storage can have attributes that it cannot list.
 SystemResult<> ExtendedAttributes::ProbeKeys() {
   can_list_keys_ = false;
-  for (const char* key : {kNtaclKey, kUnprivilegedNtaclKey, kAccessAclKey, kDefaultAclKey,
-                          kDosAttributeKey, kArchivedTimeKey, kCacheOwnersKey, kFirstFormatKey}) {
+  for (const char* key :
+       {kNtaclKey, kUnprivilegedNtaclKey, kSeparateSignatureKey, kAccessAclKey, kDefaultAclKey,
+        kDosAttributeKey, kArchivedTimeKey, kCacheOwnersKey, kFirstFormatKey}) {
     const auto value = file_system_->ReadExtendedAttribute(directory_, name_, key);
     if (value || value.error() == std::errc::permission_denied) {
       keys_.emplace_back(key);

@@ -11,6 +11,7 @@ namespace godwit::files {
 inline constexpr char kNtaclKey[] = "security.NTACL";
 // For a daemon that cannot write kNtaclKey, which takes precedence.
 inline constexpr char kUnprivilegedNtaclKey[] = "user.NTACL";
+inline constexpr char kSeparateSignatureKey[] = "user.godwit.ntacl_signature";
 inline constexpr char kAccessAclKey[] = "system.posix_acl_access";
 inline constexpr char kDefaultAclKey[] = "system.posix_acl_default";
 inline constexpr char kDosAttributeKey[] = "user.DOSATTRIB";
@@ -38,6 +39,10 @@ class ExtendedAttributes {
 
   // Returns the same file's current metadata and keys.
   SystemResult<ExtendedAttributes> ListAgain() const;
+
+  // Opens the file in OpenMode::kPath. If it was listed by its name, that can have another file
+  // now.
+  SystemResult<ScopedDescriptor> OpenFile() const;
 
   const FileMetadata& GetMetadata() const { return metadata_; }
   FileSystem& GetFileSystem() const { return *file_system_; }

@@ -4,6 +4,7 @@
 #include "access/ntacl_attribute.h"
 #include "access/posix_mapping.h"
 #include "access/traversal.h"
+#include "file_store/descriptor_signature.h"
 #include "file_store/metadata.h"
 
 namespace godwit::files {
@@ -136,13 +137,17 @@ bool IsSuperseded(const access::NtaclHeader& header, const SecurityDescriptor& d
                               matches_with_bits);
 }
 
-// Whoever can write a file directly on the storage can set its kUnprivilegedNtaclKey. So a daemon
-// that runs as root trusts that key only where it must write that key itself, and only if the value
-// is for the current POSIX permissions, which let nobody but the owner write.
-bool IsTrusted(const ExtendedAttributes& file, const access::NtaclHeader& header) {
-  return file.HasKey(kNtaclKey) ||
-         (header.digest && (file.GetMetadata().mode & kNonOwnerWriteBits) == 0 &&
-          !file.CanWriteSecurityNamespace());
+// A daemon that runs as root trusts kUnprivilegedNtaclKey only where it must write that key itself,
+// and only a signed value for the current POSIX permissions. Those must let nobody but the owner
+// write, since a writer could remove the value, or restore an earlier one.
+SystemResult<bool> IsTrusted(const ExtendedAttributes& file, const access::NtaclHeader& header,
+                             std::string_view value) {
+  if (file.HasKey(kNtaclKey)) return true;
+  if (!header.digest || (file.GetMetadata().mode & kNonOwnerWriteBits) != 0 ||
+      file.CanWriteSecurityNamespace()) {
+    return false;
+  }
+  return AuthenticateNtacl(file, value);
 }
 
 // An untrusted descriptor may be narrower than `posix`, so ignoring it could widen access.
@@ -156,16 +161,23 @@ access::DescriptorPointer DeriveOwnerOnlyDescriptor(PosixPermissions posix) {
 }
 
 // Returns null if `value` is superseded.
-access::DescriptorPointer DecodeNtacl(const ExtendedAttributes& file, std::string_view value,
-                                      const FilePermissions& permissions) {
+access::DescriptorPointer DecodeNtacl(std::string_view value, const FilePermissions& permissions) {
   thread_local access::DescriptorTable table(kDescriptorTableSize);
   const auto header = access::DecodeNtaclHeader(value);
   auto descriptor = header ? table.InternDescriptor(value, header->descriptor_offset) : nullptr;
   if (!descriptor)
     return std::make_shared<SecurityDescriptor>(SecurityDescriptor{.dacl = access::Acl()});
   if (!permissions.enforces_posix) return descriptor;
-  if (IsSuperseded(*header, *descriptor, permissions.posix)) return nullptr;
-  return IsTrusted(file, *header) ? descriptor : DeriveOwnerOnlyDescriptor(permissions.posix);
+  return IsSuperseded(*header, *descriptor, permissions.posix) ? nullptr : descriptor;
+}
+
+// Without `digest`, the daemon does not run as root, and signs nothing.
+SystemResult<> WriteNtacl(const ExtendedAttributes& file, const char* key,
+                          const SecurityDescriptor& descriptor,
+                          const std::optional<access::PosixDigest>& digest) {
+  SystemResult<std::string> value = access::EncodeNtacl(descriptor, digest);
+  if (key != kNtaclKey && digest) value = SignNtacl(file, *std::move(value));
+  return value.and_then([&](const std::string& bytes) { return file.WriteValue(key, bytes); });
 }
 
 // Stores the descriptor so that it applies both before and after the file gets `next_mode`.
@@ -236,8 +248,8 @@ SystemResult<> CompleteDescriptor(const ExtendedAttributes& file, const char* ke
   // Such a daemon relies on no POSIX permission, and may not own the file.
   if (!permissions.enforces_posix) return {};
   if (!posix) return Fail(posix.error());
-  const SystemResult<> written = file.WriteValue(
-      key, access::EncodeNtacl(*permissions.descriptor, access::ComputePosixDigest(*posix)));
+  const SystemResult<> written =
+      WriteNtacl(file, key, *permissions.descriptor, access::ComputePosixDigest(*posix));
   if (written || key != kNtaclKey) return written;
   // A fingerprint needs no further space. If this fails too, the transitional one matches.
   std::ignore = file.WriteValue(key, access::EncodeNtacl(*permissions.descriptor, std::nullopt,
@@ -296,14 +308,15 @@ SystemResult<> WriteUnprivilegedNtacl(ExtendedAttributes file, FilePermissions p
     digest = *transitional_digest;
     posix.acl = RemoveNonOwnerWriteAccess(std::move(posix.acl));
   }
-  return file
-      .WriteValue(kUnprivilegedNtaclKey, access::EncodeNtacl(*permissions.descriptor, digest))
-      .and_then([&] { return CompleteDescriptor(file, kUnprivilegedNtaclKey, permissions); });
+  return WriteNtacl(file, kUnprivilegedNtaclKey, *permissions.descriptor, digest)
+      .and_then([&] { return CompleteDescriptor(file, kUnprivilegedNtaclKey, permissions); })
+      .map([&] { std::ignore = file.RemoveValue(kSeparateSignatureKey); });
 }
 
 struct StoredDescriptor {
   access::NtaclHeader header;
   SecurityDescriptor descriptor;
+  std::string value;
 };
 
 // Whether or not it is trusted. Returns nullopt if it is absent or cannot be decoded.
@@ -314,7 +327,7 @@ SystemResult<std::optional<StoredDescriptor>> ReadStoredDescriptor(const Extende
   auto decoded =
       header ? access::DecodeDescriptor(**value, header->descriptor_offset) : std::nullopt;
   if (!decoded) return std::nullopt;
-  return StoredDescriptor{*header, std::move(decoded->values)};
+  return StoredDescriptor{*header, std::move(decoded->values), **value};
 }
 
 }  // namespace
@@ -334,7 +347,8 @@ access::DescriptorPointer DeriveDescriptor(const FilePermissions& permissions,
 
 // WritePermissions replaces the attribute before and after it changes the POSIX permissions. A read
 // that overlaps it can combine the digest of one state with the permissions of the other, so a
-// mismatch counts only if the attribute was the same before and after the permissions were read.
+// mismatch, also of a signature, counts only if the attribute was the same before and after the
+// permissions were read.
 SystemResult<FilePermissions> ReadPermissions(const ExtendedAttributes& file) {
   FilePermissions permissions{.enforces_posix = file.GetFileSystem().GetUserId() == 0};
   std::optional<ExtendedAttributes> relisted;
@@ -345,11 +359,18 @@ SystemResult<FilePermissions> ReadPermissions(const ExtendedAttributes& file) {
     auto value = ReadNtacl(listed);
     if (!posix || !value) return Fail(posix ? value.error() : posix.error());
     permissions.posix = *std::move(posix);
-    if (*value) permissions.descriptor = DecodeNtacl(listed, **value, permissions);
+    permissions.descriptor = *value ? DecodeNtacl(**value, permissions) : nullptr;
+    SystemResult<bool> is_trusted = true;
+    if (permissions.descriptor && permissions.enforces_posix) {
+      if (const auto header = access::DecodeNtaclHeader(**value))
+        is_trusted = IsTrusted(listed, *header, **value);
+    }
+    if (!is_trusted) return Fail(is_trusted.error());
+    if (!*is_trusted) permissions.descriptor = DeriveOwnerOnlyDescriptor(permissions.posix);
     permissions.is_limited_by_posix = permissions.descriptor && permissions.enforces_posix &&
                                       IsLimitedByPosix(value->value(), permissions);
     permissions.is_incomplete = permissions.enforces_posix && HasMarkerDigest(listed, *value);
-    if (!*value || permissions.descriptor || *value == previous_value) break;
+    if (!*value || (permissions.descriptor && *is_trusted) || *value == previous_value) break;
     previous_value = *std::move(value);
     auto current = file.ListAgain();
     if (!current) return Fail(current.error());
@@ -427,7 +448,7 @@ bool HasSameDescriptor(FileSystem& file_system, Descriptor file, const FileMetad
   if (!permissions.enforces_posix) return false;
   const auto attributes = ExtendedAttributes::AssumeKeys(file_system, file, metadata, {kNtaclKey});
   const auto value = ReadNtacl(attributes);
-  const auto descriptor = value && *value ? DecodeNtacl(attributes, **value, permissions) : nullptr;
+  const auto descriptor = value && *value ? DecodeNtacl(**value, permissions) : nullptr;
   return descriptor && *descriptor == *permissions.descriptor;
 }
 
@@ -463,10 +484,17 @@ SystemResult<bool> RestrictStoredTraversal(const ExtendedAttributes& file) {
       [&](const Ace& ace) { return !is_directory || ace.HasAnyFlag(Ace::kObjectInherit); });
   if (descriptor.dacl == previous_dacl) return false;
   if (!access::CanEncode(descriptor)) return Fail(errc::no_space_on_device);
-  return file
-      .WriteValue(
-          file.HasKey(kNtaclKey) ? kNtaclKey : kUnprivilegedNtaclKey,
-          access::EncodeNtacl(descriptor, (*stored)->header.digest, (*stored)->header.fingerprint))
+  const access::NtaclHeader& header = (*stored)->header;
+  SystemResult<std::string> value =
+      access::EncodeNtacl(descriptor, header.digest, header.fingerprint);
+  if (!file.HasKey(kNtaclKey) && header.digest) {
+    // The change must neither void a signature, nor give one to a value that had none.
+    const auto is_authentic = AuthenticateNtacl(file, (*stored)->value);
+    if (!is_authentic) return is_authentic;
+    if (*is_authentic) value = SignNtacl(file, *std::move(value));
+  }
+  const char* const key = file.HasKey(kNtaclKey) ? kNtaclKey : kUnprivilegedNtaclKey;
+  return value.and_then([&](const std::string& bytes) { return file.WriteValue(key, bytes); })
       .map([] { return true; });
 }
 

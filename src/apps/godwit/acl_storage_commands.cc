@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include "apps/godwit/commands.h"
+#include "file_store/descriptor_signature.h"
 #include "file_store/metadata.h"
 #include "file_store/stored_permissions.h"
+#include "platform/storage/descriptor_key_file.h"
 #include "platform/storage/linux_file_system.h"
 
 namespace godwit::cli {
@@ -15,7 +17,15 @@ using files::ExtendedAttributes;
 // Returns true if it has changed `file`.
 using FileUpdate = SystemResult<bool> (*)(const ExtendedAttributes& file);
 
+struct Arguments {
+  std::string directory;
+  std::optional<std::string> cluster_directory;
+};
+
 tl::unexpected<Error> FailUpdate(const std::string& path, std::errc error) {
+  if (error == files::kMissingKeyError)
+    return FailUsage(fmt::format(
+        "the descriptor of {:?} needs a signature; expected --cluster-directory", path));
   errno = static_cast<int>(error);
   return FailSystemCall("change the descriptor of", path);
 }
@@ -81,10 +91,20 @@ class TreeUpdater {
   std::size_t read_only_count_ = 0;
 };
 
-CommandResult UpdateDescriptors(const std::string& directory, FileUpdate update,
+CommandResult UpdateDescriptors(const Arguments& arguments, FileUpdate update,
                                 std::string_view report_prefix) {
   const auto file_system = platform::CreateLinuxFileSystem(nullptr);
   if (file_system->GetUserId() != 0) return FailUsage("this command must run as root");
+  static std::optional<platform::DescriptorKeyFile> key_file;
+  if (arguments.cluster_directory) {
+    files::SetDescriptorKeySource(&key_file.emplace(
+        std::filesystem::absolute(*arguments.cluster_directory), /*can_create=*/false));
+    if (const auto loaded = key_file->GetKey(*file_system); !loaded) {
+      errno = static_cast<int>(loaded.error());
+      return FailSystemCall("read the descriptor key in", *arguments.cluster_directory);
+    }
+  }
+  const std::string& directory = arguments.directory;
   const auto opened = file_system->OpenRoot(std::filesystem::absolute(directory));
   if (!opened) return FailUpdate(directory, opened.error());
   const ScopedDescriptor root(*file_system, *opened);
@@ -93,27 +113,33 @@ CommandResult UpdateDescriptors(const std::string& directory, FileUpdate update,
   return updater.PrintSummary(report_prefix);
 }
 
-CommandResult AdoptDescriptors(const std::string& directory) {
-  return UpdateDescriptors(directory, files::AdoptDescriptor, "Adopted");
+CommandResult AdoptDescriptors(const Arguments& arguments) {
+  return UpdateDescriptors(arguments, files::AdoptDescriptor, "Adopted");
 }
 
-CommandResult RestrictTraversal(const std::string& directory) {
-  return UpdateDescriptors(directory, files::RestrictStoredTraversal, "Changed");
+CommandResult RestrictTraversal(const Arguments& arguments) {
+  return UpdateDescriptors(arguments, files::RestrictStoredTraversal, "Changed");
+}
+
+void AddArguments(Command command, Arguments& arguments) {
+  command.AddRequired("DIRECTORY", arguments.directory,
+                      "A directory on this host; everything below it is included");
+  command.AddOption("--cluster-directory DIRECTORY", arguments.cluster_directory,
+                    "The nodes' cluster.directory, whose key signs the ACLs on NFS");
 }
 
 }  // namespace
 
 void AddAclStorageCommands(Command acl) {
-  constexpr char kDirectoryHelp[] = "A directory on this host; everything below it is included";
   Command adopt = acl.AddCommand(
       "adopt", "Make a daemon that runs as root trust the ACLs that an unprivileged one stored",
       "sudo godwit acl adopt /mnt/storage/cad");
-  adopt.AddRequired("DIRECTORY", adopt.SetLocalAction(AdoptDescriptors), kDirectoryHelp);
+  AddArguments(adopt, adopt.SetLocalAction(AdoptDescriptors));
 
   Command restrict = acl.AddCommand(
       "restrict-traversal", "Keep directories from passing the right to traverse on to files",
       "sudo godwit acl restrict-traversal /mnt/storage/cad");
-  restrict.AddRequired("DIRECTORY", restrict.SetLocalAction(RestrictTraversal), kDirectoryHelp);
+  AddArguments(restrict, restrict.SetLocalAction(RestrictTraversal));
 }
 
 }  // namespace godwit::cli

@@ -8,6 +8,7 @@
 #include "apps/godwitd/process_setup.h"
 #include "apps/godwitd/reconfigurator.h"
 #include "domain/active_directory.h"
+#include "file_store/descriptor_signature.h"
 #include "frontend/native/server.h"
 #include "frontend/smb/server.h"
 #include "node/node.h"
@@ -19,6 +20,7 @@
 #include "platform/runtime/async_log.h"
 #include "platform/runtime/io_thread_pool.h"
 #include "platform/runtime/signals.h"
+#include "platform/storage/descriptor_key_file.h"
 #include "platform/storage/inline_storage.h"
 #include "platform/storage/limited_file_system.h"
 #include "platform/storage/sqlite_replica.h"
@@ -98,6 +100,7 @@ class Daemon {
         call_limiter_(platform::CreateCallLimiter(
             ResolveSymbolicLinks(configuration.node.membership.cluster_directory),
             budget.job_count)),
+        descriptor_key_(configuration.node.membership.cluster_directory, /*can_create=*/true),
         control_(self_, log_.GetControlLogger(), nullptr),
         record_(self_, log_.GetLogger(), &lease_guard_, budget.job_count, call_limiter_.get()),
         io_threads_(
@@ -148,6 +151,7 @@ class Daemon {
                         configuration, credentials, CreateReconfigurationHandlers()) {}
 
   [[noreturn]] void Run() {
+    files::SetDescriptorKeySource(&descriptor_key_);
     InstrumentEventLoops(control_.environment, record_.environment);
     ExitOnError(datagram_transport_.Start());
     ExitOnError(reliable_transport_.Start());
@@ -158,6 +162,13 @@ class Daemon {
     for (const std::uint16_t port : smb_ports_) StartServer(smb_server_, port);
     log_.GetControlLogger().info("started: version={} pid={} incarnation={}", GODWIT_VERSION,
                                  getpid(), self_.incarnation);
+    // A cluster without a key gets one now, which ends the trust in new
+    // unsigned descriptors. After a failure, the first descriptor that needs the key repeats this.
+    record_.events.Post([this] {
+      record_.storage.Submit(
+          [this](FileSystem& file_system) { std::ignore = descriptor_key_.GetKey(file_system); },
+          [] {});
+    });
     std::jthread signal_thread([this] { HandleSignals(); });
     std::thread([this] {
       pthread_setname_np(pthread_self(), "record");  // The threads of the loop inherit it.
@@ -304,6 +315,7 @@ class Daemon {
   platform::AsyncLog log_;
   platform::LeaseGuard lease_guard_;
   const std::unique_ptr<platform::CallLimiter> call_limiter_;  // Can be null.
+  platform::DescriptorKeyFile descriptor_key_;
   Loop<platform::ThreadPoolStorage> control_;
   Loop<platform::InlineStorage> record_;
   platform::IoThreadPool io_threads_;

@@ -1,16 +1,19 @@
 """Windows ACLs through the clients, the command and smbcacls."""
 
+import contextlib
 import errno
 import json
 import os
 import re
 import struct
 import subprocess
+import time
 
 import pytest
 
 import godwit
 from godwit import AclEntry, Inheritance, Rights
+from local_cluster import get_program_path, wait_until
 from permissions.share_site import GID, PASSWORD, SOURCE, UIDS, UNPRIVILEGED_ID, Site, get_sid
 from smb.raw_client import Command, RawClient, Status, encode_create
 from smb.samba_programs import get_smb_address, run_samba_program
@@ -134,19 +137,86 @@ def test_root_daemon_without_the_security_namespace_keeps_other_writers_out(
     assert site.list_readers("other") == ["hanna"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a direct writer can compute the digest of a future mode")
+SIGNATURE_RANGE = slice(14, 46)
+
+
+def remove_signature(value):
+    """Returns what version 0.3.0 stored, and what anybody can compute."""
+    return value[:SIGNATURE_RANGE.start] + bytes(32) + value[SIGNATURE_RANGE.stop:]
+
+
+def restart_without_key(cluster):
+    """The cluster directory is then as version 0.3.0 left it."""
+    cluster.stop()
+    [key_path] = (cluster.directory / "storage").rglob("descriptor-key")
+    assert key_path.stat().st_mode & 0o077 == 0
+    key_path.unlink()
+    cluster.start()
+    wait_until(key_path.exists)
+    time.sleep(0.02)  # A tick of the kernel's clock for change times.
+
+
+@pytest.mark.parametrize("convert_value", [bytes, remove_signature])
 def test_chmod_does_not_activate_a_user_attribute_of_a_former_writer(restricted_root_cluster,
-                                                                     exit_stack):
+                                                                     exit_stack, convert_value):
     site = Site(restricted_root_cluster, exit_stack, 0, GID)
     for name in ("model", "file"):
         site.create_file("hanna", name)
     site.sessions["hanna"].set_acl(site.share, "model", [
         AclEntry("hanna", Rights.FULL), AclEntry("Authenticated Users", Rights.FULL)])
     model, path = site.directory / "model", site.directory / "file"
-    os.setxattr(path, "user.NTACL", os.getxattr(model, "user.NTACL"))
+    os.setxattr(path, "user.NTACL", convert_value(os.getxattr(model, "user.NTACL")))
     path.chmod(model.stat().st_mode)
     assert "NT_STATUS" in site.run_smbclient("erik", f"put {SOURCE} file")
+    assert "NT_STATUS" not in site.run_smbclient("erik", f"put {SOURCE} model")
+
+
+def test_unsigned_descriptors_from_before_the_upgrade_keep_applying(restricted_root_cluster):
+    cluster = restricted_root_cluster
+    with contextlib.ExitStack() as sessions:
+        site = Site(cluster, sessions, 0, GID)
+        site.sessions["hanna"].mkdir(site.share, "team")
+        site.sessions["hanna"].set_acl(site.share, "team", [AclEntry("hanna", Rights.FULL),
+                                                            AclEntry("erik", Rights.FULL)])
+        for name in ("team/plan", "team/prepared"):
+            site.create_file("hanna", name)
+    for name in ("team", "team/plan", "team/prepared"):
+        path = site.directory / name
+        os.setxattr(path, "user.NTACL", remove_signature(os.getxattr(path, "user.NTACL")))
+    prepared_path = site.directory / "team/prepared"
+    mode = prepared_path.stat().st_mode
+    prepared_path.chmod(0o666)
+    restart_without_key(cluster)
+    prepared_path.chmod(mode)
+
+    for _ in range(2):  # The first round changes the file and its directory.
+        assert "NT_STATUS" not in site.run_smbclient(
+            "erik", f"put {SOURCE} team/plan; rename team/plan team/new; rename team/new team/plan")
+        assert "NT_STATUS_ACCESS_DENIED" in site.run_smbclient("lena", "get team/plan /dev/null")
+        assert "NT_STATUS_ACCESS_DENIED" in site.run_smbclient("erik",
+                                                               f"put {SOURCE} team/prepared")
+        cluster.run_cli("share", "refresh", site.share)
+
+
+def test_command_signs_the_descriptors_of_a_restored_tree(restricted_root_cluster, exit_stack):
+    def adopt_tree(*options):
+        return subprocess.run(["setpriv", "--bounding-set=-sys_admin", get_program_path("godwit"),
+                               "acl", "adopt", site.directory, *options],
+                              capture_output=True, text=True)
+
+    site = Site(restricted_root_cluster, exit_stack, 0, GID)
+    site.create_file("hanna", "plan")
+    site.sessions["hanna"].set_acl(site.share, "plan", [AclEntry("hanna", Rights.FULL),
+                                                        AclEntry("erik", Rights.FULL)])
+    subprocess.run(["cp", "-a", site.directory / "plan", site.directory / "copy"], check=True)
+    site.cluster.run_cli("share", "refresh", site.share)
+    assert site.list_readers("copy") == ["hanna"]
+    assert "expected --cluster-directory" in adopt_tree().stderr
+    assert adopt_tree("--cluster-directory", site.directory).returncode != 0
+    [key_path] = (site.cluster.directory / "storage").rglob("descriptor-key")
+    assert adopt_tree("--cluster-directory", key_path.parent).returncode == 0
+    site.cluster.run_cli("share", "refresh", site.share)
+    assert site.list_readers("copy") == site.list_readers("plan") == ["hanna", "erik"]
 
 
 def test_direct_chmod_applies_to_stats_and_listings_after_a_refresh(root_site):

@@ -90,6 +90,7 @@ class Load:
         self.wait_for_exits(timeout)
         for client in self.clients:
             client.process.kill()
+        for client in self.clients:
             client.process.wait()
 
     def probe_held_files(self):

@@ -123,6 +123,9 @@ def record_history(scenario, directory, seed, settings):
             cluster.wait_until_all_active()
         except ScenarioFailure as failure:
             if not (deadlock := resolve_deadlock(experiment)):
+                # The scenario has failed. Its report must not blame the cluster for this kill.
+                with experiment.record_fault("abort", clients=load.clients, extends_deadlines=True):
+                    load.stop(timeout=0)
                 return [str(failure), *experiment.describe_unexpected_exits()], None
         try:
             load.request_stop()

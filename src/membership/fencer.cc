@@ -15,6 +15,9 @@ constexpr Duration kAgentStartDelay = 500ms;
 // From the eviction until a second member runs the agent too. The master can fail just before its
 // agent succeeds, and an agent that started only then would exceed P3's 15 s.
 constexpr Duration kBackupAgentStartDelay = 1250ms;
+// The same until every member does, if the agent only blocklists mounts. A power switch would queue
+// those commands ahead of the next node's fence; see journal/limits-of-failover.md.
+constexpr Duration kAllAgentsStartDelay = 3s;
 constexpr Duration kAgentRetryDelay = 1s;
 // Between the turns of non-members to run an agent.
 constexpr Duration kNonMemberTurnInterval = 6s;
@@ -213,6 +216,10 @@ bool Fencer::IsBackupFor(Member member) const {
   if (context_.GetTime() < *targets_.at(member).eviction_time + kBackupAgentStartDelay ||
       context_.running_clock.HasResumedRecently()) {
     return false;
+  }
+  if (context_.options.fencing_method == FencingMethod::kCephFs &&
+      context_.GetTime() >= *targets_.at(member).eviction_time + kAllAgentsStartDelay) {
+    return true;
   }
   return std::ranges::none_of(detector_.GetPeers(), [this](const auto& entry) {
     const Member peer = entry.first;

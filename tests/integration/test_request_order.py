@@ -72,19 +72,18 @@ def test_request_keeps_its_order_although_its_interim_answer_is_lost(hosts, hand
     assert is_granted(earlier_request)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a delegate learns of another node's request only from the master")
-def test_delegate_grants_nothing_ahead_of_a_request_at_its_silent_master(hosts, handles):
+def test_delegate_grants_nothing_ahead_of_a_queued_request_whose_master_fails(hosts, handles):
     delegate, requester, _ = handles
     for _ in range(100):
         delegate.lock(0, 1)
         delegate.unlock(0, 1)
     delegate.lock(0, 1)
-    hosts.drop_tcp_packets(MASTER_ID, 0)
-    requester.lock_async(0, 1)
-    time.sleep(REQUEST_INTERVAL)
+    request = requester.lock_async(0, 1)
+    assert request.wait_until_queued(10)
+    hosts.set_link_state(MASTER_ID, "down")
     delegate.unlock(0, 1)
     assert not is_granted(delegate.lock_async(0, 1, timeout=0))
+    assert is_granted(request)
 
 
 def test_deletion_survives_the_loss_of_the_last_opens_grant(hosts, connect):

@@ -57,6 +57,25 @@ TEST(MasterFailureTest, SlowFenceSurvivesTheMastersFailureAtAnyTime) {
   }
 }
 
+TEST(MasterFailureTest, SlowCephFsFenceSurvivesTheFailureOfBothMembersThatBeganIt) {
+  for (Duration failure_delay = 4s; failure_delay <= 11s; failure_delay += 1s) {
+    TestCluster cluster(7, FencingMethod::kCephFs);
+    cluster.fence_agent = [&](Member, Host::FenceCompletion completion) {
+      cluster.Schedule(8s, std::bind_front(std::move(completion), Result<void, std::string>()));
+    };
+    cluster.StartAllNodes();
+    const NodeIndexes indexes = ListNodesByRole(cluster);
+    const Member victim = cluster.GetDaemon(indexes[6]).process.GetMember();
+    cluster.PowerOffNode(indexes[6]);
+    cluster.RunFor(failure_delay);
+    cluster.PowerOffNode(indexes[0]);
+    cluster.PowerOffNode(indexes[1]);
+    EXPECT_TRUE(cluster.RunUntil([&] { return !IsListed(cluster.latest_view, victim); },
+                                 15s - failure_delay))
+        << "failure_delay_ms=" << ToMilliseconds(failure_delay);
+  }
+}
+
 // Each failure hits the node that would append the next eviction.
 TEST(MasterFailureTest, SuccessiveMasterFailuresPostponeNoDeathBeyond15Seconds) {
   for (Duration interval = 1s; interval <= 4s; interval += 200ms) {

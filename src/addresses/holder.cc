@@ -78,7 +78,7 @@ Task<> Holder::MaintainAddresses() {
     co_await ReleaseRequestedAddresses();
     for (const auto& [address, home] : options_.home_nodes) {
       if (ShouldHold(address)) {
-        if (lease_.IsValid()) co_await HoldAddress(address);
+        if (lease_.HasTimeLeft()) co_await HoldAddress(address);
         if (retention_deadline_ > lease_.GetExpiry() && held_addresses_.contains(address)) {
           co_await backend_->RetainAddress(address, retention_deadline_);
         }

@@ -31,14 +31,18 @@ SystemResult<Descriptor> OpenLeaseFile(FileSystem& file_system, Descriptor direc
   return OpenUncachedFile(file_system, directory, name, OpenMode::kReadWrite, IoMode::kDirectSync);
 }
 
-SystemResult<bool> WriteLeaseCounter(FileSystem& file_system, Descriptor file,
-                                     std::uint64_t counter) {
-  const auto written = file_system.WriteFile(file, 0, EncodeCounter(counter));
-  if (!written) return Fail(written.error());
+SystemResult<bool> IsLeaseRevoked(FileSystem& file_system, Descriptor file) {
   char revocation = 0;
   const auto size = file_system.ReadFile(file, kRevocationOffset, {&revocation, 1});
   if (!size) return Fail(size.error());
   return *size == 0 || revocation != 0;
+}
+
+SystemResult<bool> WriteLeaseCounter(FileSystem& file_system, Descriptor file,
+                                     std::uint64_t counter) {
+  const auto written = file_system.WriteFile(file, 0, EncodeCounter(counter));
+  if (!written) return Fail(written.error());
+  return IsLeaseRevoked(file_system, file);
 }
 
 SystemResult<> RevokeLease(FileSystem& file_system, Descriptor file) {

@@ -18,6 +18,8 @@ std::string GetInitialLeaseFileContent();
 SystemResult<Descriptor> OpenLeaseFile(FileSystem& file_system, Descriptor directory,
                                        const std::string& name);
 
+SystemResult<bool> IsLeaseRevoked(FileSystem& file_system, Descriptor file);
+
 // Writes `counter`, and returns whether the lease is revoked.
 SystemResult<bool> WriteLeaseCounter(FileSystem& file_system, Descriptor file,
                                      std::uint64_t counter);

@@ -73,6 +73,17 @@ Task<> LeaseRenewer::RenewLease() {
   handlers_.handle_lease(expiry, wall_expiry);
 }
 
+// The next renewal reports an error or a revocation, and acts on it.
+Task<> LeaseRenewer::AwaitConfirmation(Callback completion) {
+  const auto read_revocation = [this](FileSystem& file_system) {
+    return IsLeaseRevoked(file_system, lease_file_);
+  };
+  while (!context_.IsMember() || co_await context_.storage.Run(read_revocation) != false)
+    co_await SleepFor(context_.scheduler, kTickInterval);
+  context_.counters.Increment("membership.lease_confirmation");
+  completion();
+}
+
 void LeaseRenewer::ArmKillTimer(Time deadline) {
   kill_deadline_ = deadline;
   context_.host.ArmKillTimer(deadline);

@@ -28,6 +28,9 @@ class LeaseRenewer {
   // Starts a renewal now, or as soon as the current one ends.
   void RequestRenewal() { poll_timer_.Expire(); }
 
+  // Implements NodeLease::Confirmer.
+  void ConfirmLease(Callback completion) { tasks_.Spawn(AwaitConfirmation(std::move(completion))); }
+
   // No lease from this value or a lower one lasts beyond kLeaseDuration from now.
   std::uint64_t GetCounter() const { return counter_; }
 
@@ -42,6 +45,7 @@ class LeaseRenewer {
  private:
   Task<> RenewPeriodically();
   Task<> RenewLease();
+  Task<> AwaitConfirmation(Callback completion);
   void ArmKillTimer(Time deadline);
 
   const Context& context_;

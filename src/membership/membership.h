@@ -78,6 +78,7 @@ class Membership {
   void RequestNewView(Generation generation, std::optional<ModeChange> change = std::nullopt);
 
   void RequestRenewal() { lease_renewer_.RequestRenewal(); }
+  void ConfirmLease(Callback completion) { lease_renewer_.ConfirmLease(std::move(completion)); }
 
   // Heartbeats carry it to the peers, for their GetStatus.
   void SetMoveProgress(MoveProgress progress) { move_progress_ = progress; }

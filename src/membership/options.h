@@ -27,6 +27,7 @@ struct Options {
   std::string cluster_directory;  // Initialized by ClusterLog::CreateCluster.
   std::vector<NodeId> node_ids;   // Every configured node, including this one.
   FencingMethod fencing_method = FencingMethod::kProcess;
+  bool needs_lease_confirmations = false;      // See NodeLease.
   std::vector<std::string> cephfs_mounts;      // For kCephFs, besides that of `cluster_directory`.
   std::optional<std::string> state_directory;  // On the local disk, for DeathHistory.
 };

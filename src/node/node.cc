@@ -38,7 +38,7 @@ files::FileServiceOptions MakeFileOptions(const Options& node_options,
                                           identity::IdentityService& identities,
                                           const membership::NodeLease& lease) {
   files::FileServiceOptions options = node_options.files;
-  options.has_lease = [&lease] { return lease.IsValid(); };
+  options.has_lease = [&lease] { return lease.HasTimeLeft(); };
   options.cluster_directory = node_options.membership.cluster_directory;
   options.volumes = {
       std::bind_front(VerifyVolume, std::ref(identities)),
@@ -136,6 +136,15 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
     identities_.GetVolumes().HandleChange();
   });
   files_.SetEvictedLinkFinder(std::bind_front(files::HasEvictedLinkBelow, std::ref(records_)));
+  if (options.membership.needs_lease_confirmations) {
+    lease_.RequireConfirmations([this](Callback completion) {
+      control_loop_.environment.scheduler.Post([this, done = std::move(completion)]() mutable {
+        membership_.ConfirmLease([this, done = std::move(done)]() mutable {
+          environment_.scheduler.Post(std::move(done));
+        });
+      });
+    });
+  }
   tasks_.Spawn(JoinCluster());
   identities_.GetVolumes().HandleChange();
   if (options.bootstrap) tasks_.Spawn(ApplyBootstrap(*options.bootstrap));

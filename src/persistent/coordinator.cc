@@ -227,7 +227,7 @@ void Coordinator::WatchMembers(std::vector<NodeId> members) {
 void Coordinator::CheckStepTimeout() {
   if (awaited_members_.empty()) return;
   // During an outage of the whole storage, a member that must read the log is not at fault.
-  step_duration_ = context_.lease.IsValid() ? step_duration_ + kStepCheckInterval : Duration();
+  step_duration_ = context_.lease.HasTimeLeft() ? step_duration_ + kStepCheckInterval : Duration();
   if (step_duration_ > context_.options.step_timeout) {
     step_duration_ = {};
     for (const NodeId member : awaited_members_) {

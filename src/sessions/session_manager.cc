@@ -228,8 +228,8 @@ Task<SessionPointer> SessionManager::FindSettledSession(SessionId id) {
       co_await thaw_.Wait();
     } else if (const SessionPointer session = entry->second; session->is_quiesced_) {
       co_await session->state_change_.Wait();
-    } else if (!context_.lease.IsValid()) {
-      co_await context_.lease.WaitUntilValid();
+    } else if (!context_.lease.HasTimeLeft()) {
+      co_await context_.lease.WaitForTimeLeft();
     } else {
       co_return session;
     }
@@ -458,7 +458,7 @@ void SessionManager::SendLeaseBreak(std::span<const records::LeaseHandle> handle
 
 // Counting intervals, instead of reading the clock, also excludes a pause of the process.
 void SessionManager::AdvanceServingClock() {
-  if (IsMember() && context_.lease.IsValid() && !dependencies_.is_frozen())
+  if (IsMember() && context_.lease.HasTimeLeft() && !dependencies_.is_frozen())
     serving_time_ += kServingClockInterval;
   while (!expiry_queue_.empty() && expiry_queue_.begin()->first <= serving_time_) {
     const auto entry = sessions_.find(expiry_queue_.begin()->second);

@@ -172,14 +172,15 @@ def test_lock_command_outlasts_a_drain_on_a_full_volume(start_slow_cluster):
                     "--config", cluster.config_path, "--node", 1, "node", "drain", 0)
 
 
-@pytest.mark.parametrize("stopped_clocks", ["", "boot", pytest.param(
-    "boot,wall", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="no clock of the node shows the pause"))])
+@pytest.mark.parametrize("stopped_clocks, confirms_lease", [
+    ("", "false"), ("boot", "false"), ("boot,wall", "true")])
 def test_resumed_node_without_peers_and_storage_grants_nothing(
-        start_slow_cluster, connect, faulty_environment, monkeypatch, exit_stack, stopped_clocks):
+        start_slow_cluster, connect, faulty_environment, monkeypatch, exit_stack, stopped_clocks,
+        confirms_lease):
     cluster, storage = start_slow_cluster(2, arguments=make_set_arguments(
         "cluster.fencing=command", 'cluster.fence_agent=["/bin/true"]',
-        "1:testing.host_id=second", "testing.kill_timer=false"))
+        "1:testing.host_id=second", "testing.kill_timer=false",
+        f"cluster.confirm_lease={confirms_lease}"))
     cluster.stop()
     with monkeypatch.context() as patch:
         if stopped_clocks:

@@ -68,6 +68,9 @@ MUTATIONS = {
     "removed_entries": [
         "NO_LOG", "SILENT_MEMBER_SKIPPED", "NO_FETCH", "FETCH_IN_OLD_VIEW", "NO_SECOND_FETCH",
         "INCOMPLETE_FETCH", "ORPHANS_IGNORED"],
+    "confirmation": [
+        "NO_CONFIRMATION", "CONFIRMED_BY_PEER", "EARLIER_CONFIRMATION_COUNTS",
+        "CONFIRMED_BEFORE_DECISION", "ERROR_CONFIRMS", "DEATH_WITHOUT_REVOCATION"],
     "fencing": [
         "NO_LEASE_WAIT", "NO_FENCE", "NO_REVOCATION", "CACHED_REVOCATION", "CACHED_COUNTER",
         "TIME_NOTED_AFTER_WRITE", "REVOCATION_READ_BEFORE_WRITE", "COUNTER_READ_BEFORE_REVOCATION",
@@ -112,6 +115,7 @@ def run_verifier(directory, model, definitions):
     ("entry_locks", ["STARTS_IN_DOUBT=1", "FAILURE_COUNT=2"]),
     ("removed_entries", []),
     ("fencing", []),
+    ("confirmation", []),
 ])
 def test_model_has_no_violation(tmp_path, model, definitions):
     output = run_verifier(tmp_path, model, definitions)

@@ -100,6 +100,16 @@ void ReadNodes(const Setting& nodes, Configuration& configuration) {
   if (ids.empty()) nodes.ReportError("one [[nodes]] table per node");
 }
 
+// The nodes of one host pause together, so none of them can declare another dead meanwhile.
+bool MaySpanHosts(const Configuration& configuration) {
+  const FencingMethod method = configuration.node.membership.fencing_method;
+  if (method != FencingMethod::kCephFs) return method == FencingMethod::kCommand;
+  return std::ranges::any_of(configuration.control_endpoints, [](const auto& entry) {
+    const std::string address = entry.second.GetAddress();
+    return !address.starts_with("127.") && address != "::1";
+  });
+}
+
 // Accepts "ADDRESS/PREFIX_LENGTH".
 std::optional<platform::InterfaceAddress> ParsePublicAddress(std::string_view text) {
   const std::size_t slash = text.find('/');
@@ -245,6 +255,10 @@ Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path
   } else {
     configuration.host.control_endpoint = configuration.control_endpoints.at(configuration.node_id);
   }
+  const Setting confirm_lease = root["cluster"]["confirm_lease"];
+  configuration.node.membership.needs_lease_confirmations =
+      confirm_lease.IsPresent() ? confirm_lease.GetBoolean()
+                                : MaySpanHosts(configuration) && platform::MayBeVirtualMachine();
   ReadPublicAddresses(root, configuration);
   configuration.tls = {.ca_certificate = root["tls"]["ca_certificate"].GetPath(),
                        .certificate = root["tls"]["certificate"].GetPath(),

@@ -30,7 +30,6 @@ std::string ReadSystemFile(const char* path) {
   return ReadFirstLine(file);
 }
 
-// Only x86 processors have these flags, so other machines count as virtual.
 bool IsPhysicalMachine(std::string_view hardware_id) {
   // Many mainboards have this default.
   constexpr std::string_view kPlaceholderId = "03000200-0400-0500-0006-000700080009";
@@ -39,11 +38,7 @@ bool IsPhysicalMachine(std::string_view hardware_id) {
   struct statfs file_system{};
   if (statfs(kBootIdPath, &file_system) != 0 || file_system.f_type != PROC_SUPER_MAGIC)
     return false;
-  std::ifstream file("/proc/cpuinfo");
-  for (std::string line; std::getline(file, line);) {
-    if (line.starts_with("flags")) return line.find(" hypervisor") == std::string::npos;
-  }
-  return false;
+  return !MayBeVirtualMachine();
 }
 
 membership::ProcessIdentity ReadIdentity(const std::optional<std::string>& configured_host_id) {
@@ -63,6 +58,14 @@ membership::ProcessIdentity ReadIdentity(const std::optional<std::string>& confi
 }
 
 }  // namespace
+
+bool MayBeVirtualMachine() {
+  std::ifstream file("/proc/cpuinfo");
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with("flags")) return line.find(" hypervisor") != std::string::npos;
+  }
+  return true;
+}
 
 ChildCommand BuildMountCommand(const HostOptions& options, std::string_view action) {
   ChildCommand command{.arguments = options.fence_agent,

@@ -31,6 +31,9 @@ struct HostOptions {
   bool is_kill_timer_enabled = true;
 };
 
+// Returns false only for an x86 processor that reports no hypervisor.
+bool MayBeVirtualMachine();
+
 // Returns the command that has the CephFS agent apply `action` to HostOptions::mount_paths.
 ChildCommand BuildMountCommand(const HostOptions& options, std::string_view action);
 

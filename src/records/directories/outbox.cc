@@ -15,7 +15,7 @@ void Outbox::DiscardMessage(NodeId recipient) {
 }
 
 Task<> Outbox::Flush() {
-  if (!lease_.IsValid()) co_await lease_.WaitUntilValid();
+  if (!lease_.HasTimeLeft()) co_await lease_.WaitForTimeLeft();
   is_flush_pending_ = false;
   for (auto& [recipient, message] : messages_) sender_(recipient, std::move(message));
   messages_.clear();

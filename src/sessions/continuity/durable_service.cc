@@ -173,7 +173,7 @@ Task<> DurableService::RecordAndWriteCachingEnds(const membership::NodeLease& le
   proto::durable::WriteCachingEnds ends;
   table_.GetCachingEnds().ExportEnds(ends);
   // Once this node is declared dead, a file's state can include another client's save.
-  if (!ends.ends().empty() && lease.IsValid()) {
+  if (!ends.ends().empty() && lease.HasTimeLeft()) {
     const files::HandleTransfer transfer(files_);
     const SystemResult<> written = co_await transfer.GetStorage().Run(
         MakeClusterDirectoryJobKey(),

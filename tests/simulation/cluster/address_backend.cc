@@ -9,6 +9,9 @@ namespace {
 
 std::ptrdiff_t CountHolders(Cluster& cluster, const std::string& address) {
   return std::ranges::count_if(cluster.GetRunningDaemons(), [&](Daemon* daemon) {
+    // An address expires by its host's clock. Such a node answers nothing at it.
+    const DaemonHistory& history = daemon->GetHistory();
+    if (history.has_stopped_clocks && history.eviction_time != kNever) return false;
     return daemon->GetAddressBackend().IsHolding(address);
   });
 }

@@ -57,6 +57,20 @@ void Daemon::Halt() {
   process_.Crash();
 }
 
+void Daemon::StopClocks(Duration duration) {
+  Simulation& simulation = cluster_.GetSimulation();
+  history_.has_stopped_clocks = true;
+  if (kill_timer_) simulation.GetEventQueue().Cancel(*kill_timer_);
+  simulation.Schedule(duration, [this, duration] {
+    if (!process_.IsRunning()) return;
+    HostClock& clock = cluster_.GetSimulation().GetHostClock(GetId());
+    clock.boot_offset -= duration;
+    clock.wall_offset -= duration;
+    if (kill_timer_) ArmKillTimer(kill_deadline_);
+    if (history_.death_generation) cluster_.RecordEvent("host.dead_node_resumed_unaware", GetId());
+  });
+}
+
 void Daemon::FenceMount() {
   if (std::exchange(is_fenced_, true)) return;
   cluster_.RecordEvent("host.mount_fence", GetId());
@@ -95,6 +109,7 @@ void Daemon::ArmKillTimer(Time deadline) {
   if (!cluster_.GetScenario().has_kill_timer) return;
   EventQueue& events = cluster_.GetSimulation().GetEventQueue();
   if (kill_timer_) events.Cancel(*kill_timer_);
+  kill_deadline_ = deadline;
   const Duration delay = deadline - process_.GetEventLoop().GetTime();
   kill_timer_ = events.Schedule(std::max(delay, Duration::zero()), [this] {
     if (process_.IsRunning()) cluster_.RecordEvent("host.kill_timer_expiry", GetId());

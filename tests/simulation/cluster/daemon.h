@@ -24,6 +24,7 @@ struct DaemonHistory {
   // After all nodes had failed, a joiner's agent powered its host off to fence its predecessor.
   bool was_fenced_by_joiner = false;
   bool is_stopping = false;            // It has begun a graceful stop.
+  bool has_stopped_clocks = false;     // They have omitted a pause.
   Duration stop_time = kNever;         // When the process crashed or was killed.
   std::vector<Duration> return_times;  // When it learned that it had been absent.
 };
@@ -44,6 +45,8 @@ class Daemon final : membership::Host {
   void Kill();
   // The host stops: no write in its kernel takes effect, and the peers notice only silence.
   void Halt();
+  // The host's clocks and the kill timer omit the next `duration`, for which the process is paused.
+  void StopClocks(Duration duration);
   // The storage rejects this incarnation's mount from now on, and the process keeps running.
   void FenceMount();
   std::optional<FileFault> GetFenceFault(const FileCall& call);
@@ -72,6 +75,7 @@ class Daemon final : membership::Host {
   membership::ProcessIdentity identity_;
   DaemonHistory history_;
   std::optional<EventQueue::EventId> kill_timer_;
+  Time kill_deadline_;
   bool is_fenced_ = false;
   // The log entries that the fenced mount has in its cache.
   Inode::Entries cached_log_entries_;

@@ -233,6 +233,12 @@ void FaultGenerator::PauseProcess(Daemon& target, Fault::Severity severity, Dura
   AddFault(severity == kTolerated ? "fault.short_pause" : "fault.long_pause", severity, target,
            duration);
   process.Pause();
+  // Only a fence stops the writes of a node whose clocks omit its pause.
+  const Scenario& scenario = cluster_.GetScenario();
+  if (scenario.node_options.membership.needs_lease_confirmations &&
+      !scenario.is_fence_agent_inert && severity == kFailure && random_.DrawBool(0.7)) {
+    target.StopClocks(duration);
+  }
   simulation_.Schedule(duration, [this, &target, &process] {
     if (process.IsRunning() && target.GetHistory().death_generation) {
       cluster_.RecordEvent("host.dead_node_resumed", target.GetId());

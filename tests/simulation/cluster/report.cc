@@ -36,6 +36,7 @@ constexpr std::string_view kRequiredCounters[] = {
     "handover.aborted",
     "handover.destination_lost",
     "host.dead_node_resumed",
+    "host.dead_node_resumed_unaware",
     "host.fenced_call",
     "host.kill_timer_expiry",
     "leases.break_requests",

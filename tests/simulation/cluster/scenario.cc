@@ -61,6 +61,7 @@ Scenario DrawScenario(Random& random) {
     scenario.has_kill_timer = random.DrawBool(0.4);
     scenario.is_fence_agent_inert = !scenario.has_kill_timer && random.DrawBool(0.5);
     scenario.has_network_storage = !scenario.is_fence_agent_inert && random.DrawBool(0.6);
+    scenario.node_options.membership.needs_lease_confirmations = random.DrawBool(0.4);
   }
   scenario.fencing_token_probability = random.DrawOneOf({0.0, 0.5, 1.0});
   scenario.has_birth_times = random.DrawBool(0.7);
@@ -79,12 +80,13 @@ std::string FormatScenario(const Scenario& scenario) {
   const node::Options& options = scenario.node_options;
   return fmt::format(
       "node_count={} client_count={} fencing_method={} has_kill_timer={} is_fence_agent_inert={} "
-      "has_network_storage={} max_network_latency_ms={} "
+      "has_network_storage={} needs_lease_confirmations={} max_network_latency_ms={} "
       "max_storage_latency_ms={}",
       options.membership.node_ids.size(), scenario.client_count,
       ToInteger(options.membership.fencing_method), scenario.has_kill_timer,
       scenario.is_fence_agent_inert, scenario.has_network_storage,
-      ToMilliseconds(scenario.max_network_latency), ToMilliseconds(scenario.max_storage_latency));
+      options.membership.needs_lease_confirmations, ToMilliseconds(scenario.max_network_latency),
+      ToMilliseconds(scenario.max_storage_latency));
 }
 
 }  // namespace godwit::simulation

@@ -48,5 +48,27 @@ TEST_F(NodeLeaseTest, EarlierBackwardStepDoesNotHideAForwardStep) {
   EXPECT_FALSE(lease_.IsValid());
 }
 
+TEST_F(NodeLeaseTest, CheckAwaitsAConfirmationThatBeginsAfterIt) {
+  std::vector<Callback> confirmations;
+  lease_.RequireConfirmations([&](Callback done) { confirmations.push_back(std::move(done)); });
+  EXPECT_FALSE(lease_.IsValid());
+  int answer_count = 0;
+  const auto answer = [&]() -> Task<> {
+    co_await lease_.WaitUntilValid();
+    ++answer_count;
+  };
+  TaskScope tasks;
+  for (int index = 0; index < 3; ++index) tasks.Spawn(answer());
+  for (const int expected_count : {0, 1}) {
+    simulation_.RunFor(1ms);
+    EXPECT_EQ(answer_count, expected_count);
+    ASSERT_EQ(confirmations.size(), expected_count + 1);
+    confirmations.back()();
+  }
+  simulation_.RunFor(1ms);
+  EXPECT_EQ(answer_count, 3);
+  EXPECT_EQ(confirmations.size(), 2);
+}
+
 }  // namespace
 }  // namespace godwit::membership

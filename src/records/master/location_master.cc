@@ -108,6 +108,7 @@ void LocationMaster::ResumeWork(const RecordKey& key) {
 }
 
 void LocationMaster::ResumeAllWork() {
+  if (!suspended_.empty() || !deferred_work_.empty()) pause_detector_.ObserveSilence();
   inactive_batches_.remove_if([this](auto& item) {
     auto& [key, batch] = item;
     if (!buckets_.IsActive(batch.requester)) return false;
@@ -235,6 +236,7 @@ void LocationMaster::ResumeSuspendedOperations(const RecordKey& key) {
   operations->second.ExecuteEntries(
       record.table.GetRanges(), CanWaitForDeath(key), [&](auto& entry) {
         const wire::Operation& operation = entry.pending.operation;
+        if (IsWaiter(operation) && pause_detector_.IsInReorderWindow()) return false;
         if (!buckets_.IsActive(entry.origin) || MustWait(key, record, entry.origin, operation)) {
           return false;
         }

@@ -5,7 +5,12 @@
 namespace godwit::records {
 
 void PauseDetector::ObserveMessageAge(Duration age) {
-  if (age <= kMaxMessageAge) return;
+  last_message_time_ = scheduler_.GetTime();
+  ObserveDelay(age);
+}
+
+void PauseDetector::ObserveDelay(Duration delay) {
+  if (delay <= kMaxMessageAge) return;
   const Time now = scheduler_.GetTime();
   if (!IsInReorderWindow()) {
     if (now < min_start_time_) return;

@@ -19,6 +19,9 @@ class PauseDetector {
 
   // `age` is the time since a message was sent, by the ClusterClock.
   void ObserveMessageAge(Duration age);
+  // Precedes work that no peer message has caused, such as that of a view. If none has arrived
+  // lately, this node may have been paused, and its backlog can say that its buckets have moved.
+  void ObserveSilence() { ObserveDelay(scheduler_.GetTime() - last_message_time_); }
   bool IsInReorderWindow() const { return timer_.IsPending(); }
 
  private:
@@ -30,9 +33,12 @@ class PauseDetector {
   // Between windows, so that they take a fifth of the time at most if all messages are late.
   static constexpr Duration kMinInterval = 200ms;
 
+  void ObserveDelay(Duration delay);
+
   Scheduler& scheduler_;
   Callback on_window_end_;
   Timer timer_;
+  Time last_message_time_ = scheduler_.GetTime();
   Time max_end_time_;
   Time min_start_time_ = Time::min();
 };

@@ -61,6 +61,24 @@ TEST_F(WaiterOrderTest, KeepsRequestOrderWhenTheDataMasterFailsDuringATakeover) 
   ExpectGrantOrder(waiters);
 }
 
+// The view that ends the bound precedes the announcement that the master's buckets have moved. Its
+// answers to the other nodes would be dropped, so it must not give its own waiter a position.
+TEST_F(WaiterOrderTest, KeepsRequestOrderWhenAReplacedMasterResumesWithAView) {
+  const int master = ToInteger(GetRecords(1).GetBuckets().ListSuccessors(key, NodeId{0}, 1)[0]);
+  const int other = master == 1 ? 2 : 1;
+  const Handle second_handle = Open(master);
+  std::vector<Waiter*> waiters = {&StartWaiter(handles[master])};
+  SilenceNode(0);
+  waiters.push_back(&StartWaiter(handles[other]));
+  waiters.push_back(&StartWaiter(second_handle));
+  SilenceNode(master);
+  CrashNode(0);
+  StartRecovery();
+  RunUntilIdle();
+  ResumeNode(master);
+  ExpectGrantOrder(waiters);
+}
+
 TEST_F(WaiterOrderTest, WaiterOfATakeoverCanBeCancelledOrClosed) {
   StartIncompleteTakeover();
   Waiter& cancelled = StartWaiter(handles[2]);

@@ -59,6 +59,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     } else {
       ConfigureConnectionSocket(*socket_, options.user_timeout);
     }
+    if (options.has_handshake_priority) EnableEarlyRetransmission(*socket_);
     local_endpoint_ = Endpoint::GetLocalEndpoint(*socket_);
     remote_endpoint_ = Endpoint::GetRemoteEndpoint(*socket_);
     state_ = State::kHandshaking;
@@ -70,6 +71,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     remote_endpoint_ = destination;
     socket_ = CreateTcpSocket(destination);
     if (socket_.IsOpen()) ConfigureConnectionSocket(*socket_, options.user_timeout);
+    if (socket_.IsOpen() && options.has_handshake_priority) EnableEarlyRetransmission(*socket_);
     if (!socket_.IsOpen() || (options.source && !BindSource(*options.source)) ||
         (connect(*socket_, destination.GetSocketAddress(), destination.GetSocketAddressSize()) !=
              0 &&

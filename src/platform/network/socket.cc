@@ -13,6 +13,8 @@ namespace {
 constexpr int kUnansweredProbeCount = 3;
 // TCP_RTO_MAX_MS. Before Linux 6.15 it does not exist, and window probes are up to 120 s apart.
 constexpr int kMaxRetransmissionTimeoutOption = 44;
+constexpr int kMinRetransmissionTimeoutOption = 45;  // TCP_RTO_MIN_US.
+constexpr int kMinRetransmissionTimeoutUs = 20'000;
 
 int GetProbeIntervalSeconds(std::chrono::seconds timeout) {
   return std::max(static_cast<int>(timeout.count()) / (2 * kUnansweredProbeCount), 1);
@@ -51,6 +53,12 @@ void ConfigurePausableSocket(int socket, std::chrono::seconds timeout) {
   SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPCNT, kUnansweredProbeCount);
   SetSocketOption(socket, IPPROTO_TCP, kMaxRetransmissionTimeoutOption,
                   GetProbeIntervalSeconds(timeout) * 1000);
+}
+
+void EnableEarlyRetransmission(int socket) {
+  SetSocketOption(socket, IPPROTO_TCP, kMinRetransmissionTimeoutOption,
+                  kMinRetransmissionTimeoutUs);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
 }
 
 OutputState GetOutputState(int socket, std::chrono::seconds timeout) {

@@ -23,6 +23,10 @@ void ConfigureConnectionSocket(int socket, std::chrono::seconds user_timeout);
 // there is no output. With output, the caller polls GetOutputState.
 void ConfigurePausableSocket(int socket, std::chrono::seconds timeout);
 
+// For a link within the cluster's network, on which a loss would otherwise stall every request for
+// 200 ms, and each further loss for twice as long. The shorter timeout needs Linux 6.15.
+void EnableEarlyRetransmission(int socket);
+
 enum class OutputState : std::uint8_t {
   kAcknowledged,  // The kernel holds no output.
   kPending,

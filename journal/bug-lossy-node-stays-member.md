@@ -23,3 +23,21 @@ Only the second option helps. It needs Linux 6.15 and bounds nothing, so it was 
 
 **Tests.** `test_node_with_slow_peer_links_delays_no_other_nodes_request_beyond_15_s`, an expected failure, replaces the retransmissions by a fixed delay.
 `tests/promises/check_promises.py --episodes heavy_packet_loss` shows it with real loss in some runs.
+
+## The late answers of seed 91343
+
+`check_promises.py --seed 91343 --duration 420` had reported `late_answer` on shared cores, with three cases untraced. A new run of the same release on 4 shared
+cores had 13, all sent and answered within its one episode of 45% loss, and none in its other 148 faults. The
+histories of the earlier three were not kept, so they are attributed to this cause, not proven.
+
+Both socket options are now set after all, since they cost nothing and remove most of the delay. One run each of `--episodes heavy_packet_loss --duration 200`, with six episodes of 45%:
+
+| | Operations | Late answers | Locks released through a node's death |
+|---|--:|--:|--:|
+| Before | 830,829 | 5 | 5 |
+| After | 1,408,486 | 2 | 1 |
+
+It is still open. Eviction is the wrong remedy, because it costs locks. A degraded member should keep its sessions and lose its buckets, which needs a rank in
+`BucketMap` that a view can lower. Raising its presence counter by 2 in that view, as a rebuild does, is not enough: a peer in the previous view can announce the same
+counter with the old ranks, and its messages would then count as current. `ShouldSuspectAccused` is not the obstacle: any echo resets a member's silence, so only a
+second member that is silent throughout prevents a suspicion.

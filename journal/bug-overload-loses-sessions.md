@@ -13,5 +13,6 @@ same run then kept the lock, with answers of up to 22 s.
 **Cost.** On such a node, a crashed client's locks can remain for 60 s instead of 10. A client still gives up after 60 s without
 any answer.
 
-**Tests.** `ExtendsTimeoutWhileNewConnectionsLag` and `LagsWhileABacklogDelaysNewInput` in the unit tests, and
-`test_resume_outlasts_slow_handshakes` in `tests/integration/protocol/test_python_reconnection.py`.
+A barrier has [replaced that factor](overload.md#why-thousand-processes-collapsed-on-few-cores).
+
+**Test.** `test_resume_outlasts_slow_handshakes` in `tests/integration/protocol/test_python_reconnection.py`.

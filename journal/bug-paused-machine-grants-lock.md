@@ -16,7 +16,7 @@ of 200 ms then ended the command of `godwit lock` on slow storage.
 
 **Cost.** A second clock read per check. A forward step of over 2 s delays answers by up to two renewals.
 
-**Still open** if both clocks omit the pause, also while a guest agent has yet to set the wall clock. No local fix exists. Take two runs that are
+**[Fixed later](lease-confirmation.md)** for the case that both clocks omit the pause, also while a guest agent has yet to set the wall clock. No local fix exists. Take two runs that are
 equal until an instant T, at which the node has a valid lease. In one it is paused at T, declared dead and resumed; in the other it is not paused.
 In both, a client then requests a lock. The node's memory, clocks and input are equal, since an SMB request has no timestamp, so its answer is equal, and in the first run a
 grant is wrong. It must therefore read something outside the machine between each request and its answer:

@@ -49,3 +49,16 @@ too strong. If a freeze discards its ticket on the way back, a later request who
 precedes it. Likewise, a request at a frozen node follows one at a node that has not yet seen the view.
 Both intervals are the delay of one message, as when two requests race without any recovery; before
 views were [announced](failover-latency.md), the second was up to 360 ms on MooseFS.
+
+## A replaced master that resumes with a view
+
+Simulator seed 63092936 of release 0.3.0: three requests waited at one master for a silent node's bound. That master was paused, its buckets moved, and it
+resumed with the view that ended the bound, ahead of the announcement of the move. It queued all three in the right order. The other origins dropped its
+outdated answers, so only its own client had a position, and the takeover granted that one first, although it had been sent 0.26 s later.
+
+The reorder window already kept a paused master from queueing before it has read its backlog, but it covered no suspended waiter, and only a late message opened it. It now covers both, and also opens when a
+view or takeover resumes work and no peer message has arrived for 50 ms. That can delay such a waiter by 10 ms in an idle cluster.
+The test is `KeepsRequestOrderWhenAReplacedMasterResumesWithAView`.
+
+An interim answer that a failed link loses [still costs the position](bug-suspected-limits-of-failover.md). A takeover would have to hold a restored waiter back until
+each unanswered request with an earlier arrival time has run. Those can be suspended behind it, so that needs a model for deadlocks, and it makes the promised order depend on the clocks.

@@ -99,3 +99,38 @@ each thread has its own condition variable, and its flag is set under the mutex.
 ## An eviction of a starved node
 
 `starved-record-loop` still failed at times, because of a [priority inversion](priority-inversion.md).
+
+## Why `thousand-processes` collapsed on few cores
+
+On 6 cores the report said that 28,830 of 36,000 clients had lost their sessions without a fault. The guesses were liveness probes,
+reconnections and the resume timeout. A run on 8 cores, shared with compilers, showed three separate things.
+
+| Finding | Evidence |
+|---|---|
+| Most of those losses were the runner's own | It gave up after 30 s and killed the recorders, and the checker counted every session without a logoff. Of 16,137 reported, 19 had really been lost. The runner now records that kill |
+| The collapse was the client library's probe port | Logons fell from 16,000 in the first 10 s to 300 per 10 s. Without any reconnection it still collapsed. In the profile, 45% of all time was `bind()` in the clients: each connection bound a port, 30,000 exceed the 28,232 ephemeral ones, and the kernel scans the whole range |
+| The real losses were timeouts that ran against a slow node | A client gave up after 60 s although its connection was intact, and closed it. Or its resume replaced that connection, it dropped the attempt, and the next one waited in the queue of handshakes beyond the node's timeouts |
+
+**The port.** The C++ client now has one listener per event loop. [Earlier](paused-clients.md) that was rejected because a running process must accept and close
+the probes, which an event loop does in one line. Turning the port off in the recorder would have hidden the same collapse of a terminal server.
+
+**Telling slow from dead.** A liveness probe must be answered outside the node's backlog.
+
+| Option | Verdict |
+|---|---|
+| Answer echoes on the I/O loop | That thread is starved with the others |
+| A UDP responder on the control loop | A new port, and unauthenticated input on the loop that sends heartbeats. Not built |
+| **TCP's own acknowledgements** | Chosen. The kernel answers however slow the process is, and the kill timer resets the connections of a paused one before it is declared dead. It replaces the guess from an earlier slow answer |
+
+Acknowledgements prove nothing behind a proxy, or for a process that the storage keeps from exiting. So a client still tries to resume after 8 s. The first version
+then never gave up while the node's kernel accepted connections, and a test hung on an evicted node with a blocked write. The other nodes now report the eviction.
+
+**The node's timeouts.** The resume timeout ran at a sixth of its rate under lag, which is wrong for any lag that is long enough, and the 20 s for a logon ignored lag.
+Both now await eight rounds of a probe through the handshake queue and the I/O loops when they expire. That has no threshold, and takes microseconds on an idle node.
+
+| Cores | Version | Result, seed 41001 |
+|---|---|---|
+| 8, shared | Before | Not ready after 30 s; 5,799 logons timed out; 19 sessions lost |
+| 8, shared | Without reconnections only | Not ready after 30 s |
+| 8, shared | All changes | Two runs, no session lost: 45 opens took 15 to 15.8 s; and, with about half of those cores taken by others, not ready after 30 s |
+| 8, with priority over the other work | All changes | Passed. The longest request during the logons took 14.0 s, so the margin is small: the clients take half of the cores, and handshakes do not yield to requests |

@@ -46,3 +46,6 @@ it needs 630 instead of 390 us per request. The script now uses 8 threads on 32 
 
 A p99 of 2.7 ms leaves little room beside the probe's own. At the target of one call per request the FUSE server
 has a quarter of this load, so read `storage_call_ms` again then.
+
+Three warm runs with 8 threads had 3-8% of their processor time stolen, and an echo p99 of 1.3-2.4 ms. They served 18,400, 25,000
+and 26,000 requests/s, and do not show whether 0.3.0 serves the warm load on a quiet host.

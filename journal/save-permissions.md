@@ -55,6 +55,9 @@ It must be known wherever the client sends its second step. Version 0.3.0 waited
 - **A removal that is not private cancels an entry.** Otherwise a job that rotates a log every second would renew the restriction after `acl set --inherit`.
   It costs one publication, and only while there is an entry. Entries have versions, so a log that is read late cannot undo that.
 
+The simulator's two-step saves found that one failed write of the log failed a rename, so the append is repeated for 5 s. The first key had the directory's
+path on storage without birth times, as the cache of creation times has, and so missed a directory that was renamed between the steps.
+
 A persistent transaction would give the same guarantees without new messages, but appends a file to the cluster log for each removal.
 
 ## One window

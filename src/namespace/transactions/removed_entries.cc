@@ -122,18 +122,29 @@ Task<Status> RemovedEntries::PublishEntry(proto::RemovedEntry message, records::
 
   proto::FilesMessage request;
   *request.mutable_removed_entries()->add_entries() = std::move(message);
-  const auto append_intent = [&]() -> Task<Status> {
-    co_return ToStatus(co_await log_.AppendIntent(std::move(intent)));
-  };
   // A member that does not answer this node can still be the client's next one.
   const auto send_entry = [&]() -> Task<Status> {
     co_await poll_.AskMembers([&](NodeId) { return request; }, std::nullopt, /*needs_lease=*/true);
     co_return Status::kSuccess;
   };
   std::vector<Task<Status>> tasks;
-  tasks.push_back(append_intent());
+  tasks.push_back(AppendIntent(std::move(intent)));
   tasks.push_back(send_entry());
   co_return (co_await RunConcurrently(environment_.scheduler, std::move(tasks))).front();
+}
+
+// A transient error of the cluster directory must not fail a request that concerns only a share.
+Task<Status> RemovedEntries::AppendIntent(intent_log::Intent intent) {
+  constexpr Duration kRetryTimeout = 5s;
+  constexpr Duration kRetryDelay = 100ms;
+  const Time deadline = environment_.scheduler.GetTime() + kRetryTimeout;
+  while (true) {
+    const Status status = ToStatus(co_await log_.AppendIntent(intent));
+    if (status == Status::kSuccess) co_return status;
+    co_await SleepFor(environment_.scheduler, kRetryDelay);
+    if (environment_.scheduler.GetTime() >= deadline)
+      co_return status == Status::kDiskFull ? status : Status::kUnexpectedIoError;
+  }
 }
 
 Task<> RemovedEntries::RenewEntry(Publication publication) {

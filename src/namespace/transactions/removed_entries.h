@@ -38,7 +38,7 @@ class RemovedEntries {
   static constexpr std::int64_t kBytesPerSecond = 128 << 10;
   static constexpr std::int64_t kUserReserveSize = 32 << 10;
 
-  // The directory, the result of HashEntryName, and the UID of the user who removed it.
+  // The directory, a hash of the name, and the UID of the user who removed it.
   using Key = std::tuple<records::RecordKey, std::uint64_t, std::uint32_t>;
 
   RemovedEntries(Environment environment, MemberPoll& poll, intent_log::IntentLog& log,
@@ -81,6 +81,7 @@ class RemovedEntries {
   void ImportEntry(const proto::RemovedEntry& message);
   Task<Status> WaitForBudget(std::uint32_t uid);
   Task<Status> PublishEntry(proto::RemovedEntry message, records::RecordKey file);
+  Task<Status> AppendIntent(intent_log::Intent intent);
   Task<> RenewEntry(Publication publication);
   Task<> FetchEntries();
   Task<> WaitUntilFetched();

@@ -6,8 +6,11 @@
 namespace godwit::files {
 namespace {
 
+// It omits the directory's path, which can change during a save. So on storage without birth times,
+// it also matches a later directory with that inode number.
 RemovedEntries::Key MakeKey(const Tree& tree, const Directory& directory, std::string_view name) {
-  return {directory.GetKey(), HashEntryName(directory, name), tree.token->GetOptions().uid};
+  const std::uint64_t seed = directory.metadata.birth_time.time_since_epoch().count();
+  return {directory.GetKey(), HashName(name, seed), tree.token->GetOptions().uid};
 }
 
 // Returns the permissions of the regular file that has the name `file`, or that is the target of

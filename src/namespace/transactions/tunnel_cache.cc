@@ -16,14 +16,14 @@ bool IsTemporaryName(std::string_view name) {
   return name.starts_with('~') || FoldName(name).ends_with(".TMP");
 }
 
-}  // namespace
-
-// Without birth times, only the path differs.
+// Another directory can get the inode number. Without birth times, only its path differs.
 std::uint64_t HashEntryName(const Directory& directory, std::string_view name) {
   const auto birth_time = directory.metadata.birth_time.time_since_epoch().count();
   return HashName(
       name, birth_time != 0 ? static_cast<std::uint64_t>(birth_time) : HashName(directory.path));
 }
+
+}  // namespace
 
 void TunnelCache::AddName(const Directory& directory, std::string_view name,
                           FileTime creation_time) {

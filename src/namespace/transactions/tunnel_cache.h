@@ -12,9 +12,6 @@
 
 namespace godwit::files {
 
-// Also depends on which directory has the inode number, since a later one can get it.
-std::uint64_t HashEntryName(const Directory& directory, std::string_view name);
-
 // Remembers the creation times of the files whose names this node has recently removed, so that a
 // file that takes such a name gets that time too (MS-FSA 2.1.1.2). A document then keeps its
 // creation time through a save by rename. The entries follow the clients in a planned move.
@@ -31,7 +28,7 @@ class TunnelCache {
   void ImportNames(const proto::handover::RemovedNames& message);
 
  private:
-  using Key = std::pair<records::RecordKey, std::uint64_t>;  // A directory, and HashEntryName.
+  using Key = std::pair<records::RecordKey, std::uint64_t>;  // A directory, and a name's hash.
 
   struct Entry {
     FileTime creation_time;

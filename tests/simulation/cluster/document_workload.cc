@@ -1,11 +1,17 @@
 #include <algorithm>
+#include <array>
 
+#include <absl/cleanup/cleanup.h>
+
+#include "namespace/transactions/removed_entries.h"
 #include "simulation/cluster/workload.h"
 
 namespace godwit::simulation {
 namespace {
 
 constexpr const char* kPath = "documents/report";
+constexpr std::size_t kPrivateDocumentCount = 4;
+constexpr std::uint32_t kNonOwnerBits = 077;
 
 class DocumentWorkload final : public Workload {
  public:
@@ -13,10 +19,16 @@ class DocumentWorkload final : public Workload {
       : cluster_(cluster), simulation_(cluster.GetSimulation()) {
     simulation_.GetVolume().WriteFile(GetStoragePath(kPath), "initial");
     confirmation_times_["initial"] = Duration::zero();
+    for (std::size_t index = 0; index < kPrivateDocumentCount; ++index) {
+      const std::string path = GetStoragePath(GetPrivatePath(index));
+      simulation_.GetVolume().WriteFile(path, "secret");
+      simulation_.GetVolume().FindInode(path)->metadata.mode = 0600;
+    }
   }
 
   Task<> RunIteration(ClientSession& session) override {
     Random& random = simulation_.GetRandom();
+    if (random.DrawBool(0.2)) return ContinuePrivateSave(session);
     if (random.DrawBool(0.5)) return ReadDocument(session);
     return random.DrawBool(0.7) ? SaveDocument(session) : RenameOpenDocument(session);
   }
@@ -29,6 +41,43 @@ class DocumentWorkload final : public Workload {
   }
 
  private:
+  struct PrivateDocument {
+    bool is_in_use = false;
+    // Of the first request that can have removed its current version.
+    std::optional<Duration> removal_time;
+  };
+
+  static std::string GetPrivatePath(std::size_t index) { return fmt::format("private/{}", index); }
+
+  // Removes a private document's name, or creates it again. So the two steps of a save usually use
+  // different nodes, and any fault can come between them.
+  Task<> ContinuePrivateSave(ClientSession& session) {
+    const std::size_t index = next_private_index_++ % kPrivateDocumentCount;
+    PrivateDocument& document = private_documents_.at(index);
+    if (std::exchange(document.is_in_use, true)) co_return;
+    const absl::Cleanup end_use = [&document] { document.is_in_use = false; };
+    const std::string path = GetPrivatePath(index);
+    const auto find_file = [&] { return simulation_.GetVolume().FindInode(GetStoragePath(path)); };
+    if (const auto file = find_file()) {
+      if ((file->metadata.mode & kNonOwnerBits) != 0) co_return;
+      if (!document.removal_time) document.removal_time = simulation_.GetTime();
+      std::ignore = co_await (simulation_.GetRandom().DrawBool(0.5)
+                                  ? session.RemovePath(path)
+                                  : session.RenamePath(path, path + "~", /*can_replace=*/true));
+      co_return;
+    }
+    auto handle = co_await session.Open({.path = path, .disposition = proto::OpenRequest::CREATE});
+    const auto removal_time = document.removal_time;
+    if (const auto file = find_file()) {
+      document.removal_time.reset();
+      if (removal_time && simulation_.GetTime() < *removal_time + files::RemovedEntries::kWindow &&
+          (file->metadata.mode & kNonOwnerBits) != 0) {
+        cluster_.ReportViolation("a save has published a private document: path=" + path);
+      }
+    }
+    if (handle) std::ignore = co_await session.Close(*handle);
+  }
+
   Task<> SaveDocument(ClientSession& session) {
     const std::string content = fmt::format("<version {}>", ++save_count_);
     const std::string temporary_path = fmt::format("documents/{}.tmp", save_count_);
@@ -108,6 +157,8 @@ class DocumentWorkload final : public Workload {
   Cluster& cluster_;
   Simulation& simulation_;
   int save_count_ = 0;
+  std::array<PrivateDocument, kPrivateDocumentCount> private_documents_;
+  std::size_t next_private_index_ = 0;
   std::map<std::string, Duration> confirmation_times_;  // Of each content's rename.
   Duration latest_save_time_{};  // The latest request time of a confirmed rename.
 };

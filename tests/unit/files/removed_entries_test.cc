@@ -160,6 +160,41 @@ TEST_F(RemovedEntriesTest, RemovalFailsUnlessItsEntryIsDurable) {
   EXPECT_TRUE(volume.FindInode("/share/plan"));
 }
 
+TEST_F(RemovedEntriesTest, TransientErrorOfTheLogFailsNoRemoval) {
+  int error_count = 3;
+  volume.SetFaultInjector([&](const FileCall& call) {
+    const bool should_fail = call.operation == FileOperation::kWrite && error_count-- > 0;
+    return should_fail ? std::optional(simulation::FileFault()) : std::nullopt;
+  });
+  ASSERT_EQ(ConnectUser(0).Rename("plan", "backup"), kSuccess);
+  volume.SetFaultInjector(nullptr);
+  EXPECT_LT(error_count, 0);
+  RestartAllNodes(1s);
+  EXPECT_EQ(CreatePlan(1), kPrivateMode);
+}
+
+TEST_F(RemovedEntriesTest, EntryFollowsARenamedDirectoryWithoutABirthTime) {
+  volume.FindInode("/share/directory")->metadata.birth_time = {};
+  volume.FindInode("/share/directory")->metadata.mode = 0777;
+  WritePrivateFile("directory/plan");
+  Client client = ConnectUser(0);
+  ASSERT_EQ(client.Delete("directory/plan"), kSuccess);
+  ASSERT_EQ(client.Rename("directory", "moved"), kSuccess);
+  ASSERT_EQ(client.Create("moved/plan"), kSuccess);
+  EXPECT_EQ(volume.FindInode("/share/moved/plan")->metadata.mode, kPrivateMode);
+}
+
+TEST_F(RemovedEntriesTest, JoiningNodeGetsTheEntriesOfAnEvictedNode) {
+  ASSERT_EQ(ConnectUser(0).Delete("plan"), kSuccess);
+  CrashNode(1);
+  PublishView();
+  RunUntilIdle();
+  StartNode(1);
+  SetIsolated(0, true);
+  PublishView(/*evicted_node=*/0, /*has_lease_ended=*/true);
+  EXPECT_EQ(CreatePlan(1), kPrivateMode);
+}
+
 TEST_F(RemovedEntriesTest, RemovalOfAnOrdinaryFilePublishesNothing) {
   Client client = ConnectUser(0);
   ASSERT_EQ(client.Create("note"), kSuccess);

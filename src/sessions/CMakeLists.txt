@@ -6,14 +6,15 @@ godwit_add_library(sessions
     continuity/durable_handle.cc
     continuity/durable_service.cc
     continuity/durable_table.cc
+    continuity/handle_mover.cc
     continuity/handover/destination.cc
     continuity/handover/handover_service.cc
     continuity/handover/placement.cc
     continuity/handover/root_checker.cc
     continuity/handover/source.cc
-    continuity/retained_handles.cc
     continuity/session_drainer.cc
     continuity/session_transfer.cc
+    continuity/tree_options_codec.cc
     requests/node_budget.cc
     requests/replay_log.cc
     requests/request_window.cc

@@ -184,6 +184,21 @@ bool Session::IsTreeWritable(TreeId tree_id) const {
   return entry != trees_.end() && entry->second.tree && !entry->second.tree->options.is_read_only;
 }
 
+bool Session::HidesUnreadableEntries(TreeId tree_id) const {
+  const auto entry = trees_.find(tree_id);
+  return entry != trees_.end() && entry->second.tree &&
+         entry->second.tree->options.hides_unreadable_entries;
+}
+
+std::map<std::string, std::size_t> Session::CountHandlesByShare() const {
+  std::map<std::string, std::size_t> counts;
+  for (const auto& [tree_id, tree] : trees_) {
+    const auto ids = handle_ids_by_tree_.find(tree_id);
+    counts[tree.share] += ids == handle_ids_by_tree_.end() ? 0 : ids->second.size();
+  }
+  return counts;
+}
+
 Task<Result<Session::TreeEntry>> Session::AuthorizeTree(TreeEntry entry) {
   entry.policy_version = GetPolicyVersion();
   const auto options = co_await context_.policy.AuthorizeShare(user_, entry.share);
@@ -428,14 +443,15 @@ Task<Status> Session::CloseOrphanedHandles(std::vector<HandleId> handle_ids, Clo
   co_await handle_changes_.WaitForEarlierOperations();
   std::vector<Task<Status>> syncs;
   for (const DurableHandlePointer& handle : kept_handles) {
-    if (mode == CloseMode::kDurable) syncs.push_back(GetDurableTable().SyncHandle(handle));
+    if (quota.Consume()) co_await quota.Yield();
+    if (mode == CloseMode::kDurable) {
+      syncs.push_back(GetDurableTable().SyncAndSettle(handle));
+    } else {
+      GetDurableTable().Settle(handle);
+    }
   }
   std::vector<Status> statuses =
       co_await RunConcurrently(context_.environment.scheduler, std::move(syncs));
-  for (const DurableHandlePointer& handle : kept_handles) {
-    if (quota.Consume()) co_await quota.Yield();
-    GetDurableTable().Settle(handle);
-  }
   deletion_delay.Cancel();
   // The client relies on its locks and leases until it has seen the end of its connection.
   while (has_closing_connection_ && !handles.empty()) co_await state_change_.Wait();

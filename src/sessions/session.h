@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -35,16 +36,15 @@
 #include "sessions/requests/request_window.h"
 #include "sessions/share_statistics.h"
 
-namespace godwit::proto::durable {
-class Handle;
-}  // namespace godwit::proto::durable
+namespace godwit::proto::handover {
+class Durability;
+}  // namespace godwit::proto::handover
 
 namespace godwit::sessions {
 
 struct DurableHandle;
 class DurableService;
 class DurableTable;
-class RetainedHandles;
 
 // kUnconfirmed is for closes whose status no client receives; see FileService::AbandonHandle.
 enum class CloseMode : std::uint8_t { kDurable, kUnconfirmed };
@@ -69,7 +69,6 @@ struct Context {
   std::shared_ptr<ShareStatisticsMap> share_statistics = std::make_shared<ShareStatisticsMap>();
   // Set by the SessionManager.
   DurableService* durable_service = nullptr;
-  RetainedHandles* retained_handles = nullptr;
 };
 
 struct OpenedFile {
@@ -172,6 +171,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Task<Status> DisconnectTree(TreeId tree_id);
   // As of the tree's last use. False for an unknown tree.
   bool IsTreeWritable(TreeId tree_id) const;
+  bool HidesUnreadableEntries(TreeId tree_id) const;
+  std::map<std::string, std::size_t> CountHandlesByShare() const;  // Has each connected share.
 
   Task<Result<OpenedFile>> Open(TreeId tree_id, std::string_view path, files::OpenOptions options,
                                 NativeOpenOptions native_options = {});
@@ -204,7 +205,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
                                      ReconnectRequest request);
   // For a client that reconnects all its handles at once; see DurableService::AnnounceClient.
   Task<> AnnounceReconnections(records::Guid client);
-  // Makes an open handle durable. Fails with kNotSupported unless it has handle caching.
+  // Makes an open handle durable. Fails with kNotSupported for a guest or a stream.
   Task<Status> MakeResilient(HandleId handle_id, Duration timeout);
   // For each use of a handle, which proves that its client has the answer to the create.
   void EndReplay(HandleId handle_id);
@@ -333,7 +334,6 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Task<AdminResult> Administer(const proto::AdminRequest& request);
 
  private:
-  friend class RetainedHandles;
   friend class SessionDrainer;
   friend class SessionManager;
   friend class SessionTransfer;
@@ -434,7 +434,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
 
   // These are in session_durability.cc.
   DurableTable& GetDurableTable() const;
-  void AddDurableHandle(HandleId handle_id, proto::durable::Handle state);
+  void AddDurableHandle(HandleId handle_id, proto::handover::Durability durability);
   Task<Result<OpenedFile>> ReplayCreate(TreeId tree_id, const files::OpenOptions& options,
                                         const std::string& create_id, bool awaits_create);
   Task<Result<OpenedFile>> ExecuteDurableOpen(TreeId tree_id, std::string_view path,
@@ -442,9 +442,6 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   // Takes a busy handle. Gives it back, and fails, unless `status` is kSuccess.
   Task<Result<OpenedFile>> ConnectHandle(TreeId tree_id, std::shared_ptr<DurableHandle> handle,
                                          Status status);
-  // Fails with kHandleRetained if the handle has left this node since it was located.
-  Task<Result<OpenedFile>> ConnectRetainedHandle(TreeId tree_id, const ReconnectRequest& request);
-  Task<Result<OpenedFile>> AddRetainedHandle(TreeId tree_id, HandleId handle_id);
   // Makes the entry's durable handle busy, or returns false if it must be closed.
   bool SuspendHandle(HandleEntry& entry);
   // Both update the handle's backup before they return.
@@ -511,8 +508,6 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   boost::unordered_flat_map<HandleId, HandleEntry> handles_;
   // Indexes `handles_`, so that a disconnect costs no more than its own handles.
   boost::unordered_flat_map<TreeId, boost::unordered_flat_set<HandleId>> handle_ids_by_tree_;
-  // Of each handle of a retention session.
-  boost::unordered_flat_map<HandleId, std::shared_ptr<proto::durable::Handle>> retained_states_;
   boost::unordered_flat_map<RequestId, Waiter> waiters_;
   boost::intrusive::list<PendingOpen, boost::intrusive::constant_time_size<false>> pending_opens_;
   std::size_t charged_tree_count_ = 0;  // The most that `trees_` has had.

@@ -5,7 +5,6 @@
 #include "files/handles/handle.h"
 #include "identity/names.h"
 #include "sessions/continuity/durable_service.h"
-#include "sessions/continuity/retained_handles.h"
 #include "sessions/session.h"
 
 namespace godwit::sessions {
@@ -29,18 +28,15 @@ std::optional<records::LeaseKey> GetLeaseKey(const DurableHandle& handle) {
   return lease ? lease->key : std::nullopt;
 }
 
-bool HasCreateGuid(const proto::durable::Handle& state, const ReconnectRequest& request) {
-  // A handle of version 1 has the null GUID.
-  const std::string create_id = std::string(sizeof(records::Guid), '\0') + state.create_id();
-  return !request.create_guid || create_id.ends_with(*request.create_guid);
-}
-
 // MS-SMB2 3.3.5.9.7 and 3.3.5.9.12.
 Status CheckReconnection(const DurableHandle& handle, const ReconnectRequest& request) {
-  if (GetLeaseKey(handle) != request.lease_key || !HasCreateGuid(handle.state, request)) {
-    return Status::kObjectNameNotFound;
-  }
-  return Status::kSuccess;
+  // A handle of version 1 has the null GUID.
+  const std::string create_id =
+      std::string(sizeof(records::Guid), '\0') + handle.durability.create_id();
+  const bool has_create_guid = !request.create_guid || create_id.ends_with(*request.create_guid);
+  // Linux names its key even if the open has got no lease.
+  const bool has_lease_key = !handle.GetLease() || GetLeaseKey(handle) == request.lease_key;
+  return has_create_guid && has_lease_key ? Status::kSuccess : Status::kObjectNameNotFound;
 }
 
 // The handle's path has no symbolic link, but that of its client can have one.
@@ -96,8 +92,8 @@ Task<Result<OpenedFile>> Session::ExecuteDurableOpen(TreeId tree_id, std::string
   // The session's end removes its trees.
   const auto tree = trees_.find(tree_id);
   if (tree == trees_.end()) co_return Fail(Status::kNetworkNameDeleted);
-  proto::durable::Handle state;
-  state.set_share(tree->second.share);
+  Durability durability;
+  durability.set_share(tree->second.share);
   records::LeaseRequest lease;
   if (can_be_replayed && options.lease != nullptr) {
     lease = *options.lease;
@@ -117,12 +113,12 @@ Task<Result<OpenedFile>> Session::ExecuteDurableOpen(TreeId tree_id, std::string
   if (HasHandleCaching(opened->lease)) opened->durable_timeout = SelectTimeout(request.timeout);
   if (!opened->durable_timeout && !can_be_replayed && !request.is_always_reconnected)
     co_return opened;
-  state.set_is_creator(opened->action == files::CreateAction::kCreated);
-  state.set_is_always_reconnected(request.is_always_reconnected);
-  state.set_timeout(opened->durable_timeout.value_or(Duration{}).count());
-  if (can_be_replayed) state.set_replay_action(ToInteger(opened->action));
-  state.set_create_id(std::move(request.create_id));
-  AddDurableHandle(opened->handle_id, std::move(state));
+  durability.set_is_creator(opened->action == files::CreateAction::kCreated);
+  durability.set_is_always_reconnected(request.is_always_reconnected);
+  durability.set_timeout(opened->durable_timeout.value_or(Duration{}).count());
+  if (can_be_replayed) durability.set_replay_action(ToInteger(opened->action));
+  durability.set_create_id(std::move(request.create_id));
+  AddDurableHandle(opened->handle_id, std::move(durability));
   if (!has_ended_) co_return opened;
   std::vector<HandleId> handle_ids{opened->handle_id};
   std::ignore = co_await CloseOrphanedHandles(std::move(handle_ids), CloseMode::kUnconfirmed,
@@ -138,24 +134,19 @@ Task<Result<OpenedFile>> Session::Reconnect(TreeId tree_id, std::string_view pat
   DurableService::Message::Locate query;
   query.set_id(ToInteger(request.handle_id));
   query.set_user_sid(user_.sid);
-  auto handle = co_await context_.durable_service->AcquireHandle(query);
-  while (handle == Fail(kHandleRetained)) {
-    auto file = co_await ConnectRetainedHandle(tree_id, request);
-    if (file != Fail(kHandleRetained)) co_return file;
-    handle = co_await context_.durable_service->AcquireHandle(query);
-  }
+  const auto handle = co_await context_.durable_service->GetMover().AcquireHandle(query);
   if (!handle) {
     co_await context_.lease.WaitUntilValid();
-    co_return Fail(handle.error() == kHandleConnected ? Status::kObjectNameNotFound
-                                                      : handle.error());
+    co_return Fail(handle.error() == kHandleAttached ? Status::kObjectNameNotFound
+                                                     : handle.error());
   }
-  (*handle)->UpdateState(context_.files);
+  (*handle)->UpdatePaths(context_.files);
   Status status = CheckReconnection(**handle, request);
-  // Only a lease makes the name count.
-  if (status == Status::kSuccess && request.lease_key) {
+  // Without handle caching, a client learns of no rename or replacement.
+  if (status == Status::kSuccess && request.lease_key && (*handle)->HasCaching(Caching::kHandle)) {
     const auto tree = co_await FindTree(tree_id);
     if (tree) {
-      status = co_await CheckReconnectionPath(context_.files, **tree, (*handle)->state.path(),
+      status = co_await CheckReconnectionPath(context_.files, **tree, (*handle)->durability.path(),
                                               (*handle)->claim->file->key.inode, path);
     }
   }
@@ -170,17 +161,15 @@ Task<Status> Session::MakeResilient(HandleId handle_id, Duration timeout) {
   const auto entry = handles_.find(handle_id);
   if (entry == handles_.end()) co_return Status::kFileClosed;
   if (timeout > kMaxDurableTimeout) co_return Status::kInvalidParameter;
-  if (user_.sid.empty() ||
-      !HasHandleCaching(records::LeaseTable::GetState(*entry->second.handle->claim))) {
-    co_return Status::kNotSupported;
-  }
+  if (user_.sid.empty() || entry->second.handle->stream) co_return Status::kNotSupported;
   if (!entry->second.durable) {
     AddDurableHandle(handle_id, {});
     // It may have written before.
     entry->second.durable->has_volatile_writes = CanLoseWrites(*entry->second.handle);
   }
   const DurableHandlePointer handle = entry->second.durable;
-  handle->state.set_timeout(SelectTimeout(timeout).count());
+  handle->durability.set_timeout(SelectTimeout(timeout).count());
+  handle->durability.set_is_resilient(true);
   co_await GetDurableTable().GetBackups().Synchronize(handle);
   co_await context_.lease.WaitUntilValid();
   co_return Status::kSuccess;
@@ -245,14 +234,13 @@ Status Session::GetForcedCloseStatus() const {
 
 DurableTable& Session::GetDurableTable() const { return context_.durable_service->GetTable(); }
 
-void Session::AddDurableHandle(HandleId handle_id, proto::durable::Handle state) {
+void Session::AddDurableHandle(HandleId handle_id, Durability durability) {
   HandleEntry& entry = handles_.at(handle_id);
-  state.set_id(ToInteger(handle_id));
-  state.set_user_sid(user_.sid);
-  state.set_user_name(user_.name);
-  state.set_is_domain_user(user_.domain_groups != nullptr);
-  if (state.share().empty()) state.set_share(GetShareName(handle_id));
-  entry.durable = GetDurableTable().AddHandle(std::move(state), *entry.handle);
+  durability.set_user_sid(user_.sid);
+  durability.set_user_name(user_.name);
+  durability.set_is_domain_user(user_.domain_groups != nullptr);
+  if (durability.share().empty()) durability.set_share(GetShareName(handle_id));
+  entry.durable = GetDurableTable().AddHandle(handle_id, std::move(durability), *entry.handle);
 }
 
 // Fails with kObjectNameNotFound if the create has left no handle.
@@ -278,19 +266,21 @@ Task<Result<OpenedFile>> Session::ReplayCreate(TreeId tree_id, const files::Open
     query.set_create_id(create_id);
     query.set_awaits_create(awaits_create);
     query.set_user_sid(user_.sid);
-    const auto acquired = co_await context_.durable_service->AcquireHandle(std::move(query));
+    const auto acquired =
+        co_await context_.durable_service->GetMover().AcquireHandle(std::move(query));
     if (!acquired) {
-      co_return Fail(acquired.error() == kHandleConnected ? Status::kDuplicateObjectId
-                                                          : acquired.error());
+      co_return Fail(acquired.error() == kHandleAttached ? Status::kDuplicateObjectId
+                                                         : acquired.error());
     }
     handle = *acquired;
     file = co_await ConnectHandle(tree_id, handle, check_lease(*handle));
     if (!file) co_return file;
   }
   context_.environment.counters.Increment("durable.replayed_creates");
-  file->action = static_cast<files::CreateAction>(handle->state.replay_action());
+  file->action = static_cast<files::CreateAction>(handle->durability.replay_action());
   file->maximal_access = handle->handle->access;
-  if (handle->state.timeout() != 0) file->durable_timeout = Duration(handle->state.timeout());
+  if (handle->durability.timeout() != 0)
+    file->durable_timeout = Duration(handle->durability.timeout());
   co_return file;
 }
 
@@ -299,8 +289,8 @@ Task<Result<OpenedFile>> Session::ConnectHandle(TreeId tree_id, DurableHandlePoi
   DurableTable& table = GetDurableTable();
   const auto tree = co_await FindTree(tree_id);
   if (status == Status::kSuccess && !tree) status = tree.error();
-  if (status == Status::kSuccess &&
-      identity::FoldName(trees_.at(tree_id).share) != identity::FoldName(handle->state.share())) {
+  if (status == Status::kSuccess && identity::FoldName(trees_.at(tree_id).share) !=
+                                        identity::FoldName(handle->durability.share())) {
     status = Status::kObjectNameNotFound;
   }
   if (status == Status::kSuccess && handles_.size() >= context_.limits.max_handle_count) {
@@ -308,28 +298,34 @@ Task<Result<OpenedFile>> Session::ConnectHandle(TreeId tree_id, DurableHandlePoi
   }
   Result<files::FileInfo> info = Fail(Status::kObjectNameNotFound);
   if (status == Status::kSuccess) {
-    if (handle->handle == nullptr) co_await table.Reopen(*handle, **tree, id_);
-    if (!handle->is_discarded) info = co_await context_.files.QueryInfo(*handle->handle);
+    if (handle->handle == nullptr) {
+      co_await table.Reopen(*handle, **tree, id_);
+    } else if (handle->has_moved) {
+      status = co_await context_.files.CheckHandleAccess(*handle->handle, **tree,
+                                                         handle->durability.is_creator());
+      handle->is_discarded |= status == Status::kAccessDenied;
+    }
+    if (status == Status::kSuccess && !handle->is_discarded)
+      info = co_await context_.files.QueryInfo(*handle->handle);
+    if (!info) status = Status::kObjectNameNotFound;
   }
   co_await context_.lease.WaitUntilValid();
-  if (status == Status::kSuccess && (!info || !handle->IsRestorable())) {
-    status = Status::kObjectNameNotFound;
-  }
   if (status == Status::kSuccess && !trees_.contains(tree_id)) status = Status::kNetworkNameDeleted;
+  if (status == Status::kSuccess && !table.Attach(handle, id_))
+    status = Status::kObjectNameNotFound;
   if (status != Status::kSuccess) {
     table.Settle(handle);
     co_return Fail(status);
   }
 
-  const HandleId handle_id = handle->GetId();
-  AddHandle(handle_id, *handle->handle, tree_id, handle->state.path().size());
+  const HandleId handle_id = handle->id;
+  AddHandle(handle_id, *handle->handle, tree_id, handle->durability.path().size());
   HandleEntry& entry = handles_.at(handle_id);
   entry.durable = handle;
   entry.extension = std::move(handle->extension);
   if (handle->claim->ranges) {
     AdjustLockCount(handle_id, static_cast<std::ptrdiff_t>(handle->claim->ranges->GetSize()));
   }
-  table.Connect(*handle, id_);
   context_.environment.counters.Increment("durable.reconnections");
   co_return OpenedFile{.handle_id = handle_id,
                        .action = files::CreateAction::kOpened,
@@ -338,67 +334,9 @@ Task<Result<OpenedFile>> Session::ConnectHandle(TreeId tree_id, DurableHandlePoi
                        .lease = handle->GetLease()};
 }
 
-Task<Result<OpenedFile>> Session::ConnectRetainedHandle(TreeId tree_id,
-                                                        const ReconnectRequest& request) {
-  const auto tree = co_await FindTree(tree_id);
-  if (!tree) co_return Fail(tree.error());
-  RetainedHandles& retained_handles = *context_.retained_handles;
-  const HandleId handle_id = request.handle_id;
-  const proto::durable::Handle* state = retained_handles.FindState(handle_id);
-  if (state == nullptr) co_return Fail(kHandleRetained);
-  if ((state->has_ended_lease() && DecodeLease(state->ended_lease()).key != request.lease_key) ||
-      !HasCreateGuid(*state, request) ||
-      identity::FoldName(trees_.at(tree_id).share) != identity::FoldName(state->share())) {
-    co_return Fail(Status::kObjectNameNotFound);
-  }
-
-  // The check precedes the handle's addition, after which a pipelined request could use it. The
-  // request's path is ignored: without a lease, its client learns of no rename or replacement.
-  const Status status = co_await context_.files.CheckHandleAccess(
-      retained_handles.GetHandle(handle_id), **tree, state->is_creator());
-  co_await context_.lease.WaitUntilValid();
-  if (!trees_.contains(tree_id)) co_return Fail(Status::kNetworkNameDeleted);
-  if (retained_handles.FindState(handle_id) == nullptr) co_return Fail(kHandleRetained);
-  if (status == Status::kAccessDenied) {
-    const OperationTracker::Scope close(closes_);
-    std::ignore = co_await context_.files.Close(retained_handles.TakeHandle(handle_id));
-    co_return Fail(Status::kObjectNameNotFound);
-  }
-  if (status != Status::kSuccess) co_return Fail(status);
-  co_return co_await AddRetainedHandle(tree_id, handle_id);
-}
-
-Task<Result<OpenedFile>> Session::AddRetainedHandle(TreeId tree_id, HandleId handle_id) {
-  if (handles_.size() >= context_.limits.max_handle_count) {
-    co_return Fail(Status::kInsufficientResources);
-  }
-  proto::durable::Handle state = *context_.retained_handles->FindState(handle_id);
-  const records::LeaseState ended_lease = DecodeLease(state.ended_lease());
-  files::Handle& handle = context_.retained_handles->TakeHandle(handle_id);
-  handle.claim->session = id_;
-  AddHandle(handle_id, handle, tree_id, state.path().size());
-  if (handle.claim->ranges)
-    AdjustLockCount(handle_id, static_cast<std::ptrdiff_t>(handle.claim->ranges->GetSize()));
-  // Otherwise it would break the caching that its client gets with the same key.
-  if (ended_lease.key) GetLeases().RejoinLease({handle.claim, ToInteger(handle_id)}, ended_lease);
-  AddDurableHandle(handle_id, std::move(state));
-  const auto info = co_await CallOnHandle(handle_id, &files::FileService::QueryInfo);
-  if (!info || !handles_.contains(handle_id)) {
-    std::ignore = co_await Close(handle_id);
-    co_return Fail(Status::kObjectNameNotFound);
-  }
-  context_.environment.counters.Increment("durable.reconnections");
-  co_return OpenedFile{.handle_id = handle_id,
-                       .action = files::CreateAction::kOpened,
-                       .info = *info,
-                       .maximal_access = handle.access,
-                       .lease = records::LeaseTable::GetState(*handle.claim).value_or(ended_lease)};
-}
-
 bool Session::SuspendHandle(HandleEntry& entry) {
   DurableHandle& handle = *entry.durable;
-  if (!handle.IsRestorable()) return false;
-  handle.phase = DurableHandle::Phase::kBusy;
+  if (!GetDurableTable().Disconnect(entry.durable, drain_time_.has_value())) return false;
   handle.extension = std::move(entry.extension);
   handle.charge = std::make_unique<ResourceCharge>(context_.budget, user_);
   handle.charge->Adjust(Resource::kHandles, 1);
@@ -410,8 +348,8 @@ Task<Result<Version>> Session::ChangeDurableLocks(DurableHandlePointer handle,
                                                   Task<Result<Version>> change,
                                                   std::span<const files::LockElement> elements,
                                                   LockSequence sequence) {
-  auto& sequences = *handle->state.mutable_lock_sequences();
-  const bool has_sequence = sequence.index != 0 && handle->state.timeout() != 0;
+  auto& sequences = *handle->durability.mutable_lock_sequences();
+  const bool has_sequence = sequence.index != 0 && handle->durability.timeout() != 0;
   if (const auto latest = sequences.find(sequence.index);
       has_sequence && latest != sequences.end()) {
     if (latest->second == sequence.number) {

@@ -5,7 +5,6 @@
 #include "godwit/proto/session.pb.h"
 #include "identity/constant_time.h"
 #include "sessions/continuity/durable_service.h"
-#include "sessions/continuity/retained_handles.h"
 #include "volumes/share_roots.h"
 
 namespace godwit::sessions {
@@ -27,17 +26,14 @@ SessionManager::SessionManager(const Context& context, Dependencies dependencies
     : context_(context),
       dependencies_(std::move(dependencies)),
       serving_clock_timer_(context.environment.scheduler) {
-  retained_handles_ = std::make_unique<RetainedHandles>(*this);
-  context_.retained_handles = retained_handles_.get();
   durable_service_ = std::make_unique<DurableService>(
-      context_.environment, context_.files,
+      context_.environment, context_.files, context_.policy.GetIdentityMap(),
       [this](NodeId recipient, DurableService::Message content) {
         SessionMessenger::Message message;
         *message.mutable_durable() = std::move(content);
         messenger_.SendMessage(recipient, std::move(message));
       },
-      [this](SessionId id) { return sessions_.contains(id); },
-      std::bind_front(&RetainedHandles::LocateHandle, retained_handles_.get()));
+      [this](SessionId id) { return sessions_.contains(id); });
   context_.durable_service = durable_service_.get();
   context_.files.GetLockService().GetLeases().SetHandlers(
       {.send_break = std::bind_front(&SessionManager::SendLeaseBreak, this),
@@ -76,7 +72,7 @@ void SessionManager::HandleIdentityChange() {
 
 void SessionManager::RevokeDurableHandles() {
   std::map<std::string, bool> is_active_by_sid;
-  durable_service_->DiscardHandles([&](const proto::durable::Handle& state) {
+  durable_service_->DiscardHandles([&](const Durability& state) {
     const auto [entry, is_new] = is_active_by_sid.try_emplace(state.user_sid());
     if (is_new) {
       User user{state.user_name(), state.user_sid()};
@@ -378,8 +374,8 @@ Task<Status> SessionManager::ForceCloseSession(SessionId id, DurableHandles dura
   co_return co_await EndSession(std::move(session), CloseMode::kDurable, durable_handles);
 }
 
-Task<> SessionManager::HandOverDurableHandles(std::vector<NodeId> peers) {
-  return durable_service_->HandOverHandles(std::move(peers));
+Task<> SessionManager::HandOverDurableHandles(std::vector<NodeId> peers, bool is_stopping) {
+  return durable_service_->HandOverHandles(std::move(peers), is_stopping);
 }
 
 void SessionManager::StoreCachingEnds(Callback completion) {
@@ -444,11 +440,11 @@ Task<> SessionManager::EndUnattendedSession(SessionPointer session, CloseMode mo
   }
 }
 
-// If no handle can deliver it, all are being closed, which ends the break too.
+// If no handle can deliver it, all are disconnected or being closed, which ends the break too.
 void SessionManager::SendLeaseBreak(std::span<const records::LeaseHandle> handles,
                                     const records::LeaseBreak& notification) {
   for (const records::LeaseHandle& handle : handles) {
-    durable_service_->GetTable().Discard(HandleId{handle.id});
+    durable_service_->GetTable().HandleBreak(HandleId{handle.id});
   }
   for (const records::LeaseHandle& handle : handles) {
     const SessionPointer session = FindSession(handle.claim->session);

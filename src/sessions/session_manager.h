@@ -118,7 +118,7 @@ class SessionManager {
   SessionDrainer& GetDrainer() { return drainer_; }
   DurableService& GetDurableService() { return *durable_service_; }
   // See DurableService::HandOverHandles.
-  Task<> HandOverDurableHandles(std::vector<NodeId> peers);
+  Task<> HandOverDurableHandles(std::vector<NodeId> peers, bool is_stopping);
   // Precedes the exit; see DurableService::StoreCachingEnds and AnnounceAllChanges.
   void StoreCachingEnds(Callback completion);
 
@@ -141,7 +141,6 @@ class SessionManager {
   bool IsMember() const;
 
  private:
-  friend class RetainedHandles;
   friend class SessionDrainer;
   friend class SessionMessenger;
   friend class SessionTransfer;
@@ -192,7 +191,6 @@ class SessionManager {
   WaitQueue thaw_{context_.environment.scheduler};
   SessionMessenger messenger_{*this, std::move(dependencies_.send)};
   SessionDrainer drainer_{*this};
-  std::unique_ptr<RetainedHandles> retained_handles_;
   std::unique_ptr<DurableService> durable_service_;
   TaskScope tasks_;
 };

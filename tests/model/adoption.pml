@@ -1,198 +1,232 @@
-/* The adoption of a disconnected durable handle (src/sessions/continuity/durable_service.h,
- * src/records/leases/lease_adopter.h).
+/* The move of an open handle with its lock and lease (src/sessions/continuity/handle_mover.h).
  *
- * Node 0 holds the lease of a disconnected client, and node 2, the record's master, has its backup.
- * The client reconnects through node 1, possibly twice at once, since node 2 tries too. Other
- * clients write, through a fourth node or through node 0 itself. Node 0 can die at any step. Its
- * messages are then lost, and the master restores the backup, while other operations can overtake
- * that. A write stands for every operation that conflicts with the lease. One atomic step is one
- * callback.
+ * Node 0 has a disconnected handle, and the record's master has its backup. Nodes 1 and 2 both try
+ * to adopt it, from node 0 or from each other. Its client can close it on the node that has it.
+ * Other clients request its lock, and write beside that lock, which breaks its lease. One node can
+ * die at any step, and the record can be rebuilt from the claims. One atomic step is one callback.
  *
- * Checked: no write takes effect while a node has the unbroken lease, no node obtains the lease
- * after a write, and at most one live node has it.
+ * Checked: at most one node has the handle; its lock is granted to another client only after its
+ * close or a death, and the handle is not used afterwards; no write takes effect beside its lease;
+ * and no takeover restores a closed handle.
  *
  * Each value of MUTATION removes one rule, and must make the check fail.
  */
 
-#define NO_COMMIT 1
-#define COMMIT_BEFORE_ENTRY 2
-#define COMMIT_IGNORES_BREAK 3
+#define YIELDED_HANDLE_COMMITTED 1
+#define COMMIT_IGNORES_BREAK 2
+#define COMMIT_BEFORE_ENTRY 3
 #define ENTRY_IGNORES_WRITE 4
-#define BREAK_BEFORE_WITHDRAWAL 5
-#define COMMIT_BEFORE_WITHDRAWAL 6
-#define NO_WATCH 7
+#define COMMIT_BEFORE_WITHDRAWAL 5
+#define FAILED_ADOPTION_IGNORED 6
+#define SERVED_BEFORE_RELEASE 7
+#define RELEASE_BEFORE_ADOPTION 8
+#define SOURCE_CONTINUES 9
 #ifndef MUTATION
 #define MUTATION 0
 #endif
 
 #define NODE_COUNT 3
-#define ORIGIN 0
-#define MASTER 2
+#define NOBODY 255
 
-mtype = { NONE, PROVISIONAL, HELD, BROKEN };
+mtype = { ABSENT, IMPORTED, ADOPTED, HELD, YIELDED };
 
-mtype lease[NODE_COUNT];
-bool has_entry[NODE_COUNT];  /* In the record. */
-byte reservation_count;      /* In the record. */
-bool has_backup = true;      /* On the master. */
+mtype handle[NODE_COUNT] = ABSENT;
+byte destination[NODE_COUNT];  /* Of a yielded handle. */
+bool has_lease[NODE_COUNT];
+bool has_entry[NODE_COUNT];    /* The node's caching entry in the record. */
+byte owner = 0;                /* Of the open and its lock in the record. */
+byte reservation_count;
+bool has_backup = true;        /* Of node 0. */
 bool is_withdrawal_sent;
-bool is_origin_alive = true;
-bool is_restoring;
-bool is_watching;
-bool has_watched_conflict;
-bool is_written;
+byte dead_node = NOBODY;
+bool is_restored, is_closed, is_lock_granted, is_written;
 
-#define IS_ALIVE(node) (node != ORIGIN || is_origin_alive)
-#define HOLDS(node) (IS_ALIVE(node) && lease[node] == HELD)
+#define HOLDS(node) (handle[node] == HELD)
+#define CACHES(node) (HOLDS(node) && has_lease[node])
 
-inline observe_record() {
-  has_watched_conflict = has_watched_conflict || (is_watching && reservation_count > 0)
+inline discard_handle(node) {
+  handle[node] = ABSENT;
+  has_lease[node] = false;
+  has_entry[node] = false;
+  owner = (owner == node -> NOBODY : owner)
 }
 
-inline confirm_lease(node) {
-  assert(!is_written && !HOLDS(0) && !HOLDS(1) && !HOLDS(2));
-  lease[node] = HELD
-}
-
-/* Blocks until the master has no backup, or the origin is dead. */
-inline withdraw_backup(skips_wait) {
-  is_withdrawal_sent = true;
-  skips_wait || !has_backup || !is_origin_alive
-}
-
-inline break_lease(node) {
-  if
-  :: node == ORIGIN -> withdraw_backup(MUTATION == BREAK_BEFORE_WITHDRAWAL)
-  :: else
-  fi;
-  d_step { lease[node] = (lease[node] == NONE -> NONE : BROKEN) }
-}
-
-inline add_entry(node, is_granted) {
-  d_step {
-    observe_record();
-    is_granted = reservation_count == 0 || MUTATION == ENTRY_IGNORES_WRITE;
-    has_entry[node] = has_entry[node] || is_granted
+/* Without a lease, the handle moves all the same. */
+inline add_entry() {
+  atomic {
+    has_lease[node] = has_lease[node] && (reservation_count == 0 || MUTATION == ENTRY_IGNORES_WRITE);
+    has_entry[node] = has_lease[node]
   }
 }
 
-inline commit_lease(holder, is_committed) {
-  if
-  :: holder == ORIGIN -> withdraw_backup(MUTATION == COMMIT_BEFORE_WITHDRAWAL)
-  :: else
-  fi;
-  d_step {
-    is_committed = HOLDS(holder) ||
-        (MUTATION == COMMIT_IGNORES_BREAK && IS_ALIVE(holder) && lease[holder] == BROKEN);
+inline release_source() {
+  atomic {
     if
-    :: IS_ALIVE(holder) && lease[holder] != PROVISIONAL ->
-      lease[holder] = NONE;
-      has_entry[holder] = false
+    :: handle[source] == YIELDED && destination[source] == node -> discard_handle(source)
     :: else
     fi
   }
 }
 
-inline finish_adoption(node, is_valid) {
-  if
-  :: is_valid && lease[node] == PROVISIONAL -> confirm_lease(node)
-  :: else -> lease[node] = NONE; has_entry[node] = false
-  fi
-}
-
-proctype Reconnect(byte node) {
-  byte holder;
-  bool is_granted, is_committed;
-end:
-  atomic {
-    if  /* Locate */
-    :: lease[node] == NONE && HOLDS(ORIGIN) -> holder = ORIGIN
-    :: lease[node] == NONE && node != MASTER && HOLDS(MASTER) -> holder = MASTER
-    fi
-  }
+inline start_handle() {
   atomic {
     if
-    :: lease[node] == NONE && !(node == MASTER && is_restoring) -> lease[node] = PROVISIONAL
-    :: else -> goto done
+    :: handle[node] == ADOPTED ->
+      assert(!HOLDS(0) && !HOLDS(1) && !HOLDS(2) && !is_restored && !is_lock_granted);
+      assert(!has_lease[node] || !is_written);
+      handle[node] = HELD
+    :: else
     fi
   }
-#if MUTATION == COMMIT_BEFORE_ENTRY
-  commit_lease(holder, is_committed);
-  add_entry(node, is_granted);
-#else
-  add_entry(node, is_granted);
-  if
-  :: is_granted && MUTATION != NO_COMMIT -> commit_lease(holder, is_committed)
-  :: else -> is_committed = true
-  fi;
-#endif
-  atomic { finish_adoption(node, is_granted && is_committed) }
-done:
 }
 
-/* A local write finds the lease without the record, and dies with its node. */
-proctype Write(bool is_local) {
+inline run_move() {
+  atomic {  /* Locate */
+    if
+    :: HOLDS(0) -> source = 0
+    :: HOLDS(3 - node) -> source = 3 - node
+    :: else -> is_refused = true
+    fi;
+    had_lease = has_lease[source]
+  }
+  atomic { handle[node] = IMPORTED; has_lease[node] = had_lease }
+#if MUTATION != COMMIT_BEFORE_ENTRY
+  add_entry();
+#endif
+  if  /* Commit */
+  :: source == 0 ->
+    is_withdrawal_sent = true;
+    !has_backup || dead_node == 0 || MUTATION == COMMIT_BEFORE_WITHDRAWAL
+  :: else
+  fi;
+  atomic {
+    if
+    :: (HOLDS(source) || (MUTATION == YIELDED_HANDLE_COMMITTED && handle[source] == YIELDED)) &&
+       (has_lease[source] == had_lease || MUTATION == COMMIT_IGNORES_BREAK) ->
+      handle[source] = YIELDED;
+      destination[source] = node
+    :: else -> discard_handle(node); is_refused = true
+    fi
+  }
+#if MUTATION == RELEASE_BEFORE_ADOPTION || MUTATION == COMMIT_BEFORE_ENTRY
+  if
+  :: MUTATION == RELEASE_BEFORE_ADOPTION -> release_source()
+  :: else -> add_entry()
+  fi;
+#endif
+  atomic {  /* Adopt */
+    if
+    :: owner == source -> owner = node; handle[node] = ADOPTED
+    :: owner != source && MUTATION == FAILED_ADOPTION_IGNORED -> handle[node] = ADOPTED
+    :: else -> assert(dead_node != NOBODY); discard_handle(node)
+    fi
+  }
+#if MUTATION == SERVED_BEFORE_RELEASE
+  start_handle();
+#endif
+  release_source();
+  start_handle()
+}
+
+proctype Adopt(byte node) {
+  byte source;
+  bool had_lease, is_refused;
+  { run_move() } unless { dead_node == node || is_refused }
+}
+
+/* A write reaches the leases of the nodes that had an entry at its reservation. A source that has
+ * yielded the handle breaks only its own copy. */
+proctype Write() {
   bool must_break[NODE_COUNT];
   byte node;
   d_step {
-    observe_record();
     reservation_count++;
     for (node : 0 .. NODE_COUNT - 1) { must_break[node] = has_entry[node] }
-    must_break[ORIGIN] = must_break[ORIGIN] || is_local
   }
   for (node : 0 .. NODE_COUNT - 1) {
-    if
-    :: must_break[node] -> break_lease(node)
-    :: else
-    fi
+    has_lease[node] = has_lease[node] && !must_break[node]
   }
+  atomic { assert(!CACHES(0) && !CACHES(1) && !CACHES(2)); is_written = true }
+  reservation_count--
+}
+
+proctype Lock() {
+end:
+  atomic {
+    owner == NOBODY ->
+    assert((is_closed || dead_node != NOBODY) && !HOLDS(0) && !HOLDS(1) && !HOLDS(2));
+    is_lock_granted = true
+  }
+}
+
+proctype Close() {
+  byte node;
+end:
   atomic {
     if
-    :: is_local && !is_origin_alive
-    :: else -> assert(!HOLDS(0) && !HOLDS(1) && !HOLDS(2)); is_written = true
-    fi
+    :: HOLDS(1) -> node = 1
+    :: HOLDS(2) -> node = 2
+    fi;
+    discard_handle(node);
+    is_closed = true
   }
-  d_step { observe_record(); reservation_count-- }
 }
 
 proctype DeliverWithdrawal() {
 end:
-  atomic { is_withdrawal_sent && is_origin_alive -> has_backup = false }
+  atomic { is_withdrawal_sent && dead_node != 0 -> has_backup = false }
 }
 
-proctype FailOrigin() {
-  bool is_granted;
-  atomic {
-    is_origin_alive = false;
-    has_entry[ORIGIN] = false;
-    if
-    :: has_backup && lease[MASTER] == NONE ->
-      lease[MASTER] = PROVISIONAL;
-      is_restoring = true;
-      is_watching = MUTATION != NO_WATCH
-    :: else -> goto done
-    fi
+/* A yielded claim counts unless its destination is dead or reports the adoption. */
+proctype TakeOver() {
+  byte node;
+  d_step {
+    owner = NOBODY;
+    for (node : 0 .. NODE_COUNT - 1) {
+      if
+      :: handle[node] == YIELDED && destination[node] != dead_node && owner == NOBODY -> owner = node
+      :: handle[node] == ADOPTED || HOLDS(node) -> owner = node
+      :: else
+      fi
+    }
+    assert(!is_closed || owner == NOBODY)
   }
-  add_entry(MASTER, is_granted);
+}
+
+/* restoration.pml has the steps of a restoration. */
+proctype Fail() {
+  byte node;
   atomic {
-    finish_adoption(MASTER, is_granted && !has_watched_conflict);
-    is_watching = false;
-    is_restoring = false
+    select (node : 0 .. NODE_COUNT - 1);
+    dead_node = node;
+    discard_handle(dead_node);
+    is_restored = dead_node == 0 && has_backup;
+    assert(!is_restored || (!HOLDS(1) && !HOLDS(2)));
+    for (node : 0 .. NODE_COUNT - 1) {
+      if
+      :: handle[node] == YIELDED && destination[node] == dead_node ->
+        if
+        :: MUTATION == SOURCE_CONTINUES -> handle[node] = HELD
+        :: else -> discard_handle(node)
+        fi
+      :: else
+      fi
+    }
   }
-done:
 }
 
 init {
   atomic {
-    lease[ORIGIN] = HELD;
-    lease[1] = NONE;
-    lease[MASTER] = NONE;
-    has_entry[ORIGIN] = true;
-    run Reconnect(1);
-    run Reconnect(MASTER);
-    run Write(false);
-    run Write(true);
+    handle[0] = HELD;
+    has_lease[0] = true;
+    has_entry[0] = true;
+    run Adopt(1);
+    run Adopt(2);
+    run Write();
+    run Lock();
+    run Close();
     run DeliverWithdrawal();
-    run FailOrigin()
+    run TakeOver();
+    run Fail()
   }
 }

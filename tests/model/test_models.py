@@ -8,6 +8,10 @@ import pytest
 # A mutation's name can be followed by the definitions that it needs.
 MUTATIONS = {
     "adoption": [
+        "YIELDED_HANDLE_COMMITTED", "COMMIT_IGNORES_BREAK", "COMMIT_BEFORE_ENTRY",
+        "ENTRY_IGNORES_WRITE", "COMMIT_BEFORE_WITHDRAWAL", "FAILED_ADOPTION_IGNORED",
+        "SERVED_BEFORE_RELEASE", "RELEASE_BEFORE_ADOPTION", "SOURCE_CONTINUES"],
+    "restoration": [
         "NO_COMMIT", "COMMIT_BEFORE_ENTRY", "COMMIT_IGNORES_BREAK", "ENTRY_IGNORES_WRITE",
         "BREAK_BEFORE_WITHDRAWAL", "COMMIT_BEFORE_WITHDRAWAL", "NO_WATCH"],
     "records": [
@@ -92,6 +96,7 @@ def run_verifier(directory, model, definitions):
 
 @pytest.mark.parametrize("model, definitions", [
     ("adoption", []),
+    ("restoration", []),
     ("records", ["LOCK_COUNT=3"]),
     ("records", ["LOCK_COUNT=2", "REBUILD_COUNT=1"]),
     ("records", ["LOCK_COUNT=2", "EVICTION_COUNT=2"]),

@@ -90,7 +90,9 @@ Task<> HandleTable::BreakLeasesBelow(std::string_view directory) {
   VisitUsesBelow(directory, [&](const records::HandleClaim& claim, PathUse use) {
     if (use != PathUse::kOpen) return true;
     const std::optional<records::LeaseState> lease = records::LeaseTable::GetState(claim);
-    are_all_cached &= lease && HasAny(lease->caching, records::Caching::kHandle);
+    // A client does not cache a handle that has locks.
+    are_all_cached &= lease && HasAny(lease->caching, records::Caching::kHandle) &&
+                      !(claim.ranges && claim.ranges->HasLocks());
     files.insert(claim.file->key);
     return are_all_cached;
   });

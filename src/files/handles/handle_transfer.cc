@@ -18,10 +18,6 @@ bool HandleTransfer::PrepareExport(Handle& handle) {
   return handle.call_count == 0 && !handle.stream;
 }
 
-records::ScopedLock HandleTransfer::PinPath(std::string path) {
-  return context_.barriers.PinPath(std::move(path), PathUse::kOpen);
-}
-
 Task<std::optional<FileInfo>> HandleTransfer::ReadFileInfo(records::RecordKey key,
                                                            std::string path) {
   const auto metadata = co_await context_.storage.Run(
@@ -56,7 +52,7 @@ std::size_t HandleTransfer::EstimateExportSize(const Handle& handle) const {
   return size;
 }
 
-void HandleTransfer::ExportHandle(const Handle& handle, wire::Handle& state) const {
+void HandleTransfer::ExportHandle(const Handle& handle, wire::HandleState& state) const {
   ExportClaim(handle, *state.mutable_claim());
   state.set_birth_time(handle.identity.birth_time.time_since_epoch().count());
   state.set_opened_path(handle.opened_path.get());
@@ -88,7 +84,7 @@ void HandleTransfer::ExportClaim(const Handle& handle, wire::Claim& state) const
   context_.locks.ExportClaim(*handle.claim, state);
 }
 
-bool HandleTransfer::CanImportHandle(const Tree& tree, const wire::Handle& state) const {
+bool HandleTransfer::CanImportHandle(const Tree& tree, const wire::HandleState& state) const {
   const RenameBarriers::Operation operation(context_.barriers);
   const auto& names = state.claim().link().names();
   if (names.empty()) return !operation.IsBlocked(tree.root->path + state.opened_path());
@@ -100,7 +96,7 @@ void HandleTransfer::ExportWaiter(const records::LockWait& wait, wire::QueuedLoc
   context_.locks.ExportWaiter(wait, state);
 }
 
-Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::Handle& state) {
+Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::HandleState& state) {
   Handle& handle = context_.handles.AddHandle(tree, state.opened_path(), state.parent_inode(),
                                               context_.locks.ImportClaim(state.claim()));
   handle.identity = {state.claim().key().inode(), WallTime(Duration(state.birth_time()))};
@@ -117,11 +113,14 @@ Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::Handle& state
   handle.has_unconfirmed_rename = state.has_unconfirmed_rename();
   handle.has_unflushed_changes = state.has_unflushed_changes();
   handle.is_name_durable = state.is_name_durable();
-  if (state.has_fixed_modification_time()) {
-    handle.fixed_modification_time = std::make_unique<FileTime>(JoinFileTime(
-        {state.fixed_modification_time(), state.fixed_modification_time_extra_seconds()}));
-  }
+  ImportFixedTime(state, handle);
   return handle;
+}
+
+void HandleTransfer::ImportFixedTime(const wire::HandleState& state, Handle& handle) {
+  if (!state.has_fixed_modification_time()) return;
+  handle.fixed_modification_time = std::make_unique<FileTime>(JoinFileTime(
+      {state.fixed_modification_time(), state.fixed_modification_time_extra_seconds()}));
 }
 
 Task<Result<Version>> HandleTransfer::ImportWaiter(Handle& handle, const wire::QueuedLock& state,

@@ -19,8 +19,9 @@ class HandleTransfer {
 
   // Returns an upper bound on the bytes of ExportHandle's result, without its ranges.
   std::size_t EstimateExportSize(const Handle& handle) const;
-  // Requires: PrepareExport returned true, and no call on the handle has started since.
-  void ExportHandle(const Handle& handle, proto::handover::Handle& state) const;
+  // For a move, it requires that PrepareExport has returned true, and that no call on the handle
+  // has started since.
+  void ExportHandle(const Handle& handle, proto::handover::HandleState& state) const;
 
   // The claim of an idle handle changes only through its link state or the grant of a waiter.
   bool HasLinkState(const Handle& handle) const;
@@ -28,11 +29,10 @@ class HandleTransfer {
 
   // Returns false while a directory above the handle is being renamed, because this node may have
   // confirmed that it has no handle there.
-  bool CanImportHandle(const Tree& tree, const proto::handover::Handle& state) const;
+  bool CanImportHandle(const Tree& tree, const proto::handover::HandleState& state) const;
 
-  // Refuses the renames of the directories above `path`, for a handle that is open on no node.
-  records::ScopedLock PinPath(std::string path);
-  // For such a handle too. Returns nullopt unless the absolute `path` names the file `key`.
+  // For a handle that is open on no node. Returns nullopt unless the absolute `path` names the file
+  // `key`.
   Task<std::optional<FileInfo>> ReadFileInfo(records::RecordKey key, std::string path);
   // For the files in which a stopping node describes such handles.
   Storage& GetStorage() const;
@@ -40,7 +40,8 @@ class HandleTransfer {
 
   // These have the requirements of the corresponding methods of LockService.
   void ExportWaiter(const records::LockWait& wait, proto::handover::QueuedLock& state) const;
-  Handle& ImportHandle(const Tree& tree, const proto::handover::Handle& state);
+  Handle& ImportHandle(const Tree& tree, const proto::handover::HandleState& state);
+  static void ImportFixedTime(const proto::handover::HandleState& state, Handle& handle);
   Task<Result<Version>> ImportWaiter(Handle& handle, const proto::handover::QueuedLock& state,
                                      records::LockWait& wait);
   static void YieldHandle(Handle& handle, NodeId destination);

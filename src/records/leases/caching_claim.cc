@@ -9,24 +9,27 @@ void CachingClaim::Request(Caching caching, ResultHandler handler) {
   SubmitRequest(caching, std::nullopt, std::move(handler));
 }
 
-void CachingClaim::RequestAdoption(Caching caching, locking::ShareMode mode,
-                                   ResultHandler handler) {
-  SubmitRequest(caching, mode, std::move(handler));
+void CachingClaim::RequestAdoption(Caching caching, AdoptedHandles handles, ResultHandler handler) {
+  SubmitRequest(caching, handles, std::move(handler));
 }
 
-void CachingClaim::SubmitRequest(Caching caching, std::optional<locking::ShareMode> adopted_mode,
+void CachingClaim::SubmitRequest(Caching caching, std::optional<AdoptedHandles> adopted,
                                  ResultHandler handler) {
   if (claim_ == nullptr) {
     claim_ = &claims_.AddHandle(key_);
     claim_->open.link = locking::kCachingLink;
   }
   is_request_pending_ = true;
-  acceptable_ = adopted_mode ? Caching::kNone : caching;
+  acceptable_ = adopted ? Caching::kNone : caching;
   wire::Operation operation;
-  operation.mutable_acquire_caching()->set_id(ToInteger(claim_->open.id));
-  operation.mutable_acquire_caching()->set_caching(ToInteger(caching));
-  operation.mutable_acquire_caching()->set_is_adoption(adopted_mode.has_value());
-  if (adopted_mode) EncodeShareMode(*adopted_mode, *operation.mutable_acquire_caching());
+  wire::Operation::Caching& request = *operation.mutable_acquire_caching();
+  request.set_id(ToInteger(claim_->open.id));
+  request.set_caching(ToInteger(caching));
+  if (adopted) {
+    request.set_is_adoption(true);
+    request.set_has_data_open(adopted->has_data_open);
+    EncodeShareMode(adopted->placeholder_mode, request);
+  }
   router_.Submit(key_, std::move(operation),
                  [this, handler = std::move(handler)](const wire::OperationResult& result) mutable {
                    const auto granted = static_cast<Caching>(result.caching());

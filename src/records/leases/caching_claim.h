@@ -12,6 +12,12 @@ class Router;
 // used, and reduced here before the record is told.
 class CachingClaim {
  public:
+  // The handles whose lease an adoption adds; see the message Operation.Caching.
+  struct AdoptedHandles {
+    locking::ShareMode placeholder_mode;
+    bool has_data_open = false;
+  };
+
   CachingClaim(ClaimTable& claims, Router& router, const RecordKey& key)
       : claims_(claims), router_(router), key_(key) {}
   CachingClaim(const CachingClaim&) = delete;
@@ -24,8 +30,8 @@ class CachingClaim {
   // Asks the data master for `caching`. `handler` can run inside this call, and may destroy this
   // object. Requires: no request is pending.
   void Request(Caching caching, ResultHandler handler);
-  // Does the same for placeholders with `mode`, and makes nothing available to others.
-  void RequestAdoption(Caching caching, locking::ShareMode mode, ResultHandler handler);
+  // Does the same for another node's lease, and makes nothing available to others.
+  void RequestAdoption(Caching caching, AdoptedHandles handles, ResultHandler handler);
 
   // Makes `revoked` unavailable. This includes the result of a pending request, because a break
   // comes from another node than the grant, and so can overtake it.
@@ -36,8 +42,7 @@ class CachingClaim {
   void Retain(Caching retained);
 
  private:
-  void SubmitRequest(Caching caching, std::optional<locking::ShareMode> adopted_mode,
-                     ResultHandler handler);
+  void SubmitRequest(Caching caching, std::optional<AdoptedHandles> adopted, ResultHandler handler);
   void RemoveUnusedClaim();
 
   ClaimTable& claims_;

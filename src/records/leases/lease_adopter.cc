@@ -10,10 +10,6 @@ std::optional<NodeId> LeaseAdopter::FindBackupNode(const RecordKey& key) const {
   return successors.empty() ? std::nullopt : std::optional(successors.front());
 }
 
-Task<bool> LeaseAdopter::AdoptFromLiveNode(HandleClaim& placeholder) {
-  return table_.AdoptCaching(placeholder);
-}
-
 Task<bool> LeaseAdopter::AdoptFromDeadNode(HandleClaim& placeholder) {
   const RecordKey key = placeholder.file->key;
   // Until this node is active, another master can have served the record after the holder's death.

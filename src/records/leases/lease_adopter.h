@@ -8,7 +8,7 @@
 
 namespace godwit::records {
 
-// Moves the lease of a disconnected client to this node. tests/model/adoption.pml has the rules.
+// Moves the lease of a dead node's client to this node. tests/model/restoration.pml has the rules.
 //
 // The new node adds the lease to its own caching entry, beside that of the previous holder. That
 // alone proves nothing. It is valid if the lease was never broken up to a moment at which both
@@ -30,11 +30,9 @@ class LeaseAdopter {
   // `dead_nodes` have released.
   void SetChangeHandler(ChangeHandler handler) { handle_change_ = std::move(handler); }
 
-  // Both take a placeholder from LeaseTable::CreatePlaceholder, and return false if the record
-  // conflicts with its lease. After this one, the caller asks the previous holder for the proof.
-  Task<bool> AdoptFromLiveNode(HandleClaim& placeholder);
-  // Only a location master can give that proof for a dead holder: it has seen every operation since
-  // the entry was erased. Must start inside the ChangeHandler.
+  // LeaseTable::AdoptCaching with that proof for a dead holder, which only a location master can
+  // give: it has seen every operation since the entry was erased. Must start inside the
+  // ChangeHandler.
   Task<bool> AdoptFromDeadNode(HandleClaim& placeholder);
 
   void HandleDeadNodes(std::span<const NodeId> dead_nodes);

@@ -6,7 +6,18 @@
 
 namespace godwit::records {
 
+namespace {
+
 using enum Caching;
+
+bool IsPlaceholder(const HandleClaim& handle) { return handle.open.link == locking::kCachingLink; }
+
+}  // namespace
+
+LeaseState RemoveCaching(LeaseState state) {
+  if (state.epoch) ++*state.epoch;
+  return {.key = state.key, .epoch = state.epoch};
+}
 
 std::span<const LeaseHandle> LeaseTable::GetHandles(const HandleClaim& handle) {
   if (handle.lease == nullptr) return {};
@@ -18,46 +29,49 @@ const HandleClaim* LeaseTable::FindHandle(const LeaseKey& key) const {
   return entry == leases_by_key_.end() ? nullptr : entry->second->handles.front().claim;
 }
 
-HandleClaim& LeaseTable::AddPlaceholder(const HandleClaim& sibling, std::uint64_t id,
-                                        locking::ShareMode mode) {
-  return AddPlaceholder(*sibling.lease, id, mode);
-}
-
-HandleClaim* LeaseTable::CreatePlaceholder(const RecordKey& key, const LeaseState& state,
-                                           std::uint64_t id, locking::ShareMode mode) {
+bool LeaseTable::CanImportLease(const RecordKey& key, const LeaseState& state) const {
   if (const HandleClaim* sibling = state.key ? FindHandle(*state.key) : nullptr) {
     const LeaseState current = *GetState(*sibling);
-    const bool is_covered = sibling->file->key == key && !sibling->lease->is_provisional &&
-                            !current.is_breaking && HasAll(current.caching, state.caching);
-    return is_covered ? &AddPlaceholder(*sibling, id, mode) : nullptr;
+    return sibling->file->key == key && !sibling->lease->is_provisional &&
+           (state.caching == kNone ||
+            (!current.is_breaking && HasAll(current.caching, state.caching)));
   }
-  // The record names no conflict with this node's own handles.
-  if (const FileClaims* claims = claims_.Find(key)) {
-    const auto conflicts = [&](const HandleClaim& other) {
-      const Caching other_caching = other.lease != nullptr ? GetState(other)->caching : kNone;
-      return other.HasLocks() || HasAny(other_caching, kWrite) ||
-             (HasAny(state.caching, kWrite) &&
-              (other.intent != OpenIntent::kAttributes || other_caching != kNone));
-    };
-    if (claims->change_count > 0 || std::ranges::any_of(claims->handles, conflicts)) return nullptr;
-  }
-  LeaseEntry& entry = AddLease(FindOrCreateFile(key), FileLease(state));
-  entry.is_provisional = true;
-  return &AddPlaceholder(entry, id, mode);
+  // The record names no conflict with this node's own handles. That includes an open in progress,
+  // which its master will refuse.
+  const FileClaims* claims = claims_.Find(key);
+  if (claims == nullptr || state.caching == kNone) return true;
+  const auto conflicts = [&](const HandleClaim& other) {
+    const Caching other_caching = other.lease != nullptr ? GetState(other)->caching : kNone;
+    return other.HasLocks() || HasAny(other_caching, kWrite) ||
+           (HasAny(state.caching, kWrite) &&
+            (other.intent != OpenIntent::kAttributes || other_caching != kNone));
+  };
+  return claims->change_count == 0 && std::ranges::none_of(claims->handles, conflicts);
 }
 
-bool LeaseTable::HasPendingOpen(const RecordKey& key) const {
-  const FileClaims* claims = claims_.Find(key);
-  return claims != nullptr && std::ranges::any_of(claims->handles, [](const HandleClaim& handle) {
-           return !handle.is_open_granted && handle.intent != OpenIntent::kAttributes;
-         });
+void LeaseTable::ImportLease(LeaseHandle handle, const LeaseState& state,
+                             const HandleClaim* sibling) {
+  HandleClaim& claim = *handle.claim;
+  if (sibling == nullptr && state.key) sibling = FindHandle(*state.key);
+  claim.lease = sibling != nullptr ? sibling->lease
+                                   : &AddLease(FindOrCreateFile(claim.file->key), FileLease(state));
+  claim.lease->is_provisional |= sibling == nullptr;
+  claim.lease->handles.push_back(handle);
+  claim.lease->file.placeholder_count += int{IsPlaceholder(claim)};
+}
+
+HandleClaim& LeaseTable::CreatePlaceholder(const RecordKey& key, locking::ShareMode mode) {
+  HandleClaim& placeholder = claims_.AddHandle(key);
+  placeholder.open.link = locking::kCachingLink;
+  placeholder.open.mode = mode;
+  return placeholder;
 }
 
 locking::ShareMode LeaseTable::GetPlaceholderMode(const HandleClaim& handle) {
   locking::ShareMode mode;
   for (const LeaseHandle& member : GetHandles(handle)) {
     const locking::OpenEntry& open = member.claim->open;
-    if (open.link != locking::kCachingLink || open.mode.access == locking::Access::kNone) continue;
+    if (!IsPlaceholder(*member.claim) || open.mode.access == locking::Access::kNone) continue;
     mode = {mode.access | open.mode.access, mode.share & open.mode.share};
   }
   return mode;
@@ -76,22 +90,28 @@ std::set<std::uint32_t> LeaseTable::ListPlaceholderFileSystemIds() const {
   return ids;
 }
 
-Task<> LeaseTable::AnnouncePlaceholder(HandleClaim& placeholder) {
-  std::ignore = co_await RequestAdoption(placeholder.lease->file, kPlaceholder, {});
-}
-
-Task<bool> LeaseTable::AdoptCaching(HandleClaim& placeholder) {
-  return RequestAdoption(placeholder.lease->file, GetState(placeholder)->caching | kPlaceholder,
-                         GetPlaceholderMode(placeholder));
-}
-
-Task<bool> LeaseTable::RequestAdoption(LeasedFile& file, Caching caching, locking::ShareMode mode) {
+Task<bool> LeaseTable::AdoptCaching(HandleClaim& handle) {
+  LeaseEntry& entry = *handle.lease;
+  LeasedFile& file = entry.file;
   while (file.claim.IsRequestPending()) co_await file.change.Wait();
-  std::optional<bool> is_granted;
-  file.claim.RequestAdoption(caching, mode, [&](const wire::OperationResult& result) {
-    is_granted = result.caching() == ToInteger(caching);
-    UpdateFile(file);
+  Caching caching = entry.lease.GetState().caching;
+  const bool has_placeholder = std::ranges::any_of(
+      entry.handles, [](const LeaseHandle& member) { return IsPlaceholder(*member.claim); });
+  if (has_placeholder) {
+    caching = caching | kPlaceholder;
+  } else if (caching == kNone || !entry.is_provisional) {
+    co_return true;
+  }
+  const bool has_data_open = std::ranges::any_of(entry.handles, [](const LeaseHandle& member) {
+    return !IsPlaceholder(*member.claim) &&
+           HasAny(member.claim->open.mode.access, locking::kDataAccess);
   });
+  std::optional<bool> is_granted;
+  file.claim.RequestAdoption(caching, {GetPlaceholderMode(handle), has_data_open},
+                             [&](const wire::OperationResult& result) {
+                               is_granted = result.caching() == ToInteger(caching);
+                               UpdateFile(file);
+                             });
   while (!is_granted.has_value()) co_await file.change.Wait();
   co_return *is_granted;
 }
@@ -105,25 +125,25 @@ void LeaseTable::ReplacePlaceholder(HandleClaim& placeholder, HandleClaim& handl
   UpdateFile(handle.lease->file);
 }
 
-void LeaseTable::RemovePlaceholder(HandleClaim& placeholder) {
+void LeaseTable::RemoveMovedHandle(HandleClaim& handle) {
+  if (handle.lease == nullptr) return;
   // Another node may have adopted the lease beside this node's claim. What that has obtained for an
-  // open in progress was kept from the open only by the placeholder.
-  placeholder.lease->file.claim.Withhold(kAll);
-  --placeholder.lease->file.placeholder_count;
-  RemoveHandle(placeholder);
-  claims_.RemoveHandle(placeholder);
+  // open in progress was kept from the open only by this handle.
+  handle.lease->file.claim.Withhold(kAll);
+  handle.lease->file.placeholder_count -= int{IsPlaceholder(handle)};
+  RemoveHandle(handle);
+  if (IsPlaceholder(handle)) claims_.RemoveHandle(handle);
 }
 
-void LeaseTable::RejoinLease(LeaseHandle handle, const LeaseState& state) {
-  const RecordKey key = handle.claim->file->key;
-  const auto known = leases_by_key_.find(*state.key);
-  LeaseEntry& entry = known != leases_by_key_.end()
-                          ? *known->second
-                          : AddLease(FindOrCreateFile(key), FileLease(state));
-  if (entry.file.key != key || entry.is_provisional) return;
-  entry.handles.push_back(handle);
-  entry.file.may_have_locks = true;
-  handle.claim->lease = &entry;
+void LeaseTable::EndCaching(const HandleClaim& handle) {
+  LeaseEntry& entry = *handle.lease;
+  entry.last_break.reset();
+  ChangeLease(entry, [](FileLease& lease) {
+    lease = FileLease(RemoveCaching(lease.GetState()));
+    return std::nullopt;
+  });
+  environment_.counters.Increment("leases.ended_without_client");
+  UpdateFile(entry.file);
 }
 
 void LeaseTable::SetBackedUp(const HandleClaim& handle, bool is_backed_up) {
@@ -168,7 +188,8 @@ bool LeaseTable::WithdrawBackups(const RecordKey& key, const Revocation& revocat
 }
 
 bool LeaseTable::IsReconnectionExpected(const LeasedFile& file, const Revocation& revocation) {
-  if (!HasAny(file.GetEnforcedCaching(), kWrite)) return false;
+  // Nobody waits for a break of read caching.
+  if (revocation.cause == kRead && !HasAny(file.GetEnforcedCaching(), kWrite)) return false;
   return std::ranges::any_of(file.leases, [&](const LeaseEntry& entry) {
     return MustRevoke(entry, revocation) &&
            std::ranges::any_of(entry.handles, std::ref(is_reconnection_expected_));
@@ -179,17 +200,6 @@ bool LeaseTable::MayGainWriteCaching(const HandleClaim& handle, const LeaseReque
   const HandleClaim* sibling = request.key ? FindHandle(*request.key) : nullptr;
   return sibling != nullptr && sibling->file == handle.file && HasAny(request.caching, kWrite) &&
          HasAny(sibling->lease->file.claim.GetAvailable() - GetState(*sibling)->caching, kWrite);
-}
-
-HandleClaim& LeaseTable::AddPlaceholder(LeaseEntry& entry, std::uint64_t id,
-                                        locking::ShareMode mode) {
-  HandleClaim& placeholder = claims_.AddHandle(entry.file.key);
-  placeholder.open.link = locking::kCachingLink;
-  placeholder.open.mode = mode;
-  placeholder.lease = &entry;
-  ++entry.file.placeholder_count;
-  entry.handles.push_back({&placeholder, id});
-  return placeholder;
 }
 
 }  // namespace godwit::records

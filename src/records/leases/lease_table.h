@@ -40,7 +40,7 @@ struct LeaseEntry {
   std::unique_ptr<Timer> read_break_timer;  // Exists while a change waits for that break.
   std::list<LeaseEntry>::iterator position;
   std::unique_ptr<LeaseBreak> last_break;  // Null once the client has acknowledged it.
-  bool is_provisional = false;             // Its adoption can still fail, so no open may share it.
+  bool is_provisional = false;             // It is moving between nodes, so no open may share it.
 };
 
 // This node's leases of one file.
@@ -77,6 +77,9 @@ struct Revocation {
   bool is_for_oplocks = false;
 };
 
+// Returns the lease without caching, in its next epoch.
+LeaseState RemoveCaching(LeaseState state);
+
 // Returns true if `revocation` takes something from the lease.
 bool MustRevoke(const LeaseEntry& entry, const Revocation& revocation);
 
@@ -98,7 +101,7 @@ class LeaseTable {
   void SetHandlers(Handlers handlers) { handlers_ = std::move(handlers); }
 
   // `predicate` returns true if the handle has no connection, and its client is about to reconnect
-  // it. A break of its write caching waits meanwhile.
+  // it. A break of its write or handle caching waits meanwhile.
   void SetReconnectionPredicate(Function<bool(const LeaseHandle&)> predicate) {
     is_reconnection_expected_ = std::move(predicate);
   }
@@ -124,37 +127,34 @@ class LeaseTable {
   // Ignores a deleted or replaced file, because a client derives its keys from paths.
   std::optional<RecordKey> FindFileKey(const LeaseKey& key) const;
 
-  // The methods for durable handles, in lease_durability.cc. A *placeholder* keeps a lease while
-  // its handle is not open on this node. It is a claim that no record has, so its share mode
-  // counts only through Caching::kPlaceholder.
+  // The methods for durable handles, in lease_durability.cc. A *placeholder* keeps the lease of a
+  // dead node's handle. It is a claim that no record has, so its share mode counts only through
+  // Caching::kPlaceholder.
 
   static std::span<const LeaseHandle> GetHandles(const HandleClaim& handle);
   // Returns any handle of the lease, or null.
   const HandleClaim* FindHandle(const LeaseKey& key) const;
-  HandleClaim& AddPlaceholder(const HandleClaim& sibling, std::uint64_t id,
-                              locking::ShareMode mode = {});
-  // For a lease of another node, which is provisional until ConfirmAdoption. Returns null if it
-  // conflicts with a handle of this node.
-  HandleClaim* CreatePlaceholder(const RecordKey& key, const LeaseState& state, std::uint64_t id,
-                                 locking::ShareMode mode = {});
-  // Returns true while an open for more than attributes awaits its master's answer.
-  bool HasPendingOpen(const RecordKey& key) const;
+  // Returns false if another node's lease conflicts with a handle of this node.
+  bool CanImportLease(const RecordKey& key, const LeaseState& state) const;
+  // Adds a handle of another node to the lease of `sibling`, which can be null, or to this node's
+  // lease with that key, or to a new and provisional one. Requires: CanImportLease.
+  void ImportLease(LeaseHandle handle, const LeaseState& state, const HandleClaim* sibling);
+  // ImportLease follows.
+  HandleClaim& CreatePlaceholder(const RecordKey& key, locking::ShareMode mode);
   // Returns all access, and the least sharing, of the placeholders of the handle's lease.
   static locking::ShareMode GetPlaceholderMode(const HandleClaim& handle);
-  // Makes other nodes' opens find the placeholder. Precedes the close of the handle that it
-  // replaces.
-  Task<> AnnouncePlaceholder(HandleClaim& placeholder);
-  // See LeaseAdopter.
-  Task<bool> AdoptCaching(HandleClaim& placeholder);
-  static void ConfirmAdoption(HandleClaim& placeholder) {
-    placeholder.lease->is_provisional = false;
+  // Adds an imported lease to this node's caching entry, beside that of its previous node. Returns
+  // false if the record conflicts with it. See LeaseAdopter.
+  Task<bool> AdoptCaching(HandleClaim& handle);
+  static void SetProvisional(const HandleClaim& handle, bool is_provisional) {
+    if (handle.lease != nullptr) handle.lease->is_provisional = is_provisional;
   }
   // Requires: `handle` has no lease.
   void ReplacePlaceholder(HandleClaim& placeholder, HandleClaim& handle);
-  void RemovePlaceholder(HandleClaim& placeholder);
-  // Adds a handle that has no lease to this node's lease with the key of `state`, or to a new one.
-  // Does nothing if Grant would refuse that key. Requires: `state` has a key and no caching.
-  void RejoinLease(LeaseHandle handle, const LeaseState& state);
+  // RemoveHandle for one whose lease may continue on another node. It destroys a placeholder.
+  void RemoveMovedHandle(HandleClaim& handle);
+  // Ends the caching and the break of a lease whose client has no connection and no cached writes.
+  void EndCaching(const HandleClaim& handle);
   static void SetBackedUp(const HandleClaim& handle, bool is_backed_up);
   // For a lease that is about to lose its connections; see FileLease::WithdrawBreak. The requests
   // that waited for the break start another.
@@ -197,12 +197,9 @@ class LeaseTable {
   LeasedFile* FindFile(const RecordKey& key) const;
   LeasedFile& FindOrCreateFile(const RecordKey& key);
   LeaseEntry& AddLease(LeasedFile& file, const FileLease& lease);
-  HandleClaim& AddPlaceholder(LeaseEntry& entry, std::uint64_t id, locking::ShareMode mode);
-  // Returns true if the record has granted all of `caching`.
-  Task<bool> RequestAdoption(LeasedFile& file, Caching caching, locking::ShareMode mode);
   Task<> StartBreaks(RecordKey key, Revocation revocation, bool is_remote);
   void ScheduleReadBreak(LeaseEntry& entry);
-  // Returns true if a lease that `revocation` concerns has write caching, and awaits its client.
+  // Returns true if `revocation` must wait for the client of a disconnected handle.
   bool IsReconnectionExpected(const LeasedFile& file, const Revocation& revocation);
   // Returns false if no lease that `revocation` concerns has a backup.
   bool WithdrawBackups(const RecordKey& key, const Revocation& revocation);

@@ -44,8 +44,12 @@ bool HasWritableRange(Record& record, std::optional<NodeId> ignored_node) {
   return has_resize || !ranges.IsUncontended(kWholeFile);
 }
 
-bool ConflictsWithReadCaching(Record& record, NodeId node) {
-  return (MayHaveSoleWriter(record) && HasOtherOpener(record, node)) ||
+bool ConflictsWithReadCaching(Record& record, const wire::Operation::Caching& request) {
+  // Beside an adopted handle, no other is a sole writer. Beside its write caching, none has ranges.
+  if (request.has_data_open() && HasAny(static_cast<Caching>(request.caching()), Caching::kWrite))
+    return false;
+  const NodeId node = GetOrigin(locking::EntryId{request.id()});
+  return (!request.has_data_open() && MayHaveSoleWriter(record) && HasOtherOpener(record, node)) ||
          HasWritableRange(record, node);
 }
 
@@ -118,7 +122,7 @@ Caching AcquireCaching(Record& record, const wire::Operation::Caching& request) 
   auto granted = static_cast<Caching>(request.caching());
   const NodeId node = GetOrigin(id);
   const bool is_lease = HasAny(granted, Caching::kAll);
-  if (is_lease && (ConflictsWithReadCaching(record, node) ||
+  if (is_lease && (ConflictsWithReadCaching(record, request) ||
                    MayHaveConflictingOpen(record, DecodeShareMode(request)))) {
     return Caching::kNone;
   }

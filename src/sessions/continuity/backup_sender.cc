@@ -18,13 +18,12 @@ void BackupSender::Store(DurableHandle& handle) {
   const std::optional<NodeId> target = CanStore(handle) ? FindBackupNode(handle) : std::nullopt;
   if (!target) return;
   std::erase(handle.backup_nodes, *target);
-  for (const NodeId node : handle.backup_nodes) AddChange(node, handle.GetId());
+  for (const NodeId node : handle.backup_nodes) AddChange(node, handle.id);
   handle.backup_nodes.push_back(*target);
   LeaseTable::SetBackedUp(*handle.claim, true);
-  handle.UpdateState(files_);
-  proto::durable::Lease& lease = *AddChange(*target, handle.GetId()).mutable_lease();
-  EncodeLease(handle, lease);
-  *lease.add_handles() = handle.ExportState(environment_.scheduler.GetTime());
+  HandleSet& backup = *AddChange(*target, handle.id).mutable_backup();
+  EncodeLease(*handle.claim, *backup.mutable_lease());
+  handle.ExportState(files_, environment_.scheduler.GetTime(), *backup.add_handles());
   environment_.counters.Increment("durable.backups");
 }
 
@@ -44,8 +43,7 @@ Task<> BackupSender::Synchronize(DurableHandlePointer handle) {
 Task<> BackupSender::Withdraw(DurableHandlePointer handle) {
   if (handle->claim == nullptr) co_return;
   ++handle->withdrawal_count;
-  for (const NodeId node : handle->backup_nodes)
-    AddChange(node, handle->GetId()).set_is_withdrawn(true);
+  for (const NodeId node : handle->backup_nodes) AddChange(node, handle->id).set_is_withdrawn(true);
   co_await WaitForNodes(handle->backup_nodes);
   --handle->withdrawal_count;
   handle->backup_nodes.clear();
@@ -55,14 +53,14 @@ Task<> BackupSender::Withdraw(DurableHandlePointer handle) {
 }
 
 void BackupSender::Abandon(DurableHandle& handle) {
-  for (const NodeId node : std::exchange(handle.backup_nodes, {})) AddChange(node, handle.GetId());
+  for (const NodeId node : std::exchange(handle.backup_nodes, {})) AddChange(node, handle.id);
   if (handle.claim->lease != nullptr) LeaseTable::SetBackedUp(*handle.claim, false);
 }
 
 void BackupSender::RemoveCachingEnd(DurableHandle& handle) {
-  caching_ends_.RemoveEnd(handle.GetId());
+  caching_ends_.RemoveEnd(handle.id);
   if (handle.caching_end_node)
-    AddChange(*handle.caching_end_node, handle.GetId()).set_is_cache_flushed(false);
+    AddChange(*handle.caching_end_node, handle.id).set_is_cache_flushed(false);
 }
 
 void BackupSender::StoreCachingEnd(DurableHandle& handle) {
@@ -70,15 +68,16 @@ void BackupSender::StoreCachingEnd(DurableHandle& handle) {
   if (MayHaveCachedWrites(*handle.claim)) {
     handle.had_write_caching = true;
   } else if (handle.had_write_caching) {
-    caching_ends_.AddEnd(handle.GetId(), kNoWriteCachingTag);
+    caching_ends_.AddEnd(handle.id, kNoWriteCachingTag);
     handle.caching_end_node = FindBackupNode(handle);
     if (handle.caching_end_node)
-      AddChange(*handle.caching_end_node, handle.GetId()).set_is_cache_flushed(true);
+      AddChange(*handle.caching_end_node, handle.id).set_is_cache_flushed(true);
   }
 }
 
 bool BackupSender::CanStore(const DurableHandle& handle) const {
-  return handle.claim != nullptr && handle.phase != DurableHandle::Phase::kBusy &&
+  using enum DurableHandle::Phase;
+  return handle.claim != nullptr && (handle.phase == kAttached || handle.phase == kDisconnected) &&
          handle.withdrawal_count == 0 && handle.unsequenced_request_count == 0 &&
          !handle.has_volatile_writes && handle.IsRestorable() &&
          (!handle.claim->ranges || handle.claim->ranges->GetSize() <= kMaxLockCount);

@@ -21,11 +21,11 @@ class BackupStore {
   void HandleDeadNodes(std::span<const NodeId> dead_nodes);
 
  private:
-  using Backups = absl::btree_map<HandleId, proto::durable::Lease>;
+  using Backups = absl::btree_map<HandleId, HandleSet>;
 
-  void CountCreate(const proto::durable::Lease& backup, int amount);
-  void RecordLostHandles(const proto::durable::Lease& lease);
-  Task<> RestoreLease(proto::durable::Lease lease);
+  void CountCreate(const HandleSet& backup, int amount);
+  void RecordLostHandles(const HandleSet& backup);
+  Task<> RestoreHandles(HandleSet backup);
 
   Environment environment_;
   files::FileService& files_;

@@ -1,113 +1,154 @@
 #include "sessions/continuity/durable_handle.h"
 
 #include "base/wire_structure.h"
-#include "files/handles/handle.h"
 #include "files/handles/handle_table.h"
+#include "files/handles/handle_transfer.h"
 #include "records/codec.h"
 #include "sessions/continuity/cache_tag.h"
+#include "sessions/continuity/durable_request.h"
 #include "volumes/share_roots.h"
 
 namespace godwit::sessions {
+namespace {
 
 using records::Caching;
+
+std::optional<FileTime> GetFixedTime(const files::Handle& handle) {
+  const std::unique_ptr<FileTime>& time = handle.fixed_modification_time;
+  return time ? std::optional(*time) : std::nullopt;
+}
+
+}  // namespace
+
+bool DurableHandle::HasCaching(Caching kinds) const {
+  const std::optional<records::LeaseState> lease = GetLease();
+  return lease && HasAny(lease->caching, kinds);
+}
 
 std::optional<records::LeaseKey> DurableHandle::FindCachingKey() const {
   return MayResendCachedWrites() && MayHaveCachedWrites(*claim) ? GetLease()->key : std::nullopt;
 }
 
+bool DurableHandle::CanReconnect() const {
+  if (is_discarded) return false;
+  if (handle == nullptr) return HasCaching(Caching::kHandle | Caching::kWrite);
+  if (handle->stream) return false;
+  // After the timeout of a break, the client's cached writes could replace another client's.
+  if (MayHaveCachedWrites(*claim) && !HasCaching(Caching::kWrite)) return false;
+  return durability.timeout() != 0 || durability.is_always_reconnected();
+}
+
+// A client that has given up may save the file again, and a late deletion would remove that save.
+bool DurableHandle::IsKept() const {
+  return CanReconnect() && (durability.is_drained() || !DeletesFile());
+}
+
+// A dead node's locks must not delay anybody, so a placeholder is closed by each conflict.
 bool DurableHandle::IsRestorable() const {
-  const std::optional<records::LeaseState> lease = GetLease();
-  if (is_discarded || !lease || lease->is_breaking) return false;
-  const bool is_awaited =
-      state.is_reconnection_awaited() && HasAny(lease->caching, Caching::kWrite);
-  if (!HasDurableLease() && !is_awaited) return false;
+  if (!CanReconnect() || durability.timeout() == 0 ||
+      !HasCaching(HasLocks() ? Caching::kWrite : Caching::kHandle | Caching::kWrite) ||
+      GetLease()->is_breaking) {
+    return false;
+  }
   if (handle == nullptr) return true;
   const records::LinkClaim* link = claim->file->FindLink(claim->open.link);
-  const bool has_locks = claim->ranges && claim->ranges->HasLocks();
-  return !handle->is_delete_on_close && handle->sync_status == Status::kSuccess &&
-         !handle->has_unconfirmed_rename && (link == nullptr || !link->state.NeedsUnlink()) &&
-         (!has_locks || HasAny(lease->caching, Caching::kWrite));
+  return !DeletesFile() && handle->sync_status == Status::kSuccess &&
+         !handle->has_unconfirmed_rename && (link == nullptr || !link->state.NeedsUnlink());
 }
 
-void DurableHandle::UpdateState(const files::FileService& files) {
+bool DurableHandle::IsAwaited(Time now) const {
+  return phase != Phase::kAttached && IsKept() &&
+         (durability.is_drained() || !CanYieldToConflicts()) &&
+         (!disconnection_time || now < *disconnection_time + GetGracePeriod());
+}
+
+Time DurableHandle::GetExpiryTime() const {
+  const bool has_full_timeout = durability.is_resilient() || CanYieldToConflicts();
+  return *disconnection_time +
+         std::max(GetGracePeriod(), Duration(has_full_timeout ? durability.timeout() : 0));
+}
+
+bool DurableHandle::DeletesFile() const {
+  return handle != nullptr && (handle->is_delete_on_close || handle->has_set_delete_pending);
+}
+
+bool DurableHandle::CanYieldToConflicts() const {
+  return handle == nullptr ||
+         (!durability.is_resilient() && !DeletesFile() && HasCaching(Caching::kHandle) &&
+          (!HasLocks() || HasCaching(Caching::kWrite)));
+}
+
+Duration DurableHandle::GetGracePeriod() const {
+  if (durability.is_drained() || durability.timeout() == 0) return kGracePeriod;
+  return std::min(kGracePeriod, Duration(durability.timeout()));
+}
+
+void DurableHandle::UpdatePaths(const files::FileService& files) {
   if (handle == nullptr) return;
-  files::HandleInfo info = files.GetHandleInfo(*handle);
-  state.set_path(std::move(info.path));
-  if (state.is_reconnection_awaited() || state.is_always_reconnected()) {
+  durability.set_path(files.GetHandleInfo(*handle).path);
+  if (durability.is_always_reconnected()) {
     const records::LinkClaim* link = claim->file->FindLink(claim->open.link);
-    state.set_stored_path(
+    durability.set_stored_path(
         files::GetCandidatePaths(*handle, link != nullptr ? &link->state : nullptr).front());
   }
-  state.set_access(ToInteger(info.access));
-  state.set_share_access(ToInteger(claim->open.mode.share));
-  state.set_is_write_through(info.is_write_through);
-  state.set_birth_time(handle->identity.birth_time.time_since_epoch().count());
-  state.clear_fixed_modification_time();
-  if (handle->fixed_modification_time) {
-    const SplitTime time = SplitFileTime(*handle->fixed_modification_time);
-    state.set_fixed_modification_time(time.nanoseconds);
-    state.set_fixed_modification_time_extra_seconds(time.extra_seconds);
-  }
-  state.clear_locks();
-  if (!claim->ranges) return;
-  std::vector<locking::RangeEntry> ranges;
-  claim->ranges->AppendEntries(ranges);
-  // A handle's shared lock may overlap its exclusive one only if it is taken later.
-  for (const auto mode : {locking::RangeMode::kExclusive, locking::RangeMode::kShared}) {
-    for (const locking::RangeEntry& range : ranges) {
-      if (range.lock.mode == mode) records::Encode({.lock = range.lock}, *state.add_locks());
-    }
-  }
 }
 
-proto::durable::Handle DurableHandle::ExportState(Time now) const {
-  proto::durable::Handle exported = state;
-  if (state.is_reconnection_awaited())
-    exported.set_retention_time(Duration(reconnection_deadline - now).count());
-  return exported;
+void DurableHandle::ExportState(files::FileService& files, Time now, HandleState& state) {
+  UpdatePaths(files);
+  if (handle == nullptr) {
+    state = *restored_state;
+  } else {
+    files::HandleTransfer(files).ExportHandle(*handle, state);
+    exported_fixed_time = GetFixedTime(*handle);
+  }
+  state.set_id(ToInteger(id));
+  *state.mutable_durability() = durability;
+  state.set_disconnected_duration((now - disconnection_time.value_or(now)).count());
 }
 
-bool DurableHandle::IsStateOutdated(const files::FileService& files) const {
+bool DurableHandle::IsExportOutdated(const files::FileService& files) const {
   if (handle == nullptr) return false;
-  const std::unique_ptr<FileTime>& time = handle->fixed_modification_time;
   const bool may_be_renamed = claim->file->FindLink(claim->open.link) != nullptr;
-  return GetFixedModificationTime() != (time ? std::optional(*time) : std::nullopt) ||
-         (may_be_renamed && files.GetHandleInfo(*handle).path != state.path());
+  return exported_fixed_time != GetFixedTime(*handle) ||
+         (may_be_renamed && files.GetHandleInfo(*handle).path != durability.path());
 }
 
-std::optional<FileTime> DurableHandle::GetFixedModificationTime() const {
-  if (!state.has_fixed_modification_time()) return std::nullopt;
-  return JoinFileTime(
-      {state.fixed_modification_time(), state.fixed_modification_time_extra_seconds()});
-}
-
-locking::ShareMode GetShareMode(const proto::durable::Handle& state) {
-  return {files::GetAccessClasses(files::AccessMask{state.access()}),
-          static_cast<locking::Access>(state.share_access())};
-}
-
-void EncodeLease(const DurableHandle& handle, proto::durable::Lease& message) {
-  const records::LeaseState lease = *handle.GetLease();
-  records::Encode(handle.claim->file->key, *message.mutable_file());
+void EncodeLease(const records::HandleClaim& handle, proto::handover::Lease& message) {
+  const records::LeaseState lease = *records::LeaseTable::GetState(handle);
   if (lease.key) message.set_key(std::string(GetBytes(*lease.key)));
   message.set_caching(ToInteger(lease.caching));
   if (lease.epoch) message.set_epoch(*lease.epoch);
 }
 
-records::LeaseState DecodeLease(const proto::durable::Lease& message) {
+records::LeaseState DecodeLease(const proto::handover::Lease& message) {
   records::LeaseState lease{ReadStructure<records::LeaseKey>(message.key()),
                             static_cast<Caching>(message.caching())};
   if (message.has_epoch()) lease.epoch = static_cast<std::uint16_t>(message.epoch());
   return lease;
 }
 
-std::optional<records::LeaseKey> FindCachingKey(const proto::durable::Lease& lease,
-                                                const proto::durable::Handle& state) {
+std::optional<records::LeaseKey> FindCachingKey(const proto::handover::Lease& lease,
+                                                const HandleState& state) {
   const records::LeaseState decoded = DecodeLease(lease);
-  const bool may_have_writes = state.is_always_reconnected() &&
+  const bool may_have_writes = state.durability().is_always_reconnected() &&
                                HasAny(GetShareMode(state).access, locking::Access::kWrite) &&
                                HasAny(decoded.caching, Caching::kWrite);
   return may_have_writes ? decoded.key : std::nullopt;
+}
+
+Status CheckCachingCanEnd(const HandleSet& set) {
+  if (HasAny(DecodeLease(set.lease()).caching, Caching::kWrite)) return Status::kPending;
+  return std::ranges::any_of(set.handles(), &HandleState::is_placeholder)
+             ? Status::kObjectNameNotFound
+             : Status::kSuccess;
+}
+
+records::RecordKey GetFileKey(const HandleSet& set) {
+  return records::Decode(set.handles(0).claim().key());
+}
+
+locking::ShareMode GetShareMode(const HandleState& state) {
+  return records::Decode(state.claim().open()).mode;
 }
 
 // See docs/storage.md: every other write is on the storage before it is acknowledged.

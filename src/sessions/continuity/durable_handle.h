@@ -15,63 +15,70 @@
 
 namespace godwit::sessions {
 
+using proto::durable::HandleSet;
+using proto::handover::Durability;
+using proto::handover::HandleState;
+
 // A handle that outlives its connection, or whose create can be replayed.
 //
-// Without a connection it delays nobody: it has handle caching, so every conflicting request breaks
-// its lease, and that closes it. Only write caching protects its locks in this way.
+// A disconnection changes nothing in its file's record, whatever its lease is. Only its node's
+// death does: its backup then becomes a *placeholder*, which has a lease but is not open.
 struct DurableHandle {
   enum class Phase : std::uint8_t {
-    kConnected,
-    kBusy,  // One task owns it, and ends with DurableTable::Settle or Connect.
+    kAttached,  // To a session.
     kDisconnected,
+    kBusy,      // One task owns it, and ends with DurableTable::Settle or Attach.
+    kImported,  // The same for a copy of another node's handle, until that node has discarded it.
+    kYielded,   // To another node. It can only be discarded.
   };
 
-  HandleId GetId() const { return HandleId{state.id()}; }
   std::optional<records::LeaseState> GetLease() const {
     return records::LeaseTable::GetState(*claim);
   }
-  // Returns true if its client attempts a reconnection. Requires: it is open on this node.
-  bool WillReconnect() const {
-    return (state.timeout() != 0 || state.is_always_reconnected()) && !is_discarded &&
-           !handle->stream;
-  }
+  bool HasCaching(records::Caching kinds) const;
   // Returns true if its client follows a failed reconnection with a new open, through which it
   // sends what it has cached.
   bool MayResendCachedWrites() const {
-    return state.is_always_reconnected() && claim->lease != nullptr &&
+    return durability.is_always_reconnected() && claim->lease != nullptr &&
            HasAny(claim->open.mode.access, locking::Access::kWrite);
   }
   // Returns its lease's key if it MayResendCachedWrites, and the client may have such writes.
   std::optional<records::LeaseKey> FindCachingKey() const;
-  // Returns true if it would be kept, were its connection lost now.
+
+  // Returns true if it stays open when a drain disconnects it.
+  bool CanReconnect() const;
+  // Returns true if it stays open without a connection, given the cause of its disconnection.
+  bool IsKept() const;
+  // Returns true if a backup may restore it after this node's death.
   bool IsRestorable() const;
-  // Returns false if only a forced drain keeps it. Requires: it has a lease.
-  bool HasDurableLease() const {
-    return state.timeout() != 0 && HasAny(GetLease()->caching, records::Caching::kHandle);
-  }
+  // Returns true in its *grace period*, in which other clients' lease breaks wait for its client.
+  bool IsAwaited(Time now) const;
+  // Requires: `disconnection_time` is set.
+  Time GetExpiryTime() const;
   bool HasRequests() const {
     return handle != nullptr && (handle->call_count > 0 || claim->pending_request_count > 0 ||
                                  running_lock_request_count > 0);
   }
-  // Copies what has changed in `handle` to `state`.
-  void UpdateState(const files::FileService& files);
-  // Returns `state` for another node.
-  proto::durable::Handle ExportState(Time now) const;
-  // Returns true if the path or the fixed time has changed since UpdateState.
-  bool IsStateOutdated(const files::FileService& files) const;
-  std::optional<FileTime> GetFixedModificationTime() const;
 
-  proto::durable::Handle state;
-  files::Handle* handle = nullptr;  // Null unless it is open on this node.
-  records::HandleClaim* claim =
-      nullptr;  // The handle's, or a placeholder. Null once it is removed.
-  Phase phase = Phase::kConnected;
-  bool is_discarded = false;
+  // Copies the present paths of `handle` to `durability`.
+  void UpdatePaths(const files::FileService& files);
+  void ExportState(files::FileService& files, Time now, HandleState& state);
+  // Returns true if the path or the fixed time has changed since ExportState.
+  bool IsExportOutdated(const files::FileService& files) const;
+
+  HandleId id{};
+  Durability durability;
+  files::Handle* handle = nullptr;              // Null in a placeholder.
+  std::unique_ptr<HandleState> restored_state;  // Only in a placeholder.
+  records::HandleClaim* claim = nullptr;        // Null once it is removed.
+  std::optional<FileTime> exported_fixed_time;  // See files::Handle::fixed_modification_time.
+  Phase phase = Phase::kAttached;
+  bool is_discarded = false;  // The server is closing it.
   // This host's cache may have acknowledged writes, so no backup may restore the handle.
   bool has_volatile_writes = false;
   // The handle cannot reconnect until these have stored their sequence numbers, or are undone.
   int running_lock_request_count = 0;
-  // Those of them whose effect on the locks may be ahead of `state.lock_sequences`.
+  // Those of them whose effect on the locks may be ahead of `durability.lock_sequences`.
   int unsequenced_request_count = 0;
 
   std::vector<NodeId> backup_nodes;  // Those that may have a copy. The last has the current one.
@@ -80,23 +87,38 @@ struct DurableHandle {
   std::optional<NodeId> caching_end_node;  // See BackupSender::StoreCachingEnd.
 
   // These exist while it has no connection.
-  Time reconnection_deadline;  // See proto::durable::Handle::is_reconnection_awaited.
+  std::optional<Time> disconnection_time;  // Absent until its session's changes have ended.
+  bool has_moved = false;
   std::unique_ptr<Timer> timeout;
   std::unique_ptr<HandleExtension> extension;
   std::unique_ptr<ResourceCharge> charge;
+
+ private:
+  bool HasLocks() const { return claim->ranges && claim->ranges->HasLocks(); }
+  bool DeletesFile() const;
+  // Returns true if each request that conflicts with it breaks its lease first.
+  bool CanYieldToConflicts() const;
+  Duration GetGracePeriod() const;
 };
 
 using DurableHandlePointer = std::shared_ptr<DurableHandle>;
-using HandleFilter = absl::FunctionRef<bool(const proto::durable::Handle&)>;
+using HandleFilter = absl::FunctionRef<bool(const Durability&)>;
 
-// Sets all but `message.handles`. Requires: the handle has a lease.
-void EncodeLease(const DurableHandle& handle, proto::durable::Lease& message);
-records::LeaseState DecodeLease(const proto::durable::Lease& message);
+// Requires: `handle` has a lease.
+void EncodeLease(const records::HandleClaim& handle, proto::handover::Lease& message);
+records::LeaseState DecodeLease(const proto::handover::Lease& message);
 // The same as DurableHandle::FindCachingKey, for one handle of `lease`.
-std::optional<records::LeaseKey> FindCachingKey(const proto::durable::Lease& lease,
-                                                const proto::durable::Handle& state);
+std::optional<records::LeaseKey> FindCachingKey(const proto::handover::Lease& lease,
+                                                const HandleState& state);
 
-locking::ShareMode GetShareMode(const proto::durable::Handle& state);
+// For a lease that cannot continue on another node. Returns kSuccess if the handles can move
+// without its caching, kPending if its write caching must await the end of a conflict, and
+// otherwise kObjectNameNotFound.
+Status CheckCachingCanEnd(const HandleSet& set);
+
+// Requires: `set` has a handle.
+records::RecordKey GetFileKey(const HandleSet& set);
+locking::ShareMode GetShareMode(const HandleState& state);
 
 // Returns true if the death of this host can lose the writes that `handle` has acknowledged.
 bool CanLoseWrites(const files::Handle& handle);

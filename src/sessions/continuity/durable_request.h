@@ -11,8 +11,9 @@ namespace godwit::sessions {
 
 inline constexpr Duration kDefaultDurableTimeout = 60s;
 inline constexpr Duration kMaxDurableTimeout = 300s;
-// For which a forced drain keeps a handle's locks in force. A dead node's can last as long.
-inline constexpr Duration kRetentionTimeout = 14s;
+// For which other clients wait for a disconnected handle's client. A dead node's locks can last as
+// long.
+inline constexpr Duration kGracePeriod = 14s;
 
 // Asks that a handle outlive its connection. It gets that only with handle caching.
 struct DurableRequest {

@@ -13,10 +13,12 @@
 namespace godwit::sessions {
 namespace {
 
+using records::Caching;
 using records::LeaseTable;
 using Phase = DurableHandle::Phase;
 
 constexpr Duration kIdlePollInterval = 1ms;
+constexpr Duration kBreakPollInterval = 10ms;
 constexpr Duration kExpectedReconnectionTimeout = 5s;
 constexpr std::size_t kRelocationBatchSize = 1024;
 
@@ -34,6 +36,23 @@ std::vector<HandleId> DurableTable::ListHandleIds() const {
   return ids;
 }
 
+std::vector<DurableHandlePointer> DurableTable::ListLeaseHandles(
+    const DurableHandlePointer& handle) const {
+  if (!handle->GetLease()) return {handle};
+  std::vector<DurableHandlePointer> handles;
+  for (const records::LeaseHandle& member : LeaseTable::GetHandles(*handle->claim))
+    handles.push_back(Find(HandleId{member.id}));
+  return handles;
+}
+
+bool DurableTable::HasAttachedSibling(const DurableHandle& handle) const {
+  return std::ranges::any_of(LeaseTable::GetHandles(*handle.claim), [this](const auto& member) {
+    const DurableHandlePointer sibling = Find(HandleId{member.id});
+    return (!sibling || sibling->phase == Phase::kAttached) &&
+           is_session_open_(member.claim->session);
+  });
+}
+
 std::vector<records::LeaseKey> DurableTable::ListCachingKeys(const records::Guid& client) const {
   std::vector<records::LeaseKey> keys = caching_ends_.ListLeaseKeys(client);
   for (const auto& [id, handle] : handles_) {
@@ -49,15 +68,16 @@ std::optional<HandleId> DurableTable::FindCreate(const std::string& create_id) c
 }
 
 void DurableTable::EndReplay(DurableHandle& handle) {
-  if (!handle.state.has_replay_action()) return;
-  handle.state.clear_replay_action();
-  if (FindCreate(handle.state.create_id()) == handle.GetId())
-    creates_.erase(handle.state.create_id());
+  if (!handle.durability.has_replay_action()) return;
+  handle.durability.clear_replay_action();
+  if (FindCreate(handle.durability.create_id()) == handle.id)
+    creates_.erase(handle.durability.create_id());
   if (!handle.backup_nodes.empty()) backups_.Store(handle);
 }
 
-DurableHandlePointer DurableTable::AddHandle(proto::durable::Handle state, files::Handle& handle) {
-  DurableHandlePointer durable = Insert(std::move(state), *handle.claim);
+DurableHandlePointer DurableTable::AddHandle(HandleId id, Durability durability,
+                                             files::Handle& handle) {
+  DurableHandlePointer durable = Insert(id, std::move(durability), *handle.claim);
   durable->handle = &handle;
   durable->has_volatile_writes = handle.is_modified && CanLoseWrites(handle);
   backups_.Store(*durable);
@@ -93,104 +113,58 @@ Task<> DurableTable::UpdateBackups(const records::HandleClaim& claim) {
   for (const records::LeaseHandle& member : LeaseTable::GetHandles(claim)) {
     if (!member.is_backed_up) continue;
     DurableHandlePointer handle = Find(HandleId{member.id});
-    if (handle->IsStateOutdated(files_)) handles.push_back(std::move(handle));
+    if (handle->IsExportOutdated(files_)) handles.push_back(std::move(handle));
   }
   for (const DurableHandlePointer& handle : handles) co_await backups_.Synchronize(handle);
 }
 
-void DurableTable::AwaitReconnection(DurableHandle& handle) {
-  handle.state.set_is_reconnection_awaited(true);
-  handle.reconnection_deadline = environment_.scheduler.GetTime() + kRetentionTimeout;
-  backups_.Store(handle);
+bool DurableTable::Disconnect(const DurableHandlePointer& handle, bool is_drained) {
+  handle->durability.set_is_drained(is_drained);
+  if (!handle->IsKept()) return false;
+  handle->phase = Phase::kBusy;
+  if (!EndBreak(*handle)) tasks_.Spawn(WatchBreak(handle));
+  return true;
 }
 
 void DurableTable::Remove(DurableHandle& handle) {
-  if (handle.is_discarded) caching_ends_.AddLostHandle(handle.GetId(), handle.FindCachingKey());
-  path_pins_.erase(handle.GetId());
+  if (handle.is_discarded) caching_ends_.AddLostHandle(handle.id, handle.FindCachingKey());
   backups_.Abandon(handle);
   EndReplay(handle);
   handle.claim = nullptr;
   handle.timeout.reset();
-  handles_.erase(handle.GetId());
-}
-
-Task<Status> DurableTable::SyncHandle(DurableHandlePointer handle) {
-  files::Handle& open = *handle->handle;
-  Status status = Status::kSuccess;
-  if (open.is_modified && HasAccess(open, locking::Access::kWrite))
-    status = co_await files_.Flush(open);
-  handle->is_discarded |= status != Status::kSuccess;
-  handle->has_volatile_writes = false;
-  co_return status;
+  handles_.erase(handle.id);
 }
 
 void DurableTable::Settle(const DurableHandlePointer& handle) {
   tasks_.Spawn(SettleHandle(handle));
 }
 
-void DurableTable::Connect(DurableHandle& handle, SessionId session) {
-  handle.phase = Phase::kConnected;
-  handle.claim->session = session;
-  handle.timeout.reset();
-  handle.charge.reset();
-  handle.state.clear_is_reconnection_awaited();
-  handle.reconnection_deadline = {};
-  path_pins_.erase(handle.GetId());
-  handle.claim->lease->lease.MarkResumed();
-  handle.state.set_connection_count(handle.state.connection_count() + 1);
-  backups_.Store(handle);
-}
-
-std::vector<DurableHandlePointer> DurableTable::AddPlaceholders(
-    const proto::durable::Lease& lease) {
-  std::vector<DurableHandlePointer> handles;
-  for (const proto::durable::Handle& state : lease.handles()) {
-    if (handles_.contains(HandleId{state.id()})) continue;
-    records::HandleClaim* placeholder =
-        handles.empty()
-            ? GetLeases().CreatePlaceholder(records::Decode(lease.file()), DecodeLease(lease),
-                                            state.id(), GetShareMode(state))
-            : &GetLeases().AddPlaceholder(*handles.front()->claim, state.id(), GetShareMode(state));
-    if (placeholder == nullptr) break;
-    handles.push_back(Insert(state, *placeholder));
-    handles.back()->phase = Phase::kBusy;
-    PinPath(*handles.back());
-  }
-  return handles;
-}
-
-Task<> DurableTable::ReplaceWithPlaceholder(DurableHandlePointer handle) {
-  handle->UpdateState(files_);
-  PinPath(*handle);
-  files::Handle& open = *std::exchange(handle->handle, nullptr);
-  handle->claim =
-      &GetLeases().AddPlaceholder(*open.claim, handle->state.id(), open.claim->open.mode);
-  LeaseTable::SetBackedUp(*handle->claim, !handle->backup_nodes.empty());
-  LeaseTable::SetBackedUp(*open.claim, false);
-  handle->extension.reset();
-  co_await GetLeases().AnnouncePlaceholder(*handle->claim);
-  // The close syncs the writes. Its error could reach no client, so the reconnection fails instead.
-  if (co_await files_.Close(open) != Status::kSuccess) handle->is_discarded = true;
-  handle->has_volatile_writes = false;
+Task<Status> DurableTable::SyncAndSettle(DurableHandlePointer handle) {
+  files::Handle& open = *handle->handle;
+  Status status = Status::kSuccess;
+  if (open.is_modified && HasAccess(open, locking::Access::kWrite))
+    status = co_await files_.Flush(open);
+  if (status == Status::kSuccess) handle->has_volatile_writes = false;
   Settle(handle);
+  co_return status;
 }
 
 Task<> DurableTable::Reopen(DurableHandle& handle, const files::Tree& tree, SessionId session) {
-  const proto::durable::Handle& state = handle.state;
+  const HandleState& state = *handle.restored_state;
   const records::LeaseRequest lease{.is_reconnection = true};
   // An inherited ACL rarely grants these, but a creator has them if it requested them.
   using enum files::AccessMask;
   const files::AccessMask access{state.access()};
   const files::AccessMask creator_rights =
-      state.is_creator() ? access & (kWritePermissions | kWriteOwner | kDeleteChild) : kNone;
-  const auto opened =
-      co_await files_.Open(tree, state.path(),
-                           {.access = access & ~creator_rights,
-                            .share = static_cast<locking::Access>(state.share_access()),
-                            .kind = files::FileKind::kRegular,
-                            .is_write_through = state.is_write_through(),
-                            .session = session,
-                            .lease = &lease});
+      handle.durability.is_creator() ? access & (kWritePermissions | kWriteOwner | kDeleteChild)
+                                     : kNone;
+  const auto opened = co_await files_.Open(tree, handle.durability.path(),
+                                           {.access = access & ~creator_rights,
+                                            .share = GetShareMode(state).share,
+                                            .kind = files::FileKind::kRegular,
+                                            .is_write_through = state.is_write_through(),
+                                            .session = session,
+                                            .lease = &lease});
   if (!opened) {
     handle.is_discarded = true;
     co_return;
@@ -203,35 +177,124 @@ Task<> DurableTable::Reopen(DurableHandle& handle, const files::Tree& tree, Sess
     co_return;
   }
   if (!tree.options.is_read_only) open.access |= creator_rights;
+  files::HandleTransfer::ImportFixedTime(state, open);
   GetLeases().ReplacePlaceholder(*handle.claim, *open.claim);
   handle.claim = open.claim;
   handle.handle = &open;
-  if (const auto time = handle.GetFixedModificationTime())
-    open.fixed_modification_time = std::make_unique<FileTime>(*time);
-  // After a crash, the writes of the previous node can still be unsynced.
-  if (!co_await RestoreLocks(handle) || (HasAccess(open, locking::Access::kWrite) &&
-                                         co_await files_.Flush(open) != Status::kSuccess)) {
+  // The writes of the dead node can still be unsynced.
+  if (!co_await RestoreLocks(open, state) || (HasAccess(open, locking::Access::kWrite) &&
+                                              co_await files_.Flush(open) != Status::kSuccess)) {
     handle.is_discarded = true;
   }
+  handle.restored_state.reset();
 }
 
-void DurableTable::RemovePlaceholder(DurableHandle& handle) {
-  records::HandleClaim& placeholder = *handle.claim;
-  Remove(handle);
-  GetLeases().RemovePlaceholder(placeholder);
+bool DurableTable::Attach(const DurableHandlePointer& handle, SessionId session) {
+  EndBreak(*handle);
+  if (!handle->IsKept()) return false;
+  handle->phase = Phase::kAttached;
+  handle->claim->session = session;
+  handle->disconnection_time.reset();
+  handle->has_moved = false;
+  handle->timeout.reset();
+  handle->charge.reset();
+  handle->durability.clear_is_drained();
+  handle->durability.set_connection_count(handle->durability.connection_count() + 1);
+  if (handle->claim->lease != nullptr) handle->claim->lease->lease.MarkResumed();
+  backups_.Store(*handle);
+  return true;
+}
+
+void DurableTable::Yield(DurableHandle& handle, NodeId destination) {
+  handle.phase = Phase::kYielded;
+  LeaseTable::SetProvisional(*handle.claim, true);
+  if (handle.handle != nullptr) files::HandleTransfer::YieldHandle(*handle.handle, destination);
+}
+
+Result<std::vector<DurableHandlePointer>> DurableTable::ImportHandles(
+    const HandleSet& set, std::span<const files::TreePointer> trees) {
+  files::HandleTransfer transfer(files_);
+  const auto can_import = [&](const HandleState& state) {
+    // A concurrent reconnection of another handle of the lease can be importing all of them.
+    return !handles_.contains(HandleId{state.id()}) &&
+           (state.is_placeholder() ||
+            transfer.CanImportHandle(*trees[state.options_index()], state));
+  };
+  if (!std::ranges::all_of(set.handles(), can_import)) return Fail(Status::kPending);
+  const records::RecordKey key = GetFileKey(set);
+  std::optional<records::LeaseState> lease;
+  if (set.has_lease()) lease = DecodeLease(set.lease());
+  if (lease && !GetLeases().CanImportLease(key, *lease)) {
+    if (const Status status = CheckCachingCanEnd(set); status != Status::kSuccess)
+      return Fail(status);
+    lease = records::RemoveCaching(*lease);
+    if (!GetLeases().CanImportLease(key, *lease)) lease.reset();
+  }
+
+  std::vector<DurableHandlePointer> handles;
+  for (const HandleState& state : set.handles()) {
+    files::Handle* const open = state.is_placeholder()
+                                    ? nullptr
+                                    : &transfer.ImportHandle(*trees[state.options_index()], state);
+    records::HandleClaim& claim =
+        open != nullptr ? *open->claim : GetLeases().CreatePlaceholder(key, GetShareMode(state));
+    if (lease) {
+      GetLeases().ImportLease({&claim, state.id()}, *lease,
+                              handles.empty() ? nullptr : handles.front()->claim);
+    }
+    DurableHandle& handle =
+        *handles.emplace_back(Insert(HandleId{state.id()}, state.durability(), claim));
+    handle.phase = Phase::kImported;
+    handle.handle = open;
+    if (open == nullptr) handle.restored_state = std::make_unique<HandleState>(state);
+    handle.disconnection_time =
+        environment_.scheduler.GetTime() - Duration(state.disconnected_duration());
+  }
+  return handles;
+}
+
+void DurableTable::CompleteImport(std::span<const DurableHandlePointer> handles) {
+  for (const DurableHandlePointer& handle : handles) {
+    handle->phase = Phase::kBusy;
+    if (!handle->is_discarded) LeaseTable::SetProvisional(*handle->claim, false);
+    if (handle->handle == nullptr) continue;
+    files::HandleTransfer::CompleteAdoption(*handle->handle);
+    GetLeases().NoteLockRequest(handle->claim->file->key);
+  }
+  for (const DurableHandlePointer& handle : handles) Settle(handle);
+}
+
+void DurableTable::DiscardCopies(std::span<const DurableHandlePointer> handles) {
+  for (const DurableHandlePointer& handle : handles) {
+    records::HandleClaim& claim = *handle->claim;
+    handle->is_discarded = false;
+    Remove(*handle);
+    GetLeases().RemoveMovedHandle(claim);
+  }
+  for (const DurableHandlePointer& handle : handles) {
+    if (handle->handle != nullptr)
+      files::HandleTransfer(files_).DiscardHandle(*std::exchange(handle->handle, nullptr));
+  }
 }
 
 void DurableTable::Discard(HandleId id) {
   const DurableHandlePointer handle = Find(id);
-  if (!handle || handle->phase == Phase::kConnected) return;
+  if (!handle || handle->phase == Phase::kAttached) return;
   handle->is_discarded = true;
-  if (std::exchange(handle->phase, Phase::kBusy) == Phase::kBusy) return;
+  if (handle->phase != Phase::kDisconnected) return;
+  handle->phase = Phase::kBusy;
   environment_.scheduler.Post([this, handle] { Settle(handle); });
+}
+
+void DurableTable::HandleBreak(HandleId id) {
+  const DurableHandlePointer handle = Find(id);
+  if (!handle || !handle->IsAwaited(environment_.scheduler.GetTime())) return Discard(id);
+  tasks_.Spawn(WatchBreak(handle));
 }
 
 void DurableTable::DiscardHandles(HandleFilter filter) {
   for (const auto& [id, handle] : handles_) {
-    if (!filter(handle->state)) continue;
+    if (!filter(handle->durability)) continue;
     handle->is_discarded = true;
     Discard(id);
   }
@@ -245,12 +308,12 @@ void DurableTable::ExpectReconnections(const std::string& client) {
 
 bool DurableTable::IsReconnectionExpected(HandleId id) const {
   const DurableHandlePointer handle = Find(id);
-  if (!handle || handle->phase == Phase::kConnected || !handle->IsRestorable()) return false;
-  if (handle->reconnection_deadline > environment_.scheduler.GetTime()) return true;
+  if (!handle || handle->phase == Phase::kAttached || !handle->IsKept()) return false;
+  if (handle->IsAwaited(environment_.scheduler.GetTime())) return true;
   const std::optional<records::LeaseKey> key = handle->GetLease()->key;
-  if (!key) return false;
-  const auto deadline =
-      reconnection_deadlines_.find(std::string(GetBytes(key->client)) + handle->state.user_sid());
+  if (!key || !handle->HasCaching(Caching::kWrite)) return false;
+  const auto deadline = reconnection_deadlines_.find(std::string(GetBytes(key->client)) +
+                                                     handle->durability.user_sid());
   return deadline != reconnection_deadlines_.end() &&
          deadline->second > environment_.scheduler.GetTime();
 }
@@ -272,50 +335,66 @@ void DurableTable::HandleChange(std::span<const NodeId> dead_nodes) {
   }
 }
 
-DurableHandlePointer DurableTable::Insert(proto::durable::Handle state,
+DurableHandlePointer DurableTable::Insert(HandleId id, Durability durability,
                                           records::HandleClaim& claim) {
   auto handle = std::make_shared<DurableHandle>();
-  handle->state = std::move(state);
+  handle->id = id;
+  handle->durability = std::move(durability);
   handle->claim = &claim;
-  if (handle->state.is_reconnection_awaited()) {
-    handle->reconnection_deadline =
-        environment_.scheduler.GetTime() + Duration(handle->state.retention_time());
-  }
-  handles_.emplace(handle->GetId(), handle);
-  if (handle->state.has_replay_action()) creates_[handle->state.create_id()] = handle->GetId();
+  handles_.emplace(id, handle);
+  if (handle->durability.has_replay_action()) creates_[handle->durability.create_id()] = id;
   return handle;
 }
 
-void DurableTable::PinPath(const DurableHandle& handle) {
-  const Duration timeout = handle.reconnection_deadline - environment_.scheduler.GetTime();
-  if (timeout <= 0s) return;
-  PathPin& entry = path_pins_[handle.GetId()];
-  entry.pin = files::HandleTransfer(files_).PinPath(handle.state.stored_path());
-  entry.timeout = std::make_unique<Timer>(environment_.scheduler);
-  entry.timeout->Start(timeout, [&entry] { entry.pin = records::ScopedLock(); });
+bool DurableTable::EndBreak(DurableHandle& handle) {
+  const std::optional<records::LeaseState> lease = handle.GetLease();
+  if (!lease || !lease->is_breaking) return true;
+  if (!handle.IsAwaited(environment_.scheduler.GetTime())) {
+    Discard(handle.id);
+  } else if (HasAttachedSibling(handle)) {
+    return false;
+  } else if (HasAny(lease->caching, Caching::kWrite)) {
+    GetLeases().WithdrawBreak(*handle.claim);  // It is sent again after the reconnection.
+  } else {
+    GetLeases().EndCaching(*handle.claim);  // The response to the reconnection tells the client.
+  }
+  return true;
+}
+
+Task<> DurableTable::WatchBreak(DurableHandlePointer handle) {
+  for (Duration delay{};; delay = kBreakPollInterval) {
+    co_await SleepFor(environment_.scheduler, delay);
+    if (handle->claim == nullptr || handle->phase == Phase::kAttached || EndBreak(*handle))
+      co_return;
+  }
+}
+
+// A break during the grace period can shorten the handle's lifetime.
+void DurableTable::StartExpiryTimer(DurableHandle& handle) {
+  if (!handle.timeout) handle.timeout = std::make_unique<Timer>(environment_.scheduler);
+  const Time now = environment_.scheduler.GetTime();
+  const Time grace_end = *handle.disconnection_time + kGracePeriod;
+  const Time time = std::min(handle.GetExpiryTime(), now < grace_end ? grace_end : Time::max());
+  handle.timeout->Start(std::max(time - now, Duration{}), [this, &handle] {
+    if (handle.phase != Phase::kDisconnected) return;
+    if (environment_.scheduler.GetTime() < handle.GetExpiryTime()) return StartExpiryTimer(handle);
+    Discard(handle.id);
+  });
 }
 
 // The requests of the lost connection can still take a lock.
 Task<> DurableTable::WaitUntilIdle(const DurableHandle& handle) {
-  while (handle.IsRestorable() && handle.HasRequests()) {
+  while (handle.IsKept() && handle.HasRequests()) {
     co_await SleepFor(environment_.scheduler, kIdlePollInterval);
   }
 }
 
 Task<> DurableTable::SettleHandle(DurableHandlePointer handle) {
   co_await WaitUntilIdle(*handle);
-  if (!handle->IsRestorable()) co_return co_await CloseHandle(handle);
+  if (!handle->IsKept()) co_return co_await CloseHandle(handle);
   handle->phase = Phase::kDisconnected;
-  if (!handle->timeout) {
-    handle->timeout = std::make_unique<Timer>(environment_.scheduler);
-    // Without handle caching, its share mode refuses other opens without a break.
-    const Duration timeout =
-        handle->HasDurableLease()
-            ? Duration(handle->state.timeout())
-            : std::max(handle->reconnection_deadline - environment_.scheduler.GetTime(),
-                       Duration{});
-    handle->timeout->Start(timeout, [this, id = handle->GetId()] { Discard(id); });
-  }
+  if (!handle->disconnection_time) handle->disconnection_time = environment_.scheduler.GetTime();
+  StartExpiryTimer(*handle);
   backups_.Relocate(*handle);
 }
 
@@ -325,19 +404,18 @@ Task<> DurableTable::RecordCachingEnd(DurableHandlePointer handle) {
     return handle->claim != nullptr && handle->MayResendCachedWrites() &&
            MayHaveCachedWrites(*handle->claim) && !handle->claim->lease->is_provisional;
   };
-  if (handle->claim != nullptr)
-    caching_ends_.AddLostHandle(handle->GetId(), handle->FindCachingKey());
+  if (handle->claim != nullptr) caching_ends_.AddLostHandle(handle->id, handle->FindCachingKey());
   // The change time of a recent write is valid evidence only after kMaxClockTick.
   for (const bool is_retry : {false, true}) {
     if (is_retry) co_await SleepFor(environment_.scheduler, 2 * kMaxClockTick);
     if (!may_have_writes()) co_return;
-    handle->UpdateState(files_);
+    handle->UpdatePaths(files_);
     const WallTime start_time = environment_.scheduler.GetWallTime();
     const std::optional<files::FileInfo> file = co_await files::HandleTransfer(files_).ReadFileInfo(
-        handle->claim->file->key, handle->state.stored_path());
+        handle->claim->file->key, handle->durability.stored_path());
     if (!file || !may_have_writes()) co_return;
     const std::uint32_t tag = MakeCacheTag(*handle->claim, *file, start_time);
-    caching_ends_.AddEnd(handle->GetId(), tag, handle->FindCachingKey());
+    caching_ends_.AddEnd(handle->id, tag, handle->FindCachingKey());
     if (tag != kUnknownStateTag) co_return;
   }
 }
@@ -347,9 +425,10 @@ Task<> DurableTable::CloseHandle(DurableHandlePointer handle) {
   handle->is_discarded = true;
   co_await backups_.Withdraw(handle);
   co_await RecordCachingEnd(handle);
-  if (handle->handle == nullptr) co_return RemovePlaceholder(*handle);
-  files::Handle& open = *handle->handle;
+  records::HandleClaim& claim = *handle->claim;
   Remove(*handle);
+  if (handle->handle == nullptr) co_return GetLeases().RemoveMovedHandle(claim);
+  files::Handle& open = *handle->handle;
   handle->extension.reset();
   files_.AbandonHandle(open);
   if (const Status status = co_await files_.Close(open); status != Status::kSuccess) {
@@ -358,15 +437,19 @@ Task<> DurableTable::CloseHandle(DurableHandlePointer handle) {
   }
 }
 
-Task<bool> DurableTable::RestoreLocks(DurableHandle& handle) {
+Task<bool> DurableTable::RestoreLocks(files::Handle& handle, const HandleState& state) {
   using files::LockElement;
-  for (const auto& message : handle.state.locks()) {
-    const locking::RangeLock lock = records::Decode(message).lock;
-    const bool is_shared = lock.mode == locking::RangeMode::kShared;
-    const LockElement element{lock.range,
-                              (is_shared ? LockElement::kShared : LockElement::kExclusive) |
-                                  LockElement::kFailImmediately};
-    if (!co_await files_.ChangeLocks(*handle.handle, {&element, 1})) co_return false;
+  using locking::RangeMode;
+  // A handle's shared lock may overlap its exclusive one only if it is taken later.
+  for (const RangeMode mode : {RangeMode::kExclusive, RangeMode::kShared}) {
+    const std::uint32_t flags =
+        (mode == RangeMode::kShared ? LockElement::kShared : LockElement::kExclusive) |
+        LockElement::kFailImmediately;
+    for (const auto& entry : state.claim().ranges()) {
+      const locking::RangeLock lock = records::Decode(entry.range()).lock;
+      const LockElement element{lock.range, flags};
+      if (lock.mode == mode && !co_await files_.ChangeLocks(handle, {&element, 1})) co_return false;
+    }
   }
   co_return true;
 }

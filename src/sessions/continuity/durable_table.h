@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <span>
 #include <string>
 
@@ -13,15 +12,24 @@ namespace godwit::sessions {
 // The durable handles of this node, with or without a connection.
 class DurableTable {
  public:
-  DurableTable(Environment environment, files::FileService& files, DurablePoll& poll)
+  using SessionFilter = Function<bool(SessionId) const>;
+
+  DurableTable(Environment environment, files::FileService& files, DurablePoll& poll,
+               SessionFilter is_session_open)
       : environment_(environment),
         files_(files),
+        is_session_open_(std::move(is_session_open)),
         backups_(environment, files, poll, caching_ends_) {}
 
   BackupSender& GetBackups() { return backups_; }
   WriteCachingEnds& GetCachingEnds() { return caching_ends_; }
   DurableHandlePointer Find(HandleId id) const;
   std::vector<HandleId> ListHandleIds() const;
+  // Returns the handles of its lease, or only `handle` if it has none. One that is not in this
+  // table is null.
+  std::vector<DurableHandlePointer> ListLeaseHandles(const DurableHandlePointer& handle) const;
+  // Returns true if a session that has not ended has another handle of its lease.
+  bool HasAttachedSibling(const DurableHandle& handle) const;
   // Returns DurableHandle::FindCachingKey of the client's present and lost handles.
   std::vector<records::LeaseKey> ListCachingKeys(const records::Guid& client) const;
 
@@ -33,7 +41,7 @@ class DurableTable {
 
   // The methods for a handle that has a connection.
 
-  DurableHandlePointer AddHandle(proto::durable::Handle state, files::Handle& handle);
+  DurableHandlePointer AddHandle(HandleId id, Durability durability, files::Handle& handle);
   // Stores the backups of the lease's handles, after a change of the lease.
   void StoreBackups(const records::HandleClaim& claim);
   // The same, but completes when they have arrived.
@@ -41,32 +49,40 @@ class DurableTable {
   Task<> WithdrawBackups(const records::HandleClaim& claim);
   // Completes when the backups of the lease's handles have their paths and fixed times.
   Task<> UpdateBackups(const records::HandleClaim& claim);
-  // Precedes the loss of its connection. Its lease is not broken for kRetentionTimeout, or until it
-  // has reconnected.
-  void AwaitReconnection(DurableHandle& handle);
+  // Makes it busy, or returns false if it must be closed with its session.
+  bool Disconnect(const DurableHandlePointer& handle, bool is_drained);
   // For a close that the client has requested. Any other follows BackupSender::Withdraw.
   void Remove(DurableHandle& handle);
 
   // The methods for a busy handle.
 
-  // Makes its data and name durable, as a close would. Discards it if that fails.
-  Task<Status> SyncHandle(DurableHandlePointer handle);
-  // Keeps it as disconnected if it is restorable, and closes it otherwise.
+  // Keeps it as disconnected if it IsKept, and closes it otherwise.
   void Settle(const DurableHandlePointer& handle);
-  void Connect(DurableHandle& handle, SessionId session);
-  // Returns busy placeholders for the handles, or none if they conflict with this node's.
-  std::vector<DurableHandlePointer> AddPlaceholders(const proto::durable::Lease& lease);
-  // Closes the handle and keeps its lease, so that another node can open it.
-  Task<> ReplaceWithPlaceholder(DurableHandlePointer handle);
-  // The reverse, with its locks. Discards the handle if that fails.
+  // First makes its data and name durable, as a close would, and returns the status of that.
+  Task<Status> SyncAndSettle(DurableHandlePointer handle);
+  // Opens a placeholder's file again, with its locks. Discards the handle if that fails.
   Task<> Reopen(DurableHandle& handle, const files::Tree& tree, SessionId session);
-  // Requires: it has a placeholder, and no backup.
-  void RemovePlaceholder(DurableHandle& handle);
+  // Returns false if it must be settled instead.
+  bool Attach(const DurableHandlePointer& handle, SessionId session);
+  static void Yield(DurableHandle& handle, NodeId destination);
+
+  // The methods for the handles of another node; see HandleMover and BackupStore.
+
+  // `trees` are those of `set.tree_options`. The result holds nothing yet. Fails with kPending, or
+  // as CheckCachingCanEnd does.
+  Result<std::vector<DurableHandlePointer>> ImportHandles(
+      const HandleSet& set, std::span<const files::TreePointer> trees);
+  // Settles the handles, which no other node has any more.
+  void CompleteImport(std::span<const DurableHandlePointer> handles);
+  // For imported or yielded handles. Releases whatever the record still has of them.
+  void DiscardCopies(std::span<const DurableHandlePointer> handles);
 
   // Adds the file's present state to the WriteCachingEnds, for a handle that is about to be lost.
   Task<> RecordCachingEnd(DurableHandlePointer handle);
   // Closes the handle unless it has a connection. Calls no other module before it returns.
   void Discard(HandleId id);
+  // For each handle of a lease whose break is sent. Calls no other module before it returns.
+  void HandleBreak(HandleId id);
   // Keeps the handles that `filter` selects from reconnecting.
   void DiscardHandles(HandleFilter filter);
   // `client` is as in Message::returning_client. Its write caching is not broken for 5 s, or until
@@ -78,29 +94,27 @@ class DurableTable {
   void HandleChange(std::span<const NodeId> dead_nodes);
 
  private:
-  struct PathPin {
-    records::ScopedLock pin;
-    std::unique_ptr<Timer> timeout;
-  };
-
   records::LeaseTable& GetLeases() const { return files_.GetLockService().GetLeases(); }
-  DurableHandlePointer Insert(proto::durable::Handle state, records::HandleClaim& claim);
-  // Refuses the renames of the directories above a placeholder while its reconnection is awaited.
-  void PinPath(const DurableHandle& handle);
+  DurableHandlePointer Insert(HandleId id, Durability durability, records::HandleClaim& claim);
+  // Ends a break that the handle's client cannot acknowledge. Returns false if the client can do so
+  // through another handle.
+  bool EndBreak(DurableHandle& handle);
+  Task<> WatchBreak(DurableHandlePointer handle);
+  void StartExpiryTimer(DurableHandle& handle);
   Task<> WaitUntilIdle(const DurableHandle& handle);
   Task<> SettleHandle(DurableHandlePointer handle);
   Task<> CloseHandle(DurableHandlePointer handle);
-  Task<bool> RestoreLocks(DurableHandle& handle);
+  Task<bool> RestoreLocks(files::Handle& handle, const HandleState& state);
   Task<> RelocateBackups();
 
   Environment environment_;
   files::FileService& files_;
+  SessionFilter is_session_open_;
   WriteCachingEnds caching_ends_;
   BackupSender backups_;
   absl::btree_map<HandleId, DurableHandlePointer> handles_;
   absl::btree_map<std::string, HandleId> creates_;
   absl::btree_map<std::string, Time> reconnection_deadlines_;  // By client.
-  std::map<HandleId, PathPin> path_pins_;
   TaskScope tasks_;
 };
 

@@ -6,7 +6,6 @@
 #include "records/leases/lease_breaker.h"
 #include "sessions/continuity/durable_handle.h"
 #include "sessions/continuity/durable_service.h"
-#include "sessions/continuity/retained_handles.h"
 #include "sessions/session_manager.h"
 
 namespace godwit::sessions {
@@ -24,7 +23,7 @@ bool HasWriteCaching(const records::HandleClaim& claim) {
 // Linux sends its cached writes after the restart. That needs the state of its file, which a stop
 // stores only for a handle with write caching.
 bool IsResentAfterRestart(const DurableHandlePointer& handle) {
-  return handle && handle->state.is_always_reconnected();
+  return handle && handle->durability.is_always_reconnected();
 }
 
 bool HasLocks(const files::Handle& handle) {
@@ -44,13 +43,11 @@ bool SessionDrainer::PrepareDisconnections() {
     if (session.attachment_.is_transferable) return;
     for (const auto& [id, entry] : session.handles_) {
       const files::Handle& handle = *entry.handle;
-      if (!HasWriteCaching(*handle.claim)) {
-        is_complete &= !HasLocks(handle) || (entry.durable && entry.durable->WillReconnect());
-      } else if (!entry.durable || !entry.durable->IsRestorable()) {
-        is_complete = false;
-        if (!records::LeaseTable::GetState(*handle.claim)->is_breaking)
-          cached_files.insert(handle.claim->file->key);
-      }
+      if (entry.durable && entry.durable->CanReconnect()) continue;
+      is_complete &= !HasLocks(handle) && !HasWriteCaching(*handle.claim);
+      if (HasWriteCaching(*handle.claim) &&
+          !records::LeaseTable::GetState(*handle.claim)->is_breaking)
+        cached_files.insert(handle.claim->file->key);
     }
   });
   BreakWriteCaching(cached_files);
@@ -74,7 +71,7 @@ bool SessionDrainer::PrepareExit() {
   DurableTable& table = manager_.GetDurableService().GetTable();
   for (const HandleId id : table.ListHandleIds()) {
     const DurableHandlePointer handle = table.Find(id);
-    if (handle->phase == DurableHandle::Phase::kConnected || handle->claim == nullptr ||
+    if (handle->phase == DurableHandle::Phase::kAttached || handle->claim == nullptr ||
         !HasWriteCaching(*handle->claim) || IsResentAfterRestart(handle)) {
       continue;
     }
@@ -97,14 +94,13 @@ bool SessionDrainer::ShouldDelayLock(const Session& session, HandleId handle_id)
   if (!IsPreparing() || session.GetLockCount() > 0) return false;
   const auto entry = session.handles_.find(handle_id);
   return entry != session.handles_.end() && !HasWriteCaching(*entry->second.handle->claim) &&
-         !(entry->second.durable && entry->second.durable->WillReconnect());
+         !(entry->second.durable && entry->second.durable->CanReconnect());
 }
 
 std::vector<SessionPointer> SessionDrainer::DisconnectSessions() {
   std::vector<SessionPointer> sessions = manager_.ListSessions();
   std::erase_if(sessions,
                 [](const SessionPointer& session) { return session->attachment_.is_transferable; });
-  manager_.retained_handles_->RetainHandles(sessions);
   // A connection that is closed abandons every session that still refers to it, without a sync.
   std::vector<ClientLink*> links;
   std::map<ClientLink*, std::vector<SessionPointer>> sessions_by_link;

@@ -38,8 +38,8 @@ class SessionDrainer {
   // Returns true if a lock request would be the first of its session that the preparation awaits.
   bool ShouldDelayLock(const Session& session, HandleId handle_id) const;
 
-  // Starts to close the connections, and keeps the locks that their clients can reconnect. The
-  // caller passes each returned session to SessionManager::ForceCloseSession before it suspends.
+  // Starts to close the connections. The caller passes each returned session to
+  // SessionManager::ForceCloseSession before it suspends.
   std::vector<SessionPointer> DisconnectSessions();
   // Such a connection is still delivering responses.
   bool HasClosingConnection() const { return !closing_addresses_.empty(); }

@@ -7,7 +7,7 @@
 
 #include "base/progress.h"
 #include "records/codec.h"
-#include "sessions/continuity/retained_handles.h"
+#include "sessions/continuity/tree_options_codec.h"
 
 namespace godwit::sessions {
 namespace {
@@ -19,67 +19,6 @@ constexpr std::size_t kMaxRangeSize = 46;
 constexpr std::size_t kMaxWaiterSize = 80;  // Without its range.
 // Makes the first use of an imported tree check the user's access, and connect it.
 constexpr std::uint64_t kUnknownPolicyVersion = std::numeric_limits<std::uint64_t>::max();
-
-void EncodeTreeOptions(const files::TreeOptions& options, wire::TreeOptions& message) {
-  message.set_root_path(options.root_path);
-  message.set_file_system_id(options.file_system_id);
-  message.set_volume_id(options.volume.id);
-  message.set_colocated_path(options.volume.colocated_path);
-  message.set_is_read_only(options.is_read_only);
-  message.set_path_in_share(options.path_in_share);
-  message.set_max_cache_age(options.max_cache_age.count());
-  if (const auto time = options.traverse_bypass_time)
-    message.set_traverse_bypass_time(time->time_since_epoch().count());
-  message.set_hides_unreadable_entries(options.hides_unreadable_entries);
-  if (!options.credentials) return;
-  message.mutable_credentials()->set_uid(options.credentials->uid);
-  message.mutable_credentials()->set_gid(options.credentials->gid);
-  const auto& gids = options.credentials->supplementary_gids;
-  message.mutable_credentials()->mutable_supplementary_gids()->Assign(gids.begin(), gids.end());
-  if (!options.token) return;
-  const access::TokenOptions& user = options.token->GetOptions();
-  wire::TreeOptions::Token& token = *message.mutable_token();
-  token.set_user_sid(access::FormatSid(user.user_sid));
-  for (const access::Sid& sid : user.group_sids) token.add_group_sids(access::FormatSid(sid));
-  token.set_is_guest(user.is_guest);
-  token.set_is_administrator(user.is_administrator);
-  token.set_is_backup_operator(user.is_backup_operator);
-  token.set_has_backup_intent(user.has_backup_intent);
-}
-
-access::TokenPointer DecodeToken(const wire::TreeOptions::Token& token, const Credentials& ids) {
-  access::TokenOptions user{.user_sid = access::ParseSid(token.user_sid()).value(),
-                            .uid = ids.uid,
-                            .gid = ids.gid,
-                            .supplementary_gids = ids.supplementary_gids,
-                            .is_guest = token.is_guest(),
-                            .is_administrator = token.is_administrator(),
-                            .is_backup_operator = token.is_backup_operator(),
-                            .has_backup_intent = token.has_backup_intent()};
-  for (const std::string& sid : token.group_sids()) {
-    user.group_sids.push_back(access::ParseSid(sid).value());
-  }
-  return std::make_shared<access::Token>(std::move(user));
-}
-
-files::TreeOptions DecodeTreeOptions(const wire::TreeOptions& message,
-                                     const access::IdentityMap& identities) {
-  files::TreeOptions options{message.root_path(), message.file_system_id(), message.is_read_only()};
-  options.volume = {message.volume_id(), message.colocated_path()};
-  options.path_in_share = message.path_in_share();
-  options.max_cache_age = Duration(message.max_cache_age());
-  if (message.has_traverse_bypass_time())
-    options.traverse_bypass_time.emplace(std::chrono::seconds(message.traverse_bypass_time()));
-  options.hides_unreadable_entries = message.hides_unreadable_entries();
-  if (!message.has_credentials()) return options;
-  const wire::TreeOptions::Credentials& ids = message.credentials();
-  options.credentials = {
-      ids.uid(), ids.gid(), {ids.supplementary_gids().begin(), ids.supplementary_gids().end()}};
-  if (!message.has_token()) return options;
-  options.token = DecodeToken(message.token(), *options.credentials);
-  options.identities = &identities;
-  return options;
-}
 
 void EncodeOutcome(const Result<Version>& outcome, wire::LockOutcome& message) {
   if (outcome) {
@@ -163,7 +102,6 @@ std::size_t SessionTransfer::EstimateExportSize(const Session& session) const {
   for (const auto& [id, entry] : session.handles_) {
     size += handles_.EstimateExportSize(*entry.handle);
   }
-  for (const auto& [id, state] : session.retained_states_) size += state->ByteSizeLong();
   return size;
 }
 
@@ -184,15 +122,12 @@ std::vector<wire::Session> SessionTransfer::ExportSession(const Session& session
     if (state.handles_size() == kMaxHandlesPerPart) {
       parts.emplace_back().mutable_handles()->Swap(state.mutable_handles());
     }
-    wire::Handle& handle = *state.add_handles();
+    wire::HandleState& handle = *state.add_handles();
     handle.set_id(ToInteger(id));
     handle.set_tree_id(ToInteger(entry.tree_id));
     handle.set_options_index(
         get_options_index(files::HandleTransfer::GetTreeOptions(*entry.handle)));
     handles_.ExportHandle(*entry.handle, handle);
-    if (session.retained_states_.contains(id)) {
-      *handle.mutable_retained_state() = *session.retained_states_.at(id);
-    }
   }
   for (const auto& [id, entry] : session.trees_) {
     wire::Session::Tree& tree = *state.add_trees();
@@ -291,7 +226,7 @@ Task<std::optional<SessionCopy>> SessionTransfer::PrepareImport(wire::Session st
 bool SessionTransfer::ApplyUpdate(SessionCopy& copy, const wire::SessionUpdate& update) const {
   boost::unordered_flat_map<std::uint64_t, const wire::Claim*> claims;
   for (const auto& entry : update.claims()) claims.emplace(entry.handle_id(), &entry.claim());
-  for (wire::Handle& handle : *copy.state.mutable_handles()) {
+  for (wire::HandleState& handle : *copy.state.mutable_handles()) {
     if (const auto claim = claims.find(handle.id()); claim != claims.end()) {
       *handle.mutable_claim() = *claim->second;
     }
@@ -318,19 +253,13 @@ SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
     session->trees_[TreeId{tree.id()}] = {tree.share(), nullptr, kUnknownPolicyVersion};
   }
   session->handles_.reserve(state.handles_size());
-  for (const wire::Handle& handle : state.handles()) {
+  for (const wire::HandleState& handle : state.handles()) {
     CountBulkStep();
     const HandleId id{handle.id()};
     session->AddHandle(id, handles_.ImportHandle(*copy.trees.at(handle.options_index()), handle),
                        TreeId{handle.tree_id()}, handle.opened_path().size());
     session->AdjustLockCount(id, handle.claim().ranges_size());
-    if (handle.has_retained_state()) {
-      session->retained_states_[id] =
-          std::make_shared<proto::durable::Handle>(handle.retained_state());
-    }
   }
-  if (!session->retained_states_.empty())
-    manager_.context_.retained_handles->AddSession(session->id_);
   for (const wire::Waiter& waiter : update.waiters()) {
     manager_.tasks_.Spawn(ContinueWaiter(session, waiter));
   }

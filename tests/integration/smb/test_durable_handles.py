@@ -100,15 +100,18 @@ def test_only_a_change_closes_a_disconnected_reader(
     assert client.take_breaks() == ([] if is_written else [Break(handle.key, "RH", "", True)])
 
 
-def test_durability_needs_handle_caching(cluster, connect_leasing, replace_connection, path):
+def test_durability_needs_handle_caching_but_resiliency_does_not(
+        cluster, connect_leasing, replace_connection, path):
     old_client = connect_leasing(cluster, 0)
-    assert not old_client.open_leased(path, "RW", DHnQ=bytes(16)).is_durable
+    refused = old_client.open_leased(path, "RW", DHnQ=bytes(16))
+    assert not refused.is_durable
     handles = {state: old_client.open_leased(f"{path}-{state}", state) for state in ("RH", "RW")}
-    statuses = [old_client.control_file(handle.file_id, REQUEST_RESILIENCY, bytes(8))[0]
-                for handle in handles.values()]
-    assert statuses == [Status.SUCCESS, Status.NOT_SUPPORTED]
+    for handle in handles.values():
+        assert old_client.control_file(handle.file_id, REQUEST_RESILIENCY, bytes(8))[0] == 0
     client = replace_connection(cluster, old_client, 1)
-    assert client.reconnect_handle(f"{path}-RH", handles["RH"]).status == Status.SUCCESS
+    assert client.reconnect_handle(path, refused).status == Status.OBJECT_NAME_NOT_FOUND
+    for state, handle in handles.items():
+        assert client.reconnect_handle(f"{path}-{state}", handle).caching == state
 
 
 @pytest.mark.parametrize("failure", ["kill_node", "terminate_node"])

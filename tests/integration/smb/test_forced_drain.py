@@ -116,14 +116,12 @@ def test_client_that_cannot_reconnect_completes_its_transaction(
     waiter.result()
 
 
-def test_handle_with_a_pending_deletion_keeps_its_lock(fresh_cluster, connect_leasing, start_drain):
+def test_handle_with_a_pending_deletion_keeps_its_lock(fresh_cluster, connect_leasing, vacate_node):
     old_client = connect_leasing(fresh_cluster, 1)
     handle = old_client.open_durable("file", access="rwd")
     assert old_client.lock_range(handle.file_id, *RANGE) == Status.SUCCESS
     assert old_client.set_info(handle.file_id, DISPOSITION_CLASS, b"\1") == Status.SUCCESS
-    drain = start_drain()
-    old_client.acknowledge_break(old_client.receive_break())
-    drain.result()
+    vacate_node(fresh_cluster)
     client = connect_leasing(fresh_cluster, 2)
     reconnected = client.reconnect_handle("file", handle)
     assert reconnected.status == Status.SUCCESS

@@ -12,6 +12,14 @@ bool ClientCache::IsProtected(Duration now) const {
          daemon->GetHistory().death_time == kNever && now - kBreakTimeout < break_time;
 }
 
+std::vector<ClientCache*> CacheModel::ListLockHolders(const ClientCache& excluded) {
+  std::vector<ClientCache*> holders;
+  for (ClientCache& cache : caches_) {
+    if (cache.lock_offset && &cache != &excluded) holders.push_back(&cache);
+  }
+  return holders;
+}
+
 std::size_t CacheModel::StartWrite(const ClientCache* writer, bool is_cached) {
   writes_.push_back({writer, is_cached, GetTime()});
   return writes_.size() - 1;
@@ -56,7 +64,13 @@ void CacheModel::CheckOpen(const ClientCache* opener, Duration request_time) {
   }
 }
 
+void CacheModel::CheckLock(const ClientCache& cache) {
+  if (cache.is_lock_bypassed && cache.IsProtected(GetTime()))
+    cluster_.ReportViolation(fmt::format("a read has bypassed a handle's lock: path={}", path_));
+}
+
 void CacheModel::CheckRestoredCache(const ClientCache& cache, Duration loss_time) {
+  CheckLock(cache);
   if (HasAny(cache.caching, Caching::kWrite) && last_open_time_ > loss_time) {
     cluster_.ReportViolation(
         fmt::format("a write lease was restored after another open: path={}", path_));

@@ -19,6 +19,10 @@ struct ClientCache {
   Duration grant_time{};
   Duration break_time = kNever;      // Of an unacknowledged notification.
   std::optional<std::size_t> value;  // The index of the write whose data it has.
+  // From the answer to a lock request until the client requests its unlock or close.
+  std::optional<std::uint64_t> lock_offset;
+  std::uint64_t lock_count = 0;   // Of such periods.
+  bool is_lock_bypassed = false;  // Another client has read its range in one of them.
 };
 
 // Checks the promises of leases on one file, whose data is the index of its latest write:
@@ -26,12 +30,15 @@ struct ClientCache {
 //   at once, unless its cache loses its protection before it is flushed.
 // - No cache outlasts another client's change.
 // - No open is granted while another client caches writes.
+// - A handle that reconnects has kept other clients from its locked range throughout.
 class CacheModel {
  public:
   CacheModel(Cluster& cluster, std::string path) : cluster_(cluster), path_(std::move(path)) {}
 
   const std::string& GetPath() const { return path_; }
   ClientCache& AddCache() { return caches_.emplace_back(); }
+  // Returns those with a lock, except `excluded`.
+  std::vector<ClientCache*> ListLockHolders(const ClientCache& excluded);
 
   // Returns the write's index. A truncation is a write too. `writer` is null without a lease.
   std::size_t StartWrite(const ClientCache* writer, bool is_cached);
@@ -45,6 +52,7 @@ class CacheModel {
   void CheckCache(const ClientCache& cache);
   // The answer to a client without an `opener` can arrive after its session has been lost.
   void CheckOpen(const ClientCache* opener, Duration request_time);
+  void CheckLock(const ClientCache& cache);
   // For a cache that is protected again, although it has not been since `loss_time`.
   void CheckRestoredCache(const ClientCache& cache, Duration loss_time);
 

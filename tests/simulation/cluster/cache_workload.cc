@@ -25,10 +25,8 @@ class CacheWorkload final : public Workload {
   }
 
   Task<> CheckFinalState(ClientSession& session) override {
-    // A retained handle's timeout does not run while its client could not reconnect.
-    if (cluster_.SumCounters().contains("durable.retained")) {
-      co_await SleepFor(session.GetScheduler(), sessions::kRetentionTimeout);
-    }
+    // A disconnected handle can refuse other opens for so long.
+    co_await SleepFor(session.GetScheduler(), sessions::kGracePeriod);
     std::vector<OpenArguments> files;
     files.reserve(models_.size());
     for (const CacheModel& model : models_) files.push_back({.path = model.GetPath()});

@@ -46,6 +46,7 @@ Task<> CachingClient::Run() {
     if (cache_.daemon != nullptr && random_.DrawBool(0.9)) {
       co_await Flush();
       StoreCaching(Caching::kNone);
+      cache_.lock_offset.reset();
       std::ignore = co_await CallOnNode([this] { return session_->Close(handle_id_); });
     }
   }
@@ -54,18 +55,7 @@ Task<> CachingClient::Run() {
 }
 
 void CachingClient::HandleDetached() {
-  // A forced drain takes the handles that it retains from their session before it closes that.
-  if (IsConnected() && session_ && session_->FindHandle(handle_id_) == nullptr &&
-      daemon_->GetProcess().GetCounters(Loop::kRecord).GetCounts().contains("durable.retained")) {
-    is_retained_ = true;
-  }
-  // It also withdraws the break of a handle with write caching.
-  if (const files::Handle* handle =
-          IsConnected() && session_ ? session_->FindHandle(handle_id_) : nullptr) {
-    const auto lease = records::LeaseTable::GetState(*handle->claim);
-    is_break_withdrawn_ = daemon_->GetHistory().is_stopping && cache_.break_time != kNever &&
-                          lease && !lease->is_breaking && HasAny(lease->caching, Caching::kWrite);
-  }
+  if (cache_.daemon != nullptr) is_drained_ = cache_.daemon->GetHistory().is_stopping;
   LoseConnection();
 }
 
@@ -155,6 +145,10 @@ Task<Status> CachingClient::Open() {
     cache_.grant_time = simulation_.GetTime();
     StoreCaching(opened->lease ? opened->lease->caching : Caching::kNone);
     model_.CheckOpen(&cache_, simulation_.GetTime());
+    if (random_.DrawBool(0.2)) {
+      is_resilient_ =
+          co_await session_->MakeResilient(handle_id_, sessions::kGracePeriod) == Status::kSuccess;
+    }
     // Until it is synced, a crash can undo the truncation.
     if (is_truncating &&
         co_await session_->CallOnHandle(handle_id_, &FileService::Flush) == Status::kSuccess) {
@@ -165,28 +159,27 @@ Task<Status> CachingClient::Open() {
 }
 
 Task<bool> CachingClient::Reconnect() {
-  if (!is_durable_) co_return false;
+  if (!is_durable_ && !is_resilient_) co_return false;
   co_await SleepFor(scheduler_, random_.DrawOneOf<Duration>({0ms, 1ms, 100ms}));
   if (co_await Connect() != Status::kSuccess) co_return false;
   const Status status = co_await CallOnNode([this]() -> Task<Status> {
     const auto opened = co_await session_->Reconnect(
         kTreeId, model_.GetPath(), {.handle_id = handle_id_, .lease_key = request_.key});
+    if (opened == Fail(Status::kObjectNameNotFound) && MustReconnect())
+      cluster_.ReportViolation(fmt::format("a handle was lost without a cause: client={}", index_));
     if (!opened) co_return opened.error();
     if (!IsConnected()) co_return Status::kSessionLost;
-    // A forced drain keeps a locked handle without its lease, unless that has write caching.
-    if (std::exchange(is_retained_, false) && opened->lease->caching == Caching::kNone &&
-        !HasAny(cache_.caching, Caching::kWrite)) {
-      StoreCaching(Caching::kNone);
-      unanswered_break_.reset();
-      cache_.break_time = kNever;
-    }
-    if (std::exchange(is_break_withdrawn_, false)) {
-      unanswered_break_.reset();
-      cache_.break_time = kNever;
-    }
-    if (opened->lease->caching != cache_.caching || cache_.break_time != kNever) {
+    if (MustReconnect()) cluster_.RecordEvent("client.required_reconnection", daemon_->GetId());
+    is_drained_ = false;
+    // Write caching stays, and its break is sent again. Other caching can have ended.
+    const Caching caching = opened->lease ? opened->lease->caching : Caching::kNone;
+    const bool is_unchanged = caching == cache_.caching &&
+                              (cache_.break_time == kNever || HasAny(caching, Caching::kWrite));
+    if (!is_unchanged && (caching != Caching::kNone || HasAny(cache_.caching, Caching::kWrite)))
       cluster_.ReportViolation(fmt::format("a reconnection changed a lease: client={}", index_));
-    }
+    StoreCaching(caching);
+    unanswered_break_.reset();
+    cache_.break_time = kNever;
     cache_.daemon = daemon_;
     model_.CheckRestoredCache(cache_, loss_time_);
     co_return Status::kSuccess;
@@ -198,6 +191,24 @@ Task<bool> CachingClient::Reconnect() {
     co_await ToggleLock();
   }
   co_return true;
+}
+
+bool CachingClient::MustReconnect() const {
+  const Duration now = simulation_.GetTime();
+  const bool can_yield = HasAny(cache_.caching, Caching::kHandle) &&
+                         (!cache_.lock_offset || HasAny(cache_.caching, Caching::kWrite));
+  const auto has_failed = [this](Daemon& daemon) {
+    const DaemonHistory& history = daemon.GetHistory();
+    return history.death_time >= loss_time_ &&
+           std::min({history.eviction_time, history.stop_time, history.death_time}) != kNever;
+  };
+  const auto is_enabled = [](Daemon* daemon) { return !daemon->GetHistory().is_stopping; };
+  return (is_resilient_ || is_drained_ || !can_yield) &&
+         now < loss_time_ + sessions::kGracePeriod &&
+         (cache_.break_time == kNever || now < cache_.break_time + sessions::kGracePeriod) &&
+         std::ranges::none_of(cluster_.GetDaemons(), has_failed) &&
+         std::ranges::any_of(cluster_.GetRunningDaemons(), is_enabled) &&
+         !cluster_.GetShareFaults().HasErrorSince({});
 }
 
 Task<Status> CachingClient::ChangeLock(std::uint64_t offset, std::uint32_t flags) {
@@ -213,9 +224,14 @@ Task<Status> CachingClient::ChangeLock(std::uint64_t offset, std::uint32_t flags
 Task<> CachingClient::ToggleLock() {
   ++lock_request_count_;
   has_lock_ = !has_lock_;
-  const Status status =
-      co_await ChangeLock((index_ + 1) * kLockSpacing, has_lock_ ? kLock : kUnlock);
+  cache_.lock_offset.reset();
+  const std::uint64_t offset = (index_ + 1) * kLockSpacing;
+  const Status status = co_await ChangeLock(offset, has_lock_ ? kLock : kUnlock);
   is_lock_request_answered_ = IsConnected();
+  if (is_lock_request_answered_ && has_lock_) {
+    cache_.lock_offset = offset;
+    ++cache_.lock_count;
+  }
   if (is_lock_request_answered_ && status != Status::kSuccess) {
     cluster_.ReportViolation(
         fmt::format("a handle has other locks than its client: client={} status={}", index_,
@@ -225,6 +241,7 @@ Task<> CachingClient::ToggleLock() {
 
 Task<> CachingClient::RunOperation() {
   if (random_.DrawBool(0.1)) return ToggleLock();
+  if (random_.DrawBool(0.1)) return ReadLockedRange();
   if (!can_write_ || random_.DrawBool(0.5)) return Read();
   if (random_.DrawBool(0.8)) return Write();
   return random_.DrawBool(0.5) ? Truncate() : WriteUnderLock();
@@ -245,6 +262,25 @@ Task<> CachingClient::Read() {
     if (HasAny(cache_.caching, Caching::kRead)) cache_.value = value;
     co_return Status::kSuccess;
   });
+}
+
+Task<> CachingClient::ReadLockedRange() {
+  const std::vector<ClientCache*> holders = model_.ListLockHolders(cache_);
+  if (holders.empty()) co_return;
+  ClientCache& holder = *random_.DrawElement(holders);
+  const std::uint64_t offset = *holder.lock_offset;
+  const std::uint64_t lock_count = holder.lock_count;
+  const Status status = co_await CallOnNode([this, offset]() -> Task<Status> {
+    std::string data(kValueSize, '\0');
+    const auto size =
+        co_await session_->CallOnHandle(handle_id_, &FileService::Read, offset, std::span(data));
+    co_return size ? Status::kSuccess : size.error();
+  });
+  if (status == Status::kFileLockConflict && holder.daemon == nullptr)
+    cluster_.RecordEvent("client.disconnected_lock_conflict", NodeId{});
+  if (status != Status::kSuccess && status != Status::kEndOfFile) co_return;
+  holder.is_lock_bypassed |= holder.lock_offset && holder.lock_count == lock_count;
+  model_.CheckLock(holder);
 }
 
 Task<> CachingClient::Write() {

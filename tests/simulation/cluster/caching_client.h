@@ -30,10 +30,13 @@ class CachingClient final : sessions::ClientLink {
   Task<> Disconnect();
   Task<Status> Open();
   Task<bool> Reconnect();
+  // Returns true if neither a conflict, a timeout nor a failure can have closed its handle.
+  bool MustReconnect() const;
   Task<Status> ChangeLock(std::uint64_t offset, std::uint32_t flags);
   Task<> ToggleLock();
   Task<> RunOperation();
   Task<> Read();
+  Task<> ReadLockedRange();
   Task<> Write();
   Task<> Truncate();
   Task<> WriteUnderLock();
@@ -52,8 +55,8 @@ class CachingClient final : sessions::ClientLink {
   std::size_t index_;
   records::LeaseRequest request_;
   bool is_durable_ = false;
-  bool is_retained_ = false;  // From a forced drain until the reconnection.
-  bool is_break_withdrawn_ = false;
+  bool is_resilient_ = false;
+  bool is_drained_ = false;  // From a forced drain until the reconnection.
   Daemon* daemon_ = nullptr;
   Duration loss_time_{};  // Of the handle's connection.
   sessions::SessionPointer session_;

@@ -27,7 +27,7 @@ constexpr Duration kMaxFailbackDelay = 500ms;
 // so many nodes, or all, have refused their session. It is half of a stop's timeout.
 constexpr Duration kForcedCloseDelay = 15s;
 constexpr std::size_t kMinRefusalCount = 3;
-// From then on, a close in progress no longer delays the other sessions' durable handles in a stop.
+// From then on, a close in progress no longer delays the other sessions' durable handles.
 constexpr Duration kCloseTimeout = 10s;
 // A stop waits that long for the closes of ended sessions, or this long while a fence is late.
 constexpr Duration kLateFenceCloseTimeout = 2s;
@@ -250,7 +250,7 @@ bool HandoverService::IsPinned(const std::string& address) const {
   return is_pinned;
 }
 
-// The disconnected SMB clients need their address before their retained handles expire.
+// The disconnected SMB clients need their address within their handles' grace period.
 bool HandoverService::MustYieldAddress(const Session& session) const {
   const sessions::Attachment& attachment = session.GetAttachment();
   return IsForced() &&
@@ -309,13 +309,14 @@ std::string HandoverService::GetClientAddress(NodeId node) const {
 Task<> HandoverService::RunMoves() {
   bool is_idle = false;
   bool was_serving = false;
+  bool was_stopping = false;
   bool has_handed_over_handles = false;
   bool has_close_timed_out = false;
   Time address_deadline;
   const auto hand_over_handles = [](HandoverService& service) -> Task<> {
     ++service.close_count_;
     co_await service.dependencies_.sessions.HandOverDurableHandles(
-        service.placement_.ListServingPeers());
+        service.placement_.ListServingPeers(), service.is_stopping_);
     --service.close_count_;
   };
   while (true) {
@@ -338,6 +339,8 @@ Task<> HandoverService::RunMoves() {
       drainer.CancelPreparation();
     }
     is_exit_prepared_ = is_last_stop && drainer.PrepareExit();
+    if (std::exchange(was_stopping, is_stopping_) != is_stopping_ || !IsForced())
+      has_handed_over_handles = has_close_timed_out = false;
     if (!IsForced()) {
       force_start_time_.reset();
       disconnected_addresses_.clear();
@@ -353,9 +356,9 @@ Task<> HandoverService::RunMoves() {
       }
       // An SMB client can reconnect through any node.
       for (const NodeId peer : placement_.ListServingPeers()) source_.SendRemovedNames(peer);
-      if (is_stopping_ && close_count_ == 0 && !std::exchange(has_handed_over_handles, true))
+      if (close_count_ == 0 && !std::exchange(has_handed_over_handles, true))
         tasks_.Spawn(hand_over_handles(*this));
-      if (is_stopping_ && !has_handed_over_handles &&
+      if (!has_handed_over_handles &&
           context_.scheduler.GetTime() >= *force_start_time_ + kCloseTimeout &&
           !std::exchange(has_close_timed_out, true)) {
         tasks_.Spawn(hand_over_handles(*this));

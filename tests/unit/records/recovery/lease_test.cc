@@ -191,16 +191,24 @@ TEST_F(LeaseTest, BreakThatOvertakesTheGrantPreventsTheLease) {
   EXPECT_EQ(records::LeaseTable::GetState(*opening.GetResult())->caching, kNone);
 }
 
+records::HandleClaim& ImportPlaceholder(records::LeaseTable& leases, const records::RecordKey& key,
+                                        records::Caching caching) {
+  records::HandleClaim& placeholder = leases.CreatePlaceholder(key, {});
+  leases.ImportLease({&placeholder}, {.caching = caching}, /*sibling=*/nullptr);
+  return placeholder;
+}
+
 TEST_F(LeaseTest, OpenInProgressGetsNoWriteCachingBesideAnAdoptedLease) {
   const Handle holder = OpenLeased(1, kRead);
-  records::HandleClaim& placeholder = GetLeases(1).AddPlaceholder(holder.claim, 1);
+  records::HandleClaim& placeholder = GetLeases(1).CreatePlaceholder(key, {});
+  GetLeases(1).ImportLease({&placeholder}, {}, &holder.claim);
   Close(holder);
   const records::LeaseRequest request{.caching = kAll};
   const auto grant = simulation.RunTask(holder.service.Open(
       key, {.mode = kShareAll, .lease = {records::OpenIntent::kData, &request}}));
-  records::HandleClaim& adopted = *GetLeases(2).CreatePlaceholder(key, {.caching = kRead}, 1);
+  records::HandleClaim& adopted = ImportPlaceholder(GetLeases(2), key, kRead);
   EXPECT_TRUE(simulation.RunTask(GetLeases(2).AdoptCaching(adopted)));
-  GetLeases(1).RemovePlaceholder(placeholder);
+  GetLeases(1).RemoveMovedHandle(placeholder);
   EXPECT_FALSE(HasAny(GetLeases(1).Grant({grant->claim}, request)->caching, kWrite));
 }
 
@@ -218,15 +226,14 @@ TEST_F(LeaseDelegationTest, AdoptionOfWriteCachingRecallsAnotherNodesOpenDelegat
   Close(Open(1));
   const records::Record& record = *GetRecords(kLocationMaster).GetStore().Find(key);
   ASSERT_NE(record.delegations, nullptr);
-  records::HandleClaim& adopted = *GetLeases(2).CreatePlaceholder(key, {.caching = kAll}, 1);
+  records::HandleClaim& adopted = ImportPlaceholder(GetLeases(2), key, kAll);
   EXPECT_TRUE(simulation.RunTask(GetLeases(2).AdoptCaching(adopted)));
   EXPECT_EQ(record.delegations, nullptr);
 }
 
 TEST_F(LeaseTest, LeaseOfADeadNodeIsNotRestoredBesideWriteCaching) {
   OpenLeased(2, kAll);
-  records::HandleClaim& placeholder =
-      *GetLeases(kLocationMaster).CreatePlaceholder(key, {.caching = kRead}, 1);
+  records::HandleClaim& placeholder = ImportPlaceholder(GetLeases(kLocationMaster), key, kRead);
   records::LeaseAdopter& adopter = GetRecords(kLocationMaster).GetLockService().GetLeaseAdopter();
   EXPECT_FALSE(simulation.RunTask(adopter.AdoptFromDeadNode(placeholder)));
 }

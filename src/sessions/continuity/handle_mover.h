@@ -1,0 +1,99 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "sessions/continuity/backup_store.h"
+
+namespace godwit::sessions {
+
+// Moves a disconnected handle, with the others of its lease, from its *holder* to this node. Its
+// open and locks stay in the record throughout. tests/model/adoption.pml has the rules.
+//
+// 1. Locate: the holder syncs the handles, and sends their states.
+// 2. Import: this node adds the lease to its caching entry, so that each later conflict finds it.
+//    If the record refuses that, a lease without write caching loses its caching.
+// 3. Commit: the holder yields the handles, unless they or their lease have changed.
+// 4. Adopt: one operation per handle makes its entries in the record this node's.
+// 5. Release: the holder discards the handles. Only then can they be used here.
+//
+// A placeholder has no entries, so it omits step 4.
+class HandleMover {
+ public:
+  using Message = proto::durable::Message;
+
+  HandleMover(Environment environment, files::FileService& files,
+              const access::IdentityMap& identities, DurableTable& table,
+              const BackupStore& backups, DurablePoll& poll)
+      : environment_(environment),
+        files_(files),
+        identities_(identities),
+        table_(table),
+        backups_(backups),
+        poll_(poll) {}
+
+  // Returns the handle, busy and on this node. Fails with kObjectNameNotFound, with kAccessDenied
+  // if it is another user's, with kHandleAttached, or as FileService::ConnectTree does.
+  Task<Result<DurableHandlePointer>> AcquireHandle(Message::Locate query);
+
+  // Has `peers` adopt the disconnected handles of this node, which is drained. It waits for a busy
+  // handle for a limited time, or until the end of that one's grace period. With `is_stopping`,
+  // this node adopts no handle afterwards.
+  Task<> HandOverHandles(std::vector<NodeId> peers, bool is_stopping);
+
+  // Returns false if `request` is none of a move.
+  bool HandleRequest(NodeId sender, const Message& request);
+  // Discards the handles that were yielded to a node that is now dead.
+  void HandleView();
+
+ private:
+  struct Yield {
+    Member destination;
+    std::vector<DurableHandlePointer> handles;
+  };
+
+  struct Adopter {
+    std::set<HandleId> offered_ids;
+    int request_count = 0;  // In progress.
+    Time progress_time;
+  };
+
+  DurableHandlePointer FindHandle(const Message::Locate& query) const;
+
+  // The new node's steps. The first three return kSuccess if the handle may be here now, and
+  // kPending if the attempt must be repeated.
+  Task<Status> FetchHandle(const Message::Locate& query);
+  Task<Status> MoveHandles(NodeId holder, HandleSet set);
+  Task<Status> AdoptHandles(NodeId holder, HandleSet set,
+                            std::vector<DurableHandlePointer> handles);
+
+  // The holder's steps.
+  Message::Response ServeLocate(NodeId sender, const Message::Locate& query);
+  // Fails with kPending until all handles of the lease are disconnected and synced.
+  Result<std::vector<DurableHandlePointer>> PrepareExport(const DurableHandlePointer& handle);
+  Task<> ServeCommit(NodeId sender, Message request);
+  // Returns true if `set` has the present state of `handles`.
+  static bool IsUnchanged(const HandleSet& set, std::span<const DurableHandlePointer> handles);
+
+  // Returns true if no handle remains that one of `peers` could still adopt.
+  bool OfferHandles(std::vector<NodeId> peers);
+  Task<> RequestAdoption(NodeId peer, Message request);
+  Task<> ServeAdoption(NodeId sender, Message request);
+
+  Environment environment_;
+  files::FileService& files_;
+  const access::IdentityMap& identities_;
+  DurableTable& table_;
+  const BackupStore& backups_;
+  DurablePoll& poll_;
+  std::map<HandleId, Yield> yields_;  // By the first handle.
+  std::map<NodeId, Adopter> adopters_;
+  int served_adoption_count_ = 0;  // In progress.
+  bool is_stopping_ = false;
+  TaskScope tasks_;
+};
+
+// Never sent to clients.
+inline constexpr Status kHandleAttached{0xE0000102};
+
+}  // namespace godwit::sessions

@@ -47,3 +47,5 @@ The cost is that other writers of those files wait for those jobs. A write of th
 
 **Open.** A further independent tester (a model) showed that gap with an overwriting open, and that cost with an unrelated session's logon (`test_blocked_open_of_a_kept_session_truncates_no_later_save`,
 `test_unrelated_logon_delays_no_disjoint_write`). The fix stays, because a lost save is worse than the wait. Both need the logon to name its previous session, which its node would then abandon. That was not built.
+
+**Replaced.** The announcements, their timer and the probes are gone: [overlapping writes are ordered](write-order.md).

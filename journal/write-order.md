@@ -52,3 +52,18 @@ dropped, as they are by a crash. A logoff still completes them.
 An SMB client sends the offset of its cached page, so writing at the end regardless of it duplicated data: `0123` and a page `012345` gave `0123012345`. MS-SMB2 3.3.5.13 refuses a write within the file's size without write access.
 Godwit accepts one if the existing bytes are equal, which covers cached pages and replays. That needs read access, or the status would reveal the content byte by byte. Two SMB clients that append at one offset no longer
 both succeed: the second gets `ACCESS_DENIED`. The native protocol defines that such a handle ignores the offset, and its clients cache nothing, so it is unchanged.
+
+## Cost
+
+Operations that a node sent to another node's record, per step, over 2,000 steps on 8 files of 4 nodes. A node is the master of a quarter of the files, so 1.5 means one acquire and one release. Only the acquire is awaited.
+
+| Step | Before | After |
+|---|--:|--:|
+| Write or resize of a private file | 0 | 0 |
+| Write beside three reading nodes | 0.01 | 0.02 |
+| Lock, write and unlock, on four nodes in turn | 1.50 | 1.50 |
+| The same with a resize every 50 steps | 1.53 | 1.52, and 0.05 recalls |
+| Write without a lock, on four nodes in turn | 0.04 | 1.50 |
+| Resize, on four nodes in turn | 3.00 | 1.50 |
+
+Delegating smaller regions to several writers could recover part of the fifth row. It was not tried: each region would also wait for its holder's fence.

@@ -41,13 +41,21 @@ class EffectToken {
   EffectToken() = default;
 };
 
-struct EffectAwaiter : internal::InterruptionAwaiter {
+struct EffectAwaiter {
+  bool await_ready() const { return false; }
+  template <typename Promise>
+  bool await_suspend(std::coroutine_handle<Promise> task) {
+    return request.await_suspend(task);
+  }
   Result<EffectToken> await_resume() const {
+    Interruption* const interruption = request.await_resume();
     if (interruption == nullptr) return EffectToken();
     if (interruption->IsAbandoned()) return Fail(Status::kCancelled);
     interruption->is_committed = true;
     return EffectToken();
   }
+
+  internal::InterruptionAwaiter request;
 };
 
 // `co_await BeginEffect()` commits the calling task's request, or fails with kCancelled if that is
@@ -55,12 +63,18 @@ struct EffectAwaiter : internal::InterruptionAwaiter {
 // requests, and directly starts its storage job.
 inline EffectAwaiter BeginEffect() { return {}; }
 
-// Commits the request and awaits `effect(token)`, which returns a Task<Status>.
+// Commits the request and awaits `effect(token)`, which returns a Task<Status>. kRetry states that
+// it has had no effect, so the request is then waiting again.
 template <typename Effect>
 Task<Status> RunEffect(Effect effect) {
+  Interruption* const interruption = co_await GetInterruption();
+  const bool was_committed = interruption != nullptr && interruption->is_committed;
   const Result<EffectToken> token = co_await BeginEffect();
   if (!token) co_return token.error();
-  co_return co_await effect(*token);
+  const Status status = co_await effect(*token);
+  if (status == Status::kRetry && interruption != nullptr)
+    interruption->is_committed = was_committed;
+  co_return status;
 }
 
 // While it exists, calls `on_request` at intervals if `interruption` is requested. The first call

@@ -121,7 +121,8 @@ Task<Status> FileService::SetClientAttributes(Handle& handle,
     co_return Status::kAccessDenied;
   }
   const HandleTable::Call call(context_->handles, handle);
-  const records::ScopedLock lock = co_await LockAttributes(*context_, handle);
+  const auto lock = co_await AwaitInterruptibly(LockAttributes(*context_, handle));
+  if (!lock) co_return lock.error();
   const Result<void> written = co_await RunAttributeChange(
       *context_, handle,
       [&](const ExtendedAttributes& file) { return WriteClientAttributes(file, attributes); });

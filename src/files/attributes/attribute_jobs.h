@@ -18,12 +18,17 @@ Task<Result<Value>> RunAttributeJob(Context& context, Handle& handle, Job job) {
   co_return std::move(result).map_error([](std::errc error) { return ToStatus(error); });
 }
 
-// The same for a job that writes an attribute, which advances the file's change time. The caller
-// also holds LockAttributes.
+// Commits the request, and runs a job that writes an attribute, which advances the file's change
+// time. The caller also holds LockAttributes.
 template <typename Job>
 Task<Result<void>> RunAttributeChange(Context& context, Handle& handle, Job job) {
-  return context.modifications.RunModification(handle, Modification::kData,
-                                               RunAttributeJob(context, handle, std::move(job)));
+  const Status status = co_await context.modifications.RunChange(
+      handle, Modification::kData, [&](EffectToken) -> Task<Status> {
+        const Result<void> result = co_await RunAttributeJob(context, handle, std::move(job));
+        co_return result ? Status::kSuccess : result.error();
+      });
+  if (status != Status::kSuccess) co_return Fail(status);
+  co_return {};
 }
 
 inline Task<records::ScopedLock> LockAttributes(

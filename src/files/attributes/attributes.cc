@@ -124,20 +124,21 @@ Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) 
   const Descriptor file = *(*pin)->descriptor;
   std::optional<FileTime> fixed_time = update.modification_time;
   UpdateEffects effects;
-  const SystemResult<> applied = co_await context_->modifications.RunModification(
+  const auto apply_update = [&](FileSystem& file_system) {
+    const SystemResult<> result =
+        ApplyUpdate(file_system, handle.tree->root->mount.info, file, update, effects);
+    if (!result || fixed_time || update.keeps_modification_time != true) return ToStatus(result);
+    return ToStatus(ExtendedAttributes::List(file_system, file)
+                        .and_then(ReadFileInfo)
+                        .map([&](const FileInfo& info) { fixed_time = info.modification_time; }));
+  };
+  const Status status = co_await context_->modifications.RunChange(
       handle, ChangesStoredAttributes(update) ? Modification::kAttributes : Modification::kData,
-      context_->storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
-        const SystemResult<> result =
-            ApplyUpdate(file_system, handle.tree->root->mount.info, file, update, effects);
-        if (!result || fixed_time || update.keeps_modification_time != true) return result;
-        return ExtendedAttributes::List(file_system, file)
-            .and_then(ReadFileInfo)
-            .map([&](const FileInfo& info) { fixed_time = info.modification_time; });
-      }));
+      [&](EffectToken) { return context_->storage.Run(GetJobKey(handle), apply_update); });
   if (effects.has_written_attributes) context_->modifications.RecordAttributeChange(handle);
-  if (effects.is_partial || ToStatus(applied) == Status::kUnexpectedIoError)
+  if (effects.is_partial || status == Status::kUnexpectedIoError)
     co_await ReportAttributeUpdate(*context_, handle, update);
-  if (!applied) co_return ToStatus(applied);
+  if (status != Status::kSuccess) co_return status;
   if (update.keeps_modification_time == false) {
     handle.fixed_modification_time.reset();
   } else if (fixed_time) {

@@ -209,15 +209,18 @@ Task<Status> FileService::SetDescriptor(Handle& handle, access::DescriptorUpdate
   if (!pin) co_return pin.error();
   SystemResult<> sync_result;
   records::ScopedLock tracked_call = context_->lost_writes.TrackCall(GetFileKey(handle));
-  const SystemResult<> written = co_await context_->modifications.RunModification(
+  const auto write_permissions = [&](FileSystem& file_system) {
+    return ToStatus(ExtendedAttributes::List(file_system, *(*pin)->descriptor)
+                        .and_then([&](const ExtendedAttributes& file) {
+                          return PreserveReadOnlyAttribute(file).and_then([&] {
+                            return WriteDurablePermissions(file, *permissions, sync_result);
+                          });
+                        }));
+  };
+  const Status write_status = co_await context_->modifications.RunChange(
       handle, Modification::kPermissions,
-      context_->storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
-        return ExtendedAttributes::List(file_system, *(*pin)->descriptor)
-            .and_then([&](const ExtendedAttributes& file) {
-              return PreserveReadOnlyAttribute(file).and_then(
-                  [&] { return WriteDurablePermissions(file, *permissions, sync_result); });
-            });
-      }));
+      [&](EffectToken) { return context_->storage.Run(GetJobKey(handle), write_permissions); });
+  if (write_status == Status::kCancelled) co_return write_status;
   if (!sync_result && !handle.is_directory)
     co_await context_->lost_writes.ReportLoss(GetFileKey(handle), sync_result.error());
   tracked_call = {};
@@ -228,7 +231,7 @@ Task<Status> FileService::SetDescriptor(Handle& handle, access::DescriptorUpdate
                                       stored ? &*stored : nullptr);
   }
   co_await ReportModification(*context_, handle, notification::Filter::kSecurity);
-  co_return ToStatus(written);
+  co_return write_status;
 }
 
 }  // namespace godwit::files

@@ -241,8 +241,7 @@ Task<Status> ChangeRange(Context& context, CachedDescriptor& entry, locking::Byt
       result = co_await RunWriteJob(token, context, entry, range, data, write);
     co_return ToStatus(result);
   };
-  co_return co_await context.modifications.RunModification(entry.handle, Modification::kData,
-                                                           RunEffect(change));
+  co_return co_await context.modifications.RunChange(entry.handle, Modification::kData, change);
 }
 
 }  // namespace
@@ -289,8 +288,7 @@ Task<Status> TruncateData(Context& context, CachedDescriptor& entry, std::uint64
   const auto truncate = [&context, &entry, size](EffectToken token) -> Task<Status> {
     co_return ToStatus(co_await RunTruncationJob(token, context, entry, size));
   };
-  return context.modifications.RunModification(entry.handle, Modification::kData,
-                                               RunEffect(truncate));
+  return context.modifications.RunChange(entry.handle, Modification::kData, truncate);
 }
 
 }  // namespace godwit::files

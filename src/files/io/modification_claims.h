@@ -8,6 +8,7 @@
 #include <boost/intrusive/list.hpp>
 
 #include "effects/environment.h"
+#include "effects/interruption.h"
 #include "effects/wait_queue.h"
 #include "files/handles/handle.h"
 #include "namespace/resolution/entry_claims.h"
@@ -46,6 +47,12 @@ class ModificationClaims {
     if (!HasCurrentClaims(state)) co_await ClaimNames(state);
     EndModification(state);
     co_return result;
+  }
+
+  // The same for a client's change, which commits once it has the claims; see RunEffect.
+  template <typename Effect>
+  Task<Status> RunChange(const Handle& handle, Modification modification, Effect effect) {
+    return RunModification(handle, modification, RunEffect(std::move(effect)));
   }
 
   // States that the handle's current or latest modification has also changed stored attributes.

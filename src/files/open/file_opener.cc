@@ -266,9 +266,9 @@ class FileOpener {
     if (status != Status::kSuccess) co_return status;
 
     if (is_truncating) {
-      co_return co_await context_.modifications.RunModification(
+      co_return co_await context_.modifications.RunChange(
           handle, Modification::kAttributes,
-          RunEffect([&](EffectToken token) { return OverwriteFile(token, needs_creation_time); }));
+          [&](EffectToken token) { return OverwriteFile(token, needs_creation_time); });
     }
     const bool needs_tracking =
         can_write && NeedsModificationTracking(*location_.metadata, location_.attributes.value());

@@ -42,8 +42,6 @@ Task<Status> ChangeStream(Context& context, Handle& handle, Change change) {
     if (!data) co_return data.error();
     const Result<records::ScopedLock> reservation = co_await change(*data);
     if (!reservation) co_return reservation.error();
-    const auto token = co_await BeginEffect();
-    if (!token) co_return token.error();
     bool has_set_archive = false;
     context.descriptors.MarkStreamWritten(
         handle);  // A loss can be reported before the job has ended.

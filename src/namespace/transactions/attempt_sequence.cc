@@ -48,7 +48,7 @@ Task<bool> AttemptSequence::WaitForNextAttempt() {
                       50us * ((1 << std::min(attempt_count_ - 1, kMaxDoublingCount)) - 1));
     Interruption* const interruption = co_await GetInterruption();
     if (attempt_count_ > kMaxDoublingCount && interruption != nullptr &&
-        interruption->is_requested())
+        interruption->IsRequested())
       waited = Fail(Status::kWithdrawn);
   }
   ++attempt_count_;

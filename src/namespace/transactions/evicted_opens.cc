@@ -63,7 +63,7 @@ Task<Result<records::ScopedLock>> RaiseCancellableBarrier(Context& context, std:
   Interruption interruption{
       .scheduler = request->scheduler,
       .abandoned_tasks = request->abandoned_tasks,
-      .is_requested = [&] { return wait.IsCancelled() || request->is_requested(); }};
+      .is_requested = [&] { return wait.IsCancelled() || request->IsRequested(); }};
   Callback unregister_wait = context.locks.GetLeaseBreaker().RegisterWait(wait);
   auto raised = co_await AwaitInterruptibly(context.barriers.RaiseBarrier(std::move(path)))
                     .WithInterruption(&interruption);

@@ -13,8 +13,10 @@ import pytest
 from local_cluster import wait_until
 from smb.drain_helpers import run_set_up
 from smb.leasing_client import LEASE, OPLOCK_BREAK, LeasingClient, encode_caching
-from smb.raw_client import EMPTY_BODY, Command, RawClient, Status, encode_create, encode_write
+from smb.raw_client import (EMPTY_BODY, Command, Control, RawClient, Status, encode_create,
+                            encode_write)
 from smb.samba_programs import get_credentials, get_smb_address
+from smb.test_controls import copy_chunks
 from smb.test_ended_sessions import OPEN_IF, OVERWRITE_IF, read_file, save_file
 from test_request_order import create_file_of_master, hosts  # noqa: F401
 
@@ -121,6 +123,51 @@ def test_blocked_write_of_a_connected_client_delays_only_an_overlapping_save(
         assert not save.done()
     save.result()
     assert read_file(client, "file") == b"newer data!"
+
+
+def zero_file(client, file_id):
+    return client.control_file(file_id, Control.SET_ZERO_DATA, struct.pack("<QQ", 0, 20))[0]
+
+
+def copy_two_chunks(client, file_id):
+    return copy_chunks(client, client.open_file("source"), file_id, [(0, 0, 10), (10, 10, 10)])[0]
+
+
+def write_under_lock(client, file_id):
+    assert client.lock_range(file_id, 0, 20) == Status.SUCCESS
+    return client.write_data(file_id, 0, b"x" * 20)
+
+
+def write_end(client, file_id):
+    return client.write_data(file_id, 15, b"newer")
+
+
+def truncate_file(client, file_id):
+    return client.set_info(file_id, END_OF_FILE_CLASS, struct.pack("<Q", 15))
+
+
+@pytest.mark.parametrize("path, operations, change, later_change, end", [
+    ("file", ["write", "fallocate"], zero_file, write_end, b"newer"),
+    ("file", ["write"], copy_two_chunks, write_end, b"newer"),
+    ("file", ["write"], write_under_lock, truncate_file, b""),
+    ("file", ["setattr"], truncate_file, write_end, b"newer"),
+    ("file:stream", ["setxattr"], zero_file, write_end, b"newer")])
+def test_blocked_change_precedes_a_later_one_of_its_last_bytes(
+        mounted_cluster, connect_smb, path, operations, change, later_change, end):
+    cluster, storage = mounted_cluster
+    client, other = connect_smb(cluster, 0), connect_smb(cluster, 1)
+    file_id, other_id = client.open_file(path), other.open_file(path)
+    for each in (file_id, client.open_file("source")):
+        assert client.write_data(each, 0, b"o" * 20) == Status.SUCCESS
+    with ThreadPoolExecutor() as executor, \
+            storage.add_rule(*operations, path="data/file", block=True, max_count=1) as rule:
+        outcomes = [executor.submit(change, client, file_id)]
+        rule.wait_until_blocked()
+        outcomes.append(executor.submit(later_change, other, other_id))
+        assert not wait(outcomes, 0.5).done
+    assert [outcome.result() for outcome in outcomes] == [Status.SUCCESS] * 2
+    assert client.close_file(file_id) == Status.SUCCESS
+    assert read_file(other, path)[15:] == end
 
 
 @pytest.mark.parametrize("disposition", ["open", "overwrite_if"])

@@ -157,6 +157,7 @@ Task<> ClientConnection::StartCalls() {
   if (is_following_ || (session_ && (session_->IsQuiesced() || session_->HasEnded()))) co_return;
   for (auto& [id, call] : calls_) {
     if (std::exchange(call.is_started, true)) continue;
+    call.start_time = simulation_.GetTime();
     call.start_generation = daemon_->GetNode().GetThawedGeneration();
     server_tasks_.Spawn(ServeRequest(call.request, call.acquisition));
   }
@@ -335,34 +336,21 @@ void ClientConnection::AdoptMovedSession(Daemon& daemon, sessions::SessionPointe
   }
   proto::handover::ReplayLog log;
   session_->GetReplayLog().ExportState(log);
-  const std::vector<const DaemonHistory*> nodes = ListDaemonHistories(cluster_);
-  bool has_directory_rename = false;
+  Duration max_age{};
   for (auto& [id, call] : calls_) {
     if (call.response) continue;
     const bool is_listed = std::ranges::count(log.withdrawn_request_ids(), id) > 0;
-    has_directory_rename |= is_listed && IsDirectoryRename(call.request);
+    if (is_listed) max_age = std::max(max_age, simulation_.GetTime() - call.start_time);
     const UnansweredRequest request{
-        .start_generation = call.start_generation,
-        .has_interim_answer = call.acquisition && call.acquisition->queued_time != kNever,
-        .awaits_barrier = has_directory_rename};
-    const bool is_withdrawn = is_listed && MayBeWithdrawn(request, nodes);
+        .age = max_age,
+        .has_interim_answer = call.acquisition && call.acquisition->queued_time != kNever};
+    const bool is_withdrawn = is_listed && MayBeWithdrawn(request);
     if (std::exchange(call.is_started, false) && !is_withdrawn &&
         !session_->HasImportedRequest(sessions::RequestId{id})) {
       cluster_.ReportViolation(
           fmt::format("a move lost a request: session={} request={}", index_, id));
     }
   }
-}
-
-// Another client can have renamed the directory since, so a request by path may name none.
-bool ClientConnection::IsDirectoryRename(const proto::Request& request) const {
-  if (!request.has_rename()) return false;
-  if (request.rename().handle_id() != 0) {
-    const auto handle = session_->GetHandleInfo(sessions::HandleId{request.rename().handle_id()});
-    return handle && handle->is_directory;
-  }
-  const auto inode = simulation_.GetVolume().FindInode(GetStoragePath(request.rename().path()));
-  return !inode || inode->metadata.type == FileType::kDirectory;
 }
 
 // The session held its grants until a node that had it failed, and `reporter` has released them.

@@ -51,6 +51,7 @@ class ClientConnection final : sessions::ClientLink {
     bool is_started = false;
     std::optional<proto::Response> response;
     Generation start_generation{};  // In which its node had last thawed.
+    Duration start_time{};
   };
 
   void SendResponse(std::string_view head, std::string_view tail) override;
@@ -80,7 +81,6 @@ class ClientConnection final : sessions::ClientLink {
   void SendResume(NodeId node);
   Task<> ResumeMovedSession(Daemon& daemon);
   void AdoptMovedSession(Daemon& daemon, sessions::SessionPointer session);
-  bool IsDirectoryRename(const proto::Request& request) const;
   void RecordLossDuringMove(Daemon& reporter);
   void RecordAnswer(Acquisition& acquisition, Status status);
 

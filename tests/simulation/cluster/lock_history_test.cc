@@ -223,33 +223,26 @@ TEST_F(LockHistoryTest, DetectsRepeatedFencingToken) {
   ExpectViolation("fencing token");
 }
 
-TEST(WithdrawalRuleTest, InterruptionNeedsAStopBesideAnUnfencedNode) {
-  DaemonHistory source{.is_stopping = true};
+TEST(WithdrawalRuleTest, NeedsALongWaitAndNoInterimAnswer) {
+  EXPECT_TRUE(MayBeWithdrawn({.age = 100ms}));
+  EXPECT_FALSE(MayBeWithdrawn({.age = 99ms}));
+  EXPECT_FALSE(MayBeWithdrawn({.age = 1s, .has_interim_answer = true}));
+}
+
+TEST(WithdrawalRuleTest, OnlyAStopBesideAnUnfencedNodeInterruptsADeletion) {
+  DaemonHistory source;
   DaemonHistory node;
-  const std::array nodes = {&source, &node};
+  const std::array nodes = {&node};
+  source.is_stopping = true;
   EXPECT_FALSE(MayInterruptDeletion(source, Generation{5}, nodes));
   node.eviction_time = 1s;
   EXPECT_TRUE(MayInterruptDeletion(source, Generation{5}, nodes));
+  node.death_time = 2s;
+  node.death_generation = Generation{5};
+  EXPECT_TRUE(MayInterruptDeletion(source, Generation{4}, nodes));
+  EXPECT_FALSE(MayInterruptDeletion(source, Generation{5}, nodes));
   source.is_stopping = false;
-  EXPECT_FALSE(MayInterruptDeletion(source, Generation{5}, nodes));
-  source.is_stopping = true;
-  node.death_time = 2s;
-  node.death_generation = Generation{5};
-  EXPECT_FALSE(MayInterruptDeletion(source, Generation{5}, nodes));
-}
-
-TEST(WithdrawalRuleTest, NeedsAnUnfencedNodeOrABarrierAndNoInterimAnswer) {
-  DaemonHistory node;
-  const std::array nodes = {&node};
-  EXPECT_FALSE(MayBeWithdrawn({Generation{5}}, nodes));
-  EXPECT_TRUE(MayBeWithdrawn({.awaits_barrier = true}, nodes));
-  node.eviction_time = 1s;
-  EXPECT_TRUE(MayBeWithdrawn({Generation{5}}, nodes));
-  EXPECT_FALSE(MayBeWithdrawn({.has_interim_answer = true}, nodes));
-  node.death_time = 2s;
-  node.death_generation = Generation{5};
-  EXPECT_TRUE(MayBeWithdrawn({Generation{4}}, nodes));
-  EXPECT_FALSE(MayBeWithdrawn({Generation{5}}, nodes));
+  EXPECT_FALSE(MayInterruptDeletion(source, Generation{4}, nodes));
 }
 
 }  // namespace

@@ -8,9 +8,8 @@
 namespace godwit::simulation {
 
 struct UnansweredRequest {
-  Generation start_generation{};  // In which its node had last thawed when it began.
+  Duration age{};  // Of this request, or of an earlier one that the move has withdrawn.
   bool has_interim_answer = false;
-  bool awaits_barrier = false;  // It is a directory's rename, or follows a withdrawn one.
 };
 
 // Returns true if one of `nodes` has been evicted, and was not yet dead in `generation`.
@@ -23,12 +22,9 @@ inline bool HasUnfencedNodeSince(Generation generation,
 }
 
 // Returns true if a move may have withdrawn `request`, which then starts again at the destination.
-// That requires a rename barrier, or an evicted node that was not dead when the request began. A
-// request with an interim answer must keep its position instead.
-inline bool MayBeWithdrawn(const UnansweredRequest& request,
-                           std::span<const DaemonHistory* const> nodes) {
-  return !request.has_interim_answer &&
-         (request.awaits_barrier || HasUnfencedNodeSince(request.start_generation, nodes));
+// That requires a long wait. A request with an interim answer must keep its position instead.
+inline bool MayBeWithdrawn(const UnansweredRequest& request) {
+  return !request.has_interim_answer && request.age >= 100ms;
 }
 
 // Returns true if `source` may answer kUnexpectedIoError to a deletion that it began in

@@ -1,5 +1,7 @@
 # Durable handles
 
+The move below now serves only a dead node's handles. A live node's [stay open](disconnected-handles.md).
+
 ## Problem
 
 A lost connection or a failed node closed every SMB handle, with its locks and its client's cached writes. A handle

@@ -1,5 +1,7 @@
 #include "effects/file_system.h"
 
+#include "effects/rename_by_link.h"
+
 namespace godwit {
 namespace {
 
@@ -21,6 +23,8 @@ SystemResult<> RenameOverPlaceholder(FileSystem& file_system, Descriptor directo
   }
   return renamed;
 }
+
+}  // namespace
 
 SystemResult<> RenameByLink(FileSystem& file_system, Descriptor directory, const std::string& name,
                             std::uint64_t inode, Descriptor new_directory,
@@ -45,8 +49,6 @@ SystemResult<> RenameByLink(FileSystem& file_system, Descriptor directory, const
   if (source && is_denied) std::ignore = file_system.UnlinkFile(new_directory, new_name);
   return unlinked;
 }
-
-}  // namespace
 
 SystemResult<IoMode> SelectUncachedIoMode(FileSystem& file_system, Descriptor directory,
                                           const std::string& path, IoMode io_mode) {

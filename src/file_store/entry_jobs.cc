@@ -1,5 +1,7 @@
 #include "file_store/entry_jobs.h"
 
+#include "effects/rename_by_link.h"
+
 namespace godwit::files {
 namespace {
 
@@ -30,6 +32,17 @@ SystemResult<> CallRename(FileSystem& file_system, const EntryName& source, cons
   return file_system.RenameFile(source.directory, source.name, target.directory, target.name);
 }
 
+SystemResult<> ResolveRename(FileSystem& file_system, const EntryName& source,
+                             const EntryName& target, FileIdentity file, SystemResult<> renamed) {
+  if (renamed) return {};
+  const auto has_new_name = RefersToFile(file_system, target, file);
+  // RenameWithoutReplacing can fail between its two steps.
+  if (has_new_name == true && RefersToFile(file_system, source, file) != false) {
+    return Fail(errc::io_error);
+  }
+  return ResolveFailure(renamed.error(), has_new_name);
+}
+
 }  // namespace
 
 bool IsNfsTemporaryName(const MountInfo& mount, std::string_view name) {
@@ -53,14 +66,15 @@ SystemResult<bool> RefersToFile(FileSystem& file_system, const EntryName& entry,
 SystemResult<> RenameEntry(FileSystem& file_system, const EntryName& source,
                            const EntryName& target, FileIdentity file, RenameMode mode,
                            const SplitRenameHook& before_split) {
-  const auto renamed = CallRename(file_system, source, target, mode, before_split);
-  if (renamed) return {};
-  const auto has_new_name = RefersToFile(file_system, target, file);
-  // RenameWithoutReplacing can fail between its two steps.
-  if (has_new_name == true && RefersToFile(file_system, source, file) != false) {
-    return Fail(errc::io_error);
-  }
-  return ResolveFailure(renamed.error(), has_new_name);
+  return ResolveRename(file_system, source, target, file,
+                       CallRename(file_system, source, target, mode, before_split));
+}
+
+SystemResult<> RenameEntryByLink(FileSystem& file_system, const EntryName& source,
+                                 const EntryName& target, FileIdentity file) {
+  return ResolveRename(file_system, source, target, file,
+                       RenameByLink(file_system, source.directory, source.name, file.inode,
+                                    target.directory, target.name));
 }
 
 SystemResult<> LinkEntry(FileSystem& file_system, const EntryName& source, const EntryName& target,

@@ -49,6 +49,8 @@ SystemResult<bool> RefersToFile(FileSystem& file_system, const EntryName& entry,
 SystemResult<> RenameEntry(FileSystem& file_system, const EntryName& source,
                            const EntryName& target, FileIdentity file, RenameMode mode,
                            const SplitRenameHook& before_split = nullptr);
+SystemResult<> RenameEntryByLink(FileSystem& file_system, const EntryName& source,
+                                 const EntryName& target, FileIdentity file);
 SystemResult<> LinkEntry(FileSystem& file_system, const EntryName& source, const EntryName& target,
                          FileIdentity file);
 

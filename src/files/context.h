@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "file_store/directory_syncer.h"
 #include "files/descriptors/descriptor_cache.h"
@@ -18,7 +19,7 @@
 #include "files/io/transfer_monitor.h"
 #include "files/io/write_order.h"
 #include "intent_log/intent_log.h"
-#include "namespace/intents/intent_reader.h"
+#include "namespace/intents/intents.h"
 #include "namespace/intents/name_recovery.h"
 #include "namespace/intents/recovery_gate.h"
 #include "namespace/resolution/entry_claims.h"
@@ -48,6 +49,7 @@ struct Context {
         names(name_service),
         options(std::move(service_options)),
         poll(environment.scheduler, std::move(send)) {
+    locks.SetDeletionStore(deletion_intents);
     locks.SetOrphanRemover(std::bind_front(RemoveOrphanedLink, std::ref(*this)), orphan_removals,
                            std::bind_front(PinOrphanedLink, std::ref(*this)));
   }
@@ -64,6 +66,8 @@ struct Context {
                                      *message.mutable_intent_log() = std::move(content);
                                      poll.SendMessage(recipient, std::move(message));
                                    }};
+  DeletionIntents deletion_intents{environment.logger, intent_log};
+  std::set<std::uint32_t> volumes_with_split_renames;  // See NamingJob::NeedsIntent.
   RecoveryGate gate{environment.scheduler};
   EntryDecoder decoder;
   EntryClaims claims{names, decoder};
@@ -115,9 +119,8 @@ struct Context {
   RemovedEntries removed_entries{environment, poll, intent_log, options.has_lease};
   MoveCounter moves{poll};
   DirectorySyncer directory_syncer{environment, storage};
-  RenameBarriers barriers{environment, poll, roots, handles};
+  RenameBarriers barriers{environment, poll, roots, handles, gate};
   HiddenLinkSweeper sweeper{*this};
-  IntentReader intent_reader{*this};
   NameRecovery name_recovery{*this};
   TaskScope orphan_removals;
 };

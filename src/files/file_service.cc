@@ -69,10 +69,7 @@ void FileService::HandleMessage(NodeId sender, const proto::FilesMessage& messag
   if (message.has_response()) {
     context_->poll.HandleResponse(sender, message);
   } else if (message.has_recover_names()) {
-    context_->name_recovery.StartPass(*this);
-    context_->poll.SendResponse(sender, message.request_id(), {});
-  } else if (message.has_read_intents()) {
-    context_->intent_reader.HandleRequest(sender, message);
+    context_->name_recovery.HandleRequest(*this, sender, message);
   } else if (message.has_intent_log()) {
     context_->intent_log.HandleMessage(sender, message.intent_log());
   } else if (message.has_notification()) {

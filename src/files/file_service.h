@@ -41,7 +41,7 @@ struct WatchOptions;
 struct MoveCounts;
 
 struct FileServiceOptions {
-  std::string cluster_directory;  // Exists. It gets the intents; see intents.h.
+  std::string cluster_directory;  // Exists. It gets the intent log.
   std::size_t max_idle_descriptor_count = 6144;
   // For operations in progress, which also use what idle handles do not. At least 6.
   std::size_t operation_descriptor_count = 1024;

@@ -49,6 +49,11 @@ class IntentTable {
   bool RemoveThrough(const IntentId& id);
   // Returns the intent with the kind and key of `id`, of any version, or null.
   const Intent* Find(const IntentId& id) const;
+  // Returns true if that intent has at least the version of `id`.
+  bool Covers(const IntentId& id) const {
+    const Intent* intent = Find(id);
+    return intent != nullptr && intent->id.version >= id.version;
+  }
 
   bool IsEmpty() const { return intents_.empty(); }
   auto begin() const { return intents_.begin(); }

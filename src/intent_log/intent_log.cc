@@ -58,9 +58,14 @@ Task<SystemResult<>> IntentLog::AppendIntent(Intent intent) {
 }
 
 Task<SystemResult<>> IntentLog::EndIntent(IntentId id) {
-  writer_.AddTombstone(id);
+  // A member can have appended the intent since it answered for an earlier tombstone.
+  spread_tombstones_.RemoveThrough(id);
+  sent_tombstones_.RemoveThrough(id);
+  const bool needs_commit = writer_.AddTombstone(id);
   ScheduleCollection();
-  co_return (co_await writer_.CommitEnds()).map([&] { EndOrphans(id); });
+  SystemResult<> result;
+  if (needs_commit) result = co_await writer_.CommitEnds();
+  co_return result.map([&] { EndOrphans(id); });
 }
 
 Task<SystemResult<>> IntentLog::EndOwnIntent(IntentId id) {
@@ -89,19 +94,27 @@ std::vector<Intent> IntentLog::ListOrphans(IntentKind kind) const {
   return {latest.begin(), latest.end()};
 }
 
-Task<SystemResult<std::optional<Intent>>> IntentLog::ConfirmOrphan(IntentId id) {
-  SystemResult<> result = co_await ReadOrphans();
-  const auto find_orphan = [&] {
-    std::optional<Intent> latest;
-    for (const auto& [name, log] : dead_logs_) {
-      const Intent* orphan = log.orphans.Find(id);
-      if (orphan != nullptr && (!latest || orphan->id.version > latest->id.version))
-        latest = *orphan;
-    }
-    return latest;
-  };
-  if (result && find_orphan()) result = co_await exchange_.Run();
-  co_return result.map(find_orphan);
+// A tombstone is discarded once its intent is in no log, so the logs are examined after the
+// exchange.
+Task<SystemResult<bool>> IntentLog::ConfirmIntent(IntentId id, std::optional<NodeId> writer) {
+  if (const auto read = co_await ReadOrphans(); !read) co_return Fail(read.error());
+  if (!writer && !IsOrphan(id)) co_return false;
+  is_confirmation_waiting_ = true;
+  const auto tombstones = co_await exchange_.Run();
+  if (!tombstones) co_return Fail(tombstones.error());
+  if ((*tombstones)->Covers(id)) co_return false;
+  if (writer) {
+    Message request;
+    Encode(id, *request.mutable_find_intent());
+    const auto response = co_await poll_.AskMember(*writer, std::move(request));
+    if (response && response->has_intent()) co_return true;
+  }
+  co_return (co_await ReadOrphans()).map([&] { return IsOrphan(id); });
+}
+
+bool IntentLog::IsOrphan(const IntentId& id) const {
+  return std::ranges::any_of(std::views::values(dead_logs_),
+                             [&](const DeadLog& log) { return log.orphans.Covers(id); });
 }
 
 // Reads the dead logs that are new to this node, and forgets those that have been deleted.
@@ -170,31 +183,57 @@ void IntentLog::EndOrphans(const IntentId& tombstone) {
 // A tombstone is in a dead log or at a member, and only moves from the former to the latter. So the
 // dead logs are read first. It is discarded once the intent's log is deleted, so they are listed
 // again afterwards. A member that dies instead of answering leaves a new dead log.
-Task<SystemResult<>> IntentLog::ExchangeTombstones() {
+Task<SystemResult<IntentLog::Tombstones>> IntentLog::ExchangeTombstones() {
+  const bool is_confirming = std::exchange(is_confirmation_waiting_, false);
+  const auto tombstones = std::make_shared<IntentTable>();
   while (true) {
-    if (const auto read = co_await ReadOrphans(); !read) co_return read;
+    if (const auto read = co_await ReadOrphans(); !read) co_return Fail(read.error());
     const std::uint64_t death_count = death_count_;
-    Message request;
-    Message::Exchange& exchange = *request.mutable_exchange();
-    exchange.set_needs_tombstones(!dead_logs_.empty());
-    for (const Intent& tombstone : writer_.GetContent().tombstones) {
-      const Intent* spread = spread_tombstones_.Find(tombstone.id);
-      if (spread == nullptr || *spread != tombstone)
-        Encode(tombstone.id, *exchange.add_tombstones());
-    }
-    if (const auto committed = co_await writer_.CommitEnds(); !committed) co_return committed;
+    const Message request = StartExchange(is_confirming || !dead_logs_.empty());
+    if (const auto committed = co_await writer_.CommitEnds(); !committed)
+      co_return Fail(committed.error());
+    bool is_spread = true;
+    IntentTable received;
     for (const auto& [node, response] : co_await poll_.AskMembers(request)) {
-      if (response.error() != 0) co_return Fail(std::errc{response.error()});
-      for (const wire::IntentId& tombstone : response.tombstones()) EndOrphans(Decode(tombstone));
+      is_spread &= response.error() == 0;
+      for (const wire::IntentId& encoded : response.tombstones()) {
+        received.Insert({Decode(encoded)});
+        // It may not be durable, and this node is about to act on it.
+        if (response.error() != 0) writer_.AddTombstone(Decode(encoded));
+      }
     }
-    if (!dead_logs_.empty()) {
-      if (const auto read = co_await refresh_.Run(); !read) co_return read;
+    SystemResult<> result;
+    if (!is_spread) result = co_await writer_.CommitEnds();
+    if (result && !dead_logs_.empty()) result = co_await refresh_.Run();
+    if (!result) co_return Fail(result.error());
+    for (const Intent& tombstone : received) {
+      EndOrphans(tombstone.id);
+      tombstones->Insert(tombstone);
     }
     if (death_count != death_count_) continue;
-    for (const wire::IntentId& id : exchange.tombstones()) spread_tombstones_.Insert({Decode(id)});
+    for (const auto& [name, log] : dead_logs_) {
+      for (const Intent& tombstone : log.content.tombstones) tombstones->Insert(tombstone);
+    }
+    for (const Intent& tombstone : std::exchange(sent_tombstones_, {})) {
+      if (is_spread) spread_tombstones_.Insert(tombstone);
+    }
     DiscardObsoleteTombstones();
-    co_return SystemResult<>();
+    ScheduleCollection();
+    co_return tombstones;
   }
+}
+
+IntentLog::Message IntentLog::StartExchange(bool needs_tombstones) {
+  sent_tombstones_ = {};
+  Message request;
+  Message::Exchange& exchange = *request.mutable_exchange();
+  exchange.set_needs_tombstones(needs_tombstones);
+  for (const Intent& tombstone : writer_.GetContent().tombstones) {
+    if (spread_tombstones_.Covers(tombstone.id)) continue;
+    Encode(tombstone.id, *exchange.add_tombstones());
+    sent_tombstones_.Insert(tombstone);
+  }
+  return request;
 }
 
 Task<> IntentLog::AnswerRequest(NodeId sender, Message request) {
@@ -204,6 +243,9 @@ Task<> IntentLog::AnswerRequest(NodeId sender, Message request) {
     result = (co_await ReadStorage(request.read_dead_logs())).map([&](wire::DeadLogs&& logs) {
       *response.mutable_dead_logs() = std::move(logs);
     });
+  } else if (request.has_find_intent()) {
+    const bool has_intent = GetOwnIntents().Covers(Decode(request.find_intent()));
+    response.set_has_intent(has_intent || !co_await writer_.CommitEnds());
   } else {
     bool needs_commit = false;
     for (const wire::IntentId& tombstone : request.exchange().tombstones()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -32,7 +33,7 @@ class IntentLog {
   IntentId AllocateId(IntentKind kind);
 
   // The intent is durable if this succeeds. Otherwise only a crash within the next commit can leave
-  // it. Requires: no EndIntent that ends it has completed, on any node.
+  // it. An EndIntent that has preceded it, on any node, may or may not end it.
   Task<SystemResult<>> AppendIntent(Intent intent);
   // A crash or a storage error can lose the intent.
   void StartAppend(Intent intent) { writer_.QueueIntent(std::move(intent)); }
@@ -61,10 +62,10 @@ class IntentLog {
   Task<> WaitForOrphans();
   std::vector<Intent> ListOrphans(IntentKind kind) const;
 
-  // Returns the orphan with the kind and key of `id` that has the highest version. Its result
-  // reflects every EndIntent that has completed before this call, so it waits for each member's
-  // answer or death.
-  Task<SystemResult<std::optional<Intent>>> ConfirmOrphan(IntentId id);
+  // Returns false if the intent has ended. It is an orphan, or was appended by `writer`, which can
+  // be this node. The result reflects every end that has completed before this call, so this waits
+  // for each member's answer or death.
+  Task<SystemResult<bool>> ConfirmIntent(IntentId id, std::optional<NodeId> writer = std::nullopt);
 
  private:
   struct DeadLog {
@@ -78,7 +79,11 @@ class IntentLog {
   Task<std::optional<wire::DeadLogs>> AskMembersToRead(const Message& request);
   void EndOrphans(const IntentId& tombstone);
 
-  Task<SystemResult<>> ExchangeTombstones();
+  using Tombstones = std::shared_ptr<const IntentTable>;
+
+  bool IsOrphan(const IntentId& id) const;
+  Task<SystemResult<Tombstones>> ExchangeTombstones();
+  Message StartExchange(bool needs_tombstones);
   Task<> AnswerRequest(NodeId sender, Message request);
 
   bool IsRecoveryMaster() const;
@@ -99,8 +104,10 @@ class IntentLog {
   std::uint64_t death_count_ = 0;
   std::optional<std::uint64_t> read_death_count_;  // That which `dead_logs_` reflects.
   IntentTable spread_tombstones_;  // Those of this log that end no intent of a live log.
+  IntentTable sent_tombstones_;    // Those of the exchange in progress.
   CoalescedCall<SystemResult<>> refresh_;
-  CoalescedCall<SystemResult<>> exchange_;
+  CoalescedCall<SystemResult<Tombstones>> exchange_;
+  bool is_confirmation_waiting_ = false;  // For the next run of `exchange_`.
   bool is_collecting_ = false;
   TaskScope tasks_;
 };

@@ -38,4 +38,8 @@ SystemResult<wire::DeadLogs> ReadDeadLogs(FileSystem& file_system,
 SystemResult<> RemoveLogFile(FileSystem& file_system, const std::string& cluster_directory,
                              const std::string& name);
 
+// Ends every stored intent of `kind`. Requires: no node is running.
+SystemResult<> EndStoredIntents(FileSystem& file_system, const std::string& cluster_directory,
+                                IntentKind kind);
+
 }  // namespace godwit::intent_log

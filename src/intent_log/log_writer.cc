@@ -25,8 +25,7 @@ void LogWriter::Open(LogFile file) {
 }
 
 void LogWriter::QueueIntent(Intent intent) {
-  const Intent* tombstone = content_.tombstones.Find(intent.id);
-  if (tombstone != nullptr && tombstone->id.version >= intent.id.version) return;
+  if (content_.tombstones.Covers(intent.id)) return;
   queued_intents_.Insert(std::move(intent));
   ScheduleCommit(kCommitDelay);
 }
@@ -37,11 +36,14 @@ void LogWriter::RemoveIntent(const IntentId& id) {
   ScheduleCommit(kCommitDelay);
 }
 
-void LogWriter::AddTombstone(const IntentId& id) {
+bool LogWriter::AddTombstone(const IntentId& id) {
+  if (content_.tombstones.Covers(id)) return uncommitted_tombstones_.Covers(id);
+  uncommitted_tombstones_.Insert({id});
   EraseIntent(id);
   content_.tombstones.Insert({id});
   Encode(id, *queued_ends_.add_tombstones());
   ScheduleCommit(kCommitDelay);
+  return true;
 }
 
 Task<SystemResult<>> LogWriter::CommitIntents() { co_return (co_await commit_.Run()).intents; }
@@ -69,6 +71,7 @@ Task<LogWriter::CommitResult> LogWriter::RunCommit() {
   commit_timer_.Cancel();
   committing_intents_ = std::exchange(queued_intents_, {});
   const wire::Batch ends = std::exchange(queued_ends_, {});
+  const IntentTable tombstones = uncommitted_tombstones_;
   is_file_outdated_ |= HasEnds(ends);
   while (!file_) co_await opening_.Wait();
 
@@ -93,6 +96,9 @@ Task<LogWriter::CommitResult> LogWriter::RunCommit() {
   if (result.intents) result.intents = result.ends;
   for (const Intent& intent : std::exchange(committing_intents_, {})) {
     if (result.intents) content_.intents.Insert(intent);
+  }
+  for (const Intent& tombstone : tombstones) {
+    if (result.ends) uncommitted_tombstones_.RemoveThrough(tombstone.id);
   }
   if (is_file_outdated_) ScheduleCommit(kRetryDelay);
   co_return result;

@@ -26,7 +26,8 @@ class LogWriter {
   void QueueIntent(Intent intent);
   // Ends the intent of this log that a tombstone `id` would end.
   void RemoveIntent(const IntentId& id);
-  void AddTombstone(const IntentId& id);
+  // Returns false if the log durably has that tombstone already.
+  bool AddTombstone(const IntentId& id);
   // The file keeps it until the next snapshot.
   void DiscardTombstone(const IntentId& id) { content_.tombstones.RemoveThrough(id); }
 
@@ -57,6 +58,7 @@ class LogWriter {
   LogContent content_;
   IntentTable queued_intents_;
   IntentTable committing_intents_;
+  IntentTable uncommitted_tombstones_;
   wire::Batch queued_ends_;
   // The file can have an intent that `content_` lacks, or lack a tombstone, although no end is
   // queued: a commit of ends is in progress, or a write has failed.

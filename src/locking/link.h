@@ -41,6 +41,11 @@ struct LinkState {
   bool IsReplaced() const { return !names.empty() && names.front().IsHidden(); }
   // The last handle has a name to remove.
   bool NeedsUnlink() const { return is_delete_pending || FindHiddenName() != nullptr; }
+  // Returns the names that a client may know. The original name has no path.
+  std::vector<LinkName> ListVisibleNames() const {
+    if (names.empty()) return {{original_name}};
+    return {names.begin(), names.end() - (FindHiddenName() != nullptr ? 1 : 0)};
+  }
 
   LinkId id{};
   NameHash original_name{};
@@ -51,10 +56,9 @@ struct LinkState {
   std::vector<LinkName> names;
   // While it is delete-pending: what a node without a handle needs to remove it. Opaque here.
   std::string removal_target;
-  bool is_undeleted = false;  // It was delete-pending, and has kept its name.
-  // A node has taken over its deletion from a dead one. If that node was absent, the deletion can
-  // have ended without its knowledge.
-  bool is_adopted = false;
+  // The ID of its latest deletion: the version that made it delete-pending. It stays when that
+  // deletion ends, and is zero if there was none.
+  Version deletion_version;
 
   friend bool operator==(const LinkState&, const LinkState&) = default;
 };
@@ -64,7 +68,7 @@ struct LinkUpdate {
   std::optional<bool> is_delete_pending;
   std::vector<LinkName> names;   // Empty leaves the names unchanged.
   std::string removal_target;    // Counts only with `is_delete_pending`.
-  bool is_removed = false;       // Delete-pending ends because the name no longer exists.
+  bool is_restoration = false;   // It is ignored if the link has had a deletion.
   bool is_withdrawable = false;  // It is its request's first effect; see Interruption.
   // It waits for the death of an evicted node that has the file open. Without this, an update that
   // cannot be withdrawn waits only for the end of that node's lease.

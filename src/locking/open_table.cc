@@ -113,12 +113,10 @@ Status OpenTable::UpdateLink(EntryId id, LinkUpdate update, Version version) {
     if (HasActiveOpen(other)) return IsClosed(other) ? Status::kRetry : Status::kOtherLinkConflict;
   }
   state.version = version;
-  if (update.is_delete_pending) {
-    state.is_undeleted = (state.is_delete_pending || state.is_undeleted) &&
-                         !*update.is_delete_pending && !update.is_removed;
+  if (update.is_delete_pending && !(update.is_restoration && state.deletion_version != Version())) {
     state.is_delete_pending = *update.is_delete_pending;
     state.removal_target = std::move(update.removal_target);
-    state.is_adopted = false;
+    if (state.is_delete_pending) state.deletion_version = version;
   }
   if (!update.names.empty()) {
     const LinkName* hidden_name = state.FindHiddenName();
@@ -167,8 +165,6 @@ void OpenTable::Restore(const LinkState& link) {
     links_.push_front(link);
   } else if (current->version < link.version) {
     *current = link;
-  } else if (current->version == link.version) {
-    current->is_adopted |= link.is_adopted;
   }
 }
 

@@ -1,6 +1,5 @@
 godwit_add_library(namespace
   SOURCES
-    intents/intent_reader.cc
     intents/intents.cc
     intents/name_recovery.cc
     intents/recovery_gate.cc

@@ -16,7 +16,6 @@ godwit_add_library(records
     master/data_master.cc
     master/delegation_policy.cc
     master/delegator.cc
-    master/deletion_copies.cc
     master/location_master.cc
     master/migration_policy.cc
     master/pause_detector.cc
@@ -29,7 +28,7 @@ godwit_add_library(records
     master/yielded_claims.cc
     origin/claim_table.cc
     origin/delegate.cc
-    origin/deletion_backups.cc
+    origin/deletion_logger.cc
     origin/hand_offs.cc
     origin/link_propagator.cc
     origin/range_requests.cc

@@ -97,7 +97,7 @@ Task<Status> LockService::Adopt(HandleClaim& handle) {
         ranges_.HandleAdoption(handle, result);
       });
   links_.EndAdoption(key, source);
-  if (status == Status::kSuccess) co_await CompleteBackups(key);
+  if (status == Status::kSuccess) std::ignore = co_await deletions_.LogLink(key, handle.open.link);
   co_return status;
 }
 

@@ -68,8 +68,7 @@ void Encode(const locking::LinkState& link, wire::LinkState& message) {
   message.set_is_delete_pending(link.is_delete_pending);
   EncodeAll(link.names, *message.mutable_names());
   message.set_removal_target(link.removal_target);
-  message.set_is_undeleted(link.is_undeleted);
-  message.set_is_adopted(link.is_adopted);
+  Encode(link.deletion_version, *message.mutable_deletion_version());
 }
 
 locking::LinkState Decode(const wire::LinkState& message) {
@@ -79,8 +78,7 @@ locking::LinkState Decode(const wire::LinkState& message) {
           .is_delete_pending = message.is_delete_pending(),
           .names = DecodeAll(message.names()),
           .removal_target = message.removal_target(),
-          .is_undeleted = message.is_undeleted(),
-          .is_adopted = message.is_adopted()};
+          .deletion_version = Decode(message.deletion_version())};
 }
 
 void Encode(const locking::OpenEntry& entry, wire::OpenEntry& message) {

@@ -6,7 +6,7 @@
 #include "records/leases/lease_breaker.h"
 #include "records/origin/claim_table.h"
 #include "records/origin/delegate.h"
-#include "records/origin/deletion_backups.h"
+#include "records/origin/deletion_logger.h"
 #include "records/origin/link_propagator.h"
 #include "records/origin/range_requests.h"
 #include "records/origin/router.h"
@@ -22,6 +22,7 @@ void EncodeOpen(const OpenRequest& request, wire::Operation::Open& message) {
   message.set_name(ToInteger(request.name));
   EncodeShareMode(request.mode, message);
   message.set_is_replacing(request.is_replacing);
+  message.set_is_closing(request.is_closing);
 }
 
 struct ProbeResult {
@@ -68,6 +69,7 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
   handle.session = request.session.value_or(SessionId{ToInteger(handle.open.id)});
   handle.open.mode = request.mode;
   handle.open.state = request.is_replacing ? OpenState::kReplacing : OpenState::kOpen;
+  if (request.is_closing) handle.open.state = OpenState::kClosing;
   handle.intent = request.lease.intent;
   const std::optional<Version> delegation_version =
       HasOwnLeaseConflict(key, request) ? std::nullopt : delegate_.TryOpen(handle, request.name);
@@ -91,11 +93,19 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
   std::optional<wire::OperationResult> refusal;
   Epoch epoch{};
   bool has_link_state = false;
+  bool is_confirmation_delayed = false;
   std::vector<NodeId> placeholder_nodes;
   verifier_.AddPendingRequest(handle.open.id, 1);
   const Status execution_status = co_await router_.ExecuteInterruptibly(
       key, std::move(operation), [&](const wire::OperationResult& result) {
-        verifier_.RemovePendingRequest(handle.open.id);
+        // A closing handle keeps a deletion until this open is confirmed, and so has stored it.
+        is_confirmation_delayed =
+            Status{result.status()} == Status::kSuccess &&
+            (result.link_state().is_delete_pending() ||
+             std::ranges::any_of(handle.file->links, [](const LinkClaim& link) {
+               return link.state.is_delete_pending;
+             }));
+        if (!is_confirmation_delayed) verifier_.RemovePendingRequest(handle.open.id);
         epoch = router_.GetEpoch();
         has_link_state = result.has_link_state();
         if (Status{result.status()} != Status::kSuccess) {
@@ -127,6 +137,10 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
     if (is_verified == false) co_return co_await Open(key, request);
     co_return Fail(is_verified ? status : is_verified.error());
   }
+  if (is_confirmation_delayed) {
+    std::ignore = co_await deletions_.LogLink(key, handle.open.link);
+    verifier_.RemovePendingRequest(handle.open.id);
+  }
   const std::optional<Epoch> link_epoch = has_link_state ? std::optional(epoch) : std::nullopt;
   const Status status =
       co_await CompleteOpen(handle, request, link_epoch, std::move(placeholder_nodes));
@@ -149,7 +163,11 @@ Task<Status> LockService::CompleteOpen(HandleClaim& handle, OpenRequest request,
       if (status == Status::kWithdrawn) co_return status;
     }
   }
-  if (!handle.file->links.empty()) co_await CompleteBackups(key);
+  // Otherwise a crash could restore a cancelled deletion after this handle has saved the file.
+  if (!handle.file->links.empty()) {
+    const Status status = co_await deletions_.LogLink(key, handle.open.link);
+    if (status != Status::kSuccess && !FindLinkState(handle)->is_delete_pending) co_return status;
+  }
   if (placeholder_nodes.empty() && !leases_.HasPlaceholder(key)) co_return Status::kSuccess;
   const auto broken =
       co_await AwaitInterruptibly(BreakPlaceholders(key, request, std::move(placeholder_nodes)));
@@ -238,8 +256,8 @@ Task<Status> LockService::Close(HandleClaim& handle,
   // An evicted opener may not know the deletion, so a takeover could find it in no other claim.
   if (has_evicted_opener && handle.open.state == OpenState::kClosing &&
       FindLinkState(handle)->is_delete_pending) {
-    co_await CompleteBackups(key);
-    orphan_tasks_->Spawn(CloseAdoptedHandle(handle));
+    std::ignore = co_await deletions_.LogLink(key, handle.open.link);
+    orphan_tasks_->Spawn(CloseAfterPropagation(handle));
     co_return status;
   }
   if (unconfirmed_open) {
@@ -248,37 +266,6 @@ Task<Status> LockService::Close(HandleClaim& handle,
   }
   if (is_retained) co_return co_await CompleteClose(handle, std::move(unlink));
   if (is_replacing) router_.ReturnRecord(key);  // As for a removed file.
-  co_return status;
-}
-
-Task<Status> LockService::CompleteClose(HandleClaim& handle,
-                                        Function<Task<Status>(const locking::LinkState&)> unlink) {
-  const RecordKey key = handle.file->key;
-  const auto id = ToInteger(handle.open.id);
-  Status status = Status::kSuccess;
-  bool is_removed = false;
-  if (handle.open.state == OpenState::kUnlinking) {
-    const locking::LinkState link = *FindLinkState(handle);
-    status = co_await unlink(link).WithInterruption(nullptr);
-    if (status == Status::kRetry) {
-      orphan_tasks_->Spawn(RepeatUnlink(handle));
-      co_return Status::kUnexpectedIoError;
-    }
-    is_removed = status == Status::kSuccess || status == Status::kObjectNameNotFound;
-    // Otherwise another closing handle could restore the deletion in a recovery, and apply it to a
-    // new file with the same name and inode.
-    locking::LinkUpdate update{
-        .is_delete_pending = false, .is_removed = is_removed, .awaits_fence = true};
-    std::ignore = co_await UpdateLink(handle, std::move(update));
-  }
-  claims_.RemoveHandle(handle);
-  // While the record has the entry, every later update of the link waits for this too.
-  co_await CompleteBackups(key);
-  wire::Operation remove;
-  remove.set_remove(id);
-  std::ignore = co_await router_.Execute(key, std::move(remove));
-  // Another node's new file can get the inode number, and must not wait if this node is silent.
-  if (is_removed) router_.ReturnRecord(key);
   co_return status;
 }
 

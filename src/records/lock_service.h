@@ -36,7 +36,8 @@ enum class Epoch : std::uint64_t;
 
 class ClaimTable;
 class Delegate;
-class DeletionBackups;
+class DeletionLogger;
+class DeletionStore;
 class LeaseAdopter;
 class LeaseBreaker;
 class LeaseTable;
@@ -44,7 +45,6 @@ class LinkPropagator;
 class RangeRequests;
 class RefusalVerifier;
 class Router;
-struct PendingDeletion;
 struct Revocation;
 
 inline constexpr locking::RangeLock kNameLock{{0, 1}, locking::RangeMode::kExclusive};
@@ -55,6 +55,8 @@ struct OpenRequest {
   // For the target of a replacing rename: fails with kAccessDenied if the file has any handle,
   // even an attribute-only one. While it is held, other opens fail with kRetry.
   bool is_replacing = false;
+  // With `is_replacing`: the handle only learns the link's state. It delays no open and no removal.
+  bool is_closing = false;
   // The open and the handle's locks return their versions instead of zero, for a client that needs
   // fencing tokens. Off because only the data master assigns versions, so such a handle gains
   // nothing from delegations and hand-offs. See journal/delegations.md.
@@ -99,14 +101,14 @@ class [[nodiscard]] ScopedLock {
 class LockService {
  public:
   LockService(Router& router, Delegate& delegate, ClaimTable& claims, RangeRequests& ranges,
-              LinkPropagator& links, DeletionBackups& backups, RefusalVerifier& verifier,
+              LinkPropagator& links, DeletionLogger& deletions, RefusalVerifier& verifier,
               LeaseTable& leases, LeaseBreaker& breaker, LeaseAdopter& adopter)
       : router_(router),
         delegate_(delegate),
         claims_(claims),
         ranges_(ranges),
         links_(links),
-        backups_(backups),
+        deletions_(deletions),
         verifier_(verifier),
         leases_(leases),
         breaker_(breaker),
@@ -182,20 +184,23 @@ class LockService {
   // Locks exclusively, or fails instead of waiting.
   Task<Result<ScopedLock>> TryLockName(RecordKey key, locking::ByteRange range = kNameLock.range);
 
-  // Completes when every node that has the file open and a lease knows the update, and two nodes
-  // know a deletion. Fails with kDeletePending if it adds a name to a delete-pending link, with
-  // kRetry while another link with that name is being removed, and with kOtherLinkConflict while
-  // one is open.
+  // Completes when every node that has the file open and a lease knows the update, and has stored
+  // a deletion or its end. Fails with kDeletePending if it adds a name to a delete-pending link,
+  // with kRetry while another link with that name is being removed, and with kOtherLinkConflict
+  // while one is open. After kUnexpectedIoError, a crash can change whether the link is
+  // delete-pending.
   Task<Status> UpdateLink(HandleClaim& handle, locking::LinkUpdate update);
-  // The same if Close follows before the client is answered. The last handle then needs no witness.
+  // The same if Close follows before the client is answered. The only handle then stores nothing.
   // Sets `is_only_open` if the link had no other handle at the update.
   Task<Status> UpdateLinkBeforeClose(HandleClaim& handle, locking::LinkUpdate update,
                                      bool* is_only_open = nullptr);
 
-  // `remover` removes a delete-pending link whose last handle was lost with its node. Its calls run
-  // in `tasks`, so that they are destroyed before the state that they use.
+  // Precedes the first deletion. `store` outlives the tasks of SetOrphanRemover.
+  void SetDeletionStore(DeletionStore& store);
+  // `remover` removes a delete-pending link whose last claim belongs to no client. Its calls run in
+  // `tasks`, so that they are destroyed before the state that they use.
   using OrphanRemover = Function<Task<Status>(RecordKey, const locking::LinkState&)>;
-  // `pinner` keeps the link's directories from being renamed, from the moment of an adoption.
+  // `pinner` keeps the link's directories from being renamed, while such a claim has its deletion.
   using OrphanPinner = Function<ScopedLock(const locking::LinkState&)>;
   void SetOrphanRemover(OrphanRemover remover, TaskScope& tasks, OrphanPinner pinner = nullptr) {
     pin_orphan_ = std::move(pinner);
@@ -203,9 +208,9 @@ class LockService {
     orphan_tasks_ = &tasks;
   }
 
-  // Claims a closing handle of the link and closes it, so this node removes the link if no other
-  // handle remains. The caller must put the claim in the record. Requires: this node is frozen.
-  const HandleClaim& AdoptDeletion(const PendingDeletion& deletion);
+  // Starts to give the record's state of `link` to all of its openers. Returns a request ID that
+  // is pending until they have stored it.
+  locking::EntryId RepeatPropagation(RecordKey key, const locking::LinkState& link);
 
   // Returns this node's copy, which includes every completed update, or null if there was none.
   // The pointer is valid until the caller suspends.
@@ -242,8 +247,8 @@ class LockService {
   static void CompleteAdoption(HandleClaim& handle);
 
  private:
-  Task<Status> ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUpdate update, bool needs_backup,
-                                 bool* is_only_open = nullptr);
+  Task<Status> ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUpdate update,
+                                 bool precedes_close, bool* is_only_open = nullptr);
   // The steps of Open after the grant. `link_epoch` is that of the grant, if it had a link state.
   Task<Status> CompleteOpen(HandleClaim& handle, OpenRequest request,
                             std::optional<Epoch> link_epoch, std::vector<NodeId> placeholder_nodes);
@@ -257,8 +262,12 @@ class LockService {
   // deletion in no claim. `epoch` is that of the close's result.
   Task<> CompleteCloseAfterGrant(HandleClaim& handle, locking::EntryId other_open, Epoch epoch);
   Task<> RepeatUnlink(HandleClaim& handle);
-  Task<> CompleteBackups(RecordKey key);
-  Task<> CloseAdoptedHandle(HandleClaim& handle);
+  // The steps of CompleteClose after the unlink. After a storage error, it keeps the claim.
+  Task<Status> TryReleaseClosedHandle(HandleClaim& handle, bool is_removed);
+  Task<> RepeatRelease(HandleClaim& handle, bool is_removed);
+  Task<> OpenAndCloseLink(RecordKey key, locking::NameHash name, locking::EntryId request_id);
+  // Keeps the closed handle's claim until every opener has the deletion or is dead.
+  Task<> CloseAfterPropagation(HandleClaim& handle);
   Task<> CloseOrphanedHandle(HandleClaim& handle);
   ScopedLock ReleaseOnExit(HandleClaim& name_handle);
   Task<Result<ScopedLock>> AcquireReservation(HandleClaim& handle, locking::RangeLock reservation);
@@ -287,7 +296,7 @@ class LockService {
   ClaimTable& claims_;
   RangeRequests& ranges_;
   LinkPropagator& links_;
-  DeletionBackups& backups_;
+  DeletionLogger& deletions_;
   RefusalVerifier& verifier_;
   LeaseTable& leases_;
   LeaseBreaker& breaker_;

@@ -32,10 +32,9 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
       adopter_(environment.self.id, leases_, buckets_,
                std::bind_front(&LocationMaster::HasBound, &location_master_)),
       ranges_(environment, router_, outbox_, delegate_, claims_, verifier_, breaker_, buckets_),
-      backups_(environment, claims_, buckets_, outbox_),
-      copies_(environment.self.id, buckets_, outbox_),
-      links_(environment, claims_, backups_, copies_, buckets_, outbox_),
-      lock_service_(router_, delegate_, claims_, ranges_, links_, backups_, verifier_, leases_,
+      deletions_(environment.scheduler, claims_),
+      links_(environment, claims_, deletions_, buckets_, outbox_),
+      lock_service_(router_, delegate_, claims_, ranges_, links_, deletions_, verifier_, leases_,
                     breaker_, adopter_) {}
 
 void RecordManager::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
@@ -43,9 +42,7 @@ void RecordManager::HandleMessage(NodeId sender, const wire::RecordMessage& mess
   const Epoch epoch{message.epoch()};
   ObserveSendTime(Duration(message.clock()));
   verifier_.HandleMessage(sender, message);
-  copies_.HandleMessage(sender, message);  // A notice in the same message can supersede a copy.
   if (epoch == buckets_.GetEpoch()) links_.HandleMessage(sender, message);
-  backups_.HandleMessage(sender, message);
   delegate_.HandleMessage(sender, message);
   router_.HandleReplies(sender, message);
   ranges_.HandleMessage(sender, message);
@@ -90,27 +87,14 @@ void RecordManager::HandleChange(const BucketMap::Change& change) {
   router_.Freeze();
   withheld_grants_.HandleChange(dead_nodes);
   const std::vector<NodeId> absent_nodes = bounds_.HandleChange(change);
-  backups_.HandleChange(dead_nodes);
-  std::vector<PendingDeletion> deletions = copies_.HandleDeaths(dead_nodes);
-  if (!dead_nodes.empty()) {
-    std::ranges::move(location_master_.FindEndangeredDeletions(dead_nodes),
-                      std::back_inserter(deletions));
-  }
+  std::vector<std::pair<RecordKey, locking::LinkState>> deletions;
+  if (!dead_nodes.empty()) deletions = location_master_.FindEndangeredDeletions(dead_nodes);
   if (!change.nodes.empty()) {
     delegate_.HandleMove();
     router_.HandleMove(location_master_.DiscardMovedBuckets(),
                        std::bind_front(&RangeRequests::IsObsolete, &ranges_));
   }
   if (!absent_nodes.empty()) location_master_.AddBounds(absent_nodes);
-  for (const PendingDeletion& deletion : deletions) {
-    environment_.counters.Increment("records.deletions_adopted");
-    // The report on a bucket that has moved takes the claim to the record.
-    if (buckets_.HasJustMoved(deletion.key)) {
-      lock_service_.AdoptDeletion(deletion);
-    } else {
-      AdoptDeletion(deletion);
-    }
-  }
   location_master_.DiscardEvictedOperations();
   for (const NodeId node : dead_nodes) location_master_.EraseNode(node);
   // These two are first, because a request that the change ends confirms nothing.
@@ -120,6 +104,25 @@ void RecordManager::HandleChange(const BucketMap::Change& change) {
   links_.HandleChange();
   breaker_.HandleDeadNodes(dead_nodes);
   adopter_.HandleDeadNodes(dead_nodes);  // Before any operation that the deaths release.
+  if (!dead_nodes.empty()) RepeatPropagations(deletions);
+}
+
+// A deleter can have died after it had told only the record, or only some of the other openers.
+void RecordManager::RepeatPropagations(
+    std::span<const std::pair<RecordKey, locking::LinkState>> deletions) {
+  std::vector<std::pair<RecordKey, locking::LinkState>> claimed_deletions;
+  claims_.VisitFiles([&](const RecordKey& key, const FileClaims& file) {
+    for (const LinkClaim& link : file.links) {
+      if (link.state.is_delete_pending && !link.is_propagated)
+        claimed_deletions.emplace_back(key, link.state);
+    }
+  });
+  for (const auto& [key, link] : claimed_deletions) lock_service_.RepeatPropagation(key, link);
+  for (const auto& [key, link] : deletions) {
+    Record* record = GetStore().Find(key);
+    if (record != nullptr && !record->table.GetOpens().GetLinkStates().empty())
+      record->deletion_request = lock_service_.RepeatPropagation(key, link);
+  }
 }
 
 void RecordManager::Thaw() {
@@ -135,17 +138,7 @@ void RecordManager::ActivatePresence(Epoch epoch, const Presence& presence) {
   location_master_.ResumeAllWork();
 }
 
-void RecordManager::HandleCommit() {
-  bounds_.HandleCommit();
-  copies_.HandleCommit();
-}
-
-void RecordManager::AdoptDeletion(const PendingDeletion& deletion) {
-  // First, because an implied record would be built with the new claim.
-  Record& record = GetStore().FindOrCreate(deletion.key);
-  const HandleClaim& handle = lock_service_.AdoptDeletion(deletion);
-  record.table.ImportContents({.opens = {handle.open}, .links = {deletion.link}});
-}
+void RecordManager::HandleCommit() { bounds_.HandleCommit(); }
 
 void RecordManager::SendMessage(NodeId recipient, wire::RecordMessage message) {
   message.set_generation(ToInteger(buckets_.GetGeneration()));

@@ -45,21 +45,17 @@ class RecordManager {
   // Every master has recovered in this epoch.
   void HandleCommit();
 
-  // Completes a deletion whose origin is dead. Requires: this node is the key's location master,
-  // and has reported its own claims on the bucket.
-  void AdoptDeletion(const PendingDeletion& deletion);
-
   const BucketMap& GetBuckets() const { return buckets_; }
   BoundTable& GetBounds() { return bounds_; }
   const ClaimTable& GetClaims() const { return claims_; }
   const ClusterClock& GetClock() const { return clock_; }
-  DeletionCopies& GetDeletionCopies() { return copies_; }
   LocationMaster& GetLocationMaster() { return location_master_; }
   RangeRequests& GetRangeRequests() { return ranges_; }
   RecordStore& GetStore() { return data_master_.GetStore(); }
 
  private:
   void HandleChange(const BucketMap::Change& change);
+  void RepeatPropagations(std::span<const std::pair<RecordKey, locking::LinkState>> deletions);
   void SendMessage(NodeId recipient, wire::RecordMessage message);
 
   Environment environment_;
@@ -80,8 +76,7 @@ class RecordManager {
   LeaseBreaker breaker_;
   LeaseAdopter adopter_;
   RangeRequests ranges_;
-  DeletionBackups backups_;
-  DeletionCopies copies_;
+  DeletionLogger deletions_;
   LinkPropagator links_;
   LockService lock_service_;
 };

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from local_cluster import wait_until
-from name_helpers import get_status, list_intents, read_file, write_file
+from name_helpers import INTENT_LOGS, get_status, list_intents, read_file, write_file
 
 EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
 
@@ -56,7 +56,7 @@ def test_deletion_without_intent_is_not_acknowledged(start_slow_cluster, connect
     session = connect(cluster)
     write_file(session, "plan", b"old")
     handle = session.open("data", "plan", "d", "rwd")
-    with storage.add_rule("write", path="cluster/intents/*", error=errno.ENOSPC):
+    with storage.add_rule("write", path=INTENT_LOGS, error=errno.ENOSPC):
         assert get_status(handle.set_info, is_delete_pending=True) == "UNEXPECTED_IO_ERROR"
     handle.set_info(is_delete_pending=True)
     restart_after_crash(cluster)
@@ -64,15 +64,17 @@ def test_deletion_without_intent_is_not_acknowledged(start_slow_cluster, connect
         "OBJECT_NAME_NOT_FOUND", "DELETE_PENDING")
 
 
-def test_deletions_free_space_on_full_cluster_volume(start_slow_cluster, connect):
+def test_deletions_free_space_although_the_intent_log_cannot_be_written(start_slow_cluster,
+                                                                        connect):
     cluster, storage = start_slow_cluster(1)
     session = connect(cluster)
     for name in ("first", "second"):
         write_file(session, name, b"old")
-    with storage.add_rule("write", path="cluster/intents/*", error=errno.ENOSPC):
+    with storage.add_rule("write", path=INTENT_LOGS, error=errno.ENOSPC):
         session.delete("data", "first")
-        with session.open("data", "second", "d", "rwd") as handle:
-            assert get_status(handle.set_info, is_delete_pending=True) == "UNEXPECTED_IO_ERROR"
+        handle = session.open("data", "second", "d", "rwd")
+        assert get_status(handle.set_info, is_delete_pending=True) == "UNEXPECTED_IO_ERROR"
+        assert get_status(handle.close) == "UNEXPECTED_IO_ERROR"
         assert not session.listdir("data") and not list_intents(cluster)
 
 
@@ -285,7 +287,7 @@ def test_change_follows_restoration_of_directory_deletion(
         session.mkdir("data", path)
     session.open("data", "parent/project", "d", "rwd").set_info(is_delete_pending=True)
     cluster.kill_node(0)
-    with storage.add_rule("open", path="cluster/intents/*", error=errno.EIO):
+    with storage.add_rule("open", path=INTENT_LOGS, error=errno.EIO):
         cluster.start_node(0)
         session = connect(cluster)
         request = pool.submit(get_status, *{
@@ -299,12 +301,12 @@ def test_change_follows_restoration_of_directory_deletion(
     assert not list((storage.backing_directory / "data").glob("*/project"))
 
 
-def test_death_of_node_reads_no_intent_of_pending_deletion(start_slow_cluster, connect):
+def test_death_of_node_reads_no_log_of_a_live_node(start_slow_cluster, connect):
     cluster, storage = start_slow_cluster()
     session = connect(cluster, 0)
     session.open("data", "scratch", "d", "rwd", "create").set_info(is_delete_pending=True)
     connect(cluster, 2).open("data", "document", "rw", "", "create").flush()
-    with storage.add_rule("open", path="cluster/intents/*", block=True):
+    with storage.add_rule("open", path="cluster/intent-logs/[01].*", block=True):
         cluster.kill_node(2)
         survivor = connect(cluster, 1, timeout=10)
         wait_until(lambda: get_status(read_file, survivor, "document") == "SUCCESS", 20)
@@ -313,8 +315,10 @@ def test_death_of_node_reads_no_intent_of_pending_deletion(start_slow_cluster, c
 
 def test_put_needs_no_space_on_cluster_volume(start_slow_cluster, connect):
     cluster, storage = start_slow_cluster(1)
-    with storage.add_rule("write", path="cluster/intents/*", error=errno.ENOSPC):
+    (log,) = wait_until(lambda: list(storage.backing_directory.glob(INTENT_LOGS)))
+    with storage.add_rule("create", "mkdir", path="cluster/*", error=errno.ENOSPC):
         cluster.run_cli("put", "-", "data/plan", input="new")
+    assert log.stat().st_size == 128 << 10
     assert connect(cluster).listdir("data") == ["plan"] and not list_intents(cluster)
 
 

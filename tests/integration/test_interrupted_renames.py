@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from local_cluster import wait_until
-from name_helpers import get_status, list_intents, read_file, write_file
+from name_helpers import INTENT_LOGS, get_status, list_intents, read_file, write_file
 from volume_mounts import bind_directory
 
 
@@ -187,7 +187,7 @@ def test_deletion_during_interrupted_rename_has_intent_of_final_name(site):
     handle = session.open("data", "draft", "rd", "rwd")
     storage.add_rule("rename", path="data/*", error=errno.EINVAL, max_count=1)  # As on NFS.
     # The deletion gets the lock of the old name before the recovery requests it.
-    recovery = storage.add_rule("open", path="cluster/intents/rename-*", block=True)
+    recovery = storage.add_rule("open", path="cluster/intent-logs/0.*", block=True)
 
     def delay_recovery():
         with recovery:
@@ -198,7 +198,7 @@ def test_deletion_during_interrupted_rename_has_intent_of_final_name(site):
     interrupt_rename(rule, "draft", "final", after_kill=delay_recovery,
                      before_kill=lambda: handle.set_info(is_delete_pending=True))
     wait_until(lambda: handle.stat().path == "final")
-    assert [path.read_bytes().count(b"/data/final") for path in list_intents(cluster)] == [1]
+    assert [intent.count(b"/data/final") for intent in list_intents(cluster)] == [1]
     handle.close()
     session.link("data", "archive", "draft")
     assert not list_intents(cluster)
@@ -268,24 +268,19 @@ def test_save_through_another_mount_follows_the_undo_of_a_rename(
     assert [read_file(renamer, name) for name in ("draft", "report")] == [b"draft", b"saved"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the recovery blocks only the directories of its own mount")
 def test_directory_rename_through_another_mount_follows_a_recovery(
         start_slow_cluster, connect, exit_stack, tmp_path):
-    try:
-        cluster, storage = start_slow_cluster(1)
-        bind_directory(exit_stack, cluster.share_directory, tmp_path / "alias")
-        cluster.run_cli("share", "add", "alias", tmp_path / "alias", "--write=admin")
-        session = connect(cluster)
-        session.mkdir("data", "project")
-        write_file(session, "project/draft", b"draft")
-        storage.add_rule("rename", path="data/project/*", error=errno.EINVAL)
-        with storage.add_rule("unlink", path="data/project/*", error=errno.EBUSY):
-            get_status(session.rename, "data", "project/draft", "project/report")
-            status = get_status(session.rename, "alias", "project", "archive")
-        wait_until(lambda: not list_intents(cluster))
-    except AssertionError as error:
-        raise RuntimeError("the set-up failed") from error
+    cluster, storage = start_slow_cluster(1)
+    bind_directory(exit_stack, cluster.share_directory, tmp_path / "alias")
+    cluster.run_cli("share", "add", "alias", tmp_path / "alias", "--write=admin")
+    session = connect(cluster)
+    session.mkdir("data", "project")
+    write_file(session, "project/draft", b"draft")
+    storage.add_rule("rename", path="data/project/*", error=errno.EINVAL)
+    with storage.add_rule("unlink", path="data/project/*", error=errno.EBUSY):
+        get_status(session.rename, "data", "project/draft", "project/report")
+        status = get_status(session.rename, "alias", "project", "archive")
+    wait_until(lambda: not list_intents(cluster))
     assert len(session.listdir("data", "archive" if status == "SUCCESS" else "project")) == 1
 
 
@@ -306,14 +301,14 @@ def test_slow_storage_does_not_postpone_the_undo_of_a_rename(start_slow_cluster,
 
 def test_renames_with_intents_need_no_space_on_cluster_volume(site):
     cluster, storage, session, interrupt_rename = site
-    reserve = cluster.directory / "storage/cluster/intent-reserve"
-    wait_until(lambda: sum(path.stat().st_size > 0 for path in reserve.glob("*")) == 3 * 8)
-    storage.add_rule("write", "create", path="cluster/intents/*", error=errno.ENOSPC)
+    wait_until(lambda: len(list(storage.backing_directory.glob(INTENT_LOGS))) == 3)
+    storage.add_rule("create", path=INTENT_LOGS, error=errno.ENOSPC)
     write_file(session, "plan", b"old")
     for name in ["PLAN", "Plan"] * 10:  # A replacement with a change of case has an intent.
         write_file(session, "temporary", name.encode())
         session.rename("data", "temporary", name, replace=True)
         assert session.listdir("data") == [name]
+    assert {log.stat().st_size for log in storage.backing_directory.glob(INTENT_LOGS)} == {128 << 10}
     storage.add_rule("rename", path="data/*", error=errno.EINVAL)
     rule = storage.add_rule("link", path="data/final", block=True, after_effect=True)
     interrupt_rename(rule, "Plan", "final")

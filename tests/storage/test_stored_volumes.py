@@ -11,38 +11,15 @@ cluster directory, node 0's state directory, a backup, and the volume IDs of the
 
 import json
 import os
-import re
 import shutil
-import subprocess
 from pathlib import Path
 
 import pytest
 
-from local_cluster import REPOSITORY_DIRECTORY, LocalCluster, get_program_path, wait_until
+from local_cluster import wait_until
+from sample_cluster import SAMPLE_DIRECTORY, SAMPLE_ROOT, SampleCluster
 from slow_storage import SlowStorage
 from volume_mounts import get_file_system_ids, get_outcome, get_storage_problems, mount_tmpfs
-
-SAMPLE_DIRECTORY = REPOSITORY_DIRECTORY / "tests/integration/samples"
-SAMPLE_ROOT = Path("/tmp/godwit-sample")
-
-
-class SampleCluster(LocalCluster):
-    """Its nodes run in a mount namespace in which `volume_directory` is at SAMPLE_ROOT."""
-
-    def __init__(self, directory, volume_directory):
-        super().__init__(directory, 2)
-        self.volume_directory = volume_directory
-
-    def start(self):
-        SAMPLE_ROOT.mkdir(exist_ok=True)
-        subprocess.run(
-            ["unshare", "--mount", "sh", "-c", 'mount --rbind "$1" "$2" && shift 2 && exec "$@"',
-             "sh", self.volume_directory, SAMPLE_ROOT, get_program_path("godwit"), "cluster",
-             "start", "--nodes=2", "--no-restart", "--dir", self.directory], check=True)
-
-    def use_sample_password(self):
-        text = self.config_path.read_text()
-        self.config_path.write_text(re.sub("password = .*", 'password = "sample password"', text))
 
 
 @pytest.fixture(params=["upgraded", "restored"])
@@ -65,13 +42,7 @@ def sample_cluster(request, fuse_support, tmp_path, exit_stack, run_new_cluster)
         cluster.run_cli("db", "restore", sample / "backup", "--with-identities")
         cluster.use_sample_password()
         return cluster
-    cluster.stop()
-    for source, destination in [("cluster", "storage/cluster"), ("state", "nodes/0/state")]:
-        shutil.rmtree(cluster.directory / destination)
-        shutil.copytree(sample / source, cluster.directory / destination)
-    shutil.rmtree(cluster.directory / "nodes/1/state")
-    cluster.use_sample_password()
-    cluster.start()
+    cluster.restart_from_sample(sample)
     return cluster
 
 

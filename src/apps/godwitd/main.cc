@@ -7,7 +7,7 @@
 #include "apps/godwitd/daemon.h"
 #include "audit/segment_writer.h"
 #include "cluster_log/cluster_log.h"
-#include "namespace/intents/intents.h"
+#include "intent_log/log_directory.h"
 #include "persistent/rollback.h"
 #include "platform/storage/linux_file_system.h"
 #include "platform/storage/space_usage.h"
@@ -74,11 +74,8 @@ int CreateCluster(const Configuration& configuration) {
 // A client may have cancelled such a deletion since. The intent of a rename removes no content.
 Result<void, std::string> RemoveDeletionIntents(FileSystem& file_system,
                                                 const std::string& cluster_directory) {
-  auto [intents, result] = files::ListIntents(file_system, cluster_directory);
-  for (const proto::Intent& intent : intents) {
-    if (result && !intent.has_rename())
-      result = files::RemoveIntent(file_system, cluster_directory, intent);
-  }
+  const auto result = intent_log::EndStoredIntents(file_system, cluster_directory,
+                                                   intent_log::IntentKind::kDeletion);
   return result.map_error([](std::errc error) {
     return "cannot remove the reverted intents of deletions: " +
            std::make_error_code(error).message();

@@ -53,9 +53,7 @@ Task<Status> CheckEmptiness(Context& context, Handle& directory) {
 Task<Result<DeletionLocks>> LockEmptyDirectory(Context& context, Handle& handle) {
   Status status = co_await CheckEmptiness(context, handle);
   if (status != Status::kSuccess) co_return Fail(status);
-  auto intent_lock = co_await AwaitInterruptibly(LockIntents(context, GetFileKey(handle)));
-  if (!intent_lock) co_return Fail(intent_lock.error());
-  DeletionLocks locks{.intent_lock = *std::move(intent_lock)};
+  DeletionLocks locks;
   if (handle.is_bound_to_name) {
     auto name_lock = co_await LockOpenedName(context, handle);
     if (!name_lock) co_return Fail(name_lock.error());
@@ -109,7 +107,6 @@ Task<Status> DeleteOnClose(FileService& service, Context& context, Handle& handl
   std::optional<FileTime> creation_time;
   if (!handle.is_abandoned) {
     const auto info = co_await service.QueryInfo(handle);
-    handle.has_only_name = info && info->link_count == 1;
     if (info && !handle.is_modified) creation_time = info->creation_time;
   }
   // A file that ends with the handle that created it has never been a document.
@@ -148,7 +145,7 @@ Task<Status> CompleteEntryValue(Context& context, Handle& handle) {
 // need no sync. Whoever undoes the deletion syncs them.
 Task<bool> IsBeingDeleted(Context& context, Handle& handle) {
   const locking::LinkState* link = context.locks.FindLinkState(*handle.claim);
-  if (link == nullptr || !link->is_delete_pending || link->is_adopted) co_return false;
+  if (link == nullptr || !link->is_delete_pending) co_return false;
   const auto metadata = co_await ReadMetadata(context, handle);
   co_return metadata && metadata->link_count == 1;
 }
@@ -218,7 +215,6 @@ Task<Status> DeleteLink(FileService& service, Context& context, Handle& handle,
   const auto info = co_await service.QueryInfo(handle);
   if (!info) co_return info.error();
   if (info->is_read_only) co_return Status::kCannotDelete;
-  handle.has_only_name = info->link_count == 1;
   Result<DeletionLocks> locks;
   if (handle.is_directory) locks = co_await LockEmptyDirectory(context, handle);
   if (!locks) co_return locks.error();

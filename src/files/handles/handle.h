@@ -61,8 +61,6 @@ struct Handle : boost::intrusive::list_base_hook<> {
   bool is_closing : 1 = false;
   // Its own close reports the outcome of its deletion, on which no other client relies.
   bool is_only_deleter : 1 = false;
-  // Its file had no other name when it requested its deletion.
-  bool has_only_name : 1 = false;
   // Its latest rename has failed, but may have taken effect.
   bool has_unconfirmed_rename : 1 = false;
   // It serves one request by path, which must not follow another request's rename. That request

@@ -163,16 +163,19 @@ class FileCreator {
       const bool can_reject = rejected_files.size() < kMaxRejectedInodeCount;
       const auto grant = co_await OpenRecord(/*repeats_conflicts=*/!can_reject)
                              .WithInterruption(can_reject ? &rejection : withdrawal);
+      // A dead node's deletion of that number would be restored for the new entry.
+      if (grant) std::ignore = co_await context_.gate.WaitForGlobalBlocks();
+      const bool has_intent = grant && context_.gate.IsFileBlocked(location_.GetFileKey());
       const bool is_used = grant ? grant->may_have_other_open : grant.error() != Status::kRetry;
       const bool is_withdrawn = !grant && grant.error() == Status::kWithdrawn;
-      if (!is_withdrawn && (!can_reject || !is_used)) co_return grant;
+      if (!is_withdrawn && !has_intent && (!can_reject || !is_used)) co_return grant;
       if (grant) {
-        // It only keeps the close from waiting for an adopted deletion, which can be abandoned too.
+        // It only keeps the close from waiting for a restored deletion, which can be abandoned too.
         const auto reuse_lock =
             co_await AwaitUnlessUrgent(context_.locks.LockName(GetInodeReuseLockKey(location_)));
         std::ignore = co_await attempt_.service.Close(attempt_.AddHandle(*grant->claim));
       }
-      if (is_directory_ && !is_withdrawn && !co_await HasHandleOfRemovedFile())
+      if (is_directory_ && !is_withdrawn && !has_intent && !co_await HasHandleOfRemovedFile())
         co_return co_await OpenRecord(/*repeats_conflicts=*/true);
       context_.environment.counters.Increment("files.rejected_inodes");
       if (const Status status = co_await attempt_.OpenParent(); status != Status::kSuccess)
@@ -198,7 +201,7 @@ class FileCreator {
       if (!can_reject) {
         co_await ReportNameChange(context_, tree_,
                                   {.old_path = location_.path, .is_directory = is_directory_});
-        co_return Fail(Status::kWithdrawn);
+        co_return Fail(has_intent ? Status::kRetry : Status::kWithdrawn);
       }
       // A listing can have missed the name meanwhile.
       co_await ReportCreation(Status::kSuccess);

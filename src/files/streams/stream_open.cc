@@ -52,9 +52,10 @@ OpenOptions MakeFileOptions(const OpenOptions& options) {
 class StreamOpenAttempt {
  public:
   // `available` are the rights that the file's permissions give.
-  StreamOpenAttempt(Context& context, const OpenResult& file, const OpenOptions& options,
-                    AccessMask available)
+  StreamOpenAttempt(Context& context, AttemptSequence& attempts, const OpenResult& file,
+                    const OpenOptions& options, AccessMask available)
       : context_(context),
+        attempts_(attempts),
         file_(file),
         handle_(*file.handle),
         options_(options),
@@ -68,7 +69,7 @@ class StreamOpenAttempt {
     }
     // An exclusive lock would delay other readers if this node became silent.
     const bool is_shared = stored_ && !IsTruncating(options_.disposition);
-    const auto lock = co_await AwaitInterruptibly(
+    auto lock = co_await AwaitInterruptibly(
         LockAttributes(context_, handle_,
                        is_shared ? locking::RangeMode::kShared : locking::RangeMode::kExclusive));
     if (!lock) co_return Fail(lock.error());
@@ -83,9 +84,17 @@ class StreamOpenAttempt {
     const Access initial_access = GetInitialAccess(options_);
     const records::OpenRequest request{.mode = {initial_access, options_.share},
                                        .session = options_.session};
-    const auto grant =
-        co_await context_.locks.Open(GetStreamKey(handle_, options_.stream_name), request);
+    const records::RecordKey key = GetStreamKey(handle_, options_.stream_name);
+    const auto grant = co_await context_.locks.Open(key, request);
     if (!grant) co_return Fail(grant.error());
+    // The grant can have followed the loss of the stream's deletion.
+    if (const Status status = attempts_.CheckRecovery({GetFileKey(handle_)});
+        status != Status::kSuccess) {
+      lock = records::ScopedLock();  // The last close of a deleted stream needs it.
+      std::ignore = co_await context_.locks.Close(
+          *grant->claim, std::bind_front(TryRemoveOrphanedLink, std::ref(context_), key));
+      co_return Fail(status);
+    }
     handle_.stream = std::make_unique<StreamState>(
         StreamState{.claim = grant->claim,
                     .name = stored_ ? stored_->name : std::string(options_.stream_name),
@@ -144,6 +153,7 @@ class StreamOpenAttempt {
   }
 
   Context& context_;
+  AttemptSequence& attempts_;
   const OpenResult& file_;
   Handle& handle_;
   const OpenOptions& options_;
@@ -171,7 +181,7 @@ Task<Result<OpenResult>> OpenStreamOfFile(Context& context, const OpenResult& fi
   const HandleTable::Call call(context.handles, handle);
   for (AttemptSequence attempts(context);; co_await attempts.WaitForNextAttempt()) {
     const bool has_abandoned_handle = context.abandoned.HasHandle(GetFileKey(handle));
-    auto opened = co_await StreamOpenAttempt(context, file, options, usable).Run();
+    auto opened = co_await StreamOpenAttempt(context, attempts, file, options, usable).Run();
     // The cause can be a handle that no client holds.
     if (has_abandoned_handle && !opened &&
         (opened.error() == Status::kSharingViolation || opened.error() == Status::kDeletePending)) {
@@ -185,10 +195,6 @@ Task<Status> RemoveDeletedStream(Context& context, Handle& handle, const StreamS
                                  const locking::LinkState& link) {
   const std::string& name = stream.name;
   const records::RecordKey key = GetStreamKey(handle, name);
-  if (!stream.is_delete_on_close) {
-    const Status status = co_await VerifyDeletion(context, key, link);
-    if (status != Status::kSuccess) co_return status == Status::kRetry ? status : Status::kSuccess;
-  }
   const records::ScopedLock lock = co_await LockAttributes(context, handle);
   const auto removed = co_await RunAttributeChange(
       context, handle, [&](const ExtendedAttributes& file) { return RemoveStream(file, name); });
@@ -199,8 +205,7 @@ Task<Status> RemoveDeletedStream(Context& context, Handle& handle, const StreamS
     if (co_await SyncThroughNewDescriptor(context, handle) != Status::kSuccess)
       co_return Status::kRetry;
   }
-  if (co_await RemoveStreamIntent(context, key, DecodeRemovalTarget(link)) != Status::kSuccess)
-    co_return Status::kRetry;
+  co_await RemoveStreamLink(context, key, DecodeRemovalTarget(link));
   co_return removed ? Status::kSuccess : removed.error();
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "files/context.h"
-#include "namespace/intents/intents.h"
 #include "namespace/intents/rename_recovery.h"
 #include "namespace/transactions/deletion_request.h"
 
@@ -13,9 +12,8 @@ namespace {
 // After this time, each failure of a step also fails the requests that wait for it. They must not
 // pass, because its next attempt could remove what they have saved.
 constexpr Duration kMaxBlockingTime = 5s;
-// Most deletions turn out to be still pending within this time, and then their path is not read.
-constexpr Duration kPathReadDelay = 100ms;
-// After this time, a rename may be undone if two attempts have failed to complete it.
+// After this time, a rename may be undone if two attempts have failed to complete it, and any node
+// restores a deletion.
 constexpr Duration kCompletionTimeout = 1s;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 1s;
@@ -37,104 +35,149 @@ class Backoff {
   Time start_time_;
 };
 
+proto::FilesMessage MakePassRequest(const UnfinishedIntent* rename) {
+  proto::FilesMessage request;
+  proto::FilesMessage::RecoverNames& body = *request.mutable_recover_names();
+  if (rename != nullptr) {
+    body.set_rename_key(rename->id.key);
+    *body.mutable_rename() = rename->content;
+  }
+  return request;
+}
+
+UnfinishedIntent DecodeIntent(const intent_log::Intent& intent, std::optional<NodeId> writer) {
+  UnfinishedIntent decoded{.id = intent.id, .writer = writer};
+  if (!decoded.content.ParseFromString(intent.payload)) decoded.content.Clear();
+  return decoded;
+}
+
 }  // namespace
 
 void NameRecovery::HandleView(FileService& service) {
-  const MemberPoll& poll = context_.poll;
+  MemberPoll& poll = context_.poll;
   if (!poll.GetView().HasMember(context_.environment.self)) return;
   const auto is_live = [&poll](Member member) { return poll.IsLive(member); };
   if (live_members_.empty() || !std::ranges::all_of(live_members_, is_live)) StartPass(service);
+  // A new member serves no path before this node has answered its join; see RenameBarriers.
+  for (const auto& [key, rename] : interrupted_renames_) {
+    for (const Member member : poll.GetView().members) {
+      if (rename.writer == context_.environment.self.id &&
+          std::ranges::count(live_members_, member) == 0) {
+        poll.SendMessage(member.id, MakePassRequest(&rename));
+      }
+    }
+  }
   live_members_ = poll.GetLiveMembers();
-  if (std::exchange(needs_reserve_, false)) tasks_.Spawn(PrepareReserve());
 }
 
-// After a failure, the next view repeats it.
-Task<> NameRecovery::PrepareReserve() {
-  needs_reserve_ = !co_await context_.storage.Run([this](FileSystem& file_system) {
-    return CreateIntentReserve(file_system, context_.options.cluster_directory,
-                               context_.environment.self.id);
-  });
+void NameRecovery::HandleRequest(FileService& service, NodeId sender,
+                                 const proto::FilesMessage& request) {
+  const proto::FilesMessage::RecoverNames& body = request.recover_names();
+  if (body.has_rename()) {
+    interrupted_renames_[body.rename_key()] = {
+        {intent_log::IntentKind::kRename, body.rename_key()}, body.rename(), sender};
+  }
+  StartPass(service);
+  context_.poll.SendResponse(sender, request.request_id(), {});
 }
 
-Task<> NameRecovery::RequestPass() {
-  proto::FilesMessage request;
-  request.set_recover_names(true);
-  co_await context_.poll.AskMembers(std::move(request));
+Task<> NameRecovery::RequestPass(const intent_log::Intent* rename) {
+  const UnfinishedIntent* decoded = nullptr;
+  if (rename != nullptr) {
+    decoded = &(interrupted_renames_[rename->id.key] =
+                    DecodeIntent(*rename, context_.environment.self.id));
+  }
+  co_await context_.poll.AskMembers(MakePassRequest(decoded));
 }
 
 void NameRecovery::StartPass(FileService& service) {
-  tasks_.Spawn(CompleteIntents(++last_pass_id_));
+  tasks_.Spawn(ReplayIntents(++last_pass_id_));
   for (AmbiguousLink& link : ListAmbiguousLinks(context_))
     tasks_.Spawn(ResolveLink(service, std::move(link)));
 }
 
 // A later pass takes over whatever an earlier one has failed to do.
-Task<> NameRecovery::CompleteIntents(std::uint64_t pass_id) {
+Task<> NameRecovery::ReplayIntents(std::uint64_t pass_id) {
   RecoveryGate::Step step;
   const records::ScopedLock block = context_.gate.BlockAllPaths(step);
-  std::set<std::string> started_names;
-  for (const Backoff backoff(context_.environment.scheduler); pass_id == last_pass_id_;) {
+  for (const Backoff backoff(context_.environment.scheduler);;) {
     const Time start_time = context_.environment.scheduler.GetTime();
-    IntentList list = co_await context_.intent_reader.ListIntents();
-    if (list.result) list.result = co_await context_.intent_log.ReadOrphans();
-    for (proto::Intent& intent : list.intents) {
-      if (started_names.insert(GetIntentName(intent)).second)
-        tasks_.Spawn(CompleteIntent(pass_id, std::move(intent)));
-    }
-    if (list.result) break;
+    const SystemResult<> read = co_await context_.intent_log.ReadOrphans();
+    if (pass_id != last_pass_id_) co_return;
+    if (read) break;
     if (!step.refusal_time && !backoff.ShouldBlockRequests()) {
       context_.environment.logger.error("cannot read the intents in cluster_directory={:?}: {}",
                                         context_.options.cluster_directory,
-                                        std::make_error_code(list.result.error()).message());
+                                        std::make_error_code(read.error()).message());
     }
     if (!backoff.ShouldBlockRequests()) context_.gate.RefuseWaiters(step, start_time);
     co_await backoff.WaitForNextAttempt();
   }
+  for (UnfinishedIntent& intent : ListUnfinishedIntents())
+    tasks_.Spawn(ReplayIntent(pass_id, std::move(intent)));
 }
 
-// A deletion with an unknown path delays the rename of every directory. This reads that path, and
-// replaces the last of `blocks`.
-Task<> NameRecovery::NarrowBlock(proto::Intent intent, std::weak_ptr<Blocks> blocks) {
-  co_await SleepFor(context_.environment.scheduler, kPathReadDelay);
-  if (blocks.expired()) co_return;
-  const auto stored = co_await context_.intent_reader.ReadIntent(intent);
-  const std::shared_ptr<Blocks> held_blocks = blocks.lock();
-  if (!stored || !held_blocks) co_return;
-  held_blocks->locks.back() =
-      *stored ? context_.gate.BlockAncestors(held_blocks->step, (*stored)->file().opened_path())
-              : records::ScopedLock();
-}
-
-Task<> NameRecovery::CompleteIntent(std::uint64_t pass_id, proto::Intent intent) {
-  const auto blocks = std::make_shared<Blocks>();
-  if (intent.has_rename()) {
-    blocks->locks.push_back(context_.gate.BlockPath(blocks->step, intent.file().opened_path()));
-    blocks->locks.push_back(context_.gate.BlockPath(blocks->step, intent.rename().target_path()));
-    // Another mount has other paths, and a save through it must not precede the removal of a name.
-    if (!intent.rename().is_replacing())
-      blocks->locks.push_back(context_.gate.BlockFile(blocks->step, GetFileKey(intent)));
-  } else {
-    blocks->locks.push_back(context_.gate.BlockFile(blocks->step, GetFileKey(intent)));
-    blocks->locks.push_back(context_.gate.BlockAncestors(blocks->step, ""));
-    tasks_.Spawn(NarrowBlock(intent, blocks));
+std::vector<UnfinishedIntent> NameRecovery::ListUnfinishedIntents() {
+  using enum intent_log::IntentKind;
+  std::vector<UnfinishedIntent> intents;
+  for (const auto& [key, rename] : interrupted_renames_) intents.push_back(rename);
+  for (const auto kind : {kRename, kDeletion}) {
+    for (const intent_log::Intent& orphan : context_.intent_log.ListOrphans(kind))
+      intents.push_back(DecodeIntent(orphan, std::nullopt));
   }
+  return intents;
+}
+
+Task<> NameRecovery::ReplayIntent(std::uint64_t pass_id, UnfinishedIntent intent) {
+  const proto::Intent& content = intent.content;
+  if (!content.is_complete()) {
+    std::ignore = co_await context_.intent_log.EndIntent(intent.id);
+    co_return;
+  }
+  RecoveryGate& gate = context_.gate;
+  RecoveryGate::Step step;
+  std::vector<records::ScopedLock> blocks;
+  if (content.has_rename()) {
+    blocks.push_back(gate.BlockPath(step, content.file().opened_path()));
+    blocks.push_back(gate.BlockPath(step, content.rename().target_path()));
+  } else {
+    blocks.push_back(gate.BlockAncestors(step, content.file().opened_path()));
+  }
+  // Another mount has other paths, and a save through it must not precede the removal of a name.
+  if (!content.rename().is_replacing()) blocks.push_back(gate.BlockFile(step, GetFileKey(content)));
+  if (const std::uint64_t inode = content.rename().replaced_inode(); inode != 0)
+    blocks.push_back(gate.BlockFile(step, records::MakeFileKey(content.file_system_id(), inode)));
+
   bool has_failed = false;
   for (const Backoff backoff(context_.environment.scheduler); pass_id == last_pass_id_;) {
     const Time start_time = context_.environment.scheduler.GetTime();
-    const bool can_undo = has_failed && backoff.GetElapsedTime() >= kCompletionTimeout;
-    const Status status = co_await (intent.has_rename() ? RecoverRename(context_, intent, can_undo)
-                                                        : RestoreDeletion(context_, intent));
-    if (status == Status::kSuccess) break;
+    const bool is_late = backoff.GetElapsedTime() >= kCompletionTimeout;
+    const Status status =
+        co_await (content.has_rename() ? RecoverRename(context_, intent, has_failed && is_late)
+                  : is_late || IsFirstRestorer(intent) ? RestoreDeletion(context_, intent)
+                                                       : CheckDeletionIsRestored(context_, intent));
+    if (status == Status::kSuccess) {
+      interrupted_renames_.erase(intent.id.key);
+      break;
+    }
     // kRetry is no failure: the step waits for another node, or for its fence.
     if (status != Status::kRetry) has_failed = true;
     const bool should_refuse = status != Status::kRetry && !backoff.ShouldBlockRequests();
-    if (!blocks->step.refusal_time && should_refuse) {
-      context_.environment.logger.error("cannot complete intent={} yet: {}", GetIntentName(intent),
+    if (!step.refusal_time && should_refuse) {
+      context_.environment.logger.error("cannot complete intent={} of path={:?} yet: {}",
+                                        intent.id.key, content.file().opened_path(),
                                         GetStatusName(status));
     }
-    if (should_refuse) context_.gate.RefuseWaiters(blocks->step, start_time);
+    if (should_refuse) gate.RefuseWaiters(step, start_time);
     co_await backoff.WaitForNextAttempt();
   }
+}
+
+// Every node could restore a deletion, but each restorer would be told of the others' updates.
+bool NameRecovery::IsFirstRestorer(const UnfinishedIntent& intent) const {
+  const std::vector<Member>& members = context_.poll.GetView().members;
+  return members[hash_value(GetFileKey(intent.content)) % members.size()] ==
+         context_.environment.self;
 }
 
 Task<> NameRecovery::ResolveLink(FileService& service, AmbiguousLink link) {

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <memory>
+#include <map>
 #include <vector>
 
 #include "base/task.h"
-#include "godwit/proto/files.pb.h"
-#include "namespace/intents/recovery_gate.h"
+#include "namespace/intents/intents.h"
 #include "namespace/transactions/link_names.h"
 
 namespace godwit::files {
@@ -14,36 +13,34 @@ struct Context;
 class FileService;
 
 // Completes the changes of names that a failure has interrupted. After each death of a node, and
-// when it joins, every node makes a *pass*: it completes the stored intents, and resolves the
-// candidate names of its own handles. Each step takes the locks of the change, and then checks that
-// it is still needed.
+// when it joins, every node makes a *pass*: it replays the unfinished intents, and resolves the
+// candidate names of its own handles. A replay takes the locks of the change, confirms that the
+// intent has not ended, completes the change, and ends the intent.
 class NameRecovery {
  public:
   explicit NameRecovery(Context& context) : context_(context) {}
 
-  // Requires: the MemberPoll has handled the view.
+  // Requires: the MemberPoll and the IntentLog have handled the view.
   void HandleView(FileService& service);
+  void HandleRequest(FileService& service, NodeId sender, const proto::FilesMessage& request);
 
-  // Makes every node start a pass, because a storage error has interrupted a change.
-  Task<> RequestPass();
-  void StartPass(FileService& service);
+  // Makes every node start a pass, because a storage error has interrupted a change. `rename` is
+  // that change's intent in this node's log, if it has one.
+  Task<> RequestPass(const intent_log::Intent* rename = nullptr);
 
  private:
-  struct Blocks {
-    RecoveryGate::Step step;
-    std::vector<records::ScopedLock> locks;
-  };
-
-  Task<> PrepareReserve();
-  Task<> NarrowBlock(proto::Intent intent, std::weak_ptr<Blocks> blocks);
-  Task<> CompleteIntents(std::uint64_t pass_id);
-  Task<> CompleteIntent(std::uint64_t pass_id, proto::Intent intent);
+  void StartPass(FileService& service);
+  Task<> ReplayIntents(std::uint64_t pass_id);
+  std::vector<UnfinishedIntent> ListUnfinishedIntents();
+  Task<> ReplayIntent(std::uint64_t pass_id, UnfinishedIntent intent);
+  bool IsFirstRestorer(const UnfinishedIntent& intent) const;
   Task<> ResolveLink(FileService& service, AmbiguousLink link);
 
   Context& context_;
   std::vector<Member> live_members_;
   std::uint64_t last_pass_id_ = 0;
-  bool needs_reserve_ = true;
+  // Those that live nodes have reported, by key.
+  std::map<std::string, UnfinishedIntent> interrupted_renames_;
   TaskScope tasks_;
 };
 

@@ -54,9 +54,8 @@ const RecoveryGate::Step* RecoveryGate::FindStep(std::string_view path, Scope sc
   const std::string folded_path = FoldName(path);
   const auto is_in_scope = [&](const auto& block) {
     const std::string& blocked_path = block.first;
-    return scope == Scope::kChildren
-               ? GetParentPath(blocked_path) == folded_path
-               : blocked_path.empty() || IsAtOrBelow(blocked_path, folded_path);
+    return scope == Scope::kChildren ? GetParentPath(blocked_path) == folded_path
+                                     : IsAtOrBelow(blocked_path, folded_path);
   };
   auto block = scope == Scope::kEntry ? folded_paths_.find(folded_path)
                                       : std::ranges::find_if(folded_paths_, is_in_scope);

@@ -32,7 +32,7 @@ class RecoveryGate {
 
   records::ScopedLock BlockAllPaths(const Step& step);
   records::ScopedLock BlockPath(const Step& step, std::string_view path);
-  // Concerns only Scope::kSubtree. An empty `path` is below every directory.
+  // Concerns only Scope::kSubtree.
   records::ScopedLock BlockAncestors(const Step& step, std::string_view path);
   records::ScopedLock BlockFile(const Step& step, records::RecordKey file);
 

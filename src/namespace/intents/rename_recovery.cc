@@ -4,7 +4,6 @@
 
 #include "file_store/hidden_links.h"
 #include "files/context.h"
-#include "namespace/intents/intents.h"
 #include "namespace/transactions/naming_job.h"
 
 namespace godwit::files {
@@ -140,7 +139,7 @@ proto::Intent MakeRenameIntent(const NamingJob& job) {
   proto::Intent intent;
   intent.set_file_system_id(job.tree.options.file_system_id);
   intent.set_inode(job.source.metadata->inode);
-  intent.set_name_hash(ToInteger(job.target.GetNameHash()));
+  intent.set_is_complete(true);
   *intent.mutable_file() =
       DescribeRemovalTarget(job.tree, job.source.path, GetIdentity(*job.source.metadata));
   proto::Intent::Rename& rename = *intent.mutable_rename();
@@ -157,7 +156,8 @@ proto::Intent MakeRenameIntent(const NamingJob& job) {
   return intent;
 }
 
-Task<Status> RecoverRename(Context& context, const proto::Intent& intent, bool can_undo) {
+Task<Status> RecoverRename(Context& context, const UnfinishedIntent& unfinished, bool can_undo) {
+  const proto::Intent& intent = unfinished.content;
   const proto::Intent::Rename& rename = intent.rename();
   const std::string& source_path = intent.file().opened_path();
   const auto make_location = [&](const std::string& path, std::uint64_t parent_inode) {
@@ -170,10 +170,10 @@ Task<Status> RecoverRename(Context& context, const proto::Intent& intent, bool c
   std::vector<records::ScopedLock> name_locks;
   for (const records::RecordKey key : std::set{source.GetNameKey(), target.GetNameKey()})
     name_locks.push_back(co_await context.locks.LockName(key));
-  const std::string& cluster_directory = context.options.cluster_directory;
-  const auto stored = co_await context.intent_reader.ReadIntent(intent);
-  if (!stored || !*stored || (*stored)->SerializeAsString() != intent.SerializeAsString())
-    co_return ToStatus(stored);
+  if (const Status status = co_await ConfirmIntent(context.intent_log, unfinished);
+      status != Status::kSuccess) {
+    co_return status == Status::kObjectNameNotFound ? Status::kSuccess : status;
+  }
 
   const auto tree = co_await ConnectRemovalTree(context, intent.file_system_id(), intent.file());
   if (!tree) co_return tree.error();
@@ -182,11 +182,10 @@ Task<Status> RecoverRename(Context& context, const proto::Intent& intent, bool c
       co_await context.claims.ClaimEntry(target.parent.GetKey(), target.GetName()),
       co_await context.claims.ClaimEntry(target.parent.GetKey(), rename.new_name())};
   const JobKey key = MakeFileJobKey(intent.file_system_id(), intent.inode());
-  const SystemResult<> recovered = co_await context.storage.Run(key, [&](FileSystem& file_system) {
-    return RecoveryJob(file_system, intent, can_undo).Run().and_then([&] {
-      return RemoveIntent(file_system, cluster_directory, intent);
-    });
+  SystemResult<> recovered = co_await context.storage.Run(key, [&](FileSystem& file_system) {
+    return RecoveryJob(file_system, intent, can_undo).Run();
   });
+  if (recovered) recovered = co_await context.intent_log.EndIntent(unfinished.id);
   context.environment.counters.Increment("files.recovered_renames");
   co_await ReportNameChange(context, **tree, {source_path, rename.target_path()},
                             Status::kUnexpectedIoError);

@@ -6,7 +6,6 @@
 #include "files/streams/streams.h"
 #include "namespace/transactions/attempt_sequence.h"
 #include "namespace/transactions/deletion_request.h"
-#include "volumes/mount_session.h"
 
 namespace godwit::files {
 namespace {
@@ -31,7 +30,7 @@ Task<> RunLockRequest(records::LockService& locks, records::RecordKey key,
 
 // Returns the name lock of `location`, or kObjectNameNotFound if the name has a new file.
 //
-// An adopted deletion can run after its origin has unlinked the name. A creator can then give that
+// A restored deletion can run after its origin has unlinked the name. A creator can then give that
 // name a file with the same inode number. It holds the name lock and waits for the file's record,
 // which refuses it until this deletion ends. So this function checks for such a creator while it
 // waits.
@@ -115,8 +114,9 @@ Task<Status> RemoveLink(Context& context, const Handle& handle, std::vector<std:
 }
 
 // A name that is already absent may have been unlinked by an earlier attempt, or by a dead node.
+// Sets `has_sync_failed` after such a failure.
 Task<Status> RemoveLinkDurably(Context& context, const Handle& handle,
-                               std::vector<std::string> paths) {
+                               std::vector<std::string> paths, bool& has_sync_failed) {
   std::optional<Directory> parent;
   const Status status = co_await RemoveLink(context, handle, std::move(paths), parent);
   if (!parent || (status != Status::kSuccess && status != Status::kObjectNameNotFound))
@@ -124,26 +124,27 @@ Task<Status> RemoveLinkDurably(Context& context, const Handle& handle,
   const SystemResult<> synced = co_await context.directory_syncer.SyncNames(*parent);
   if (synced || IsRemovalError(synced.error())) co_return status;
   context.directory_descriptors.DiscardDescriptor(parent->path);
+  has_sync_failed = true;
   co_return Status::kUnexpectedIoError;
 }
 
 // Ends a deletion of `handle`'s file, with or without its removal, or returns kRetry.
 Task<Status> CompleteDeletion(Context& context, const Handle& handle,
-                              const locking::LinkState& link, std::vector<std::string> paths) {
+                              std::vector<std::string> paths) {
   AttemptSequence attempts(context, kUnlinkTimeout);
-  while (true) {
-    const Status status = co_await RemoveLinkDurably(context, handle, paths);
+  for (bool has_sync_failed = false;;) {
+    const Status status = co_await RemoveLinkDurably(context, handle, paths, has_sync_failed);
     const bool is_last_attempt = !attempts.ShouldRepeat(status);
     // Any other client that has been told of the deletion cannot learn of a failure.
     const bool is_final =
         !IsTransientFailure(status) || (is_last_attempt && handle.is_only_deleter);
-    if (is_final &&
-        co_await RemoveDeletionIntents(context, GetFileKey(handle), link) == Status::kSuccess) {
+    if (is_final) {
       if (status != Status::kSuccess && status != Status::kObjectNameNotFound) {
         context.environment.logger.error("cannot remove the deleted path={:?}: {}", paths.front(),
                                          GetStatusName(status));
       }
-      co_return status;
+      // A repeated sync can succeed without storing the removal.
+      co_return has_sync_failed ? Status::kUnexpectedIoError : status;
     }
     if (is_last_attempt) co_return Status::kRetry;
     co_await attempts.WaitForNextAttempt();
@@ -184,9 +185,6 @@ proto::RemovalTarget DescribeRemovalTarget(const Handle& handle) {
   proto::RemovalTarget target = DescribeRemovalTarget(
       *handle.tree, std::move(GetCandidatePaths(handle, nullptr).front()), handle.identity);
   target.set_is_directory(handle.is_directory);
-  // CephFS reuses no inode number.
-  target.set_is_unique(handle.has_only_name && (handle.identity.birth_time != WallTime() ||
-                                                IsCephfs(handle.tree->root->mount.info)));
   return target;
 }
 
@@ -233,10 +231,6 @@ Task<Status> RemoveNames(Context& context, const Handle& handle, const locking::
     paths.pop_back();
   }
   if (!link.is_delete_pending) co_return Status::kSuccess;
-  if (!handle.is_only_deleter) {
-    const Status status = co_await VerifyDeletion(context, GetFileKey(handle), link);
-    if (status != Status::kSuccess) co_return status;
-  }
 
   // The last handle need not have the deleted file: its open can have failed on an outdated name,
   // and its file's inode number can have been reused.
@@ -246,7 +240,7 @@ Task<Status> RemoveNames(Context& context, const Handle& handle, const locking::
   deleted.is_only_deleter = handle.is_only_deleter;
   if (link.names.empty()) paths = {target.opened_path()};
   if (paths.empty()) co_return Status::kSuccess;
-  co_return co_await CompleteDeletion(context, deleted, link, std::move(paths));
+  co_return co_await CompleteDeletion(context, deleted, std::move(paths));
 }
 
 records::ScopedLock PinOrphanedLink(Context& context, const locking::LinkState& link) {
@@ -265,13 +259,10 @@ Task<Status> TryRemoveOrphanedLink(Context& context, records::RecordKey key,
   Handle handle;
   SetRemovedFile(handle, *tree, key.inode, target);
   if (!target.stream_name().empty()) {
-    Status status = co_await VerifyDeletion(context, key, link);
-    if (status != Status::kSuccess) co_return status;
-    status = co_await RemoveOrphanedStream(context, handle, target);
+    const Status status = co_await RemoveOrphanedStream(context, handle, target);
     if (IsTransientFailure(status)) co_return Status::kRetry;
-    co_return co_await RemoveStreamIntent(context, key, target) == Status::kSuccess
-        ? status
-        : Status::kRetry;
+    co_await RemoveStreamLink(context, key, target);
+    co_return status;
   }
   locking::LinkState named_link = link;
   if (link.names.empty()) named_link.names = {{link.original_name, target.opened_path()}};

@@ -7,9 +7,7 @@
 #include "files/attributes/attribute_jobs.h"
 #include "files/context.h"
 #include "files/streams/streams.h"
-#include "namespace/intents/intents.h"
 #include "records/leases/lease_breaker.h"
-#include "volumes/mount_session.h"
 
 namespace godwit::files {
 namespace {
@@ -27,98 +25,31 @@ bool IsDeletionAbandoned(Context& context, const Handle& handle) {
   return IsSessionEnding(context, handle);
 }
 
-proto::Intent MakeIntent(records::RecordKey key, locking::NameHash name) {
-  proto::Intent intent;
-  intent.set_file_system_id(key.file_system_id);
-  intent.set_inode(key.inode);
-  intent.set_name_hash(ToInteger(name));
-  return intent;
-}
-
-proto::Intent MakeStreamIntent(records::RecordKey stream_key) {
-  proto::Intent intent = MakeIntent(stream_key, locking::NameHash{stream_key.name_hash});
-  intent.set_is_stream(true);
-  return intent;
-}
-
-// Returns one for each candidate name of `link`.
-std::vector<proto::Intent> MakeIntents(records::RecordKey key, const locking::LinkState& link) {
-  std::vector<proto::Intent> intents;
-  if (link.names.empty()) intents.push_back(MakeIntent(key, link.original_name));
-  for (const locking::LinkName& name : link.names) {
-    if (!name.IsHidden()) intents.push_back(MakeIntent(key, name.hash));
-  }
-  return intents;
-}
-
-// Fails with kRetry while NameRecovery can still change the name.
+// An interrupted rename can have left two names, of which the close would remove only one.
 // Requires: the link is delete-pending, so no further rename starts.
-Task<Result<locking::LinkName>> FindDeletedName(Context& context, const Handle& handle) {
+Task<Status> WaitForFinalName(Context& context, const Handle& handle) {
   const locking::LinkState& link = *context.locks.FindLinkState(*handle.claim);
-  const std::size_t name_count = link.names.size();
-  locking::LinkName name = GetCandidateNames(handle, &link).front();
-  if (name_count == 0) name.hash = link.original_name;
-  if (name_count <= 1) co_return name;
-
+  if (link.names.size() <= 1) co_return Status::kSuccess;
+  const locking::LinkName name = link.names.front();
   // A rename in progress holds the lock of the old name.
   std::ignore =
       co_await context.locks.LockName(GetNameKey(handle, name), locking::RangeMode::kShared);
-  // The intent of an interrupted rename blocks its old path.
-  if (context.gate.IsBlocked(name.path)) co_return Fail(Status::kRetry);
-  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount, GetJobKey(handle));
-  co_await permit.Acquire();
-  const auto location = co_await context.locator.LocateLink(handle, std::nullopt);
-  if (!location) co_return Fail(location.error());
-  name = GetLinkName(*location);
-  if (IsInternalName(GetLastName(GetParentPath(name.path)))) name.hash = locking::kHiddenNameHash;
-  co_return name;
+  co_return co_await context.gate.WaitForPath(name.path);
 }
 
-Task<Status> WriteDeletionIntent(Context& context, const proto::Intent& intent) {
-  const SystemResult<> written =
-      co_await context.storage.Run(MakeClusterDirectoryJobKey(), [&](FileSystem& file_system) {
-        return WriteIntent(file_system, context.options.cluster_directory, intent);
-      });
-  if (written) co_return Status::kSuccess;
-  context.environment.logger.warn("cannot store the deletion of path={:?}: {}",
-                                  intent.file().opened_path(),
-                                  std::make_error_code(written.error()).message());
-  // The deletion is not acknowledged, but it stays pending, because only it can free a full volume.
-  co_return Status::kUnexpectedIoError;
+// Makes a change of a stream's delete-pending state and that of its hidden link one step. It
+// precedes name locks.
+Task<records::ScopedLock> LockStreamDeletions(Context& context, const Handle& handle) {
+  const records::RecordKey key = GetFileKey(handle);
+  const locking::NameHash hash{HashName("/streams")};  // No entry has this name.
+  return context.locks.LockInodeName(records::MakeNameKey(key.file_system_id, key.inode, hash));
 }
 
-Task<Status> RemoveDeletionIntent(Context& context, proto::Intent intent) {
-  const SystemResult<> removed =
-      co_await context.storage.Run(MakeClusterDirectoryJobKey(), [&](FileSystem& file_system) {
-        return RemoveIntent(file_system, context.options.cluster_directory, intent);
-      });
-  co_return removed ? Status::kSuccess : Status::kUnexpectedIoError;
-}
-
-// `lock` is that of LockIntents.
-Task<Status> StoreDeletion(Context& context, const Handle& handle, records::ScopedLock lock) {
-  auto name = co_await FindDeletedName(context, handle);
-  while (!name && name.error() == Status::kRetry) {
-    lock = records::ScopedLock();  // Other requests must not wait for the path too.
-    const locking::LinkState* link = context.locks.FindLinkState(*handle.claim);
-    const Status status =
-        co_await context.gate.WaitForPath(GetCandidatePaths(handle, link).front());
-    if (status != Status::kSuccess) co_return status;
-    lock = co_await LockIntents(context, GetFileKey(handle));
-    // Another handle can have cancelled the deletion.
-    if (!context.locks.FindLinkState(*handle.claim)->is_delete_pending) co_return Status::kSuccess;
-    name = co_await FindDeletedName(context, handle);
-  }
-  if (!name) co_return Status::kUnexpectedIoError;
-  if (name->IsHidden()) co_return Status::kSuccess;
-  proto::Intent intent = MakeIntent(GetFileKey(handle), name->hash);
-  *intent.mutable_file() = DescribeRemovalTarget(handle);
-  intent.mutable_file()->set_opened_path(name->path);
-  const Status status = co_await WriteDeletionIntent(context, intent);
-  // A replacement removes the intent of its target, but can have preceded this one.
-  name = co_await FindDeletedName(context, handle);
-  if (!name || name->IsHidden()) co_await context.name_recovery.RequestPass();
-  co_return status;
+std::pair<records::RecordKey, records::OpenRequest> MakeOpenRequest(const proto::Intent& intent) {
+  records::RecordKey key = GetFileKey(intent);
+  if (!intent.is_stream()) return {key, {.name = locking::NameHash{intent.name_hash()}}};
+  key.name_hash = static_cast<std::uint32_t>(intent.name_hash());
+  return {key, {}};
 }
 
 Task<Status> UpdateDeletion(Context& context, Handle& handle, locking::LinkUpdate update) {
@@ -157,32 +88,26 @@ Task<Status> CreateStreamLink(Context& context, const Handle& handle) {
   co_return linked || status == Status::kDiskFull ? status : Status::kUnexpectedIoError;
 }
 
-// `is_set_by_close`: this handle's close has made the stream delete-pending before it took the lock
-// of LockIntents, and its client awaits the status.
+// `own_deletion` is one that this handle's close has begun before it took the lock of
+// LockStreamDeletions, and whose status its client awaits.
 Task<Status> StoreStreamDeletion(Context& context, Handle& handle, const Location& location,
-                                 bool is_set_by_close) {
-  proto::Intent intent = MakeStreamIntent(GetStreamKey(handle, handle.stream->name));
-  *intent.mutable_file() = DescribeStream(handle, location.path);
+                                 std::optional<Version> own_deletion) {
   records::HandleClaim& claim = *handle.stream->claim;
   const locking::LinkState* link = context.locks.FindLinkState(claim);
-  bool was_pending = link != nullptr && link->is_delete_pending;
+  const bool was_pending =
+      link != nullptr && link->is_delete_pending && link->deletion_version != own_deletion;
   // This precedes the link, which the HiddenLinkSweeper would otherwise take for an orphan.
-  Status status = co_await context.locks.UpdateLink(claim, MakeStreamDeletion(intent.file()));
+  Status status = co_await context.locks.UpdateLink(
+      claim, MakeStreamDeletion(DescribeStream(handle, location.path)));
   if (status == Status::kSuccess && !handle.is_directory && location.metadata->link_count > 1)
     status = co_await CreateStreamLink(context, handle);
-  if (status == Status::kDiskFull) {
-    if (is_set_by_close) {
-      // Another handle's deletion can have been acknowledged since.
-      const auto stored = co_await context.intent_reader.ReadIntent(intent);
-      was_pending = !stored || stored->has_value();
-    }
-    // Any other status would deny that the stream is being deleted.
-    locking::LinkUpdate update{.is_delete_pending = false};
-    if (was_pending ||
-        co_await context.locks.UpdateLink(claim, std::move(update)) != Status::kSuccess)
-      co_return Status::kUnexpectedIoError;
-  }
-  co_return status == Status::kSuccess ? co_await WriteDeletionIntent(context, intent) : status;
+  if (status != Status::kDiskFull) co_return status;
+  // Any other status would deny that the stream is being deleted.
+  locking::LinkUpdate update{.is_delete_pending = false};
+  if (was_pending ||
+      co_await context.locks.UpdateLink(claim, std::move(update)) != Status::kSuccess)
+    co_return Status::kUnexpectedIoError;
+  co_return status;
 }
 
 // The close repeats the deletion, whatever its outcome here.
@@ -219,11 +144,6 @@ Task<Status> AwaitStepWithTimer(Context& context, Handle& handle, Task<Status> s
 }
 
 }  // namespace
-
-Task<records::ScopedLock> LockIntents(Context& context, records::RecordKey key) {
-  const locking::NameHash hash{HashName("/intents")};  // No entry has this name.
-  return context.locks.LockInodeName(records::MakeNameKey(key.file_system_id, key.inode, hash));
-}
 
 records::RecordKey GetNameKey(const Handle& handle, const locking::LinkName& name) {
   const Directory parent{.file_system_id = handle.tree->options.file_system_id,
@@ -274,25 +194,16 @@ Task<Status> RequestDeletion(Context& context, Handle& handle,
     const Status status = co_await context.modifications.RunModification(
         handle, Modification::kAttributes,
         context.locks.UpdateLinkBeforeClose(*handle.claim, deletion, &is_only_open));
-    deletion.is_withdrawable = false;
     handle.is_only_deleter = is_only_open && !was_pending;
     if (status != Status::kSuccess || handle.is_only_deleter) co_return status;
+  } else {
+    if (IsDeletionAbandoned(context, handle)) co_return Status::kCancelled;
+    const Status status = co_await UpdateDeletion(context, handle, std::move(deletion));
+    if (status != Status::kSuccess) co_return status;
   }
-  if (!locks.intent_lock) {
-    const auto await_lock = deletion.is_withdrawable ? AwaitInterruptibly<records::ScopedLock>
-                                                     : AwaitUnlessUrgent<records::ScopedLock>;
-    auto lock = co_await await_lock(LockIntents(context, GetFileKey(handle)));
-    if (!lock) co_return lock.error();
-    locks.intent_lock = *std::move(lock);
-  }
-  if (deletion.is_withdrawable && IsDeletionAbandoned(context, handle))
-    co_return Status::kCancelled;
-  const Status status = co_await UpdateDeletion(context, handle, std::move(deletion));
-  if (status != Status::kSuccess) co_return status;
-  // Additions and renames now fail, and StoreDeletion can wait for a name lock.
-  locks.addition_lock = {};
-  locks.name_lock = {};
-  co_return co_await StoreDeletion(context, handle, *std::move(locks.intent_lock));
+  // Additions and renames now fail.
+  locks = {};
+  co_return co_await WaitForFinalName(context, handle);
 }
 
 Task<Status> AwaitDeletionStep(Context& context, Handle& handle, Task<Status> step) {
@@ -302,67 +213,32 @@ Task<Status> AwaitDeletionStep(Context& context, Handle& handle, Task<Status> st
 }
 
 Task<Status> CancelDeletion(Context& context, Handle& handle) {
-  const records::RecordKey key = GetFileKey(handle);
-  const auto lock = co_await AwaitInterruptibly(LockIntents(context, key));
-  if (!lock) co_return lock.error();
-  const locking::LinkState* link = context.locks.FindLinkState(*handle.claim);
-  if (link != nullptr && link->is_delete_pending) {
-    Status status = co_await RemoveDeletionIntents(context, key, *link);
-    // A fenced mount can report an intent as absent, and a survivor would then delete the file.
-    if (status == Status::kSuccess)
-      status = co_await ConfirmMountSession(context.storage, *handle.tree->root);
-    if (status != Status::kSuccess) co_return status;
-  }
   // A withdrawable update would wait for the fence of a silent node that has the file open.
   co_return co_await UpdateDeletion(context, handle, {.is_delete_pending = false});
-}
-
-Task<Status> VerifyDeletion(Context& context, records::RecordKey key,
-                            const locking::LinkState& link) {
-  if (!link.is_adopted) co_return Status::kSuccess;
-  const proto::RemovalTarget target = DecodeRemovalTarget(link);
-  const bool is_stream = !target.stream_name().empty();
-  if (target.is_unique() && !is_stream) co_return Status::kSuccess;
-  const auto intents = is_stream ? std::vector{MakeStreamIntent(key)} : MakeIntents(key, link);
-  for (const proto::Intent& intent : intents) {
-    const auto stored = co_await context.intent_reader.ReadIntent(intent);
-    if (!stored) co_return Status::kRetry;
-    if (*stored) co_return Status::kSuccess;
-  }
-  context.environment.logger.info("ignoring the deletion of path={:?}, which has no intent",
-                                  target.opened_path());
-  co_return Status::kObjectNameNotFound;
-}
-
-Task<Status> RemoveDeletionIntents(Context& context, records::RecordKey key,
-                                   const locking::LinkState& link) {
-  for (const proto::Intent& intent : MakeIntents(key, link)) {
-    const Status status = co_await RemoveDeletionIntent(context, intent);
-    if (status != Status::kSuccess) co_return status;
-  }
-  co_return Status::kSuccess;
 }
 
 Task<Status> RequestStreamDeletion(Context& context, Handle& handle,
                                    DeletionAcknowledgement acknowledgement) {
   const locking::LinkName name =
       GetCandidateNames(handle, context.locks.FindLinkState(*handle.claim)).front();
-  bool is_set_by_close = false;
+  std::optional<Version> own_deletion;
   if (acknowledgement == DeletionAcknowledgement::kAfterClose) {
     const locking::LinkState* link = context.locks.FindLinkState(*handle.stream->claim);
-    is_set_by_close = (link == nullptr || !link->is_delete_pending) && !handle.is_abandoned &&
-                      !IsSessionEnding(context, handle);
+    const bool is_set_by_close = (link == nullptr || !link->is_delete_pending) &&
+                                 !handle.is_abandoned && !IsSessionEnding(context, handle);
     bool is_only_open = false;
     const Status status = co_await context.locks.UpdateLinkBeforeClose(
         *handle.stream->claim, MakeStreamDeletion(DescribeStream(handle, name.path)),
         &is_only_open);
     if (status != Status::kSuccess || is_only_open) co_return status;
+    if (is_set_by_close)
+      own_deletion = context.locks.FindLinkState(*handle.stream->claim)->deletion_version;
   }
   // The name lock excludes a rename, and CheckNoStreamIsDeleted refuses the later ones.
   for (records::RecordKey key = GetNameKey(handle, name);;) {
     std::string path;
     {
-      const records::ScopedLock lock = co_await LockIntents(context, GetFileKey(handle));
+      const records::ScopedLock lock = co_await LockStreamDeletions(context, handle);
       const records::ScopedLock name_lock =
           co_await context.locks.LockName(key, locking::RangeMode::kShared);
       const auto location = co_await context.locator.ReadLink(handle, /*uses_cache=*/false);
@@ -373,7 +249,7 @@ Task<Status> RequestStreamDeletion(Context& context, Handle& handle,
         if (acknowledgement == DeletionAcknowledgement::kImmediate &&
             IsDeletionAbandoned(context, handle))
           co_return Status::kCancelled;
-        co_return co_await StoreStreamDeletion(context, handle, *location, is_set_by_close);
+        co_return co_await StoreStreamDeletion(context, handle, *location, own_deletion);
       }
     }
     const Status status = co_await context.gate.WaitForPath(std::move(path));
@@ -383,30 +259,25 @@ Task<Status> RequestStreamDeletion(Context& context, Handle& handle,
 
 Task<Status> CancelStreamDeletion(Context& context, Handle& handle) {
   records::HandleClaim& claim = *handle.stream->claim;
-  const records::ScopedLock lock = co_await LockIntents(context, GetFileKey(handle));
+  const records::ScopedLock lock = co_await LockStreamDeletions(context, handle);
   const locking::LinkState* link = context.locks.FindLinkState(claim);
-  if (link != nullptr && link->is_delete_pending) {
-    Status status = co_await RemoveStreamIntent(context, GetStreamKey(handle, handle.stream->name),
-                                                DecodeRemovalTarget(*link));
-    if (status == Status::kSuccess)  // See CancelDeletion.
-      status = co_await ConfirmMountSession(context.storage, *handle.tree->root);
-    if (status != Status::kSuccess) co_return status;
-  }
+  std::optional<proto::RemovalTarget> target;
+  if (link != nullptr && link->is_delete_pending) target = DecodeRemovalTarget(*link);
   locking::LinkUpdate update{.is_delete_pending = false};
-  co_return co_await context.locks.UpdateLink(claim, std::move(update));
+  const Status status = co_await context.locks.UpdateLink(claim, std::move(update));
+  if (status == Status::kSuccess && target)
+    co_await RemoveStreamLink(context, GetStreamKey(handle, handle.stream->name), *target);
+  co_return status;
 }
 
-Task<Status> RemoveStreamIntent(Context& context, records::RecordKey stream_key,
-                                proto::RemovalTarget target) {
-  const Status status = co_await RemoveDeletionIntent(context, MakeStreamIntent(stream_key));
-  if (status != Status::kSuccess) co_return status;
+Task<> RemoveStreamLink(Context& context, records::RecordKey stream_key,
+                        proto::RemovalTarget target) {
   const std::string path = GetStreamLinkPath(target.root_path(), stream_key);
   const FileIdentity file{stream_key.inode, WallTime(Duration(target.birth_time()))};
   // The HiddenLinkSweeper tries again.
   std::ignore = co_await context.storage.Run(
       MakePathJobKey(stream_key.file_system_id, path),
       [&](FileSystem& file_system) { return RemoveHiddenLink(file_system, path, file); });
-  co_return Status::kSuccess;
 }
 
 Task<Status> CheckNoStreamIsDeleted(Context& context, Handle& handle) {
@@ -425,32 +296,36 @@ Task<Status> CheckNoStreamIsDeleted(Context& context, Handle& handle) {
   co_return Status::kSuccess;
 }
 
-Task<Status> RestoreDeletion(Context& context, const proto::Intent& intent) {
-  records::RecordKey key = GetFileKey(intent);
-  records::OpenRequest request;
-  if (intent.is_stream()) {
-    key.name_hash = static_cast<std::uint32_t>(intent.name_hash());
-  } else {
-    request.name = locking::NameHash{intent.name_hash()};
-  }
-  const auto grant = co_await context.locks.Open(key, request);
+// The open keeps the link's state, so a cancellation after the confirmation voids the update.
+Task<Status> RestoreDeletion(Context& context, const UnfinishedIntent& intent) {
+  const auto link = MakeOpenRequest(intent.content);
+  const auto grant = co_await context.locks.Open(link.first, link.second);
   if (!grant) co_return grant.error() == Status::kDeletePending ? Status::kSuccess : grant.error();
-  Status status = Status::kSuccess;
-  {
-    const records::ScopedLock lock = co_await LockIntents(context, key);
-    const auto stored = co_await context.intent_reader.ReadIntent(intent);
-    status = ToStatus(stored);
-    if (stored && *stored) {
-      context.environment.counters.Increment("files.restored_deletions");
-      locking::LinkUpdate update{.is_delete_pending = true,
-                                 .removal_target = (*stored)->file().SerializeAsString()};
-      status = co_await context.locks.UpdateLink(*grant->claim, std::move(update));
+  Status status = co_await ConfirmIntent(context.intent_log, intent);
+  if (status == Status::kSuccess) {
+    context.environment.counters.Increment("files.restored_deletions");
+    locking::LinkUpdate update{.is_delete_pending = true,
+                               .removal_target = intent.content.file().SerializeAsString(),
+                               .is_restoration = true};
+    status = co_await context.locks.UpdateLink(*grant->claim, std::move(update));
+    if (!context.locks.FindLinkState(*grant->claim)->is_delete_pending &&
+        !co_await context.intent_log.EndIntent(intent.id)) {
+      status = Status::kUnexpectedIoError;
     }
   }
-  std::ignore = co_await context.locks.Close(*grant->claim, [&](const locking::LinkState& link) {
-    return TryRemoveOrphanedLink(context, key, link);
+  std::ignore = co_await context.locks.Close(*grant->claim, [&](const locking::LinkState& state) {
+    return TryRemoveOrphanedLink(context, link.first, state);
   });
-  co_return status;
+  co_return status == Status::kObjectNameNotFound ? Status::kSuccess : status;
+}
+
+Task<Status> CheckDeletionIsRestored(Context& context, const UnfinishedIntent& intent) {
+  const auto link = MakeOpenRequest(intent.content);
+  Status status = co_await context.locks.ProbeOpen(link.first, link.second);
+  if (status == Status::kSuccess) status = co_await ConfirmIntent(context.intent_log, intent);
+  if (status == Status::kDeletePending || status == Status::kObjectNameNotFound)
+    co_return Status::kSuccess;
+  co_return status == Status::kSuccess ? Status::kRetry : status;
 }
 
 }  // namespace godwit::files

@@ -22,10 +22,6 @@ bool HasEvictedLinkBelow(records::RecordManager& records, std::string_view direc
       return IsBelow(name.path, directory);
     });
   };
-  // A dead node's copy remains until its deletion has been adopted.
-  for (const auto& copy : records.GetDeletionCopies().ListCopies()) {
-    if ((!copy.origin || is_evicted(*copy.origin)) && is_below(copy.deletion.link)) return true;
-  }
   if (evicted.empty()) return false;
 
   bool has_link = false;

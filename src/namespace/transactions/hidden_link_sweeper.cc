@@ -31,9 +31,9 @@ Task<> HiddenLinkSweeper::SweepShare(FileService& service, TreePointer tree) {
         link.GetFileKey(), {.name = locking::kHiddenNameHash, .is_replacing = true});
     if (!grant) continue;
     Handle& handle = context_.handles.AddHandle(*tree, link, *grant->claim);
-    // RecoverRename can need the link.
+    // The replay of an intent can need the link, also that of another mount.
     if (context_.locks.FindLinkState(*grant->claim) == nullptr &&
-        !context_.gate.IsBlocked(tree->root->path, RecoveryGate::Scope::kSubtree)) {
+        !context_.gate.IsFileBlocked(link.GetFileKey())) {
       context_.environment.counters.Increment("files.orphaned_links");
       const auto removed =
           co_await context_.storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {

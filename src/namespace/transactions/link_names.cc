@@ -3,7 +3,6 @@
 #include <set>
 
 #include "files/context.h"
-#include "namespace/transactions/deletion_request.h"
 
 namespace godwit::files {
 namespace {
@@ -30,16 +29,6 @@ Task<Result<std::string>> FindStoredPath(Context& context, const Handle& handle)
   co_return location.map([](const Location& found) { return found.path; });
 }
 
-// An intent must not outlast the link's claim to its name, which could then refer to the inode
-// number again, and be deleted.
-Task<Status> RemoveOtherIntents(Context& context, const Handle& handle,
-                                locking::NameHash kept_hash) {
-  locking::LinkState link = *context.locks.FindLinkState(*handle.claim);
-  std::erase_if(link.names, [kept_hash](const auto& name) { return name.hash == kept_hash; });
-  if (!link.is_delete_pending || link.names.empty()) co_return Status::kSuccess;
-  co_return co_await RemoveDeletionIntents(context, GetFileKey(handle), link);
-}
-
 // Requires: the caller holds the locks of `locked_names`, which it updates if they are outdated.
 Task<Status> KeepStoredName(Context& context, Handle& handle,
                             std::vector<locking::LinkName>& locked_names) {
@@ -52,8 +41,6 @@ Task<Status> KeepStoredName(Context& context, Handle& handle,
     co_return path.error() == Status::kObjectNameNotFound ? Status::kSuccess : path.error();
   const auto name = std::ranges::find(locked_names, *path, &locking::LinkName::path);
   if (name == locked_names.end()) co_return Status::kRetry;
-  const Status status = co_await RemoveOtherIntents(context, handle, name->hash);
-  if (status != Status::kSuccess) co_return status;
   context.environment.counters.Increment("files.resolved_links");
   locking::LinkUpdate update{.names = {*name}};
   co_return co_await context.locks.UpdateLink(*handle.claim, std::move(update));

@@ -5,6 +5,7 @@
 #include "file_store/access_rules.h"
 #include "file_store/entry_jobs.h"
 #include "file_store/save_permissions.h"
+#include "namespace/intents/rename_recovery.h"
 #include "namespace/transactions/removed_names.h"
 #include "records/leases/lease_breaker.h"
 
@@ -71,6 +72,34 @@ std::optional<EntryValue> GetMovedValue(const EntryClaim& source_claim, const Na
   return value && IsSameFile(value->metadata, *job.source.metadata) ? value : std::nullopt;
 }
 
+// Runs `job`, under an intent if it takes several calls, and updates `value`. An intent that it
+// cannot end goes to NameRecovery.
+Task<SystemResult<>> RunWithIntent(Context& context, JobKey key, NamingJob& job,
+                                   std::optional<EntryValue>& value) {
+  const auto run_job = [&](FileSystem& file_system) {
+    return job.Run(file_system).map([&] {
+      value = job.CompleteEntry(file_system, std::move(value));
+    });
+  };
+  const std::uint32_t volume = job.tree.options.file_system_id;
+  if (!job.NeedsIntent(context.volumes_with_split_renames.contains(volume))) {
+    const SystemResult<> changed = co_await context.storage.Run(key, JobLength::kShort, run_job);
+    if (!job.lacks_intent || changed == Fail(std::errc::io_error)) co_return changed;
+    context.volumes_with_split_renames.insert(volume);
+  }
+  const intent_log::Intent intent{context.intent_log.AllocateId(intent_log::IntentKind::kRename),
+                                  MakeRenameIntent(job).SerializeAsString()};
+  const SystemResult<> appended = co_await context.intent_log.AppendIntent(intent);
+  if (!appended)
+    co_return ToStatus(appended) == Status::kDiskFull ? appended : Fail(std::errc::io_error);
+  job.has_intent = true;
+  const SystemResult<> changed = co_await context.storage.Run(key, JobLength::kShort, run_job);
+  if (changed != Fail(std::errc::io_error))
+    job.has_intent = !co_await context.intent_log.EndOwnIntent(intent.id);
+  if (job.has_intent) co_await context.name_recovery.RequestPass(&intent);
+  co_return changed;
+}
+
 }  // namespace
 
 Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
@@ -116,16 +145,10 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
   std::optional<EntryValue> value = GetMovedValue(claims[0], job);
   records::ScopedLock tracked_call;
   if (job.source_permissions) tracked_call = context.lost_writes.TrackCall(GetFileKey(handle));
-  const SystemResult<> changed = co_await context.storage.Run(
-      GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
-        return job.Run(file_system).map([&] {
-          value = job.CompleteEntry(file_system, std::move(value));
-        });
-      });
+  const SystemResult<> changed = co_await RunWithIntent(context, GetJobKey(handle), job, value);
   if (!job.sync_result)
     co_await context.lost_writes.ReportLoss(GetFileKey(handle), job.sync_result.error());
   tracked_call = {};
-  if (job.has_intent) co_await context.name_recovery.RequestPass();
   if (changed) {
     handle.is_name_durable = was_name_durable;
     if (value) claims[1].SetValue(*value);

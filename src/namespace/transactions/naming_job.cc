@@ -4,8 +4,6 @@
 
 #include "file_store/hidden_links.h"
 #include "file_store/open_jobs.h"
-#include "namespace/intents/intents.h"
-#include "namespace/intents/rename_recovery.h"
 
 namespace godwit::files {
 namespace {
@@ -121,15 +119,10 @@ SystemResult<> VerifyEntries(FileSystem& file_system, const NamingJob& job) {
   return verified && job.can_replace ? verify_entry(job.target) : verified;
 }
 
-// Precedes the first of several calls, between which the node can fail.
-SystemResult<> StoreIntent(FileSystem& file_system, NamingJob& job) {
-  job.has_intent = true;
-  const proto::Intent intent = MakeRenameIntent(job);
-  SystemResult<> written = WriteIntent(file_system, job.cluster_directory, intent);
-  if (ToStatus(written) == Status::kDiskFull)
-    written = WriteIntentToReserve(file_system, job.cluster_directory, job.node, intent);
-  return written.map_error(
-      [](errc error) { return ToStatus(error) == Status::kDiskFull ? error : errc::io_error; });
+// Precedes a rename's link and unlink.
+SystemResult<> RequireIntent(NamingJob& job) {
+  job.lacks_intent = !job.has_intent;
+  return job.has_intent ? SystemResult<>() : Fail(errc::invalid_argument);
 }
 
 SystemResult<> ChangeEntries(FileSystem& file_system, NamingJob& job) {
@@ -146,17 +139,15 @@ SystemResult<> ChangeEntries(FileSystem& file_system, NamingJob& job) {
     if (job.source.parent.GetKey() == job.target.parent.GetKey())
       old_entry.directory = new_entry.directory;
     return RenameWithPermissions(file_system, job, [&] {
+      if (job.lacks_intent) return RenameEntryByLink(file_system, old_entry, new_entry, file);
       return RenameEntry(file_system, old_entry, new_entry, file,
                          job.can_replace ? RenameMode::kReplace : RenameMode::kNoReplace,
-                         [&] { return StoreIntent(file_system, job); });
+                         [&] { return RequireIntent(job); });
     });
   }
 
   const EntryName old_entry = GetEntryName(job.target);
   const FileIdentity old_file = GetIdentity(*job.target.metadata);
-  if (job.CanRemoveTargetFirst() || old_entry.name != job.new_name) {
-    if (const auto stored = StoreIntent(file_system, job); !stored) return stored;
-  }
   if (job.hidden_path) {
     if (const auto linked =
             CreateHiddenLink(file_system, job.tree, old_entry, old_file, *job.hidden_path);
@@ -213,12 +204,17 @@ std::string NamingJob::GetUnlinkedTargetPath() const {
                            fmt::format("old-{:x}", ToInteger(target.GetNameHash())));
 }
 
+bool NamingJob::NeedsIntent(bool splits_renames) const {
+  if (is_replacing) return CanRemoveTargetFirst() || target.GetName() != new_name;
+  // A change of case is one call. Its replay would take the only name for the old one.
+  return splits_renames && !target.metadata && !is_hard_link && !can_replace &&
+         !IsDirectory(*source.metadata);
+}
+
 SystemResult<> NamingJob::Run(FileSystem& file_system) {
-  const SystemResult<> changed =
-      VerifyEntries(file_system, *this).and_then([&] { return ChangeEntries(file_system, *this); });
-  if (has_intent && changed != Fail(errc::io_error))
-    has_intent = !RemoveIntent(file_system, cluster_directory, MakeRenameIntent(*this));
-  return changed;
+  return VerifyEntries(file_system, *this).and_then([&] {
+    return ChangeEntries(file_system, *this);
+  });
 }
 
 }  // namespace godwit::files

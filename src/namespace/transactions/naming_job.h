@@ -21,6 +21,10 @@ struct NamingJob {
     return unlinks_target_first || (is_replacing && IsNfs(tree.root->mount.info));
   }
 
+  // Returns true if the node can fail between two calls. `splits_renames` says that the storage
+  // lacks RenameMode::kNoReplace.
+  bool NeedsIntent(bool splits_renames) const;
+
   // Returns the hidden link that keeps the target if CanRemoveTargetFirst.
   std::string GetUnlinkedTargetPath() const;
 
@@ -30,8 +34,6 @@ struct NamingJob {
                                           std::optional<EntryValue> value) const;
 
   const Tree& tree;
-  const std::string& cluster_directory;
-  NodeId node;  // The owner of the reserve for its intent.
   Location& source;
   Location& target;
   std::string new_name;  // Equivalent to the target's.
@@ -44,11 +46,13 @@ struct NamingJob {
   std::optional<std::string> hidden_path;
   std::optional<FilePermissions> source_permissions;  // From AuthorizeNaming.
   std::optional<FileTime> creation_time;              // From the TunnelCache.
+  bool has_intent = false;  // Once the job has ended, NameRecovery must then complete it.
 
   // Set by Run if it changed nothing because the storage cannot give the target that path.
   bool is_hidden_link_refused = false;
-  // Set by Run if it has left an intent, which NameRecovery must complete.
-  bool has_intent = false;
+  // Set by Run if it changed nothing because the storage needs two calls, and so an intent. The
+  // next Run makes those.
+  bool lacks_intent = false;
   // Set by Run; see WriteDurablePermissions.
   SystemResult<> sync_result;
 };

@@ -296,11 +296,6 @@ class NamingAttempt {
     const Status status = co_await AssignName();
     if (status == Status::kUnexpectedIoError) co_await context_.name_recovery.RequestPass();
     if (status != Status::kSuccess) co_return status;
-    link = context_.locks.FindLinkState(claim);
-    if (link->is_delete_pending &&
-        co_await RemoveDeletionIntents(context_, target_.GetFileKey(), *link) != Status::kSuccess) {
-      co_await context_.name_recovery.RequestPass();
-    }
     co_await SetNames(claim, *hidden_name_);
     co_return status;
   }
@@ -375,8 +370,6 @@ class NamingAttempt {
 
   Task<Status> ChangeEntries() {
     NamingJob job{.tree = tree_,
-                  .cluster_directory = context_.options.cluster_directory,
-                  .node = context_.environment.self.id,
                   .source = source_,
                   .target = target_,
                   .new_name = std::string(GetLastName(GetNewPath())),

@@ -53,11 +53,12 @@ Task<bool> RenameBarriers::Operation::YieldToBarrier(std::string path) {
 }
 
 RenameBarriers::RenameBarriers(Environment environment, MemberPoll& poll, const ShareRoots& roots,
-                               HandleTable& handles)
+                               HandleTable& handles, RecoveryGate& gate)
     : environment_(environment),
       poll_(poll),
       roots_(roots),
       handles_(handles),
+      gate_(gate),
       operation_completion_(environment.scheduler),
       barriers_{{{environment.self, kJoinBarrierId}, ""}},
       barrier_removal_(environment.scheduler) {}
@@ -229,6 +230,11 @@ Task<> RenameBarriers::CheckUse(Member sender, std::uint64_t request_id, std::st
   if (!must_wait) co_await handles_.BreakLeasesBelow(directory);
   MemberPoll::Response response;
   while (true) {
+    // The replay of an intent finds its entries by their paths.
+    if (co_await gate_.WaitForPath(directory, RecoveryGate::Scope::kSubtree) != Status::kSuccess) {
+      response.set_is_in_use(true);
+      break;
+    }
     PathUse use =
         roots_.HasRootAtOrBelow(directory) ? PathUse::kOpen : handles_.FindUseBelow(directory);
     bool has_pin = false;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "files/handles/handle_table.h"
+#include "namespace/intents/recovery_gate.h"
 #include "records/lock_service.h"
 #include "volumes/member_poll.h"
 
@@ -60,7 +61,7 @@ class RenameBarriers {
   };
 
   RenameBarriers(Environment environment, MemberPoll& poll, const ShareRoots& roots,
-                 HandleTable& handles);
+                 HandleTable& handles, RecoveryGate& gate);
 
   void SetEvictedLinkFinder(EvictedLinkFinder finder) { has_evicted_link_ = std::move(finder); }
 
@@ -99,6 +100,7 @@ class RenameBarriers {
   MemberPoll& poll_;
   const ShareRoots& roots_;
   HandleTable& handles_;
+  RecoveryGate& gate_;
   EvictedLinkFinder has_evicted_link_;
   std::uint64_t open_count_ = 0;
   boost::intrusive::list<Operation, boost::intrusive::constant_time_size<false>> operations_;

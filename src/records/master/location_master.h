@@ -16,7 +16,6 @@
 #include "records/master/suspended_operations.h"
 #include "records/master/yielded_claims.h"
 #include "records/protocol/cluster_clock.h"
-#include "records/protocol/pending_deletion.h"
 #include "records/protocol/pending_operation.h"
 
 namespace godwit::records {
@@ -58,8 +57,10 @@ class LocationMaster {
 
   // The methods below follow a change of the BucketMap, and are in takeover.cc.
 
-  // Returns the deletions in the records that stay here and are about to lose a handle.
-  std::vector<PendingDeletion> FindEndangeredDeletions(std::span<const NodeId> dead_nodes);
+  // Returns the deletions in the records that stay here and are about to lose a handle. Its origin
+  // may have died before it told the other openers.
+  std::vector<std::pair<RecordKey, locking::LinkState>> FindEndangeredDeletions(
+      std::span<const NodeId> dead_nodes);
   // Discards what this node has of the buckets that have just moved, and retains the other nodes'
   // entries as bounds. Returns its own unanswered operations on those buckets, in order.
   std::vector<std::pair<RecordKey, PendingOperation>> DiscardMovedBuckets();

@@ -19,6 +19,7 @@ std::optional<NodeId> FindNextOpener(const Record& record, unsigned first_node) 
 }
 
 locking::OpenState GetOpenState(const wire::Operation::Open& open) {
+  if (open.is_closing()) return locking::OpenState::kClosing;
   return open.is_replacing() ? locking::OpenState::kReplacing : locking::OpenState::kOpen;
 }
 
@@ -66,7 +67,7 @@ Status ApplyUpdateLink(Record& record, Version version, const wire::Operation::U
   const EntryId id{message.id()};
   locking::LinkUpdate update{.names = DecodeAll(message.names()),
                              .removal_target = message.removal_target(),
-                             .is_removed = message.is_removed()};
+                             .is_restoration = message.is_restoration()};
   if (message.is_delete_pending()) record.deletion_request = EntryId{message.request_id()};
   if (message.has_is_delete_pending()) update.is_delete_pending = message.is_delete_pending();
   const Status status = record.table.GetOpens().UpdateLink(id, std::move(update), version);

@@ -29,15 +29,15 @@ std::vector<locking::RangeRequest> ListRequests(const locking::WaiterQueue& wait
 
 }  // namespace
 
-std::vector<PendingDeletion> LocationMaster::FindEndangeredDeletions(
+std::vector<std::pair<RecordKey, locking::LinkState>> LocationMaster::FindEndangeredDeletions(
     std::span<const NodeId> dead_nodes) {
-  std::vector<PendingDeletion> deletions;
+  std::vector<std::pair<RecordKey, locking::LinkState>> deletions;
   store_.VisitRecords([&](const RecordKey& key, const Record& record) {
     for (const locking::LinkState& link : record.table.GetOpens().GetLinkStates()) {
       if (!link.is_delete_pending) continue;
       const auto is_opener = [&](NodeId node) { return HasOpener(record, node); };
       if (!buckets_.HasJustMoved(key) && std::ranges::any_of(dead_nodes, is_opener)) {
-        deletions.push_back({key, link});
+        deletions.emplace_back(key, link);
       }
     }
   });

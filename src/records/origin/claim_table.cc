@@ -129,7 +129,7 @@ LinkClaim& ClaimTable::StoreLink(FileClaims& file, const locking::LinkState& sta
   if (!state.names.empty()) renamed_files_.insert(file.key);
   LinkClaim* link = file.FindLink(state.id);
   if (link == nullptr) return file.links.emplace_front(state);
-  if (link->state.version < state.version) *link = {state};
+  if (link->state.version < state.version) *link = {.state = state, .log = std::move(link->log)};
   return *link;
 }
 

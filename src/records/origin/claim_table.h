@@ -51,9 +51,28 @@ struct HandleClaim : boost::intrusive::list_base_hook<> {
   void RemoveRange(const locking::RangeEntry& entry);
 };
 
+// What DeletionLogger has stored of one link.
+struct DeletionLogState {
+  struct Content {
+    Version deletion_version;
+    std::vector<locking::NameHash> pending_names;  // Empty once the deletion has ended.
+
+    friend bool operator==(const Content&, const Content&) = default;
+  };
+
+  Content content;                               // That of the latest attempt.
+  std::vector<locking::NameHash> unended_names;  // Under which the deletion may be stored.
+  std::uint64_t attempt_id = 0;
+  bool is_durable = false;
+  // A deletion that no other node knows, and that is acknowledged only after the removal.
+  Version unshared_version;
+  Version unlogged_version;  // A deletion that another opener has failed to store.
+};
+
 struct LinkClaim {
   locking::LinkState state;
   bool is_propagated = false;  // Every node that has the file open is known to have this version.
+  DeletionLogState log;
 };
 
 // This node's claims on one key.

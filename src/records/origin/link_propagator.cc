@@ -13,10 +13,6 @@ void LinkPropagator::StartPropagation(const HandleClaim& handle,
   std::set<NodeId> nodes;
   for (const std::uint32_t opener : result.opener_nodes())
     nodes.insert(static_cast<NodeId>(opener));
-  if (state.is_undeleted) {
-    copies_.DiscardOlderCopies(handle.file->key, state);
-    for (const Member member : buckets_.GetMembers()) nodes.insert(member.id);
-  }
   for (const NodeId node : nodes) {
     if (node == environment_.self.id || !buckets_.IsParticipant(node)) continue;
     if (!awaits_fence && buckets_.HasLeaseEnded(node)) {
@@ -55,10 +51,16 @@ void LinkPropagator::HandleMessage(NodeId sender, const wire::RecordMessage& mes
     const RecordKey key = Decode(notice.key());
     const locking::LinkState state = Decode(notice.state());
     if (FileClaims* file = claims_.Find(key)) claims_.StoreLink(*file, state);
-    if (state.is_undeleted) copies_.DiscardOlderCopies(key, state);
-    tasks_.Spawn(AcknowledgeNotice(sender, key, notice.notice_id(), state.is_undeleted));
+    tasks_.Spawn(AcknowledgeNotice(sender, key, state.id, notice.notice_id()));
   }
   for (const std::uint64_t id : message.acknowledged_notice_ids()) {
+    HandleAcknowledgement(locking::EntryId{id});
+  }
+  for (const std::uint64_t id : message.unlogged_notice_ids()) {
+    if (const HandleClaim* handle = propagations_.at(locking::EntryId{id}).handle) {
+      LinkClaim& link = *handle->file->FindLink(handle->open.link);
+      link.log.unlogged_version = link.state.deletion_version;
+    }
     HandleAcknowledgement(locking::EntryId{id});
   }
 }
@@ -68,14 +70,18 @@ void LinkPropagator::HandleChange() {
   completion_.NotifyAll();
 }
 
-Task<> LinkPropagator::AcknowledgeNotice(NodeId sender, RecordKey key, std::uint64_t notice_id,
-                                         bool is_undeleted) {
+Task<> LinkPropagator::AcknowledgeNotice(NodeId sender, RecordKey key, locking::LinkId link,
+                                         std::uint64_t notice_id) {
   const Epoch epoch = buckets_.GetEpoch();
   while (epoch == buckets_.GetEpoch() && HasPendingAdoption(key)) co_await completion_.Wait();
-  backups_.UpdateBackups(key);
-  co_await backups_.WaitUntilAcknowledged(key, /*includes_absent_nodes=*/is_undeleted);
+  const Status status = co_await deletions_.LogLink(key, link);
   if (epoch != buckets_.GetEpoch()) co_return;
-  outbox_.GetMessage(sender).add_acknowledged_notice_ids(notice_id);
+  wire::RecordMessage& message = outbox_.GetMessage(sender);
+  if (status == Status::kSuccess) {
+    message.add_acknowledged_notice_ids(notice_id);
+  } else {
+    message.add_unlogged_notice_ids(notice_id);
+  }
 }
 
 // No takeover uses the claim of an evicted source, and its adoption can wait for its fence.

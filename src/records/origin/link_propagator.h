@@ -7,27 +7,23 @@
 
 #include "effects/environment.h"
 #include "effects/wait_queue.h"
-#include "records/master/deletion_copies.h"
 #include "records/origin/claim_table.h"
-#include "records/origin/deletion_backups.h"
+#include "records/origin/deletion_logger.h"
 #include "records/protocol/bucket_map.h"
 #include "records/protocol/outbox.h"
 
 namespace godwit::records {
 
 // Copies a link's state, which has no single owner, into the claims of every node that has the
-// file open, so that it survives as long as any of them does.
-//
-// An undeleted state goes to all members. Any of them can have a copy of the deletion whose
-// withdrawal was lost with its origin, and a takeover would otherwise restore that.
+// file open, so that it survives as long as any of them does. Each logs a deletion or its end
+// before it acknowledges that.
 class LinkPropagator {
  public:
-  LinkPropagator(Environment environment, ClaimTable& claims, DeletionBackups& backups,
-                 DeletionCopies& copies, const BucketMap& buckets, Outbox& outbox)
+  LinkPropagator(Environment environment, ClaimTable& claims, DeletionLogger& deletions,
+                 const BucketMap& buckets, Outbox& outbox)
       : environment_(environment),
         claims_(claims),
-        backups_(backups),
-        copies_(copies),
+        deletions_(deletions),
         buckets_(buckets),
         outbox_(outbox),
         completion_(environment.scheduler) {}
@@ -64,15 +60,14 @@ class LinkPropagator {
     int unacknowledged_count = 0;
   };
 
-  Task<> AcknowledgeNotice(NodeId sender, RecordKey key, std::uint64_t notice_id,
-                           bool is_undeleted);
+  Task<> AcknowledgeNotice(NodeId sender, RecordKey key, locking::LinkId link,
+                           std::uint64_t notice_id);
   bool HasPendingAdoption(const RecordKey& key) const;
   void HandleAcknowledgement(locking::EntryId handle_id);
 
   Environment environment_;
   ClaimTable& claims_;
-  DeletionBackups& backups_;
-  DeletionCopies& copies_;
+  DeletionLogger& deletions_;
   const BucketMap& buckets_;
   Outbox& outbox_;
   std::map<locking::EntryId, Propagation> propagations_;  // By handle.

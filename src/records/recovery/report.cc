@@ -63,19 +63,6 @@ void MergeMovingHandle(Generation generation, const wire::MovingHandle& item,
   }
 }
 
-void MergeDeletionCopy(Generation generation, const wire::DeletionCopy& copy,
-                       records::RecordManager& records) {
-  records::PendingDeletion deletion{Decode(copy.key()), Decode(copy.state())};
-  // The late report of an omitted node. The link may have been undeleted since.
-  if (records.GetLocationMaster().IsServing(deletion.key)) return;
-  const auto origin = static_cast<NodeId>(copy.origin());
-  if (copy.has_origin() && records.GetBuckets().IsFromParticipant(origin, generation)) {
-    records.GetDeletionCopies().AddReportedCopy(origin, std::move(deletion));
-  } else {
-    records.AdoptDeletion(deletion);
-  }
-}
-
 }  // namespace
 
 void ReportWriter::SendClaims(records::Epoch epoch) {
@@ -103,13 +90,6 @@ void ReportWriter::SendClaims(records::Epoch epoch) {
     } else {
       AddContents(buckets.GetMaster(key), key, {.waiters = {request}});
     }
-  }
-  for (const auto& [origin, deletion] : records_.GetDeletionCopies().ListCopies()) {
-    if (buckets.IsCurrent(deletion.key, epoch)) continue;
-    wire::DeletionCopy& copy = *AddItems(buckets.GetMaster(deletion.key), 1).add_deletion_copies();
-    Encode(deletion.key, *copy.mutable_key());
-    Encode(deletion.link, *copy.mutable_state());
-    if (origin) copy.set_origin(ToInteger(*origin));
   }
 }
 
@@ -202,9 +182,6 @@ void MergeReport(NodeId sender, const wire::RecoveryMessage& message,
   for (const wire::FileClaims& claims : message.claims()) {
     const RecordKey key = Decode(claims.key());
     if (is_current(key)) master.MergeClaims(key, Decode(claims.contents()));
-  }
-  for (const wire::DeletionCopy& copy : message.deletion_copies()) {
-    if (is_current(Decode(copy.key()))) MergeDeletionCopy(generation, copy, records);
   }
   for (const wire::Bounds& bounds : message.bounds()) {
     MergeBounds(sender, generation, bounds, records);

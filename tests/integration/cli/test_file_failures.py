@@ -37,15 +37,17 @@ def test_recursive_put_compares_names_as_the_share_does(
     assert result.returncode == (0 if expected_count == 2 else 9)
 
 
-@pytest.mark.parametrize(("operation", "path"),
-                         [("create", "data/.godwit-*"), ("fsyncdir", "data"),
-                          ("unlink", "cluster/intents/*")])
+@pytest.mark.parametrize(("operation", "path", "skip_count"),
+                         [("create", "data/.godwit-*", 0), ("fsyncdir", "data", 0),
+                          ("fsync", "cluster/intent-logs/*", 0),
+                          ("fsync", "cluster/intent-logs/*", 1)])
 def test_killed_put_leaves_no_temporary_file(start_slow_cluster, start_cli, connect, tmp_path,
-                                             operation, path):
+                                             operation, path, skip_count):
     cluster, storage = start_slow_cluster(1)
     (tmp_path / "file").write_text("data")
     session = connect(cluster)
-    with storage.add_rule(operation, path=path, block=True, after_effect=True) as rule:
+    with storage.add_rule(operation, path=path, block=True, after_effect=True,
+                          skip_count=skip_count) as rule:
         put = start_cli(cluster.config_path, "put", tmp_path / "file", "data")
         rule.wait_until_blocked()
         put.kill()

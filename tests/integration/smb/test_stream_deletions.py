@@ -10,7 +10,7 @@ import pytest
 import godwit
 from administration.helpers import make_set_arguments
 from local_cluster import wait_until
-from name_helpers import list_intents
+from name_helpers import INTENT_LOGS, list_intents
 from smb.raw_client import Command, Status, encode_create
 
 pytestmark = pytest.mark.usefixtures("extended_attributes")
@@ -156,7 +156,7 @@ def test_restored_deletion_precedes_open_through_other_link(start_slow_cluster, 
     connect(cluster).link("data", "plan", "link")
     set_delete_pending(client, client.open_file("plan:notes", "d"))
     cluster.kill_node(0)
-    with storage.add_rule("open", path="cluster/intents/*", error=errno.EIO):
+    with storage.add_rule("open", path=INTENT_LOGS, error=errno.EIO):
         cluster.start_node(0)
         client = connect_smb(cluster)
         opening = ThreadPoolExecutor(1).submit(client.try_open, "link:notes", "w", disposition=OPEN)

@@ -8,7 +8,7 @@ namespace godwit::simulation {
 namespace {
 
 constexpr Duration kMaxLateWriteDelay = 10s;
-constexpr std::string_view kIntentDirectory = "/storage/cluster/intents";
+constexpr std::string_view kIntentDirectory = "/storage/cluster/intent-logs";
 
 }  // namespace
 

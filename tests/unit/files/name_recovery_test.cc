@@ -1,5 +1,6 @@
 // Changes of names that a crash interrupts after each of their events.
 
+#include "intent_log/log_file.h"
 #include "unit/files/file_cluster.h"
 
 namespace godwit::files {
@@ -33,11 +34,11 @@ bool CrashDuringRequest(FileCluster& cluster, Task<Status> request, int event_co
 void ExpectNoLeftovers(FileCluster& cluster) {
   cluster.RunUntilIdle();
   EXPECT_FALSE(cluster.volume.FindInode("/share/.godwit:links"));
-  const auto intents = cluster.volume.FindInode("/cluster/intents");
-  if (!intents) return;
-  // A crash can leave an intent without content.
-  for (const auto& [name, entry] : intents->entries)
-    EXPECT_EQ(cluster.volume.ReadFile("/cluster/intents/" + name), "");
+  // A dead node's log is deleted once its intents have ended.
+  cluster.simulation.RunFor(5s);
+  const auto& logs = cluster.volume.FindInode("/cluster/intent-logs")->entries;
+  for (const auto& [name, log] : logs)
+    EXPECT_TRUE(intent_log::ParseLogFile(log->data).value().intents.IsEmpty()) << name;
 }
 
 class NameRecoveryTest : public testing::TestWithParam<bool> {};
@@ -177,13 +178,23 @@ TEST(SplitRenameTest, SaveUnderTheNewNameSurvivesTheSecondStep) {
   }
 }
 
+TEST_F(FileClusterTest, FailedChangeOfCaseKeepsTheFileWhereRenamesAreSplit) {
+  volume.DisableNoReplaceRename();
+  ASSERT_EQ(first.Rename("file", "plan"), kSuccess);
+  FailCalls(volume, FileOperation::kRename, "/share");
+  ASSERT_EQ(first.Rename("plan", "PLAN"), kUnexpectedIoError);
+  volume.SetFaultInjector(nullptr);
+  simulation.RunFor(5s);
+  EXPECT_THAT(second.ListNames(""), ElementsAre("directory", "plan"));
+}
+
 TEST(FailingRecoveryTest, NoSavePrecedesADeletionsRestoration) {
   for (const FileOperation operation : {FileOperation::kList, FileOperation::kRead}) {
     FileCluster cluster;
     Client deleter = cluster.Connect(0);
     ASSERT_EQ(deleter.Create("directory/draft"), kSuccess);
     OpenFile file = deleter.Open("file", "d");
-    FailCalls(cluster.volume, operation, "/cluster/intents");
+    FailCalls(cluster.volume, operation, "/cluster/intent-logs");
     ASSERT_TRUE(CrashDuringRequest(cluster, file.service.SetDeletePending(file.handle, true),
                                    /*event_count=*/-1, /*crashes_all_nodes=*/true));
     Client saver = cluster.Connect(1);
@@ -207,7 +218,7 @@ TEST_P(NameRecoveryTest, NodeThatCannotReadTheIntentsServesRecoveredNames) {
               kSuccess);
     cluster.volume.SetFaultInjector([](const FileCall& call) {
       const bool should_fail =
-          ToInteger(call.caller.id) == 1 && call.path.starts_with("/cluster/intents") &&
+          ToInteger(call.caller.id) == 1 && call.path.starts_with("/cluster/intent-logs") &&
           (call.operation == FileOperation::kList || call.operation == FileOperation::kRead);
       return should_fail ? std::optional(simulation::FileFault{}) : std::nullopt;
     });
@@ -260,15 +271,11 @@ TEST_P(NameRecoveryTest, SaveOnNfsNeedsNoSpaceOnTheClusterVolume) {
     cluster.volume.WriteFile("/share/temporary", "new");
     Client saver = cluster.Connect(0);
     cluster.RunUntilIdle();
-    cluster.volume.SetFaultInjector([](const FileCall& call) {
-      const bool should_fail =
-          call.operation == FileOperation::kWrite && call.path.starts_with("/cluster/intents/");
-      return should_fail ? std::optional(simulation::FileFault{std::errc::no_space_on_device})
-                         : std::nullopt;
-    });
+    cluster.volume.SetCapacity(3 * 2 * intent_log::kMinSegmentSize);
     const bool is_complete =
         CrashDuringRequest(cluster, saver.StartRename("temporary", "FILE", /*can_replace=*/true),
                            event_count, GetParam());
+    if (GetParam()) cluster.volume.SetCapacity(1 << 30);  // A new incarnation needs space.
     EXPECT_THAT(
         cluster.Connect(1).ListNames(""),
         AnyOf(ElementsAre("directory", "file", "temporary"), ElementsAre("directory", "FILE")));
@@ -296,6 +303,65 @@ TEST(NfsTest, InterruptedSaveOverAFileInUseKeepsTheName) {
   ExpectNoLeftovers(cluster);
   EXPECT_EQ(GetStatus(stat.GetResult()), kSuccess);
   EXPECT_EQ(cluster.volume.ReadFile("/share/file"), "old");
+}
+
+// The target has lost its name, and the replay that restores it keeps failing.
+TEST(HiddenLinkTest, SweepThroughAnotherMountKeepsTheLinkThatAReplayNeeds) {
+  FileCluster cluster({}, /*seed=*/1, MountInfo{.type = "fuse.ceph-fuse"});
+  cluster.volume.WriteFile("/share/temporary", "new");
+  cluster.volume.CreateHardLink("/share/link", "/share/file");
+  cluster.volume.FindInode("")->entries["alias"] = cluster.volume.FindInode("/share");
+  Client saver = cluster.Connect(0);
+  const auto stall = cluster.StallCalls(0, FileOperation::kRename);
+  const Future save(saver.StartRename("temporary", "file", /*can_replace=*/true));
+  cluster.RunUntilIdle();
+  ASSERT_FALSE(cluster.volume.FindInode("/share/file"));
+  FailCalls(cluster.volume, FileOperation::kLink, "/share/file");
+  cluster.CrashNode(0);
+  cluster.simulation.EndStall(stall);
+  cluster.PublishView();
+  cluster.RunUntilIdle();
+  const Client sweeper = cluster.Connect(1, {.root_path = "/alias"});
+  cluster.simulation.RunFor(10s);
+  cluster.volume.SetFaultInjector(nullptr);
+  cluster.simulation.RunFor(5s);
+  EXPECT_EQ(cluster.volume.ReadFile("/share/file"), "old");
+}
+
+TEST_F(FileClusterTest, DeletionIsNotConfirmedByARepeatedSync) {
+  bool should_fail = true;
+  volume.SetFaultInjector([&](const FileCall& call) {
+    const bool is_sync = call.operation == FileOperation::kSync && call.path == "/share" &&
+                         !volume.FindInode("/share/file");
+    return is_sync && std::exchange(should_fail, false) ? std::optional(simulation::FileFault{})
+                                                        : std::nullopt;
+  });
+  EXPECT_EQ(first.Delete("file"), kUnexpectedIoError);
+  EXPECT_EQ(second.Create("file"), kSuccess);
+  volume.SetFaultInjector(nullptr);
+}
+
+// A stat is a lookup and a query of the file that it has found, as a client's open and query are.
+TEST(StatTest, SizeFromAfterARenameIsNotServedForTheOldName) {
+  InterruptAfterEachEvent([](int event_count) {
+    FileCluster cluster({}, /*seed=*/1, MountInfo{.type = "fuse.simulated"});
+    Client reader = cluster.Connect(0);
+    Client writer = cluster.Connect(1);
+    Future stat(reader.service.StatPath(*reader.tree, "file"));
+    EXPECT_TRUE(cluster.simulation.RunUntil([&] { return stat.IsReady() || event_count-- == 0; }));
+    const bool is_complete = stat.IsReady();
+    const auto stall = cluster.simulation.StallStorage(NodeId{0});
+    EXPECT_EQ(writer.Rename("file", "moved"), kSuccess);
+    OpenFile file = writer.Open("moved", "w");
+    EXPECT_EQ(file.Write("a longer text"), kSuccess);
+    EXPECT_EQ(file.Close(), kSuccess);
+    cluster.simulation.EndStall(stall);
+    cluster.RunUntilIdle();
+    EXPECT_THAT(GetStatus(stat.GetResult()), AnyOf(kSuccess, kObjectNameNotFound));
+    EXPECT_EQ(reader.Stat("file"), kObjectNameNotFound);
+    EXPECT_EQ(writer.Stat("file"), kObjectNameNotFound);
+    return is_complete;
+  });
 }
 
 TEST(NfsTest, ClientsCannotUseATemporaryName) {

@@ -1,6 +1,4 @@
-// A node that has missed the end of a deletion adopts it when the deleter's node dies.
-
-#include <gtest/gtest-spi.h>
+// A deletion is replayed after a node's death, unless it has ended.
 
 #include "unit/files/file_cluster.h"
 
@@ -107,7 +105,6 @@ TEST_P(RepeatedDeletionTest, SparesANewStreamThatIsStillOpen) {
   ExpectSavedContent(paths);
 }
 
-// An expected failure; see the README's known issues.
 TEST_P(RepeatedDeletionTest, AdmitsAnotherOpenOfANewStreamThatIsStillOpen) {
   const std::vector<std::string> paths = CreateFiles();
   options.stream_name = "notes";
@@ -117,10 +114,127 @@ TEST_P(RepeatedDeletionTest, AdmitsAnotherOpenOfANewStreamThatIsStillOpen) {
   const auto refusal_count = std::ranges::count_if(paths, [&](const std::string& path) {
     return saver.TryOpen(path, options) == kDeletePending;
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0), "refusal_count");
+  EXPECT_EQ(refusal_count, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(IsolatedNodes, RepeatedDeletionTest, testing::Values(1, 2));
+
+// The parameters are the nodes of the deleter and of the last reader, and the file's index, which
+// selects the master of its record.
+class LastReaderCrashTest : public testing::TestWithParam<std::tuple<int, int, int>>,
+                            public FileCluster {
+ protected:
+  void DeleteFile(bool is_undeleted) {
+    for (int index = 0; index <= std::get<2>(GetParam()); ++index)
+      volume.WriteFile(fmt::format("/share/directory/{}", index), "old");
+    Connect(reader_node).Open(path, "r");
+    OpenFile file = Connect(deleter_node).Open(path, "d");
+    ASSERT_EQ(file.SetDeletePending(), kSuccess);
+    if (is_undeleted) ASSERT_EQ(file.SetDeletePending(false), kSuccess);
+    ASSERT_EQ(file.Close(), kSuccess);
+  }
+
+  void RestartNode(int node) {
+    CrashNode(node);
+    StartNode(node);
+    PublishView();
+  }
+
+  const int deleter_node = std::get<0>(GetParam());
+  const int reader_node = std::get<1>(GetParam());
+  const std::string path = fmt::format("directory/{}", std::get<2>(GetParam()));
+};
+INSTANTIATE_TEST_SUITE_P(, LastReaderCrashTest,
+                         testing::Combine(testing::Range(0, 2), testing::Range(0, 2),
+                                          testing::Range(0, 6)));
+
+TEST_P(LastReaderCrashTest, SurvivorRemovesTheLinkOnce) {
+  DeleteFile(/*is_undeleted=*/false);
+  Client survivor = Connect(2);
+  RestartNode(reader_node);
+  EXPECT_NE(survivor.TryOpen(path), kSuccess);
+  RunUntilIdle();
+  EXPECT_FALSE(volume.FindInode("/share/" + path));
+  volume.DisableBirthTimes();
+  ASSERT_EQ(survivor.Create(path), kSuccess);
+  for (int node = 0; node < kNodeCount; ++node) RestartNode(node);
+  simulation.RunFor(5s);
+  EXPECT_TRUE(volume.FindInode("/share/" + path));
+}
+
+TEST_P(LastReaderCrashTest, CancelledDeletionRemovesNothing) {
+  DeleteFile(/*is_undeleted=*/true);
+  RestartNode(reader_node);
+  simulation.RunFor(5s);
+  EXPECT_EQ(Connect(2).TryOpen(path), kSuccess);
+}
+
+TEST_P(LastReaderCrashTest, OnlySurvivorCompletesTheDeletion) {
+  DeleteFile(/*is_undeleted=*/false);
+  CrashNode(0);
+  CrashNode(1);
+  PublishView();
+  RunUntilIdle();
+  EXPECT_FALSE(volume.FindInode("/share/" + path));
+}
+
+TEST_P(LastReaderCrashTest, DeletionOutlivesAllOtherNodes) {
+  DeleteFile(/*is_undeleted=*/false);
+  for (int node = 0; node < kNodeCount; ++node) {
+    if (node != reader_node) RestartNode(node);
+    simulation.RunFor(5s);
+  }
+  EXPECT_EQ(Connect(2).TryOpen(path), kDeletePending);
+  RestartNode(reader_node);
+  RunUntilIdle();
+  EXPECT_FALSE(volume.FindInode("/share/" + path));
+}
+
+TEST_F(FileClusterTest, DeadNodesDeletionThatAnotherHasCancelledIsNotRestored) {
+  OpenFile reader = second.Open("file", "d");
+  ASSERT_EQ(first.Open("file", "d").SetDeletePending(), kSuccess);
+  CrashNode(0);
+  PublishView();
+  ASSERT_EQ(reader.SetDeletePending(false), kSuccess);
+  ASSERT_EQ(reader.Close(), kSuccess);
+  CrashNode(1);
+  PublishView();
+  simulation.RunFor(5s);
+  EXPECT_EQ(Connect(2).TryOpen("file"), kSuccess);
+}
+
+// The deleter dies between its unlink and the end of its intent, while a creator takes the name and
+// the inode number.
+TEST(RestoredDeletionTest, SparesANewEntryWithTheSameNameAndInodeNumber) {
+  for (int index = 0; index < 24; ++index) {
+    SCOPED_TRACE(index);
+    const FileKind kind = index % 2 == 0 ? FileKind::kRegular : FileKind::kDirectory;
+    FileCluster cluster;
+    cluster.volume.DisableBirthTimes();
+    for (int count = 0; count < index / 2; ++count)
+      cluster.volume.WriteFile(fmt::format("/share/{}", count), "");
+    const OpenOptions options{
+        .access = AccessMask::kDelete, .disposition = Disposition::kCreate, .kind = kind};
+    Client deleter = cluster.Connect(0);
+    Client creator = cluster.Connect(1);
+    OpenFile old_entry = deleter.Open("entry", options);
+    ASSERT_EQ(old_entry.SetDeletePending(), kSuccess);
+    cluster.StallCalls(0, FileOperation::kWrite);
+    const Future close(deleter.service.Close(old_entry.handle));
+    cluster.RunUntilIdle();
+    ASSERT_FALSE(cluster.volume.FindInode("/share/entry"));
+    Future creation(creator.StartOpen("entry", options));
+    cluster.RunUntilIdle();
+    cluster.CrashNode(0);
+    cluster.PublishView();
+    cluster.simulation.RunFor(5s);
+    ASSERT_EQ(GetStatus(creation.GetResult()), kSuccess);
+    EXPECT_FALSE(creator.service.GetHandleInfo(*creation.GetResult()->handle).is_delete_pending);
+    EXPECT_EQ(cluster.simulation.RunTask(creator.service.Close(*creation.GetResult()->handle)),
+              kSuccess);
+    EXPECT_TRUE(cluster.volume.FindInode("/share/entry"));
+  }
+}
 
 }  // namespace
 }  // namespace godwit::files

@@ -73,8 +73,8 @@ class LogCluster {
   SystemResult<> End(int node, IntentId id) {
     return simulation.RunTask(GetLog(node).EndIntent(std::move(id)));
   }
-  bool IsOrphan(int node, const std::string& key) {
-    return simulation.RunTask(GetLog(node).ConfirmOrphan(MakeId(key))).value().has_value();
+  bool IsOrphan(int node, const std::string& key, std::uint64_t version = 1) {
+    return simulation.RunTask(GetLog(node).ConfirmIntent(MakeId(key, version))).value();
   }
   std::vector<std::string> ReadOrphanKeys(int node) {
     simulation.RunTask(GetLog(node).WaitForOrphans());
@@ -175,6 +175,33 @@ TEST_F(IntentLogTest, TombstoneEndsTheIntentOfASilentNode) {
   EXPECT_THAT(ReadOrphanKeys(0), IsEmpty());
 }
 
+TEST_F(IntentLogTest, IntentOfALiveWriterIsConfirmedUntilAnyNodeEndsIt) {
+  const auto confirm_intent = [this] {
+    return simulation.RunTask(GetLog(0).ConfirmIntent(MakeId("key"), NodeId{1}));
+  };
+  ASSERT_TRUE(Append(1, MakeId("key")));
+  EXPECT_EQ(confirm_intent(), true);
+  ASSERT_TRUE(End(2, MakeId("key")));
+  for (int index = 0; index < 30; ++index) {
+    EXPECT_EQ(confirm_intent(), false);
+    simulation.RunFor(100ms);
+  }
+}
+
+TEST_F(IntentLogTest, MemberThatCannotWriteFailsNoConfirmation) {
+  ASSERT_TRUE(Append(1, MakeId("kept")));
+  ASSERT_TRUE(Append(1, MakeId("ended")));
+  volume.SetFaultInjector([](const FileCall& call) {
+    return call.caller.id == NodeId{2} ? std::optional(FileFault()) : std::nullopt;
+  });
+  ASSERT_FALSE(End(2, MakeId("ended")));
+  KillNode(1);
+  EXPECT_TRUE(IsOrphan(0, "kept"));
+  EXPECT_FALSE(IsOrphan(0, "ended"));
+  LosePower();
+  EXPECT_THAT(ReadOrphanKeys(0), ElementsAre("kept"));
+}
+
 TEST_F(IntentLogTest, TombstoneEndsNoLaterVersion) {
   ASSERT_TRUE(Append(0, MakeId("key", 1)));
   ASSERT_TRUE(End(1, MakeId("key", 1)));
@@ -182,7 +209,7 @@ TEST_F(IntentLogTest, TombstoneEndsNoLaterVersion) {
   simulation.RunFor(10s);
   EXPECT_TRUE(GetLog(0).GetOwnIntents().IsEmpty());
   LosePower();
-  EXPECT_TRUE(IsOrphan(0, "key"));
+  EXPECT_TRUE(IsOrphan(0, "key", 2));
 }
 
 TEST_F(IntentLogTest, DeadLogsThatEndEachOthersIntentsAreDeleted) {
@@ -311,6 +338,7 @@ TEST(IntentLogRandomTest, KeepsEveryAcknowledgedChange) {
       return FileFault{.is_applied = !is_sync && random() % 2 == 0, .is_data_lost = is_sync};
     });
     std::map<std::string, bool> is_live;
+    std::map<std::string, std::uint64_t> appended_versions;
     for (std::uint64_t version = 1; version <= 200; ++version) {
       const int node = static_cast<int>(random() % LogCluster::kNodeCount);
       const IntentId id = MakeId(std::to_string(random() % 12), version);
@@ -320,12 +348,14 @@ TEST(IntentLogRandomTest, KeepsEveryAcknowledgedChange) {
         const auto result = is_append ? cluster.Append(node, id, std::string(random() % 20000, 'x'))
                                       : cluster.End(node, id);
         is_live.erase(id.key);
+        if (is_append) appended_versions[id.key] = version;
         if (result) is_live[id.key] = is_append;
       } else if (choice < 80) {
         cluster.simulation.RunFor(Duration(random() % Duration(2s).count()));
       } else if (choice < 92) {
-        const auto orphan = cluster.simulation.RunTask(cluster.GetLog(node).ConfirmOrphan(id));
-        if (orphan && *orphan && is_live.contains(id.key)) ASSERT_TRUE(is_live[id.key]) << id.key;
+        const auto is_orphan = cluster.simulation.RunTask(
+            cluster.GetLog(node).ConfirmIntent(MakeId(id.key, appended_versions[id.key])));
+        if (is_orphan == true && is_live.contains(id.key)) ASSERT_TRUE(is_live[id.key]) << id.key;
       } else if (choice < 98) {
         cluster.KillNode(node);
         cluster.StartNode(node);
@@ -337,7 +367,7 @@ TEST(IntentLogRandomTest, KeepsEveryAcknowledgedChange) {
     cluster.volume.SetFaultInjector(nullptr);
     cluster.LosePower();
     for (const auto& [key, expected] : is_live)
-      EXPECT_EQ(cluster.IsOrphan(1, key), expected) << key;
+      EXPECT_EQ(cluster.IsOrphan(1, key, appended_versions[key]), expected) << key;
     for (int key = 0; key < 12; ++key)
       ASSERT_TRUE(cluster.End(2, MakeId(std::to_string(key), 999)));
     cluster.simulation.RunFor(10s);

@@ -56,17 +56,75 @@ TEST_F(LinkStateTest, UnfinishedUpdateThatAnOpenObservedIsNotReverted) {
 
 TEST_F(LinkStateTest, RefusalWaitsUntilTheDeletionIsDurable) {
   const Handle deleter = Open(0);
-  HoldLink(0, 1);  // Node 1 is one of its backup nodes.
+  GetDeletionStore(0).is_stalled = true;
   const Future update(SetDeletePending(deleter, true));
   Future probe(GetRecords(2).GetLockService().ProbeOpen(key, {}));
   RunUntilIdle();
   EXPECT_FALSE(update.IsReady());
   EXPECT_FALSE(probe.IsReady());
-  CrashNode(0);
-  Recover();
-  // The other backup nodes have the deletion, so it takes effect.
-  EXPECT_NE(probe.GetResult(), Status::kDeletePending);
+  GetDeletionStore(0).Resume();
+  RunUntilIdle();
+  EXPECT_EQ(probe.GetResult(), Status::kDeletePending);
+}
+
+TEST_F(LinkStateTest, EveryOpenerStoresADeletionAndItsEndBeforeTheAnswer) {
+  Open(3);
+  const Handle deleter = Open(1);
+  for (const bool is_delete_pending : {true, false, true}) {
+    GetDeletionStore(3).is_stalled = true;
+    Future update(SetDeletePending(deleter, is_delete_pending));
+    RunUntilIdle();
+    EXPECT_FALSE(update.IsReady());
+    GetDeletionStore(3).Resume();
+    RunUntilIdle();
+    EXPECT_EQ(update.GetResult(), Status::kSuccess);
+    EXPECT_EQ(GetDeletionStore(1).HasDeletion(), is_delete_pending);
+    EXPECT_EQ(GetDeletionStore(3).HasDeletion(), is_delete_pending);
+  }
+}
+
+TEST_F(LinkStateTest, CancellationIsStoredBeforeAnOpenIsGranted) {
+  const Handle deleter = Open(1);
+  ASSERT_EQ(simulation.RunTask(SetDeletePending(deleter, true)), Status::kSuccess);
+  GetDeletionStore(1).is_stalled = true;
+  const Future update(SetDeletePending(deleter, false));
+  RunUntilIdle();
+  EXPECT_EQ(Probe(2, {}), Status::kDeletePending);
+  GetDeletionStore(1).Resume();
+  RunUntilIdle();
+  EXPECT_EQ(Probe(2, {}), Status::kSuccess);
+}
+
+TEST_F(LinkStateTest, OnlyHandleStoresNothingForItsClose) {
+  const Handle deleter = Open(1);
+  GetDeletionStore(1).is_stalled = true;
+  ASSERT_EQ(simulation.RunTask(
+                deleter.service.UpdateLinkBeforeClose(deleter.claim, {.is_delete_pending = true})),
+            Status::kSuccess);
+  Close(deleter);
   EXPECT_EQ(unlink_count, 1);
+}
+
+// The parameter is the deleter's node. Node 0 is the location master.
+class InterruptedPropagationTest : public EagerRecordCluster,
+                                   public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, InterruptedPropagationTest, testing::Values(0, 1));
+
+TEST_P(InterruptedPropagationTest, DeletionReachesTheOpenerThatTheDeleterHadNotTold) {
+  Open(2);
+  const Handle reader = Open(3);
+  const Handle deleter = Open(GetParam());
+  if (GetParam() != kLocationMaster) HoldLink(GetParam(), 2);
+  HoldLink(GetParam(), 3);
+  const Future update(SetDeletePending(deleter, true));
+  RunUntilIdle();
+  ASSERT_EQ(reader.service.FindLinkState(reader.claim), nullptr);
+  CrashNode(GetParam());
+  Recover();
+  RunUntilIdle();
+  EXPECT_EQ(Probe(4, {}), Status::kDeletePending);
+  EXPECT_TRUE(GetDeletionStore(2).HasDeletion());
+  EXPECT_TRUE(GetDeletionStore(3).HasDeletion());
 }
 
 // The master has granted node 2's open, whose answer is delayed, before the deleter closes.
@@ -134,7 +192,6 @@ class UnansweredAdoptionTest : public EagerRecordCluster {
     RunUntilIdle();
   }
 
-  // The update needs no backup node, of which node 2 could be one.
   Task<Status> DeleteAndClose(Handle deleter) {
     locking::LinkUpdate update{.is_delete_pending = true};
     std::ignore = co_await deleter.service.UpdateLinkBeforeClose(deleter.claim, std::move(update));
@@ -169,96 +226,6 @@ TEST_F(UnansweredAdoptionTest, UpdateCompletesWithTheAdoptionsAnswer) {
   DeleteDuringAdoption();
   ReleaseLink(kLocationMaster, 2);
   ExpectMovedHandleUnlinks();
-}
-
-// The parameters are the nodes of the deleter and of the last reader, and whether all buckets are
-// rebuilt before the reader's node crashes. Node 0 is the location master.
-class LastReaderCrashTest : public EagerRecordCluster,
-                            public testing::WithParamInterface<std::tuple<int, int, bool>> {
- protected:
-  void DeleteAndCrash(bool is_undeleted) {
-    const auto [deleter_node, reader_node, has_rebuild] = GetParam();
-    Open(reader_node);
-    const Handle deleter = Open(deleter_node);
-    ASSERT_EQ(simulation.RunTask(SetDeletePending(deleter, true)), Status::kSuccess);
-    if (has_rebuild) Recover();
-    if (is_undeleted) {
-      ASSERT_EQ(simulation.RunTask(SetDeletePending(deleter, false)), Status::kSuccess);
-    }
-    Close(deleter);
-    ASSERT_EQ(unlink_count, 0);
-    for (int node = 0; node < kNodeCount; ++node) HoldLink(reader_node, node);
-    CrashNode(reader_node);
-    Recover();
-  }
-};
-INSTANTIATE_TEST_SUITE_P(, LastReaderCrashTest,
-                         testing::Combine(testing::Range(0, 3), testing::Range(0, 3),
-                                          testing::Bool()));
-
-TEST_P(LastReaderCrashTest, SurvivorRemovesTheLinkOnce) {
-  DeleteAndCrash(/*is_undeleted=*/false);
-  EXPECT_EQ(unlink_count, 1);
-  EXPECT_EQ(Probe(3), Status::kSuccess);
-  Recover();
-  EXPECT_EQ(unlink_count, 1);
-}
-
-TEST_P(LastReaderCrashTest, WithdrawnDeletionRemovesNothing) {
-  DeleteAndCrash(/*is_undeleted=*/true);
-  EXPECT_EQ(unlink_count, 0);
-  EXPECT_EQ(Probe(3), Status::kSuccess);
-}
-
-// The parameters are the last reader's node, the only survivor, and whether the nodes are declared
-// dead one by one. In that case the survivor hears nothing of the others in between.
-class SimultaneousCrashTest : public EagerRecordCluster,
-                              public testing::WithParamInterface<std::tuple<int, int, bool>> {};
-INSTANTIATE_TEST_SUITE_P(, SimultaneousCrashTest,
-                         testing::Combine(testing::Range(0, 2), testing::Range(2, 5),
-                                          testing::Bool()));
-
-TEST_P(SimultaneousCrashTest, OneSurvivorOfFiveCompletesTheDeletion) {
-  const auto [reader_node, survivor, has_separate_views] = GetParam();
-  Open(reader_node);
-  const Handle deleter = Open(1);
-  ASSERT_EQ(simulation.RunTask(SetDeletePending(deleter, true)), Status::kSuccess);
-  Close(deleter);
-  for (int node = 0; node < kNodeCount; ++node) {
-    if (node == survivor) continue;
-    CrashNode(node);
-    if (has_separate_views) StartRecovery();
-  }
-  Recover();
-  EXPECT_EQ(unlink_count, 1);
-}
-
-TEST_F(LinkStateTest, DeletionGetsNewBackupNodesWhenAllOthersAreReplaced) {
-  ASSERT_EQ(simulation.RunTask(SetDeletePending(Open(0), true)), Status::kSuccess);
-  for (int node = 1; node < kNodeCount; ++node) {
-    CrashNode(node);
-    StartNode(node);
-    Recover();
-  }
-  EXPECT_EQ(unlink_count, 0);
-  CrashNode(0);
-  Recover();
-  EXPECT_EQ(unlink_count, 1);
-}
-
-// Node 3 keeps the dead deleter's copy until the commit, which the held link prevents.
-TEST_F(LinkStateTest, CopyOfADeadNodeDoesNotRestoreAClearedDeletion) {
-  const Handle reader = Open(2);
-  ASSERT_EQ(simulation.RunTask(SetDeletePending(Open(1), true)), Status::kSuccess);
-  HoldLink(4, 3);
-  CrashNode(1);
-  StartRecovery();
-  ASSERT_EQ(simulation.RunTask(SetDeletePending(reader, false)), Status::kSuccess);
-  Close(reader);
-  ReleaseLink(4, 3);
-  CrashNode(kLocationMaster);
-  Recover();
-  EXPECT_EQ(unlink_count, 0);
 }
 
 }  // namespace

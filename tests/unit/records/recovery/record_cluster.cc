@@ -2,6 +2,21 @@
 
 namespace godwit::recovery {
 
+Task<Status> FakeDeletionStore::StoreDeletion(records::RecordKey /*key*/,
+                                              const locking::LinkState& link) {
+  while (is_stalled) co_await resumption.Wait();
+  stored_version = link.deletion_version;
+  co_return Status::kSuccess;
+}
+
+Task<Status> FakeDeletionStore::EndDeletion(records::RecordKey /*key*/,
+                                            std::vector<locking::NameHash> /*names*/,
+                                            Version deletion_version) {
+  while (is_stalled) co_await resumption.Wait();
+  ended_version = deletion_version;
+  co_return Status::kSuccess;
+}
+
 RecordCluster::Node::Node(RecordCluster& cluster, NodeId id)
     : process(cluster.simulation, id),
       records(process.GetEnvironment(), cluster.record_bus_.CreateSender(process),
@@ -13,6 +28,7 @@ RecordCluster::Node::Node(RecordCluster& cluster, NodeId id)
            .on_thawed = [](Generation) {},
            .on_bucket_change = [] {}},
           cluster.recovery_options) {
+  records.GetLockService().SetDeletionStore(deletions);
   records.GetLockService().SetOrphanRemover(
       [&cluster](records::RecordKey, const locking::LinkState&) { return cluster.CountUnlink(); },
       orphan_removals);

@@ -6,6 +6,7 @@
 
 #include <gtest/gtest.h>
 
+#include "records/deletion_store.h"
 #include "records/recovery/recovery.h"
 #include "simulation/peer_bus.h"
 
@@ -39,6 +40,29 @@ struct Waiter {
   simulation::Future<Result<Version>> result;
 };
 
+// Remembers the latest deletion and end that one node has stored, of any link.
+struct FakeDeletionStore : records::DeletionStore {
+  explicit FakeDeletionStore(Scheduler& scheduler) : resumption(scheduler) {}
+
+  Task<Status> StoreDeletion(records::RecordKey key, const locking::LinkState& link) override;
+  Task<Status> EndDeletion(records::RecordKey key, std::vector<locking::NameHash> names,
+                           Version deletion_version) override;
+  Task<Status> ForgetDeletion(records::RecordKey key, std::vector<locking::NameHash> names,
+                              Version deletion_version) override {
+    return EndDeletion(key, std::move(names), deletion_version);
+  }
+  bool HasDeletion() const { return stored_version > ended_version; }
+  void Resume() {
+    is_stalled = false;
+    resumption.NotifyAll();
+  }
+
+  Version stored_version;
+  Version ended_version;
+  bool is_stalled = false;
+  WaitQueue resumption;
+};
+
 // Five nodes' records and recovery, on one file whose location master is node 0. The test takes
 // the role of membership.
 class RecordCluster : public testing::Test {
@@ -66,6 +90,7 @@ class RecordCluster : public testing::Test {
 
   Recovery& GetRecovery(int node) { return nodes_[node]->recovery; }
   records::RecordManager& GetRecords(int node) { return nodes_[node]->records; }
+  FakeDeletionStore& GetDeletionStore(int node) { return nodes_[node]->deletions; }
   bool IsDataMaster(int node) { return GetRecords(node).GetStore().Contains(key); }
   int GetLocationMaster(int observer) {
     return ToInteger(GetRecords(observer).GetBuckets().GetMaster(key));
@@ -102,6 +127,7 @@ class RecordCluster : public testing::Test {
     simulation::Process process;
     records::RecordManager records;
     Recovery recovery;
+    FakeDeletionStore deletions{process.GetEventLoop()};
     TaskScope orphan_removals;
     bool is_evicted = false;
   };

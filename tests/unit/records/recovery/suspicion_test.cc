@@ -320,13 +320,13 @@ TEST_F(SuspicionTest, DelayedRequestPrecedesTheMastersLaterOneThatAwaitsItsRegis
   ExpectGrantOrder({&first, &second});
 }
 
-TEST_F(SuspicionTest, DeletionWaitsForNoSilentBackupNodeButAnUndeletionDoes) {
+TEST_F(SuspicionTest, NeitherDeletionNorUndeletionWaitsForASilentNodeWithoutAHandle) {
   const Handle handle = Open(2);
   ASSERT_EQ(simulation.RunTask(handle.service.UpdateLink(handle.claim, {true})), Status::kSuccess);
   SilenceNode(4);
   Future undeletion(handle.service.UpdateLink(handle.claim, {false}));
   RunUntilIdle();
-  EXPECT_FALSE(undeletion.IsReady());
+  EXPECT_EQ(undeletion.GetResult(), Status::kSuccess);
 
   SelectKeyOf(0);
   const Handle other = Open(2);

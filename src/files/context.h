@@ -119,7 +119,7 @@ struct Context {
   RemovedEntries removed_entries{environment, poll, intent_log, options.has_lease};
   MoveCounter moves{poll};
   DirectorySyncer directory_syncer{environment, storage};
-  RenameBarriers barriers{environment, poll, roots, handles, gate};
+  RenameBarriers barriers{environment, poll, roots, handles, locks, gate};
   HiddenLinkSweeper sweeper{*this};
   NameRecovery name_recovery{*this};
   TaskScope orphan_removals;

@@ -6,7 +6,9 @@ import subprocess
 import pytest
 
 from local_cluster import wait_until
-from volume_mounts import bind_directory, get_outcome, get_storage_problems, mount_tmpfs
+from slow_storage import SlowStorage
+from volume_mounts import (bind_directory, get_file_system_ids, get_outcome, get_storage_problems,
+                           mount_tmpfs)
 
 
 def add_share(cluster, name, path, *arguments):
@@ -89,6 +91,26 @@ def test_open_files_refuse_a_rename_through_another_mount(
             assert get_outcome(other.rename, other_share, "project", "new") == "ACCESS_DENIED"
     other.rename("second", "project", "new")
     assert holder.listdir("first", "new") == ["file"]
+
+
+def test_open_files_refuse_a_rename_through_a_network_mount_of_a_subtree(
+        mount_slow_storage, start_cluster, connect, exit_stack, tmp_path):
+    cluster = start_cluster(2)
+    whole = mount_slow_storage()
+    add_share(cluster, "whole", whole.mount_point / "cad")
+    for path in ("team/plans/project", "unrelated/plans/project"):
+        (whole.mount_point / "cad" / path).mkdir(parents=True)
+    subtree = exit_stack.enter_context(
+        SlowStorage(whole.backing_directory / "cad/team", tmp_path / "subtree"))
+    add_share(cluster, "team", subtree.mount_point / "plans", "--file-system-id",
+              get_file_system_ids(cluster)["whole"])
+    holder, other = connect(cluster, 0), connect(cluster, 1)
+    holder.open("whole", "unrelated/plans/project/file", "r", disposition="create")
+    with holder.open("whole", "team/plans/project/file", "r", disposition="create"):
+        assert get_outcome(other.rename, "team", "project", "new") == "ACCESS_DENIED"
+    other.rename("team", "project", "new")
+    with holder.open("team", "new/file", "r"):
+        assert get_outcome(other.rename, "whole", "team/plans/new", "old") == "ACCESS_DENIED"
 
 
 def test_refresh_covers_nested_volumes(fuse_support, start_cluster, connect, exit_stack):

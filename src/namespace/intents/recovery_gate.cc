@@ -1,7 +1,5 @@
 #include "namespace/intents/recovery_gate.h"
 
-#include <algorithm>
-
 #include "file_store/names.h"
 
 namespace godwit::files {
@@ -20,11 +18,12 @@ records::ScopedLock RecoveryGate::BlockAllPaths(const Step& step) {
 }
 
 records::ScopedLock RecoveryGate::BlockPath(const Step& step, std::string_view path) {
-  return AddBlock(folded_paths_, {FoldName(path), &step});
+  return AddBlock(paths_, {FoldName(path), {&step, std::string(path)}});
 }
 
 records::ScopedLock RecoveryGate::BlockAncestors(const Step& step, std::string_view path) {
-  return AddBlock(folded_descendants_, {FoldName(path), &step});
+  return AddBlock(paths_,
+                  {FoldName(path), {&step, std::string(path), /*concerns_only_ancestors=*/true}});
 }
 
 records::ScopedLock RecoveryGate::BlockFile(const Step& step, records::RecordKey file) {
@@ -50,19 +49,20 @@ Task<Status> RecoveryGate::WaitForFile(records::RecordKey file) {
 
 const RecoveryGate::Step* RecoveryGate::FindStep(std::string_view path, Scope scope) const {
   if (!global_steps_.empty()) return global_steps_.front();
-  if (folded_paths_.empty() && folded_descendants_.empty()) return nullptr;
+  if (paths_.empty()) return nullptr;
   const std::string folded_path = FoldName(path);
-  const auto is_in_scope = [&](const auto& block) {
-    const std::string& blocked_path = block.first;
-    return scope == Scope::kChildren ? GetParentPath(blocked_path) == folded_path
-                                     : IsAtOrBelow(blocked_path, folded_path);
-  };
-  auto block = scope == Scope::kEntry ? folded_paths_.find(folded_path)
-                                      : std::ranges::find_if(folded_paths_, is_in_scope);
-  if (block != folded_paths_.end()) return block->second;
-  if (scope != Scope::kSubtree) return nullptr;
-  block = std::ranges::find_if(folded_descendants_, is_in_scope);
-  return block == folded_descendants_.end() ? nullptr : block->second;
+  for (auto entry = paths_.lower_bound(folded_path);
+       entry != paths_.end() && entry->first.starts_with(folded_path); ++entry) {
+    const auto& [blocked_path, block] = *entry;
+    if (scope == Scope::kEntry && blocked_path != folded_path) break;
+    const bool is_in_scope =
+        scope == Scope::kSubtree
+            ? IsAtOrBelow(blocked_path, folded_path)
+            : !block.concerns_only_ancestors &&
+                  (scope == Scope::kEntry || GetParentPath(blocked_path) == folded_path);
+    if (is_in_scope) return block.step;
+  }
+  return nullptr;
 }
 
 const RecoveryGate::Step* RecoveryGate::FindStep(records::RecordKey file) const {

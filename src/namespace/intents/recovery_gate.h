@@ -6,6 +6,8 @@
 #include <string>
 #include <string_view>
 
+#include <absl/functional/function_ref.h>
+
 #include "base/task.h"
 #include "effects/wait_queue.h"
 #include "records/lock_service.h"
@@ -43,6 +45,9 @@ class RecoveryGate {
     return FindStep(path, scope) != nullptr;
   }
   bool IsFileBlocked(records::RecordKey file) const { return FindStep(file) != nullptr; }
+  void VisitPaths(absl::FunctionRef<void(std::string_view path)> visitor) const {
+    for (const auto& [folded_path, block] : paths_) visitor(block.path);
+  }
 
   // These fail with kUnexpectedIoError. The first waits until only single paths are blocked.
   Task<Status> WaitForGlobalBlocks();
@@ -51,6 +56,12 @@ class RecoveryGate {
   Task<Status> WaitForFile(records::RecordKey file);
 
  private:
+  struct PathBlock {
+    const Step* step = nullptr;
+    std::string path;
+    bool concerns_only_ancestors = false;
+  };
+
   template <typename Blocks>
   records::ScopedLock AddBlock(Blocks& blocks, Blocks::value_type block);
   // Both return one of the blocking steps, or null.
@@ -60,8 +71,7 @@ class RecoveryGate {
 
   Scheduler& scheduler_;
   std::list<const Step*> global_steps_;
-  std::multimap<std::string, const Step*> folded_paths_;
-  std::multimap<std::string, const Step*> folded_descendants_;
+  std::multimap<std::string, PathBlock> paths_;  // By the folded path.
   std::multimap<records::RecordKey, const Step*> files_;
   WaitQueue progress_;
 };

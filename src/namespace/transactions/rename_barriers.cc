@@ -1,10 +1,12 @@
 #include "namespace/transactions/rename_barriers.h"
 
 #include <algorithm>
+#include <set>
 
 #include "effects/interruption.h"
 #include "file_store/names.h"
 #include "files/handles/handle_table.h"
+#include "volumes/alias_pattern.h"
 #include "volumes/share_roots.h"
 
 namespace godwit::files {
@@ -21,6 +23,11 @@ bool HasUse(const MemberPoll::Responses& responses) {
                              [](const auto& response) { return response.second.is_in_use(); });
 }
 
+bool CoversPath(std::string_view barrier, std::string_view path) {
+  return IsAliasPattern(barrier) ? !FindMatchingAncestors(barrier, GetParentPath(path)).empty()
+                                 : IsBelow(path, barrier);
+}
+
 }  // namespace
 
 RenameBarriers::Operation::Operation(RenameBarriers& barriers) : barriers_(barriers) {
@@ -30,7 +37,7 @@ RenameBarriers::Operation::Operation(RenameBarriers& barriers) : barriers_(barri
 
 bool RenameBarriers::Operation::IsBlocked(std::string_view path) const {
   return std::ranges::any_of(
-      blocked_paths_, [path](const std::string& directory) { return IsBelow(path, directory); });
+      blocked_paths_, [path](const std::string& directory) { return CoversPath(directory, path); });
 }
 
 void RenameBarriers::Operation::End() {
@@ -43,7 +50,7 @@ Task<bool> RenameBarriers::Operation::YieldToBarrier(std::string path) {
   barriers_.environment_.counters.Increment("files.barrier_waits");
   const auto wait_for_removal = [](RenameBarriers& barriers, std::string blocked_path) -> Task<> {
     const auto covers_path = [&](const auto& barrier) {
-      return IsBelow(blocked_path, barrier.second);
+      return CoversPath(barrier.second, blocked_path);
     };
     while (std::ranges::any_of(barriers.barriers_, covers_path)) {
       co_await barriers.barrier_removal_.Wait();
@@ -53,11 +60,13 @@ Task<bool> RenameBarriers::Operation::YieldToBarrier(std::string path) {
 }
 
 RenameBarriers::RenameBarriers(Environment environment, MemberPoll& poll, const ShareRoots& roots,
-                               HandleTable& handles, RecoveryGate& gate)
+                               HandleTable& handles, const records::LockService& locks,
+                               RecoveryGate& gate)
     : environment_(environment),
       poll_(poll),
       roots_(roots),
       handles_(handles),
+      locks_(locks),
       gate_(gate),
       operation_completion_(environment.scheduler),
       barriers_{{{environment.self, kJoinBarrierId}, ""}},
@@ -85,7 +94,11 @@ void RenameBarriers::HandleRequest(NodeId sender, const proto::FilesMessage& req
     const std::string& directory = request.raise_barrier().path();
     barriers_[{*member, request.raise_barrier().barrier_id()}] = directory;
     for (Operation& operation : operations_) operation.blocked_paths_.push_back(directory);
+    if (IsAliasPattern(directory))
+      return poll_.SendResponse(sender, request.request_id(), FindUsedAliases(directory));
     tasks_.Spawn(CheckUse(*member, request.request_id(), directory, /*must_wait=*/true));
+  } else if (request.has_check_use() && IsAliasPattern(request.check_use())) {
+    poll_.SendResponse(sender, request.request_id(), FindUsedAliases(request.check_use()));
   } else if (request.has_check_use()) {
     const bool has_barrier = std::ranges::any_of(barriers_, [&](const auto& barrier) {
       return barrier.first.first == *member && barrier.second == request.check_use();
@@ -108,10 +121,12 @@ Task<Result<records::ScopedLock>> RenameBarriers::RaiseBarrier(std::string direc
                                                                bool checks_use) {
   auto paths = co_await roots_.FindAliases(directory);
   if (!paths) co_return Fail(Status::kUnexpectedIoError);
-  paths->insert(std::move(directory));
+  paths->insert(directory);
   const auto barriers = std::make_shared<std::vector<records::ScopedLock>>();
   for (const std::string& path : *paths) {
-    auto barrier = co_await RaiseBarrierAtPath(path, checks_use);
+    if (IsAliasPattern(path) && !checks_use) continue;
+    auto barrier = co_await (IsAliasPattern(path) ? RaiseBarrierAtPattern(path, directory)
+                                                  : RaiseBarrierAtPath(path, checks_use));
     if (!barrier) co_return barrier;
     barriers->push_back(*std::move(barrier));
   }
@@ -124,19 +139,65 @@ Task<Result<records::ScopedLock>> RenameBarriers::RaiseBarrierAtPath(std::string
   // This check spares them that if the rename would be refused anyway.
   if (checks_use && co_await IsInUse(directory)) co_return Fail(Status::kAccessDenied);
 
-  const std::uint64_t barrier_id = ++last_barrier_id_;
-  proto::FilesMessage& raise = own_requests_[barrier_id];
-  raise.mutable_raise_barrier()->set_barrier_id(barrier_id);
-  raise.mutable_raise_barrier()->set_path(directory);
-  records::ScopedLock barrier([this, barrier_id] { LowerBarrier(barrier_id); });
+  auto [barrier, raise] = AddOwnBarrier(directory);
   const bool is_in_use = HasUse(co_await AskLeaseHolders(raise));
-  if (!checks_use) co_return barrier;
+  if (!checks_use) co_return std::move(barrier);
   environment_.counters.Increment("files.barriers_raised");
 
   // The check needs its own round: until all nodes have the barrier, one of them can move a file
   // that another has open into the directory.
   if (is_in_use || co_await IsInUse(std::move(directory))) co_return Fail(Status::kAccessDenied);
-  co_return barrier;
+  co_return std::move(barrier);
+}
+
+// The members' paths show which of the pattern's paths could be that of `directory`, and the inode
+// number decides. The first round spares the opens that only match the pattern a wait for lease
+// breaks.
+Task<Result<records::ScopedLock>> RenameBarriers::RaiseBarrierAtPattern(std::string pattern,
+                                                                        std::string directory) {
+  records::ScopedLock pattern_barrier;
+  proto::FilesMessage request;
+  request.set_check_use(pattern);
+  for (const bool has_barrier : {false, true}) {
+    if (has_barrier) std::tie(pattern_barrier, request) = AddOwnBarrier(pattern);
+    std::set<std::string> candidates;
+    for (const auto& [node, response] : co_await AskLeaseHolders(request))
+      candidates.insert(response.used_aliases().begin(), response.used_aliases().end());
+    for (const std::string& candidate : candidates) {
+      const auto aliases = co_await roots_.FindAliases(candidate);
+      if (!aliases) co_return Fail(Status::kUnexpectedIoError);
+      if (aliases->contains(directory))
+        co_return co_await RaiseBarrierAtPath(candidate, /*checks_use=*/true);
+    }
+  }
+  co_return pattern_barrier;
+}
+
+MemberPoll::Response RenameBarriers::FindUsedAliases(std::string_view pattern) const {
+  std::set<std::string> aliases;
+  const auto add_path = [&](std::string_view path) {
+    for (std::string& alias : FindMatchingAncestors(pattern, path))
+      aliases.insert(std::move(alias));
+  };
+  handles_.VisitHandles([&](const Handle& handle) {
+    std::ranges::for_each(GetCandidatePaths(handle, locks_.FindLinkState(*handle.claim)), add_path);
+  });
+  for (const Operation& operation : operations_) add_path(operation.reserved_path_);
+  for (const auto& [path, use] : pinned_paths_) add_path(path);
+  gate_.VisitPaths(add_path);
+  MemberPoll::Response response;
+  for (const std::string& alias : aliases) response.add_used_aliases(alias);
+  return response;
+}
+
+// Returns the request that raises it.
+std::pair<records::ScopedLock, proto::FilesMessage> RenameBarriers::AddOwnBarrier(
+    std::string directory) {
+  const std::uint64_t barrier_id = ++last_barrier_id_;
+  proto::FilesMessage& raise = own_requests_[barrier_id];
+  raise.mutable_raise_barrier()->set_barrier_id(barrier_id);
+  raise.mutable_raise_barrier()->set_path(std::move(directory));
+  return {records::ScopedLock([this, barrier_id] { LowerBarrier(barrier_id); }), raise};
 }
 
 Task<MemberPoll::Responses> RenameBarriers::AskLeaseHolders(const proto::FilesMessage& request) {

@@ -61,7 +61,7 @@ class RenameBarriers {
   };
 
   RenameBarriers(Environment environment, MemberPoll& poll, const ShareRoots& roots,
-                 HandleTable& handles, RecoveryGate& gate);
+                 HandleTable& handles, const records::LockService& locks, RecoveryGate& gate);
 
   void SetEvictedLinkFinder(EvictedLinkFinder finder) { has_evicted_link_ = std::move(finder); }
 
@@ -94,12 +94,17 @@ class RenameBarriers {
   Task<> RespondWhenDrained(Member sender, std::uint64_t request_id, records::RecordKey file);
   // A directory has several paths if its file system has several mounts.
   Task<Result<records::ScopedLock>> RaiseBarrierAtPath(std::string directory, bool checks_use);
+  Task<Result<records::ScopedLock>> RaiseBarrierAtPattern(std::string pattern,
+                                                          std::string directory);
+  MemberPoll::Response FindUsedAliases(std::string_view pattern) const;
+  std::pair<records::ScopedLock, proto::FilesMessage> AddOwnBarrier(std::string directory);
   void LowerBarrier(std::uint64_t barrier_id);
 
   Environment environment_;
   MemberPoll& poll_;
   const ShareRoots& roots_;
   HandleTable& handles_;
+  const records::LockService& locks_;
   RecoveryGate& gate_;
   EvictedLinkFinder has_evicted_link_;
   std::uint64_t open_count_ = 0;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "identity/shares.h"
+#include "volumes/alias_pattern.h"
 
 namespace godwit::identity {
 namespace {
@@ -167,6 +168,7 @@ SystemResult<std::set<std::string>> ListAliases(FileSystem& file_system, const s
   const MountEntry& own_mount = FindMount(*mounts, path);
   const std::string inner_path = own_mount.root + path.substr(own_mount.path.size());
   std::set<std::string> candidates;
+  std::set<std::string> patterns;
   for (const VolumeRoot& root : roots) {
     const MountEntry& mount = FindMount(*mounts, root.path);
     if (mount.id == own_mount.id) continue;
@@ -177,6 +179,11 @@ SystemResult<std::set<std::string>> ListAliases(FileSystem& file_system, const s
       start = path.rfind('/', start - 1);
       candidates.insert(mount.path + path.substr(start));
     }
+    if (mount.device == own_mount.device || path == own_mount.path) continue;
+    const std::string pattern = MakeAliasPattern(mount.path, path.substr(own_mount.path.size()));
+    patterns.insert(pattern);
+    for (std::string& ancestor : FindMatchingAncestors(pattern, root.path))
+      candidates.insert(std::move(ancestor));
   }
   std::set<std::string> aliases;
   if (candidates.empty()) return aliases;
@@ -187,6 +194,12 @@ SystemResult<std::set<std::string>> ListAliases(FileSystem& file_system, const s
     if (!found) return Fail(found.error());
     if (*found && *original && (*found)->inode == (*original)->inode) aliases.insert(candidate);
   }
+  std::erase_if(patterns, [&](const std::string& pattern) {
+    return std::ranges::any_of(aliases, [&](const std::string& alias) {
+      return alias.starts_with(pattern.substr(0, pattern.find("//") + 1));
+    });
+  });
+  aliases.merge(patterns);
   return aliases;
 }
 
@@ -206,6 +219,7 @@ SystemResult<RootAliases> ListRootAliases(FileSystem& file_system,
     const auto aliases = ListAliases(file_system, root.path, representatives);
     if (!aliases) return Fail(aliases.error());
     for (const std::string& alias : *aliases) {
+      if (IsAliasPattern(alias)) continue;
       table.emplace(root.path, alias);
       table.emplace(alias, root.path);
     }

@@ -308,7 +308,8 @@ def test_renames_with_intents_need_no_space_on_cluster_volume(site):
         write_file(session, "temporary", name.encode())
         session.rename("data", "temporary", name, replace=True)
         assert session.listdir("data") == [name]
-    assert {log.stat().st_size for log in storage.backing_directory.glob(INTENT_LOGS)} == {128 << 10}
+    logs = storage.backing_directory.glob(INTENT_LOGS)
+    assert {log.stat().st_size for log in logs} == {128 << 10}
     storage.add_rule("rename", path="data/*", error=errno.EINVAL)
     rule = storage.add_rule("link", path="data/final", block=True, after_effect=True)
     interrupt_rename(rule, "Plan", "final")

@@ -75,6 +75,11 @@ MUTATIONS = {
     "confirmation": [
         "NO_CONFIRMATION", "CONFIRMED_BY_PEER", "EARLIER_CONFIRMATION_COUNTS",
         "CONFIRMED_BEFORE_DECISION", "ERROR_CONFIRMS", "DEATH_WITHOUT_REVOCATION"],
+    "intent_log": [
+        "ONLY_DELETER_LOGS", "END_WITHOUT_TOMBSTONE", "END_NOT_REPEATED", "REPLAY_WITHOUT_EXCHANGE",
+        "RESTORATION_AFTER_CANCELLATION", "TOMBSTONE_IGNORES_DEAD_LOG", "CLOSE_KEEPS_INTENT",
+        "TOMBSTONE_NOT_INHERITED", "NO_SECOND_LISTING JOIN=1", "DEATH_IN_EXCHANGE_IGNORED",
+        "READER_DOES_NOT_SYNC POWER_LOSS=1 FAILURE_COUNT=1", "LOG_DELETED_WITH_ORPHAN"],
     "fencing": [
         "NO_LEASE_WAIT", "NO_FENCE", "NO_REVOCATION", "CACHED_REVOCATION", "CACHED_COUNTER",
         "TIME_NOTED_AFTER_WRITE", "REVOCATION_READ_BEFORE_WRITE", "COUNTER_READ_BEFORE_REVOCATION",
@@ -119,6 +124,9 @@ def run_verifier(directory, model, definitions):
     ("entry_locks", ["STARTS_IN_DOUBT=1", "MOVE_COUNT=1"]),
     ("entry_locks", ["STARTS_IN_DOUBT=1", "FAILURE_COUNT=2"]),
     ("removed_entries", []),
+    ("intent_log", []),
+    ("intent_log", ["JOIN=1"]),
+    ("intent_log", ["POWER_LOSS=1", "FAILURE_COUNT=0"]),
     ("fencing", []),
     ("confirmation", []),
 ])

@@ -14,6 +14,7 @@ using files::FoldName;
 using proto::InspectRequest;
 using Handle = proto::InspectResponse::Handle;
 using Session = proto::InspectResponse::Session;
+using SessionList = std::vector<Session>;
 
 constexpr std::uint32_t kIdleSeconds = 0;  // No node measures it.
 
@@ -39,6 +40,23 @@ std::string GetWindowsPath(const Handle& handle) {
 // An empty filter matches every name.
 bool MatchesFilter(const std::string& filter, const std::string& name) {
   return filter.empty() || FoldName(filter) == FoldName(name);
+}
+
+// Fails with kRetry if a node does not answer, because no response can say that a list is partial.
+Task<Result<SessionList, NetError>> FetchSessions(const AdminCall& administer,
+                                                  InspectRequest::Subject subject) {
+  proto::AdminRequest request;
+  request.mutable_inspect()->set_subject(subject);
+  SessionList sessions;
+  while (true) {
+    auto response = co_await administer(request);
+    if (!response) co_return Fail(ToNetError(response.error()));
+    proto::InspectResponse& page = *response->mutable_inspect();
+    if (!page.silent_node_ids().empty()) co_return Fail(NetError::kRetry);
+    for (Session& session : *page.mutable_sessions()) sessions.push_back(std::move(session));
+    if (!page.has_more()) co_return sessions;
+    request.mutable_inspect()->set_start_after(sessions.back().id());
+  }
 }
 
 Task<Result<SessionList, NetError>> FindSessions(const AdminCall& administer,
@@ -115,22 +133,6 @@ Task<NetError> ForceClose(const AdminCall& administer, std::uint64_t session_id,
 NetError ToNetError(Status status) {
   if (status == Status::kAccessDenied) return NetError::kAccessDenied;
   return status == Status::kUnexpectedIoError ? NetError::kWriteFault : NetError::kRetry;
-}
-
-Task<Result<SessionList, NetError>> FetchSessions(const AdminCall& administer,
-                                                  InspectRequest::Subject subject) {
-  proto::AdminRequest request;
-  request.mutable_inspect()->set_subject(subject);
-  SessionList sessions;
-  while (true) {
-    auto response = co_await administer(request);
-    if (!response) co_return Fail(ToNetError(response.error()));
-    proto::InspectResponse& page = *response->mutable_inspect();
-    if (!page.silent_node_ids().empty()) co_return Fail(NetError::kRetry);
-    for (Session& session : *page.mutable_sessions()) sessions.push_back(std::move(session));
-    if (!page.has_more()) co_return sessions;
-    request.mutable_inspect()->set_start_after(sessions.back().id());
-  }
 }
 
 Task<CallResult> EnumerateSessions(NdrReader reader, const AdminCall& administer) {

@@ -1,7 +1,6 @@
 #include "frontend/rpc/srvsvc.h"
 
 #include <algorithm>
-#include <map>
 
 #include <absl/time/time.h>
 
@@ -101,16 +100,6 @@ std::string GetWindowsPath(std::string path) {
 Task<StructureList> DescribeShares(const ServerView& server, std::uint32_t level,
                                    ShareList shares) {
   if (!shares) co_return Fail(shares.error());
-  std::map<std::string, std::uint32_t> session_counts;  // By folded name.
-  if (IsRestrictedShareLevel(level)) {
-    // A silent node must not hide the shares, so the counts are then zero.
-    const auto sessions =
-        co_await FetchSessions(server.administer, proto::InspectRequest::SESSIONS);
-    for (const auto& session : sessions.value_or(SessionList())) {
-      for (const auto& [name, count] : session.handle_counts_by_share())
-        ++session_counts[FoldName(name)];
-    }
-  }
   std::vector<Structure> structures;
   for (const proto::ShareEntry& share : *shares) {
     Structure& fields = structures.emplace_back();
@@ -121,9 +110,8 @@ Task<StructureList> DescribeShares(const ServerView& server, std::uint32_t level
                     {is_ipc ? kIpcShareType : kDiskShareType, /*remark=*/std::string()});
     if (level == 501 || level == kShareFlagsLevel) fields.emplace_back(/*flags=*/0U);
     if (!IsRestrictedShareLevel(level)) continue;
-    fields.insert(fields.end(),
-                  {/*permissions=*/0U, kUnlimitedUserCount, session_counts[FoldName(share.name())],
-                   GetWindowsPath(share.path()), /*password=*/nullptr});
+    fields.insert(fields.end(), {/*permissions=*/0U, kUnlimitedUserCount, /*connection_count=*/0U,
+                                 GetWindowsPath(share.path()), /*password=*/nullptr});
     if (level == 503) fields.emplace_back(std::string("*"));  // Every name of the server.
     if (level == 2) continue;
     std::string descriptor;

@@ -37,7 +37,7 @@ def get_error(call, *arguments):
 
 
 def enumerate_entries(pipe, kind, level, *filters):
-    """`kind` is File, Sess or Conn."""
+    """`kind` is File or Sess."""
     request = getattr(srvsvc, f"Net{kind}InfoCtr")()
     request.level = level
     request.ctr = getattr(srvsvc, f"Net{kind}Ctr{level}")()
@@ -111,7 +111,7 @@ def test_list_without_a_silent_node_is_refused_until_its_death(office, erik, con
     assert entry.path == r"data\plan"
 
 
-def test_sessions_and_connections_are_listed_and_closed(office, erik):
+def test_sessions_are_listed_and_closed(office, erik):
     erik.open_file("budget")
     pipe = connect_pipe(srvsvc.srvsvc, office)
     for level in (1, 2, 502):

@@ -8,6 +8,7 @@ from samba import WERRORError, credentials, param
 from samba.dcerpc import lsa, security, srvsvc, wkssvc
 
 import godwit
+from administration.helpers import make_set_arguments
 from local_cluster import wait_until
 from smb.raw_client import EMPTY_BODY, Command, Status
 from smb.samba_programs import get_credentials, get_smb_address
@@ -99,14 +100,20 @@ def test_file_id_survives_the_move_of_its_session(office, connect):
         handle.write(0, b"late")
 
 
-def test_list_without_a_silent_node_is_refused_until_its_death(office, erik, connect):
-    connect(office, 2).open("data", "plan", "w", disposition="create")
-    erik.open_file("budget")
-    pipe = connect_pipe(srvsvc.srvsvc, office)
-    office.pause_node(1)
+def test_list_without_a_silent_node_is_refused_until_its_death(start_cluster, connect):
+    # Nothing can fence node 1, so it stays silent until an administrator confirms its death.
+    cluster = start_cluster(arguments=make_set_arguments(
+        "testing.kill_timer=false", "cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]',
+        "1:testing.host_id=other"))
+    for node_id, name in ((1, "budget"), (2, "plan")):
+        connect(cluster, node_id).open("data", name, "w", disposition="create")
+    pipe = connect_pipe(srvsvc.srvsvc, cluster)
+    cluster.pause_node(1)
     assert get_error(enumerate_entries, pipe, "File", 3, None, None) == RETRY
-    office.kill_paused_node(1)
-    wait_until(lambda: office.get_node_status(1)["state"] == "down")
+    wait_until(lambda: cluster.get_node_status(1)["state"] == "fencing")
+    cluster.kill_paused_node(1)
+    cluster.run_cli("--node", 0, "node", "confirm-dead", 1)
+    wait_until(lambda: cluster.get_node_status(1)["state"] == "down")
     [entry] = enumerate_entries(pipe, "File", 3, None, None)
     assert entry.path == r"data\plan"
 

@@ -73,3 +73,11 @@ Evicting entries fails open, and merging them into one for each directory locks 
 at once, and then 128 KiB/s. That bounds its live entries to about 20 MiB, plus 32 KiB for each user, who is not delayed below that. At 300 bytes for each entry, a recursive
 deletion of private files slows to about 430 files a second after the first 28,000. Files of mode 0644 in a directory of mode 0775 count as private.
 A removal that is not private costs a comparison of permissions and one lookup in memory.
+
+## Cost and checks
+
+On two nodes with ext4, on a machine with a load of 200 on 32 cores, the median deletion took 8.13 to 8.16 ms, and that of a private file 8.27 to 8.46 ms, in three
+runs of 200 each. The load dominates both. No budget of an ordinary operation changed.
+
+In the simulator, 47 of 300 seeds publish a document without the messages, and 30 without the reading of dead logs. With the Linux kernel's client, vim, sed, rsync,
+rclone, `install`, git and LibreOffice left the users of a private and of a shared document as they were (`tests/kernel/test_private_saves.py`).

@@ -27,7 +27,7 @@ Only the second option helps. It needs Linux 6.15 and bounds nothing, so it was 
 ## The late answers of seed 91343
 
 `check_promises.py --seed 91343 --duration 420` had reported `late_answer` on shared cores, with three cases untraced. A new run of the same release on 4 shared
-cores had 13, all sent and answered within its one episode of 45% loss, and none in its other 148 faults. The
+cores had 13, all sent and answered within one episode of 30% loss, and none in its other 148 faults. The
 histories of the earlier three were not kept, so they are attributed to this cause, not proven.
 
 Both socket options are now set after all, since they cost nothing and remove most of the delay. One run each of `--episodes heavy_packet_loss --duration 200`, with six episodes of 45%:

@@ -24,6 +24,10 @@ _TCP_ESTABLISHED = 1
 _connections: "weakref.WeakSet[Connection]" = weakref.WeakSet()
 
 
+class NoAnswer(TimeoutError):
+    """The node's kernel has accepted the connection, but its process has not answered."""
+
+
 class Connection:
     """Not thread-safe, except where stated. A failure raises OSError.
 
@@ -178,7 +182,7 @@ class Connection:
 
     def _wait_until(self, deadline: float) -> None:
         if not self.wait_until_ready(max(0.0, deadline - time.monotonic())):
-            raise TimeoutError("the node did not answer")
+            raise NoAnswer("the node did not answer")
 
     def _receive_ciphertext(self) -> bool:
         size = _BULK_RECEIVE_SIZE if self._decoder.has_partial_frame() else TLS_RECORD_SIZE

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import godwit.proto.client_pb2 as messages
 from godwit._config import Address, Config, parse_address
-from godwit._connection import Connection
+from godwit._connection import Connection, NoAnswer
 from godwit._errors import (
     ConnectionFailed, Error, Retry, SessionLost, Status, UserRevoked, make_error
 )
@@ -41,6 +41,10 @@ class _Redirect(Retry):
     def __init__(self, address: str) -> None:
         super().__init__(f"redirected to {address}", Status.FILE_NOT_AVAILABLE)
         self.address = parse_address(address)
+
+
+class _NodeEvicted(Retry):
+    """The session's node is evicted, but not yet declared dead."""
 
 
 class LoggedOff(SessionLost):
@@ -126,6 +130,8 @@ def _attach(
                 response = connection.wait_for_response(timeout)
             if response.HasField("session_moved"):
                 raise _Redirect(response.session_moved.address)
+            if response.is_session_node_evicted:
+                raise _NodeEvicted("the session's node is evicted", Status.FILE_NOT_AVAILABLE)
             if response.HasField("logoff_status"):
                 raise LoggedOff(response.logoff_status)
             if response.is_user_revoked:
@@ -163,7 +169,8 @@ class Reconnection:
         self._first_failure = threading.Event()
         self._session_address: Address | None = None  # From the latest redirect.
         self._is_host_answering: Callable[[], bool] = lambda: False
-        self._is_session_address_listening = True  # At the latest attempt that has failed.
+        self._session_failure: Exception | None = None  # The latest at the session's address.
+        self._is_node_evicted = False
 
     def start_new_session(self, addresses: list[Address], previous_session_id: int) -> None:
         self._start_thread(lambda: self._log_on(addresses, previous_session_id))
@@ -193,6 +200,14 @@ class Reconnection:
         except Error as error:
             self._report(self, error)
 
+    def _is_node_slow(self) -> bool:
+        """Returns True if the process that has the session evidently exists, and is a member."""
+        if self._is_node_evicted:
+            return False
+        if self._session_failure is None:
+            return self._is_host_answering()
+        return isinstance(self._session_failure, NoAnswer)
+
     def _resume(
         self, addresses: Iterator[Address], request: messages.Request, delay: float
     ) -> None:
@@ -217,11 +232,10 @@ class Reconnection:
                 if not isinstance(error, ConnectionRefusedError):
                     self.last_contact_time = time.monotonic()
                 if delay == 0:
-                    self._is_session_address_listening = not isinstance(
-                        error, ConnectionRefusedError)
+                    self._session_failure = error
+                self._is_node_evicted |= isinstance(error, _NodeEvicted)
                 # Giving up would release the locks that a slow node still enforces.
-                is_node_slow = self._is_session_address_listening and self._is_host_answering()
-                if time.monotonic() >= self.start_time + self._timeout and not is_node_slow:
+                if time.monotonic() >= self.start_time + self._timeout and not self._is_node_slow():
                     message = f"cannot resume within timeout={self._timeout} s: {error}"
                     return self._report(self, ConnectionFailed(message))
             self._first_failure.set()

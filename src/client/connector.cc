@@ -14,6 +14,8 @@ constexpr std::uint64_t kSessionRequestId = 2;
 constexpr Duration kOtherAddressDelay = 250ms;
 constexpr Duration kAttemptTimeout = 2s;
 constexpr Duration kSlowAttemptTimeout = 8s;
+// An attempt that starts again returns to the end of the node's queue of handshakes.
+constexpr Duration kFirstExtension = 30s;
 constexpr Duration kRetryDelay = 100ms;
 // A node that restarts at once would otherwise cost each of its clients a second TLS handshake.
 constexpr Duration kFailedNodeRetryDelay = 1s;
@@ -45,14 +47,20 @@ Connector::Connector(platform::EventLoop& loop, const Configuration& configurati
 
 void Connector::StartTimeoutTimer() {
   timeout_timer_.Start(options_.timeout, [this] {
-    // The node's process exists, and giving up would release the locks that it still enforces.
-    if (is_preferred_address_listening_ && handler_.IsSessionHostAnswering())
-      return StartTimeoutTimer();
+    // Giving up would release the locks that the node still enforces.
+    if (IsSessionNodeSlow()) return StartTimeoutTimer();
     handler_.HandleConnectFailure(
         {Status::kSessionLost,
          fmt::format("no node accepted the session within {:g} s ({})",
                      ToMilliseconds(options_.timeout) / 1000, last_failure_)});
   });
+}
+
+bool Connector::IsSessionNodeSlow() const {
+  if (options_.resume_token.empty() || is_session_node_evicted_) return false;
+  return preferred_progress_ == Progress::kUnknown
+             ? handler_.IsSessionHostAnswering()
+             : preferred_progress_ == Progress::kAcceptedButUnanswered;
 }
 
 std::size_t Connector::GetAddressCount() const {
@@ -100,7 +108,7 @@ void Connector::SwitchToNewSession(AttemptSequence& refused_attempts, const std:
 Connector::AttemptSequence::AttemptSequence(Connector& connector)
     : connector_(connector),
       attempt_timeout_(kAttemptTimeout),
-      extension_(kSlowAttemptTimeout),
+      extension_(kFirstExtension),
       delay_timer_(connector.loop_),
       attempt_timer_(connector.loop_) {}
 
@@ -131,6 +139,10 @@ void Connector::AttemptSequence::StartAttempt() {
 // A node that many clients join at once is slow, and restarting their handshakes keeps it so.
 void Connector::AttemptSequence::HandleTimeout() {
   const auto fail_attempt = [this] { FailAttempt("timed out"); };
+  if (IsPreferred()) {
+    connector_.preferred_progress_ =
+        channel_->HasReachedHost() ? Progress::kAcceptedButUnanswered : Progress::kUnknown;
+  }
   if (!channel_->HasReachedHost() && attempt_timeout_ >= kAttemptTimeout) return fail_attempt();
   if (IsPreferred()) {
     return attempt_timer_.Start(std::exchange(extension_, 2 * extension_), fail_attempt);
@@ -182,7 +194,6 @@ bool Connector::AttemptSequence::CreateKerberosToken(std::string& token) {
 
 void Connector::AttemptSequence::FailAttempt(std::string_view cause) {
   connector_.last_failure_ = fmt::format("{}: {}", channel_->GetAddress().ToString(), cause);
-  if (IsPreferred()) connector_.is_preferred_address_listening_ = channel_->HasReachedHost();
   connector_.RevertRedirect();
   if (!connector_.options_.can_use_other_addresses || connector_.other_attempts_.has_started_) {
     return ScheduleAttempt(kRetryDelay);
@@ -199,6 +210,8 @@ void Connector::AttemptSequence::HandleResponse(proto::Response& response) {
     if (response.id() != kSessionRequestId) return;
     connector_.handler_.HandleConnected(std::move(channel_), response.session());
   } else if (status == Status::kRetry) {
+    if (IsPreferred()) connector_.preferred_progress_ = Progress::kRefused;
+    connector_.is_session_node_evicted_ |= response.is_session_node_evicted();
     const bool is_redirected = connector_.FollowRedirect(response.session_moved().address());
     if (is_redirected && IsPreferred()) return;
     if (response.is_node_joining() && connector_.RevertRedirect()) {
@@ -238,6 +251,7 @@ void Connector::AttemptSequence::HandleResponse(proto::Response& response) {
 
 void Connector::AttemptSequence::HandleClosed(const platform::CloseReason& reason) {
   const bool is_protocol_error = reason.kind == platform::CloseReason::Kind::kProtocolError;
+  if (IsPreferred()) connector_.preferred_progress_ = Progress::kRefused;
   FailAttempt(reason.message);
   // Waiting does not repair a wrong CA certificate. The preferred address alone proves nothing.
   const bool has_no_alternative = !IsPreferred() || !connector_.options_.can_use_other_addresses;

@@ -79,7 +79,12 @@ class Connector {
     friend Connector;
   };
 
+  // Of the latest attempt at the preferred address.
+  enum class Progress : std::uint8_t { kUnknown, kAcceptedButUnanswered, kRefused };
+
   void StartTimeoutTimer();
+  // Returns true if the process that has the session evidently exists, and is still a member.
+  bool IsSessionNodeSlow() const;
   std::size_t GetAddressCount() const;
   platform::Endpoint GetAddress(std::size_t index) const;
   platform::Endpoint SelectOtherAddress();
@@ -99,7 +104,8 @@ class Connector {
   std::size_t protocol_error_count_ = 0;
   std::optional<platform::Endpoint> redirecting_address_;  // The first preferred one.
   bool is_redirected_ = false;
-  bool is_preferred_address_listening_ = true;  // At the latest attempt that has failed.
+  Progress preferred_progress_ = Progress::kUnknown;
+  bool is_session_node_evicted_ = false;
   bool has_reset_other_attempts_ = false;
   bool has_ticket_expired_ = false;  // Of the session to resume.
   std::string last_failure_ = "no answer";

@@ -246,6 +246,13 @@ std::string SessionManager::GetRedirectForResume(const std::string& resume_token
   return node ? dependencies_.redirect_resolver->GetClientAddress(*node) : "";
 }
 
+bool SessionManager::IsHostEvicted(const std::string& resume_token) const {
+  proto::ResumeToken token;
+  token.ParseFromString(resume_token);
+  const Member host{static_cast<NodeId>(token.node_id()), Incarnation{token.incarnation()}};
+  return std::ranges::count(view_.evicted, host) > 0;
+}
+
 bool SessionManager::WasRevoked(const std::string& resume_token) const {
   proto::ResumeToken token;
   return token.ParseFromString(resume_token) &&

@@ -95,6 +95,7 @@ class SessionManager {
   // Returns true if this node has recently ended the token's session because its user was removed
   // or disabled.
   bool WasRevoked(const std::string& resume_token) const;
+  bool IsHostEvicted(const std::string& resume_token) const;
 
   // Moves `session` to a new connection, and closes its previous one.
   void AttachSession(Session& session, Attachment attachment);

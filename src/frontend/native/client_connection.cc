@@ -325,6 +325,7 @@ Task<Status> ClientConnection::ResumeSession(Exchange& exchange) {
     exchange.GetResponse().set_logoff_status(ToInteger(*logoff->second));
   } else if (session == Fail(Status::kRetry)) {
     exchange.GetResponse().set_is_node_joining(!server_.sessions.IsMember());
+    exchange.GetResponse().set_is_session_node_evicted(server_.sessions.IsHostEvicted(token));
     SetRedirect(server_.sessions.GetRedirectForResume(token), exchange.GetResponse());
   } else if (!session && server_.sessions.WasRevoked(token)) {
     exchange.GetResponse().set_is_user_revoked(true);

@@ -48,6 +48,7 @@ class ScriptedNode {
   std::optional<Status> logoff_status;
   bool is_silent = false;
   bool is_joining = false;
+  bool reports_eviction = false;
   int tree_connect_count = 0;
   int resume_count = 0;
   std::uint16_t probe_port = 0;
@@ -77,6 +78,7 @@ class ScriptedNode {
       resume_count += request.has_session_resume() ? 1 : 0;
       response.set_status(request.has_session_resume() ? ToInteger(resume_status) : 0);
       response.set_is_node_joining(is_joining);
+      response.set_is_session_node_evicted(reports_eviction);
       if (logoff_status) response.set_logoff_status(ToInteger(*logoff_status));
       response.mutable_session()->set_resume_token("token");
       if (response.status() == 0) session_peer_ = &peer;

@@ -361,6 +361,19 @@ TEST_F(SessionTest, GivesUpASilentConnectionToAnAddressThatRefusesNewOnes) {
   EXPECT_EQ(WaitForStatus(lock), Status::kSessionLost);
 }
 
+TEST_F(SessionTest, WaitsForAnUnansweredResumeUntilItsNodeIsEvicted) {
+  Session slow_session(loop, configuration, {.node = NodeId{0}, .connect_timeout = 2500ms});
+  Call lock = File(slow_session, slow_session.GetEpoch(), {}).StartLock({});
+  ReceiveRequest(node);
+  node.is_silent = true;
+  node.ResetConnection();
+  const Time start_time = loop.GetTime();
+  RunUntil([&] { return loop.GetTime() > start_time + 3s; });
+  EXPECT_FALSE(lock.IsFinished());
+  other_node.reports_eviction = true;
+  EXPECT_EQ(WaitForStatus(lock), Status::kSessionLost);
+}
+
 TEST_F(SessionTest, DoesNotAskAJoiningNodeAgainBeforeTheNextAddress) {
   ScriptedNode third_node{loop, tls.second};
   configuration.node_addresses.emplace(NodeId{2}, third_node.GetAddress());

@@ -37,6 +37,8 @@ Both socket options are now set after all, since they cost nothing and remove mo
 | Before | 830,829 | 5 | 5 |
 | After | 1,408,486 | 2 | 1 |
 
+The whole seed then ran once more, with three episodes of 30 to 45% among 169 faults, and violated nothing in 2.3 million operations.
+
 It is still open. Eviction is the wrong remedy, because it costs locks. A degraded member should keep its sessions and lose its buckets, which needs a rank in
 `BucketMap` that a view can lower. Raising its presence counter by 2 in that view, as a rebuild does, is not enough: a peer in the previous view can announce the same
 counter with the old ranks, and its messages would then count as current. `ShouldSuspectAccused` is not the obstacle: any echo resets a member's silence, so only a

@@ -387,6 +387,12 @@ def prepare_close_beside_reader(session, silent, path):
     return handle.close
 
 
+def prepare_locking_close(session, silent, path):
+    close = prepare_close_beside_reader(session, silent, path)
+    close.__self__.lock(0, 1)
+    return close
+
+
 def prepare_close_after_save(session, silent, path):
     open_file(silent, path).close()  # Node 2 may still hold the lock of the name.
     handle = open_file(session, path, "rd", "rwd")
@@ -434,13 +440,15 @@ def test_stop_fails_a_request_that_cannot_be_withdrawn_and_moves_its_session(
                    "the acknowledged deletions")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a request that has had an effect cannot be withdrawn")
+@pytest.mark.parametrize("prepare_close", [
+    prepare_close_beside_reader, pytest.param(prepare_locking_close, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError,
+        reason="a request that has had an effect cannot be withdrawn"))])
 @pytest.mark.parametrize("is_stopped", [True, False], ids=["stop", "drain"])
 def test_close_of_a_deleted_file_survives_a_move_beside_a_silent_node(
-        unfenceable_cluster, connect, executor, silence_node, is_stopped):
+        unfenceable_cluster, connect, executor, silence_node, is_stopped, prepare_close):
     silent, session = connect(unfenceable_cluster, 2), connect(unfenceable_cluster, 1)
-    closes = [prepare_close_beside_reader(session, silent, f"deleted{index}")
+    closes = [prepare_close(session, silent, f"deleted{index}")
               for index in range(FILE_COUNT)]
     silence_node()
     outcomes = [executor.submit(close) for close in closes]

@@ -12,6 +12,7 @@
 #include "namespace/transactions/deletion.h"
 #include "namespace/transactions/deletion_request.h"
 #include "namespace/transactions/removed_names.h"
+#include "records/origin/claim_table.h"
 
 namespace godwit::files {
 namespace {
@@ -122,6 +123,15 @@ Task<Status> DeleteOnClose(FileService& service, Context& context, Handle& handl
 Task<Status> WaitForCalls(Context& context, const Handle& handle, Interruption* withdrawal) {
   while (handle.call_count > 0) co_await context.handles.WaitForProgress();
   co_return HasWithdrawnPredecessor(withdrawal) ? Status::kWithdrawn : Status::kSuccess;
+}
+
+// The close of a deleted link must learn whether it is the last, which can take until a fence. It
+// waits for that before its first effect, unless that would delay the release of a lock.
+Task<Status> WaitForAbsentOpeners(Context& context, const Handle& handle) {
+  const locking::LinkState* link = context.locks.FindLinkState(*handle.claim);
+  if (link == nullptr || !link->is_delete_pending || handle.claim->HasLocks())
+    co_return Status::kSuccess;
+  co_return co_await context.locks.ProbeOpen(GetFileKey(handle), {});
 }
 
 Task<Result<FileMetadata>> ReadMetadata(Context& context, Handle& handle) {
@@ -270,6 +280,11 @@ Task<Status> FileService::Close(Handle& handle, Interruption* interruption, bool
     const Status status =
         co_await AwaitDeletionStep(context, handle, WaitForCalls(context, handle, withdrawal));
     if (status == Status::kWithdrawn) co_return withdraw_close();
+  }
+  if (withdrawal != nullptr && context.locks.HasAbsentNode() &&
+      co_await WaitForAbsentOpeners(context, handle).WithInterruption(withdrawal) ==
+          Status::kWithdrawn) {
+    co_return withdraw_close();
   }
 
   ReportClose(context, handle);

@@ -11,7 +11,6 @@
 #include "namespace/transactions/addition_locks.h"
 #include "namespace/transactions/deletion.h"
 #include "namespace/transactions/removed_names.h"
-#include "records/leases/lease_breaker.h"
 #include "records/leases/lease_table.h"
 
 namespace godwit::files {
@@ -49,8 +48,13 @@ class FileCreator {
                                    location_.path);
 
     attempt_.permit.AllowRevocation();
-    Interruption* const withdrawal = co_await GetInterruption();
-    const auto grant = co_await OpenUnusedRecord(withdrawal).WithInterruption(nullptr);
+    // The request is committed, but its wait for the record can be withdrawn by removing the entry.
+    Interruption* const request = co_await GetInterruption();
+    Interruption withdrawal{
+        .scheduler = context_.environment.scheduler,
+        .abandoned_tasks = context_.locks.GetBackgroundTasks(),
+        .is_requested = [request] { return request != nullptr && request->is_requested(); }};
+    const auto grant = co_await OpenUnusedRecord(&withdrawal).WithInterruption(nullptr);
     if (!grant && grant.error() == Status::kWithdrawn) co_return Fail(Status::kWithdrawn);
     // The file exists now, so neither kRetry nor a conflict status would be true.
     if (!grant) co_return Fail(Status::kUnexpectedIoError);
@@ -129,9 +133,10 @@ class FileCreator {
       status = co_await SyncNameOfEmptyParent(context_.storage, tree_, location_);
     if (status == Status::kSuccess) status = co_await attempt_.OpenParent();
     if (status != Status::kSuccess) co_return status;
-    if (context_.locks.GetLeaseBreaker().IsSessionEnding(options_.session))
-      co_return Status::kCancelled;
+    co_return co_await RunEffect([this](EffectToken token) { return RunCreationJob(token); });
+  }
 
+  Task<Status> RunCreationJob(EffectToken /*token*/) {
     const SystemResult<> created = co_await context_.storage.Run(
         GetJobKey(), JobLength::kShort, [this](FileSystem& file_system) {
           return CreateEntry(file_system, context_.closer, tree_, options_, location_);

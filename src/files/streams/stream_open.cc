@@ -10,7 +10,6 @@
 #include "namespace/transactions/attempt_sequence.h"
 #include "namespace/transactions/deletion.h"
 #include "namespace/transactions/deletion_request.h"
-#include "records/leases/lease_breaker.h"
 
 namespace godwit::files {
 namespace {
@@ -100,9 +99,9 @@ class StreamOpenAttempt {
                     .name = stored_ ? stored_->name : std::string(options_.stream_name),
                     .access = options_.access & kStreamRights,
                     .share = options_.share});
-    if ((action != CreateAction::kOpened || options_.is_delete_on_close) &&
-        context_.locks.GetLeaseBreaker().IsSessionEnding(options_.session))
-      co_return Fail(Status::kCancelled);
+    if (options_.is_delete_on_close) {
+      if (const auto token = co_await BeginEffect(); !token) co_return Fail(token.error());
+    }
     if (action != CreateAction::kOpened) {
       if (const Status status = co_await StoreEmptyStream(); status != Status::kSuccess)
         co_return Fail(status);
@@ -225,10 +224,7 @@ Task<Result<OpenResult>> OpenStream(FileService& service, Context& context, cons
     co_return Fail(status);
   const auto file = co_await service.Open(tree, path, MakeFileOptions(options));
   if (!file) co_return file;
-  Interruption* interruption = nullptr;
-  if (file->action == CreateAction::kOpened) interruption = co_await GetInterruption();
-  const auto opened =
-      co_await OpenStreamOfFile(context, *file, options).WithInterruption(interruption);
+  const auto opened = co_await OpenStreamOfFile(context, *file, options);
   if (!opened) std::ignore = co_await service.Close(*file->handle);
   co_return opened;
 }

@@ -7,7 +7,6 @@
 #include "file_store/save_permissions.h"
 #include "namespace/intents/rename_recovery.h"
 #include "namespace/transactions/removed_names.h"
-#include "records/leases/lease_breaker.h"
 
 namespace godwit::files {
 namespace {
@@ -100,6 +99,45 @@ Task<SystemResult<>> RunWithIntent(Context& context, JobKey key, NamingJob& job,
   co_return changed;
 }
 
+// `claims` are those of ClaimEntries.
+Task<Status> RunJob(EffectToken /*token*/, Context& context, Handle& handle, NamingJob& job,
+                    std::span<EntryClaim> claims) {
+  // A call that fails may have changed the name, which is then not synced.
+  const bool was_name_durable = std::exchange(handle.is_name_durable, false);
+  std::optional<EntryValue> value = GetMovedValue(claims[0], job);
+  records::ScopedLock tracked_call;
+  if (job.source_permissions) tracked_call = context.lost_writes.TrackCall(GetFileKey(handle));
+  const SystemResult<> changed = co_await RunWithIntent(context, GetJobKey(handle), job, value);
+  if (!job.sync_result)
+    co_await context.lost_writes.ReportLoss(GetFileKey(handle), job.sync_result.error());
+  tracked_call = {};
+  if (changed) {
+    handle.is_name_durable = was_name_durable;
+    if (value) claims[1].SetValue(*value);
+    if (!job.is_hard_link) claims[0].SetAbsent();
+    if (!job.is_hard_link && IsRegularFile(job.source))
+      context.tunnels.AddName(job.source.parent, job.source.GetName(), GetCreationTime(job.source));
+  } else if (IsRemovalError(changed.error())) {
+    context.directory_descriptors.DiscardDescriptor(job.source.parent.path);
+    context.directory_descriptors.DiscardDescriptor(job.target.parent.path);
+  }
+
+  const auto get_descriptor = [&](const Location& file) {
+    return file.permissions ? GetLimitedDescriptor(*handle.tree, *file.permissions) : nullptr;
+  };
+  if (changed && job.is_replacing)
+    co_await ReportNameChange(
+        context, *handle.tree,
+        {.old_path = job.target.path, .descriptor = get_descriptor(job.target)});
+  const std::string new_path = JoinPath(job.target.parent.path, job.new_name);
+  const auto old_path = job.is_hard_link ? std::string_view() : job.source.path;
+  co_await ReportNameChange(context, *handle.tree,
+                            {old_path, new_path, handle.is_directory, get_descriptor(job.source)},
+                            ToStatus(changed));
+  // After kAccessDenied, the Linux client would delete the target.
+  co_return job.is_hidden_link_refused ? Status::kSharingViolation : ToRetryOrStatus(changed);
+}
+
 }  // namespace
 
 Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
@@ -137,43 +175,8 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
   }
 
   const records::ScopedLock suspension = co_await CloseDescriptorsOfRemovedName(context, job);
-  if (context.locks.GetLeaseBreaker().IsSessionEnding(
-          records::LockService::GetSession(*handle.claim)))
-    co_return Status::kCancelled;
-  // A call that fails may have changed the name, which is then not synced.
-  const bool was_name_durable = std::exchange(handle.is_name_durable, false);
-  std::optional<EntryValue> value = GetMovedValue(claims[0], job);
-  records::ScopedLock tracked_call;
-  if (job.source_permissions) tracked_call = context.lost_writes.TrackCall(GetFileKey(handle));
-  const SystemResult<> changed = co_await RunWithIntent(context, GetJobKey(handle), job, value);
-  if (!job.sync_result)
-    co_await context.lost_writes.ReportLoss(GetFileKey(handle), job.sync_result.error());
-  tracked_call = {};
-  if (changed) {
-    handle.is_name_durable = was_name_durable;
-    if (value) claims[1].SetValue(*value);
-    if (!job.is_hard_link) claims[0].SetAbsent();
-    if (!job.is_hard_link && IsRegularFile(job.source))
-      context.tunnels.AddName(job.source.parent, job.source.GetName(), GetCreationTime(job.source));
-  } else if (IsRemovalError(changed.error())) {
-    context.directory_descriptors.DiscardDescriptor(job.source.parent.path);
-    context.directory_descriptors.DiscardDescriptor(job.target.parent.path);
-  }
-
-  const auto get_descriptor = [&](const Location& file) {
-    return file.permissions ? GetLimitedDescriptor(*handle.tree, *file.permissions) : nullptr;
-  };
-  if (changed && job.is_replacing)
-    co_await ReportNameChange(
-        context, *handle.tree,
-        {.old_path = job.target.path, .descriptor = get_descriptor(job.target)});
-  const std::string new_path = JoinPath(job.target.parent.path, job.new_name);
-  const auto old_path = job.is_hard_link ? std::string_view() : job.source.path;
-  co_await ReportNameChange(context, *handle.tree,
-                            {old_path, new_path, handle.is_directory, get_descriptor(job.source)},
-                            ToStatus(changed));
-  // After kAccessDenied, the Linux client would delete the target.
-  co_return job.is_hidden_link_refused ? Status::kSharingViolation : ToRetryOrStatus(changed);
+  co_return co_await RunEffect(
+      [&](EffectToken token) { return RunJob(token, context, handle, job, claims); });
 }
 
 }  // namespace godwit::files

@@ -241,6 +241,11 @@ void LocationMaster::ResumeSuspendedOperations(const RecordKey& key) {
           return false;
         }
         AnswerSuspendedOperation(key, entry, ExecuteOperation(key, record, operation));
+        // A lock's own recall has prevented this offer at its arrival.
+        if (entry.origin != environment_.self.id && PrecedesLockedWrites(operation) &&
+            record.usage && !HasBound(key)) {
+          delegator_.OfferDelegations(key, record, entry.origin, operation);
+        }
         return true;
       });
   if (operations->second.IsEmpty()) suspended_.erase(operations);

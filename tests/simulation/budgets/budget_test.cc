@@ -110,6 +110,18 @@ void ChangeLock(Sample& sample) {
   if (IsShared) sample.colleague.Close(other);
 }
 
+// The second write of a handle, which has its entry's claim. See ChangeLock for `IsShared`.
+template <bool IsShared, bool IsLocked>
+void WriteData(Sample& sample) {
+  const Handle other = IsShared ? sample.colleague.Open(sample.document, kDatabaseMode) : Handle{};
+  const Handle handle = sample.desktop.Open(sample.document, kDatabaseMode);
+  sample.desktop.Write(handle, kDocumentSize);
+  if (IsLocked) sample.desktop.Lock(handle, {0, kDocumentSize});
+  sample.Measure([&] { sample.desktop.Write(handle, kDocumentSize); });
+  sample.desktop.Close(handle);
+  if (IsShared) sample.colleague.Close(other);
+}
+
 // Both nodes have a deny-write handle that has read the file, as of a part in a CAD assembly.
 void ReadCachedData(Sample& sample) {
   const Handle other = sample.colleague.Open(sample.document, kPartMode);
@@ -187,6 +199,9 @@ const UserOperation kOperations[] = {
     {"close_unchanged_file", CloseUnchangedFile},
     {"open_recent_file", OpenRecentFile},
     {"read_cached_data", ReadCachedData},
+    {"write_private_file", WriteData<false, false>},
+    {"write_shared_file", WriteData<true, false>},
+    {"write_locked_range", WriteData<true, true>},
     {"open_unknown_file", OpenUnknownFile},
     {"open_for_writing", OpenForWriting},
     {"create_file", CreateFile},

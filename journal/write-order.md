@@ -22,6 +22,8 @@ A lock does not restrict the size, and a write under its handle's exclusive lock
 `kResize` also replaced the caching entry that kept leases away during a change of the size, and the name lock that kept appends away. A truncation of a shared file takes one reservation instead of those two.
 The mode for appends became an ordinary write's.
 
+The first version offered that delegation only at the lock's arrival. The budgets' row for such a write showed a round trip anyway: a first lock usually recalls a delegation of I/O, and no offer is made during a recall.
+
 The price: for 5 to 10 s after a node's client has taken an exclusive lock, that node's silence delays changes of the file's size. Delegating only at the first write under a lock would
 spare clients that use locks as semaphores, but cost a round trip at each node's first write.
 

@@ -197,7 +197,8 @@ Result<EntryValue> CompleteEntry(FileSystem& file_system, DescriptorCloser& clos
     return Fail(ToStatus(attributes));
   }
   Result<EntryValue> value = EntryValue{.metadata = keys->GetMetadata(), .attributes = *attributes};
-  if (update) value = ApplyAttributes(*keys, *update);
+  if (update)
+    value = ApplyAttributes(*keys, *update, /*is_new_file=*/!IsDirectory(*location.metadata));
   // Without extended attributes, the read-only attribute is a change of the mode.
   if (!value || value->metadata.mode != keys->GetMetadata().mode) return value;
   if (!permissions) {

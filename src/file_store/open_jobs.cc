@@ -161,8 +161,9 @@ Status StartModificationTracking(FileSystem& file_system, Location& location) {
   return ToStatus(metadata);
 }
 
-Result<EntryValue> ApplyAttributes(const ExtendedAttributes& file, const AttributeUpdate& update) {
-  auto attributes = UpdateStoredAttributes(file, update);
+Result<EntryValue> ApplyAttributes(const ExtendedAttributes& file, const AttributeUpdate& update,
+                                   bool is_new_file) {
+  auto attributes = UpdateStoredAttributes(file, update, is_new_file);
   if (attributes == Fail(errc::operation_not_supported)) {
     attributes = IsDirectory(file.GetMetadata())
                      ? ReadStoredAttributes(file)

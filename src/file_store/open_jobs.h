@@ -33,6 +33,7 @@ Status StartModificationTracking(FileSystem& file_system, Location& location);
 
 // Returns the file's metadata and attributes after `update`. Storage without extended attributes
 // ignores the part of it that needs them.
-Result<EntryValue> ApplyAttributes(const ExtendedAttributes& file, const AttributeUpdate& update);
+Result<EntryValue> ApplyAttributes(const ExtendedAttributes& file, const AttributeUpdate& update,
+                                   bool is_new_file = false);
 
 }  // namespace godwit::files

@@ -35,12 +35,6 @@ void AddFirstFormat(const std::string& value, StoredAttributes& attributes) {
   attributes.archived_time = ToWindowsTime(WallTime(Duration(message.modification_time())));
 }
 
-// For the first attributes of a file. An older file keeps zero, which its clients may have seen.
-std::uint64_t MakeGeneration(const FileMetadata& file) {
-  const bool is_needed = file.birth_time == WallTime{} && HasCreationMarker(file);
-  return is_needed ? ToWindowsTime(file.change_time) : 0;
-}
-
 // Keeps the bits of `previous` that FileInfo does not have.
 SystemResult<StoredAttributes> WriteAttributes(const ExtendedAttributes& file,
                                                const StoredAttributes& previous,
@@ -51,8 +45,7 @@ SystemResult<StoredAttributes> WriteAttributes(const ExtendedAttributes& file,
                     ToInteger(info.dos_attributes) | (info.is_read_only ? kReadOnlyBit : 0) |
                     (info.is_directory ? kDirectoryBit : 0),
       .creation_time = ToWindowsTime(info.creation_time),
-      .generation =
-          previous.value ? previous.value->generation : MakeGeneration(file.GetMetadata())};
+      .generation = previous.value ? previous.value->generation : 0};
   const Le64 modification_time = ToWindowsTime(info.modification_time);
   // In this order, a lack of space for either value leaves the visible attributes unchanged.
   SystemResult<> written_time;
@@ -134,7 +127,8 @@ bool ChangesStoredAttributes(const AttributeUpdate& update) {
 }
 
 SystemResult<StoredAttributes> UpdateStoredAttributes(const ExtendedAttributes& file,
-                                                      const AttributeUpdate& update) {
+                                                      const AttributeUpdate& update,
+                                                      bool is_new_file) {
   const auto stored = ReadStoredAttributes(file);
   if (!stored) return Fail(stored.error());
   const FileMetadata& metadata = file.GetMetadata();
@@ -153,7 +147,10 @@ SystemResult<StoredAttributes> UpdateStoredAttributes(const ExtendedAttributes& 
     return stored;
   }
 
-  auto result = WriteAttributes(file, *stored, info);
+  StoredAttributes previous = *stored;
+  if (is_new_file && metadata.birth_time == WallTime{})
+    previous.value = {.generation = ToWindowsTime(metadata.change_time)};
+  auto result = WriteAttributes(file, previous, info);
   bool needs_read_only_mode = stored->has_read_only_mode && info.is_read_only;
   if (result == Fail(std::errc::operation_not_supported) && is_mode_sufficient &&
       !(info.is_directory && info.is_read_only)) {

@@ -39,7 +39,8 @@ bool ChangesStoredAttributes(const AttributeUpdate& update);
 // Returns the new attributes. Storage without extended attributes keeps the read-only attribute in
 // the mode, and refuses any other change with operation_not_supported.
 SystemResult<StoredAttributes> UpdateStoredAttributes(const ExtendedAttributes& file,
-                                                      const AttributeUpdate& update);
+                                                      const AttributeUpdate& update,
+                                                      bool is_new_file = false);
 
 // Precedes a change of the mode: moves a read-only attribute from there to the stored attributes.
 SystemResult<> PreserveReadOnlyAttribute(const ExtendedAttributes& file);

@@ -2,7 +2,6 @@ godwit_add_library(sessions
   SOURCES
     continuity/backup_sender.cc
     continuity/backup_store.cc
-    continuity/caching_end_files.cc
     continuity/durable_handle.cc
     continuity/durable_service.cc
     continuity/durable_table.cc
@@ -21,6 +20,7 @@ godwit_add_library(sessions
     session.cc
     session_changes.cc
     session_durability.cc
+    session_linux.cc
     session_locks.cc
     session_manager.cc
     session_messenger.cc

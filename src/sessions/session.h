@@ -22,6 +22,7 @@
 #include "effects/interruption.h"
 #include "effects/operation_tracker.h"
 #include "effects/wait_queue.h"
+#include "file_store/cache_owner_format.h"
 #include "files/file_service.h"
 #include "membership/client_lease_marker.h"
 #include "membership/node_lease.h"
@@ -79,6 +80,13 @@ struct OpenedFile {
   files::AccessMask maximal_access{};
   std::optional<records::LeaseState> lease;  // If OpenOptions requests one, and it is a file.
   std::optional<Duration> durable_timeout;   // If the open has made the handle durable.
+  std::uint32_t grant_id = files::kInvalidGrantId;  // See files::CacheOwners::PrepareGrant.
+};
+
+// What the path of a Linux client's lost handle has now.
+struct LostFile {
+  files::FileInfo info;
+  records::LostCache lost_cache{};
 };
 
 // The target of a rename, or of a new hard link.
@@ -209,6 +217,18 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Task<Status> MakeResilient(HandleId handle_id, Duration timeout);
   // For each use of a handle, which proves that its client has the answer to the create.
   void EndReplay(HandleId handle_id);
+
+  // These four are for a Linux client. `key` is present if the lost handle had write access.
+  Task<Result<LostFile>> InspectLostFile(TreeId tree_id, std::string_view path,
+                                         std::optional<files::VersionTime> version_time,
+                                         std::optional<records::LeaseKey> key,
+                                         std::uint32_t grant_id);
+  // Returns true if a lease of this node accounts for all that the client has cached under `key`.
+  bool KnowsCache(const records::LeaseKey& key) const;
+  // AcknowledgeBreak, which also records the end of write caching in the file.
+  Task<Result<records::Caching>> AcknowledgeFlush(records::LeaseKey key, records::Caching retained);
+  // Precedes the client's close.
+  Task<> RemoveCacheOwner(HandleId handle_id);
 
   // See records::LeaseTable::Acknowledge. The second is for an oplock.
   Result<records::Caching> AcknowledgeBreak(const records::LeaseKey& key,

@@ -1,10 +1,10 @@
 // The methods of Session that open files and manage their leases.
 
 #include "files/handles/handle.h"
+#include "files/io/cache_owners.h"
 #include "files/open/open_rules.h"
 #include "records/leases/lease_breaker.h"
 #include "records/leases/lease_table.h"
-#include "sessions/continuity/cache_tag.h"
 #include "sessions/continuity/durable_table.h"
 #include "sessions/session.h"
 
@@ -60,6 +60,10 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
       GetLeases().MayGainWriteCaching(*opened->handle->claim, *options.lease)) {
     co_await GetDurableTable().WithdrawBackups(*GetLeases().FindHandle(*options.lease->key));
   }
+  records::LeaseRequest lease = options.lease != nullptr ? *options.lease : records::LeaseRequest();
+  std::uint32_t grant_id = files::kInvalidGrantId;
+  if (opened && lease.is_key_of_inode)
+    grant_id = co_await context_.files.GetCacheOwners().PrepareGrant(*opened, lease);
   // Nothing revokes this deletion, and the close can happen on another node, without a client.
   if (opened && deletion) context_.policy.RecordEvent(*std::move(deletion));
   if (!context_.lease.IsValid()) co_await context_.lease.WaitUntilValid();
@@ -82,12 +86,12 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
   }
   OpenedFile file{AllocateHandleId(), opened->action, opened->version, opened->info,
                   opened->maximal_access};
+  file.grant_id = grant_id;
   AddHandle(file.handle_id, *opened->handle, tree_id, path.size());
   if (options.lease != nullptr) {
     const bool needs_lease =
-        opened->handle->claim->awaits_lease && !options.lease->lost_cache_tags.empty();
-    file.lease = GetLeases().Grant({opened->handle->claim, ToInteger(file.handle_id)},
-                                   *options.lease, HashFileState(file.info));
+        opened->handle->claim->awaits_lease && lease.lost_cache != records::LostCache::kNone;
+    file.lease = GetLeases().Grant({opened->handle->claim, ToInteger(file.handle_id)}, lease);
     GetDurableTable().StoreBackups(*opened->handle->claim);
     // Only a lease can refuse the writes that the client has cached under the lost one.
     if (needs_lease && !file.lease) {

@@ -3,7 +3,6 @@
 import contextlib
 import socket
 import threading
-import time
 import tomllib
 
 import pytest
@@ -11,7 +10,6 @@ import pytest
 from guest import HOST_ADDRESS
 from local_cluster import wait_until
 from mounts import mount_file_system, mount_smb
-from smb.drain_helpers import run_set_up
 
 # The kernel reconnects its newest handle first, which is that of `other`.
 SCRIPT = """python3 - <<'END'
@@ -19,10 +17,11 @@ import contextlib, os, time
 def wait_for_signal(name):
     while not os.path.exists(f"{directory}/{{name}}"):
         time.sleep(0.1)
-descriptor = os.open("/mnt/smb/file", os.O_RDWR)
+descriptor = os.open("/mnt/smb/file", os.O_RDONLY if {is_reader} else os.O_RDWR)
 other_descriptor = os.open("/mnt/smb/other", os.O_RDONLY)
 os.pread(descriptor, 10, 0)
-os.pwrite(descriptor, b"X", 9)
+if not {is_reader}:
+    os.pwrite(descriptor, b"X", 9)
 if {is_closed}:
     os.fsync(descriptor)
 print("written", flush=True)
@@ -106,10 +105,12 @@ class DelayingProxy:
                     destination.sendall(header + frame)
 
 
-@pytest.mark.parametrize("is_closed, is_saved, expected", [
-    (False, True, "saved56789"), (False, False, "01234567YX"), (True, True, "saved567YX")])
+@pytest.mark.parametrize("descriptor, change, expected", [
+    ("dirty", "save", "saved567Y9"), ("dirty", None, "01234567YX"),
+    ("closed", "save", "saved567YX"), ("reader", "save", "saved567Y9"),
+    ("dirty", "replacement", "replacedY9")])
 def test_open_before_a_late_reconnection_replaces_no_save(
-        start_guests, start_cluster, connect, exit_stack, tmp_path, is_closed, is_saved, expected):
+        start_guests, start_cluster, connect, exit_stack, tmp_path, descriptor, change, expected):
     [guest] = start_guests(1)
     cluster = start_cluster(2, arguments=["--set=smb.encryption=optional"])
     path = cluster.share_directory / "file"
@@ -119,16 +120,21 @@ def test_open_before_a_late_reconnection_replaces_no_save(
     proxy = exit_stack.enter_context(contextlib.closing(DelayingProxy((host, int(port)))))
     client = tomllib.loads(cluster.config_path.read_text())
     mount_file_system(guest, "cifs", f"//{HOST_ADDRESS}/data", "/mnt/smb", [
-        f"port={proxy.port}", f"username={client['user']}", f"password={client['password']}"])
-    writer = guest.start(SCRIPT.format(directory=tmp_path, is_closed=is_closed))
+        f"port={proxy.port}", f"username={client['user']}", f"password={client['password']}",
+        "noserverino" if change == "replacement" else "serverino"])
+    writer = guest.start(SCRIPT.format(directory=tmp_path, is_closed=descriptor == "closed",
+                                       is_reader=descriptor == "reader"))
     wait_until(lambda: "written" in writer.get_output(), 60)
     proxy.close_connections()
-    if is_saved:
+    if change == "replacement":
+        with connect(cluster, 1).open("data", "new", "rwd", "rwd", "create") as handle:
+            handle.write(0, b"replaced89")
+            handle.rename("file", replace=True)
+    elif change == "save":
         with connect(cluster, 1).open("data", "file", "rw", "rwd") as handle:
             handle.write(0, b"saved")
     proxy.accepts_connections.set()
     assert proxy.has_withheld_request.wait(90)
-    time.sleep(2)  # The node's reconnection phase ends.
     (tmp_path / "reconnecting").touch()
     assert (writer.wait(), path.read_text()) == (0, expected)
 
@@ -159,9 +165,7 @@ def test_stale_descriptor_fails_no_other_programs_open(start_guests, start_clust
     assert guest.run("cat /mnt/smb/file") == "saved"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the replacement")
 def test_stale_descriptor_fails_no_new_open_of_its_program(start_guests, start_cluster, connect):
-    with run_set_up():
-        _, reader = replace_open_file(start_guests, start_cluster, connect, REOPENING_READER_SCRIPT)
-        assert reader.wait() == 0
+    _, reader = replace_open_file(start_guests, start_cluster, connect, REOPENING_READER_SCRIPT)
+    assert reader.wait() == 0
     assert "saved" in reader.get_output()

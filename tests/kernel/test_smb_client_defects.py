@@ -6,7 +6,6 @@ import pytest
 from administration.helpers import make_set_arguments
 from local_cluster import wait_until
 from mounts import mount_smb
-from smb.drain_helpers import run_set_up
 
 PATHS = [f"database{index}" for index in range(4)]
 # It does not use its descriptors between the crash and the locks.
@@ -169,25 +168,26 @@ def test_dirty_page_after_a_restart_needs_an_unchanged_file(start_guests, start_
     assert outcome == ((False, "saved56789") if is_saved else (True, "012345678X"))
 
 
-@pytest.mark.parametrize("leases", ["true", pytest.param("false", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no lease key links the new open to the old one"))])
-def test_old_descriptor_does_not_write_to_a_new_file(start_guests, start_cluster, connect, leases):
-    with run_set_up():
-        [guest] = start_guests(1)
-        cluster = start_cluster(3, arguments=make_set_arguments(f"smb.leases={leases}"))
-        path = cluster.share_directory / "file"
-        path.write_text("first")
-        mount_smb(guest, cluster, 0, public=True)
-        session = connect(cluster, 1)
-        writer = guest.start(OLD_DESCRIPTOR_SCRIPT)
-        wait_until(lambda: "opened" in writer.get_output(), 60)
-        session.open("data", "file", "r", "rwd").close()
-        session.rename("data", "file", "file.1")
-        with session.open("data", "file", "rw", "rwd", "create") as handle:
-            handle.write(0, b"saved")
-        cluster.terminate_node(0)
-        path.with_name("changed").touch()
-        assert writer.wait() == 0
+@pytest.mark.parametrize("leases, option", [
+    ("true", "vers=3.1.1"), ("false", "vers=3.1.1"), ("true", "vers=2.0")])
+def test_old_descriptor_does_not_write_to_a_new_file(
+        start_guests, start_cluster, connect, leases, option):
+    [guest] = start_guests(1)
+    cluster = start_cluster(3, arguments=make_set_arguments(f"smb.leases={leases}"))
+    path = cluster.share_directory / "file"
+    path.write_text("first")
+    mount_smb(guest, cluster, 0, options=[option], public=True)
+    session = connect(cluster, 1)
+    writer = guest.start(OLD_DESCRIPTOR_SCRIPT)
+    wait_until(lambda: "opened" in writer.get_output(), 60)
+    session.open("data", "file", "r", "rwd").close()
+    session.rename("data", "file", "file.1")
+    with session.open("data", "file", "rw", "rwd", "create") as handle:
+        handle.write(0, b"saved")
+    cluster.stop()
+    cluster.start()
+    path.with_name("changed").touch()
+    assert writer.wait() == 0
     assert path.read_text() == "saved"
     assert guest.run("cat /mnt/smb/file") == "saved"
 

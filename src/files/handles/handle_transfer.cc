@@ -18,26 +18,6 @@ bool HandleTransfer::PrepareExport(Handle& handle) {
   return handle.call_count == 0 && !handle.stream;
 }
 
-Task<std::optional<FileInfo>> HandleTransfer::ReadFileInfo(records::RecordKey key,
-                                                           std::string path) {
-  const auto metadata = co_await context_.storage.Run(
-      MakePathJobKey(key.file_system_id, path), [&](FileSystem& file_system) {
-        return file_system.OpenRoot(ToSystemPath(GetParentPath(path)))
-            .and_then([&](Descriptor parent) {
-              return file_system.GetMetadataAt(*ScopedDescriptor(file_system, parent),
-                                               std::string(GetLastName(path)));
-            });
-      });
-  if (!metadata || metadata->inode != key.inode) co_return std::nullopt;
-  co_return ToFileInfo(*metadata);
-}
-
-Storage& HandleTransfer::GetStorage() const { return context_.storage; }
-
-const std::string& HandleTransfer::GetClusterDirectory() const {
-  return context_.options.cluster_directory;
-}
-
 const TreeOptions& HandleTransfer::GetTreeOptions(const Handle& handle) {
   return handle.tree->options;
 }

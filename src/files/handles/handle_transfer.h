@@ -31,13 +31,6 @@ class HandleTransfer {
   // confirmed that it has no handle there.
   bool CanImportHandle(const Tree& tree, const proto::handover::HandleState& state) const;
 
-  // For a handle that is open on no node. Returns nullopt unless the absolute `path` names the file
-  // `key`.
-  Task<std::optional<FileInfo>> ReadFileInfo(records::RecordKey key, std::string path);
-  // For the files in which a stopping node describes such handles.
-  Storage& GetStorage() const;
-  const std::string& GetClusterDirectory() const;
-
   // These have the requirements of the corresponding methods of LockService.
   void ExportWaiter(const records::LockWait& wait, proto::handover::QueuedLock& state) const;
   Handle& ImportHandle(const Tree& tree, const proto::handover::HandleState& state);

@@ -91,12 +91,19 @@ Task<Status> CacheOwners::UpdateOwners(Handle& handle, Update update) {
                    });
 }
 
-Task<std::uint32_t> CacheOwners::PrepareGrant(Handle& handle, records::LeaseRequest& request) {
+Task<std::uint32_t> CacheOwners::PrepareGrant(const OpenResult& open,
+                                              records::LeaseRequest& request) {
+  Handle& handle = *open.handle;
+  if (!request.key || !handle.claim->awaits_lease || !HasAccess(handle, locking::Access::kWrite))
+    co_return kInvalidGrantId;
   if (request.lost_grant_id) co_return co_await ResumeOwner(handle, request);
   const records::HandleClaim* sibling = locks_.GetLeases().FindHandle(*request.key);
   const bool is_outdated = request.lost_cache == LostCache::kOutdated ||
                            (sibling != nullptr && sibling->lease->lease.HasOutdatedWrites());
-  const std::uint32_t grant_id = is_outdated ? kInvalidGrantId : co_await AddOwner(handle, request);
+  // A lost handle without a grant ID could carry the new pages, and relies on this entry.
+  const bool needs_sync = request.may_have_lost_handles && open.action != CreateAction::kCreated;
+  const std::uint32_t grant_id =
+      is_outdated ? kInvalidGrantId : co_await AddOwner(handle, request, needs_sync);
   if (grant_id == kInvalidGrantId) request.caching = request.caching - Caching::kWrite;
   co_return grant_id;
 }
@@ -110,7 +117,8 @@ Task<std::uint32_t> CacheOwners::ResumeOwner(Handle& handle, records::LeaseReque
   co_return kInvalidGrantId;
 }
 
-Task<std::uint32_t> CacheOwners::AddOwner(Handle& handle, const records::LeaseRequest& request) {
+Task<std::uint32_t> CacheOwners::AddOwner(Handle& handle, const records::LeaseRequest& request,
+                                          bool needs_sync) {
   const records::Guid key = request.key->key;
   records::LeaseTable& leases = locks_.GetLeases();
   const bool is_caching = leases.WouldCacheWrites(*handle.claim, request);
@@ -131,6 +139,10 @@ Task<std::uint32_t> CacheOwners::AddOwner(Handle& handle, const records::LeaseRe
         handle, /*is_exclusive=*/true, [&value](FileSystem& file_system, Descriptor file) {
           return file_system.WriteExtendedAttribute(file, "", kCacheOwnersKey, value);
         });
+  }
+  if (status == Status::kSuccess && is_caching && needs_sync) {
+    const HandleTable::Call call(handles_, handle);
+    status = co_await descriptors_.SyncWrites(handle, /*is_forced=*/true);
   }
   if (status != Status::kSuccess || !is_caching) co_return kInvalidGrantId;
   if (leases.WouldCacheWrites(*handle.claim, request)) co_return grant_id;

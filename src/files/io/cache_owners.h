@@ -21,9 +21,9 @@ class CacheOwners {
         descriptors_(descriptors),
         modifications_(modifications) {}
 
-  // Precedes LeaseTable::Grant for a Linux client's handle with write access, and returns its grant
-  // ID. Sets `request.lost_cache`, and removes write caching that the file cannot record.
-  Task<std::uint32_t> PrepareGrant(Handle& handle, records::LeaseRequest& request);
+  // Precedes LeaseTable::Grant for a Linux client's open, and returns the handle's grant ID. Sets
+  // `request.lost_cache`, and removes write caching that the file cannot record.
+  Task<std::uint32_t> PrepareGrant(const OpenResult& open, records::LeaseRequest& request);
   // See CacheOwnerList::GetLostCache. The handle needs no data access.
   Task<Result<records::LostCache>> ReadLostCache(Handle& handle, records::Guid key,
                                                  std::uint32_t grant_id);
@@ -45,7 +45,8 @@ class CacheOwners {
 
  private:
   Task<std::uint32_t> ResumeOwner(Handle& handle, records::LeaseRequest& request);
-  Task<std::uint32_t> AddOwner(Handle& handle, const records::LeaseRequest& request);
+  Task<std::uint32_t> AddOwner(Handle& handle, const records::LeaseRequest& request,
+                               bool needs_sync);
   Task<Result<CacheOwnerList>> ReadOwners(Handle& handle);
   template <typename Update>
   Task<Status> UpdateOwners(Handle& handle, Update update);

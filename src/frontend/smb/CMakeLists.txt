@@ -23,6 +23,7 @@ godwit_add_library(smb_frontend
     commands/tree_commands.cc
     compound.cc
     leases.cc
+    linux_client/linux_opens.cc
     response_writer.cc
     server.cc
     wire/aes_ccm.cc

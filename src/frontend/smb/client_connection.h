@@ -8,9 +8,7 @@
 #include <absl/container/btree_map.h>
 
 #include "frontend/smb/linux_client/cached_writes.h"
-#include "frontend/smb/linux_client/lost_leases.h"
-#include "frontend/smb/linux_client/reconnection_phase.h"
-#include "frontend/smb/linux_client/unverified_leases.h"
+#include "frontend/smb/linux_client/reconnection_state.h"
 #include "frontend/smb/smb_session.h"
 #include "frontend/smb/wire/credit_window.h"
 #include "frontend/smb/wire/transport.h"
@@ -89,9 +87,7 @@ class ClientConnection final
   void RemoveCancellableRequest(std::uint64_t message_id) { cancel_flags_.erase(message_id); }
   bool IsCancelled(std::uint64_t message_id) const;
 
-  ReconnectionPhase& GetReconnectionPhase() { return reconnection_phase_; }
-  UnverifiedLeases& GetUnverifiedLeases() { return unverified_leases_; }
-  LostLeases& GetLostLeases() { return lost_leases_; }
+  ReconnectionState& GetReconnectionState() { return reconnection_state_; }
 
   // See Transport::SendResponses.
   void SendResponses(std::span<char> messages, std::uint64_t encrypting_session_id);
@@ -127,9 +123,7 @@ class ClientConnection final
   bool has_authenticated_ = false;
   Timer reset_timer_;  // Pending without an authenticated session, or after an overflow or a drain.
   bool has_overflowed_ = false;
-  ReconnectionPhase reconnection_phase_;
-  LostLeases lost_leases_;
-  UnverifiedLeases unverified_leases_;
+  ReconnectionState reconnection_state_;
   Negotiation negotiation_;
   CreditWindow credit_window_;
   const std::uint64_t async_id_mask_ = platform::GenerateRandomInteger();

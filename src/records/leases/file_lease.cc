@@ -93,6 +93,10 @@ LeaseBreak FileLease::SupersedeBreak() {
 
 Result<std::optional<LeaseBreak>> FileLease::Acknowledge(Caching retained) {
   if (!state_.is_breaking) {
+    if (lost_cache_ == LostCache::kValid && retained == kNone) {
+      lost_cache_ = LostCache::kNone;
+      return std::nullopt;
+    }
     if (std::exchange(is_superseded_, false)) return std::nullopt;
     return Fail(Status::kNoBreakInProgress);
   }

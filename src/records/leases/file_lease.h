@@ -60,7 +60,7 @@ class FileLease {
   // For the open that replaces a handle whose lease was lost with write caching. Its client's
   // cached writes are valid only while no other client changes the file. If the file
   // `is_unchanged`, they get the protection of write caching again, or else are accepted until the
-  // next such change. Refused writes stay refused until ForgetLostCache.
+  // next such change or acknowledgement. Refused writes stay refused until ForgetLostCache.
   void ResumeLostLease(Caching requested, Caching allowed, bool is_unchanged);
   // Undoes that when the lease's last writer leaves. Its close has flushed or dropped the writes,
   // or else its replacement is checked again.

@@ -93,8 +93,7 @@ std::optional<LeaseKey> LeaseTable::FindTruncationKey(const HandleClaim& handle)
   return entry == keys.end() ? std::nullopt : std::optional(entry->second);
 }
 
-std::optional<LeaseState> LeaseTable::Grant(LeaseHandle handle, const LeaseRequest& request,
-                                            std::uint32_t file_tag) {
+std::optional<LeaseState> LeaseTable::Grant(LeaseHandle handle, const LeaseRequest& request) {
   HandleClaim& claim = *handle.claim;
   if (!std::exchange(claim.awaits_lease, false)) return std::nullopt;
   LeasedFile& file = *FindFile(claim.file->key);
@@ -107,13 +106,11 @@ std::optional<LeaseState> LeaseTable::Grant(LeaseHandle handle, const LeaseReque
   }
   LeaseEntry* entry = *own_entry;
   const Caching allowed = GetAllowedCaching(file, claim, request, entry);
-  if (request.replaces_lost_lease || !request.lost_cache_tags.empty()) {
+  if (request.replaces_lost_lease || request.lost_cache != LostCache::kNone) {
     if (entry == nullptr) entry = &AddLease(file, FileLease(request, kNone));
     ChangeLease(*entry, [&](FileLease& lease) {
-      if (!request.lost_cache_tags.empty()) {
-        lease.ResumeLostLease(request.caching, allowed,
-                              std::ranges::count(request.lost_cache_tags, file_tag) > 0);
-      }
+      if (request.lost_cache != LostCache::kNone)
+        lease.ResumeLostLease(request.caching, allowed, request.lost_cache == LostCache::kValid);
       if (request.replaces_lost_lease) lease.WatchChanges(allowed);
       return std::nullopt;
     });
@@ -179,7 +176,7 @@ Caching LeaseTable::GetAllowedCaching(LeasedFile& file, const HandleClaim& handl
   if (own_entry != nullptr && std::ranges::any_of(own_entry->handles, &LeaseHandle::is_backed_up)) {
     allowed = allowed - kWrite;
   }
-  // The cache tag of an earlier handle says that it cannot cache writes.
+  // An earlier handle's file ID names no grant, and its flush may be on record.
   if (own_entry != nullptr && request.is_key_of_inode &&
       std::ranges::any_of(own_entry->handles, &LeaseHandle::CanWrite))
     allowed = allowed - kWrite;

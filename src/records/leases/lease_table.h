@@ -110,9 +110,7 @@ class LeaseTable {
 
   // Decides on the request of the handle's open. The caller answers the client without suspending,
   // so no notification precedes the answer. Returns nullopt if the handle gets no lease.
-  // `file_tag` is that of the file's state, for `request.lost_cache_tags`.
-  std::optional<LeaseState> Grant(LeaseHandle handle, const LeaseRequest& request,
-                                  std::uint32_t file_tag = 0);
+  std::optional<LeaseState> Grant(LeaseHandle handle, const LeaseRequest& request);
   // Returns true if the handle's client could have cached writes after an immediate Grant.
   // Requires: `request` has a key, and replaces no lost lease.
   bool WouldCacheWrites(const HandleClaim& handle, const LeaseRequest& request);

@@ -6,7 +6,6 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "base/function.h"
 #include "base/ids.h"
@@ -41,12 +40,11 @@ struct LeaseRequest {
   bool is_key_of_inode = false;
   // The open is durable and can be replayed, so it completes even after its connection is lost.
   bool is_replayable = false;
-  // The client can have mapped pages from a lost lease. It gets no caching, except as
-  // `lost_cache_tags` allows, and `caching` has kRead for FileLease::WatchChanges.
+  // The client may have handles of the file from an earlier connection.
+  bool may_have_lost_handles = false;
+  // The client can have pages from a lost lease. It gets no caching, except as `lost_cache` allows,
+  // and `caching` has kRead for FileLease::WatchChanges.
   bool replaces_lost_lease = false;
-  // Not empty if the client may send writes that it has cached under a lost lease. They are valid
-  // if the file's state has one of these tags; see sessions/durable/cache_tag.h.
-  std::vector<std::uint32_t> lost_cache_tags;
   // That of the replaced handle, if it had write access; see files::CacheOwners::PrepareGrant.
   std::optional<std::uint32_t> lost_grant_id;
   LostCache lost_cache = LostCache::kNone;

@@ -1,7 +1,6 @@
 #include "sessions/continuity/backup_sender.h"
 
 #include "records/leases/lease_adopter.h"
-#include "sessions/continuity/cache_tag.h"
 
 namespace godwit::sessions {
 namespace {
@@ -14,7 +13,6 @@ constexpr std::size_t kMaxLockCount = 256;
 }  // namespace
 
 void BackupSender::Store(DurableHandle& handle) {
-  StoreCachingEnd(handle);
   const std::optional<NodeId> target = CanStore(handle) ? FindBackupNode(handle) : std::nullopt;
   if (!target) return;
   std::erase(handle.backup_nodes, *target);
@@ -43,7 +41,7 @@ Task<> BackupSender::Synchronize(DurableHandlePointer handle) {
 Task<> BackupSender::Withdraw(DurableHandlePointer handle) {
   if (handle->claim == nullptr) co_return;
   ++handle->withdrawal_count;
-  for (const NodeId node : handle->backup_nodes) AddChange(node, handle->id).set_is_withdrawn(true);
+  for (const NodeId node : handle->backup_nodes) AddChange(node, handle->id);
   co_await WaitForNodes(handle->backup_nodes);
   --handle->withdrawal_count;
   handle->backup_nodes.clear();
@@ -55,24 +53,6 @@ Task<> BackupSender::Withdraw(DurableHandlePointer handle) {
 void BackupSender::Abandon(DurableHandle& handle) {
   for (const NodeId node : std::exchange(handle.backup_nodes, {})) AddChange(node, handle.id);
   if (handle.claim->lease != nullptr) LeaseTable::SetBackedUp(*handle.claim, false);
-}
-
-void BackupSender::RemoveCachingEnd(DurableHandle& handle) {
-  caching_ends_.RemoveEnd(handle.id);
-  if (handle.caching_end_node)
-    AddChange(*handle.caching_end_node, handle.id).set_is_cache_flushed(false);
-}
-
-void BackupSender::StoreCachingEnd(DurableHandle& handle) {
-  if (handle.claim == nullptr || handle.caching_end_node || !handle.MayResendCachedWrites()) return;
-  if (MayHaveCachedWrites(*handle.claim)) {
-    handle.had_write_caching = true;
-  } else if (handle.had_write_caching) {
-    caching_ends_.AddEnd(handle.id, kNoWriteCachingTag);
-    handle.caching_end_node = FindBackupNode(handle);
-    if (handle.caching_end_node)
-      AddChange(*handle.caching_end_node, handle.id).set_is_cache_flushed(true);
-  }
 }
 
 bool BackupSender::CanStore(const DurableHandle& handle) const {

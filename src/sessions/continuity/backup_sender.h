@@ -4,7 +4,6 @@
 
 #include "membership/member_poll.h"
 #include "sessions/continuity/durable_handle.h"
-#include "sessions/continuity/write_caching_ends.h"
 
 namespace godwit::sessions {
 
@@ -16,9 +15,8 @@ using DurablePoll = membership::MemberPoll<proto::durable::Message>;
 // restore too much, so whatever outdates it waits until it is replaced or withdrawn.
 class BackupSender {
  public:
-  BackupSender(Environment environment, files::FileService& files, DurablePoll& poll,
-               WriteCachingEnds& caching_ends)
-      : environment_(environment), files_(files), poll_(poll), caching_ends_(caching_ends) {}
+  BackupSender(Environment environment, files::FileService& files, DurablePoll& poll)
+      : environment_(environment), files_(files), poll_(poll) {}
 
   // Does nothing unless the handle can have a backup.
   void Store(DurableHandle& handle);
@@ -30,14 +28,10 @@ class BackupSender {
   Task<> Withdraw(DurableHandlePointer handle);
   // Does not wait, for a handle that its client closes.
   void Abandon(DurableHandle& handle);
-  // Undoes StoreCachingEnd, for a handle that its client will not reconnect.
-  void RemoveCachingEnd(DurableHandle& handle);
 
  private:
   bool CanStore(const DurableHandle& handle) const;
   std::optional<NodeId> FindBackupNode(const DurableHandle& handle) const;
-  // Notes on this node and another that the handle's client has given up its write caching.
-  void StoreCachingEnd(DurableHandle& handle);
   // The changes of one iteration of the event loop share a message.
   proto::durable::Message::Backups::Change& AddChange(NodeId node, HandleId id);
   Task<> WaitForNodes(std::vector<NodeId> nodes);
@@ -46,7 +40,6 @@ class BackupSender {
   Environment environment_;
   files::FileService& files_;
   DurablePoll& poll_;
-  WriteCachingEnds& caching_ends_;
   std::map<NodeId, proto::durable::Message> batches_;
 };
 

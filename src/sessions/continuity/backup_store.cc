@@ -1,7 +1,6 @@
 #include "sessions/continuity/backup_store.h"
 
 #include "records/leases/lease_adopter.h"
-#include "sessions/continuity/cache_tag.h"
 
 namespace godwit::sessions {
 
@@ -9,18 +8,7 @@ void BackupStore::ApplyChanges(NodeId origin, const proto::durable::Message::Bac
   Backups& backups = backups_[origin];
   for (const auto& change : batch.changes()) {
     const HandleId id{change.id()};
-    if (change.has_is_cache_flushed()) {
-      if (change.is_cache_flushed()) {
-        table_.GetCachingEnds().AddEnd(id, kNoWriteCachingTag);
-      } else {
-        table_.GetCachingEnds().RemoveEnd(id);
-      }
-      continue;
-    }
-    if (const auto previous = backups.extract(id)) {
-      CountCreate(previous.mapped(), -1);
-      if (change.is_withdrawn()) RecordLostHandles(previous.mapped());
-    }
+    if (const auto previous = backups.extract(id)) CountCreate(previous.mapped(), -1);
     if (change.has_backup()) CountCreate(backups[id] = change.backup(), 1);
   }
 }
@@ -31,24 +19,11 @@ bool BackupStore::HasBackup(const proto::durable::Message::Locate& query) const 
       backups_, [&](const auto& entry) { return entry.second.contains(HandleId{query.id()}); });
 }
 
-std::vector<records::LeaseKey> BackupStore::ListCachingKeys(const records::Guid& client) const {
-  std::vector<records::LeaseKey> keys;
-  for (const auto& [origin, backups] : backups_) {
-    for (const auto& [id, backup] : backups) {
-      if (const auto key = FindCachingKey(backup.lease(), backup.handles(0));
-          key && key->client == client)
-        keys.push_back(*key);
-    }
-  }
-  return keys;
-}
-
 void BackupStore::DiscardBackups(HandleFilter filter) {
   for (auto& [origin, backups] : backups_) {
     absl::erase_if(backups, [&](const auto& entry) {
       if (!filter(entry.second.handles(0).durability())) return false;
       CountCreate(entry.second, -1);
-      RecordLostHandles(entry.second);
       return true;
     });
   }
@@ -83,19 +58,13 @@ void BackupStore::CountCreate(const HandleSet& backup, int amount) {
   if (count == 0) create_counts_.erase(durability.create_id());
 }
 
-void BackupStore::RecordLostHandles(const HandleSet& backup) {
-  for (const HandleState& state : backup.handles())
-    table_.GetCachingEnds().AddLostHandle(HandleId{state.id()},
-                                          FindCachingKey(backup.lease(), state));
-}
-
 Task<> BackupStore::RestoreHandles(HandleSet backup) {
   for (HandleState& state : *backup.mutable_handles()) {
     state.set_is_placeholder(true);
     state.mutable_durability()->clear_is_drained();
   }
   const auto handles = table_.ImportHandles(backup, /*trees=*/{});
-  if (!handles) co_return RecordLostHandles(backup);
+  if (!handles) co_return;
   const bool is_adopted = co_await files_.GetLockService().GetLeaseAdopter().AdoptFromDeadNode(
       *handles->front()->claim);
   environment_.counters.Increment(is_adopted ? "durable.restored" : "durable.not_restored");

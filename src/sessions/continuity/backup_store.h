@@ -15,7 +15,6 @@ class BackupStore {
 
   void ApplyChanges(NodeId origin, const proto::durable::Message::Backups& batch);
   bool HasBackup(const proto::durable::Message::Locate& query) const;
-  std::vector<records::LeaseKey> ListCachingKeys(const records::Guid& client) const;
   void DiscardBackups(HandleFilter filter);
   // See records::LeaseAdopter::ChangeHandler.
   void HandleDeadNodes(std::span<const NodeId> dead_nodes);
@@ -24,7 +23,6 @@ class BackupStore {
   using Backups = absl::btree_map<HandleId, HandleSet>;
 
   void CountCreate(const HandleSet& backup, int amount);
-  void RecordLostHandles(const HandleSet& backup);
   Task<> RestoreHandles(HandleSet backup);
 
   Environment environment_;

@@ -1,10 +1,8 @@
 #include "sessions/continuity/durable_handle.h"
 
 #include "base/wire_structure.h"
-#include "files/handles/handle_table.h"
 #include "files/handles/handle_transfer.h"
 #include "records/codec.h"
-#include "sessions/continuity/cache_tag.h"
 #include "sessions/continuity/durable_request.h"
 #include "volumes/share_roots.h"
 
@@ -25,16 +23,14 @@ bool DurableHandle::HasCaching(Caching kinds) const {
   return lease && HasAny(lease->caching, kinds);
 }
 
-std::optional<records::LeaseKey> DurableHandle::FindCachingKey() const {
-  return MayResendCachedWrites() && MayHaveCachedWrites(*claim) ? GetLease()->key : std::nullopt;
-}
-
 bool DurableHandle::CanReconnect() const {
   if (is_discarded) return false;
   if (handle == nullptr) return HasCaching(Caching::kHandle | Caching::kWrite);
   if (handle->stream) return false;
   // After the timeout of a break, the client's cached writes could replace another client's.
-  if (MayHaveCachedWrites(*claim) && !HasCaching(Caching::kWrite)) return false;
+  if (claim->lease != nullptr && claim->lease->lease.MayHaveCachedWrites() &&
+      !HasCaching(Caching::kWrite))
+    return false;
   return durability.timeout() != 0 || durability.is_always_reconnected();
 }
 
@@ -86,11 +82,6 @@ Duration DurableHandle::GetGracePeriod() const {
 void DurableHandle::UpdatePaths(const files::FileService& files) {
   if (handle == nullptr) return;
   durability.set_path(files.GetHandleInfo(*handle).path);
-  if (durability.is_always_reconnected()) {
-    const records::LinkClaim* link = claim->file->FindLink(claim->open.link);
-    durability.set_stored_path(
-        files::GetCandidatePaths(*handle, link != nullptr ? &link->state : nullptr).front());
-  }
 }
 
 void DurableHandle::ExportState(files::FileService& files, Time now, HandleState& state) {
@@ -125,15 +116,6 @@ records::LeaseState DecodeLease(const proto::handover::Lease& message) {
                             static_cast<Caching>(message.caching())};
   if (message.has_epoch()) lease.epoch = static_cast<std::uint16_t>(message.epoch());
   return lease;
-}
-
-std::optional<records::LeaseKey> FindCachingKey(const proto::handover::Lease& lease,
-                                                const HandleState& state) {
-  const records::LeaseState decoded = DecodeLease(lease);
-  const bool may_have_writes = state.durability().is_always_reconnected() &&
-                               HasAny(GetShareMode(state).access, locking::Access::kWrite) &&
-                               HasAny(decoded.caching, Caching::kWrite);
-  return may_have_writes ? decoded.key : std::nullopt;
 }
 
 Status CheckCachingCanEnd(const HandleSet& set) {

@@ -39,11 +39,9 @@ struct DurableHandle {
   // Returns true if its client follows a failed reconnection with a new open, through which it
   // sends what it has cached.
   bool MayResendCachedWrites() const {
-    return durability.is_always_reconnected() && claim->lease != nullptr &&
+    return durability.is_always_reconnected() && claim != nullptr && handle != nullptr &&
            HasAny(claim->open.mode.access, locking::Access::kWrite);
   }
-  // Returns its lease's key if it MayResendCachedWrites, and the client may have such writes.
-  std::optional<records::LeaseKey> FindCachingKey() const;
 
   // Returns true if it stays open when a drain disconnects it.
   bool CanReconnect() const;
@@ -83,8 +81,6 @@ struct DurableHandle {
 
   std::vector<NodeId> backup_nodes;  // Those that may have a copy. The last has the current one.
   int withdrawal_count = 0;          // In progress.
-  bool had_write_caching = false;
-  std::optional<NodeId> caching_end_node;  // See BackupSender::StoreCachingEnd.
 
   // These exist while it has no connection.
   std::optional<Time> disconnection_time;  // Absent until its session's changes have ended.
@@ -107,9 +103,6 @@ using HandleFilter = absl::FunctionRef<bool(const Durability&)>;
 // Requires: `handle` has a lease.
 void EncodeLease(const records::HandleClaim& handle, proto::handover::Lease& message);
 records::LeaseState DecodeLease(const proto::handover::Lease& message);
-// The same as DurableHandle::FindCachingKey, for one handle of `lease`.
-std::optional<records::LeaseKey> FindCachingKey(const proto::handover::Lease& lease,
-                                                const HandleState& state);
 
 // For a lease that cannot continue on another node. Returns kSuccess if the handles can move
 // without its caching, kPending if its write caching must await the end of a conflict, and

@@ -23,21 +23,15 @@ class DurableService {
   // Calls DurableTable::ExpectReconnections on all members. A silent one delays it only briefly.
   Task<> AnnounceClient(records::Guid client, std::string user_sid);
 
-  // For a handle whose reconnection has failed. Returns the tags of the file's states in which its
-  // client's cached writes are valid, or none if it has no such writes. See cache_tag.h.
-  Task<std::vector<std::uint32_t>> CollectCacheTags(HandleId id, std::uint32_t client_tag);
-  // Returns the keys of the leases under which `client` may have cached writes, as far as any node
-  // knows. They can include those of files that it has closed.
-  Task<std::vector<records::LeaseKey>> CollectCachingKeys(records::Guid client);
-  // Precedes a client's close.
-  void HandleClose(HandleId id);
-
   // See HandleMover::HandOverHandles.
-  Task<> HandOverHandles(std::vector<NodeId> peers, bool is_stopping);
+  Task<> HandOverHandles(std::vector<NodeId> peers, bool is_stopping) {
+    return mover_.HandOverHandles(std::move(peers), is_stopping);
+  }
 
-  // Precedes this node's exit; see caching_end_files.h. Takes a limited time.
-  Task<> StoreCachingEnds(const membership::NodeLease& lease);
-  // Returns true from StoreCachingEnds on. A client's further write would outdate its stored tag.
+  // Calls files::CacheOwners::RecordLoss for the remaining handles. Takes a limited time.
+  Task<> PrepareExit();
+  Task<> StoreCachingEnds(const membership::NodeLease& /*lease*/) { return PrepareExit(); }
+  // Returns true from PrepareExit on. A client's further write would outdate what that records.
   bool IsExiting() const { return is_exiting_; }
 
   // Ends the handles and the backups on this node that `filter` selects.
@@ -53,8 +47,7 @@ class DurableService {
   void HandleMessage(NodeId sender, const Message& message);
 
  private:
-  Task<> RecordAndWriteCachingEnds(const membership::NodeLease& lease);
-  Task<> LoadCachingEnds();
+  Task<> RecordLossAtExit(DurableHandlePointer handle);
 
   Environment environment_;
   files::FileService& files_;
@@ -63,10 +56,7 @@ class DurableService {
   BackupStore store_{environment_, files_, table_};
   HandleMover mover_;
   bool is_exiting_ = false;
-  bool is_writing_ends_ = false;
-  // What nodes had stored when this one first needed it.
-  std::optional<std::multimap<HandleId, std::uint32_t>> stored_tags_;
-  std::multimap<records::Guid, records::LeaseKey> stored_keys_;  // By client.
+  int recording_count_ = 0;  // Of RecordLossAtExit, in progress.
   TaskScope tasks_;
 };
 

@@ -6,8 +6,8 @@
 #include "effects/work_quota.h"
 #include "files/handles/handle.h"
 #include "files/handles/handle_transfer.h"
+#include "files/io/cache_owners.h"
 #include "records/codec.h"
-#include "sessions/continuity/cache_tag.h"
 #include "sessions/continuity/durable_request.h"
 
 namespace godwit::sessions {
@@ -51,15 +51,6 @@ bool DurableTable::HasAttachedSibling(const DurableHandle& handle) const {
     return (!sibling || sibling->phase == Phase::kAttached) &&
            is_session_open_(member.claim->session);
   });
-}
-
-std::vector<records::LeaseKey> DurableTable::ListCachingKeys(const records::Guid& client) const {
-  std::vector<records::LeaseKey> keys = caching_ends_.ListLeaseKeys(client);
-  for (const auto& [id, handle] : handles_) {
-    if (const auto key = handle->FindCachingKey(); key && key->client == client)
-      keys.push_back(*key);
-  }
-  return keys;
 }
 
 std::optional<HandleId> DurableTable::FindCreate(const std::string& create_id) const {
@@ -127,7 +118,6 @@ bool DurableTable::Disconnect(const DurableHandlePointer& handle, bool is_draine
 }
 
 void DurableTable::Remove(DurableHandle& handle) {
-  if (handle.is_discarded) caching_ends_.AddLostHandle(handle.id, handle.FindCachingKey());
   backups_.Abandon(handle);
   EndReplay(handle);
   handle.claim = nullptr;
@@ -329,9 +319,7 @@ void DurableTable::HandleChange(std::span<const NodeId> dead_nodes) {
   // The successor of a dead node has its ID, but not its backups.
   const auto is_dead = [&](NodeId node) { return std::ranges::count(dead_nodes, node) > 0; };
   for (const auto& [id, handle] : handles_) {
-    const bool has_lost_end = handle->caching_end_node && is_dead(*handle->caching_end_node);
-    if (has_lost_end) handle->caching_end_node.reset();
-    if (std::erase_if(handle->backup_nodes, is_dead) > 0 || has_lost_end) backups_.Store(*handle);
+    if (std::erase_if(handle->backup_nodes, is_dead) > 0) backups_.Store(*handle);
   }
 }
 
@@ -398,33 +386,12 @@ Task<> DurableTable::SettleHandle(DurableHandlePointer handle) {
   backups_.Relocate(*handle);
 }
 
-// During a break, the request that has started it still waits.
-Task<> DurableTable::RecordCachingEnd(DurableHandlePointer handle) {
-  const auto may_have_writes = [&handle] {
-    return handle->claim != nullptr && handle->MayResendCachedWrites() &&
-           MayHaveCachedWrites(*handle->claim) && !handle->claim->lease->is_provisional;
-  };
-  if (handle->claim != nullptr) caching_ends_.AddLostHandle(handle->id, handle->FindCachingKey());
-  // The change time of a recent write is valid evidence only after kMaxClockTick.
-  for (const bool is_retry : {false, true}) {
-    if (is_retry) co_await SleepFor(environment_.scheduler, 2 * kMaxClockTick);
-    if (!may_have_writes()) co_return;
-    handle->UpdatePaths(files_);
-    const WallTime start_time = environment_.scheduler.GetWallTime();
-    const std::optional<files::FileInfo> file = co_await files::HandleTransfer(files_).ReadFileInfo(
-        handle->claim->file->key, handle->durability.stored_path());
-    if (!file || !may_have_writes()) co_return;
-    const std::uint32_t tag = MakeCacheTag(*handle->claim, *file, start_time);
-    caching_ends_.AddEnd(handle->id, tag, handle->FindCachingKey());
-    if (tag != kUnknownStateTag) co_return;
-  }
-}
-
 Task<> DurableTable::CloseHandle(DurableHandlePointer handle) {
   environment_.counters.Increment("durable.discarded");
   handle->is_discarded = true;
   co_await backups_.Withdraw(handle);
-  co_await RecordCachingEnd(handle);
+  if (handle->MayResendCachedWrites() && !handle->HasRequests())
+    co_await files_.GetCacheOwners().RecordLoss(*handle->handle);
   records::HandleClaim& claim = *handle->claim;
   Remove(*handle);
   if (handle->handle == nullptr) co_return GetLeases().RemoveMovedHandle(claim);

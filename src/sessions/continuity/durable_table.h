@@ -19,10 +19,9 @@ class DurableTable {
       : environment_(environment),
         files_(files),
         is_session_open_(std::move(is_session_open)),
-        backups_(environment, files, poll, caching_ends_) {}
+        backups_(environment, files, poll) {}
 
   BackupSender& GetBackups() { return backups_; }
-  WriteCachingEnds& GetCachingEnds() { return caching_ends_; }
   DurableHandlePointer Find(HandleId id) const;
   std::vector<HandleId> ListHandleIds() const;
   // Returns the handles of its lease, or only `handle` if it has none. One that is not in this
@@ -30,8 +29,6 @@ class DurableTable {
   std::vector<DurableHandlePointer> ListLeaseHandles(const DurableHandlePointer& handle) const;
   // Returns true if a session that has not ended has another handle of its lease.
   bool HasAttachedSibling(const DurableHandle& handle) const;
-  // Returns DurableHandle::FindCachingKey of the client's present and lost handles.
-  std::vector<records::LeaseKey> ListCachingKeys(const records::Guid& client) const;
 
   // A create ID names its handle until the client uses that, and zero while the create runs.
   std::optional<HandleId> FindCreate(const std::string& create_id) const;
@@ -77,8 +74,6 @@ class DurableTable {
   // For imported or yielded handles. Releases whatever the record still has of them.
   void DiscardCopies(std::span<const DurableHandlePointer> handles);
 
-  // Adds the file's present state to the WriteCachingEnds, for a handle that is about to be lost.
-  Task<> RecordCachingEnd(DurableHandlePointer handle);
   // Closes the handle unless it has a connection. Calls no other module before it returns.
   void Discard(HandleId id);
   // For each handle of a lease whose break is sent. Calls no other module before it returns.
@@ -110,7 +105,6 @@ class DurableTable {
   Environment environment_;
   files::FileService& files_;
   SessionFilter is_session_open_;
-  WriteCachingEnds caching_ends_;
   BackupSender backups_;
   absl::btree_map<HandleId, DurableHandlePointer> handles_;
   absl::btree_map<std::string, HandleId> creates_;

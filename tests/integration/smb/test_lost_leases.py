@@ -1,21 +1,22 @@
-"""Linux follows a failed reconnection with an open, and sends its cached writes through that."""
+"""Linux follows a reconnection that finds no handle with an open, and sends its cached writes
+through that. tests/kernel verifies each behavior of the client here with the kernel."""
 
 import contextlib
+import errno
 import os
 import struct
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from local_cluster import wait_until
 from slow_storage import SlowStorage
-from smb.drain_helpers import run_set_up
-from smb.leasing_client import Break, LinuxClient
-from smb.raw_client import UNLOCK, SigningClient, Status, encode_text
+from smb.leasing_client import Break, LeasingClient, LinuxClient
+from smb.raw_client import UNLOCK, Control, SigningClient, Status, encode_text
 from test_stale_names import ext4_directory, is_inode_free  # noqa: F401
 
 PERSISTENT_FLAG, OPEN, OVERWRITE_IF, BATCH_OPLOCK, RENAME_CLASS = 0x2, 1, 5, 9, 10
+END_OF_FILE_CLASS, OWNERS_KEY = 20, "user.godwit.cache_owners"
 
 
 def encode_persistent_request(timeout_ms=0):
@@ -30,12 +31,28 @@ class CachingLinuxClient(SigningClient, LinuxClient):
         assert self.lock_range(handle.file_id, flags=UNLOCK) == Status.RANGE_NOT_LOCKED
         return handle
 
-    def reopen_lost_handle(self, path, handle):
+    def reopen_lost_handle(self, path, handle, access="rw"):
         assert self.reconnect_handle(path, handle).status == Status.OBJECT_NAME_NOT_FOUND
-        return self.open_leased(path, key=handle.key, DH2Q=encode_persistent_request())
+        return self.open_leased(path, access=access, disposition=OPEN, key=handle.key,
+                                DH2Q=encode_persistent_request())
 
     def replace_lost_handle(self, path, handle):
         return self.reopen_lost_handle(path, handle).file_id
+
+    def assert_refusal(self, path, handle):
+        """No open follows this status, and the break makes the client drop its pages."""
+        assert self.reconnect_handle(path, handle).status == Status.FILE_CLOSED
+        assert self.take_breaks() == [Break(handle.key, "RHW", "", False)]
+
+    def open_after_break(self, path, key, **options):
+        self.send_open(path, key=key, DH2Q=encode_persistent_request(), **options)
+        notification = self.receive_break()
+        assert notification == Break(key, "RHW", "", True)
+        self.acknowledge_break(notification)
+        handle = self.receive_open()
+        assert handle.status == Status.SUCCESS
+        self.take_breaks()
+        return handle
 
 
 def restart_cluster(cluster):
@@ -43,9 +60,29 @@ def restart_cluster(cluster):
     cluster.start()
 
 
+def crash_cluster(cluster):
+    cluster.kill_node(*range(cluster.node_count))
+    restart_cluster(cluster)
+
+
 def save_file(client):
     file_id = client.open_file("file")
     assert client.write_data(file_id, 0, b"saved") == client.close_file(file_id) == Status.SUCCESS
+
+
+def assert_write_needs_unchanged_file(client, handle, saver, is_saved):
+    if is_saved:
+        save_file(saver)
+        client.assert_refusal("file", handle)
+    else:
+        file_id = client.replace_lost_handle("file", handle)
+        assert client.write_data(file_id, 0, b"old") == Status.SUCCESS
+
+
+def open_written_file(client):
+    handle = client.open_persistent("file")
+    assert client.write_data(handle.file_id, 0, b"own") == Status.SUCCESS
+    return handle
 
 
 def lose_lease_to_a_save(cluster, connect_smb, fault):
@@ -72,135 +109,249 @@ def lose_lease_to_a_save(cluster, connect_smb, fault):
     return old_client, handle
 
 
-@pytest.mark.parametrize("fault", ["disconnection", "unanswered_break", "crash", "crash_in_break",
-                                   "later_stop", "later_crash", "second_disconnection",
-                                   "lost_reopen_response"])
-def test_cached_write_does_not_replace_a_later_save(fresh_cluster, connect_smb, fault):
-    _, handle = lose_lease_to_a_save(fresh_cluster, connect_smb, fault)
-    if fault in ("second_disconnection", "lost_reopen_response"):
-        client = connect_smb(fresh_cluster, 1, CachingLinuxClient)
-        replacement = client.reopen_lost_handle("file", handle)
-        if fault == "second_disconnection":
-            handle = replacement
-        client.close()
-
-    client = connect_smb(fresh_cluster, 2, CachingLinuxClient)
-    file_id = client.replace_lost_handle("file", handle)
-    assert client.write_data(file_id, 0, b"old") == Status.UNEXPECTED_IO_ERROR
-    client.send_open("file", key=handle.key, disposition=OVERWRITE_IF)
-    assert client.receive_open().status == Status.INVALID_PARAMETER
-    assert (fresh_cluster.share_directory / "file").read_bytes() == b"saved"
-    assert client.close_file(file_id) == Status.SUCCESS
-    file_id = client.open_leased("file", key=handle.key).file_id
-    assert client.write_data(file_id, 0, b"new") == Status.SUCCESS
-
-
-def test_close_of_a_reader_admits_no_cached_write(fresh_cluster, connect_smb):
-    old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
-    handle = old_client.open_persistent("file")
-    old_client.close()
-    save_file(connect_smb(fresh_cluster, 1))
-    client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
-    assert client.reconnect_handle("file", handle).status == Status.OBJECT_NAME_NOT_FOUND
-    reader = client.open_leased("file", key=handle.key, access="r")
-    assert client.close_file(reader.file_id) == Status.SUCCESS
-    file_id = client.replace_lost_handle("file", handle)
-    assert client.write_data(file_id, 0, b"old") == Status.UNEXPECTED_IO_ERROR
-
-
-def test_replacement_of_a_reader_keeps_the_writers_cache_tag(start_slow_cluster, connect_smb):
-    cluster, storage = start_slow_cluster(2)
+def lose_lease_of_two_handles(cluster, connect_smb):
+    """Returns a writer and a reader of one lease, whose file another client has saved since."""
     old_client = connect_smb(cluster, 0, CachingLinuxClient)
     writer = old_client.open_persistent("file")
     reader = old_client.open_leased("file", key=writer.key, access="r",
                                     DH2Q=encode_persistent_request())
     old_client.close()
     save_file(connect_smb(cluster, 1))
-    client = connect_smb(cluster, 1, CachingLinuxClient)
-    assert client.reconnect_handle("file", reader).status == Status.OBJECT_NAME_NOT_FOUND
-    with storage.add_rule("open", path="data/file", block=True) as rule:
-        client.send_open("file", key=writer.key, access="r", DH2Q=encode_persistent_request())
-        rule.wait_until_blocked()
-        assert client.reconnect_handle("file", writer).status == Status.OBJECT_NAME_NOT_FOUND
-    assert client.receive_open().status == Status.SUCCESS
-    file_id = client.open_leased("file", key=writer.key, DH2Q=encode_persistent_request()).file_id
-    assert client.write_data(file_id, 0, b"old") == Status.UNEXPECTED_IO_ERROR
+    return writer, reader
 
 
-def test_failed_reconnection_of_a_reader_admits_no_new_writer(fresh_cluster, connect_smb):
-    old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
-    writer = old_client.open_persistent("file")
-    reader = old_client.open_leased("file", key=writer.key, access="r",
-                                    DH2Q=encode_persistent_request())
-    old_client.close()
-    save_file(connect_smb(fresh_cluster, 1))
-    client = connect_smb(fresh_cluster, 2, CachingLinuxClient,
-                         previous_session_id=old_client.session_id)
-    assert client.reconnect_handle("file", reader).status == Status.OBJECT_NAME_NOT_FOUND
-    file_id = client.open_leased("file", key=writer.key, DH2Q=encode_persistent_request()).file_id
-    assert client.write_data(file_id, 0, b"old") == Status.UNEXPECTED_IO_ERROR
+@pytest.mark.parametrize("fault", ["disconnection", "unanswered_break", "crash", "crash_in_break",
+                                   "later_stop", "later_crash", "restart", "crash_of_all_nodes"])
+def test_cached_write_does_not_replace_a_later_save(fresh_cluster, connect_smb, fault):
+    _, handle = lose_lease_to_a_save(fresh_cluster, connect_smb, fault)
+    for node_id in (1, 2):
+        client = connect_smb(fresh_cluster, node_id, CachingLinuxClient)
+        client.assert_refusal("file", handle)
+    assert (fresh_cluster.share_directory / "file").read_bytes() == b"saved"
+    new_handle = client.open_after_break("file", handle.key)
+    assert client.write_data(new_handle.file_id, 0, b"new") == Status.SUCCESS
+    assert client.reconnect_handle("file", handle).status == Status.FILE_CLOSED
+    assert client.close_file(new_handle.file_id) == Status.SUCCESS
+    client.assert_refusal("file", handle)
 
 
-@pytest.mark.parametrize("access", ["r", "rw"])
-def test_lost_handle_is_not_replaced_with_another_file(start_cluster, connect_smb, connect, access):
+@pytest.mark.parametrize("change", ["overwrite", "size", "zero_range", "native_write", "hard_link",
+                                    "same_size_and_time"])
+def test_each_kind_of_change_refuses_the_lost_handle(start_cluster, connect_smb, connect, change):
     cluster = start_cluster(1)
-    handle = connect_smb(cluster, 0, CachingLinuxClient).open_leased(
-        "file", "", access, DH2Q=encode_persistent_request())
+    path = cluster.share_directory / "file"
+    handle = open_written_file(connect_smb(cluster, 0, CachingLinuxClient))
+    crash_cluster(cluster)
+    saver, status = connect_smb(cluster, 0, LeasingClient), path.stat()
+    if change == "overwrite":
+        saver.open_leased("file", disposition=OVERWRITE_IF)
+    elif change == "size":
+        assert saver.set_info(saver.open_file("file"), END_OF_FILE_CLASS,
+                              struct.pack("<Q", 1)) == Status.SUCCESS
+    elif change == "zero_range":
+        assert saver.control_file(saver.open_file("file"), Control.SET_ZERO_DATA,
+                                  struct.pack("<QQ", 0, 2))[0] == Status.SUCCESS
+    else:
+        if change == "hard_link":
+            os.link(path, path.with_name("link"))
+        name = "link" if change == "hard_link" else "file"
+        with connect(cluster, 0).open("data", name, "rw", "rwd") as native_handle:
+            native_handle.write(0, b"new")
+        if change == "same_size_and_time":
+            os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    connect_smb(cluster, 0, CachingLinuxClient).assert_refusal("file", handle)
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+@pytest.mark.parametrize("fault", ["stop", "reader"])
+def test_direct_change_refuses_the_lost_handle(start_cluster, connect_smb, has_written, fault):
+    cluster = start_cluster(1)
+    old_client = connect_smb(cluster, 0, CachingLinuxClient)
+    handle = open_written_file(old_client) if has_written else old_client.open_persistent("file")
+    if fault == "stop":
+        restart_cluster(cluster)
+    else:
+        connect_smb(cluster, previous_session_id=old_client.session_id).open_file("file", "r")
+    (cluster.share_directory / "file").write_bytes(b"saved")
+    connect_smb(cluster, 0, CachingLinuxClient).assert_refusal("file", handle)
+
+
+@pytest.mark.parametrize("has_second_loss", [False, True])
+def test_save_between_reconnection_and_replacement_refuses_the_cached_write(
+        start_cluster, connect_smb, has_second_loss):
+    cluster = start_cluster(1)
+    handle = lose_lease_of_unchanged_file(cluster, connect_smb)
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    assert client.reconnect_handle("file", handle).status == Status.OBJECT_NAME_NOT_FOUND
+    save_file(connect_smb(cluster))
+    replacement = client.open_leased("file", disposition=OPEN, key=handle.key,
+                                     DH2Q=encode_persistent_request())
+    if has_second_loss:
+        crash_cluster(cluster)
+        connect_smb(cluster, 0, CachingLinuxClient).assert_refusal("file", replacement)
+    else:
+        assert client.write_data(replacement.file_id, 0, b"old") == Status.UNEXPECTED_IO_ERROR
+        client.send_open("file", key=handle.key, disposition=OVERWRITE_IF)
+        assert client.receive_open().status == Status.INVALID_PARAMETER
+        client.open_leased("file", key=handle.key, access="r")  # It does not prolong the refusal.
+        assert client.close_file(replacement.file_id) == Status.SUCCESS
+        client.take_breaks()
+    assert (cluster.share_directory / "file").read_bytes() == b"saved"
+    if not has_second_loss:
+        file_id = client.open_after_break("file", handle.key).file_id
+        assert client.write_data(file_id, 0, b"new") == Status.SUCCESS
+
+
+@pytest.mark.parametrize("is_reader_closed", [False, True])
+def test_replacement_of_a_reader_admits_no_cached_write(
+        fresh_cluster, connect_smb, is_reader_closed):
+    writer, reader = lose_lease_of_two_handles(fresh_cluster, connect_smb)
+    client = connect_smb(fresh_cluster, 2, CachingLinuxClient)
+    replacement = client.reopen_lost_handle("file", reader, "r")
+    assert replacement.caching == ""
+    assert client.take_breaks() == [Break(reader.key, "RHW", "", False)]
+    if is_reader_closed:
+        assert client.close_file(replacement.file_id) == Status.SUCCESS
+    client.assert_refusal("file", writer)
+    client.open_after_break("file", writer.key)
+
+
+def test_handle_without_write_caching_carries_no_pages_of_a_later_one(start_cluster, connect_smb):
+    cluster = start_cluster(1)
+    first = connect_smb(cluster, 0, CachingLinuxClient).open_persistent("file", "RH")
+    crash_cluster(cluster)
+    client = connect_smb(cluster, 0, CachingLinuxClient, previous_session_id=1)
+    assert client.open_after_break("file", first.key).caching == "RHW"
+    crash_cluster(cluster)
+    save_file(connect_smb(cluster))
+    connect_smb(cluster, 0, CachingLinuxClient).assert_refusal("file", first)
+
+
+def test_many_refused_handles_admit_no_cached_write(start_cluster, connect_smb):
+    """A connection needs no memory of a refusal, so their number cannot exceed a limit."""
+    cluster = start_cluster(1)
+    old_client = connect_smb(cluster, 0, CachingLinuxClient)
+    handles = {f"file{index}": old_client.open_persistent(f"file{index}") for index in range(1100)}
+    crash_cluster(cluster)
+    saver, client = connect_smb(cluster), connect_smb(cluster, 0, CachingLinuxClient)
+    for path, handle in handles.items():
+        assert saver.write_data(saver.open_file(path), 0, b"saved") == Status.SUCCESS
+        client.assert_refusal(path, handle)
+    for path, handle in handles.items():
+        client.assert_refusal(path, handle)
+
+
+@pytest.mark.parametrize("has_leases", [False, True])
+@pytest.mark.parametrize("access", ["r", "rw"])
+def test_lost_handle_is_not_replaced_with_another_file(
+        start_cluster, connect_smb, connect, access, has_leases):
+    cluster = start_cluster(1, arguments=[f"--set=smb.leases={str(has_leases).lower()}"])
+    options = {"access": access, "DHnQ": bytes(16)}
+    if not has_leases:
+        options["oplock_level"] = BATCH_OPLOCK
+    handle = connect_smb(cluster, 0, CachingLinuxClient).open_leased("file", **options)
+    connect(cluster, 0).rename("data", "file", "file.1")
+    restart_cluster(cluster)
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    assert client.reconnect_handle("file", handle).status == Status.FILE_CLOSED
+    save_file(connect_smb(cluster))
+    assert client.reconnect_handle("file", handle).status == Status.FILE_CLOSED
+    assert client.reconnect_handle("file.1", handle).status == Status.OBJECT_NAME_NOT_FOUND
+    client.send_open("file.1", disposition=OPEN, key=handle.key, **options)
+    assert client.receive_open().status == Status.SUCCESS
+
+
+def test_refusal_fails_no_new_open_with_the_same_key(start_cluster, connect_smb, connect):
+    """A mount with `noserverino` has one key for all files of a name."""
+    cluster = start_cluster(1)
+    handle = connect_smb(cluster, 0, CachingLinuxClient).open_persistent("file")
+    restart_cluster(cluster)
     connect(cluster, 0).rename("data", "file", "file.1")
     save_file(connect_smb(cluster))
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    client.assert_refusal("file", handle)
+    client.open_after_break("file", handle.key, disposition=OPEN)
+
+
+@pytest.mark.parametrize("has_leases", [False, True])
+def test_path_that_changes_after_the_reconnection_resets_the_connection(
+        start_cluster, connect_smb, connect, has_leases):
+    cluster = start_cluster(1, arguments=[f"--set=smb.leases={str(has_leases).lower()}"])
+    options = {"DHnQ": bytes(16)} | ({} if has_leases else {"oplock_level": BATCH_OPLOCK})
+    handle = connect_smb(cluster, 0, CachingLinuxClient).open_leased("file", **options)
     restart_cluster(cluster)
     client = connect_smb(cluster, 0, CachingLinuxClient)
     assert client.reconnect_handle("file", handle).status == Status.OBJECT_NAME_NOT_FOUND
-    for path, key, expected in [("file", handle.key, Status.INVALID_PARAMETER)] * 2 + [
-            ("file", None, Status.SUCCESS), ("file.1", handle.key, Status.SUCCESS)]:
-        client.send_open(path, access=access, disposition=OPEN, key=key,
-                         DH2Q=encode_persistent_request())
-        assert client.receive_open().status == expected
+    connect(cluster, 0).rename("data", "file", "file.1")
+    save_file(connect_smb(cluster))
+    client.send_open("file", disposition=OPEN, key=handle.key, **options)
+    with pytest.raises(ConnectionError):
+        client.receive_open()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no lease key links the two requests")
-def test_lost_handle_without_a_lease_writes_to_no_other_file(start_cluster, connect_smb, connect):
-    with run_set_up():
-        cluster = start_cluster(1, arguments=["--set=smb.leases=false"])
-        options = {"oplock_level": BATCH_OPLOCK, "DHnQ": bytes(16)}
-        handle = connect_smb(cluster, 0, CachingLinuxClient).open_leased("file", **options)
-        connect(cluster, 0).rename("data", "file", "file.1")
-        save_file(connect_smb(cluster))
-        restart_cluster(cluster)
-        client = connect_smb(cluster, 0, CachingLinuxClient)
-        assert client.reconnect_handle("file", handle).status == Status.OBJECT_NAME_NOT_FOUND
-        client.send_open("file", disposition=OPEN, **options)
-        client.write_data(client.receive_open().file_id, 0, b"old")
-    assert (cluster.share_directory / "file").read_bytes() == b"saved"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both files have one identity")
 def test_lost_handle_writes_to_no_new_file_with_its_inode_number(
         fuse_support, ext4_directory, tmp_path, exit_stack, start_mounted_cluster,  # noqa: F811
         connect_smb, connect):
     """SlowStorage reports no birth times."""
-    with run_set_up():
-        (tmp_path / "cluster").mkdir()  # Its files must not get the free inode number.
-        (ext4_directory / "cluster").symlink_to(tmp_path / "cluster")
-        path = ext4_directory / "data/file"
-        path.parent.mkdir()
-        path.touch()  # No lower inode number can become free.
-        inode = path.stat().st_ino
-        storage = exit_stack.enter_context(SlowStorage(ext4_directory, tmp_path / "mount"))
-        cluster = start_mounted_cluster([storage.mount_point])
+    (tmp_path / "cluster").mkdir()  # Its files must not get the free inode number.
+    (ext4_directory / "cluster").symlink_to(tmp_path / "cluster")
+    path = ext4_directory / "data/file"
+    path.parent.mkdir()
+    path.touch()  # No lower inode number can become free.
+    inode = path.stat().st_ino
+    storage = exit_stack.enter_context(SlowStorage(ext4_directory, tmp_path / "mount"))
+    cluster = start_mounted_cluster([storage.mount_point])
+    saver, session = connect_smb(cluster), connect(cluster, 0)
+    for _ in range(2):  # The second old file is one that the cluster has created.
         old_client = connect_smb(cluster, 0, CachingLinuxClient)
-        saver, session = connect_smb(cluster), connect(cluster, 0)
-        handle = old_client.open_leased("file", "", share="rw", DH2Q=encode_persistent_request())
-        old_client.close()
+        handle = old_client.open_leased("file", "", DH2Q=encode_persistent_request())
+        assert old_client.close_file(handle.file_id) == Status.SUCCESS
+        client = connect_smb(cluster, 0, CachingLinuxClient)
+        assert client.reconnect_handle("file", handle).status == Status.OBJECT_NAME_NOT_FOUND
         session.delete("data", "file")
         wait_until(lambda: is_inode_free(path.parent, inode))
         save_file(saver)
         assert path.stat().st_ino == inode
-        client = connect_smb(cluster, 0, CachingLinuxClient)
-        assert client.reconnect_handle("file", handle).status == Status.OBJECT_NAME_NOT_FOUND
-        client.send_open("file", disposition=OPEN, key=handle.key, DH2Q=encode_persistent_request())
-        client.write_data(client.receive_open().file_id, 0, b"old")
-    assert path.read_bytes() == b"saved"
+        client.assert_refusal("file", handle)
+
+
+def test_close_removes_the_attribute(fresh_cluster, connect_smb):
+    path = fresh_cluster.share_directory / "file"
+    client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
+    first = client.open_persistent("file")
+    second = client.open_leased("file", key=first.key, DH2Q=encode_persistent_request())
+    for handle in (first, second):
+        assert OWNERS_KEY in os.listxattr(path)
+        assert client.close_file(handle.file_id) == Status.SUCCESS
+    assert client.open_leased("file", access="r", DH2Q=encode_persistent_request()).caching == "RHW"
+    assert connect_smb(fresh_cluster, 0, LeasingClient).open_durable("other").caching == "RHW"
+    assert OWNERS_KEY not in os.listxattr(path) + os.listxattr(path.with_name("other"))
+
+
+def test_write_caching_needs_the_attribute(start_slow_cluster, connect_smb):
+    cluster, storage = start_slow_cluster(1)
+    save_file(connect_smb(cluster))
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    with storage.add_rule("setxattr", path="data/file", error=errno.ENOSPC):
+        handle = client.open_leased("file", DH2Q=encode_persistent_request())
+    assert handle.caching == "RH"
+    crash_cluster(cluster)
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    assert client.write_data(client.replace_lost_handle("file", handle), 0, b"x") == Status.SUCCESS
+
+
+def test_change_fails_unless_it_can_outdate_the_owners(start_slow_cluster, connect_smb):
+    cluster, storage = start_slow_cluster(1)
+    handle = open_written_file(connect_smb(cluster, 0, CachingLinuxClient))
+    crash_cluster(cluster)
+    saver = connect_smb(cluster)
+    file_id = saver.open_file("file")
+    with storage.add_rule("setxattr", path="data/file", error=errno.ENOSPC):
+        with storage.add_rule("removexattr", path="data/file", error=errno.EIO):
+            assert saver.write_data(file_id, 0, b"saved") == Status.DISK_FULL
+        assert (cluster.share_directory / "file").read_bytes() == b"own"
+        assert saver.write_data(file_id, 0, b"saved") == Status.SUCCESS
+    connect_smb(cluster, 0, CachingLinuxClient).assert_refusal("file", handle)
 
 
 @pytest.mark.parametrize("saver_node", [0, 1])
@@ -243,42 +394,11 @@ def test_write_after_the_handles_timeout_needs_an_unchanged_file(
                          previous_session_id=old_client.session_id)
     wait_until(lambda: client.reconnect_handle("absent", handle).status != Status.INVALID_PARAMETER)
     client = connect_smb(fresh_cluster, 2, CachingLinuxClient)
-    if is_changed:
-        save_file(connect_smb(fresh_cluster, 1))
-    status = client.write_data(client.replace_lost_handle("file", handle), 0, b"old")
-    assert status == (Status.UNEXPECTED_IO_ERROR if is_changed else Status.SUCCESS)
-
-
-def test_cached_write_does_not_replace_a_save_after_a_restart(start_cluster, connect_smb):
-    cluster = start_cluster(1)
-    handle = connect_smb(cluster, 0, CachingLinuxClient).open_persistent("file")
-    restart_cluster(cluster)
-    save_file(connect_smb(cluster))
-    client = connect_smb(cluster, 0, CachingLinuxClient)
-    client.write_data(client.replace_lost_handle("file", handle), 0, b"old")
-    assert (cluster.share_directory / "file").read_bytes() == b"saved"
-
-
-def test_new_handle_admits_no_cached_write_after_a_refused_replacement(fresh_cluster, connect_smb):
-    old_client, saver = (connect_smb(fresh_cluster, node, CachingLinuxClient) for node in (0, 1))
-    handle = old_client.open_persistent("file")
-    old_client.close()
-    save_file(saver)
-    exclusive = saver.open_leased("file", share="")
-    client = connect_smb(fresh_cluster, 2, CachingLinuxClient)
-    assert client.reconnect_handle("file", handle).status == Status.OBJECT_NAME_NOT_FOUND
-    client.send_open("file", key=handle.key)
-    assert client.receive_open().status == Status.SHARING_VIOLATION
-    assert client.take_breaks() == [Break(handle.key, "RHW", "", False)]
-    assert saver.close_file(exclusive.file_id) == Status.SUCCESS
-    file_id = client.open_leased("file", key=handle.key).file_id
-    assert client.write_data(file_id, 0, b"old") == Status.UNEXPECTED_IO_ERROR
+    assert_write_needs_unchanged_file(client, handle, connect_smb(fresh_cluster, 1), is_changed)
 
 
 def lose_lease_of_unchanged_file(cluster, connect_smb):
-    path = cluster.share_directory / "file"
-    path.write_bytes(b"first")
-    wait_until(lambda: time.time() > path.stat().st_ctime + 0.05)
+    (cluster.share_directory / "file").write_bytes(b"first")
     handle = connect_smb(cluster, 0, CachingLinuxClient).open_persistent("file")
     restart_cluster(cluster)
     return handle
@@ -314,6 +434,24 @@ def test_save_after_a_replacement_without_caching_refuses_the_cached_write(
     assert (cluster.share_directory / "file").read_bytes() == b"saved"
 
 
+def test_acknowledgement_after_a_replacement_without_caching_ends_the_restriction(
+        start_cluster, connect_smb):
+    cluster = start_cluster(1)
+    handle = lose_lease_of_unchanged_file(cluster, connect_smb)
+    saver = connect_smb(cluster)
+    saver_file_id = saver.open_file("file")
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    replacement = client.reopen_lost_handle("file", handle)
+    assert client.take_breaks() == [notification := Break(handle.key, "RHW", "", True)]
+    client.acknowledge_break(notification)
+    assert saver.write_data(saver_file_id, 0, b"saved") == Status.SUCCESS
+    assert client.write_data(replacement.file_id, 0, b"new") == Status.SUCCESS
+    crash_cluster(cluster)
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    file_id = client.replace_lost_handle("file", replacement)
+    assert client.write_data(file_id, 0, b"new") == Status.SUCCESS
+
+
 def test_flush_through_one_replacement_refuses_no_other(start_cluster, connect_smb):
     cluster = start_cluster(1)
     old_client = connect_smb(cluster, 0, CachingLinuxClient)
@@ -326,7 +464,8 @@ def test_flush_through_one_replacement_refuses_no_other(start_cluster, connect_s
         assert client.write_data(file_id, 0, b"old") == Status.SUCCESS
 
 
-@pytest.mark.parametrize("fault", ["disconnection", "crash", "stop", "rolling_restart"])
+@pytest.mark.parametrize("fault", ["disconnection", "crash", "stop", "rolling_restart",
+                                   "crash_of_all_nodes"])
 def test_client_that_has_flushed_its_cache_continues_to_write(fresh_cluster, connect_smb, fault):
     old_client, opener = (connect_smb(fresh_cluster, node, CachingLinuxClient) for node in (0, 1))
     handle = old_client.open_persistent("file")
@@ -340,75 +479,70 @@ def test_client_that_has_flushed_its_cache_continues_to_write(fresh_cluster, con
     assert old_client.write_data(handle.file_id, 0, b"own") == Status.SUCCESS
     if fault == "stop":
         fresh_cluster.terminate_node(0)
+    elif fault == "crash_of_all_nodes":
+        crash_cluster(fresh_cluster)
     elif fault != "disconnection":
         fresh_cluster.kill_node(0)
     old_client.close()
     client = connect_smb(fresh_cluster, 2, CachingLinuxClient)
-    assert client.write_data(client.replace_lost_handle("file", handle), 0, b"x") == Status.SUCCESS
+    if fault in ("disconnection", "stop"):  # The handle is still open.
+        file_id = client.reconnect_handle("file", handle).file_id
+        assert client.take_breaks() == [Break(handle.key, "RHW", "", False)]
+    else:
+        file_id = client.replace_lost_handle("file", handle)
+    assert client.write_data(file_id, 0, b"x") == Status.SUCCESS
 
 
-def test_new_open_waits_for_the_reconnections_that_it_has_overtaken(fresh_cluster, connect_smb):
-    old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
-    handle = old_client.open_persistent("file")
-    old_client.close()
-    save_file(connect_smb(fresh_cluster, 1))
+def test_new_open_waits_for_the_reconnection_that_it_has_overtaken(fresh_cluster, connect_smb):
+    old_client, handle = lose_lease_to_a_save(fresh_cluster, connect_smb, "disconnection")
     client = connect_smb(fresh_cluster, 2, CachingLinuxClient,
                          previous_session_id=old_client.session_id)
     client.send_open("file", key=handle.key, DH2Q=encode_persistent_request())
-    client.send_open("file", key=handle.key, DHnC=handle.file_id)
-    assert client.receive_open().status == Status.OBJECT_NAME_NOT_FOUND
-    file_id = client.receive_open().file_id
-    assert client.write_data(file_id, 0, b"old") == Status.UNEXPECTED_IO_ERROR
+    notification = client.receive_break()
+    assert client.reconnect_handle("file", handle).status == Status.FILE_CLOSED
+    client.acknowledge_break(notification)
+    assert client.write_data(client.receive_open().file_id, 0, b"new") == Status.SUCCESS
 
 
 def test_repeated_reconnection_of_a_stale_handle_blocks_no_open(fresh_cluster, connect_smb):
-    old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
-    handle = old_client.open_persistent("file")
-    old_client.close()
-    save_file(connect_smb(fresh_cluster, 1))
+    old_client, handle = lose_lease_to_a_save(fresh_cluster, connect_smb, "disconnection")
     client = connect_smb(fresh_cluster, 2, CachingLinuxClient,
                          previous_session_id=old_client.session_id)
-    client.send_open("unrelated")
-
-    def retry_stale_handle():
-        """Returns True if a response is that of the open of `unrelated`."""
-        client.send_open("absent", key=handle.key, DHnC=handle.file_id)
-        first_status = client.receive_open().status
-        client.send_open("absent", key=handle.key, disposition=OPEN)
-        return Status.SUCCESS in (first_status, client.receive_open().status)
-
-    wait_until(retry_stale_handle)
+    for index in range(3):
+        client.assert_refusal("file", handle)
+        client.open_persistent(f"unrelated{index}")
 
 
-@pytest.mark.parametrize("fault", [
-    "disconnection", "unanswered_break", "crash", "crash_in_break", "later_stop", "later_crash",
-    "restart", pytest.param("crash_of_all_nodes", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="no node knows the key of the lost lease"))])
+@pytest.mark.parametrize("fault", ["disconnection", "unanswered_break", "crash", "crash_in_break",
+                                   "later_stop", "later_crash", "restart", "crash_of_all_nodes"])
 def test_new_open_replaces_no_save_before_a_late_reconnection(fresh_cluster, connect_smb, fault):
     """The client neither reconnects its handle nor answers a break."""
-    with run_set_up():
-        old_client, handle = lose_lease_to_a_save(fresh_cluster, connect_smb, fault)
-        client = connect_smb(fresh_cluster, 2, CachingLinuxClient,
-                             previous_session_id=old_client.session_id)
-        client.write_data(client.open_leased("file", key=handle.key).file_id, 0, b"old")
+    old_client, handle = lose_lease_to_a_save(fresh_cluster, connect_smb, fault)
+    client = connect_smb(fresh_cluster, 2, CachingLinuxClient,
+                         previous_session_id=old_client.session_id)
+    client.write_data(client.open_leased("file", key=handle.key).file_id, 0, b"old")
     assert (fresh_cluster.share_directory / "file").read_bytes() == b"saved"
 
 
+@pytest.mark.parametrize("access", ["r", "rw"])
 @pytest.mark.parametrize("break_count", [1, 2])
-def test_client_without_cached_writes_acknowledges_the_break_and_writes(
-        fresh_cluster, connect_smb, break_count):
+def test_client_without_cached_writes_acknowledges_the_break_and_caches(
+        fresh_cluster, connect_smb, break_count, access):
     """Linux omits the first acknowledgement if that break has closed its last handle."""
     old_client, handle = lose_lease_to_a_save(fresh_cluster, connect_smb, "disconnection")
     client = connect_smb(fresh_cluster, 2, CachingLinuxClient,
                          previous_session_id=old_client.session_id)
     client.open_persistent("other")
     assert client.take_breaks() == []
-    client.send_open("file", key=handle.key, DH2Q=encode_persistent_request())
-    assert client.receive_response().status == Status.PENDING
+    client.send_open("file", access=access, key=handle.key, DH2Q=encode_persistent_request())
     notification = Break(handle.key, "RHW", "", True)
     assert [client.receive_break() for _ in range(break_count)] == [notification] * break_count
     client.acknowledge_break(notification)
-    assert client.write_data(client.receive_open().file_id, 0, b"new") == Status.SUCCESS
+    assert client.receive_open().caching == "RHW"
+    assert not client.take_breaks()[-1].needs_acknowledgement  # It undoes the break for that open.
+    second = client.open_leased("file", key=handle.key, DH2Q=encode_persistent_request())
+    assert (client.write_data(second.file_id, 0, b"new"), client.take_breaks()) == (
+        Status.SUCCESS, [])
 
 
 def test_reconnected_lease_keeps_its_caching_at_a_new_open(fresh_cluster, connect_smb):
@@ -421,32 +555,35 @@ def test_reconnected_lease_keeps_its_caching_at_a_new_open(fresh_cluster, connec
     assert (second.caching, client.take_breaks()) == ("RHW", [])
 
 
-def open_written_file(client, cluster):
-    handle = client.open_persistent("file")
-    assert client.write_data(handle.file_id, 0, b"own") == Status.SUCCESS
-    wait_until(lambda: time.time() > (cluster.share_directory / "file").stat().st_ctime + 0.05)
-    return handle
-
-
+@pytest.mark.parametrize("fault", [restart_cluster, crash_cluster])
 @pytest.mark.parametrize("node_count", [1, 3])
 @pytest.mark.parametrize("is_saved", [False, True])
-def test_only_writer_continues_after_a_clean_restart(
-        start_cluster, connect_smb, node_count, is_saved):
+def test_only_writer_continues_after_a_restart(
+        start_cluster, connect_smb, node_count, is_saved, fault):
     cluster = start_cluster(node_count)
-    handle = open_written_file(connect_smb(cluster, 0, CachingLinuxClient), cluster)
-    restart_cluster(cluster)
-    if is_saved:
-        save_file(connect_smb(cluster))
+    handle = open_written_file(connect_smb(cluster, 0, CachingLinuxClient))
+    fault(cluster)
     client = connect_smb(cluster, node_count - 1, CachingLinuxClient)
-    status = client.write_data(client.replace_lost_handle("file", handle), 0, b"old")
-    assert status == (Status.UNEXPECTED_IO_ERROR if is_saved else Status.SUCCESS)
+    assert_write_needs_unchanged_file(client, handle, connect_smb(cluster), is_saved)
 
 
+def test_only_writer_continues_through_successive_failures(start_cluster, connect_smb):
+    cluster = start_cluster(1)
+    handle = open_written_file(connect_smb(cluster, 0, CachingLinuxClient))
+    for index, fault in enumerate([restart_cluster, crash_cluster] * 2):
+        fault(cluster)
+        client = connect_smb(cluster, 0, CachingLinuxClient)
+        handle = client.reopen_lost_handle("file", handle)
+        assert handle.caching == "RHW"
+        assert client.write_data(handle.file_id, 3 + index, b"x") == Status.SUCCESS
+
+
+@pytest.mark.parametrize("fault", [restart_cluster, crash_cluster])
 @pytest.mark.parametrize("node_count", [1, 3])
-def test_busy_writer_continues_after_a_clean_restart(start_cluster, connect_smb, node_count):
+def test_busy_writer_continues_after_a_restart(start_cluster, connect_smb, node_count, fault):
     cluster = start_cluster(node_count)
     old_client = connect_smb(cluster, 0, CachingLinuxClient)
-    handle = open_written_file(old_client, cluster)
+    handle = open_written_file(old_client)
 
     def write_until_disconnected():
         with contextlib.suppress(OSError):
@@ -455,15 +592,14 @@ def test_busy_writer_continues_after_a_clean_restart(start_cluster, connect_smb,
 
     with ThreadPoolExecutor() as executor:
         executor.submit(write_until_disconnected)
-        cluster.stop()
-    cluster.start()
+        fault(cluster)
     client = connect_smb(cluster, node_count - 1, CachingLinuxClient)
     assert client.write_data(client.replace_lost_handle("file", handle), 0, b"x") == Status.SUCCESS
 
 
 def test_only_writer_continues_after_two_clean_restarts(start_cluster, connect_smb):
     cluster = start_cluster(1)
-    handle = open_written_file(connect_smb(cluster, 0, CachingLinuxClient), cluster)
+    handle = open_written_file(connect_smb(cluster, 0, CachingLinuxClient))
     restart_cluster(cluster)
     connect_smb(cluster, 0, CachingLinuxClient).open_persistent("other")
     restart_cluster(cluster)
@@ -471,95 +607,72 @@ def test_only_writer_continues_after_two_clean_restarts(start_cluster, connect_s
     assert client.write_data(client.replace_lost_handle("file", handle), 0, b"x") == Status.SUCCESS
 
 
-@pytest.mark.parametrize("fault", ["disconnection", pytest.param("crash", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no node knows the file's state at the crash"))])
-def test_only_writer_continues_after_a_lost_lease(start_cluster, connect_smb, fault):
-    with run_set_up():
-        cluster = start_cluster(1)
-        old_client = connect_smb(cluster, 0, CachingLinuxClient)
-        handle = open_written_file(old_client, cluster)
-        if fault == "crash":
-            cluster.kill_node(0)
-            restart_cluster(cluster)
-        reader = connect_smb(cluster, previous_session_id=old_client.session_id)
-        assert reader.close_file(reader.open_file("file", "r")) == Status.SUCCESS
-        client = connect_smb(cluster, 0, CachingLinuxClient)
-        status = client.write_data(client.replace_lost_handle("file", handle), 0, b"old")
+@pytest.mark.parametrize("access", ["r", "rw"])
+@pytest.mark.parametrize("fault", ["disconnection", "crash"])
+def test_only_writer_continues_after_a_lost_lease(start_cluster, connect_smb, fault, access):
+    cluster = start_cluster(1)
+    old_client = connect_smb(cluster, 0, CachingLinuxClient)
+    handle = open_written_file(old_client)
+    if fault == "crash":
+        cluster.kill_node(0)
+        restart_cluster(cluster)
+    reader = connect_smb(cluster, previous_session_id=old_client.session_id)
+    assert reader.close_file(reader.open_file("file", access)) == Status.SUCCESS
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    status = client.write_data(client.replace_lost_handle("file", handle), 0, b"old")
     assert status == Status.SUCCESS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stop stores all tags or none")
 def test_only_writer_continues_after_a_stop_with_a_blocked_file(
         mount_slow_storage, start_cluster, connect_smb):
-    with run_set_up():
-        cluster, storage = start_cluster(1), mount_slow_storage()
-        cluster.run_cli("share", "add", "slow", storage.mount_point, "--write=admin")
-        handle = open_written_file(connect_smb(cluster, 0, CachingLinuxClient), cluster)
-        other_client = connect_smb(cluster, 0, CachingLinuxClient)
-        assert other_client.connect_tree("slow") == Status.SUCCESS
-        other_client.open_persistent("other")
-        with ThreadPoolExecutor() as executor, storage.add_rule(path="other", block=True) as rule:
-            stop = executor.submit(cluster.stop)
-            rule.wait_until_blocked()
-            with pytest.raises(ConnectionError):
-                other_client.receive_frame()
-        stop.result()
-        cluster.start()
-        client = connect_smb(cluster, 0, CachingLinuxClient)
-        status = client.write_data(client.replace_lost_handle("file", handle), 0, b"x")
+    cluster, storage = start_cluster(1), mount_slow_storage()
+    cluster.run_cli("share", "add", "slow", storage.mount_point, "--write=admin")
+    handle = open_written_file(connect_smb(cluster, 0, CachingLinuxClient))
+    other_client = connect_smb(cluster, 0, CachingLinuxClient)
+    assert other_client.connect_tree("slow") == Status.SUCCESS
+    other_client.open_persistent("other")
+    with ThreadPoolExecutor() as executor, storage.add_rule(path="other", block=True) as rule:
+        stop = executor.submit(cluster.stop)
+        rule.wait_until_blocked()
+        with pytest.raises(ConnectionError):
+            other_client.receive_frame()
+    stop.result()
+    cluster.start()
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    status = client.write_data(client.replace_lost_handle("file", handle), 0, b"x")
     assert status == Status.SUCCESS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unadopted lease leaves no tag")
 def test_only_writer_continues_after_a_read_during_its_nodes_hang(start_cluster, connect_smb):
-    with run_set_up():
-        cluster = start_cluster(3)
-        old_client = connect_smb(cluster, 0, CachingLinuxClient)
-        paths = [f"file{index}" for index in range(12)]
-        handles = {path: old_client.open_persistent(path) for path in paths}
-        for handle in handles.values():
-            assert old_client.write_data(handle.file_id, 0, b"own") == Status.SUCCESS
-        open_written_file(old_client, cluster)  # Waits until the change times are unambiguous.
-        readers = [connect_smb(cluster, node_id, CachingLinuxClient) for node_id in (1, 2)]
-        cluster.pause_node(0)
-        for index, path in enumerate(handles):
-            readers[index % 2].send_open(path, "", access="r")
-        for index in range(len(handles)):
-            assert readers[index % 2].receive_open().status == Status.SUCCESS
-        client = connect_smb(cluster, 1, CachingLinuxClient)
-        statuses = {client.write_data(client.replace_lost_handle(*entry), 0, b"x")
-                    for entry in handles.items()}
+    cluster = start_cluster(3)
+    old_client = connect_smb(cluster, 0, CachingLinuxClient)
+    paths = [f"file{index}" for index in range(12)]
+    handles = {path: old_client.open_persistent(path) for path in paths}
+    for handle in handles.values():
+        assert old_client.write_data(handle.file_id, 0, b"own") == Status.SUCCESS
+    readers = [connect_smb(cluster, node_id, CachingLinuxClient) for node_id in (1, 2)]
+    cluster.pause_node(0)
+    for index, path in enumerate(handles):
+        readers[index % 2].send_open(path, "", access="r")
+    for index in range(len(handles)):
+        assert readers[index % 2].receive_open().status == Status.SUCCESS
+    client = connect_smb(cluster, 1, CachingLinuxClient)
+    statuses = {client.write_data(client.replace_lost_handle(*entry), 0, b"x")
+                for entry in handles.items()}
     assert statuses == {Status.SUCCESS}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rename changes the cache tag")
 def test_only_writer_continues_after_its_own_rename(start_cluster, connect_smb):
-    with run_set_up():
-        cluster = start_cluster(1)
-        handle = open_written_file(connect_smb(cluster, 0, CachingLinuxClient), cluster)
-        restart_cluster(cluster)
-        client = connect_smb(cluster, 0, CachingLinuxClient)
-        file_id, name = client.open_file("file", "d"), encode_text("renamed")
-        information = struct.pack("<16xI", len(name)) + name
-        assert client.set_info(file_id, RENAME_CLASS, information) == Status.SUCCESS
-        assert client.close_file(file_id) == Status.SUCCESS
-        status = client.write_data(client.replace_lost_handle("renamed", handle), 0, b"x")
+    cluster = start_cluster(1)
+    handle = open_written_file(connect_smb(cluster, 0, CachingLinuxClient))
+    restart_cluster(cluster)
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    file_id, name = client.open_file("file", "d"), encode_text("renamed")
+    information = struct.pack("<16xI", len(name)) + name
+    assert client.set_info(file_id, RENAME_CLASS, information) == Status.SUCCESS
+    assert client.close_file(file_id) == Status.SUCCESS
+    status = client.write_data(client.replace_lost_handle("renamed", handle), 0, b"x")
     assert status == Status.SUCCESS
-
-
-def test_reader_does_not_prolong_the_refusal(fresh_cluster, connect_smb):
-    old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
-    handle = old_client.open_persistent("file")
-    old_client.close()
-    save_file(connect_smb(fresh_cluster, 1))
-    client = connect_smb(fresh_cluster, 2, CachingLinuxClient)
-    for _ in range(2):  # The lost lease had two writers.
-        file_id = client.replace_lost_handle("file", handle)
-        client.open_leased("file", key=handle.key, access="r")
-        assert client.write_data(file_id, 0, b"old") == Status.UNEXPECTED_IO_ERROR
-        assert client.close_file(file_id) == Status.SUCCESS
-    file_id = client.open_leased("file", key=handle.key).file_id
-    assert client.write_data(file_id, 0, b"new") == Status.SUCCESS
 
 
 def test_lease_gains_no_write_caching_beside_a_handle_without_it(fresh_cluster, connect_smb):
@@ -575,10 +688,9 @@ def test_lost_lease_gains_no_caching_while_a_reader_keeps_its_pages(fresh_cluste
     old_client.close()
     save_file(connect_smb(fresh_cluster, 0))
     client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
-    assert client.reconnect_handle("file", handle).status == Status.OBJECT_NAME_NOT_FOUND
-    reader = client.open_leased("file", key=handle.key, access="r")
-    writer = client.open_leased("file", key=handle.key, DH2Q=encode_persistent_request())
+    reader = client.reopen_lost_handle("file", handle, "r")
+    client.take_breaks()
+    writer = client.open_after_break("file", handle.key)
     assert writer.caching == ""
     assert client.close_file(writer.file_id) == client.close_file(reader.file_id) == Status.SUCCESS
-    writer = client.open_leased("file", key=handle.key, DH2Q=encode_persistent_request())
-    assert "R" in writer.caching
+    assert "R" in client.open_after_break("file", handle.key).caching

@@ -69,6 +69,13 @@ void CacheModel::CheckLock(const ClientCache& cache) {
     cluster_.ReportViolation(fmt::format("a read has bypassed a handle's lock: path={}", path_));
 }
 
+void CacheModel::CheckLostCache(const ClientCache& cache, Duration time) {
+  for (const Write& write : writes_) {
+    if (write.writer != &cache && write.start_time > cache.grant_time && write.end_time < time)
+      cluster_.ReportViolation(fmt::format("a lost cache could replace a save: path={}", path_));
+  }
+}
+
 void CacheModel::CheckRestoredCache(const ClientCache& cache, Duration loss_time) {
   CheckLock(cache);
   if (HasAny(cache.caching, Caching::kWrite) && last_open_time_ > loss_time) {

@@ -55,6 +55,8 @@ class CacheModel {
   void CheckLock(const ClientCache& cache);
   // For a cache that is protected again, although it has not been since `loss_time`.
   void CheckRestoredCache(const ClientCache& cache, Duration loss_time);
+  // For a lost cache whose writes a node would have accepted at `time`.
+  void CheckLostCache(const ClientCache& cache, Duration time);
 
  private:
   struct Write {

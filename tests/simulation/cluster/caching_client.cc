@@ -30,13 +30,17 @@ CachingClient::CachingClient(Cluster& cluster, Scheduler& scheduler, CacheModel&
   request_.caching = random_.DrawOneOf({Caching::kAll, Caching::kAll, Caching::kAll,
                                         Caching::kRead | Caching::kHandle, Caching::kRead});
   if (random_.DrawBool(0.8)) fmt::format_to(request_.key.emplace().key.begin(), "{}", index);
+  request_.is_key_of_inode = request_.key && random_.DrawBool(0.3);  // It is Linux's.
 }
 
 Task<> CachingClient::Run() {
   if (co_await Connect() == Status::kSuccess && co_await Open() == Status::kSuccess) {
     while (random_.DrawBool(0.9)) {
       if (random_.DrawBool(0.1)) co_await Disconnect();
-      if (!IsConnected() && !co_await Reconnect()) break;
+      if (!IsConnected() && !co_await Reconnect()) {
+        co_await InspectLostFile();
+        break;
+      }
       Timer timer(scheduler_);
       timer.Start(random_.DrawDuration({}, random_.DrawOneOf<Duration>({1ms, 50ms, 1s})),
                   [this] { change_.NotifyAll(); });
@@ -47,7 +51,10 @@ Task<> CachingClient::Run() {
       co_await Flush();
       StoreCaching(Caching::kNone);
       cache_.lock_offset.reset();
-      std::ignore = co_await CallOnNode([this] { return session_->Close(handle_id_); });
+      std::ignore = co_await CallOnNode([this]() -> Task<Status> {
+        if (grant_id_) co_await session_->RemoveCacheOwner(handle_id_);
+        co_return co_await session_->Close(handle_id_);
+      });
     }
   }
   co_await Disconnect();
@@ -145,6 +152,8 @@ Task<Status> CachingClient::Open() {
     cache_.grant_time = simulation_.GetTime();
     StoreCaching(opened->lease ? opened->lease->caching : Caching::kNone);
     model_.CheckOpen(&cache_, simulation_.GetTime());
+    if (request_.is_key_of_inode && can_write_ && HasAny(cache_.caching, Caching::kWrite))
+      grant_id_ = opened->grant_id;
     if (random_.DrawBool(0.2)) {
       is_resilient_ =
           co_await session_->MakeResilient(handle_id_, sessions::kGracePeriod) == Status::kSuccess;
@@ -191,6 +200,24 @@ Task<bool> CachingClient::Reconnect() {
     co_await ToggleLock();
   }
   co_return true;
+}
+
+// Linux sends its cached writes unless the result is kOutdated.
+Task<> CachingClient::InspectLostFile() {
+  if (!grant_id_ || !HasAny(cache_.caching, Caching::kWrite) || cache_.daemon != nullptr) co_return;
+  co_await SleepFor(scheduler_, random_.DrawOneOf<Duration>({0ms, 100ms, 5s}));
+  if ((!IsConnected() || !session_) && co_await Connect() != Status::kSuccess) co_return;
+  std::ignore = co_await CallOnNode([this]() -> Task<Status> {
+    const Duration start_time = simulation_.GetTime();
+    const auto file = co_await session_->InspectLostFile(kTreeId, model_.GetPath(), std::nullopt,
+                                                         request_.key, *grant_id_);
+    if (!file || !IsConnected()) co_return Status::kSessionLost;
+    const bool is_valid = file->lost_cache != records::LostCache::kOutdated;
+    cluster_.RecordEvent(is_valid ? "client.valid_lost_cache" : "client.outdated_lost_cache",
+                         daemon_->GetId());
+    if (is_valid) model_.CheckLostCache(cache_, start_time);
+    co_return Status::kSuccess;
+  });
 }
 
 bool CachingClient::MustReconnect() const {
@@ -343,6 +370,11 @@ Task<> CachingClient::AnswerBreak() {
   std::ignore = co_await CallOnNode([this, retained]() -> Task<Status> {
     StoreCaching(retained & unanswered_break_.value_or(Caching::kAll));
     cache_.break_time = kNever;
+    if (request_.is_key_of_inode) {
+      if (!co_await session_->AcknowledgeFlush(*request_.key, retained))
+        StoreCaching(Caching::kNone);
+      co_return Status::kSuccess;
+    }
     const auto caching = request_.key ? session_->AcknowledgeBreak(*request_.key, retained)
                                       : session_->AcknowledgeBreak(handle_id_, retained);
     if (!caching) StoreCaching(Caching::kNone);

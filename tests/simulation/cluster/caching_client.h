@@ -30,6 +30,7 @@ class CachingClient final : sessions::ClientLink {
   Task<> Disconnect();
   Task<Status> Open();
   Task<bool> Reconnect();
+  Task<> InspectLostFile();
   // Returns true if neither a conflict, a timeout nor a failure can have closed its handle.
   bool MustReconnect() const;
   Task<Status> ChangeLock(std::uint64_t offset, std::uint32_t flags);
@@ -62,6 +63,7 @@ class CachingClient final : sessions::ClientLink {
   sessions::SessionPointer session_;
   sessions::HandleId handle_id_{};
   bool can_write_ = false;
+  std::optional<std::uint32_t> grant_id_;  // Of a Linux writer that has got write caching.
   std::uint32_t lock_request_count_ = 0;
   bool has_lock_ = false;  // Beyond the data, and as its latest request has asked.
   bool is_lock_request_answered_ = true;

@@ -32,9 +32,9 @@ class Negotiation {
   bool CanEncrypt() const { return cipher_algorithm_ != CipherAlgorithm::kNone; }
   bool IsLinuxClient() const { return is_linux_client_; }
   // Linux reopens its files at a reconnection only on a continuously available share. Elsewhere it
-  // goes on using the leases of the lost connection, which no break can reach.
+  // goes on using the leases and locks of the lost connection, which no break can reach.
   bool OffersContinuousAvailability() const {
-    return is_linux_client_ && has_leases_ && dialect_ >= Dialect::kSmb300;
+    return is_linux_client_ && dialect_ >= Dialect::kSmb300;
   }
   // Of a read, a write or a query. SMB 2.0.2 has one credit per request.
   std::uint32_t GetMaxPayloadSize() const {

@@ -1,6 +1,7 @@
 // OPLOCK_BREAK, with which a client acknowledges the break of an oplock or a lease.
 
 #include "frontend/smb/commands/commands.h"
+#include "frontend/smb/linux_client/linux_opens.h"
 
 namespace godwit::frontend::smb {
 namespace {
@@ -33,10 +34,10 @@ Task<Status> ExecuteLeaseAcknowledgement(Exchange& exchange, LeaseAcknowledgemen
   const records::LeaseKey key{exchange.connection.GetNegotiation().GetClientGuid(), request.key};
   const auto retained = static_cast<Caching>(request.state.value());
   if (!co_await WaitForCachedWrites(exchange, key)) co_return Status::kSessionLost;
-  auto caching = exchange.GetCoreSession().AcknowledgeBreak(key, retained);
-  // The break of an unverified lease is in no lease table.
-  if (retained == Caching::kNone && exchange.connection.GetUnverifiedLeases().MarkVerified(key))
-    caching = retained;
+  sessions::Session& session = exchange.GetCoreSession();
+  auto caching = exchange.IsFromLinux() ? co_await session.AcknowledgeFlush(key, retained)
+                                        : session.AcknowledgeBreak(key, retained);
+  if (AcknowledgePendingBreak(exchange, key) && !caching) caching = retained;
   if (!caching) co_return caching.error();
   AppendStructure(exchange.output,
                   LeaseAcknowledgement{.key = request.key, .state = ToInteger(*caching)});

@@ -3,9 +3,9 @@
 #include "file_store/stream_format.h"
 #include "files/open/open_rules.h"
 #include "frontend/smb/commands/commands.h"
+#include "frontend/smb/linux_client/linux_opens.h"
 #include "frontend/smb/wire/create_contexts.h"
 #include "frontend/smb/wire/file_summary.h"
-#include "sessions/continuity/cache_tag.h"
 #include "sessions/continuity/durable_service.h"
 
 namespace godwit::frontend::smb {
@@ -14,7 +14,6 @@ namespace {
 constexpr std::uint32_t kMaxImpersonationLevel = 3;
 constexpr std::uint32_t kReservedAccess = 0x0CE0FE00;
 constexpr std::uint32_t kReservedOptions = 0xFF000000;
-constexpr Duration kPollInterval = 10ms;
 
 struct DiskIdContext {
   Le64 file_id;
@@ -59,7 +58,6 @@ struct OpenExtras {
   CreateContexts contexts;
   std::optional<records::LeaseRequest> lease;
   Durability durability;
-  bool has_lost_lease = false;  // A reconnection with its lease key has failed.
 };
 
 Status ParseExtras(const Exchange& exchange, const CreateRequest& request, OpenExtras& extras) {
@@ -83,127 +81,17 @@ Status ParseExtras(const Exchange& exchange, const CreateRequest& request, OpenE
   return Status::kSuccess;
 }
 
-bool RequestsWriteAccess(const files::OpenOptions& options) {
-  return HasAny(files::GetAccessClasses(options.access), locking::Access::kWrite) ||
-         HasAny(options.access, files::AccessMask::kMaximumAllowed);
-}
-
-// Linux keeps its cached data and locks if it loses a lease without a break. So it gets caching
-// only if it will reconnect the handle at once. The open that follows a failed reconnection gets
-// none, unless FileLease::ResumeLostLease finds the cache valid.
-void LimitCachingOfLinux(const Exchange& exchange, const files::OpenOptions& options,
-                         OpenExtras& extras) {
-  if (!extras.lease || !exchange.IsFromLinux()) return;
-  records::LeaseRequest& lease = *extras.lease;
-  lease.is_key_of_inode = true;
-  const auto* durable = std::get_if<sessions::DurableRequest>(&extras.durability);
-  const auto* lost =
-      lease.key ? exchange.connection.GetLostLeases().FindLease(*lease.key) : nullptr;
-  const bool is_persistent = durable != nullptr && durable->is_persistent;
-  if (!is_persistent) lease.caching = records::Caching::kNone;
-  if (lost == nullptr) return;
-  extras.has_lost_lease = true;
-  lease.replaces_lost_lease = is_persistent;
-  // A truncation also discards the client's cached pages.
-  if (RequestsWriteAccess(options) && !lost->cache_tags.empty() &&
-      !files::IsTruncating(options.disposition)) {
-    lease.lost_cache_tags = lost->cache_tags;
-    lease.caching = lease.caching | records::Caching::kRead;
-  } else {
-    lease.caching = is_persistent ? records::Caching::kRead : records::Caching::kNone;
-  }
-}
-
-// Without the response to a successful open, only a break tells Linux that its lease is lost. And
-// only a break makes it discard the pages that a program has mapped.
-void EndCachingOfLinux(const Exchange& exchange, const records::LeaseKey& key,
-                       bool needs_acknowledgement = false) {
-  // Linux ignores a break unless its epoch is newer than that of the lease, which is unknown.
-  constexpr std::uint16_t kEpoch = INT16_MAX;
-  exchange.connection.SendLeaseBreak(
-      exchange.GetCoreSession().GetId(), {},
-      {{key, records::Caching::kAll, kEpoch, needs_acknowledgement}, records::Caching::kNone});
-}
-
 Task<Result<sessions::OpenedFile>> ReconnectHandle(Exchange& exchange, std::string path,
-                                                   const sessions::ReconnectRequest& request) {
-  const auto phase_request = exchange.connection.GetReconnectionPhase().TrackReconnection(
-      request.handle_id, request.lease_key);
+                                                   const OpenExtras& extras) {
+  const auto& request = std::get<sessions::ReconnectRequest>(extras.durability);
   auto file = co_await exchange.GetCoreSession().Reconnect(exchange.chain.tree_id, path, request);
-  if (!request.lease_key || !exchange.IsFromLinux()) co_return file;
-  ClientConnection& connection = exchange.connection;
-  if (file) {
-    connection.GetUnverifiedLeases().MarkVerified(*request.lease_key);
-    co_return file;
+  if (!exchange.IsFromLinux()) co_return file;
+  if (!file) {
+    co_return Fail(co_await DecideReplacement(exchange, std::move(path),
+                                              extras.contexts.version_time, request, file.error()));
   }
-  const HandleTags tags = DecodeHandleTags({request.persistent_id, request.volatile_id});
-  const auto cache_tags =
-      co_await connection.GetServer().sessions.GetDurableService().CollectCacheTags(
-          request.handle_id, tags.cache_tag);
-  connection.GetLostLeases().AddHandle(*request.lease_key, tags, cache_tags,
-                                       exchange.header.process_id);
-  // No open follows any other status.
-  if (file.error() != Status::kObjectNameNotFound) EndCachingOfLinux(exchange, *request.lease_key);
+  CompleteReconnection(exchange, *file);
   co_return file;
-}
-
-// Linux reconnects in the background, so a program's open can arrive first with the key of a lost
-// lease. The client would then keep its old pages, and send them through that handle.
-Task<> WaitForReconnections(const Exchange& exchange, records::LeaseKey key, bool can_write) {
-  ClientConnection& connection = exchange.connection;
-  if (connection.GetLostLeases().AwaitsReplacement(key, can_write)) co_return;
-  while (connection.GetReconnectionPhase().IsActive() && !exchange.GetCoreSession().HasEnded()) {
-    co_await SleepFor(connection.GetServer().environment.scheduler, kPollInterval);
-  }
-}
-
-// The reconnections can pause for any time. So if a node knows that the client may have cached
-// writes under this key, a break precedes the open. Linux then flushes them through the old handle,
-// whose reconnection presents its cache tag, or acknowledges that it has none.
-Task<> VerifyLease(const Exchange& exchange, records::LeaseRequest& lease) {
-  constexpr Duration kBreakTimeout = 10s;
-  ClientConnection& connection = exchange.connection;
-  ServerContext& server = connection.GetServer();
-  UnverifiedLeases& unverified = connection.GetUnverifiedLeases();
-  const records::LeaseKey key = *lease.key;
-  LostLeases& lost_leases = connection.GetLostLeases();
-  if (lost_leases.AwaitsReplacement(key, /*can_write=*/true)) co_return;
-  if (!unverified.IsLoaded())
-    unverified.LoadKeys(
-        co_await server.sessions.GetDurableService().CollectCachingKeys(key.client));
-  const auto is_pending = [&] {
-    return unverified.HasKey(key) && !lost_leases.AwaitsReplacement(key, /*can_write=*/true) &&
-           !exchange.GetCoreSession().HasEnded();
-  };
-  if (!is_pending()) co_return;
-  server.environment.counters.Increment("smb.unverified_lease_breaks");
-  lease.caching = records::Caching::kNone;  // Linux applies the break to its pending open.
-  Scheduler& scheduler = server.environment.scheduler;
-  const Time deadline = scheduler.GetTime() + kBreakTimeout;
-  // Linux acknowledges no break that makes it close its last handle. It does acknowledge the next.
-  Time break_time = scheduler.GetTime();
-  for (Duration interval = 200ms; is_pending() && scheduler.GetTime() < deadline;) {
-    if (scheduler.GetTime() >= break_time) {
-      EndCachingOfLinux(exchange, key, /*needs_acknowledgement=*/true);
-      break_time = scheduler.GetTime() + std::exchange(interval, 2 * interval);
-    }
-    co_await SleepFor(scheduler, kPollInterval);
-  }
-  if (is_pending())
-    lost_leases.AddHandle(key, {.can_write = true}, {&sessions::kUnknownStateTag, 1},
-                          exchange.header.process_id);
-}
-
-std::optional<HandleTags> MakeHandleTags(const Exchange& exchange, const OpenExtras& extras,
-                                         const sessions::OpenedFile& file) {
-  if (!exchange.IsFromLinux() || !extras.lease || !extras.lease->key) return std::nullopt;
-  const files::Handle* handle = exchange.GetCoreSession().FindHandle(file.handle_id);
-  if (handle == nullptr) return std::nullopt;
-  const WallTime now = exchange.connection.GetServer().environment.scheduler.GetWallTime();
-  return HandleTags{.cache_tag = sessions::MakeCacheTag(*handle->claim, file.info, now),
-                    .identity_tag = HashFileIdentity(file.info),
-                    .can_write = HasAny(files::GetAccessClasses(GetDataAccess(*handle)),
-                                        locking::Access::kWrite)};
 }
 
 // Lets a CANCEL end the open's wait for a lease break.
@@ -227,58 +115,23 @@ Task<Result<sessions::OpenedFile>> OpenHandle(Exchange& exchange, const OpenExtr
   co_return co_await session.Open(tree_id, path, options);
 }
 
-// Linux opens the lost handle's path, which can have another file by now, and would use that
-// through the program's old descriptor.
-Task<Result<sessions::OpenedFile>> ReplaceLostHandle(Exchange& exchange, const OpenExtras& extras,
-                                                     std::string_view path,
-                                                     files::OpenOptions options) {
-  LostLeases& lost_leases = exchange.connection.GetLostLeases();
-  const records::LeaseKey key = *extras.lease->key;
-  const std::uint64_t version = lost_leases.GetVersion();
-  auto file = co_await OpenHandle(exchange, extras, path, options);
-  // Any other disposition is that of a program's own open, which may have changed the file.
-  if (file &&
-      !lost_leases.ReplaceHandles(key, version, RequestsWriteAccess(options),
-                                  HashFileIdentity(file->info), exchange.header.process_id) &&
-      options.disposition == files::Disposition::kOpen) {
-    std::ignore = co_await exchange.GetCoreSession().Close(file->handle_id);
-    file = Fail(Status::kInvalidParameter);
-  }
-  const bool has_caching = file && file->lease && file->lease->caching != records::Caching::kNone;
-  if (!file || (!has_caching && extras.lease->replaces_lost_lease))
-    EndCachingOfLinux(exchange, key);
-  co_return file;
-}
-
 Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequest& request,
                                             OpenExtras& extras) {
   const auto encoded_path = request.path.ReadFrom(exchange.message);
   if (!encoded_path) co_return Fail(Status::kInvalidParameter);
   const Status status = ParseExtras(exchange, request, extras);
   // A reconnection ignores the request's other fields.
-  if (const auto* reconnect = std::get_if<sessions::ReconnectRequest>(&extras.durability)) {
-    co_return co_await ReconnectHandle(exchange, DecodeUtf16(*encoded_path).value_or(""),
-                                       *reconnect);
-  }
+  if (std::holds_alternative<sessions::ReconnectRequest>(extras.durability))
+    co_return co_await ReconnectHandle(exchange, DecodeUtf16(*encoded_path).value_or(""), extras);
   auto options = ParseOptions(request);
   if (!options) co_return Fail(options.error());
   if (status != Status::kSuccess) co_return Fail(status);
-  ReconnectionPhase& phase = exchange.connection.GetReconnectionPhase();
-  const bool can_write = RequestsWriteAccess(*options);
-  const bool may_have_old_pages = phase.HasStarted() && extras.lease && extras.lease->key;
-  if (may_have_old_pages) {
-    co_await WaitForReconnections(exchange, *extras.lease->key, can_write);
-    if (can_write && !files::IsTruncating(options->disposition))
-      co_await VerifyLease(exchange, *extras.lease);
-  }
+  const auto* const durable = std::get_if<sessions::DurableRequest>(&extras.durability);
   // A forced drain or a stop is about to close this handle, which would lose its cached writes.
-  if (extras.lease && exchange.connection.GetServer().sessions.GetDrainer().ShouldDenyWriteCaching(
-                          std::get_if<sessions::DurableRequest>(&extras.durability))) {
+  if (extras.lease &&
+      exchange.connection.GetServer().sessions.GetDrainer().ShouldDenyWriteCaching(durable)) {
     extras.lease->caching = extras.lease->caching - records::Caching::kWrite;
   }
-  LimitCachingOfLinux(exchange, *options, extras);
-  const auto phase_request =
-      extras.has_lost_lease ? phase.TrackReplacement(*extras.lease->key) : std::nullopt;
   const CreateContexts& contexts = extras.contexts;
   if (contexts.descriptor) options->descriptor = &*contexts.descriptor;
   options->client_attributes = contexts.attributes;
@@ -309,11 +162,11 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
     }
     if (snapshot.error() != Status::kRetry) co_return Fail(snapshot.error());
   }
-  auto file = co_await (extras.has_lost_lease ? ReplaceLostHandle : OpenHandle)(
-      exchange, extras, file_path, *options);
-  if (file && may_have_old_pages && can_write)
-    exchange.connection.GetUnverifiedLeases().MarkVerified(*extras.lease->key);
-  co_return file;
+  const auto open = [&](files::OpenOptions open_options) {
+    return OpenHandle(exchange, extras, file_path, open_options);
+  };
+  if (!exchange.IsFromLinux()) co_return co_await open(*options);
+  co_return co_await OpenLinuxHandle(exchange, file_path, *options, extras.lease, durable, open);
 }
 
 // A replay that asks for less than its first execution is told no more than it asks for.
@@ -351,11 +204,14 @@ Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
   if (const std::uint16_t sequence = exchange.GetChannelSequence(); sequence != 0) {
     if (OpenState* open = exchange.FindOpen()) open->channel_sequence.SetValue(sequence);
   }
-  CreateResponse response{.oplock_level = ToInteger(ToOplockLevel(opened->lease)),
-                          .action = ToInteger(opened->action),
-                          .summary = SummarizeFile(opened->info),
-                          .file_id = chain.session->GetFileId(
-                              opened->handle_id, MakeHandleTags(exchange, extras, *opened))};
+  CreateResponse response{
+      .oplock_level = ToInteger(ToOplockLevel(opened->lease)),
+      .action = ToInteger(opened->action),
+      .summary = SummarizeFile(opened->info),
+      .file_id = chain.session->GetFileId(
+          opened->handle_id,
+          MakeHandleTags(exchange, std::get_if<sessions::ReconnectRequest>(&extras.durability),
+                         *opened))};
   CreateContextWriter writer;
   if (contexts.queries_maximal_access) writer.AppendMaximalAccess(opened->maximal_access);
   if (contexts.queries_file_id) AppendDiskId(exchange, writer);
@@ -386,8 +242,9 @@ Task<Status> ExecuteClose(Exchange& exchange, CloseRequest request) {
   }
   AppendStructure(exchange.output, response);
   if (exchange.chain.snapshot) co_return Status::kSuccess;
-  exchange.connection.GetServer().sessions.GetDurableService().HandleClose(
-      *exchange.chain.handle_id);
+  if (const auto tags = DecodeHandleTags(request.file_id);
+      tags && tags->grant_id != files::kNoGrantId)
+    co_await exchange.GetCoreSession().RemoveCacheOwner(*exchange.chain.handle_id);
   co_return co_await exchange.GetCoreSession().Close(*exchange.chain.handle_id);
 }
 

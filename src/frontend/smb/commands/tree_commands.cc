@@ -64,7 +64,7 @@ Task<Status> ExecuteTreeConnect(Exchange& exchange, TreeConnectRequest request) 
   }
   // The client's programs can take locks from its leases before it has reconnected the handles.
   if (is_continuous) co_await session.core->AnnounceReconnections(negotiation.GetClientGuid());
-  if (is_continuous && session.has_predecessor) exchange.connection.GetReconnectionPhase().Start();
+  exchange.connection.GetReconnectionState().has_predecessor |= session.has_predecessor;
   session.trees.emplace(tree_id, is_ipc ? TreeKind::kIpc : TreeKind::kShare);
   exchange.chain.tree_id = tree_id;
   using enum files::AccessMask;

@@ -1,0 +1,224 @@
+#include "frontend/smb/linux_client/linux_opens.h"
+
+#include <algorithm>
+
+#include "file_store/stream_format.h"
+#include "files/handles/handle.h"
+#include "records/leases/lease_table.h"
+
+namespace godwit::frontend::smb {
+namespace {
+
+using files::Disposition;
+using records::Caching;
+using records::LostCache;
+
+// Each thread of the client has one. A further reconnection is refused, and repeated later.
+constexpr std::size_t kMaxReplacementCount = 1024;
+constexpr Duration kBreakTimeout = 10s;
+constexpr Duration kFirstBreakInterval = 200ms;
+
+// Linux ignores the state of a break unless its epoch is newer than the lease's, which is unknown.
+constexpr std::uint16_t kNewestEpoch = INT16_MAX;
+// The state of an open in progress that no break has reached. A break sets it to its own.
+constexpr auto kUnbrokenState = static_cast<Caching>(0xFE);
+
+// Those that Linux translates to ENOENT.
+bool MeansNotFound(Status status) {
+  return status == Status::kObjectNameNotFound || status == Status::kObjectPathNotFound ||
+         status == Status::kObjectNameInvalid || status == Status::kDeletePending ||
+         status == Status::kBadNetworkName || status == kNoSuchFile;
+}
+
+bool RequestsWriteAccess(const files::OpenOptions& options) {
+  return HasAny(files::GetAccessClasses(options.access), locking::Access::kWrite) ||
+         HasAny(options.access, files::AccessMask::kMaximumAllowed);
+}
+
+// Returns false if the open discards the client's pages, or reaches no file that can have any.
+bool CanCarryPages(Disposition disposition) {
+  return disposition == Disposition::kOpen || disposition == Disposition::kOpenIf;
+}
+
+// Only a break makes Linux send its dirty pages, and discard those that a program has mapped.
+void EndCaching(const Exchange& exchange, const records::LeaseKey& key,
+                bool needs_acknowledgement) {
+  exchange.connection.SendLeaseBreak(
+      exchange.GetCoreSession().GetId(), {},
+      {{key, Caching::kAll, kNewestEpoch, needs_acknowledgement}, Caching::kNone});
+}
+
+// Returns false if the client does not acknowledge the break. It does so also without a lease,
+// because it has an open with that key in progress.
+Task<bool> BreakLostLease(const Exchange& exchange, records::LeaseKey key) {
+  const Environment& environment = exchange.connection.GetServer().environment;
+  ReconnectionState& state = exchange.connection.GetReconnectionState();
+  ReconnectionState::PendingBreak& pending = state.pending_breaks[key];
+  ++pending.open_count;
+  Scheduler& scheduler = environment.scheduler;
+  const Time deadline = scheduler.GetTime() + kBreakTimeout;
+  Timer repetition(scheduler);
+  // Linux acknowledges no break that makes it close its last handle. It does acknowledge the next.
+  for (Duration interval = kFirstBreakInterval; !pending.is_acknowledged &&
+                                                scheduler.GetTime() < deadline &&
+                                                !exchange.GetCoreSession().HasEnded();) {
+    if (!repetition.IsPending()) {
+      environment.counters.Increment("smb.lost_lease_breaks");
+      EndCaching(exchange, key, /*needs_acknowledgement=*/true);
+      repetition.Start(
+          std::min(std::exchange(interval, 2 * interval), deadline - scheduler.GetTime()),
+          [&state] { state.break_progress.NotifyAll(); });
+    }
+    co_await state.break_progress.Wait();
+  }
+  const bool is_acknowledged = pending.is_acknowledged;
+  if (--pending.open_count == 0) state.pending_breaks.erase(key);
+  co_return is_acknowledged;
+}
+
+Task<Result<sessions::OpenedFile>> ReplaceLostHandle(Exchange& exchange, sessions::HandleId lost_id,
+                                                     files::OpenOptions options,
+                                                     std::optional<records::LeaseRequest>& lease,
+                                                     OpenFunction open) {
+  auto& replacements = exchange.connection.GetReconnectionState().replacements;
+  const HandleTags tags = replacements.at(lost_id).tags;
+  const bool can_cache = lease && lease->key && lease->caching != Caching::kNone;
+  if (lease && lease->key) {
+    lease->replaces_lost_lease = true;
+    lease->caching = lease->caching | Caching::kRead;
+    if (tags.can_write) lease->lost_grant_id = tags.grant_id;
+  }
+  auto file = co_await open(options);
+  if (file && HashFileIdentity(file->info) != tags.identity_tag) {
+    // The path has changed since the reconnection. A program's own open looks the same, so only a
+    // new connection makes sure that the lost handle's next attempt is a reconnection again.
+    std::ignore = co_await exchange.GetCoreSession().Close(file->handle_id);
+    exchange.connection.ResetAfterProtocolError("a lost handle's path has another file");
+    co_return Fail(Status::kFileClosed);
+  }
+  if (file) replacements.erase(lost_id);
+  if (can_cache && (!file || !file->lease || file->lease->caching == Caching::kNone))
+    EndCaching(exchange, *lease->key, file && file->grant_id != files::kInvalidGrantId);
+  co_return file;
+}
+
+Task<Result<sessions::OpenedFile>> OpenAfterBreak(Exchange& exchange, files::OpenOptions options,
+                                                  records::LeaseRequest& lease, OpenFunction open) {
+  if (options.disposition == Disposition::kOpenIf) {
+    options.disposition = Disposition::kCreate;
+    if (auto file = co_await open(options)) co_return file;
+    options.disposition = Disposition::kOpenIf;
+  }
+  if (!co_await BreakLostLease(exchange, *lease.key)) {
+    lease.caching = Caching::kNone;
+    if (RequestsWriteAccess(options)) lease.lost_cache = LostCache::kOutdated;
+  }
+  co_return co_await open(options);
+}
+
+}  // namespace
+
+Task<Status> DecideReplacement(Exchange& exchange, std::string path,
+                               std::optional<files::VersionTime> version_time,
+                               sessions::ReconnectRequest request, Status status) {
+  sessions::Session& session = exchange.GetCoreSession();
+  ReconnectionState& state = exchange.connection.GetReconnectionState();
+  state.has_predecessor = true;
+  state.replacements.erase(request.handle_id);
+  const auto tags = DecodeHandleTags({request.persistent_id, request.volatile_id});
+  const auto parts = files::ParseStreamPath(path);
+  if (status == Status::kObjectNameNotFound && tags && parts) {
+    const auto file = co_await session.InspectLostFile(
+        exchange.chain.tree_id, parts->file, version_time,
+        tags->can_write ? request.lease_key : std::nullopt, tags->grant_id);
+    if (file && HashFileIdentity(file->info) == tags->identity_tag &&
+        file->lost_cache != LostCache::kOutdated &&
+        state.replacements.size() < kMaxReplacementCount) {
+      state.replacements[request.handle_id] = {
+          {exchange.header.process_id, exchange.chain.tree_id, std::string(parts->file),
+           request.lease_key, tags->can_write},
+          *tags};
+      co_return Status::kObjectNameNotFound;
+    }
+    if (!file) status = file.error();
+  }
+  exchange.connection.GetServer().environment.counters.Increment("smb.refused_replacements");
+  // Linux repeats the reconnection at each use of the descriptor. This break would cancel the
+  // acknowledgement of another one.
+  if (request.lease_key && !state.pending_breaks.contains(*request.lease_key) &&
+      !session.KnowsCache(*request.lease_key)) {
+    EndCaching(exchange, *request.lease_key, /*needs_acknowledgement=*/false);
+  }
+  co_return MeansNotFound(status) ? Status::kFileClosed : status;
+}
+
+void CompleteReconnection(const Exchange& exchange, const sessions::OpenedFile& file) {
+  if (file.lease && file.lease->key && file.lease->caching == Caching::kNone &&
+      !exchange.connection.GetReconnectionState().pending_breaks.contains(*file.lease->key)) {
+    EndCaching(exchange, *file.lease->key, /*needs_acknowledgement=*/false);
+  }
+}
+
+Task<Result<sessions::OpenedFile>> OpenLinuxHandle(Exchange& exchange, std::string_view path,
+                                                   files::OpenOptions options,
+                                                   std::optional<records::LeaseRequest>& lease,
+                                                   const sessions::DurableRequest* durable,
+                                                   OpenFunction open) {
+  ReconnectionState& state = exchange.connection.GetReconnectionState();
+  if (lease) {
+    lease->is_key_of_inode = true;
+    lease->may_have_lost_handles = state.has_predecessor;
+    // Linux uses a lease until its handle's reconnection, which only such a handle makes at once.
+    if (durable == nullptr || !durable->is_persistent) lease->caching = Caching::kNone;
+  }
+  if (!state.has_predecessor || !CanCarryPages(options.disposition))
+    co_return co_await open(options);
+
+  const ReplacementKey key{exchange.header.process_id, exchange.chain.tree_id, std::string(path),
+                           lease ? lease->key : std::nullopt, RequestsWriteAccess(options)};
+  const auto replacement = std::ranges::find_if(
+      state.replacements, [&key](const auto& entry) { return entry.second.key == key; });
+  if (replacement != state.replacements.end())
+    co_return co_await ReplaceLostHandle(exchange, replacement->first, options, lease, open);
+  if (!key.lease_key || options.kind == files::FileKind::kDirectory ||
+      !exchange.connection.GetNegotiation().OffersContinuousAvailability() ||
+      exchange.GetCoreSession().KnowsCache(*key.lease_key)) {
+    co_return co_await open(options);
+  }
+  co_return co_await OpenAfterBreak(exchange, options, *lease, open);
+}
+
+std::optional<HandleTags> MakeHandleTags(const Exchange& exchange,
+                                         const sessions::ReconnectRequest* reconnection,
+                                         const sessions::OpenedFile& file) {
+  if (!exchange.IsFromLinux()) return std::nullopt;
+  if (reconnection != nullptr)
+    return DecodeHandleTags({reconnection->persistent_id, reconnection->volatile_id});
+  const files::Handle* handle = exchange.GetCoreSession().FindHandle(file.handle_id);
+  if (handle == nullptr) return std::nullopt;
+  const bool can_write =
+      HasAny(files::GetAccessClasses(GetDataAccess(*handle)), locking::Access::kWrite);
+  const records::LeaseEntry* lease = handle->claim->lease;
+  const bool may_cache_writes = can_write && lease != nullptr && lease->lease.MayHaveCachedWrites();
+  return HandleTags{.grant_id = may_cache_writes ? file.grant_id : files::kNoGrantId,
+                    .identity_tag = HashFileIdentity(file.info),
+                    .can_write = can_write};
+}
+
+bool AcknowledgePendingBreak(const Exchange& exchange, const records::LeaseKey& key) {
+  ReconnectionState& state = exchange.connection.GetReconnectionState();
+  const auto pending = state.pending_breaks.find(key);
+  if (pending == state.pending_breaks.end()) return false;
+  pending->second.is_acknowledged = true;
+  state.break_progress.NotifyAll();
+  // Linux has applied the break to its open in progress, which would get no caching. It ignores
+  // this epoch for a handle that it has.
+  sessions::Session& session = exchange.GetCoreSession();
+  if (!session.KnowsCache(key)) {
+    exchange.connection.SendLeaseBreak(session.GetId(), {},
+                                       {{key, Caching::kNone, /*epoch=*/0}, kUnbrokenState});
+  }
+  return true;
+}
+
+}  // namespace godwit::frontend::smb

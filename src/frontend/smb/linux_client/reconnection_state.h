@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "effects/wait_queue.h"
+#include "frontend/smb/wire/file_id.h"
+#include "records/leases/lease_types.h"
+#include "sessions/ids.h"
+
+namespace godwit::frontend::smb {
+
+// The fields in which the open that replaces a lost handle equals its failed reconnection.
+struct ReplacementKey {
+  std::uint32_t process_id = 0;
+  sessions::TreeId tree_id{};
+  std::string path;
+  std::optional<records::LeaseKey> lease_key;
+  bool can_write = false;
+
+  friend bool operator==(const ReplacementKey&, const ReplacementKey&) = default;
+};
+
+// What one connection knows of a Linux client's earlier ones; see linux_opens.h.
+struct ReconnectionState {
+  // Lasts from the answer to a reconnection until the open that the same thread sends next.
+  struct Replacement {
+    ReplacementKey key;
+    HandleTags tags;
+  };
+
+  struct PendingBreak {
+    int open_count = 0;  // Of those that await it.
+    bool is_acknowledged = false;
+  };
+
+  explicit ReconnectionState(Scheduler& scheduler) : break_progress(scheduler) {}
+
+  // Its logon has named a previous session, or it has tried to reconnect a lost handle.
+  bool has_predecessor = false;
+  std::map<sessions::HandleId, Replacement> replacements;  // By the lost handle.
+  std::map<records::LeaseKey, PendingBreak> pending_breaks;
+  WaitQueue break_progress;
+};
+
+}  // namespace godwit::frontend::smb

@@ -1,5 +1,7 @@
 # A Linux program's old descriptor wrote into a new file
 
+A [later design](linux-lost-handles.md) has replaced these fixes.
+
 **Found by** an independent tester (a model) of saves, with the kernel's client.
 
 **Symptom.** A program had a file open, and another client replaced or rotated it. After the next stop, drain or crash of the mount's node, the old descriptor read the

@@ -1,5 +1,7 @@
 # Linux wrote a lost lease's dirty page over another client's save
 
+A [later design](linux-lost-handles.md) has replaced these fixes.
+
 **Found by** a developer (a model), who tried a reviewer's suspicion (D6) with the kernel's client.
 
 **Symptom.** A program had a cached write when its node failed. Another client saved the file. The program's `fsync` then succeeded, and its whole old

@@ -67,6 +67,9 @@ By fact 4, any new open can carry a lost lease's pages, also a reader's clean on
 | Keep the keys in the file's attribute | It needs a sync at each grant, a write by each reader, and misses a replaced file |
 | A break before each open whose key has no lease on the node | Chosen, on a connection that replaces a lost one. It needs no knowledge. 0.3.0 had rejected it, because by fact 5 the open loses its caching. A second notification (fact 6) undoes that |
 
+The first version broke before every open with a key. The source of 6.12 shows that its renames and deletions have the key too, but no open in progress, so each would have waited for the timeout of 10 s.
+They request no caching, and now count as opens without a key. That is from reading: no test runs 6.12. The same holds for the open with which a mount with `sfu` reads a special file, which still waits.
+
 One notification with the state 0xFE would do both in 6.1. Kernels before 5.5 would take it for read caching and keep their pages, so the first one is an ordinary break.
 
 ## A reused inode number
@@ -97,4 +100,13 @@ reconnects all handles of a default mount, opens nothing else.
 
 ## Cost
 
-COST
+Calls on the file for an open of an existing file, one write and the close, counted on the tests' FUSE storage:
+
+| Client | Additional cost |
+|---|---|
+| Any, if the file has no cache owners | None. The budgets of docs/budgets.md are unchanged |
+| A Linux writer that gets write caching | `setxattr` at the open. The attribute lock, `getxattr` and `removexattr` at the close. The change time advances |
+| The first change of a handle that has moved, or whose file has owners | The attribute lock and `getxattr`; `setxattr` and a sync if it outdates one |
+| Linux, on a connection that replaces a lost one | One round trip to the client for each open of an existing file without a lease, and a sync for each grant of write caching to a writer of such a file |
+
+Only the first two rows were counted, and no latency was measured. In exchange, an open no longer waits 1 s after a failover, and a failed reconnection asks no other node for tags.

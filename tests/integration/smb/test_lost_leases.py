@@ -545,6 +545,17 @@ def test_client_without_cached_writes_acknowledges_the_break_and_caches(
         Status.SUCCESS, [])
 
 
+def test_open_that_requests_no_caching_awaits_no_break(start_cluster, connect_smb):
+    """Linux 6.12 deletes and renames through such an open, and would not acknowledge one."""
+    cluster = start_cluster(1)
+    handle = open_written_file(connect_smb(cluster, 0, CachingLinuxClient))
+    crash_cluster(cluster)
+    client = connect_smb(cluster, 0, CachingLinuxClient, previous_session_id=1)
+    client.open_leased("file", "", disposition=OPEN, key=handle.key)
+    assert client.take_breaks() == []
+    assert_write_needs_unchanged_file(client, handle, connect_smb(cluster), is_saved=True)
+
+
 def test_reconnected_lease_keeps_its_caching_at_a_new_open(fresh_cluster, connect_smb):
     old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
     handle = old_client.open_persistent("file")

@@ -37,7 +37,8 @@ Task<> CachingClient::Run() {
   if (co_await Connect() == Status::kSuccess && co_await Open() == Status::kSuccess) {
     while (random_.DrawBool(0.9)) {
       if (random_.DrawBool(0.1)) co_await Disconnect();
-      if (!IsConnected() && !co_await Reconnect()) {
+      if (grant_id_ && random_.DrawBool(0.3)) co_await Disconnect();
+      if (!IsConnected() && ((grant_id_ && random_.DrawBool(0.7)) || !co_await Reconnect())) {
         co_await InspectLostFile();
         break;
       }

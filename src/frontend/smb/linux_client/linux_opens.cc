@@ -165,6 +165,12 @@ Task<Result<sessions::OpenedFile>> OpenLinuxHandle(Exchange& exchange, std::stri
                                                    const sessions::DurableRequest* durable,
                                                    OpenFunction open) {
   ReconnectionState& state = exchange.connection.GetReconnectionState();
+  // Linux 6.12 has the key in the compound of a rename, deletion or truncation, so that it spares
+  // its own lease. That open carries no pages, and the client would acknowledge no break for it.
+  if (state.has_predecessor && lease && lease->key && lease->caching == Caching::kNone &&
+      !exchange.GetCoreSession().KnowsCache(*lease->key)) {
+    lease.reset();
+  }
   if (lease) {
     lease->is_key_of_inode = true;
     lease->may_have_lost_handles = state.has_predecessor;

@@ -45,6 +45,15 @@ with backup intent broke leases. Windows sends that intent with most such opens.
 
 Backup and restore are one role, as in Windows' Backup Operators. The share's read list gives an account that can only back up.
 
+Before backup intent, an administrator had to change a file's permissions to read it, which left a `set_acl` event. So the intent has an event too:
+
+| Record | Result |
+|---|---|
+| Only an open that would otherwise fail | Needs a second path walk and access check, without the intent |
+| Only opens of a file's data | Misses the listing of a private directory, and a creation in it |
+| Every open | Windows opens each file that it displays for its attributes, and a compound query of them opens no handle |
+| Every open that can do more than read attributes | Chosen. It is decided from the request and the token |
+
 ## Hidden entries
 
 A listing's values had no permissions, neither from the storage nor in the master's reply. A hiding listing now requests them, and
@@ -93,3 +102,6 @@ The setting `help_desk_group` remains for compatibility. Its check asked a contr
 The calls of `srvsvc` send the same administration requests as the command line, and so need no authorization or audit code. A file
 ID has 32 bits, and a handle is named by 128. A table per pipe would fail, because clients list and close on different connections. So
 the ID is a hash, and a close lists all handles again. Of 120,000 handles about two pairs collide; a close then refuses both.
+
+`NetrConnectionEnum` and a share's number of connections are not implemented. They need each session's connected shares in
+`InspectResponse`; the handles' paths would miss a connection without an open file.

@@ -1,5 +1,8 @@
 // The methods of Session that open files and manage their leases.
 
+#include <fmt/format.h>
+
+#include "file_store/access_rules.h"
 #include "files/handles/handle.h"
 #include "files/io/cache_owners.h"
 #include "files/open/open_rules.h"
@@ -9,6 +12,25 @@
 #include "sessions/session.h"
 
 namespace godwit::sessions {
+namespace {
+
+// Returns true if the open uses the backup or restore privilege for more than reading attributes,
+// which Windows does with backup intent for each file that it displays.
+bool IsAuditedBackupOpen(const files::Tree& tree, const files::OpenOptions& options) {
+  using enum files::AccessMask;
+  return files::SelectTree(tree, options.access).token->GetOptions().has_backup_intent &&
+         (options.disposition != files::Disposition::kOpen ||
+          HasAny(options.access, ~(kReadAttributes | kSynchronize | kBackupIntent)));
+}
+
+std::string DescribeBackupOpen(files::AccessMask access, files::CreateAction action) {
+  std::string detail =
+      fmt::format("access:{:#x}", ToInteger(access & ~files::AccessMask::kBackupIntent));
+  if (action == files::CreateAction::kOpened) return detail;
+  return detail + (action == files::CreateAction::kCreated ? " created" : " overwritten");
+}
+
+}  // namespace
 
 Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
                                        files::OpenOptions options,
@@ -26,10 +48,16 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
   }
   const OperationTracker::Scope change(path_changes_);
   options.session = GetId();
+  const auto make_event = [&](std::string_view type) {
+    audit::Event event = MakeEvent(type, tree_id, path);
+    if (!options.stream_name.empty()) event.path.append(":").append(options.stream_name);
+    return event;
+  };
+  std::optional<audit::Event> backup_open;
+  if (IsAuditedBackupOpen(**tree, options)) backup_open = make_event("backup_open");
   std::optional<audit::Event> deletion;
   if (options.is_delete_on_close || native_options.is_temporary) {
-    deletion = MakeEvent("delete", tree_id, path);
-    if (!options.stream_name.empty()) deletion->path.append(":").append(options.stream_name);
+    deletion = make_event("delete");
     if (options.is_delete_on_close) deletion->detail = "on close";
   }
   Result<files::OpenResult> opened;
@@ -42,6 +70,10 @@ Task<Result<OpenedFile>> Session::Open(TreeId tree_id, std::string_view path,
     opened = co_await context_.files.Open(**tree, path, options).WithInterruption(&interruption);
     if (IsWithdrawn(opened) && is_cancelled()) opened = Fail(Status::kCancelled);
     operation.Complete();
+  }
+  if (opened && backup_open) {
+    backup_open->detail = DescribeBackupOpen(options.access, opened->action);
+    context_.policy.RecordEvent(*std::move(backup_open));
   }
   if (opened && native_options.is_temporary) {
     const Status status =

@@ -12,8 +12,8 @@ from permissions.share_site import PASSWORD, SOURCE, get_sid
 from permissions.windows_client import (
     ALLOW, AUDIT, AUDIT_PART, AUDIT_SUCCESS, BACKUP_INTENT, BACKUP_PART, CREATE, DACL_PART, DELETE,
     DENY, DIRECTORY, EVERYONE, FULL, HIGH_LEVEL, INHERITABLE, INHERITED, LABEL, LABEL_PART,
-    LOW_LEVEL, READ, READ_CONTROL, SYSTEM_SECURITY, WRITE, WRITE_DAC, WRITE_OWNER, WindowsClient,
-    encode_descriptor)
+    LOW_LEVEL, OPEN, READ, READ_CONTROL, SYSTEM_SECURITY, WRITE, WRITE_DAC, WRITE_OWNER,
+    WindowsClient, encode_descriptor)
 from smb.leasing_client import BATCH_OPLOCK
 from smb.raw_client import Status
 from smb.samba_programs import get_smb_address, run_smbclient
@@ -21,6 +21,8 @@ from smb.samba_programs import get_smb_address, run_smbclient
 AUDIT_ENTRY = (AUDIT, AUDIT_SUCCESS, DELETE, EVERYONE)
 FOREIGN_SID = "S-1-5-21-7-8-9-1105"
 BASIC_CLASS, ACCESS_CLASS, DISPOSITION_CLASS = 4, 8, 13
+READ_ATTRIBUTES, MAXIMUM_ALLOWED = 0x80, 0x2000000
+OVERWRITE = 4
 
 
 @pytest.fixture
@@ -85,6 +87,38 @@ def test_backup_intent_reads_and_restores_everything(private_site, connect_user,
     assert lena.write_data(stream_id, 0, b"3") == Status.SUCCESS
     assert [path.read_bytes() for path in (private_site.directory / "home").iterdir()] == [
         b"restored"]
+
+
+@pytest.mark.parametrize("role", ["backup-operator", "administrator"])
+def test_open_with_the_backup_privilege_is_audited(private_site, connect_user, grant_role, role):
+    site = private_site
+    grant_role(site.cluster, "lena", role)
+    hanna, lena = connect_user(site, "hanna"), connect_user(site, "lena")
+    # These have no event: no role, no intent, only attributes, and no file.
+    assert hanna.probe_open("home/mail", READ, BACKUP_INTENT) == Status.SUCCESS
+    assert lena.probe_open("", READ) == Status.SUCCESS
+    assert lena.probe_open("home/mail", READ_ATTRIBUTES, BACKUP_INTENT) == Status.SUCCESS
+    assert lena.probe_open("home/absent", READ, BACKUP_INTENT) == Status.OBJECT_NAME_NOT_FOUND
+
+    expected_events = []
+    for path, access, disposition, detail in (
+            ("home", READ, OPEN, f"access:{READ:#x}"),
+            ("home/mail", READ, OPEN, f"access:{READ:#x}"),
+            ("home/mail", READ_CONTROL, OPEN, f"access:{READ_CONTROL:#x}"),
+            ("home/mail", MAXIMUM_ALLOWED, OPEN, f"access:{MAXIMUM_ALLOWED:#x}"),
+            ("home/mail", READ_ATTRIBUTES, OVERWRITE, "access:0x80 overwritten"),
+            ("home/new", READ_ATTRIBUTES, CREATE, "access:0x80 created"),
+            ("home/mail:zone", WRITE, CREATE, f"access:{WRITE:#x} created")):
+        assert lena.probe_open(path, access, BACKUP_INTENT, disposition) == Status.SUCCESS
+        expected_events.append(("lena", path, detail))
+
+    def list_events():
+        output = site.cluster.run_cli("audit", "--json", "--type=backup_open", site.share).stdout
+        return [(event["user"], event["path"], event["detail"]) for event in json.loads(output)
+                if event["type"] == "backup_open"]
+
+    wait_until(lambda: len(list_events()) >= len(expected_events))
+    assert list_events() == expected_events
 
 
 def test_lists_of_the_share_limit_a_backup_operator(private_site, connect_user, grant_role):

@@ -56,13 +56,16 @@ Task<Result<proto::AdminResponse>> AdministerCluster(const proto::AdminRequest& 
   co_return response;
 }
 
+Task<Result<bool>> HidesUnreadableEntries(std::string share) { co_return share.size() % 2 == 0; }
+
 Task<> ExecuteCall(Pipe& pipe, const std::vector<std::string>& share_names) {
   const auto call = pipe.TakeCall();
   if (!call) co_return;
   FakeLookup lookup;
   pipe.CompleteCall(call->service == Service::kSrvsvc
-                        ? co_await CallServerService(call->operation, call->arguments,
-                                                     {share_names, AdministerCluster, lookup, {}})
+                        ? co_await CallServerService(
+                              call->operation, call->arguments,
+                              {share_names, AdministerCluster, lookup, {}, HidesUnreadableEntries})
                         : co_await CallLocalSecurityAuthority(call->operation, call->arguments,
                                                               {"alice", "S-1-5-21-1"}, lookup));
 }

@@ -31,6 +31,7 @@ constexpr char kIpcShareName[] = "IPC$";
 constexpr std::uint32_t kDiskShareType = 0;
 constexpr std::uint32_t kIpcShareType = 0x80000003;
 constexpr std::uint32_t kShareFlagsLevel = 1005;
+constexpr std::uint32_t kAccessBasedEnumerationFlag = 0x800;
 constexpr std::uint32_t kUnlimitedUserCount = UINT32_MAX;
 
 // These levels have the share's path on the server, which Windows shows only to administrators.
@@ -104,11 +105,18 @@ Task<StructureList> DescribeShares(const ServerView& server, std::uint32_t level
   for (const proto::ShareEntry& share : *shares) {
     Structure& fields = structures.emplace_back();
     const bool is_ipc = share.name() == kIpcShareName;
-    if (level != kShareFlagsLevel) fields.emplace_back(share.name());
-    if (level != 0 && level != kShareFlagsLevel)
+    if (level == kShareFlagsLevel) {
+      Result<bool> hides_entries = false;
+      if (!is_ipc) hides_entries = co_await server.hides_unreadable_entries(share.name());
+      if (!hides_entries) co_return Fail(ToNetError(hides_entries.error()));
+      fields.emplace_back(*hides_entries ? kAccessBasedEnumerationFlag : 0);
+      continue;
+    }
+    fields.emplace_back(share.name());
+    if (level != 0)
       fields.insert(fields.end(),
                     {is_ipc ? kIpcShareType : kDiskShareType, /*remark=*/std::string()});
-    if (level == 501 || level == kShareFlagsLevel) fields.emplace_back(/*flags=*/0U);
+    if (level == 501) fields.emplace_back(/*caching_flags=*/0U);
     if (!IsRestrictedShareLevel(level)) continue;
     fields.insert(fields.end(), {/*permissions=*/0U, kUnlimitedUserCount, /*connection_count=*/0U,
                                  GetWindowsPath(share.path()), /*password=*/nullptr});

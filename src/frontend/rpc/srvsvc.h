@@ -4,6 +4,7 @@
 // which Computer Management shows its shares, sessions and open files.
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,6 +20,8 @@ struct ServerView {
   AdminCall administer;
   identity::PrincipalLookup& principals;
   WallTime time;
+  // Returns the setting of one of `share_names`. It can wait for that share's storage.
+  std::function<Task<Result<bool>>(std::string)> hides_unreadable_entries;
 };
 
 Task<CallResult> CallServerService(std::uint16_t operation, std::string_view arguments,

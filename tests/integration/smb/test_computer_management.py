@@ -1,6 +1,7 @@
 """The calls of srvsvc, wkssvc and lsarpc that Windows' administration tools make."""
 
 import re
+import struct
 import time
 
 import pytest
@@ -10,7 +11,7 @@ from samba.dcerpc import lsa, security, srvsvc, wkssvc
 import godwit
 from administration.helpers import make_set_arguments
 from local_cluster import wait_until
-from smb.raw_client import EMPTY_BODY, Command, Status
+from smb.raw_client import EMPTY_BODY, Command, Status, encode_text
 from smb.samba_programs import get_credentials, get_smb_address
 from smb.test_browsing import run_on_server
 
@@ -116,6 +117,19 @@ def test_list_without_a_silent_node_is_refused_until_its_death(start_cluster, co
     wait_until(lambda: cluster.get_node_status(1)["state"] == "down")
     [entry] = enumerate_entries(pipe, "File", 3, None, None)
     assert entry.path == r"data\plan"
+
+
+def test_share_flags_report_access_based_enumeration(office, erik):
+    pipe = connect_pipe(srvsvc.srvsvc, office, user="erik")
+    path = encode_text(r"\\server\data")
+    request = struct.pack("<H2xHH", 9, 72, len(path)) + path
+    for setting, expected_flags in (("yes", 0x800), ("no", 0)):
+        office.run_cli("share", "set", "data", "--access-based-enumeration", setting)
+        response = erik.execute_request(Command.TREE_CONNECT, request)
+        assert response.status == Status.SUCCESS
+        assert struct.unpack_from("<4xI", response.body) == (expected_flags,)
+        assert pipe.NetShareGetInfo(None, "DATA", 1005).dfs_flags == expected_flags
+        assert pipe.NetShareGetInfo(None, "IPC$", 1005).dfs_flags == 0
 
 
 def test_sessions_are_listed_and_closed(office, erik):

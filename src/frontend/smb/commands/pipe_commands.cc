@@ -33,13 +33,23 @@ Task<Result<proto::AdminResponse>> AdministerCluster(sessions::Session& session,
   });
 }
 
+Task<Result<bool>> HidesUnreadableEntries(sessions::AccessPolicy& policy,
+                                          const sessions::User& user, std::string share) {
+  const auto options = co_await policy.AuthorizeShare(user, std::move(share));
+  co_return options.map(
+      [](const files::TreeOptions& tree) { return tree.hides_unreadable_entries; });
+}
+
 Task<rpc::CallResult> ExecuteCall(const Exchange& exchange, const rpc::Pipe::Call& call) {
   sessions::Session& session = exchange.GetCoreSession();
   identity::PrincipalLookup& principals = session.GetPrincipalLookup();
   if (call.service == rpc::Service::kSrvsvc) {
-    rpc::ServerView server{co_await session.ListShares(),
-                           std::bind_front(AdministerCluster, std::ref(session)), principals,
-                           exchange.connection.GetServer().environment.scheduler.GetWallTime()};
+    const ServerContext& context = exchange.connection.GetServer();
+    rpc::ServerView server{
+        co_await session.ListShares(), std::bind_front(AdministerCluster, std::ref(session)),
+        principals, context.environment.scheduler.GetWallTime(),
+        std::bind_front(HidesUnreadableEntries, std::ref(context.sessions.GetPolicy()),
+                        session.GetUser())};
     co_return co_await rpc::CallServerService(call.operation, call.arguments, std::move(server));
   }
   if (call.service == rpc::Service::kWkssvc) {

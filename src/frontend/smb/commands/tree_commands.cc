@@ -10,6 +10,8 @@ namespace {
 // timeout, the client would reset the connection, and lose its locks in the other shares.
 constexpr Duration kTreeConnectTimeout = 20s;
 
+constexpr std::uint32_t kAccessBasedEnumerationFlag = 0x800;
+
 struct TreeConnectAttempt {
   explicit TreeConnectAttempt(Scheduler& scheduler) : completion(scheduler) {}
 
@@ -73,7 +75,8 @@ Task<Status> ExecuteTreeConnect(Exchange& exchange, TreeConnectRequest request) 
   const bool repeats_encryption = session.requires_encryption && exchange.IsFromLinux();
   const TreeConnectResponse response{
       .share_type = is_ipc ? TreeConnectResponse::kPipe : TreeConnectResponse::kDisk,
-      .flags = repeats_encryption ? TreeConnectResponse::kEncryptData : 0,
+      .flags = (repeats_encryption ? TreeConnectResponse::kEncryptData : 0) |
+               (session.core->HidesUnreadableEntries(tree_id) ? kAccessBasedEnumerationFlag : 0),
       .capabilities = is_continuous ? TreeConnectResponse::kContinuousAvailability : 0,
       .maximal_access = ToInteger(is_writable ? kFileAll : kFileRead | kFileExecute)};
   AppendStructure(exchange.output, response);

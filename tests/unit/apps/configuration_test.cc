@@ -90,6 +90,24 @@ TEST_F(ConfigurationTest, CephFsFencingNeedsNoFurtherKey) {
   EXPECT_THAT(configuration->host.mount_paths, ElementsAre("/storage/cluster"));
 }
 
+TEST_F(ConfigurationTest, ConfirmsTheLeaseByDefaultOnlyOnVirtualMachinesOfSeveralHosts) {
+  const auto needs_confirmations = [this](const std::string& keys, const char* other_host) {
+    const std::string text = replace_first_copy(
+        kValidText, "fencing = \"command\"\nfence_agent = [\"agent\", \"--verbose\"]", keys);
+    return Read(replace_all_copy(text, "127.0.0.2", other_host))
+        .value()
+        .node.membership.needs_lease_confirmations;
+  };
+  const bool is_virtual = platform::MayBeVirtualMachine();
+  EXPECT_FALSE(needs_confirmations("fencing = 'process'", "192.0.2.2"));
+  EXPECT_FALSE(needs_confirmations("fencing = 'cephfs'", "127.0.0.2"));
+  EXPECT_EQ(needs_confirmations("fencing = 'cephfs'", "192.0.2.2"), is_virtual);
+  EXPECT_EQ(needs_confirmations("fencing = 'command'\nfence_agent = ['a']", "127.0.0.2"),
+            is_virtual);
+  EXPECT_FALSE(needs_confirmations("fencing = 'cephfs'\nconfirm_lease = false", "192.0.2.2"));
+  EXPECT_TRUE(needs_confirmations("confirm_lease = true", "127.0.0.2"));
+}
+
 TEST_F(ConfigurationTest, ErrorNamesTheFileTheKeyAndTheExpectedValue) {
   struct TestCase {
     const char* original;

@@ -20,7 +20,16 @@ constexpr Duration kMaxSilenceTimeout = 32s;
 // While its host answers, a silent node is slow or paused. Attempts to resume would add to its
 // load, and its kill timer resets the connection before it is declared dead. They remain necessary
 // for a proxy that discards data, and for a process that the storage keeps from exiting.
-constexpr Duration kAnsweringHostSilenceTimeout = 8s;
+constexpr Duration kMinAnsweringHostTimeout = 8s;
+constexpr Duration kMaxAnsweringHostTimeout = 240s;
+// That timeout stays this far above the longest recent silence. A fixed one would start the
+// attempts of all clients as soon as an overload reaches it, and those would sustain the overload.
+constexpr int kSilenceFactor = 8;
+constexpr Duration kSilenceMemory = 60s;
+// By then TCP has shown whether the host answers, and one unanswered echo is enough.
+constexpr Duration kMaxEchoSilence = 4s;
+// The sessions of one loop share their wake-ups, which cost far more than the checks.
+constexpr Duration kSilenceTimerGrid = 250ms;
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 50ms;
 constexpr std::size_t kTransactionIdSize = 16;
@@ -154,6 +163,7 @@ void Session::ScheduleRetry(Call& call, Duration elapsed_time) {
 
 void Session::HandleResponse(proto::Response& response) {
   const Time now = loop_.GetTime();
+  if (IsAwaitingResponse()) RecordSilence(now);
   silence_start_time_ = now;
   is_awaiting_echo_ = false;
   connector_.reset();
@@ -252,26 +262,40 @@ void Session::SendEcho() {
   is_awaiting_echo_ = true;
 }
 
+void Session::RecordSilence(Time now) {
+  const Duration timeout = kSilenceFactor * (now - silence_start_time_);
+  if (timeout < GetAnsweringHostTimeout()) return;
+  answering_host_timeout_ = std::min(timeout, kMaxAnsweringHostTimeout);
+  long_silence_end_time_ = now;
+}
+
+Duration Session::GetAnsweringHostTimeout() const {
+  const bool is_recent = silence_start_time_ < long_silence_end_time_ + kSilenceMemory;
+  return std::max(is_recent ? answering_host_timeout_ : Duration{}, kMinAnsweringHostTimeout);
+}
+
 void Session::CheckSilence() {
   if (!channel_) return;
   const Time now = loop_.GetTime();
   const Duration silence = now - silence_start_time_;
   if (IsAwaitingResponse()) {
-    if (silence >= kEchoInterval) SendEcho();
+    if (silence >= kEchoInterval && (silence < kMaxEchoSilence || !is_awaiting_echo_)) SendEcho();
     if (silence >= silence_timeout_ &&
-        (silence >= kAnsweringHostSilenceTimeout || !IsSessionHostAnswering())) {
+        (silence >= GetAnsweringHostTimeout() || !IsSessionHostAnswering())) {
       StartConnector();
     }
   } else if (silence >= kIdleEchoInterval) {
     silence_start_time_ = now;
     SendEcho();
   }
-  silence_timer_.Start(kEchoInterval - (now - silence_start_time_) % kEchoInterval,
-                       [this] { CheckSilence(); });
+  const Time check_time = now + kEchoInterval - (now - silence_start_time_) % kEchoInterval;
+  const Duration padding = kSilenceTimerGrid - check_time.time_since_epoch() % kSilenceTimerGrid;
+  silence_timer_.Start(check_time + padding - now, [this] { CheckSilence(); });
 }
 
 void Session::StartConnector() {
   if (connector_) return;
+  if (!node_id_) silence_start_time_ = loop_.GetTime();
   const bool is_node_required = options_.node && !node_id_;
   if (is_node_required) {
     const auto node = configuration_.node_addresses.find(*options_.node);
@@ -306,6 +330,7 @@ void Session::ResumeAfterDisconnect() {
 void Session::HandleConnected(std::unique_ptr<Channel> channel,
                               const proto::SessionResponse& session) {
   const bool is_resumed = !resume_token_.empty();
+  if (!node_id_) RecordSilence(loop_.GetTime());
   connector_.reset();
   if (channel_) {
     channel_->Abort();

@@ -99,6 +99,8 @@ class Session final : private Channel::Receiver, private Connector::Handler {
   void SendEcho();
 
   bool IsAwaitingResponse() const { return is_awaiting_echo_ || !sent_calls_.empty(); }
+  void RecordSilence(Time now);
+  Duration GetAnsweringHostTimeout() const;
   void CheckSilence();
   void StartConnector();
   void ResumeAfterDisconnect();
@@ -149,6 +151,8 @@ class Session final : private Channel::Receiver, private Connector::Handler {
   Time silence_start_time_;
   Time move_time_{};  // `retry_timeout` starts again on each node.
   Duration silence_timeout_;
+  Duration answering_host_timeout_{};  // From the silence that ended at the next member's time.
+  Time long_silence_end_time_{};
   // Expires once per second while there is a channel, so that no request has to start a timer.
   Timer silence_timer_;
   Timer retry_timer_;

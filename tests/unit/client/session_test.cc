@@ -352,6 +352,20 @@ TEST_F(SessionTest, WaitsBeyondItsTimeoutForANodeThatIsOnlySlow) {
   EXPECT_EQ(slow_session.GetLossCount(), 0);
 }
 
+TEST_F(SessionTest, TriesToResumeLaterAfterASlowAnswer) {
+  for (const Duration delay : {2s, 10s}) {
+    Call stat = StartStat();
+    const proto::Request request = ReceiveRequest(node);
+    node.is_silent = true;
+    const Time start_time = loop.GetTime();
+    RunUntil([&] { return loop.GetTime() > start_time + delay; });
+    node.is_silent = false;
+    node.SendStatus(request, Status::kSuccess);
+    EXPECT_EQ(WaitForStatus(stat), Status::kSuccess);
+  }
+  EXPECT_EQ(other_node.resume_count, 0);
+}
+
 TEST_F(SessionTest, GivesUpASilentConnectionToAnAddressThatRefusesNewOnes) {
   Session silent_session(loop, configuration, {.node = NodeId{0}, .connect_timeout = 500ms});
   Call lock = File(silent_session, silent_session.GetEpoch(), {}).StartLock({});

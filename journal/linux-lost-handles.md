@@ -55,7 +55,9 @@ replaces a lost one is synced (`OUTDATED_OWNER_REMOVED` and `GRANT_NOT_SYNCED` i
 A flush is recorded after the acknowledgement takes effect. The first version recorded it before, so that the next writer could not mark the owner meanwhile. But a drain can withdraw a break in progress, and the client would then have
 write caching and an entry that says that it has none. Now the flush simply overrides that mark.
 
-A direct change on the storage marks nothing. A node that closes a lost handle, or stops, therefore adds the size and the modification time. That is best effort: without them only direct changes go unnoticed, as they do under a lease.
+A direct change on the storage marks nothing. So an entry has the file's size and modification time from the grant to its owner's first change, and again once a node has closed the lost handle or has stopped.
+The first version omitted the former to save calls. An independent reviewer (a model) showed that a file that was restored during an outage then lost against the old pages, which 0.3.0 had refused.
+If a crash follows the owner's own write, a direct change goes unnoticed, as it does under a lease. 0.3.0 refused every such writer.
 
 ## An open that overtakes the reconnection
 
@@ -105,7 +107,7 @@ Calls on the file for an open of an existing file, one write and the close, coun
 | Client | Additional cost |
 |---|---|
 | Any, if the file has no cache owners | None. The budgets of docs/budgets.md are unchanged |
-| A Linux writer that gets write caching | `setxattr` at the open. The attribute lock, `getxattr` and `removexattr` at the close. The change time advances |
+| A Linux writer that gets write caching | `stat` and `setxattr` at the open. The attribute lock, `getxattr` and `setxattr` at its first change. The lock, `getxattr` and `removexattr` at the close. The change time advances |
 | The first change of a handle that has moved, or whose file has owners | The attribute lock and `getxattr`; `setxattr` and a sync if it outdates one |
 | Linux, on a connection that replaces a lost one | One round trip to the client for each open of an existing file without a lease, and a sync for each grant of write caching to a writer of such a file |
 

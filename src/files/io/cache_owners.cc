@@ -31,30 +31,42 @@ SystemResult<CacheOwnerList> DecodeList(FileSystem& file_system, Descriptor file
   });
 }
 
-// Returns true if `update(list)` has changed the list.
-SystemResult<bool> UpdateList(FileSystem& file_system, Descriptor file, const auto& update) {
-  const auto value = ReadValue(file_system, file);
-  auto owners =
-      value.and_then([&](std::string_view bytes) { return DecodeList(file_system, file, bytes); });
-  if (!owners) return Fail(owners.error());
-  update(*owners);
-  const std::string new_value = owners->Encode();
-  if (new_value == *value) return false;
-  return (new_value.empty()
-              ? file_system.RemoveExtendedAttribute(file, "", kCacheOwnersKey)
-              : file_system.WriteExtendedAttribute(file, "", kCacheOwnersKey, new_value))
-      .map([] { return true; });
+SystemResult<> WriteList(FileSystem& file_system, Descriptor file, const CacheOwnerList& owners,
+                         std::string_view previous_value) {
+  const std::string value = owners.Encode();
+  if (value == previous_value) return {};
+  return value.empty() ? file_system.RemoveExtendedAttribute(file, "", kCacheOwnersKey)
+                       : file_system.WriteExtendedAttribute(file, "", kCacheOwnersKey, value);
 }
 
-// Returns true if the file needs a sync, which keeps a power loss from restoring an owner beside
-// the change. Without space for the new value, the removal of all owners refuses their writes too.
+SystemResult<> UpdateList(FileSystem& file_system, Descriptor file, const auto& update) {
+  return ReadValue(file_system, file).and_then([&](std::string_view value) {
+    return DecodeList(file_system, file, value).and_then([&](CacheOwnerList owners) {
+      update(owners);
+      return WriteList(file_system, file, owners, value);
+    });
+  });
+}
+
+// Returns true if it has outdated an owner. The file then needs a sync, which keeps a power loss
+// from restoring that beside the change. Without space for the new value, the removal of all owners
+// refuses their writes too.
 SystemResult<bool> RecordChange(FileSystem& file_system, Descriptor file,
                                 const std::optional<records::LeaseKey>& key) {
-  const SystemResult<bool> is_changed = UpdateList(file_system, file, [&](CacheOwnerList& owners) {
-    owners.RecordChange(key ? std::optional(key->key) : std::nullopt);
-  });
-  if (is_changed || !file_system.RemoveExtendedAttribute(file, "", kCacheOwnersKey))
-    return is_changed;
+  const SystemResult<bool> has_outdated =
+      ReadValue(file_system, file).and_then([&](std::string_view value) {
+        CacheOwnerList owners(value);
+        CacheOwnerList others = owners;
+        if (key) others.RemoveOwner(key->key);
+        const std::string previous_others = others.Encode();
+        others.RecordChange(std::nullopt);
+        owners.RecordChange(key ? std::optional(key->key) : std::nullopt);
+        return WriteList(file_system, file, owners, value).map([&] {
+          return others.Encode() != previous_others;
+        });
+      });
+  if (has_outdated || !file_system.RemoveExtendedAttribute(file, "", kCacheOwnersKey))
+    return has_outdated;
   return true;
 }
 
@@ -124,22 +136,27 @@ Task<std::uint32_t> CacheOwners::AddOwner(Handle& handle, const records::LeaseRe
   const bool is_caching = leases.WouldCacheWrites(*handle.claim, request);
   const std::uint64_t seed = scheduler_.GetWallTime().time_since_epoch() / 1us;
   std::uint32_t grant_id = kInvalidGrantId;
-  const auto add_owner = [&](CacheOwnerList& owners) {
-    grant_id = owners.AddOwner(key, is_caching, seed);
+  const bool has_owners = !handle.has_checked_cache_owners;
+  if (!has_owners && !is_caching) co_return kInvalidGrantId;
+  // Until its first change, an owner has the file's state, which reveals a direct change.
+  const auto add_owner = [&](FileSystem& file_system, Descriptor file) {
+    return file_system.GetMetadata(file).and_then([&](const FileMetadata& metadata) {
+      const auto value = has_owners ? ReadValue(file_system, file) : std::string();
+      return value.and_then([&](std::string_view bytes) {
+        CacheOwnerList owners(bytes);
+        owners.DetectDirectChange(metadata);
+        const CacheOwner* previous = owners.FindOwner(key);
+        const bool has_changed =
+            previous != nullptr && previous->state == CacheOwner::State::kCaching;
+        grant_id = owners.AddOwner(key, is_caching, seed);
+        if (!has_changed) owners.MarkClosed(key, metadata);
+        return WriteList(file_system, file, owners, bytes);
+      });
+    });
   };
-  Status status = Status::kSuccess;
-  if (!handle.has_checked_cache_owners) {
-    status = co_await UpdateOwners(handle, add_owner);
-  } else if (is_caching) {
-    // The file has no owners, and no other client has it open.
-    CacheOwnerList owners("");
-    add_owner(owners);
-    const std::string value = owners.Encode();
-    status = co_await RunUpdate(
-        handle, /*is_exclusive=*/true, [&value](FileSystem& file_system, Descriptor file) {
-          return file_system.WriteExtendedAttribute(file, "", kCacheOwnersKey, value);
-        });
-  }
+  handle.has_checked_cache_owners = false;
+  // Without owners, nobody else updates the attribute: no other client has the file open.
+  Status status = co_await RunUpdate(handle, /*is_exclusive=*/!has_owners, add_owner);
   if (status == Status::kSuccess && is_caching && needs_sync) {
     const HandleTable::Call call(handles_, handle);
     status = co_await descriptors_.SyncWrites(handle, /*is_forced=*/true);
@@ -161,7 +178,8 @@ Task<Result<LostCache>> CacheOwners::ReadLostCache(Handle& handle, records::Guid
 
 Task<Status> CacheOwners::PrepareChange(Handle& handle) {
   const HandleTable::Call call(handles_, handle);
-  const auto key = FindLeaseKey(handle);
+  const auto key =
+      records::LockService::HasOutdatedWrites(*handle.claim) ? std::nullopt : FindLeaseKey(handle);
   SystemResult<bool> needs_sync = false;
   Status status = co_await RunUpdate(handle, /*is_exclusive=*/false,
                                      [&](FileSystem& file_system, Descriptor file) {

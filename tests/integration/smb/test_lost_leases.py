@@ -162,14 +162,16 @@ def test_each_kind_of_change_refuses_the_lost_handle(start_cluster, connect_smb,
     connect_smb(cluster, 0, CachingLinuxClient).assert_refusal("file", handle)
 
 
-@pytest.mark.parametrize("has_written", [False, True])
-@pytest.mark.parametrize("fault", ["stop", "reader"])
+@pytest.mark.parametrize("fault, has_written", [
+    ("stop", False), ("stop", True), ("reader", False), ("reader", True), ("crash", False)])
 def test_direct_change_refuses_the_lost_handle(start_cluster, connect_smb, has_written, fault):
     cluster = start_cluster(1)
     old_client = connect_smb(cluster, 0, CachingLinuxClient)
     handle = open_written_file(old_client) if has_written else old_client.open_persistent("file")
     if fault == "stop":
         restart_cluster(cluster)
+    elif fault == "crash":
+        crash_cluster(cluster)
     else:
         connect_smb(cluster, previous_session_id=old_client.session_id).open_file("file", "r")
     (cluster.share_directory / "file").write_bytes(b"saved")

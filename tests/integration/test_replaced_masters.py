@@ -85,25 +85,43 @@ def test_stop_keeps_locks_beside_a_silent_majority(start_cluster, connect, exit_
     expect_move_at_stop(session, handles)
 
 
+def start_sole_survivor(start_cluster, connect, exit_stack):
+    """Returns the cluster, and a session of node 0 with its locked handles."""
+    cluster = start_unfenceable_cluster(start_cluster, 4)
+    cluster.terminate_node(1)
+    session = connect(cluster, 0)
+    handles = lock_files(session)
+    silence_unfenceable_nodes(session, exit_stack)
+    executor = exit_stack.enter_context(ThreadPoolExecutor())
+    executor.submit(cluster.start_node, 1)
+    wait_until(lambda: list_nodes(session)[1].state == "active")
+    return cluster, session, handles
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no takeover is served until a fence")
-def test_stop_of_a_sole_survivor_keeps_locks(start_cluster, connect, exit_stack):
+def test_sole_survivor_executes_unlocks(start_cluster, connect, exit_stack):
     with run_set_up():
-        cluster = start_unfenceable_cluster(start_cluster, 4)
-        cluster.terminate_node(1)
-        session = connect(cluster, 0)
-        handles = lock_files(session)
-        silence_unfenceable_nodes(session, exit_stack)
-        executor = exit_stack.enter_context(ThreadPoolExecutor())
-        executor.submit(cluster.start_node, 1)
-        wait_until(lambda: list_nodes(session)[1].state == "active")
-        pid = list_nodes(session)[0].pid
-        os.kill(pid, signal.SIGTERM)
-        wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 60, "the exit")
+        cluster, _, handles = start_sole_survivor(start_cluster, connect, exit_stack)
+    with ThreadPoolExecutor() as executor:
+        unlocks = [executor.submit(handle.unlock, 0, 1) for handle in handles]
+        time.sleep(8)
+        are_complete = all(unlock.done() for unlock in unlocks)
         for node_id in (2, 3):
             cluster.run_cli("--node", 1, "node", "confirm-dead", node_id)
-        observer = connect(cluster, 1)
-        statuses = {get_status(open_file(observer, f"file{index}").lock, 0, 1)
-                    for index in range(len(handles))}
+    assert are_complete
+
+
+def test_stop_of_a_sole_survivor_keeps_locks(start_cluster, connect, exit_stack):
+    cluster, session, handles = start_sole_survivor(start_cluster, connect, exit_stack)
+    pid = list_nodes(session)[0].pid
+    os.kill(pid, signal.SIGTERM)
+    time.sleep(33)  # Beyond the stop's timeout. No takeover is served until the fence.
+    for node_id in (2, 3):
+        cluster.run_cli("--node", 1, "node", "confirm-dead", node_id)
+    wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 60, "the exit")
+    observer = connect(cluster, 1)
+    statuses = {get_status(open_file(observer, f"file{index}").lock, 0, 1)
+                for index in range(len(handles))}
     assert statuses == {"LOCK_NOT_GRANTED"}
 
 

@@ -7,7 +7,9 @@ import itertools
 from types import SimpleNamespace
 
 INFINITY = float("inf")
-READ_CACHING, WRITE_CACHING = 1, 4
+READ_CACHING, HANDLE_CACHING, WRITE_CACHING = 1, 2, 4
+GRACE_PERIOD = 14.0
+REACTION_TIME = 3.5  # An eviction can follow the end of a fault by one lease.
 
 
 def check_tokens(operations, report):
@@ -76,8 +78,6 @@ def check_leases(operations, report):
         each for each in operations if each.kind in ("write", "lock") and each.status == "SUCCESS"
     ]
     for each in operations:
-        if each.reconnects:
-            report.counts[f"reconnections {each.status}"] += 1
         handle = each if each.reconnects else each.handle
         if each.status != "SUCCESS" or not handle or not handle.lease_key or each.kind == "close":
             continue
@@ -115,6 +115,101 @@ def check_leases(operations, report):
                 )
             ):
                 report.add_violation("open_beside_lease", handle, other, each)
+
+
+def get_lease_key(operation):
+    return (operation.handle or operation).lease_key
+
+
+def find_conflicts(handle, caching, start, end, operations):
+    """Returns the other clients' requests in [start, end] that break a lease with `caching`."""
+    return [
+        other
+        for other in operations
+        if other.sent < end
+        and (other.answered or other.session.max_end) > start
+        and get_lease_key(other) != handle.lease_key
+        and (
+            other.kind in ("write", "lock")
+            or other.kind == "open"
+            and (
+                caching & WRITE_CACHING
+                or other.access & ~handle.share
+                or handle.access & ~other.share
+            )
+        )
+    ]
+
+
+def explain_refusal(reconnection, operations, faults):
+    """Returns the rule of docs/smb-caching.md that allows the refusal, or None."""
+    first_open = handle = reconnection.reconnects
+    while first_open.reconnects:
+        first_open = first_open.reconnects
+    if not first_open.caching & HANDLE_CACHING:
+        return "not durable"
+    session = handle.session
+    start, end = session.last_alive, reconnection.answered
+    if end > start + GRACE_PERIOD:
+        return "timeout"
+    caching = handle.caching  # The most that the server can have enforced.
+    for time, retained in handle.acknowledgements:
+        caching &= retained if time < start else 7
+    changes = [
+        each
+        for each in operations
+        if each.kind in ("lock", "unlock")
+        and each.sent < end
+        and get_lease_key(each) == handle.lease_key
+    ]
+    has_lock = changes and (changes[-1].kind, changes[-1].status) == ("lock", "SUCCESS")
+    is_breaking = any(caching & ~retained for _, retained in handle.breaks)
+    has_conflict = is_breaking or find_conflicts(handle, caching, start, end, operations)
+
+    recent = [each for each in faults if each.start < end and each.end + REACTION_TIME > start]
+    if any(fault.lethal_node_ids for fault in recent):
+        attempts = [each for each in operations if each.reconnects is handle]
+        has_moved = len(attempts) > 1 or any(fault.is_handover for fault in recent)
+        node_ids = {node_id for fault in recent for node_id in fault.lethal_node_ids}
+        # A move's destination can die too.
+        if has_moved or len(node_ids) > 1 or reconnection.session.node_id in node_ids:
+            return "death during a move, or of two nodes"
+        if session.uses_public_address or session.node_id in node_ids:
+            is_lock_possible = has_lock or changes and changes[-1].status is None
+            if not caching & (WRITE_CACHING | (0 if is_lock_possible else HANDLE_CACHING)):
+                return "death without a backup"
+            # Any request can move the record, which ends the proof that none has conflicted.
+            if has_conflict or find_conflicts(handle, WRITE_CACHING, start, end, operations):
+                return "death and another client's request"
+            if len(recent) > 1:
+                return "death beside another fault"
+    is_drained = session.causes and not session.logoff and not session.fault.lethal_node_ids
+    can_yield = caching & HANDLE_CACHING and (not has_lock or caching & WRITE_CACHING)
+    return "conflict" if has_conflict and can_yield and not is_drained else None
+
+
+def check_reconnections(operations, faults, report):
+    """A handle reconnects unless a rule allows its loss, and has kept its lock throughout."""
+    locks, held_locks = [], {}
+    for each in operations:
+        if each.reconnects and each.status == "NAME_NOT_FOUND":
+            cause = explain_refusal(each, operations, faults)
+            report.counts[f"reconnections refused: {cause}"] += 1
+            if cause is None:
+                report.add_violation("reconnection_refused", each.reconnects, each)
+        elif each.reconnects:
+            report.counts[f"reconnections {each.status}"] += 1
+        if each.kind not in ("lock", "unlock"):
+            continue
+        lock = held_locks.pop(get_lease_key(each), None)
+        if each.status == "SUCCESS" and each.kind == "lock":
+            held_locks[get_lease_key(each)] = each
+            locks.append(each)
+        elif each.status == "SUCCESS" and lock and lock.handle is not each.handle:
+            report.counts["reconnected locks checked"] += 1
+            for other in locks:
+                if lock.answered < other.sent and other.answered < each.sent:
+                    report.add_violation("lock_conflict", lock, other, each)
 
 
 def check_target(target, operations, interrupted_deletions, report):

@@ -24,6 +24,7 @@ def create_office_files(data_directory, node_count):
 
 class OfficeRoles:
     other_session = durable = None
+    previous_session_id = 0  # A logon that names it ends it, and so disconnects its handle.
 
     def read_value(self, handle, **fields):
         return self.session.execute_request("read", handle=handle, offset=0, length=SIZE, **fields)
@@ -75,6 +76,7 @@ class OfficeRoles:
                 )
 
         session, self.node_id = self.session, self.random.randrange(self.context.node_count)
+        self.previous_session_id = session.session_id
         session.on_break, session.on_oplock_break = handle_break, handle_oplock_break
         while self.is_running():
             previous = self.durable

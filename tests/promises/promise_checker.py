@@ -7,12 +7,12 @@ import collections
 import itertools
 
 import office_checker
+from office_checker import REACTION_TIME
 from promise_clients import WRITE
 
 INFINITY = float("inf")
 PAGE_SIZE = 4096
 RELEASE_DEADLINE = 15.0
-REACTION_TIME = 3.5  # An eviction can follow the end of a fault by one lease.
 ORDER_MARGIN = (
     0.5  # Requests that were sent this far apart have a request order without an interim answer.
 )
@@ -22,6 +22,8 @@ PROMISES_BY_RULE = {
     "lock_conflict": "P1",
     "lock_not_enforced": "P2",
     "session_lost_without_fault": "P2",
+    "lock_released_by_stop": "P2",
+    "reconnection_refused": "P2",
     "refusal_without_cause": "P3",
     "late_answer": "P3",
     "late_release": "P3",
@@ -72,7 +74,7 @@ def bound_sessions(sessions, faults, report):
         logoff = session.logoff
         session.min_end = logoff.sent if logoff else INFINITY
         session.death = session.max_end = logoff and logoff.answered or INFINITY
-        session.fault = None
+        session.fault, session.causes = None, []
         if session.lost is None:
             continue
         recent = [
@@ -111,7 +113,7 @@ def bound_sessions(sessions, faults, report):
             session.min_end = min(session.min_end, session.lost if logoff else session.last_alive)
             session.death = session.lost
         else:
-            session.fault = causes[-1]
+            session.fault, session.causes = causes[-1], causes
             session.min_end = min(session.min_end, max(session.last_alive, causes[0].start))
             session.death = max(session.last_alive, causes[-1].start)
         session.max_end = RELEASE_DEADLINE + max(
@@ -553,6 +555,19 @@ def find_interrupted_deletions(operations, faults):
     return deadlines
 
 
+def check_stops(operations, report):
+    """A stop without --force ends an SMB session only when that holds no lock."""
+    for lock in operations:
+        session = lock.session
+        if lock.kind != "lock" or lock.status != "SUCCESS" or not session.causes or session.logoff:
+            continue
+        if any(fault.lethal_node_ids or fault.is_forced for fault in session.causes):
+            continue
+        report.counts["locks before a stop checked"] += 1
+        if not lock.handle.close and len(lock.unlocks) < len(lock.ranges):
+            report.add_violation("lock_released_by_stop", lock, *session.causes)
+
+
 def check_statuses(operations, faults, end_time, interrupted_deletions, report):
     suspensions = [(fault.start, fault.end) for fault in faults if fault.suspends_deadline]
     for operation in operations:
@@ -775,10 +790,12 @@ def check_target(target, operations, faults, end_time):
     if target and target.startswith("office"):
         office_checker.check_target(target, operations, interrupted_deletions, report)
         if target.startswith("office/leased"):
+            office_checker.check_reconnections(operations, faults, report)
             check_share_modes(operations, report)
     elif target is not None:
         open_entries = check_share_modes(operations, report)
         check_ranges(operations, faults, end_time, report)
+        check_stops(operations, report)
         check_registers(operations, report)
         check_transactions(operations, report)
         check_names(target, operations, open_entries, report)

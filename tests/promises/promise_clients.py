@@ -154,11 +154,14 @@ class ClientContext:
         self.node_count = len(self.settings["nodes"])
         self.operations, self.sessions = [], []
 
-    async def connect_session(self, name, protocol, node_id, uses_public_address=False):
+    async def connect_session(
+        self, name, protocol, node_id, uses_public_address=False, previous_session_id=0
+    ):
         """Returns None if the node does not accept the session."""
         protocol = "smb" if STREAM_NAME else protocol
         record = SessionRecord(name, protocol, node_id, uses_public_address)
         session = (SmbSession if protocol == "smb" else NativeSession)(self, record)
+        session.previous_session_id = previous_session_id
         get_host = (
             promise_cluster.get_public_host
             if uses_public_address
@@ -603,7 +606,7 @@ class SmbSession(Session):
 
     async def log_on(self, host):
         def encode_setup(token):
-            return struct.pack("<H10xHHQ", 25, 88, len(token), 0) + token
+            return struct.pack("<H10xHHQ", 25, 88, len(token), self.previous_session_id) + token
 
         _, self.connection = await asyncio.get_running_loop().create_connection(
             Connection, host, promise_cluster.SMB_PORT

@@ -124,6 +124,7 @@ class Fault:
     start: float
     lethal_node_ids: tuple = ()  # These nodes may be declared dead.
     smb_node_ids: tuple = ()  # These nodes may close their SMB sessions.
+    is_forced: bool = False  # They may also release the locks of handles that are not durable.
     is_handover: bool = False
     suspends_deadline: bool = False  # The 15 s of P3 count from `end`.
     end: float = float("inf")
@@ -458,7 +459,7 @@ class FaultInjector:
         node.send_signal(signal.SIGSTOP)
 
     def start_drain(self, node, observer):
-        self.cluster.record_fault("drain", smb_nodes=[node], is_handover=True)
+        self.cluster.record_fault("drain", smb_nodes=[node], is_forced=True, is_handover=True)
         thread = threading.Thread(
             target=self.cluster.run_cli, args=(observer, "node", "drain", node.id, "--force")
         )

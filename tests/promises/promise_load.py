@@ -127,7 +127,11 @@ class Client(OfficeRoles):
             if not is_permanent and self.draw_chance(0.2):  # Node 0 gets more than its share.
                 node_id = 0
             self.session = await self.context.connect_session(
-                f"{self.name}#{number}", self.protocol, node_id, uses_public_address
+                f"{self.name}#{number}",
+                self.protocol,
+                node_id,
+                uses_public_address,
+                self.previous_session_id,
             )
             if self.session is None:
                 await asyncio.sleep(0.1)

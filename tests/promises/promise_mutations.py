@@ -139,6 +139,11 @@ MUTATIONS = [
     ("stale_value", "office/leased", change_fields("read", value=b"0/40")),
     ("write_before_read_break", "office/leased", change_fields("open", breaks=[], caching=1)),
     ("open_beside_lease", "office/leased", change_fields("open", acknowledgements=[], caching=4)),
+    (
+        "reconnection_refused",
+        "office/leased",
+        refuse_granted("open", "NAME_NOT_FOUND", lambda each: each.reconnects),
+    ),
     ("replaced_content_changed", "office/saved", change_fields("read", value=b"0/40")),
     ("handle_not_listed", "office/closed", change_fields("admin", handle_ids=[])),
     (

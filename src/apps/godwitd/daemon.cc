@@ -34,7 +34,6 @@ namespace {
 constexpr int kRestartSignal = SIGUSR1;  // From the record loop; see `should_restart_`.
 // With fewer I/O threads, the node has no core left for the thread switches of short storage jobs.
 constexpr std::size_t kMinOffloadingThreadCount = 3;
-constexpr Duration kStopTimeout = 30s;
 constexpr Duration kCleanExitTimeout = 1500ms;
 // By then the peers have acknowledged a recovery's messages, and its backlog has drained.
 constexpr Duration kMemoryReleaseDelay = 2s;
@@ -241,8 +240,9 @@ class Daemon {
       // It stays pending, so that it also stops the successor if this node is evicted meanwhile.
       if (signal_number == SIGTERM) kill(getpid(), SIGTERM);
       record_.events.Post([this] { node_.PrepareToStop([this] { StopRecordLoop(); }); });
-      if (platform::WaitForSignal({SIGINT}, kStopTimeout) == SIGINT) should_restart_ = false;
-      log_.GetLogger().warn("the handover is incomplete, so the remaining sessions are lost");
+      platform::WaitForSignal({SIGINT});
+      should_restart_ = false;
+      log_.GetLogger().warn("SIGINT ends the handover, so the remaining sessions are lost");
     }
     // LeaveCluster exits first, unless the storage or the record loop blocks it.
     record_.events.Post([this] { StopRecordLoop(); });

@@ -272,10 +272,16 @@ bool HandleMover::OfferHandles(std::vector<NodeId> peers) {
     const DurableHandlePointer handle = table_.Find(id);
     if (!handle || handle->phase == Phase::kAttached) continue;
     has_busy_handle |= handle->phase != Phase::kDisconnected;
-    // The handles of one lease go to one node.
-    const NodeId peer = peers[handle->claim->file->key.inode % peers.size()];
-    if (handle->phase != Phase::kDisconnected || !adopters_[peer].offered_ids.insert(id).second)
-      continue;
+    if (handle->phase != Phase::kDisconnected) continue;
+    // The handles of one lease go to one node. The next is asked if that cannot open their share.
+    std::size_t index = handle->claim->file->key.inode % peers.size();
+    for (std::size_t count = 1; count < peers.size(); ++count) {
+      const Adopter& adopter = adopters_[peers[index]];
+      if (adopter.request_count > 0 || !adopter.offered_ids.contains(id)) break;
+      index = (index + 1) % peers.size();
+    }
+    const NodeId peer = peers[index];
+    if (!adopters_[peer].offered_ids.insert(id).second) continue;
     Message request;
     request.mutable_adopt()->set_id(ToInteger(id));
     request.mutable_adopt()->set_user_sid(handle->durability.user_sid());

@@ -14,6 +14,8 @@ namespace {
 using records::Caching;
 
 constexpr Duration kPreparationTimeout = 5s;
+// For so long after a timeout, one client's lock delays no other client's new transaction.
+constexpr Duration kPreparationPause = 15s;
 
 bool HasWriteCaching(const records::HandleClaim& claim) {
   const std::optional<records::LeaseState> lease = records::LeaseTable::GetState(claim);
@@ -33,25 +35,31 @@ bool HasLocks(const files::Handle& handle) {
 
 }  // namespace
 
-bool SessionDrainer::PrepareDisconnections() {
+bool SessionDrainer::PrepareDisconnections(bool can_release_locks) {
   const Time now = manager_.context_.environment.scheduler.GetTime();
   deadline_ = deadline_.value_or(now + kPreparationTimeout);
-  if (now >= *deadline_) return true;
-  bool is_complete = true;
+  bool has_lock = false;
+  bool has_write_caching = false;
   std::set<records::RecordKey> cached_files;
   manager_.VisitSessions([&](const Session& session) {
     if (session.attachment_.is_transferable) return;
     for (const auto& [id, entry] : session.handles_) {
       const files::Handle& handle = *entry.handle;
       if (entry.durable && entry.durable->CanReconnect()) continue;
-      is_complete &= !HasLocks(handle) && !HasWriteCaching(*handle.claim);
+      has_lock |= HasLocks(handle);
+      has_write_caching |= HasWriteCaching(*handle.claim);
       if (HasWriteCaching(*handle.claim) &&
           !records::LeaseTable::GetState(*handle.claim)->is_breaking)
         cached_files.insert(handle.claim->file->key);
     }
   });
-  BreakWriteCaching(cached_files);
-  return is_complete;
+  if (now < *deadline_) {
+    BreakWriteCaching(cached_files);
+    return !has_lock && !has_write_caching;
+  }
+  if (can_release_locks || !has_lock) return true;
+  if (now >= *deadline_ + kPreparationPause) deadline_ = now + kPreparationTimeout;
+  return false;
 }
 
 bool SessionDrainer::PrepareExit() {
@@ -91,7 +99,8 @@ void SessionDrainer::BreakWriteCaching(const std::set<records::RecordKey>& keys)
 // A client with write caching sends the locks that it has granted itself, and acknowledges the
 // break only afterwards.
 bool SessionDrainer::ShouldDelayLock(const Session& session, HandleId handle_id) const {
-  if (!IsPreparing() || session.GetLockCount() > 0) return false;
+  const Time now = manager_.context_.environment.scheduler.GetTime();
+  if (now >= deadline_.value_or(now) || session.GetLockCount() > 0) return false;
   const auto entry = session.handles_.find(handle_id);
   return entry != session.handles_.end() && !HasWriteCaching(*entry->second.handle->claim) &&
          !(entry->second.durable && entry->second.durable->CanReconnect());

@@ -14,13 +14,14 @@ class SessionManager;
 // Disconnects the sessions that cannot move, in a forced drain.
 //
 // A *preparation* comes first, for the handles that the disconnection will close. It breaks their
-// write caching, and gives their clients a limited time to send cached writes and to unlock.
+// write caching, and lets their clients send cached writes and unlock.
 class SessionDrainer {
  public:
   explicit SessionDrainer(SessionManager& manager) : manager_(manager) {}
 
-  // Starts or continues the preparation. Returns true once it is complete or has timed out.
-  bool PrepareDisconnections();
+  // Starts or continues the preparation. Returns true once it is complete or has timed out. Without
+  // `can_release_locks`, it does not time out while one of those handles has a lock.
+  bool PrepareDisconnections(bool can_release_locks);
   // The same for a stop that leaves no node to take the handles, so it includes the durable ones.
   // It awaits no unlock, and continues to break write caching after its timeout.
   bool PrepareExit();

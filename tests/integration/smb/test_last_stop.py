@@ -87,7 +87,8 @@ def test_last_node_awaits_a_durable_handle_of_the_previous_one(start_cluster, co
 
 def test_timeout_of_the_last_stop_starts_after_the_addresses_have_moved(
         start_cluster, connect_leasing, exit_stack):
-    """A lock keeps node 1's address for 5 s of its stop. Node 0 is drained, so it then serves."""
+    """An unanswered break keeps node 1's address for 5 s of its stop. Node 0 is drained, so it
+    then serves."""
     cluster = start_cluster(2)
     cluster.run_cli("node", "drain", 0)
     host = wait_until(lambda: cluster.get_node_status(1)["public_addresses"])[-1]
@@ -99,7 +100,7 @@ def test_timeout_of_the_last_stop_starts_after_the_addresses_have_moved(
         return client
 
     client = connect_to_address()
-    assert client.lock_range(client.open_file("locked"), 0, 1) == Status.SUCCESS
+    assert client.open_leased("cached").caching == "RHW"
     handle = client.open_durable("file")
     last_pid, first_pid = get_pids(cluster)
     os.kill(first_pid, signal.SIGTERM)

@@ -3,7 +3,9 @@
 import contextlib
 import functools
 import json
+import os
 import select
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -465,13 +467,47 @@ def test_logon_at_a_drained_node_ends_its_connection(fresh_cluster, connect_sock
         client.log_on(*get_credentials(fresh_cluster))
 
 
+@pytest.mark.parametrize("ending", ["unlock", "forced drain", "SIGINT"])
+def test_stop_keeps_lock_of_handle_that_is_not_durable(
+        fresh_cluster, connect, connect_leasing, ending):
+    client, other = connect_leasing(fresh_cluster, 1), connect_leasing(fresh_cluster, 1)
+    handle, waiter = open_and_lock(client, connect(fresh_cluster, 0))
+    other_file_id = other.open_file("other")
+    pid = fresh_cluster.get_node_status(1)["pid"]
+    os.kill(pid, signal.SIGTERM)
+    time.sleep(32 if ending == "unlock" else 7)  # Beyond the stop's timeout, or its preparation's.
+    assert is_waiting(waiter)
+    assert client.write_data(handle.file_id, 0, b"new") == Status.SUCCESS
+    if ending == "unlock":
+        assert other.lock_range(other_file_id) == Status.SUCCESS
+        assert other.close_file(other_file_id) == Status.SUCCESS
+        client.send_request(Command.LOCK, encode_lock(handle.file_id, *RANGE, UNLOCK))
+    elif ending == "forced drain":
+        fresh_cluster.run_cli("--node", 0, "node", "drain", 1, "--force", check=False)
+    else:
+        os.kill(pid, signal.SIGINT)
+    waiter.result()
+    wait_until(lambda: not os.path.exists(f"/proc/{pid}"), description="the exit")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="an SMB connection cannot move, and this handle cannot reconnect")
-def test_stop_keeps_lock_of_handle_that_is_not_durable(fresh_cluster, connect, connect_leasing):
+def test_stop_keeps_share_mode_of_handle_that_is_not_durable(fresh_cluster, connect_leasing):
     with run_set_up():
-        _, waiter = open_and_lock(connect_leasing(fresh_cluster, 1), connect(fresh_cluster, 0))
+        connect_leasing(fresh_cluster, 1).open_file("file", share="r")
+        other = connect_leasing(fresh_cluster, 0)
         stop_node(fresh_cluster)
-    assert is_waiting(waiter)
+    assert other.try_open("file") == Status.SHARING_VIOLATION
+
+
+def test_drained_node_accepts_logons_while_smb_sessions_keep_its_address(
+        fresh_cluster, connect_leasing, exit_stack):
+    address = get_smb_address(fresh_cluster, 1)
+    connect_leasing(fresh_cluster, 1)
+    assert fresh_cluster.run_cli("--timeout", 1, "node", "drain", 1, check=False).returncode != 0
+    client = exit_stack.enter_context(contextlib.closing(LeasingClient(address)))
+    assert client.log_on(*get_credentials(fresh_cluster)) == client.connect_tree() == Status.SUCCESS
+    assert client.try_open("file") == Status.SUCCESS
 
 
 @pytest.mark.parametrize("vacate_node", [stop_node, drain_node])

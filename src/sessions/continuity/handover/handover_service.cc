@@ -26,6 +26,7 @@ constexpr Duration kMaxFailbackDelay = 500ms;
 // A forced drain closes handles only after this time, in which a volume can return, and only after
 // so many nodes, or all, have refused their session. It is half of a stop's timeout.
 constexpr Duration kForcedCloseDelay = 15s;
+constexpr Duration kStopTimeout = 30s;
 constexpr std::size_t kMinRefusalCount = 3;
 // From then on, a close in progress no longer delays the other sessions' durable handles.
 constexpr Duration kCloseTimeout = 10s;
@@ -234,7 +235,28 @@ void HandoverService::PrepareToStop(Callback completion) {
   is_stopping_ = true;
   destination_.RefuseImports();
   stop_completion_ = std::move(completion);
+  stop_tasks_.Spawn(EnforceStopTimeout());
   poll_timer_.Expire();
+}
+
+Task<> HandoverService::EnforceStopTimeout() {
+  co_await SleepFor(context_.scheduler, kStopTimeout);
+  for (Time warning_time; stop_completion_; co_await SleepFor(context_.scheduler, kRetryDelay)) {
+    const std::vector<SessionPointer> sessions = dependencies_.sessions.ListSessions();
+    const auto holder = std::ranges::find_if(
+        sessions, [this](const SessionPointer& session) { return !CanClose(*session); });
+    if (holder == sessions.end()) {
+      context_.logger.warn("the handover is incomplete, so the remaining sessions are lost");
+      std::exchange(stop_completion_, nullptr)();
+    } else if (context_.scheduler.GetTime() >= warning_time) {
+      warning_time = context_.scheduler.GetTime() + kStopTimeout;
+      context_.logger.warn(
+          "the stop waits for locks that cannot move, until `godwit node drain {} --force` or "
+          "SIGINT: user={:?} client={} lock_count={}",
+          context_.self.id, (*holder)->GetUser().name, (*holder)->GetAttachment().client_address,
+          (*holder)->GetLockCount());
+    }
+  }
 }
 
 bool HandoverService::IsPinned(const std::string& address) const {
@@ -246,6 +268,17 @@ bool HandoverService::IsPinned(const std::string& address) const {
     is_pinned = is_pinned || ((is_leaving || !attachment.is_transferable) &&
                               sessions::GetHost(attachment.server_address) == address &&
                               !MustYieldAddress(session));
+  });
+  return is_pinned;
+}
+
+bool HandoverService::IsPinnedBySmb(const std::string& host) const {
+  if (!dependencies_.addresses.GetHomeNodes().contains(host)) return false;
+  bool is_pinned = false;
+  dependencies_.sessions.VisitSessions([&](const Session& session) {
+    const sessions::Attachment& attachment = session.GetAttachment();
+    is_pinned = is_pinned || (!attachment.is_transferable &&
+                              sessions::GetHost(attachment.server_address) == host);
   });
   return is_pinned;
 }
@@ -275,9 +308,11 @@ NodeId HandoverService::GetHomeNode(std::string_view server_address) const {
 std::optional<NodeId> HandoverService::FindRedirectTarget(std::string_view server_address,
                                                           bool is_transferable) const {
   const std::uint64_t hash = context_.scheduler.GetTime().time_since_epoch() / 1us;
-  // An SMB client cannot follow a redirect, so its logon cancels the failback of its address.
+  // An SMB client cannot follow a redirect, so its logon cancels the failback of its address. A
+  // drained node serves an address for as long as other SMB sessions keep that there.
   std::optional<NodeId> target;
-  if (is_transferable || !placement_.IsServing())
+  if (is_transferable ||
+      (!placement_.IsServing() && !IsPinnedBySmb(sessions::GetHost(server_address))))
     target = placement_.FindDestination(GetHomeNode(server_address), server_address, hash);
   // A connection without a session has not kept its address from being released.
   if (target || !dependencies_.addresses.IsElsewhere(sessions::GetHost(server_address)))
@@ -348,7 +383,7 @@ Task<> HandoverService::RunMoves() {
     } else {
       force_start_time_ = force_start_time_.value_or(context_.scheduler.GetTime());
     }
-    const bool is_preparing = IsForced() && !drainer.PrepareDisconnections();
+    const bool is_preparing = IsForced() && !drainer.PrepareDisconnections(CanReleaseLocks());
     if (IsForced() && !is_preparing) {
       for (const SessionPointer& session : drainer.DisconnectSessions()) {
         disconnected_addresses_.insert(sessions::GetHost(session->GetAttachment().server_address));
@@ -374,7 +409,7 @@ Task<> HandoverService::RunMoves() {
       continue;
     }
     // The round of a busy session can take so long that the disconnections would miss a stop.
-    if (is_preparing &&
+    if (is_preparing && context_.scheduler.GetTime() < *force_start_time_ + kForcedCloseDelay &&
         source_.GetFailureCount(*moves.begin()->second.front()) > kMaxShortRoundFailureCount) {
       continue;
     }
@@ -442,7 +477,7 @@ Task<bool> HandoverService::ExecuteMoves(Moves moves) {
   for (const SessionPointer& session : co_await source_.MoveSessions(moves, IsForced())) {
     context_.logger.warn("cannot hand over the session of user={:?} client={}: it is too large",
                          session->GetUser().name, session->GetAttachment().client_address);
-    if (IsForced()) tasks_.Spawn(CloseSession(session));
+    if (IsForced() && CanClose(*session)) tasks_.Spawn(CloseSession(session));
   }
   const std::string own_address = context_.GetClientAddress(context_.self.id);
   for (const auto& [session, previous_id] : previous_refusal_ids) {
@@ -470,6 +505,14 @@ bool HandoverService::IsForced() const {
          (is_stopping_ || context_.view.GetMode(context_.self.id) == NodeMode::kDrainedByForce);
 }
 
+bool HandoverService::CanReleaseLocks() const {
+  return context_.view.GetMode(context_.self.id) == NodeMode::kDrainedByForce;
+}
+
+bool HandoverService::CanClose(const Session& session) const {
+  return CanReleaseLocks() || session.GetLockCount() == 0;
+}
+
 bool HandoverService::IsStopInView() const {
   const NodeMode mode = context_.view.GetMode(context_.self.id);
   return is_stopping_ && mode >= NodeMode::kDrained &&
@@ -493,7 +536,11 @@ void HandoverService::CloseRefusedHandles(const SessionPointer& session) {
     const auto& options = files::HandleTransfer::GetTreeOptions(*session->FindHandle(id));
     return !roots.contains(sessions::GetRootKey(options));
   });
-  if (handle_ids.empty()) return;
+  const auto has_locks = [&](sessions::HandleId id) {
+    return session->FindHandle(id)->claim->HasLocks();
+  };
+  if (handle_ids.empty() || (!CanReleaseLocks() && std::ranges::any_of(handle_ids, has_locks)))
+    return;
   // A client learns of its session's end at once, but of a handle's only at its next use.
   if (handle_ids.size() == session->GetHandleCount()) {
     // The volume can still return before a stop's timeout, which ends the session anyway.

@@ -46,8 +46,9 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   // An unhealthy node drains itself, unless no member is enabled and healthy.
   void SetHealthy(bool is_healthy);
 
-  // Drains this incarnation by force. `completion` runs once it has no session and no address, or
-  // once no other member could take them.
+  // Drains this incarnation, and disconnects the sessions that cannot move. `completion` runs once
+  // it has no session and no address, once no other member could take them, or after a timeout.
+  // Neither a disconnection nor the timeout releases a lock, unless the node is drained by force.
   void PrepareToStop(Callback completion);
 
   bool IsPinned(const std::string& address) const override;
@@ -75,6 +76,12 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   // Returns true if every session has moved.
   Task<bool> ExecuteMoves(Moves moves);
   bool IsForced() const;
+  bool CanReleaseLocks() const;
+  // Returns true if a forced drain or a stop may close handles of a session that cannot move.
+  bool CanClose(const sessions::Session& session) const;
+  // Returns true if an SMB session keeps the public address `host` on this node.
+  bool IsPinnedBySmb(const std::string& host) const;
+  Task<> EnforceStopTimeout();
   // Returns true if this node stops, and the view lets it serve only if no other member can.
   bool IsStopInView() const;
   // Returns true if the session's public address leaves this node without waiting for it.
@@ -118,6 +125,7 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   std::size_t close_count_ = 0;  // Of sessions and handles, in progress.
   PollTimer poll_timer_;
   TaskScope tasks_;
+  TaskScope stop_tasks_;  // An empty `tasks_` means that RunMoves has not started.
 };
 
 }  // namespace godwit::handover

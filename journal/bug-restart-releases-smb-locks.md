@@ -1,5 +1,7 @@
 # A planned stop gave an SMB client's lock to a waiter
 
+[A later design](disconnected-handles.md) has replaced the retention, and a stop now waits for the open case.
+
 **Found by** a review of the manual against P2, and reproduced with Linux's client by an independent tester (a model).
 
 **Cause.** A forced drain closes SMB sessions. Only write caching protected a disconnected handle's locks, and a file

@@ -45,3 +45,20 @@ A handle with a deletion of its own still closes with a lost connection. Its cli
 | A locked handle without write caching loses its connection (`durable-v2-open.lock-noW-lease`) | Samba refuses the reconnection | Restores it, as MS-SMB2 3.3.7.1 says |
 | A durable handle has lost its handle caching | Close it with its connection | Keeps it for 14 s. If its client never reconnects, its own next open can be refused for that time |
 | A handle with delete-on-close loses its connection (`durable-open.delete_on_close2`) | Keep it | Closes it, as before |
+
+With smbtorture 4.25, only the two `lock-noW-lease` tests have changed from a pass to a failure, and `lock.replay_broken_windows` now passes. One or two of the
+`open-oplock` tests fail in each run, before and after.
+
+## A stop waits for the locks that cannot move
+
+The lock of a handle that was never durable ended 5 s into a stop, and a native session's after 30 s beside a failing fence. No timeout can be right here, so a stop now
+has none while such a lock exists; only `--force` or SIGINT releases one. A stop can therefore last for hours, which needed two more changes. New lock requests are held back for only 5 s
+of every 20, and a public address that SMB sessions keep on the node accepts further logons.
+
+A stop does not wait for share modes. Programs hold those for as long as a document is open, so it would rarely end. They need the move of connections.
+
+## Evidence
+
+The simulator's caching clients now read each other's locked ranges, and demand a reconnection wherever no conflict, timeout or node's exit explains a refusal: 3,000 seeds
+had 6,293 such reconnections, 9,186 moves, and 886 reads that a disconnected handle's lock refused. `check_promises.py --seed 501 --duration 100` restored 240 handles, and refused 105: 47 were
+never durable, 45 lost a node, and 13 met a conflict.

@@ -47,3 +47,17 @@ restart.
 The probe starts only when the 10 minutes are over, so an ordinary move makes none. It costs a client a descriptor
 and a port; the load generator turns it off, because one host has about 28,000 ports. Where a firewall blocks the
 probe, the 10 minutes remain.
+
+## Behind a firewall
+
+Those 10 minutes ended a paused client's locks without any evidence. A blocked probe and a vanished client look alike, as a reset or as silence.
+
+| Option | Result |
+|---|---|
+| Never expire after a failed probe | A laptop that was closed just before a restart would keep its locks forever, also without a firewall |
+| Probe at the move | Too late for that laptop |
+| Remember the reachable hosts | Firewalls also decide by program |
+| Test each session's port once, 5 s after its logon | Chosen. One TCP connection per session, and none for a short command |
+
+A failed probe now counts only after a successful test. Otherwise the session stays, and the log names it. That includes a client that vanishes
+within 5 s of its logon while its node stops.

@@ -53,6 +53,8 @@ struct Attachment {
   bool is_transferable = true;
   // See NegotiateRequest.probe_port. Zero if there is none, or the connection is known to be over.
   std::uint16_t probe_port = 0;
+  // A node has connected to that port. Otherwise a firewall may block it.
+  bool is_probe_port_reachable = false;
 };
 
 // Returns the host of "192.0.2.1:4455" or "[2001:db8::1]:4455".

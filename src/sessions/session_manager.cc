@@ -14,6 +14,8 @@ constexpr Duration kServingClockInterval = 100ms;
 constexpr Duration kAnswerDeliveryTime = 1s;
 // Short, because clients that log off in turn would otherwise keep an address from moving.
 constexpr Duration kLogoffDeliveryTime = 100ms;
+// Most sessions of the command line have ended by then.
+constexpr Duration kProbePortCheckDelay = 5s;
 constexpr std::size_t kSecretSize = 16;
 
 Task<> CloseRevokedHandle(SessionPointer session, HandleId id) {
@@ -160,6 +162,8 @@ Result<SessionPointer> SessionManager::CreateSession(User user, Attachment attac
   SessionPointer session = AddSession(id ? *id : GenerateSessionId(), std::move(user));
   session->home_node_ = redirect_resolver.GetHomeNode(attachment.server_address);
   session->attachment_ = std::move(attachment);
+  if (session->attachment_.probe_port != 0)
+    tasks_.Spawn(CheckProbePort(session->GetId(), session->attachment_.client_address));
   if (!session->attachment_.is_transferable) dependencies_.publish_connection(session->attachment_);
   context_.environment.counters.Increment("sessions.started");
   audit::Event event = session->MakeEvent("logon");
@@ -261,6 +265,11 @@ bool SessionManager::WasRevoked(const std::string& resume_token) const {
 
 void SessionManager::AttachSession(Session& session, Attachment attachment) {
   context_.environment.counters.Increment("sessions.resumed");
+  attachment.is_probe_port_reachable =
+      session.attachment_.is_probe_port_reachable &&
+      GetHost(attachment.client_address) == GetHost(session.attachment_.client_address);
+  if (attachment.probe_port != 0 && !attachment.is_probe_port_reachable)
+    tasks_.Spawn(CheckProbePort(session.GetId(), attachment.client_address));
   ClientLink* const previous_link = std::exchange(session.attachment_, std::move(attachment)).link;
   if (previous_link != nullptr) previous_link->HandleDetached();
 }
@@ -314,25 +323,50 @@ bool SessionManager::HasResumeTimedOut(const Session& session) const {
 Task<> SessionManager::HandleResumeTimeout(SessionPointer session) {
   co_await AwaitClientInput();
   if (!HasResumeTimedOut(*session)) co_return;
-  const Attachment& attachment = session->attachment_;
-  if (attachment.probe_port != 0) {
-    co_return co_await ProbeClient({session->GetId(), attachment.client_address},
-                                   attachment.probe_port);
-  }
+  if (session->attachment_.probe_port != 0) co_return co_await ProbeClient(session);
   context_.environment.counters.Increment("sessions.expired");
   AbandonSession(*session);
 }
 
 // A paused client cannot follow its session, and its previous node may have stopped. But its kernel
 // still completes connections to the probe port, and resets them when the client closes that port.
-Task<> SessionManager::ProbeClient(SessionMessenger::MovedClient client, std::uint16_t port) {
+Task<> SessionManager::ProbeClient(SessionPointer session) {
+  const Attachment attachment = session->attachment_;
+  const SessionMessenger::MovedClient client{session->GetId(), attachment.client_address};
   if (!probed_clients_.insert(client).second) co_return;
   context_.environment.counters.Increment("sessions.client_probes");
-  const bool was_connected = co_await client_probe_(GetHost(client.second), port);
+  const bool was_connected =
+      co_await client_probe_(GetHost(client.second), attachment.probe_port, /*awaits_end=*/true);
   probed_clients_.erase(client);
+  if (!was_connected && !attachment.is_probe_port_reachable) {
+    context_.environment.logger.warn(
+        "keeping the session of a paused client whose probe port is unreachable: user={:?} "
+        "client={}",
+        session->GetUser().name, client.second);
+    co_return SetResumeTimeoutAfterMove(client, context_.limits.paused_client_timeout,
+                                        /*has_disconnected=*/false);
+  }
   // A client that follows its session closes the port before it resumes.
   SetResumeTimeoutAfterMove(client, was_connected ? context_.limits.resume_timeout : 0s,
                             /*has_disconnected=*/true);
+}
+
+// A failed probe shows a client's end only if an earlier one has succeeded.
+Task<> SessionManager::CheckProbePort(SessionId id, std::string client_address) {
+  const auto find_attachment = [&]() -> Attachment* {
+    const SessionPointer session = FindSession(id);
+    return session && session->attachment_.client_address == client_address ? &session->attachment_
+                                                                            : nullptr;
+  };
+  co_await SleepFor(context_.environment.scheduler, kProbePortCheckDelay);
+  Attachment* attachment = find_attachment();
+  if (attachment == nullptr || attachment->probe_port == 0 ||
+      !co_await client_probe_(GetHost(client_address), attachment->probe_port,
+                              /*awaits_end=*/false)) {
+    co_return;
+  }
+  attachment = find_attachment();
+  if (attachment != nullptr) attachment->is_probe_port_reachable = true;
 }
 
 void SessionManager::StartResumeTimeout(Session& session, Duration timeout) {

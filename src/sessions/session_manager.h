@@ -32,9 +32,10 @@ class SessionManager {
     Function<void(const Attachment&)> publish_connection = [](const Attachment&) {};
   };
 
-  // Connects to a client's probe port. Returns false if that fails, and otherwise true once the
-  // connection has ended: the client has closed the port or exited, or its host has vanished.
-  using ClientProbe = Function<Task<bool>(std::string host, std::uint16_t port)>;
+  // Connects to a client's probe port. Returns false if that fails, and otherwise true. With
+  // `awaits_end`, it does so once the connection has ended: the client has closed the port or
+  // exited, or its host has vanished.
+  using ClientProbe = Function<Task<bool>(std::string host, std::uint16_t port, bool awaits_end)>;
 
   SessionManager(const Context& context, Dependencies dependencies);
   ~SessionManager();
@@ -166,7 +167,8 @@ class SessionManager {
                                  bool has_disconnected);
   bool HasResumeTimedOut(const Session& session) const;
   Task<> HandleResumeTimeout(SessionPointer session);
-  Task<> ProbeClient(SessionMessenger::MovedClient client, std::uint16_t port);
+  Task<> ProbeClient(SessionPointer session);
+  Task<> CheckProbePort(SessionId id, std::string client_address);
   // Logs an error of closing a handle, because no client receives it.
   Task<> EndUnattendedSession(SessionPointer session, CloseMode mode);
   void RevokeDurableHandles();

@@ -11,7 +11,6 @@ from administration.helpers import make_set_arguments, open_file, query_cli
 from local_cluster import BUILD_DIRECTORY, is_process_stopped, wait_until
 from protocol.raw_client import RawClient
 from smb import raw_client as smb
-from smb.drain_helpers import run_set_up
 from smb.samba_programs import get_credentials
 
 MIB = 1 << 20
@@ -65,21 +64,30 @@ def test_paused_clients_keep_their_opens_until_they_disconnect(start_cluster, co
                description="the end of the moved session")
 
 
-@pytest.mark.parametrize("probe_port", ["open", pytest.param("blocked", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it cannot be told from a vanished client"))])
+def start_paused_client(start_cluster, connect, exit_stack, probe_port):
+    """Returns the cluster, the process that has a lock through node 0, and another's handle."""
+    cluster = start_cluster(
+        2, arguments=make_set_arguments("testing.paused_client_timeout_ms=2000"))
+    handle = open_file(connect(cluster, 1), "file")
+    client = exit_stack.enter_context(subprocess.Popen(
+        [sys.executable, "-c", CLIENT_PROGRAM, cluster.config_path, probe_port],
+        env={"PYTHONPATH": str(BUILD_DIRECTORY / "python")}))
+    exit_stack.callback(client.kill)
+    wait_until(lambda: is_process_stopped(client.pid))
+    return cluster, client, handle
+
+
+@pytest.mark.parametrize("probe_port", ["open", "blocked"])
 def test_paused_client_keeps_its_lock_after_a_stop(start_cluster, connect, exit_stack, probe_port):
-    with run_set_up():
-        cluster = start_cluster(
-            2, arguments=make_set_arguments("testing.paused_client_timeout_ms=2000"))
-        handle = open_file(connect(cluster, 1), "file")
-        client = exit_stack.enter_context(subprocess.Popen(
-            [sys.executable, "-c", CLIENT_PROGRAM, cluster.config_path, probe_port],
-            env={"PYTHONPATH": str(BUILD_DIRECTORY / "python")}))
-        exit_stack.callback(client.kill)
-        wait_until(lambda: is_process_stopped(client.pid))
-        cluster.terminate_node(0)
-    try:
+    cluster, _, handle = start_paused_client(start_cluster, connect, exit_stack, probe_port)
+    cluster.terminate_node(0)
+    with pytest.raises(godwit.LockNotGranted):
         handle.lock(0, 1, timeout=8)
-    except godwit.LockNotGranted:
-        return
-    raise AssertionError("another client has got the paused client's lock")
+
+
+def test_paused_client_that_exits_after_a_stop_loses_its_lock(start_cluster, connect, exit_stack):
+    cluster, client, handle = start_paused_client(start_cluster, connect, exit_stack, "open")
+    time.sleep(6)  # Its node connects to its probe port after 5 s.
+    cluster.terminate_node(0)
+    client.kill()
+    handle.lock(0, 1, timeout=30)

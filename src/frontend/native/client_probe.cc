@@ -7,22 +7,28 @@ namespace godwit::frontend::native {
 namespace {
 
 struct ProbeHandler final : platform::Connection::Handler {
-  explicit ProbeHandler(Scheduler& scheduler) : end(scheduler) {}
+  ProbeHandler(Scheduler& scheduler, bool should_await_end)
+      : end(scheduler), awaits_end(should_await_end) {}
 
-  void HandleTcpConnected() override { was_connected = true; }
+  void HandleTcpConnected() override {
+    was_connected = true;
+    if (!awaits_end) end.NotifyAll();
+  }
   void HandleFrame(std::string_view /*payload*/) override { end.NotifyAll(); }
   void HandleClosed(const platform::CloseReason& /*reason*/) override { end.NotifyAll(); }
 
   WaitQueue end;
+  bool awaits_end;
   bool was_connected = false;
 };
 
 }  // namespace
 
-Task<bool> ProbeClient(platform::EventLoop& loop, std::string host, std::uint16_t port) {
+Task<bool> ProbeClient(platform::EventLoop& loop, std::string host, std::uint16_t port,
+                       bool awaits_end) {
   const auto endpoint = platform::Endpoint::Parse(host, port);
   if (!endpoint) co_return false;
-  ProbeHandler handler(loop);
+  ProbeHandler handler(loop, awaits_end);
   const auto connection =
       platform::Connection::Connect(loop, *endpoint, {.max_frame_size = 0}, handler);
   co_await handler.end.Wait();

@@ -9,6 +9,7 @@
 namespace godwit::frontend::native {
 
 // Implements SessionManager::ClientProbe. It sends no data.
-Task<bool> ProbeClient(platform::EventLoop& loop, std::string host, std::uint16_t port);
+Task<bool> ProbeClient(platform::EventLoop& loop, std::string host, std::uint16_t port,
+                       bool awaits_end = true);
 
 }  // namespace godwit::frontend::native

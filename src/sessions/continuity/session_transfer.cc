@@ -142,6 +142,7 @@ std::vector<wire::Session> SessionTransfer::ExportSession(const Session& session
   const membership::ClientLeaseMarker* marker = manager_.context_.client_lease_marker;
   state.set_may_rely_on_lease(marker != nullptr && marker->IsPublished());
   state.set_probe_port(session.attachment_.probe_port);
+  state.set_is_probe_port_reachable(session.attachment_.is_probe_port_reachable);
   state.set_resume_timeout(manager_.GetResumeTimeoutAfterMove(session).count());
   state.set_home_node_id(ToInteger(session.home_node_));
   state.set_last_handle_id(session.last_handle_id_);
@@ -246,6 +247,7 @@ SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
   session->attachment_.client_address = state.client_address();
   session->forced_close_status_ = Status{state.forced_close_status()};
   session->attachment_.probe_port = static_cast<std::uint16_t>(state.probe_port());
+  session->attachment_.is_probe_port_reachable = state.is_probe_port_reachable();
   session->home_node_ = static_cast<NodeId>(state.home_node_id());
   session->last_handle_id_ = state.last_handle_id();
   session->replay_log_.ImportState(state.replay_log());

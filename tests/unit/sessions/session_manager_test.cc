@@ -221,11 +221,13 @@ class ProbedClientTest : public SessionManagerTest {
  protected:
   ProbedClientTest() {
     lease.ExtendTo(Time::max());
-    manager.SetClientProbe([this](std::string host, std::uint16_t port) -> Task<bool> {
-      probes.push_back(fmt::format("{}:{}", host, port));
-      if (is_port_open) co_await port_close.Wait();
-      co_return is_port_open;
-    });
+    manager.SetClientProbe(
+        [this](std::string host, std::uint16_t port, bool awaits_end) -> Task<bool> {
+          if (!awaits_end) co_return is_port_open;
+          probes.push_back(fmt::format("{}:{}", host, port));
+          if (is_port_open) co_await port_close.Wait();
+          co_return is_port_open;
+        });
     manager.AttachSession(*session,
                           {.link = &link, .client_address = "192.0.2.1:2", .probe_port = 3});
   }
@@ -264,7 +266,17 @@ TEST_F(ProbedClientTest, KeepsSessionAcrossMovesUntilTheProbePortCloses) {
   ExpectEndAfter(context.limits.resume_timeout);
 }
 
+TEST_F(ProbedClientTest, KeepsSessionWhoseProbePortWasNeverReachable) {
+  is_port_open = false;
+  simulation.RunFor(6s);
+  MoveSession(/*has_disconnected=*/false);
+  simulation.RunFor(5 * context.limits.paused_client_timeout);
+  EXPECT_FALSE(session->HasEnded());
+  EXPECT_THAT(probes, testing::SizeIs(4));
+}
+
 TEST_F(ProbedClientTest, ExpiresSessionIfTheProbeFails) {
+  simulation.RunFor(6s);  // The port is reachable until then.
   is_port_open = false;
   MoveSession(/*has_disconnected=*/false);
   ExpectEndAfter(context.limits.paused_client_timeout);

@@ -33,6 +33,9 @@ a disconnection withdraws or ends the break instead.
 | Close it at the first conflict, lease or not | The master would have to tell an origin of each refusal. And a lock that ends when somebody wants it is no lock |
 | Close at a break only what may be merely cached; enforce the rest for 14 s | Chosen. 14 s is what a dead node's locks can last |
 
+At first a locked handle with write caching counted as merely cached, because its lease shows every conflict. An independent check (by a model) found that a colleague's open then took
+the lock in 8 of 34 resets. A lock proves that a program uses the handle, so it now has the grace period too.
+
 A crash is different: a dead node's locks must end within 15 s and delay no waiter, so a restored handle still yields to every conflict, and still needs a lease to
 see one. Placeholders remain for that alone. A lease with write caching but no handle caching sees every open, so it now has a backup too.
 

@@ -71,6 +71,13 @@ Task<Result<OpenedFile>> Session::OpenDurable(TreeId tree_id, std::string_view p
                                               files::OpenOptions options, DurableRequest request) {
   // All guests have the empty SID, so one could take another's handle.
   if (user_.sid.empty()) co_return co_await Open(tree_id, path, options);
+  if (!request.application_instance_id.empty()) {
+    // MS-SMB2 3.3.5.9.13: only a user who can read the file closes another's handle.
+    const auto file = co_await CallOnTree(tree_id, &files::FileService::CheckPathAccess, path,
+                                          files::AccessMask::kReadData);
+    if (file && trees_.contains(tree_id))
+      co_await context_.durable_service->CloseInstance(request, trees_.at(tree_id).share, *file);
+  }
   if (request.create_id.empty() || !request.is_replay)
     co_return co_await ExecuteDurableOpen(tree_id, path, options, std::move(request));
   auto file = co_await ReplayCreate(tree_id, options, request.create_id, /*awaits_create=*/false);
@@ -117,6 +124,7 @@ Task<Result<OpenedFile>> Session::ExecuteDurableOpen(TreeId tree_id, std::string
   durability.set_is_always_reconnected(request.is_always_reconnected);
   durability.set_timeout(opened->durable_timeout.value_or(Duration{}).count());
   if (can_be_replayed) durability.set_replay_action(ToInteger(opened->action));
+  durability.set_application_instance_id(std::move(request.application_instance_id));
   durability.set_create_id(std::move(request.create_id));
   AddDurableHandle(opened->handle_id, std::move(durability));
   if (!has_ended_) co_return opened;

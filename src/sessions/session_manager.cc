@@ -18,6 +18,10 @@ constexpr Duration kLogoffDeliveryTime = 100ms;
 constexpr Duration kProbePortCheckDelay = 5s;
 constexpr std::size_t kSecretSize = 16;
 
+Task<> CloseHandle(SessionPointer session, HandleId id) {
+  if (session) std::ignore = co_await session->Close(id);
+}
+
 Task<> CloseRevokedHandle(SessionPointer session, HandleId id) {
   std::ignore = co_await session->ForceClose(id);
 }
@@ -35,7 +39,8 @@ SessionManager::SessionManager(const Context& context, Dependencies dependencies
         *message.mutable_durable() = std::move(content);
         messenger_.SendMessage(recipient, std::move(message));
       },
-      [this](SessionId id) { return sessions_.contains(id); });
+      [this](SessionId id) { return sessions_.contains(id); },
+      [this](SessionId id, HandleId handle_id) { return CloseHandle(FindSession(id), handle_id); });
   context_.durable_service = durable_service_.get();
   context_.files.GetLockService().GetLeases().SetHandlers(
       {.send_break = std::bind_front(&SessionManager::SendLeaseBreak, this),
@@ -421,7 +426,7 @@ Task<> SessionManager::HandOverDurableHandles(std::vector<NodeId> peers, bool is
 
 void SessionManager::StoreCachingEnds(Callback completion) {
   const auto store_ends = [](SessionManager& manager, Callback callback) -> Task<> {
-    co_await manager.durable_service_->StoreCachingEnds(manager.context_.lease);
+    co_await manager.durable_service_->PrepareExit();
     callback();
   };
   tasks_.Spawn(store_ends(*this, std::move(completion)));

@@ -121,7 +121,7 @@ class SessionManager {
   DurableService& GetDurableService() { return *durable_service_; }
   // See DurableService::HandOverHandles.
   Task<> HandOverDurableHandles(std::vector<NodeId> peers, bool is_stopping);
-  // Precedes the exit; see DurableService::StoreCachingEnds and AnnounceAllChanges.
+  // Precedes the exit; see DurableService::PrepareExit.
   void StoreCachingEnds(Callback completion);
 
   // Returns the sessions that have not ended, in ID order.

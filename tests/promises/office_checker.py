@@ -184,7 +184,7 @@ def explain_refusal(reconnection, operations, faults):
             if len(recent) > 1:
                 return "death beside another fault"
     is_drained = session.causes and not session.logoff and not session.fault.lethal_node_ids
-    can_yield = caching & HANDLE_CACHING and (not has_lock or caching & WRITE_CACHING)
+    can_yield = caching & HANDLE_CACHING and not has_lock
     return "conflict" if has_conflict and can_yield and not is_drained else None
 
 

@@ -54,7 +54,7 @@ bool DurableHandle::IsRestorable() const {
 
 bool DurableHandle::IsAwaited(Time now) const {
   return phase != Phase::kAttached && IsKept() &&
-         (durability.is_drained() || !CanYieldToConflicts()) &&
+         (durability.is_drained() || HasLocks() || !CanYieldToConflicts()) &&
          (!disconnection_time || now < *disconnection_time + GetGracePeriod());
 }
 

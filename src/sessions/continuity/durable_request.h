@@ -19,6 +19,8 @@ inline constexpr Duration kGracePeriod = 14s;
 struct DurableRequest {
   // Unique to one create of one client, so that it can be replayed. Can be empty.
   std::string create_id;
+  // If not empty, the open first closes other clients' handles of its file that have this ID.
+  std::string application_instance_id;
   Duration timeout{};  // Zero selects the default.
   bool is_replay = false;
   // The handle is only durable, but its client reconnects it as soon as it has a new connection.

@@ -2,6 +2,7 @@
 
 #include "base/wire_structure.h"
 #include "files/io/cache_owners.h"
+#include "identity/names.h"
 #include "records/leases/lease_adopter.h"
 
 namespace godwit::sessions {
@@ -18,9 +19,11 @@ constexpr Duration kExitTimeout = 500ms;  // A third of the time in which SIGINT
 
 DurableService::DurableService(Environment environment, files::FileService& files,
                                const access::IdentityMap& identities, PeerSender<Message> send,
-                               DurableTable::SessionFilter is_session_open)
+                               DurableTable::SessionFilter is_session_open,
+                               HandleCloser close_handle)
     : environment_(environment),
       files_(files),
+      close_handle_(std::move(close_handle)),
       poll_(environment.scheduler, std::move(send)),
       table_(environment, files, poll_, std::move(is_session_open)),
       mover_(environment, files, identities, table_, store_, poll_) {
@@ -33,6 +36,40 @@ DurableService::DurableService(Environment environment, files::FileService& file
       [this](const records::LeaseHandle& handle) {
         return table_.IsReconnectionExpected(HandleId{handle.id});
       });
+}
+
+Task<> DurableService::CloseInstance(const DurableRequest& request, std::string share,
+                                     const files::FileInfo& file) {
+  Message message;
+  Message::CloseInstance& instance = *message.mutable_close_instance();
+  instance.set_id(request.application_instance_id);
+  instance.set_share(std::move(share));
+  instance.set_inode(file.inode);
+  instance.set_client(request.create_id.substr(0, sizeof(records::Guid)));
+  std::ignore = co_await poll_.AskMembers(std::move(message));
+}
+
+Task<> DurableService::ServeCloseInstance(NodeId sender, Message request) {
+  const Message::CloseInstance& instance = request.close_instance();
+  for (const HandleId id : table_.ListHandleIds()) {
+    const DurableHandlePointer handle = table_.Find(id);
+    if (!handle || handle->durability.application_instance_id() != instance.id() ||
+        handle->claim->file->key.inode != instance.inode() ||
+        handle->durability.create_id().starts_with(instance.client()) ||
+        identity::FoldName(handle->durability.share()) != identity::FoldName(instance.share())) {
+      continue;
+    }
+    handle->is_discarded = true;
+    table_.Discard(id);
+    if (handle->phase == Phase::kAttached) {
+      co_await table_.GetBackups().Withdraw(handle);
+      if (handle->claim != nullptr) co_await close_handle_(handle->claim->session, id);
+    }
+    while (handle->claim != nullptr ||
+           (handle->phase != Phase::kAttached && handle->handle != nullptr))
+      co_await SleepFor(environment_.scheduler, kPollInterval);
+  }
+  poll_.SendResponse(sender, request.request_id(), {});
 }
 
 Task<> DurableService::AnnounceClient(records::Guid client, std::string user_sid) {
@@ -63,6 +100,7 @@ Task<> DurableService::RecordLossAtExit(DurableHandlePointer handle) {
 void DurableService::HandleMessage(NodeId sender, const Message& message) {
   if (message.has_response()) return poll_.HandleResponse(sender, message);
   if (mover_.HandleRequest(sender, message)) return;
+  if (message.has_close_instance()) return tasks_.Spawn(ServeCloseInstance(sender, message));
   if (message.has_backups()) store_.ApplyChanges(sender, message.backups());
   if (message.has_returning_client()) table_.ExpectReconnections(message.returning_client());
   poll_.SendResponse(sender, message.request_id(), {});

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "membership/node_lease.h"
+#include "sessions/continuity/durable_request.h"
 #include "sessions/continuity/handle_mover.h"
 
 namespace godwit::sessions {
@@ -12,13 +13,19 @@ namespace godwit::sessions {
 class DurableService {
  public:
   using Message = proto::durable::Message;
+  // Does nothing if the session has ended.
+  using HandleCloser = Function<Task<>(SessionId, HandleId)>;
 
   DurableService(Environment environment, files::FileService& files,
                  const access::IdentityMap& identities, PeerSender<Message> send,
-                 DurableTable::SessionFilter is_session_open);
+                 DurableTable::SessionFilter is_session_open, HandleCloser close_handle);
 
   DurableTable& GetTable() { return table_; }
   HandleMover& GetMover() { return mover_; }
+
+  // Completes when no other client has a handle of `file` with the request's application instance.
+  Task<> CloseInstance(const DurableRequest& request, std::string share,
+                       const files::FileInfo& file);
 
   // Calls DurableTable::ExpectReconnections on all members. A silent one delays it only briefly.
   Task<> AnnounceClient(records::Guid client, std::string user_sid);
@@ -30,7 +37,6 @@ class DurableService {
 
   // Calls files::CacheOwners::RecordLoss for the remaining handles. Takes a limited time.
   Task<> PrepareExit();
-  Task<> StoreCachingEnds(const membership::NodeLease& /*lease*/) { return PrepareExit(); }
   // Returns true from PrepareExit on. A client's further write would outdate what that records.
   bool IsExiting() const { return is_exiting_; }
 
@@ -47,10 +53,12 @@ class DurableService {
   void HandleMessage(NodeId sender, const Message& message);
 
  private:
+  Task<> ServeCloseInstance(NodeId sender, Message request);
   Task<> RecordLossAtExit(DurableHandlePointer handle);
 
   Environment environment_;
   files::FileService& files_;
+  HandleCloser close_handle_;
   DurablePoll poll_;
   DurableTable table_;
   BackupStore store_{environment_, files_, table_};

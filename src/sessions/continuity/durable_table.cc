@@ -402,6 +402,7 @@ Task<> DurableTable::CloseHandle(DurableHandlePointer handle) {
     environment_.logger.warn("cannot close a disconnected durable handle: {}",
                              GetStatusName(status));
   }
+  handle->handle = nullptr;
 }
 
 Task<bool> DurableTable::RestoreLocks(files::Handle& handle, const HandleState& state) {

@@ -62,6 +62,21 @@ def test_lock_stays_after_another_client_has_opened_the_file(
 
 
 @pytest.mark.parametrize("node_id", [0, 1])
+def test_first_open_waits_for_a_locked_handle(
+        cluster, connect_leasing, replace_connection, path, node_id):
+    old_client, other = connect_leasing(cluster, 0), connect_leasing(cluster, 2)
+    handle = old_client.open_durable(path)
+    assert old_client.lock_range(handle.file_id, *RANGE) == Status.SUCCESS
+    client = replace_connection(cluster, old_client, node_id)
+    other.send_open(path, "")
+    assert other.receive_response().status == Status.PENDING
+    reconnected = client.reconnect_handle(path, handle)
+    assert (reconnected.status, reconnected.caching) == (Status.SUCCESS, "RHW")
+    client.acknowledge_break(client.receive_break())
+    assert other.lock_range(other.receive_open().file_id, *RANGE) == Status.LOCK_NOT_GRANTED
+
+
+@pytest.mark.parametrize("node_id", [0, 1])
 def test_share_mode_stays_after_a_refused_open(
         cluster, connect_leasing, replace_connection, path, node_id):
     old_client, other = connect_leasing(cluster, 0), connect_leasing(cluster, 2)

@@ -73,10 +73,10 @@ def test_handles_of_one_lease_move_together(cluster, connect_leasing, replace_co
 
 
 @pytest.mark.parametrize("node_id", [0, 1])
-def test_conflicting_open_closes_a_disconnected_handle(
+def test_conflicting_open_closes_a_disconnected_handle_without_a_lock(
         cluster, connect_leasing, replace_connection, path, node_id):
     old_client = connect_leasing(cluster, 0)
-    handle = open_and_lock(old_client, path, share="")
+    handle = old_client.open_durable(path, share="")
     client = replace_connection(cluster, old_client, node_id)
     other = connect_leasing(cluster, 2)
     file_id = other.open_file(path)

@@ -27,6 +27,15 @@ struct ReconnectV2 {
   Le32 flags;
 };
 
+constexpr std::string_view kApplicationInstanceName =
+    "\x45\xBC\xA6\x6A\xEF\xA7\xF7\x4A\x90\x08\xFA\x46\x2E\x14\x4D\x74";
+
+struct ApplicationInstance {
+  Le16 structure_size;
+  Le16 reserved;
+  Guid id;
+};
+
 template <typename Context>
 Result<Context> ReadContext(std::string_view data) {
   if (data.size() != sizeof(Context)) return Fail(Status::kInvalidParameter);
@@ -46,11 +55,12 @@ void DurableContexts::AddContext(std::string_view name, std::string_view data) {
   if (name == "DHnC") reconnect_v1 = data;
   if (name == "DH2Q") request_v2 = data;
   if (name == "DH2C") reconnect_v2 = data;
+  if (name == kApplicationInstanceName) application_instance = data;
 }
 
 Result<Durability> ParseDurability(DurableContexts contexts, const Header& header, Dialect dialect,
                                    const Guid& client_guid) {
-  auto& [request_v1, reconnect_v1, request_v2, reconnect_v2] = contexts;
+  auto& [request_v1, reconnect_v1, request_v2, reconnect_v2, application_instance] = contexts;
   if (dialect < Dialect::kSmb300) request_v2 = reconnect_v2 = std::nullopt;
   if (int{request_v1 || reconnect_v1} + int{request_v2.has_value()} +
           int{reconnect_v2.has_value()} >
@@ -65,9 +75,16 @@ Result<Durability> ParseDurability(DurableContexts contexts, const Header& heade
     });
   }
   if (request_v2) {
+    std::string instance_id;
+    if (application_instance) {
+      const auto instance = ReadContext<ApplicationInstance>(*application_instance);
+      if (!instance) return Fail(instance.error());
+      instance_id = GetBytes(instance->id);
+    }
     return ReadContext<RequestV2>(*request_v2).map([&](const RequestV2& context) {
       return Durability(sessions::DurableRequest{
           .create_id = std::string(GetBytes(client_guid)).append(GetBytes(context.create_guid)),
+          .application_instance_id = instance_id,
           .timeout = std::chrono::milliseconds(context.timeout_ms.value()),
           .is_replay = header.HasFlag(Header::kReplay),
           .is_persistent = (context.flags & kPersistentFlag) != 0});

@@ -1,7 +1,7 @@
 #pragma once
 
 // The create contexts of durable handles
-// (MS-SMB2 2.2.13.2.3, 2.2.13.2.4, 2.2.13.2.11, 2.2.13.2.12).
+// (MS-SMB2 2.2.13.2.3, 2.2.13.2.4, 2.2.13.2.11 to 2.2.13.2.13).
 
 #include <optional>
 #include <string_view>
@@ -24,6 +24,7 @@ struct DurableContexts {
   std::optional<std::string_view> reconnect_v1;
   std::optional<std::string_view> request_v2;
   std::optional<std::string_view> reconnect_v2;
+  std::optional<std::string_view> application_instance;
 };
 
 using Durability =

@@ -63,7 +63,7 @@ Task<> CachingClient::Run() {
 }
 
 void CachingClient::HandleDetached() {
-  if (cache_.daemon != nullptr) is_drained_ = cache_.daemon->GetHistory().is_stopping;
+  if (cache_.daemon != nullptr) is_drained_ = true;
   LoseConnection();
 }
 
@@ -71,6 +71,7 @@ void CachingClient::LoseConnection() {
   daemon_ = nullptr;
   Daemon* const host = std::exchange(cache_.daemon, nullptr);
   if (host == nullptr) return;
+  previous_daemon_ = host;
   const DaemonHistory& history = host->GetHistory();
   loss_time_ = std::min({simulation_.GetTime(), history.stop_time, history.death_time});
 }
@@ -180,12 +181,15 @@ Task<bool> CachingClient::Reconnect() {
     if (!opened) co_return opened.error();
     if (!IsConnected()) co_return Status::kSessionLost;
     if (MustReconnect()) cluster_.RecordEvent("client.required_reconnection", daemon_->GetId());
+    const bool can_lose_caching =
+        IsAwaited() || daemon_ != previous_daemon_ || !is_lock_request_answered_;
     is_drained_ = false;
     // Write caching stays, and its break is sent again. Other caching can have ended.
     const Caching caching = opened->lease ? opened->lease->caching : Caching::kNone;
     const bool is_unchanged = caching == cache_.caching &&
                               (cache_.break_time == kNever || HasAny(caching, Caching::kWrite));
-    if (!is_unchanged && (caching != Caching::kNone || HasAny(cache_.caching, Caching::kWrite)))
+    if (!is_unchanged &&
+        (!can_lose_caching || caching != Caching::kNone || HasAny(cache_.caching, Caching::kWrite)))
       cluster_.ReportViolation(fmt::format("a reconnection changed a lease: client={}", index_));
     StoreCaching(caching);
     unanswered_break_.reset();
@@ -221,18 +225,20 @@ Task<> CachingClient::InspectLostFile() {
   });
 }
 
+bool CachingClient::IsAwaited() const {
+  return is_resilient_ || is_drained_ || cache_.lock_offset ||
+         !HasAny(cache_.caching, Caching::kHandle);
+}
+
 bool CachingClient::MustReconnect() const {
   const Duration now = simulation_.GetTime();
-  const bool can_yield = HasAny(cache_.caching, Caching::kHandle) &&
-                         (!cache_.lock_offset || HasAny(cache_.caching, Caching::kWrite));
   const auto has_failed = [this](Daemon& daemon) {
     const DaemonHistory& history = daemon.GetHistory();
     return history.death_time >= loss_time_ &&
            std::min({history.eviction_time, history.stop_time, history.death_time}) != kNever;
   };
   const auto is_enabled = [](Daemon* daemon) { return !daemon->GetHistory().is_stopping; };
-  return (is_resilient_ || is_drained_ || !can_yield) &&
-         now < loss_time_ + sessions::kGracePeriod &&
+  return IsAwaited() && now < loss_time_ + sessions::kGracePeriod &&
          (cache_.break_time == kNever || now < cache_.break_time + sessions::kGracePeriod) &&
          std::ranges::none_of(cluster_.GetDaemons(), has_failed) &&
          std::ranges::any_of(cluster_.GetRunningDaemons(), is_enabled) &&

@@ -31,6 +31,8 @@ class CachingClient final : sessions::ClientLink {
   Task<Status> Open();
   Task<bool> Reconnect();
   Task<> InspectLostFile();
+  // Returns true if no conflicting request closes its handle in the grace period.
+  bool IsAwaited() const;
   // Returns true if neither a conflict, a timeout nor a failure can have closed its handle.
   bool MustReconnect() const;
   Task<Status> ChangeLock(std::uint64_t offset, std::uint32_t flags);
@@ -59,6 +61,7 @@ class CachingClient final : sessions::ClientLink {
   bool is_resilient_ = false;
   bool is_drained_ = false;  // From a forced drain until the reconnection.
   Daemon* daemon_ = nullptr;
+  Daemon* previous_daemon_ = nullptr;
   Duration loss_time_{};  // Of the handle's connection.
   sessions::SessionPointer session_;
   sessions::HandleId handle_id_{};

@@ -65,3 +65,5 @@ A stop does not wait for share modes. Programs hold those for as long as a docum
 The simulator's caching clients now read each other's locked ranges, and demand a reconnection wherever no conflict, timeout or node's exit explains a refusal: 3,000 seeds
 had 6,293 such reconnections, 9,186 moves, and 886 reads that a disconnected handle's lock refused. `check_promises.py --seed 501 --duration 100` restored 240 handles, and refused 105: 47 were
 never durable, 45 lost a node, and 13 met a conflict.
+
+That demand found a race in 3 of 1,500 seeds. An imported claim has no locks until its adoption, so a break that reached the new node first closed the handle as merely cached.

@@ -85,12 +85,15 @@ struct DurableHandle {
   // These exist while it has no connection.
   std::optional<Time> disconnection_time;  // Absent until its session's changes have ended.
   bool has_moved = false;
+  bool has_imported_locks = false;  // Its claim gets them only with the adoption.
   std::unique_ptr<Timer> timeout;
   std::unique_ptr<HandleExtension> extension;
   std::unique_ptr<ResourceCharge> charge;
 
  private:
-  bool HasLocks() const { return claim->ranges && claim->ranges->HasLocks(); }
+  bool HasLocks() const {
+    return has_imported_locks || (claim->ranges && claim->ranges->HasLocks());
+  }
   bool DeletesFile() const;
   // Returns true if each request that conflicts with it breaks its lease first.
   bool CanYieldToConflicts() const;

@@ -236,6 +236,7 @@ Result<std::vector<DurableHandlePointer>> DurableTable::ImportHandles(
         *handles.emplace_back(Insert(HandleId{state.id()}, state.durability(), claim));
     handle.phase = Phase::kImported;
     handle.handle = open;
+    handle.has_imported_locks = open != nullptr && !state.claim().ranges().empty();
     if (open == nullptr) handle.restored_state = std::make_unique<HandleState>(state);
     handle.disconnection_time =
         environment_.scheduler.GetTime() - Duration(state.disconnected_duration());
@@ -246,6 +247,7 @@ Result<std::vector<DurableHandlePointer>> DurableTable::ImportHandles(
 void DurableTable::CompleteImport(std::span<const DurableHandlePointer> handles) {
   for (const DurableHandlePointer& handle : handles) {
     handle->phase = Phase::kBusy;
+    handle->has_imported_locks = false;
     if (!handle->is_discarded) LeaseTable::SetProvisional(*handle->claim, false);
     if (handle->handle == nullptr) continue;
     files::HandleTransfer::CompleteAdoption(*handle->handle);

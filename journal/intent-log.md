@@ -35,6 +35,9 @@ Counts of `budget_test`, before and after:
 | Deletion by disposition | 31, 27 | 11, 8 | 5, 4 | 38, 19 |
 | Word's save | 183, 175 | 51, 45 | 17, 15 | 155, 117 |
 
+A node was killed with 6,000 deleted files open (three nodes, tmpfs, one run each on a loaded host). The last name was gone after 1.2 s before and 1.0 s
+after, and the slowest read of another file took 0.40 s and 0.23 s.
+
 The model's searches are exhaustive: 2.3 million states with two deaths, 2.0 million with a power loss, and 1.0 million with a join.
 
 ## What failed
@@ -54,6 +57,7 @@ The model's searches are exhaustive: 2.3 million states with two deaths, 2.0 mil
 
 - A replay waits for a silent member, which may have a tombstone. That takes a death and a second failure together, and delays only the dead node's
   deleted or half-renamed files, and renames of their directories.
+- Tombstones accumulate, at about 50 bytes per deletion, for as long as an evicted node is not fenced.
 - A deletion costs each node that has the link open a sync, in parallel, and its last close there another.
 - If a handle moves to a node that fails to log its deletion, and that node then dies, the file remains.
 - If a node's sync of an end fails and it dies before the next, a reader on the same host sees the end in the page cache. A power loss

@@ -7,7 +7,7 @@
  * answers in transit, and the new master rebuilds the record from the claims.
  *
  * Checked: the record has the deletion until the link is removed, and it is removed once. Not
- * modelled: deaths, backups, undeletions, and the delay of the link notice.
+ * modelled: deaths and undeletions (see intent_log.pml), and the delay of the link notice.
  *
  * Each value of MUTATION removes one rule, and must make the check fail.
  */

@@ -120,6 +120,7 @@ Task<> NameRecovery::ReplayIntents(std::uint64_t pass_id) {
 std::vector<UnfinishedIntent> NameRecovery::ListUnfinishedIntents() {
   using enum intent_log::IntentKind;
   std::vector<UnfinishedIntent> intents;
+  intents.reserve(interrupted_renames_.size());
   for (const auto& [key, rename] : interrupted_renames_) intents.push_back(rename);
   for (const auto kind : {kRename, kDeletion}) {
     for (const intent_log::Intent& orphan : context_.intent_log.ListOrphans(kind))

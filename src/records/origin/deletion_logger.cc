@@ -24,7 +24,10 @@ Task<Status> DeletionLogger::LogState(RecordKey key, locking::LinkId id, bool en
   std::ranges::sort(ended_names);
   ended_names.erase(std::ranges::unique(ended_names).begin(), ended_names.end());
   const std::uint64_t attempt_id = ++last_attempt_id_;
-  log = {.content = content, .unended_names = ended_names, .attempt_id = attempt_id};
+  log.content = content;
+  log.unended_names = ended_names;
+  log.attempt_id = attempt_id;
+  log.is_durable = false;
   std::erase_if(ended_names, [&](locking::NameHash name) {
     return std::ranges::count(content.pending_names, name) > 0;
   });

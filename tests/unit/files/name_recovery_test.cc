@@ -119,6 +119,24 @@ TEST_F(FileClusterTest, NoSavePrecedesARenamesFailingRecovery) {
   EXPECT_THAT(second.ListNames(""), ElementsAre("backup", "directory", "unrelated"));
 }
 
+TEST_F(FileClusterTest, NoSaveAtANewMemberPrecedesARenamesFailingRecovery) {
+  ASSERT_EQ(first.Create("directory/draft"), kSuccess);
+  volume.DisableNoReplaceRename();
+  FailCalls(volume, FileOperation::kUnlink, "/share");
+  ASSERT_EQ(first.Rename("file", "backup"), kUnexpectedIoError);
+  CrashNode(2);
+  StartNode(2);
+  PublishView();
+  Client joiner = Connect(2);
+  ExpectRequestsForFileFail(joiner);
+  CrashNode(0);
+  PublishView();
+  ExpectRequestsForFileFail(joiner);
+  volume.SetFaultInjector(nullptr);
+  EXPECT_THAT(joiner.ListNames(""), ElementsAre("backup", "directory"));
+  ExpectNoLeftovers(*this);
+}
+
 TEST_F(FileClusterTest, OpenThatIsGrantedAtARenamersDeathFollowsTheRecovery) {
   volume.DisableNoReplaceRename();
   StallCalls(0, FileOperation::kUnlink);

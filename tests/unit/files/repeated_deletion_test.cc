@@ -1,5 +1,7 @@
 // A deletion is replayed after a node's death, unless it has ended.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/files/file_cluster.h"
 
 namespace godwit::files {
@@ -201,6 +203,55 @@ TEST_F(FileClusterTest, DeadNodesDeletionThatAnotherHasCancelledIsNotRestored) {
   PublishView();
   simulation.RunFor(5s);
   EXPECT_EQ(Connect(2).TryOpen("file"), kSuccess);
+}
+
+TEST_F(FileClusterTest, DeletionThatAnotherOpenerCannotStoreIsNotAcknowledged) {
+  second.Open("file", "r");
+  OpenFile file = first.Open("file", "d");
+  volume.SetFaultInjector([](const FileCall& call) {
+    const bool should_fail = call.caller.id == NodeId{1} && call.path.starts_with("/cluster");
+    return should_fail ? std::optional(simulation::FileFault{}) : std::nullopt;
+  });
+  EXPECT_EQ(file.SetDeletePending(), kUnexpectedIoError);
+  volume.SetFaultInjector(nullptr);
+  EXPECT_EQ(file.SetDeletePending(), kSuccess);
+  EXPECT_EQ(file.Close(), kSuccess);
+  CrashNode(1);
+  PublishView();
+  RunUntilIdle();
+  EXPECT_FALSE(volume.FindInode("/share/file"));
+}
+
+TEST_F(FileClusterTest, FileIsNotUsedWhileItsCancellationCannotBeStored) {
+  OpenFile file = first.Open("file", "d");
+  ASSERT_EQ(file.SetDeletePending(), kSuccess);
+  volume.SetFaultInjector([](const FileCall& call) {
+    return call.path.starts_with("/cluster") ? std::optional(simulation::FileFault{})
+                                             : std::nullopt;
+  });
+  EXPECT_EQ(file.SetDeletePending(false), kUnexpectedIoError);
+  EXPECT_EQ(second.TryOpen("file"), kDeletePending);
+  volume.SetFaultInjector(nullptr);
+  simulation.RunFor(5s);
+  // The failed cancellation's tombstone has become durable, and must not end this deletion.
+  EXPECT_EQ(file.SetDeletePending(), kSuccess);
+  CrashNode(0);
+  PublishView();
+  RunUntilIdle();
+  EXPECT_FALSE(volume.FindInode("/share/file"));
+}
+
+// An expected failure; see the README's known issues.
+TEST_F(FileClusterTest, DeadNodesDeletionAwaitsNoOtherNodesFence) {
+  ASSERT_EQ(first.Open("file", "d").SetDeletePending(), kSuccess);
+  CrashNode(0);
+  PublishView(/*evicted_node=*/2, /*has_lease_ended=*/true);
+  simulation.RunFor(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(volume.FindInode("/share/file")), "FindInode");
+  CrashNode(2);
+  PublishView();
+  simulation.RunFor(2s);
+  EXPECT_FALSE(volume.FindInode("/share/file"));
 }
 
 // The deleter dies between its unlink and the end of its intent, while a creator takes the name and

@@ -51,6 +51,9 @@ The model's searches are exhaustive: 2.3 million states with two deaths, 2.0 mil
   case, whose replay took the only name for the old one of two, and removed it. Two of 3,000 simulator seeds found it.
 - **The repetition of a dead deleter's propagation used an ordinary open.** A client's close was then not the last, and was answered while the name
   existed. That open is now closing from the start.
+- **A refusal preceded the log.** A refused open waits for the request that has made the link delete-pending, but a migrated record returned without that
+  request's ID, and the close of a link's only handle did not keep it pending. The master's adoption had hidden both. The sweep of interleavings found the
+  first. Now the return waits for the request, and such a close stores its deletion if it takes over 0.1 s. A record that a takeover rebuilds still lacks the ID.
 - The second listing after an exchange first seemed needless in the model, which sent every tombstone every time. The code sends each once.
 
 ## Costs and limits

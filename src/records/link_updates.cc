@@ -9,6 +9,20 @@
 #include "records/origin/router.h"
 
 namespace godwit::records {
+namespace {
+
+// The close usually removes the name first. Otherwise the opens that it refuses get their answer
+// once the deletion is stored.
+Task<> LogSlowDeletion(DeletionLogger& deletions, RefusalVerifier& verifier, RecordKey key,
+                       locking::OpenEntry open) {
+  co_await deletions.WaitBeforeRetry();
+  const auto request_id = deletions.TakeUnsharedRequest(open.id);
+  if (!request_id) co_return;
+  std::ignore = co_await deletions.LogLink(key, open.link);
+  verifier.RemovePendingRequest(*request_id);
+}
+
+}  // namespace
 
 Task<Status> LockService::UpdateLink(HandleClaim& handle, locking::LinkUpdate update) {
   return ExecuteLinkUpdate(handle, std::move(update), /*precedes_close=*/false);
@@ -122,8 +136,12 @@ Task<Status> LockService::ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUp
     locking::LinkUpdate repetition{.awaits_fence = update.awaits_fence};
     std::ignore = co_await UpdateLink(handle, std::move(repetition));
   }
-  Status log_status = Status::kSuccess;
-  if (!is_unshared) log_status = co_await deletions_.LogLink(key, handle.open.link);
+  if (is_unshared) {
+    deletions_.AddUnsharedRequest(handle.open.id, request_id);
+    orphan_tasks_->Spawn(LogSlowDeletion(deletions_, verifier_, key, handle.open));
+    co_return status;
+  }
+  Status log_status = co_await deletions_.LogLink(key, handle.open.link);
   if (const LinkClaim* link = handle.file->FindLink(handle.open.link);
       update.is_delete_pending == true && link != nullptr &&
       link->log.unlogged_version == link->state.deletion_version) {
@@ -169,6 +187,8 @@ Task<Status> LockService::TryReleaseClosedHandle(HandleClaim& handle, bool is_re
   if (const Status status = co_await deletions_.PrepareRemoval(handle); status != Status::kSuccess)
     co_return status;
   const RecordKey key = handle.file->key;
+  if (const auto request_id = deletions_.TakeUnsharedRequest(handle.open.id))
+    verifier_.RemovePendingRequest(*request_id);
   wire::Operation remove;
   remove.set_remove(ToInteger(handle.open.id));
   claims_.RemoveHandle(handle);

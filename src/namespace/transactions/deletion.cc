@@ -240,6 +240,9 @@ Task<Status> RemoveNames(Context& context, const Handle& handle, const locking::
   deleted.is_only_deleter = handle.is_only_deleter;
   if (link.names.empty()) paths = {target.opened_path()};
   if (paths.empty()) co_return Status::kSuccess;
+  // The replay of an interrupted replacement can give the file its name back.
+  if (co_await context.gate.WaitForPath(paths.front()) != Status::kSuccess)
+    co_return Status::kRetry;
   co_return co_await CompleteDeletion(context, deleted, std::move(paths));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <vector>
+#include <map>
+#include <optional>
 
 #include "base/status.h"
 #include "base/task.h"
@@ -28,6 +29,15 @@ class DeletionLogger {
   // The handle's claim can be removed if this succeeds and its caller does not suspend first.
   Task<Status> PrepareRemoval(const HandleClaim& handle);
 
+  // The request of a handle's unshared deletion stays pending until it is stored or completed.
+  void AddUnsharedRequest(locking::EntryId handle_id, locking::EntryId request_id) {
+    unshared_requests_.emplace(handle_id, request_id);
+  }
+  std::optional<locking::EntryId> TakeUnsharedRequest(locking::EntryId handle_id) {
+    const auto entry = unshared_requests_.extract(handle_id);
+    return entry ? std::optional(entry.mapped()) : std::nullopt;
+  }
+
   Task<> WaitBeforeRetry() { return SleepFor(scheduler_, 100ms); }
 
  private:
@@ -37,6 +47,7 @@ class DeletionLogger {
   Scheduler& scheduler_;
   ClaimTable& claims_;
   DeletionStore* store_ = nullptr;
+  std::multimap<locking::EntryId, locking::EntryId> unshared_requests_;
   std::uint64_t last_attempt_id_ = 0;
 };
 

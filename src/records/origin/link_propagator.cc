@@ -74,7 +74,9 @@ Task<> LinkPropagator::AcknowledgeNotice(NodeId sender, RecordKey key, locking::
                                          std::uint64_t notice_id) {
   const Epoch epoch = buckets_.GetEpoch();
   while (epoch == buckets_.GetEpoch() && HasPendingAdoption(key)) co_await completion_.Wait();
-  const Status status = co_await deletions_.LogLink(key, link);
+  Status status = co_await deletions_.LogLink(key, link);
+  // One error of this node's storage need not fail another node's request.
+  if (status != Status::kSuccess) status = co_await deletions_.LogLink(key, link);
   if (epoch != buckets_.GetEpoch()) co_return;
   wire::RecordMessage& message = outbox_.GetMessage(sender);
   if (status == Status::kSuccess) {

@@ -180,6 +180,16 @@ TEST_P(LastReaderCrashTest, OnlySurvivorCompletesTheDeletion) {
   EXPECT_FALSE(volume.FindInode("/share/" + path));
 }
 
+TEST_P(LastReaderCrashTest, OnlySurvivorOfSeparateDeathsCompletesTheDeletion) {
+  DeleteFile(/*is_undeleted=*/false);
+  for (const int node : {0, 1}) {
+    CrashNode(node);
+    PublishView();
+  }
+  RunUntilIdle();
+  EXPECT_FALSE(volume.FindInode("/share/" + path));
+}
+
 TEST_P(LastReaderCrashTest, DeletionOutlivesAllOtherNodes) {
   DeleteFile(/*is_undeleted=*/false);
   for (int node = 0; node < kNodeCount; ++node) {

@@ -384,10 +384,6 @@ bool HasKnownDifference(const Setup& setup, Fault fault) {
   const std::string second = setup.second.GetName();
   if (first == "Create_c")
     return fault >= Fault::kError && (second == "Rename_a2_to_c" || second == "Link_b_to_c");
-  if (first == "Delete_b") {
-    return fault == Fault::kCrash && !setup.has_readers && setup.second.path == "b" &&
-           setup.second.verb >= kCreate;
-  }
   return setup.storage == StorageKind::kCephFuse && second == "Replace_a_to_b" &&
          (first == "Replace_b_to_a" || first == "ReplaceWithLink_b_to_a") &&
          (fault == Fault::kCrash || fault == Fault::kError);

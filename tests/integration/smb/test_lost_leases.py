@@ -317,6 +317,20 @@ def test_lost_handle_writes_to_no_new_file_with_its_inode_number(
         client.assert_refusal("file", handle)
 
 
+def test_file_id_and_stop_file_of_an_earlier_release_admit_no_cached_write(
+        start_cluster, connect_smb):
+    """Release 0.3.0 had a hash of the file's state instead of the grant ID."""
+    cluster = start_cluster(1)
+    handle = connect_smb(cluster, 0, CachingLinuxClient).open_persistent("file", "RH")
+    cluster.stop()
+    [incarnations] = cluster.directory.rglob("incarnations")
+    incarnations.with_name("caching-ends.0").write_bytes(b"\x0a\x05\x15hash")
+    cluster.start()
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    client.assert_refusal("file", handle._replace(file_id=handle.file_id[:13] + b"tag"))
+    assert client.write_data(client.replace_lost_handle("file", handle), 0, b"x") == Status.SUCCESS
+
+
 def test_close_removes_the_attribute(fresh_cluster, connect_smb):
     path = fresh_cluster.share_directory / "file"
     client = connect_smb(fresh_cluster, 0, CachingLinuxClient)

@@ -103,5 +103,5 @@ The calls of `srvsvc` send the same administration requests as the command line,
 ID has 32 bits, and a handle is named by 128. A table per pipe would fail, because clients list and close on different connections. So
 the ID is a hash, and a close lists all handles again. Of 120,000 handles about two pairs collide; a close then refuses both.
 
-`NetrConnectionEnum` and a share's number of connections are not implemented. They need each session's connected shares in
-`InspectResponse`; the handles' paths would miss a connection without an open file.
+`NetrConnectionEnum` and a share's connection count come from each session's connected shares in `InspectResponse`. The handles' paths
+would miss a connection without an open file, and a query per share would poll all nodes once for each share of a list.

@@ -16,6 +16,16 @@ using sessions::Session;
 // The handles that one iteration of the event loop examines.
 constexpr std::size_t kSliceSize = 4096;
 
+void AddConnections(const Session& session, Report::Session& entry) {
+  std::map<std::string, Report::Connection*> connections;  // By folded name.
+  for (const auto& [share, handle_count] : session.CountHandlesByShare()) {
+    Report::Connection*& connection = connections[identity::FoldName(share)];
+    if (connection == nullptr) connection = entry.add_connections();
+    connection->set_share(share);
+    connection->set_handle_count(connection->handle_count() + handle_count);
+  }
+}
+
 class SessionSearch {
  public:
   SessionSearch(Context& context, const Message::Query& query)
@@ -44,6 +54,8 @@ class SessionSearch {
         co_await AddHandles(*session, entry);
         if ((request_.has_file() || request_.selects_waiters()) && entry.handles().empty())
           continue;
+      } else {
+        AddConnections(*session, entry);
       }
       DescribeSession(*session, entry);
       byte_count += entry.ByteSizeLong();

@@ -52,6 +52,7 @@ Task<Result<proto::AdminResponse>> AdministerCluster(const proto::AdminRequest& 
   if (request.has_inspect()) {
     proto::InspectResponse::Session& session = *response.mutable_inspect()->add_sessions();
     session.add_handles()->set_path("data/plan");
+    session.add_connections()->set_share("data");
   }
   co_return response;
 }
@@ -73,7 +74,7 @@ Task<> ExecuteCall(Pipe& pipe, const std::vector<std::string>& share_names) {
 std::string GenerateWrite(FuzzedDataProvider& input) {
   if (input.ConsumeBool()) return input.ConsumeRandomLengthString();
   const char operation = input.PickValueInArray<char>(
-      {15, 16, 21, 9, 10, 11, 12, 13, 28, 0, 7, 14, 45, 57, 58, 68, '\x82'});
+      {15, 16, 21, 8, 9, 10, 11, 12, 13, 28, 0, 7, 14, 45, 57, 58, 68, '\x82'});
   const auto flags = static_cast<std::uint8_t>(3 ^ input.ConsumeIntegral<std::uint8_t>());
   return MakePdu(0, flags,
                  std::string(6, '\0') + operation + '\0' + input.ConsumeRandomLengthString());

@@ -14,8 +14,8 @@ using files::FoldName;
 using proto::InspectRequest;
 using Handle = proto::InspectResponse::Handle;
 using Session = proto::InspectResponse::Session;
-using SessionList = std::vector<Session>;
 
+constexpr std::uint32_t kDiskConnectionType = 0;
 constexpr std::uint32_t kIdleSeconds = 0;  // No node measures it.
 
 std::uint32_t ToField(std::uint64_t value) {
@@ -40,23 +40,6 @@ std::string GetWindowsPath(const Handle& handle) {
 // An empty filter matches every name.
 bool MatchesFilter(const std::string& filter, const std::string& name) {
   return filter.empty() || FoldName(filter) == FoldName(name);
-}
-
-// Fails with kRetry if a node does not answer, because no response can say that a list is partial.
-Task<Result<SessionList, NetError>> FetchSessions(const AdminCall& administer,
-                                                  InspectRequest::Subject subject) {
-  proto::AdminRequest request;
-  request.mutable_inspect()->set_subject(subject);
-  SessionList sessions;
-  while (true) {
-    auto response = co_await administer(request);
-    if (!response) co_return Fail(ToNetError(response.error()));
-    proto::InspectResponse& page = *response->mutable_inspect();
-    if (!page.silent_node_ids().empty()) co_return Fail(NetError::kRetry);
-    for (Session& session : *page.mutable_sessions()) sessions.push_back(std::move(session));
-    if (!page.has_more()) co_return sessions;
-    request.mutable_inspect()->set_start_after(sessions.back().id());
-  }
 }
 
 Task<Result<SessionList, NetError>> FindSessions(const AdminCall& administer,
@@ -133,6 +116,49 @@ Task<NetError> ForceClose(const AdminCall& administer, std::uint64_t session_id,
 NetError ToNetError(Status status) {
   if (status == Status::kAccessDenied) return NetError::kAccessDenied;
   return status == Status::kUnexpectedIoError ? NetError::kWriteFault : NetError::kRetry;
+}
+
+Task<Result<SessionList, NetError>> FetchSessions(const AdminCall& administer,
+                                                  InspectRequest::Subject subject) {
+  proto::AdminRequest request;
+  request.mutable_inspect()->set_subject(subject);
+  SessionList sessions;
+  while (true) {
+    auto response = co_await administer(request);
+    if (!response) co_return Fail(ToNetError(response.error()));
+    proto::InspectResponse& page = *response->mutable_inspect();
+    if (!page.silent_node_ids().empty()) co_return Fail(NetError::kRetry);
+    for (Session& session : *page.mutable_sessions()) sessions.push_back(std::move(session));
+    if (!page.has_more()) co_return sessions;
+    request.mutable_inspect()->set_start_after(sessions.back().id());
+  }
+}
+
+// The qualifier is a share's name, or a client's after two backslashes.
+Task<CallResult> EnumerateConnections(NdrReader reader, const AdminCall& administer) {
+  const std::string qualifier = ReadOptionalString(reader);
+  const Enumeration request = ReadEnumeration(reader);
+  if (reader.HasFailed()) co_return Fail(Fault::kBadStubData);
+  if (request.level > 1) co_return EncodeEnumeration(request, Fail(NetError::kInvalidLevel));
+  const bool names_client = qualifier.starts_with(R"(\\)");
+  const auto sessions = co_await FindSessions(administer, InspectRequest::SESSIONS,
+                                              names_client ? qualifier.substr(2) : "", "");
+  co_return EncodeEnumeration(request, sessions.map([&](const SessionList& list) {
+    std::vector<Structure> structures;
+    for (const Session& session : list) {
+      for (const auto& connection : session.connections()) {
+        const std::string& share = connection.share();
+        if (!names_client && !MatchesFilter(qualifier, share)) continue;
+        Structure& structure = structures.emplace_back(Structure{MakeId(session, share)});
+        if (request.level == 0) continue;
+        structure.insert(structure.end(),
+                         {kDiskConnectionType, ToField(connection.handle_count()),
+                          /*user_count=*/1U, ToField(session.age_seconds()), session.user(),
+                          names_client ? share : GetClientName(session)});
+      }
+    }
+    return structures;
+  }));
 }
 
 Task<CallResult> EnumerateSessions(NdrReader reader, const AdminCall& administer) {

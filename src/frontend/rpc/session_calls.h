@@ -5,6 +5,8 @@
 // events.
 
 #include <functional>
+#include <string>
+#include <vector>
 
 #include "base/task.h"
 #include "frontend/rpc/fault.h"
@@ -16,9 +18,16 @@ namespace godwit::frontend::rpc {
 // Executes a request as the caller.
 using AdminCall = std::function<Task<Result<proto::AdminResponse>>(const proto::AdminRequest&)>;
 
+using SessionList = std::vector<proto::InspectResponse::Session>;
+
 NetError ToNetError(Status status);
 
+// Fails with kRetry if a node does not answer, because no response can say that a list is partial.
+Task<Result<SessionList, NetError>> FetchSessions(const AdminCall& administer,
+                                                  proto::InspectRequest::Subject subject);
+
 // `reader` has the arguments after the server's name.
+Task<CallResult> EnumerateConnections(NdrReader reader, const AdminCall& administer);
 Task<CallResult> EnumerateSessions(NdrReader reader, const AdminCall& administer);
 Task<CallResult> CloseSessions(NdrReader reader, const AdminCall& administer);
 Task<CallResult> EnumerateFiles(NdrReader reader, const AdminCall& administer);

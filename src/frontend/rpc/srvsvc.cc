@@ -1,6 +1,7 @@
 #include "frontend/rpc/srvsvc.h"
 
 #include <algorithm>
+#include <map>
 
 #include <absl/time/time.h>
 
@@ -15,6 +16,7 @@ using files::FoldName;
 using ShareList = Result<std::vector<proto::ShareEntry>, NetError>;
 
 enum class Operation : std::uint16_t {
+  kConnectionEnum = 8,
   kFileEnum = 9,
   kFileGetInfo = 10,
   kFileClose = 11,
@@ -98,9 +100,25 @@ std::string GetWindowsPath(std::string path) {
   return path.empty() ? path : "C:" + path;
 }
 
+using ConnectionCounts = std::map<std::string, std::uint32_t>;  // By the share's folded name.
+
+// A silent node must not hide the shares, so the result is then empty instead of an error.
+Task<ConnectionCounts> CountConnections(const AdminCall& administer) {
+  ConnectionCounts counts;
+  const auto sessions = co_await FetchSessions(administer, proto::InspectRequest::SESSIONS);
+  if (!sessions) co_return counts;
+  for (const auto& session : *sessions) {
+    for (const auto& connection : session.connections()) ++counts[FoldName(connection.share())];
+  }
+  co_return counts;
+}
+
 Task<StructureList> DescribeShares(const ServerView& server, std::uint32_t level,
                                    ShareList shares) {
   if (!shares) co_return Fail(shares.error());
+  ConnectionCounts connection_counts;
+  if (IsRestrictedShareLevel(level))
+    connection_counts = co_await CountConnections(server.administer);
   std::vector<Structure> structures;
   for (const proto::ShareEntry& share : *shares) {
     Structure& fields = structures.emplace_back();
@@ -118,7 +136,8 @@ Task<StructureList> DescribeShares(const ServerView& server, std::uint32_t level
                     {is_ipc ? kIpcShareType : kDiskShareType, /*remark=*/std::string()});
     if (level == 501) fields.emplace_back(/*caching_flags=*/0U);
     if (!IsRestrictedShareLevel(level)) continue;
-    fields.insert(fields.end(), {/*permissions=*/0U, kUnlimitedUserCount, /*connection_count=*/0U,
+    fields.insert(fields.end(), {/*permissions=*/0U, kUnlimitedUserCount,
+                                 connection_counts[FoldName(share.name())],
                                  GetWindowsPath(share.path()), /*password=*/nullptr});
     if (level == 503) fields.emplace_back(std::string("*"));  // Every name of the server.
     if (level == 2) continue;
@@ -201,6 +220,8 @@ Task<CallResult> CallServerService(std::uint16_t operation, std::string_view arg
   NdrReader reader(arguments);
   std::string server_name = ReadComputerName(reader);
   switch (Operation{operation}) {
+    case kConnectionEnum:
+      co_return co_await EnumerateConnections(reader, server.administer);
     case kFileEnum:
       co_return co_await EnumerateFiles(reader, server.administer);
     case kFileGetInfo:

@@ -39,7 +39,7 @@ def get_error(call, *arguments):
 
 
 def enumerate_entries(pipe, kind, level, *filters):
-    """`kind` is File or Sess."""
+    """`kind` is File, Sess or Conn."""
     request = getattr(srvsvc, f"Net{kind}InfoCtr")()
     request.level = level
     request.ctr = getattr(srvsvc, f"Net{kind}Ctr{level}")()
@@ -111,6 +111,8 @@ def test_list_without_a_silent_node_is_refused_until_its_death(start_cluster, co
     pipe = connect_pipe(srvsvc.srvsvc, cluster)
     cluster.pause_node(1)
     assert get_error(enumerate_entries, pipe, "File", 3, None, None) == RETRY
+    assert get_error(enumerate_entries, pipe, "Conn", 1, "data") == RETRY
+    assert pipe.NetShareGetInfo(None, "data", 2).current_users == 0
     wait_until(lambda: cluster.get_node_status(1)["state"] == "fencing")
     cluster.kill_paused_node(1)
     cluster.run_cli("--node", 0, "node", "confirm-dead", 1)
@@ -130,6 +132,28 @@ def test_share_flags_report_access_based_enumeration(office, erik):
         assert struct.unpack_from("<4xI", response.body) == (expected_flags,)
         assert pipe.NetShareGetInfo(None, "DATA", 1005).dfs_flags == expected_flags
         assert pipe.NetShareGetInfo(None, "IPC$", 1005).dfs_flags == 0
+
+
+def test_connections_of_every_node_are_listed_and_counted(office, erik, connect):
+    for share in ("data", "DATA"):
+        assert erik.connect_tree(share) == Status.SUCCESS
+        erik.open_file(f"budget-{erik.tree_id}")
+    lena = connect(office, 2, user="lena", password=PASSWORD)
+    lena.listdir("data")
+    pipe = connect_pipe(srvsvc.srvsvc, office)
+    connections = enumerate_entries(pipe, "Conn", 1, "Data")
+    assert sorted((entry.user, entry.num_open) for entry in connections) == [
+        ("erik", 2), ("lena", 0)]
+    assert {entry.conn_id for entry in enumerate_entries(pipe, "Conn", 0, "data")} == {
+        entry.conn_id for entry in connections}
+    [client_name] = [entry.share for entry in connections if entry.user == "erik"]
+    assert ("erik", "data") in [(entry.user, entry.share) for entry in
+                                enumerate_entries(pipe, "Conn", 1, rf"\\{client_name}")]
+    for qualifier in ("absent", r"\\other"):
+        assert enumerate_entries(pipe, "Conn", 1, qualifier) == []
+    assert pipe.NetShareGetInfo(None, "data", 2).current_users == 2
+    lena.close()
+    wait_until(lambda: pipe.NetShareGetInfo(None, "data", 502).current_users == 1)
 
 
 def test_sessions_are_listed_and_closed(office, erik):
@@ -163,6 +187,7 @@ def test_each_call_needs_its_role(office, erik):
                            (pipe.NetShareGetInfo, None, "data", 502)]
     for call in [(enumerate_entries, pipe, "File", 3, None, None),
                  (enumerate_entries, pipe, "Sess", 10, None, None),
+                 (enumerate_entries, pipe, "Conn", 1, "data"),
                  (pipe.NetFileGetInfo, None, entry.fid, 3), (pipe.NetFileClose, None, entry.fid),
                  (pipe.NetSessDel, None, None, "erik"), *administrator_calls]:
         assert get_error(*call) == ACCESS_DENIED

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster_log/stop_mode.h"
 #include "files/descriptors/cached_descriptor.h"
 #include "files/handles/handle.h"
 
@@ -505,8 +506,14 @@ bool HandoverService::IsForced() const {
          (is_stopping_ || context_.view.GetMode(context_.self.id) == NodeMode::kDrainedByForce);
 }
 
+// A stop of all nodes ends every lock, so waiting would keep none.
 bool HandoverService::CanReleaseLocks() const {
-  return context_.view.GetMode(context_.self.id) == NodeMode::kDrainedByForce;
+  const cluster_log::View& view = context_.view;
+  const auto is_stopping = [&view](Member member) {
+    return cluster_log::IsStopMode(view.GetMode(member.id), view.unlinked_ids.contains(member.id));
+  };
+  return view.GetMode(context_.self.id) == NodeMode::kDrainedByForce ||
+         std::ranges::all_of(view.members, is_stopping);
 }
 
 bool HandoverService::CanClose(const Session& session) const {

@@ -47,8 +47,13 @@ def terminate_nodes(experiment):
 def terminate_nodes_with_smb_sessions(experiment):
     """Each node in turn gets SIGTERM, moves its native sessions and closes its SMB sessions."""
     for node in experiment.nodes:
+        observer, pid = experiment.choose_node(node), node.get_pid()
         with experiment.record_fault("SIGTERM", smb_nodes=[node.id]):
-            terminate_node(node)
+            node.send_signal(signal.SIGTERM)
+            time.sleep(6)  # The stop waits for the locks that the SMB sessions never release.
+            experiment.cluster.run_cli(observer, "node", "drain", node.id, "--force", check=False)
+            wait_until(lambda: node.get_pid() != pid, "the exit")
+        experiment.cluster.run_cli(observer, "node", "enable", node.id)
         experiment.wait_until_settled()
 
 

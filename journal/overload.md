@@ -132,5 +132,19 @@ Both now await eight rounds of a probe through the handshake queue and the I/O l
 |---|---|---|
 | 8, shared | Before | Not ready after 30 s; 5,799 logons timed out; 19 sessions lost |
 | 8, shared | Without reconnections only | Not ready after 30 s |
-| 8, shared | All changes | Two runs, no session lost: 45 opens took 15 to 15.8 s; and, with about half of those cores taken by others, not ready after 30 s |
-| 8, with priority over the other work | All changes | Passed. The longest request during the logons took 14.0 s, so the margin is small: the clients take half of the cores, and handshakes do not yield to requests |
+| 8, shared | The changes above | Two runs, no session lost: 45 opens took 15 to 15.8 s; and, with about half of those cores taken by others, not ready after 30 s |
+| 8, with priority over the other work | The changes above | Passed. The longest request during the logons took 14.0 s, so the margin is small: the clients take half of the cores, and handshakes do not yield to requests |
+
+### A second collapse, on 4 cores
+
+On 4 cores no session was lost before the runner gave up, which proved little. With its 30 s raised to 240 s for the experiment, the cluster collapsed after 90 s to
+100 requests per second, and 334 sessions were lost. No profile of that run exists. By reading, a fixed 8 s of silence is the cause: once answers take that long, every
+session begins two handshakes in each period, and a resume that it then drops resets its connection. So removing the guess from an earlier slow answer was a mistake.
+
+| Change of the C++ client | Result on 4 cores |
+|---|---|
+| The timeout is at least eight times the longest recent silence, and echoes stop after three unanswered ones | 115 of 976 processes were ready after 90 s. About a quarter of the time went to 30,000 separate wake-ups per second, one for each session's timer |
+| Those timers also share a grid of 250 ms | All were ready within the first 80 s, in two runs. Only the two failed nodes were evicted. The second run was examined: sessions ended only with those nodes or their addresses. Both runs failed on deadlines, and on the clients that had not logged off 50 s after the end |
+
+On 8 cores, with priority, the unchanged scenario then passed in 85 s instead of 134 s, and its longest request took 10.1 s. The Python client, which has one session per process, keeps the fixed 8 s.
+The timeouts of links and recovery steps are still only five times as long under overload. No run reached them.

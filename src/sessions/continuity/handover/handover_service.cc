@@ -109,6 +109,10 @@ void HandoverService::HandleView(const cluster_log::View& view) {
     }
   }
   const cluster_log::View previous_view = std::exchange(context_.view, view);
+  is_cluster_stop_ |= is_stopping_ && std::ranges::all_of(view.members, [&view](Member member) {
+                        return cluster_log::IsStopMode(view.GetMode(member.id),
+                                                       view.unlinked_ids.contains(member.id));
+                      });
   placement_.HandleView();
   destination_.HandleView();
   source_.HandleView();
@@ -506,14 +510,8 @@ bool HandoverService::IsForced() const {
          (is_stopping_ || context_.view.GetMode(context_.self.id) == NodeMode::kDrainedByForce);
 }
 
-// A stop of all nodes ends every lock, so waiting would keep none.
 bool HandoverService::CanReleaseLocks() const {
-  const cluster_log::View& view = context_.view;
-  const auto is_stopping = [&view](Member member) {
-    return cluster_log::IsStopMode(view.GetMode(member.id), view.unlinked_ids.contains(member.id));
-  };
-  return view.GetMode(context_.self.id) == NodeMode::kDrainedByForce ||
-         std::ranges::all_of(view.members, is_stopping);
+  return is_cluster_stop_ || context_.view.GetMode(context_.self.id) == NodeMode::kDrainedByForce;
 }
 
 bool HandoverService::CanClose(const Session& session) const {

@@ -120,6 +120,7 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   std::set<std::string> disconnected_addresses_;  // Of the SMB sessions closed since then.
   bool is_healthy_ = true;
   bool is_stopping_ = false;
+  bool is_cluster_stop_ = false;   // All members were stopping at once, which ends every lock.
   bool is_exit_prepared_ = false;  // See SessionDrainer::PrepareExit.
   Callback stop_completion_;
   std::size_t close_count_ = 0;  // Of sessions and handles, in progress.

@@ -154,7 +154,8 @@ def replace_open_file(start_guests, start_cluster, connect, script):
     with connect(cluster, 1).open("data", "new", "rwd", "rwd", "create") as handle:
         handle.write(0, b"saved")
         handle.rename("file", replace=True)
-    cluster.terminate_node(0)
+    cluster.stop()  # The handle would survive the stop of one node.
+    cluster.start()
     path.with_name("changed").touch()
     return guest, reader
 

@@ -49,14 +49,16 @@ A handle with a deletion of its own still closes with a lost connection. Its cli
 | A durable handle has lost its handle caching | Close it with its connection | Keeps it for 14 s. If its client never reconnects, its own next open can be refused for that time |
 | A handle with delete-on-close loses its connection (`durable-open.delete_on_close2`) | Keep it | Closes it, as before |
 
-With smbtorture 4.25, only the two `lock-noW-lease` tests have changed from a pass to a failure, and `lock.replay_broken_windows` now passes. One or two of the
-`open-oplock` tests fail in each run, before and after.
+With smbtorture 4.25, only the two `lock-noW-lease` tests have changed from a pass to a failure. `lock.replay_broken_windows` and `durable-v2-open.app-instance` now pass.
+Some of the `open-oplock` and `open-lease` tests get less caching than they expect, at random: 8 failures in five runs before, and 11 after. The cause is not traced.
 
 ## A stop waits for the locks that cannot move
 
 The lock of a handle that was never durable ended 5 s into a stop, and a native session's after 30 s beside a failing fence. No timeout can be right here, so a stop now
 has none while such a lock exists; only `--force` or SIGINT releases one. A stop can therefore last for hours, which needed two more changes. New lock requests are held back for only 5 s
 of every 20, and a public address that SMB sessions keep on the node accepts further logons.
+
+A stop of all nodes waits for no lock. A node must remember that it has seen one, because another can restart at once, which the fault test `restart-all` showed.
 
 A stop does not wait for share modes. Programs hold those for as long as a document is open, so it would rarely end. They need the move of connections.
 

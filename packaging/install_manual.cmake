@@ -7,6 +7,7 @@ list(FILTER pages EXCLUDE REGEX "/${developer_pages}$")
 foreach(page IN LISTS pages ITEMS ${source_directory}/CHANGELOG.md)
   file(READ ${page} text)
   string(REPLACE "](../CHANGELOG.md" "](CHANGELOG.md" text "${text}")
+  string(REPLACE "](docs/" "](" text "${text}")
   string(REGEX REPLACE "\\[([^][]*)\\]\\((\\.\\./|plots/|${developer_pages})[^)]*\\)" "\\1"
     text "${text}")
   cmake_path(GET page FILENAME name)

@@ -79,8 +79,15 @@ class DataChange {
   }
 
   Task<Status> Zero(ByteRange range) {
-    // A lock beyond the end does not restrict it.
     auto size = co_await QuerySize();
+    if (size && range.GetEnd() > *size) {
+      // An earlier write can still extend the file into `range`. A lock beyond the end does not
+      // restrict this request, so it awaits such a write as a change of the size does.
+      const Status status =
+          co_await Reserve({MakeUnboundedRange(std::max(*size, range.offset)), RangeMode::kResize});
+      if (status != Status::kSuccess) co_return status;
+      size = co_await QuerySize();
+    }
     if (!size) co_return size.error();
     range = ClipRange(range, *size);
     if (range.length == 0) co_return Status::kSuccess;

@@ -278,8 +278,10 @@ Result<FilePermissions> PlanPermissionUpdate(const Tree& tree, const FilePermiss
   auto descriptor = ApplyUpdate(*tree.token, *previous, update);
   if (!descriptor) return Fail(descriptor.error());
   if (*descriptor == *previous && !current.is_stored) return current;
-  if (!HasAny(update.parts, access::DescriptorParts::kDacl)) {
-    descriptor->control |= current.descriptor->control & SecurityDescriptor::kDaclDefaulted;
+  // Storing the entries that a mode implies does not make them anybody's choice.
+  if (!HasAny(update.parts, access::DescriptorParts::kDacl) &&
+      (!current.is_stored || current.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted))) {
+    descriptor->control |= SecurityDescriptor::kDaclDefaulted;
   }
   if (!descriptor->owner)
     descriptor->owner = access::MakeUnixSid({UnixIdType::kUser, current.posix.uid});

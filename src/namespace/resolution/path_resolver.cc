@@ -183,6 +183,7 @@ class PathResolver::Walk {
     const FilePermissions& permissions = *entry.value.permissions;
     const bool is_traversable = IsTraversable(tree_, permissions);
     if (!permissions.is_stored) return is_traversable;
+    if (is_bypassing_ && HasImpliedEntries(permissions)) return tree_.token->IsPrivileged();
     is_bypassing_ = !is_traversable;
     // The limit can come from a chmod that was meant to close the directory.
     return is_traversable ||
@@ -196,7 +197,19 @@ class PathResolver::Walk {
     if (!is_bypassing_ || tree_.token->IsPrivileged()) return false;
     if (entry == nullptr) return !entry_->value.permissions->is_stored;
     // Such a file is private, and gets its descriptor before its creator releases the name.
-    return !entry->value.permissions->is_stored && !IsIncomplete(entry->value.metadata);
+    return HasImpliedEntries(*entry->value.permissions) && !IsIncomplete(entry->value.metadata);
+  }
+
+  // Returns true if the entries were neither set nor inherited, as after a change of only the
+  // owner.
+  static bool HasImpliedEntries(const FilePermissions& permissions) {
+    const auto is_inherited = [](const access::Ace& entry) {
+      return entry.HasAnyFlag(access::Ace::kInherited);
+    };
+    const access::SecurityDescriptor& descriptor = *permissions.descriptor;
+    return !permissions.is_stored ||
+           (descriptor.HasControl(access::SecurityDescriptor::kDaclDefaulted) &&
+            std::ranges::none_of(access::GetEffectiveDacl(descriptor), is_inherited));
   }
 
   std::size_t FindNameEnd(std::size_t start) const {

@@ -22,7 +22,8 @@ class DataChange {
  public:
   DataChange(Context& context, Handle& handle) : context_(context), handle_(handle) {}
 
-  // Awaits `change`, which is a task of one of the methods below and stays within `range`.
+  // Awaits `change`, which stays within `range`: a task of one of the methods below, or a change of
+  // a stream. Requires: the request has not suspended since its arrival, which would reorder it.
   Task<Status> Run(ByteRange range, Task<Status> change) {
     if (handle_.sync_status != Status::kSuccess) co_return handle_.sync_status;
     const HandleTable::Call call(context_.handles, handle_);
@@ -33,7 +34,9 @@ class DataChange {
       // Locks do not restrict the size, but a client that changes it under a lock relies on that.
       const HandleTable::Call io(context_.handles, handle_, HandleTable::Call::Kind::kIo);
       WriteOrder::Entry entry(context_.write_order, handle_, range);
-      if (!entry.HasPredecessor() || co_await entry.WaitForPredecessors()) status = co_await change;
+      if (!entry.HasPredecessor() || co_await entry.WaitForPredecessors())
+        status = co_await CheckFileIsNamed(context_, handle_);
+      if (status == Status::kSuccess) status = co_await change;
       transfer_.reset();
       pin_.reset();
       reservation_.Release();
@@ -206,18 +209,21 @@ class DataChange {
   bool has_started_job_ = false;
 };
 
-// A handle without write access is refused for that cause.
-Task<Status> CheckWriterHasName(Context& context, Handle& handle) {
-  if (!HasAny(GetAccessClasses(GetDataAccess(handle)), locking::Access::kWrite))
-    co_return Status::kAccessDenied;
-  co_return co_await CheckFileIsNamed(context, handle);
+bool CanWrite(const Handle& handle) {
+  return HasAny(GetAccessClasses(GetDataAccess(handle)), locking::Access::kWrite);
+}
+
+// Each change of a stream replaces all of it.
+Task<Status> RunStreamChange(Context& context, Handle& handle, Task<Status> change) {
+  co_return co_await DataChange(context, handle).Run(MakeUnboundedRange(0), std::move(change));
 }
 
 Task<Status> ChangeSize(Context& context, Handle& handle, std::uint64_t size, bool can_extend) {
-  if (const Status status = co_await CheckWriterHasName(context, handle);
-      status != Status::kSuccess)
-    co_return status;
-  if (handle.stream) co_return co_await SetStreamSize(context, handle, size, can_extend);
+  if (!CanWrite(handle)) co_return Status::kAccessDenied;
+  if (handle.stream) {
+    co_return co_await RunStreamChange(context, handle,
+                                       SetStreamSize(context, handle, size, can_extend));
+  }
   if (IsAppendOnly(handle)) co_return Status::kAccessDenied;
   if (handle.is_directory || size > kMaxFileSize) co_return Status::kInvalidParameter;
   DataChange change(context, handle);
@@ -227,10 +233,11 @@ Task<Status> ChangeSize(Context& context, Handle& handle, std::uint64_t size, bo
 }  // namespace
 
 Task<Status> FileService::Write(Handle& handle, std::uint64_t offset, std::string_view data) {
-  if (const Status status = co_await CheckWriterHasName(*context_, handle);
-      status != Status::kSuccess)
-    co_return status;
-  if (handle.stream) co_return co_await WriteStreamData(*context_, handle, offset, data);
+  if (!CanWrite(handle)) co_return Status::kAccessDenied;
+  if (handle.stream) {
+    co_return co_await RunStreamChange(*context_, handle,
+                                       WriteStreamData(*context_, handle, offset, data));
+  }
   if (handle.is_directory) co_return Status::kInvalidDeviceRequest;
   const ByteRange range{offset, data.size()};
   const bool is_append = IsAppendOnly(handle) && offset == kEndOfFileOffset;
@@ -247,10 +254,11 @@ Task<Status> FileService::Write(Handle& handle, std::uint64_t offset, std::strin
 
 Task<Status> FileService::ZeroRange(Handle& handle, ByteRange range) {
   if (IsAppendOnly(handle)) co_return Status::kAccessDenied;
-  if (const Status status = co_await CheckWriterHasName(*context_, handle);
-      status != Status::kSuccess)
-    co_return status;
-  if (handle.stream) co_return co_await ZeroStreamRange(*context_, handle, range);
+  if (!CanWrite(handle)) co_return Status::kAccessDenied;
+  if (handle.stream) {
+    co_return co_await RunStreamChange(*context_, handle,
+                                       ZeroStreamRange(*context_, handle, range));
+  }
   if (handle.is_directory) co_return Status::kInvalidParameter;
   context_->profiler.CountRequest(&FileActivity::io_count, handle);
   DataChange change(*context_, handle);

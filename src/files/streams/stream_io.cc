@@ -28,14 +28,10 @@ Task<Result<std::string>> ReadWholeStream(Context& context, Handle& handle) {
 }
 
 // Awaits `change(data)`, which modifies the stream's data in memory or fails, and stores the
-// result. Its ScopedLock lasts until then.
+// result. Its ScopedLock lasts until then. Requires: it runs within the handle's WriteOrder.
 template <typename Change>
 Task<Status> ChangeStream(Context& context, Handle& handle, Change change) {
-  if (handle.sync_status != Status::kSuccess) co_return handle.sync_status;
-  const HandleTable::Call call(context.handles, handle);
-  while (handle.is_unlocking) co_await context.handles.WaitForProgress();
   {
-    const HandleTable::Call io(context.handles, handle, HandleTable::Call::Kind::kIo);
     const auto lock = co_await AwaitInterruptibly(LockAttributes(context, handle));
     if (!lock) co_return lock.error();
     auto data = co_await ReadWholeStream(context, handle);

@@ -1,0 +1,54 @@
+"""Overlapping changes that one handle sends without awaiting the answers land in order."""
+
+import socket
+import struct
+
+import pytest
+
+from name_helpers import write_file
+from smb.raw_client import Command, Control, Status, encode_read, encode_write
+
+ALLOCATION_CLASS = 19
+
+
+def read_data(client, file_id):
+    return client.execute_request(Command.READ, encode_read(file_id, 100)).body[16:]
+
+
+def receive_statuses(client, count):
+    return {client.receive_final_response().status for _ in range(count)}
+
+
+@pytest.mark.parametrize("change", ["zeroing", "allocation"])
+@pytest.mark.parametrize("suffix", ["", ":stream"])
+def test_write_follows_an_earlier_change(start_slow_cluster, connect_leasing, suffix, change):
+    cluster, storage = start_slow_cluster(1)
+    client = connect_leasing(cluster)
+    file_id = client.open_file(f"file{suffix}")
+    assert client.write_data(file_id, 0, b"older") == Status.SUCCESS
+    storage.set_delay(0.005)
+    client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    if change == "zeroing":
+        client.send_request(Command.IOCTL, struct.pack(
+            "<H2xI16sII12xII4xQQ", 57, Control.SET_ZERO_DATA, file_id, 120, 16, 0, 1, 0, 5))
+    else:
+        client.send_request(Command.SET_INFO, struct.pack(
+            "<HBBIH6x16s8x", 33, 1, ALLOCATION_CLASS, 8, 96, file_id))
+    client.send_request(Command.WRITE, encode_write(file_id, 0, b"newer"))
+    assert receive_statuses(client, 2) == {Status.SUCCESS}
+    assert read_data(client, file_id) == b"newer"
+
+
+def test_writes_keep_their_order_after_a_replacement_of_one_link(
+        fresh_cluster, connect, connect_leasing):
+    session, client = connect(fresh_cluster, 1), connect_leasing(fresh_cluster, 0)
+    for path in ("file", "new"):
+        write_file(session, path, b"")
+    session.link("data", "file", "archive")
+    file_id = client.open_file("file")
+    session.rename("data", "new", "file", replace=True)
+    for _ in range(100):
+        for index in range(8):
+            client.send_request(Command.WRITE, encode_write(file_id, 0, b"%d" % index))
+        assert receive_statuses(client, 8) == {Status.SUCCESS}
+        assert read_data(client, file_id) == b"7"

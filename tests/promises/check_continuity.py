@@ -1,0 +1,216 @@
+"""Checks from the clients' side that nothing is lost or published while nodes fail or restart:
+
+  overwriter  An unlocked write never lands after a later confirmed change that overlaps it.
+  appender    A confirmed append is stored once, and in order.
+  remover     An acknowledged deletion, cancellation of one, or rename survives any crash.
+  saver       A private document never becomes readable in a save of several steps.
+  locker      A stop without --force releases no lock, even of a handle that is not durable.
+  editor      A durable handle's share mode and lock stay in force through a reset or planned stop.
+
+Run it like check_promises.py, whose clients, faults and exit status it shares. Each run also shows
+by mutated histories that its rules can fail. It checks no deadline, apart from a hang of 60 s.
+"""
+
+import argparse
+import asyncio
+import collections
+import concurrent.futures
+import contextlib
+import gc
+import logging
+import pickle
+import random
+import signal
+import sys
+import threading
+import time
+from pathlib import Path
+
+import promise_cluster
+import continuity_checker
+import continuity_load
+from promise_cluster import wait_until
+
+sys.path += ["tests/integration", "tests/storage"]
+
+from slow_storage import SlowStorage  # noqa: E402
+
+# A node has at most five calls in flight on the open files of a FUSE mount; see docs/storage.md.
+CLIENT_COUNTS = {
+    "overwriter": 4, "appender": 4, "remover": 24, "saver": 10, "locker": 2, "editor": 15}
+DEFAULT_EPISODES = [
+    "kill", "short_pause", "long_pause", "partition", "silent_host", "staggered_kills", "restart",
+    "drain", "double_restart", "kill_during_handover", "total_outage", "rolling_restart",
+    "restart_of_all", "repeated_outage",
+]
+FUSE_EPISODES = ["kill_in_storage_call", "outage_in_storage_call"] * 2
+
+
+class ContinuityFaultInjector(promise_cluster.FaultInjector):
+    def inject_rolling_restart(self, *nodes):
+        for node in nodes:
+            self.inject_restart(node)
+            self.cluster.restore_nodes()
+
+    def inject_restart_of_all(self, *nodes):
+        self.cluster.record_fault("SIGTERM of all nodes", nodes)
+        processes = [node.process for node in nodes]
+        for node in nodes:
+            node.may_start.clear()
+            node.send_signal(signal.SIGTERM)
+        wait_until(lambda: all(each.returncode is not None for each in processes), "all exits")
+
+    def inject_repeated_outage(self, *nodes):
+        """The second crash interrupts the start, and with it the replay of the intent logs."""
+        self.inject_total_outage(*nodes)
+        for node in nodes:
+            node.may_start.set()
+        self.sleep_between(0.2, 2)
+        self.inject_total_outage(*nodes)
+
+    def kill_in_storage_call(self, nodes):
+        """Requires --fuse. Each blocked call is executed or fails after its node was killed."""
+        self.cluster.record_fault("blocked storage calls", suspends_deadline=True)
+        with contextlib.ExitStack() as rules:
+            for node in nodes:
+                rules.enter_context(self.cluster.storages[node.id].add_rule(
+                    *self.random.sample(
+                        ["unlink", "rename", "link", "create", "setxattr", "fsyncdir"], 3),
+                    path="data/*", block=True, after_effect=self.random.random() < 0.5))
+            self.sleep_between(0.3, 1.5)
+            for node in nodes:
+                self.kill_node(node, "kill in a storage call", wait=False)
+            self.sleep_between(0, 4)
+        for node in nodes:
+            node.kill_process()
+
+    def inject_kill_in_storage_call(self, first, *_):
+        self.kill_in_storage_call([first])
+
+    def inject_outage_in_storage_call(self, *nodes):
+        self.kill_in_storage_call(nodes)
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("output_directory", type=Path, help="gets the storage, logs and history")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--duration", type=float, default=140, help="seconds of fault injection")
+    parser.add_argument("--fencing", choices=["process", "command", "resume"], default="process")
+    parser.add_argument("--episodes", nargs="+", help="those of check_promises.py, and more")
+    parser.add_argument("--fuse", action="store_true",
+                        help="gives each node a mount that blocks calls, and a fence agent")
+    parser.add_argument("--check-only", action="store_true", help="checks the existing history")
+    return parser.parse_args()
+
+
+def prepare_share(cluster):
+    def run_cli(*arguments, **options):
+        promise_cluster.run_command(promise_cluster.BUILD_DIRECTORY / "bin/godwit", "--config",
+                                    cluster.config_path, *arguments, **options)
+
+    for user in (continuity_load.OWNER, continuity_load.OUTSIDER):
+        run_cli("user", "add", user, input=continuity_load.PASSWORD)
+        run_cli("share", "access", "data", user, "write")
+    run_cli("acl", "set", "data", "allow:Everyone:full")
+    for role in CLIENT_COUNTS:
+        run_cli("mkdir", f"data/{role}")
+
+
+def inject_faults(cluster, arguments):
+    """Returns the violations."""
+    generator = random.Random(arguments.seed)
+    injector = ContinuityFaultInjector(cluster, generator, 0.2)
+    names = arguments.episodes or DEFAULT_EPISODES + (FUSE_EPISODES if arguments.fuse else [])
+    deadline, schedule = time.monotonic() + arguments.duration, []
+    while time.monotonic() < deadline:
+        time.sleep(generator.uniform(1.5, 3))
+        schedule = schedule or generator.sample(names, len(names))
+        name, start = schedule.pop(), time.monotonic()
+        try:
+            injector.run_episode(name)
+        except TimeoutError as error:
+            return [("cluster_not_restored", f"episode={name}: {error}")]
+        print(f"{start:.3f} episode={name} duration={time.monotonic() - start:.1f} s", flush=True)
+    return []
+
+
+def list_unplanned_exits(cluster):
+    """A node that an overloaded host starves is killed by its timer, which is reported too."""
+    return [
+        ("daemon_crash" if code != -signal.SIGKILL else "node_killed_without_fault",
+         f"node={node.id} time={exit_time:.3f} returncode={code}")
+        for node in cluster.nodes for exit_time, code in node.exits
+        if code != 0 and not (code == -signal.SIGKILL and any(
+            node.id in fault.lethal_node_ids and fault.start <= exit_time <= fault.end + 4
+            for fault in cluster.faults))]
+
+
+def record_history(arguments, directory):
+    promise_cluster.enter_private_namespaces()
+    # Separate FUSE mounts share no file locks, so their nodes must count as separate hosts.
+    fencing = "command" if arguments.fuse else arguments.fencing
+    cluster = promise_cluster.Cluster(directory / "cluster", 5, fencing)
+    with contextlib.ExitStack() as resources:
+        cluster.storages = []
+        for node in cluster.nodes if arguments.fuse else ():
+            mount_point = directory / f"mount-{node.id}"
+            cluster.storages.append(resources.enter_context(
+                SlowStorage(cluster.storage_directory, mount_point, thread_count=32)))
+            node.prefix += ["unshare", "--mount", "sh", "-c", 'mount --bind "$1" "$2" && shift 2'
+                            ' && exec "$@"', "sh", mount_point, cluster.storage_directory]
+        resources.enter_context(cluster)
+        for storage in cluster.storages:
+            resources.callback(storage.disable_rules)
+        prepare_share(cluster)
+        stop_event = threading.Event()
+        load = continuity_load.ContinuityLoad(
+            cluster.config_path, arguments.seed, cluster.storages, stop_event)
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            clients = executor.submit(asyncio.run, load.run_clients(CLIENT_COUNTS))
+            try:
+                failures = inject_faults(cluster, arguments)
+            finally:
+                stop_event.set()
+            failures += [("client_hangs", name) for name in clients.result()]
+        time.sleep(15)  # The handles of lost sessions end, and with them the pending deletions.
+        stored_files = {str(path.relative_to(cluster.data_directory)): path.read_bytes()
+                        for path in cluster.data_directory.glob("*/*")}
+        failures += list_unplanned_exits(cluster)
+    (directory / "run.pickle").write_bytes(pickle.dumps((cluster.faults, stored_files, failures)))
+    (directory / "0.history").write_bytes(pickle.dumps((load.sessions, load.operations)))
+
+
+def print_counts(title, values):
+    print(f"{title}:", ", ".join(
+        f"{key}={count}" for key, count in sorted(collections.Counter(values).items())))
+
+
+def main():
+    arguments = parse_arguments()
+    logging.getLogger("asyncio").setLevel(logging.ERROR)
+    gc.disable()
+    sys.setrecursionlimit(20000)
+    directory = arguments.output_directory.resolve()
+    if not arguments.check_only:
+        directory.mkdir(parents=True)
+        record_history(arguments, directory)
+    faults, stored_files, failures = pickle.loads((directory / "run.pickle").read_bytes())
+    _, operations = pickle.loads((directory / "0.history").read_bytes())
+    report, undetected_rules = continuity_checker.check_history(operations, stored_files, faults)
+    violations = failures + report.violations
+    (directory / "findings.txt").write_text(
+        "".join(f"{rule}: {description}\n" for rule, description in violations))
+    print_counts("faults", (fault.name for fault in faults))
+    print_counts("statuses", (each.status or "unanswered" for each in operations))
+    print_counts("coverage", report.counts)
+    print(f"mutated histories: {len(continuity_checker.MUTATIONS)}, undetected={undetected_rules}")
+    print_counts("violations by rule", (rule for rule, _ in violations))
+    print(f"violations: {len(violations)} in {len(operations)} random operations with"
+          f" {len(faults)} faults; expected 0; see {directory / 'findings.txt'}")
+    return 1 if violations else 2 if undetected_rules else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -77,7 +77,7 @@ Task<Status> FindLink(Context& context, const Handle& handle) {
 }
 
 // Precedes the deletion of the handle's link. Without `creation_time`, the name's next file keeps
-// its own.
+// its own. After kDiskFull the deletion proceeds, because it can free the volume.
 Task<Status> RecordDeletedName(Context& context, const Handle& handle,
                                std::optional<FileTime> creation_time) {
   if (handle.is_directory) co_return Status::kSuccess;
@@ -91,6 +91,13 @@ Task<Status> RecordDeletedName(Context& context, const Handle& handle,
   if (creation_time && !handle.is_special_file)
     context.tunnels.AddName(location->parent, location->GetName(), *creation_time);
   co_return co_await RecordRemovedName(context, *handle.tree, *location);
+}
+
+// A deletion is acknowledged only if RecordDeletedName, which returned `record_status`, succeeded.
+Status GetDeletionStatus(Status request_status, Status record_status) {
+  const bool is_unrecorded =
+      request_status == Status::kSuccess && record_status != Status::kSuccess;
+  return is_unrecorded ? Status::kUnexpectedIoError : request_status;
 }
 
 // A file that was removed directly keeps its inode number only while it has a descriptor. The
@@ -111,12 +118,14 @@ Task<Status> DeleteOnClose(FileService& service, Context& context, Handle& handl
     if (info && !handle.is_modified) creation_time = info->creation_time;
   }
   // A file that ends with the handle that created it has never been a document.
-  if (!handle.has_created_file) {
-    const Status status = co_await RecordDeletedName(context, handle, creation_time);
-    if (status != Status::kSuccess) co_return status;
-  }
-  co_return co_await RequestDeletion(context, handle, DeletionAcknowledgement::kAfterClose,
-                                     DeletionLocks());
+  Status record_status = Status::kSuccess;
+  if (!handle.has_created_file)
+    record_status = co_await RecordDeletedName(context, handle, creation_time);
+  if (record_status != Status::kSuccess && record_status != Status::kDiskFull)
+    co_return record_status;
+  const Status status = co_await RequestDeletion(
+      context, handle, DeletionAcknowledgement::kAfterClose, DeletionLocks());
+  co_return GetDeletionStatus(status, record_status);
 }
 
 // Returns kWithdrawn if an earlier request has been withdrawn meanwhile.
@@ -228,10 +237,9 @@ Task<Status> DeleteLink(FileService& service, Context& context, Handle& handle,
   Result<DeletionLocks> locks;
   if (handle.is_directory) locks = co_await LockEmptyDirectory(context, handle);
   if (!locks) co_return locks.error();
-  if (const Status status = co_await RecordDeletedName(context, handle, info->creation_time);
-      status != Status::kSuccess) {
-    co_return status;
-  }
+  const Status record_status = co_await RecordDeletedName(context, handle, info->creation_time);
+  if (record_status != Status::kSuccess && record_status != Status::kDiskFull)
+    co_return record_status;
   const bool had_set_delete_pending = handle.has_set_delete_pending;
   if (!handle.is_closing) handle.has_set_delete_pending = true;
   const Status status =
@@ -241,7 +249,7 @@ Task<Status> DeleteLink(FileService& service, Context& context, Handle& handle,
   ReportDeletePending(context, handle);
   // A handle that another client only caches would keep the name after this one's close.
   if (!handle.is_directory) std::ignore = co_await context.locks.BreakHandleLeases(*handle.claim);
-  co_return status;
+  co_return GetDeletionStatus(status, record_status);
 }
 
 Task<Status> FileService::SetDeletePending(Handle& handle, bool is_delete_pending) {

@@ -134,16 +134,16 @@ Task<Status> RemovedEntries::PublishEntry(proto::RemovedEntry message, records::
 }
 
 // A transient error of the cluster directory must not fail a request that concerns only a share.
+// kDiskFull is not retried, because that would delay each deletion that can free the volume.
 Task<Status> RemovedEntries::AppendIntent(intent_log::Intent intent) {
   constexpr Duration kRetryTimeout = 5s;
   constexpr Duration kRetryDelay = 100ms;
   const Time deadline = environment_.scheduler.GetTime() + kRetryTimeout;
   while (true) {
     const Status status = ToStatus(co_await log_.AppendIntent(intent));
-    if (status == Status::kSuccess) co_return status;
+    if (status == Status::kSuccess || status == Status::kDiskFull) co_return status;
     co_await SleepFor(environment_.scheduler, kRetryDelay);
-    if (environment_.scheduler.GetTime() >= deadline)
-      co_return status == Status::kDiskFull ? status : Status::kUnexpectedIoError;
+    if (environment_.scheduler.GetTime() >= deadline) co_return Status::kUnexpectedIoError;
   }
 }
 

@@ -27,6 +27,12 @@ document, so its removal is not private. One removal is exempt, for its cost: a 
 deletes on close. Its entry is claimed, so reading its permissions would take a lookup on the storage for every lock file
 of Office. Such a file has never been a document, and an earlier entry of its name stays in force.
 
+A replacement that carries no permissions over, such as a rename from another directory or a hard link, is a removal and a new name in one request.
+At first it escaped the rule, and so published a document that a deletion and the same rename kept private. It needs no entry.
+
+Another user's file is not restricted, or a renumbering would change files that nobody saves. That exemption was too wide: an administrator's save
+gives its new file to the document's owner first. So the rule also covers a file of that owner, if the user may change its entries.
+
 ## An intersection without knowing the members
 
 The typical private document allows the group `hr` in a directory that allows `staff`. The old intersection compared accounts, so a save
@@ -57,6 +63,10 @@ It must be known wherever the client sends its second step. Version 0.3.0 waited
 
 The simulator's two-step saves found that one failed write of the log failed a rename, so the append is repeated for 5 s. The first key had the directory's
 path on storage without birth times, as the cache of creation times has, and so missed a directory that was renamed between the steps.
+
+On a full volume the log holds about 195 entries. Refusing further deletions left no way to free space. Acknowledging them would promise an entry that a
+failure of all nodes loses. So such a deletion takes effect once the members have the entry, and reports an error, like one whose own intent does not fit.
+The entries still take the space of other intents for 90 s.
 
 A persistent transaction would give the same guarantees without new messages, but appends a file to the cluster log for each removal.
 

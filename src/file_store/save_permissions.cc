@@ -3,6 +3,7 @@
 #include "access/access_check.h"
 #include "access/inheritance.h"
 #include "access/intersection.h"
+#include "access/posix_mapping.h"
 #include "file_store/access_rules.h"
 
 namespace godwit::files {
@@ -26,10 +27,19 @@ PosixAcl GetInheritedPosixAcl(const FilePermissions& parent) {
   return default_acl ? default_acl->ApplyCreationMode(mode) : PosixAcl::FromMode(mode);
 }
 
+// An account has a SID of its own, and one for its UID.
+bool HaveSameOwner(const Tree& tree, const SecurityDescriptor& first,
+                   const SecurityDescriptor& second) {
+  if (first.owner == second.owner) return true;
+  if (!first.owner || !second.owner) return false;
+  const auto first_id = access::MapToUnixId(tree.options.identities, *first.owner);
+  return first_id && first_id == access::MapToUnixId(tree.options.identities, *second.owner);
+}
+
 // Returns true if a save would give `target` to an owner who is neither its own nor the user.
 bool HasThirdOwner(const Tree& tree, const FilePermissions& source, const FilePermissions& target) {
   return (source.is_stored || source.enforces_posix) && !IsDescriptorOwner(tree, source) &&
-         source.descriptor->owner != target.descriptor->owner;
+         !HaveSameOwner(tree, *source.descriptor, *target.descriptor);
 }
 
 // Returns permissions for `source` that allow others no more than it does now, and no more than
@@ -80,7 +90,7 @@ std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermis
   if (!HasAll(access::GetGrantedAccess(*tree.token, descriptor), own_access)) {
     descriptor.dacl->push_back({.access = own_access, .sid = GetOwnerSid(tree)});
   }
-  if (!descriptor.owner || descriptor.owner != target.descriptor->owner)
+  if (!descriptor.owner || !HaveSameOwner(tree, descriptor, *target.descriptor))
     descriptor.owner = GetOwnerSid(tree);
   descriptor.group =
       descriptor.group.value_or(access::MakeUnixSid({UnixIdType::kGroup, source.posix.gid}));
@@ -153,8 +163,11 @@ bool IsPrivateFile(const Tree& tree, const FilePermissions& file, const FilePerm
 std::optional<FilePermissions> ComputeRestrictedPermissions(const Tree& tree,
                                                             const FilePermissions& file,
                                                             const FilePermissions& removed) {
-  if (!IsDescriptorOwner(tree, file) && (file.is_stored || file.enforces_posix))
-    return std::nullopt;
+  // A save can give its new file to the document's owner first.
+  const bool can_restrict = IsDescriptorOwner(tree, file) ||
+                            (HaveSameOwner(tree, *file.descriptor, *removed.descriptor) &&
+                             HasAny(GetOwnAccess(tree, file), kWritePermissions));
+  if (!can_restrict && (file.is_stored || file.enforces_posix)) return std::nullopt;
   if (file.is_stored && !file.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted))
     return std::nullopt;
   const FilePermissions limit = AddOwnerWriteBit(ApplyPosixLimit(tree, removed));

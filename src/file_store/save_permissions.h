@@ -24,7 +24,8 @@ bool IsPrivateFile(const Tree& tree, const FilePermissions& file, const FilePerm
 // The rule for a save in two steps: the user has removed the name of a private file that had the
 // permissions `removed`, and now gives that name to `file`. Returns permissions that allow others
 // only what both do, and the user what `file` does. Returns nullopt if `file` keeps its own:
-// because they allow no more, a client has chosen them, or it is another user's.
+// because they allow no more, a client has chosen them, or it is another user's. That
+// excepts a file of the owner of `removed` whose entries the user may change.
 std::optional<FilePermissions> ComputeRestrictedPermissions(const Tree& tree,
                                                             const FilePermissions& file,
                                                             const FilePermissions& removed);

@@ -147,6 +147,9 @@ Task<Status> ApplyNamingJob(Context& context, Handle& handle, NamingJob& job) {
                                             job.target.parent, job.new_name);
     if (!permissions) co_return permissions.error();
     job.source_permissions = *std::move(permissions);
+  } else if (job.is_replacing && !job.source_permissions) {
+    job.source_permissions =
+        co_await PlanReplacedName(context.resolver, job.tree, job.source, job.target);
   }
   job.unlinks_target_first = job.is_replacing && job.target.metadata->link_count > 1 &&
                              HidesOtherLinksOfReplacedFiles(job.tree.root->mount.info);

@@ -62,8 +62,8 @@ SystemResult<> RenameWithPermissions(FileSystem& file_system, NamingJob& job,
 }
 
 SystemResult<> ReplaceTarget(FileSystem& file_system, NamingJob& job) {
-  if (job.is_hard_link) return ReplaceWithLink(file_system, job);
   return RenameWithPermissions(file_system, job, [&] {
+    if (job.is_hard_link) return ReplaceWithLink(file_system, job);
     return RenameEntry(file_system, GetEntryName(job.source), GetEntryName(job.target),
                        GetIdentity(*job.source.metadata), RenameMode::kReplace);
   });

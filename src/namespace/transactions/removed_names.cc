@@ -28,13 +28,17 @@ Task<std::optional<FilePermissions>> ResolvePermissions(PathResolver& resolver, 
   co_return is_regular ? target->permissions : std::nullopt;
 }
 
+// `permissions` are the result of ResolvePermissions for `file`.
+bool IsPrivateName(const Tree& tree, const Location& file, const FilePermissions& permissions) {
+  return !file.parent.permissions || IsPrivateFile(tree, permissions, *file.parent.permissions);
+}
+
 }  // namespace
 
 Task<Status> RecordRemovedName(Context& context, const Tree& tree, const Location& file) {
   const auto permissions = co_await ResolvePermissions(context.resolver, tree, file);
   if (!permissions) co_return Status::kSuccess;
-  const std::optional<FilePermissions>& parent = file.parent.permissions;
-  const bool is_private = !parent || IsPrivateFile(tree, *permissions, *parent);
+  const bool is_private = IsPrivateName(tree, file, *permissions);
   co_return co_await context.removed_entries.RecordRemoval(
       MakeKey(tree, file.parent, file.GetName()), file.GetFileKey(),
       is_private ? &*permissions : nullptr);
@@ -64,6 +68,15 @@ Task<Result<std::optional<FilePermissions>>> PlanNewName(RemovedEntries& removed
   auto removed = co_await removed_entries.FindPermissions(MakeKey(tree, directory, name));
   if (!removed || !*removed) co_return removed;
   co_return ComputeRestrictedPermissions(tree, source.permissions.value(), **removed);
+}
+
+Task<std::optional<FilePermissions>> PlanReplacedName(PathResolver& resolver, const Tree& tree,
+                                                      const Location& source,
+                                                      const Location& target) {
+  if (source.metadata.value().type != FileType::kRegular) co_return std::nullopt;
+  const auto removed = co_await ResolvePermissions(resolver, tree, target);
+  if (!removed || !IsPrivateName(tree, target, *removed)) co_return std::nullopt;
+  co_return ComputeRestrictedPermissions(tree, source.permissions.value(), *removed);
 }
 
 }  // namespace godwit::files

@@ -7,7 +7,8 @@
 
 namespace godwit::files {
 
-// Precedes the removal of the name `file`, which must not happen after a failure.
+// Precedes the removal of the name `file`, which must not be acknowledged after a failure. After
+// kDiskFull, every member has the entry, but the intent log does not.
 Task<Status> RecordRemovedName(Context& context, const Tree& tree, const Location& file);
 
 // Returns the result of PlanNewPermissions for the entry at `location`, restricted if the user has
@@ -22,5 +23,11 @@ Task<Result<std::optional<FilePermissions>>> PlanNewName(RemovedEntries& removed
                                                          const Tree& tree, const Location& source,
                                                          const Directory& directory,
                                                          std::string_view name);
+
+// Returns the same as PlanNewName would after a removal of `target`, which `source` replaces.
+// Nothing happens between those steps, so this publishes no entry.
+Task<std::optional<FilePermissions>> PlanReplacedName(PathResolver& resolver, const Tree& tree,
+                                                      const Location& source,
+                                                      const Location& target);
 
 }  // namespace godwit::files

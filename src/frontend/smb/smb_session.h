@@ -17,6 +17,10 @@
 #include "platform/tls/random.h"
 #include "sessions/session.h"
 
+namespace godwit::files {
+class WriteOrder;
+}  // namespace godwit::files
+
 namespace godwit::frontend::smb {
 
 // The position of a QUERY_DIRECTORY sequence.
@@ -39,6 +43,8 @@ struct OpenState final : sessions::HandleExtension {
   // Keeps pipelined requests from returning the same entries.
   std::shared_ptr<Semaphore> enumeration_mutex;
   std::shared_ptr<WatchState> watch;  // The only reference.
+  // Has the server-side copies to the handle, and the requests in WaitForCopies, which own it.
+  std::weak_ptr<files::WriteOrder> copy_order;
 };
 
 // A handle in IPC$.

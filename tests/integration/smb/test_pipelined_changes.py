@@ -19,6 +19,17 @@ def receive_statuses(client, count):
     return {client.receive_final_response().status for _ in range(count)}
 
 
+def send_zeroing(client, file_id, offset, end_offset):
+    client.send_request(Command.IOCTL, struct.pack(
+        "<H2xI16sII12xII4xQQ", 57, Control.SET_ZERO_DATA, file_id, 120, 16, 0, 1, offset,
+        end_offset))
+
+
+def send_zero_allocation(client, file_id):
+    client.send_request(Command.SET_INFO, struct.pack(
+        "<HBBIH6x16s8x", 33, 1, ALLOCATION_CLASS, 8, 96, file_id))
+
+
 @pytest.mark.parametrize("change", ["zeroing", "allocation"])
 @pytest.mark.parametrize("suffix", ["", ":stream"])
 def test_write_follows_an_earlier_change(start_slow_cluster, connect_leasing, suffix, change):
@@ -29,11 +40,9 @@ def test_write_follows_an_earlier_change(start_slow_cluster, connect_leasing, su
     storage.set_delay(0.005)
     client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     if change == "zeroing":
-        client.send_request(Command.IOCTL, struct.pack(
-            "<H2xI16sII12xII4xQQ", 57, Control.SET_ZERO_DATA, file_id, 120, 16, 0, 1, 0, 5))
+        send_zeroing(client, file_id, 0, 5)
     else:
-        client.send_request(Command.SET_INFO, struct.pack(
-            "<HBBIH6x16s8x", 33, 1, ALLOCATION_CLASS, 8, 96, file_id))
+        send_zero_allocation(client, file_id)
     client.send_request(Command.WRITE, encode_write(file_id, 0, b"newer"))
     assert receive_statuses(client, 2) == {Status.SUCCESS}
     assert read_data(client, file_id) == b"newer"
@@ -52,3 +61,38 @@ def test_writes_keep_their_order_after_a_replacement_of_one_link(
             client.send_request(Command.WRITE, encode_write(file_id, 0, b"%d" % index))
         assert receive_statuses(client, 8) == {Status.SUCCESS}
         assert read_data(client, file_id) == b"7"
+
+
+def send_copy(client, file_id, resume_key, *chunks):
+    """Each chunk is (source offset, target offset, length)."""
+    data = resume_key + struct.pack("<I4x", len(chunks)) + b"".join(
+        struct.pack("<QQI4x", *chunk) for chunk in chunks)
+    client.send_request(Command.IOCTL, struct.pack(
+        "<H2xI16sII12xII4x", 57, Control.COPY_CHUNKS_WRITE, file_id, 120, len(data), 12, 1) + data)
+
+
+@pytest.mark.parametrize("change, expected_data", [
+    ("write", b"newer"), ("zeroing", b"old\0\0"), ("allocation", b""), ("copy", b"oldol")])
+@pytest.mark.parametrize("chunks", [[(0, 0, 5)], [(0, 0, 1), (1, 1, 1), (4, 4, 1), (2, 2, 2)]],
+                         ids=["one_run", "three_runs"])
+def test_change_and_close_follow_an_earlier_copy(
+        start_slow_cluster, connect_leasing, chunks, change, expected_data):
+    cluster, storage = start_slow_cluster(1)
+    client = connect_leasing(cluster)
+    source_id, file_id = client.open_file("source"), client.open_file("file")
+    assert client.write_data(source_id, 0, b"older") == Status.SUCCESS
+    resume_key = client.control_file(source_id, Control.REQUEST_RESUME_KEY)[1][:24]
+    storage.set_delay(0.005)
+    client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    send_copy(client, file_id, resume_key, *chunks)
+    if change == "write":
+        client.send_request(Command.WRITE, encode_write(file_id, 0, b"newer"))
+    elif change == "zeroing":
+        send_zeroing(client, file_id, 3, 5)
+    elif change == "allocation":
+        send_zero_allocation(client, file_id)
+    else:
+        send_copy(client, file_id, resume_key, (0, 3, 2))
+    client.send_request(Command.CLOSE, struct.pack("<H6x16s", 24, file_id))
+    assert receive_statuses(client, 3) == {Status.SUCCESS}
+    assert (storage.backing_directory / "data/file").read_bytes() == expected_data

@@ -1,9 +1,12 @@
 // Server-side copy. Each run of adjacent chunks is an ordinary read and an ordinary write, so it
-// respects locks, and is ordered with other writes as a whole.
+// respects locks, and is ordered with other writes as a whole. Those writes start after the
+// request's arrival, so the later changes of its handle wait for it in WaitForCopies.
 
+#include <algorithm>
 #include <memory>
 #include <vector>
 
+#include "files/io/write_order.h"
 #include "frontend/smb/commands/file_controls.h"
 
 namespace godwit::frontend::smb {
@@ -71,6 +74,33 @@ bool CanExtendRun(const Chunk& run, const Chunk& next) {
           run.target_offset - run.source_offset >= run.length + next.length);
 }
 
+// Returns the smallest range that contains the target of each chunk.
+locking::ByteRange ComputeTargetRange(const std::vector<Chunk>& chunks) {
+  std::uint64_t start = UINT64_MAX;
+  std::uint64_t end = 0;
+  for (const Chunk& chunk : chunks) {
+    const auto range = ClipRange(locking::ByteRange{chunk.target_offset, chunk.length}, UINT64_MAX);
+    start = std::min(start, range.offset);
+    end = std::max(end, range.offset + range.length);
+  }
+  return {start, chunks.empty() ? 0 : end - start};
+}
+
+// Requires: the request's handle is open.
+std::shared_ptr<files::WriteOrder> AcquireCopyOrder(const Exchange& exchange) {
+  std::weak_ptr<files::WriteOrder>& copy_order = exchange.FindOpen()->copy_order;
+  if (auto order = copy_order.lock()) return order;
+  auto order =
+      std::make_shared<files::WriteOrder>(exchange.connection.GetServer().environment.scheduler);
+  copy_order = order;
+  return order;
+}
+
+// Requires: the request's handle is open.
+const files::Handle& GetHandle(const Exchange& exchange) {
+  return *exchange.GetCoreSession().FindHandle(*exchange.chain.handle_id);
+}
+
 Result<sessions::HandleId> FindSource(const Exchange& exchange, const ResumeKey& key) {
   const sessions::HandleId source_id = GetHandleId(key.file_id);
   const auto source = exchange.GetCoreSession().GetHandleInfo(source_id);
@@ -109,6 +139,14 @@ Status RequestResumeKey(FileControl& control) {
   return Status::kSuccess;
 }
 
+Task<> WaitForCopies(const Exchange& exchange, locking::ByteRange range) {
+  const OpenState* const open = exchange.FindOpen();
+  const auto order = open != nullptr ? open->copy_order.lock() : nullptr;
+  if (!order) co_return;
+  files::WriteOrder::Entry entry(*order, GetHandle(exchange), range);
+  std::ignore = co_await entry.WaitForPredecessors();  // No SMB request is withdrawn and repeated.
+}
+
 Task<Status> CopyChunks(FileControl& control, bool needs_readable_target) {
   const auto request = ReadStructure<CopyRequest>(control.input);
   if (!request || control.max_output_size < sizeof(CopyResponse)) {
@@ -127,6 +165,10 @@ Task<Status> CopyChunks(FileControl& control, bool needs_readable_target) {
     AppendStructure(control.output, CopyResponse{kMaxChunkCount, kMaxChunkSize, kMaxTotalSize});
     co_return Status::kInvalidParameter;
   }
+
+  const auto order = AcquireCopyOrder(control.exchange);
+  files::WriteOrder::Entry entry(*order, GetHandle(control.exchange), ComputeTargetRange(*chunks));
+  std::ignore = co_await entry.WaitForPredecessors();
 
   CopyResponse response{};
   Status status = Status::kSuccess;

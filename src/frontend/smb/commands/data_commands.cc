@@ -4,6 +4,7 @@
 
 #include "files/handles/handle.h"
 #include "frontend/smb/commands/commands.h"
+#include "frontend/smb/commands/file_controls.h"
 #include "records/leases/lease_table.h"
 
 namespace godwit::frontend::smb {
@@ -59,6 +60,7 @@ Task<Status> ExecuteWrite(Exchange& exchange, WriteRequest request) {
   std::optional<CachedWrites::Write> cached_write;
   if (const auto owner = FindCacheOwner(exchange))
     cached_write.emplace(exchange.connection.GetServer().cached_writes, *owner);
+  co_await WaitForCopies(exchange, {request.offset, data->size()});
   const Status status = co_await exchange.CallOnHandle(&FileService::Write, request.offset, *data);
   if (status != Status::kSuccess) co_return status;
   if (OpenState* open = exchange.FindOpen()) open->position = request.offset + data->size();

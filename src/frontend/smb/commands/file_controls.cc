@@ -107,9 +107,9 @@ Task<Status> SetZeroData(FileControl& control) {
   if (!range || range->offset > range->end_offset || range->end_offset > kMaxOffset) {
     co_return Status::kInvalidParameter;
   }
-  co_return co_await control.exchange.CallOnHandle(
-      &FileService::ZeroRange,
-      locking::ByteRange{range->offset, range->end_offset - range->offset});
+  const locking::ByteRange zeroed_range{range->offset, range->end_offset - range->offset};
+  co_await WaitForCopies(control.exchange, zeroed_range);
+  co_return co_await control.exchange.CallOnHandle(&FileService::ZeroRange, zeroed_range);
 }
 
 Task<Status> RequestResiliency(const FileControl& control) {

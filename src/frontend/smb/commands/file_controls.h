@@ -24,4 +24,8 @@ Task<Status> ExecuteFileControl(std::uint32_t control_code, FileControl& control
 Status RequestResumeKey(FileControl& control);
 Task<Status> CopyChunks(FileControl& control, bool needs_readable_target);
 
+// Waits for the earlier server-side copies to the request's handle that overlap `range`, and for
+// the earlier overlapping callers. The caller then starts its change without suspending.
+Task<> WaitForCopies(const Exchange& exchange, locking::ByteRange range);
+
 }  // namespace godwit::frontend::smb

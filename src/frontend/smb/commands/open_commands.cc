@@ -3,6 +3,7 @@
 #include "file_store/stream_format.h"
 #include "files/open/open_rules.h"
 #include "frontend/smb/commands/commands.h"
+#include "frontend/smb/commands/file_controls.h"
 #include "frontend/smb/linux_client/linux_opens.h"
 #include "frontend/smb/wire/create_contexts.h"
 #include "frontend/smb/wire/file_summary.h"
@@ -230,6 +231,7 @@ Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
 }
 
 Task<Status> ExecuteClose(Exchange& exchange, CloseRequest request) {
+  if (!exchange.chain.snapshot) co_await WaitForCopies(exchange, locking::MakeUnboundedRange(0));
   CloseResponse response{};
   if ((request.flags & CloseRequest::kQueryAttributes) != 0) {
     const auto info = co_await (exchange.chain.snapshot

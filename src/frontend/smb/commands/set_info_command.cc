@@ -1,6 +1,7 @@
 // SET_INFO.
 
 #include "frontend/smb/commands/commands.h"
+#include "frontend/smb/commands/file_controls.h"
 #include "frontend/smb/commands/security_descriptor.h"
 #include "frontend/smb/wire/extended_attribute_list.h"
 #include "frontend/smb/wire/file_summary.h"
@@ -79,6 +80,7 @@ Task<Status> SetFileInformation(Exchange& exchange, FileClass info_class, std::s
     case kEndOfFile:
     case kAllocation:
       if (!number) co_return kInfoLengthMismatch;
+      co_await WaitForCopies(exchange, locking::MakeUnboundedRange(*number));
       co_return co_await exchange.CallOnHandle(
           info_class == kEndOfFile ? &FileService::SetSize : &FileService::SetAllocationSize,
           *number);

@@ -2,6 +2,7 @@
 
 import pytest
 
+from smb.drain_helpers import run_set_up
 from permissions.share_site import UIDS
 
 
@@ -33,3 +34,19 @@ def test_save_that_keeps_the_owner_stays_private(root_site, has_stored_descripto
     session.rename(site.share, "new", "plan")
     assert session.get_acl(site.share, "plan").owner == "hanna"
     assert site.list_readers("plan") == ["hanna"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rule of saves covers a directory")
+def test_directory_that_is_saved_by_two_renames_stays_private(root_site):
+    site, session = root_site, root_site.sessions["hanna"]
+    with run_set_up():
+        site.set_acl("", "allow:Everyone:full")
+        for directory in ("document", "new"):
+            session.mkdir(site.share, directory)
+            site.create_file("hanna", f"{directory}/text")
+        for path in ("document/text", "document"):
+            site.set_acl(path, "allow:hanna:full", "allow:admin:full")
+        assert site.list_readers("document/text") == ["hanna"]
+        session.rename(site.share, "document", "old")
+        session.rename(site.share, "new", "document")
+    assert site.list_readers("document/text") == ["hanna"]

@@ -1,5 +1,7 @@
 #include "namespace/transactions/removed_entries.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/files/file_cluster.h"
 
 namespace godwit::files {
@@ -109,6 +111,18 @@ TEST_F(RemovedEntriesTest, BlockedRemovalKeepsItsEntry) {
     ASSERT_EQ(removal.GetResult(), kSuccess);
     EXPECT_EQ(CreatePlan(1), kPrivateMode);
   }
+}
+
+// An expected failure; see the README's known issues.
+TEST_F(RemovedEntriesTest, DeletionThatAReaderDelaysKeepsItsEntry) {
+  Client client = ConnectUser(0);
+  OpenFile reader = client.Open("plan", "r");
+  ASSERT_EQ(client.Delete("plan"), kSuccess);
+  simulation.RunFor(kWindow + 4s);
+  ASSERT_TRUE(volume.FindInode("/share/plan"));
+  ASSERT_EQ(reader.Close(), kSuccess);
+  const std::uint32_t mode = CreatePlan(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mode, kPrivateMode), "kPrivateMode");
 }
 
 TEST_F(RemovedEntriesTest, CancellationSurvivesARestart) {

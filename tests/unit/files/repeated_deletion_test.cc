@@ -264,6 +264,55 @@ TEST_F(FileClusterTest, DeadNodesDeletionAwaitsNoOtherNodesFence) {
   EXPECT_FALSE(volume.FindInode("/share/file"));
 }
 
+// Crashes all nodes, and starts them while the cluster directory's volume is full.
+void RestartWithoutIntentLogs(FileCluster& cluster) {
+  for (int node = 0; node < FileCluster::kNodeCount; ++node) cluster.CrashNode(node);
+  cluster.volume.SetFaultInjector([](const FileCall& call) {
+    const bool should_fail =
+        call.operation == FileOperation::kWrite && call.path.starts_with("/cluster/intent-logs/");
+    return should_fail ? std::optional(simulation::FileFault{std::errc::no_space_on_device})
+                       : std::nullopt;
+  });
+  for (int node = 0; node < FileCluster::kNodeCount; ++node) cluster.StartNode(node);
+  cluster.PublishView();
+  cluster.simulation.RunFor(30s);
+}
+
+// An expected failure; see the README's known issues.
+TEST_F(FileClusterTest, LinkToADeletedNameIsAnsweredWithoutAnIntentLog) {
+  ASSERT_EQ(first.Link("file", "archive"), kSuccess);
+  ASSERT_EQ(first.Open("file", "d").SetDeletePending(), kSuccess);
+  RestartWithoutIntentLogs(*this);
+  ASSERT_FALSE(volume.FindInode("/share/file"));
+  Client client = Connect(1);
+  Future link(client.service.LinkPath(*client.tree, "archive", "file", /*can_replace=*/false));
+  simulation.RunFor(60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(link.IsReady()), "IsReady");
+  volume.SetFaultInjector(nullptr);
+  simulation.RunFor(30s);
+  ASSERT_TRUE(link.IsReady());
+  EXPECT_EQ(link.GetResult(), kSuccess);
+}
+
+// An expected failure; see the README's known issues.
+TEST_F(FileClusterTest, InterruptedRenameIsCompletedWithoutAnIntentLog) {
+  volume.DisableNoReplaceRename();
+  volume.SetFaultInjector([](const FileCall& call) {
+    return call.operation == FileOperation::kUnlink ? std::optional(simulation::FileFault{})
+                                                    : std::nullopt;
+  });
+  ASSERT_EQ(first.Rename("file", "new"), kUnexpectedIoError);
+  ASSERT_TRUE(volume.FindInode("/share/file") && volume.FindInode("/share/new"));
+  RestartWithoutIntentLogs(*this);
+  Client client = Connect(1);
+  const Status status = client.TryOpen("new");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, kSuccess), "kSuccess");
+  EXPECT_EQ(status, kUnexpectedIoError);
+  volume.SetFaultInjector(nullptr);
+  simulation.RunFor(30s);
+  EXPECT_THAT(client.ListNames(""), ElementsAre("directory", "new"));
+}
+
 // The deleter dies between its unlink and the end of its intent, while a creator takes the name and
 // the inode number.
 TEST(RestoredDeletionTest, SparesANewEntryWithTheSameNameAndInodeNumber) {

@@ -413,8 +413,8 @@ def prepare_update_of_two_fields(session, silent, path):
 
 
 @pytest.mark.parametrize("prepare_request", [
-    prepare_close_beside_reader, prepare_close_after_save, prepare_disconnection,
-    prepare_update_of_two_fields])
+    prepare_close_beside_reader, prepare_locking_close, prepare_close_after_save,
+    prepare_disconnection, prepare_update_of_two_fields])
 def test_stop_fails_a_request_that_cannot_be_withdrawn_and_moves_its_session(
         unfenceable_cluster, connect, executor, silence_node, tmp_path, prepare_request):
     (tmp_path / "other").mkdir()
@@ -431,11 +431,15 @@ def test_stop_fails_a_request_that_cannot_be_withdrawn_and_moves_its_session(
     outcomes = [executor.submit(request) for request in requests]
     assert wait(outcomes, timeout=1).not_done
     stop_node_1(unfenceable_cluster)
+    # This close waits before its first effect, so it moves, and succeeds after the fence.
+    is_withdrawn = prepare_request is prepare_close_beside_reader
     for offset, (handle, outcome) in enumerate(zip(locked_handles, outcomes)):
         handle.unlock(offset, 1)
-        assert has_unknown_outcome(outcome) or outcome.result() is None
+        assert is_withdrawn or has_unknown_outcome(outcome) or outcome.result() is None
     confirm_death(unfenceable_cluster)
-    if prepare_request in (prepare_close_beside_reader, prepare_close_after_save):
+    if is_withdrawn:
+        assert [outcome.result(20) for outcome in outcomes] == [None] * FILE_COUNT
+    if prepare_request not in (prepare_disconnection, prepare_update_of_two_fields):
         wait_until(lambda: not any(unfenceable_cluster.share_directory.glob("deleted*")), 10,
                    "the acknowledged deletions")
 

@@ -91,6 +91,7 @@ def record_history(arguments, directory):
     cluster.fuse = fuse
     promise_load.create_files(cluster.data_directory, arguments.nodes)
     start_event, stop_event = multiprocessing.Event(), multiprocessing.Event()
+    unlock_requests = multiprocessing.RawArray("b", arguments.nodes)  # A flag for each node ID.
     processes = [
         multiprocessing.Process(
             target=promise_load.run_load_process,
@@ -105,6 +106,7 @@ def record_history(arguments, directory):
                 arguments.roles,
                 start_event,
                 stop_event,
+                unlock_requests,
             ),
         )
         for index in range(LOAD_PROCESS_COUNT)
@@ -117,7 +119,7 @@ def record_history(arguments, directory):
         start_event.set()
         time.sleep(3)
         injector = promise_cluster.FaultInjector(
-            cluster, generator, arguments.packet_loss_probability
+            cluster, generator, arguments.packet_loss_probability, unlock_requests
         )
         names = arguments.episodes or [
             name

@@ -146,7 +146,8 @@ class Connection(asyncio.Protocol):
 
 
 class ClientContext:
-    def __init__(self, config_path):
+    def __init__(self, config_path, unlock_requests=()):
+        self.unlock_requests = unlock_requests
         self.settings = tomllib.loads(config_path.read_text())
         self.tls_context = ssl.create_default_context(
             cafile=config_path.parent / self.settings["ca_file"]

@@ -23,6 +23,7 @@ BUILD_DIRECTORY = Path(os.environ.get("GODWIT_BUILD", "build/release")).resolve(
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
 
+UNLOCK_DELAY = 7  # Seconds. It exceeds the 5 s that a forced drain waits for unlocks.
 PEER_PORT, NATIVE_PORT, SMB_PORT, MONITORING_PORT = 4450, 4455, 4456, 4459
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 
@@ -408,7 +409,8 @@ class Cluster:
 class FaultInjector:
     """Each `inject_*` method is one episode. `run_episode` restores the cluster after it."""
 
-    def __init__(self, cluster, generator, packet_loss_probability):
+    def __init__(self, cluster, generator, packet_loss_probability, unlock_requests):
+        self.unlock_requests = unlock_requests
         self.cluster, self.random, self.packet_loss_probability = (
             cluster,
             generator,
@@ -458,6 +460,25 @@ class FaultInjector:
         self.cluster.record_fault(name, [node] if is_lethal else [])
         node.send_signal(signal.SIGSTOP)
 
+    def start_stop(self, node):
+        """Sends SIGTERM, and returns the process.
+
+        A stop waits for SMB locks that cannot move, and some roles never release theirs. They are
+        asked to only after UNLOCK_DELAY, so check_stops detects a stop that does not wait."""
+        process = node.process
+
+        def request_unlocks():
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(UNLOCK_DELAY)
+                return
+            self.unlock_requests[node.id] = True
+            process.wait()
+            self.unlock_requests[node.id] = False
+
+        node.send_signal(signal.SIGTERM)
+        threading.Thread(target=request_unlocks, daemon=True).start()
+        return process
+
     def start_drain(self, node, observer):
         self.cluster.record_fault("drain", smb_nodes=[node], is_forced=True, is_handover=True)
         thread = threading.Thread(
@@ -497,8 +518,7 @@ class FaultInjector:
 
     def inject_restart(self, first, *_):
         self.cluster.record_fault("SIGTERM restart", smb_nodes=[first], is_handover=True)
-        process = first.process
-        first.send_signal(signal.SIGTERM)
+        process = self.start_stop(first)
         wait_until(lambda: process.returncode is not None, "the exit after SIGTERM")
 
     def inject_drain(self, first, second, *_):
@@ -693,8 +713,7 @@ class FaultInjector:
             self.cluster.record_fault(
                 "overlapping SIGTERM restarts", smb_nodes=[node], is_handover=True
             )
-            processes.append(node.process)
-            node.send_signal(signal.SIGTERM)
+            processes.append(self.start_stop(node))
             self.sleep_between(0, 0.2)
         wait_until(
             lambda: all(each.returncode is not None for each in processes),
@@ -742,7 +761,7 @@ class FaultInjector:
             second.send_signal(signal.SIGCONT)
         elif action == "restart":
             self.cluster.record_fault("SIGTERM restart", smb_nodes=[second], is_handover=True)
-            second.send_signal(signal.SIGTERM)
+            self.start_stop(second)
         self.sleep_between(3, 6)
         self.cluster.set_agent_mode("0")
         outage.end = time.monotonic()

@@ -109,6 +109,14 @@ class Client(OfficeRoles):
             and not self.session.has_ended
         )
 
+    def must_unlock(self):
+        """Returns True if this session's locks may delay a stop; see FaultInjector.start_stop."""
+        record, requests = self.session.record, self.context.unlock_requests
+        return self.protocol == "smb" and any(
+            is_requested and (node_id == record.node_id or record.uses_public_address)
+            for node_id, is_requested in enumerate(requests)
+        )
+
     def draw_chance(self, probability):
         return self.random.random() < probability
 
@@ -181,6 +189,9 @@ class Client(OfficeRoles):
 
     async def lock_ranges(self, handle, ranges, timeout=0, cancel_delay=None):
         """Returns the lock operation if it succeeded."""
+        if self.must_unlock():
+            await asyncio.sleep(0.02)
+            return None
         if self.protocol == "smb" and 0 < timeout < WAIT_FOREVER:
             timeout, cancel_delay = WAIT_FOREVER, timeout
         operation, future = self.session.submit_request(
@@ -362,6 +373,8 @@ class Client(OfficeRoles):
 
         while self.is_running():
             await self.sleep_up_to(0.05)
+            if self.must_unlock():
+                continue
             target = f"bursts/{self.random.randrange(FILE_COUNT)}"
             is_movable = self.draw_chance(0.7)
             path = self.random.choice(list_movable_paths(target)) if is_movable else target
@@ -630,7 +643,7 @@ class Client(OfficeRoles):
             if not self.is_running():
                 return
             await self.sleep_up_to(0.5)
-            if len(locks) == 7:
+            while len(locks) == 7 or (locks and self.must_unlock()):
                 await self.close_file(locks.popleft())
             handle = await self.open_file(
                 f"private/{self.node_id * 8 + index % 8}",
@@ -676,8 +689,12 @@ class Client(OfficeRoles):
         await self.open_until_granted(
             f"directories/held{self.node_id}", suffixes=[".a/child/file", ".b/child/file"]
         )
-        while lock and self.is_running():
+        while lock and self.is_running() and not self.must_unlock():
             await asyncio.gather(*await self.update_register(lock, handle, 0))
+            await asyncio.sleep(0.2)
+        if lock and self.is_running():
+            await self.start_unlock(lock)
+        while self.is_running() and self.must_unlock():  # The stop must end this session itself.
             await asyncio.sleep(0.2)
 
     async def run_waiter(self):
@@ -785,6 +802,7 @@ def run_load_process(
     roles,
     start_event,
     stop_event,
+    unlock_requests,
 ):
     async def run_clients():
         local_stop_event = asyncio.Event()
@@ -824,7 +842,7 @@ def run_load_process(
     gc.disable()
     sys.setrecursionlimit(20000)
     start_event.wait()
-    context = ClientContext(config_path)
+    context = ClientContext(config_path, unlock_requests)
     asyncio.run(run_clients())
 
 

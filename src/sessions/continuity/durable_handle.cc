@@ -53,9 +53,13 @@ bool DurableHandle::IsRestorable() const {
 }
 
 bool DurableHandle::IsAwaited(Time now) const {
-  return phase != Phase::kAttached && IsKept() &&
-         (durability.is_drained() || HasLocks() || !CanYieldToConflicts()) &&
-         (!disconnection_time || now < *disconnection_time + GetGracePeriod());
+  if (phase == Phase::kAttached || !IsKept()) return false;
+  if (!durability.is_drained() && !HasLocks() && CanYieldToConflicts()) return false;
+  if (!disconnection_time) return true;
+  // Write caching cannot end without its client, which may have cached writes and locks.
+  if (handle != nullptr && durability.is_resilient() && HasCaching(Caching::kWrite))
+    return now < GetExpiryTime();
+  return now < *disconnection_time + GetGracePeriod();
 }
 
 Time DurableHandle::GetExpiryTime() const {

@@ -22,6 +22,13 @@ constexpr Duration kBreakPollInterval = 10ms;
 constexpr Duration kExpectedReconnectionTimeout = 5s;
 constexpr std::size_t kRelocationBatchSize = 1024;
 
+// After its grace period, a resilient handle loses only its read and handle caching.
+bool SurvivesBreak(const DurableHandle& handle, Time now) {
+  return handle.IsAwaited(now) ||
+         (handle.phase != Phase::kAttached && handle.handle != nullptr && handle.IsKept() &&
+          handle.durability.is_resilient() && !handle.HasCaching(Caching::kWrite));
+}
+
 }  // namespace
 
 DurableHandlePointer DurableTable::Find(HandleId id) const {
@@ -280,7 +287,7 @@ void DurableTable::Discard(HandleId id) {
 
 void DurableTable::HandleBreak(HandleId id) {
   const DurableHandlePointer handle = Find(id);
-  if (!handle || !handle->IsAwaited(environment_.scheduler.GetTime())) return Discard(id);
+  if (!handle || !SurvivesBreak(*handle, environment_.scheduler.GetTime())) return Discard(id);
   tasks_.Spawn(WatchBreak(handle));
 }
 
@@ -339,7 +346,7 @@ DurableHandlePointer DurableTable::Insert(HandleId id, Durability durability,
 bool DurableTable::EndBreak(DurableHandle& handle) {
   const std::optional<records::LeaseState> lease = handle.GetLease();
   if (!lease || !lease->is_breaking) return true;
-  if (!handle.IsAwaited(environment_.scheduler.GetTime())) {
+  if (!SurvivesBreak(handle, environment_.scheduler.GetTime())) {
     Discard(handle.id);
   } else if (HasAttachedSibling(handle)) {
     return false;

@@ -175,6 +175,31 @@ def test_resilient_handle_needs_no_lease(
     assert other.lock_range(other_file_id) == Status.SUCCESS
 
 
+def test_resilient_handle_outlasts_a_break_after_the_grace_period(
+        cluster, connect_leasing, replace_connection, path):
+    old_client, other = connect_leasing(cluster, 0), connect_leasing(cluster, 2)
+    reading = old_client.open_durable(f"{path}-RH", "RH", share="r")
+    writing = old_client.open_durable(f"{path}-RHW")
+    for handle in (reading, writing):
+        request_resiliency(old_client, handle.file_id, 60)
+    assert old_client.lock_range(writing.file_id, *RANGE) == Status.SUCCESS
+    client = replace_connection(cluster, old_client, 1)
+    time.sleep(GRACE_SECONDS + 1)
+
+    other.send_open(f"{path}-RH", "")
+    assert other.receive_open().status == Status.SHARING_VIOLATION
+    reconnected = client.reconnect_handle(f"{path}-RH", reading)
+    assert (reconnected.status, reconnected.caching) == (Status.SUCCESS, "")
+
+    other.send_open(f"{path}-RHW", "", access="r")
+    assert other.receive_response().status == Status.PENDING
+    time.sleep(1)
+    reconnected = client.reconnect_handle(f"{path}-RHW", writing)
+    assert (reconnected.status, reconnected.caching) == (Status.SUCCESS, "RHW")
+    client.acknowledge_break(client.receive_break())
+    assert other.lock_range(other.receive_open().file_id, *RANGE) == Status.LOCK_NOT_GRANTED
+
+
 def test_lock_ends_with_the_grace_period_unless_its_handle_is_resilient(
         cluster, connect_leasing, replace_connection, path):
     old_client, other = connect_leasing(cluster, 0), connect_leasing(cluster, 2)

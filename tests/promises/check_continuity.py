@@ -121,7 +121,8 @@ def prepare_share(cluster):
 def inject_faults(cluster, arguments):
     """Returns the violations."""
     generator = random.Random(arguments.seed)
-    injector = ContinuityFaultInjector(cluster, generator, 0.2)
+    # The clients here unlock by themselves, and read no request.
+    injector = ContinuityFaultInjector(cluster, generator, 0.2, unlock_requests={})
     names = arguments.episodes or DEFAULT_EPISODES + (FUSE_EPISODES if arguments.fuse else [])
     deadline, schedule = time.monotonic() + arguments.duration, []
     while time.monotonic() < deadline:

@@ -281,6 +281,7 @@ TEST_F(HandoverTest, BusySessionsRoundDoesNotPostponeTheDisconnectionsOfAStop) {
   const sessions::SessionPointer busy_session = manager.ListSessions().front();
   const sessions::Session::RequestScope request(*busy_session);
   sessions::SessionPointer smb_session;
+  sessions::HandleId handle_id{};
   const auto lock_file = [&]() -> Task<> {
     const auto user = co_await manager.Authenticate({kUserName}, kPassword);
     smb_session =
@@ -291,14 +292,20 @@ TEST_F(HandoverTest, BusySessionsRoundDoesNotPostponeTheDisconnectionsOfAStop) {
     const auto opened = co_await smb_session->Open(kTreeId, "locked", options);
     const files::LockElement element{
         {0, 1}, files::LockElement::kExclusive | files::LockElement::kFailImmediately};
-    EXPECT_TRUE(co_await smb_session->ChangeLocks(opened.value().handle_id, {&element, 1}));
+    handle_id = opened.value().handle_id;
+    EXPECT_TRUE(co_await smb_session->ChangeLocks(handle_id, {&element, 1}));
   };
   simulation_.RunTask(lock_file());
   DrainSource();
   ASSERT_TRUE(
       simulation_.RunUntil([&] { return cluster_.SumCounters()["handover.quiesced"] == 5; }));
   source.PrepareToStop([] {});
-  simulation_.RunFor(15s);  // The round in progress takes 8 s, and the SMB client gets 5 s.
+  // The round in progress takes 8 s. The stop then waits for the lock, which cannot move.
+  simulation_.RunFor(14s);
+  ASSERT_FALSE(smb_session->HasEnded());
+  const files::LockElement unlock{{0, 1}, files::LockElement::kUnlock};
+  EXPECT_TRUE(simulation_.RunTask(smb_session->ChangeLocks(handle_id, {&unlock, 1})));
+  simulation_.RunFor(1s);
   EXPECT_TRUE(smb_session->HasEnded());
 }
 

@@ -10,6 +10,9 @@
 #include "unit/files/file_cluster.h"
 
 namespace godwit::files {
+
+GTEST_ALLOW_UNINSTANTIATED_PARAMETERIZED_TEST(SemanticsTest);
+
 namespace {
 
 enum class Verb : std::uint8_t {

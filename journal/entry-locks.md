@@ -38,7 +38,7 @@ Each has a mutation in `tests/model/entry_locks.pml`.
 
 ## Results
 
-All searches are exhaustive and found no violation. *In doubt* starts after a death between two calls.
+These searches are exhaustive and found no violation. *In doubt* starts after a death between two calls.
 
 | Requests | Failures | Moves | Start | States, millions |
 |--:|--:|--:|---|--:|
@@ -46,6 +46,9 @@ All searches are exhaustive and found no violation. *In doubt* starts after a de
 | 2 | 0 | 2 | Idle | 14.3 |
 | 2 | 2 | 1 | In doubt | 15.2 |
 | 3 | 1 | 2 | In doubt | 13.7 |
+
+Two failures from an idle start did not complete in 24 GB (109 million states, no violation), and a failure with a move was stopped
+unfinished. The last three rows predate two assertions that were added later.
 
 ## Wrong guesses
 

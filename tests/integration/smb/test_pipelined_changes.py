@@ -6,7 +6,8 @@ import struct
 import pytest
 
 from name_helpers import write_file
-from smb.raw_client import Command, Control, Status, encode_read, encode_write
+from smb.raw_client import (EMPTY_BODY, UNLOCK, Command, Control, Status, encode_lock, encode_read,
+                            encode_write)
 
 ALLOCATION_CLASS = 19
 
@@ -96,3 +97,20 @@ def test_change_and_close_follow_an_earlier_copy(
     client.send_request(Command.CLOSE, struct.pack("<H6x16s", 24, file_id))
     assert receive_statuses(client, 3) == {Status.SUCCESS}
     assert (storage.backing_directory / "data/file").read_bytes() == expected_data
+
+
+def test_unlock_follows_an_earlier_copy(start_slow_cluster, connect_leasing):
+    cluster, storage = start_slow_cluster(1)
+    client = connect_leasing(cluster)
+    source_id, file_id = client.open_file("source"), client.open_file("file")
+    assert client.write_data(source_id, 0, b"older") == Status.SUCCESS
+    resume_key = client.control_file(source_id, Control.REQUEST_RESUME_KEY)[1][:24]
+    assert client.lock_range(file_id) == Status.SUCCESS
+    storage.set_delay(0.05)
+    client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    send_copy(client, file_id, resume_key, (0, 0, 5))
+    client.send_request(Command.LOCK, encode_lock(file_id, 0, 10, UNLOCK))
+    while (response := client.receive_final_response()).body != EMPTY_BODY:  # The copy's.
+        assert response.status == Status.SUCCESS
+    assert response.status == Status.SUCCESS
+    assert (storage.backing_directory / "data/file").read_bytes() == b"older"

@@ -82,6 +82,8 @@ Task<Status> ExecuteLock(Exchange& exchange, LockRequest request) {
     if (!element) co_return Status::kInvalidParameter;
     elements.push_back({{element->offset, element->length}, element->flags});
   }
+  // An unlock follows the handle's earlier changes, and a later lock must not overtake it.
+  co_await WaitForCopies(exchange, locking::MakeUnboundedRange(0));
   ServerContext& server = exchange.connection.GetServer();
   while (server.sessions.GetDrainer().ShouldDelayLock(exchange.GetCoreSession(),
                                                       *exchange.chain.handle_id)) {

@@ -1,0 +1,93 @@
+# The independent check after the redesign of writes, deletions, saves and handles
+
+A model that had written none of the server listed the promises from the manual, recorded clients while nodes failed, and reviewed the changed tests.
+
+## Promises and their rules
+
+| Promise | Rules | Program | Can fail |
+|---|---|---|---|
+| P1: no conflicting share modes or locks | `share_mode_conflict`, `lock_conflict` | `check_promises.py` | Mutations |
+| P2: a grant stays until its release or its node's death | `lock_not_enforced`, `session_lost_without_fault`, `reconnection_refused` | The same | Mutations, 0.3.0 |
+| P3: release within 15 s, and request order | `late_release`, `late_answer`, `waiter_overtaken`, `refusal_without_cause` | The same | Mutations, except `late_release` |
+| P4: delays and retryable errors only | `unexpected_status`, `early_timeout` | The same | Mutations |
+| P5: ordered, visible transactions | `commit_not_visible`, `transaction_order` | The same | Mutations |
+| Saved data stays; changes are visible through every node; leases break first | `written_data_lost`, `late_write`, `stale_value`, `open_beside_lease` | The same | Mutations |
+| A write never lands after a later overlapping change | `write_after_later_write` | `check_continuity.py` | Mutation, 0.3.0 |
+| An append lands once, and in order | `append_lost_or_repeated`, `append_out_of_order` | The same | Mutations |
+| An acknowledged deletion, cancellation or rename survives any crash, and a replay spares the name's next file | `name_change_lost`, `name_change_not_visible` | The same | Mutations |
+| A save of several steps publishes no private document | `private_document_opened` | The same | Mutation, 0.3.0 |
+| A durable handle's share mode and lock outlast a reset, drain or stop | `handle_lost_in_reset`, `handle_lost_in_planned_stop`, `durable_grant_not_enforced` | The same | Mutations; the first two on 0.3.0 |
+| A stop without `--force` releases no lock | `lock_released_by_stop` | The same | Mutation, 0.3.0 |
+
+Answers alone cannot order an unanswered write: it is concurrent with everything after it. So the load also records when the FUSE storage has blocked it, or when
+a logon that names its session was answered. Each node needs its own mount for that, because the kernel serializes the writes of an inode within one.
+
+Not recorded here: the Linux kernel's client, CephFS, NFS, a power loss of the storage, pauses that no clock shows, more than five nodes, deletions of directories, and saves that take over 90 s.
+
+## Runs
+
+Five nodes on one host with 32 cores, on tmpfs or FUSE over it. The load average includes other programs. Every run with a verdict is listed; the last six are of the final server code.
+
+| Commit | Program and arguments | Load average | Requests | Faults | Violations |
+|---|---|--:|--:|--:|---|
+| c5d05f01 | `continuity --fuse --seed 7001 --episodes ...` | 160 | 9,591 | 9 | `handle_lost_in_planned_stop=2`, `handle_lost_in_reset=8`, `private_document_opened=19`, `write_after_later_write=18` |
+| c5d05f01 | `promises --seed 7013 --episodes ...` | 144 | 362,660 | 23 | `reconnection_refused=128` |
+| c5d05f01 | `continuity --seed 7014 --episodes ...` | 96 | 65,197 | 15 | `handle_lost_in_planned_stop=13`, `handle_lost_in_reset=35`, `lock_released_by_stop=4`, `private_document_opened=83` |
+| 3998f89a | `continuity --fuse --seed 7002` | 157 | 40,261 | 29 | `handle_lost_in_planned_stop=13`, `handle_lost_in_reset=27` |
+| 383ef737 | `continuity --seed 7003` | 196 | 116,230 | 47 | `handle_lost_in_reset=8` |
+| 383ef737 | `continuity --fuse --seed 7004` | 180 | 56,429 | 35 | `handle_lost_in_reset=7` |
+| 383ef737 | `promises --seed 7005` | 218 | 486,236 | 61 | None |
+| a2dd9183 | `continuity --fuse --seed 7006` | 348 | 70,161 | 37 | None; 19 locks lost as in finding 1, which the manual then allowed |
+| a2dd9183 | `continuity --seed 7007 --fencing resume` | 528 | 87,672 | 36 | None; 5 locks lost as in finding 1, which the manual then allowed |
+| a2dd9183 | `promises --seed 7008 --fuse --fencing command` | 891 | 550,150 | 54 | None |
+| a2dd9183 | `continuity --fuse --seed 7009` | 279 | 64,647 | 26 | None; 5 locks lost as in finding 1, which the manual then allowed |
+| a2dd9183 | `promises --seed 7010`, on streams | 335 | 644,229 | 41 | None |
+| e99a333c | `continuity --seed 7011 --episodes ...` | 233 | 165,594 | 99 | None; 9 locks lost as in finding 1, which the manual then allowed |
+| e99a333c | `promises --seed 7012 --fencing resume --mutations` | 277 | 1,494,476 | 78 | None |
+| 2ae510f9 | `continuity --seed 7015` | 109 | 191,753 | 48 | None |
+| 2ae510f9 | `promises --seed 7016 --mutations` | 36 | 1,389,700 | 100 | None |
+| 2ae510f9 | `continuity --fuse --seed 7017` | 53 | 91,868 | 30 | None |
+| 0e6a2101 | `promises --seed 7102 --mutations` | 9 | 1,678,894 | 60 | None |
+| 0e6a2101 | `continuity --seed 7103` | 11 | 167,004 | 44 | None |
+| 0e6a2101 | `promises --seed 7104 --fuse --fencing command` | 9 | 1,086,126 | 27 | None |
+| 0e6a2101 | `promises --seed 7105`, on streams | 15 | 711,536 | 28 | None |
+| 0e6a2101 | `continuity --fuse --seed 7101` | 12 | 72,973 | 29 | None |
+| 0e6a2101 | `promises --seed 7106 --fencing resume` | 34 | 550,924 | 39 | None |
+
+3998f89a preceded the redesign of handles. No run had a late answer, whatever the host's load. Seed 7102's longest release was 15.4 s from the start of a 45% packet loss,
+but that holder had been answered 0.2 s earlier, so its node was alive.
+
+Two more runs ended before their first fault. The first of seed 7001 gave each node its own FUSE mount under `process` fencing. Those mounts share no file locks, so the nodes kept proving
+each other dead. The first of seed 7101 called the fault injector without a new argument.
+
+## Findings
+
+| | Finding | State |
+|---|---|---|
+| 1 | After a reset, another client's first open closed a durable handle that had write caching and an acknowledged lock, and got that lock | Fixed in 076e6824. The rule no longer excuses it |
+| 2 | A file that was restored directly on the storage during a crash of all nodes got the cached pages of a Linux client that had never written it. 0.3.0 refused those. Found by the cases that a new test omitted | Fixed in 791b83a9 |
+| 3 | After a reset, another client's first conflicting open closes an unlocked deny-write handle, as in Windows: 25 of 105 such resets in the final runs | Stays. `guarantees.md` now counts it as a release |
+| 4 | A private file could not be deleted on a full volume after a restart | Addressed by 86e2a6dc, and not confirmed here: with no free page at all, a node does not start, as in 0.3.0 |
+| 5 | `check_promises.py`'s `lock_released_by_stop` had no mutation, and passed on 0.3.0, because its clients unlocked within 5 s | The role `locker` holds for 8 s, and fails there. f4393836 also delays that load's unlocks |
+
+`check_promises.py` now names a cause for each refused reconnection. Its broadest is any death during a move or of two nodes: 114 refusals beside 1,057 reconnections in two final runs.
+It only counts a waiter that is overtaken before its interim answer. In the four histories examined, each such case overlapped a fault, mostly a drain or stop that delayed new locks.
+
+## Review of the changed tests
+
+These assert less than before:
+
+| Test | Change |
+|---|---|
+| The simulator's `MayBeWithdrawn` | A move may withdraw any request without an interim answer after 100 ms, and the later ones of its session. Before, it needed an unfenced node or a directory's rename |
+| The simulator's "a reconnection changed a lease" | Read and handle caching may end in more kinds of disconnection. It also excuses every refusal beside a stop, which only `tests/promises` demands |
+| The simulator's count of an address's holders | It omits an evicted node whose clocks omitted a pause, which is a new fault |
+| `rolling-restart-smb` | It forces the drain after 6 s, because a stop now waits for locks. `locker` covers the unforced stop |
+| `SimultaneousCrashTest` | One survivor of five, with one view or several, became one of three with separate views |
+| `SaveOnNfsNeedsNoSpaceOnTheClusterVolume` | It frees space after a crash of all nodes. The README lists that issue |
+| `test_deletions_free_space_...` | The close reports an error if the log cannot be written |
+| `test_a_program_that_reads_through_a_nodes_mount_sees_its_writes` | It passes only with `client_oc=false` |
+| The expected failures of a delegate's request order, of two failed fencing members, and of an unprivileged daemon after a `chmod` | They assert documented limits, not the original expectation |
+
+The other reversals follow from the new rules: a save gets the intersection, an append changes no byte, overlapping writes wait, a logon awaits an eviction, and a lost Linux handle is refused at its
+reconnection. One costs users something: an unrelated file that its user gives a private name within 90 s becomes private, and so does a shared document that it replaces.

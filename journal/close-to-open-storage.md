@@ -22,7 +22,7 @@ round, and ran only in the cluster directory.
 | Direct I/O for every handle | Right, but streams several times slower on `ceph-fuse`, and 800 readers of one assembly each read the storage |
 | **Direct I/O unless the share mode permits caching** | Chosen |
 
-Writers were later [made direct](bug-failed-write-stays-dirty.md) whatever their share mode.
+Writers were later [made direct](bugs/failed-write-stays-dirty.md) whatever their share mode.
 
 A buffered descriptor must be opened after the grant, but the lookup opens the file before it. So every
 descriptor starts direct, and is opened again in place at its second transfer, or at its first if that

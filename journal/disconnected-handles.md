@@ -6,7 +6,7 @@ Three losses had one cause. A colleague's refused open, a colleague's read of a 
 next disconnection closed the handle. After a planned restart a second writer then got a file that its editor had open with deny-write.
 
 [The first design](durable-handles.md) moved a handle by closing and reopening it, with its unbroken lease as the proof that nothing had
-conflicted meanwhile. So a handle was only as durable as its lease. [Retention](bug-restart-releases-smb-locks.md) then added a second mechanism, for
+conflicted meanwhile. So a handle was only as durable as its lease. [Retention](bugs/restart-releases-smb-locks.md) then added a second mechanism, for
 forced drains only: sessions without a client, which moved locked handles but not leases. A third, the awaited lease with a pinned path, covered locks under write caching.
 Each had its own copy of the handle's fields, and its own reconnection.
 

@@ -33,11 +33,11 @@ The expected failures were run without their marks, except the two on CephFS. Ea
 
 These open bugs had only a note in the journal or an exception in the manual. Each now has an expected failure and a known issue:
 
-- [The stop of a drained node](bug-stop-of-serving-drained-node.md) on a full volume loses its locks.
-- [A Linux descriptor without leases](bug-linux-descriptor-follows-name.md) overwrites a new file, also with the kernel's client. So does one whose inode number is reused
+- [The stop of a drained node](bugs/stop-of-serving-drained-node.md) on a full volume loses its locks.
+- [A Linux descriptor without leases](bugs/linux-descriptor-follows-name.md) overwrites a new file, also with the kernel's client. So does one whose inode number is reused
   on storage without birth times. And with `noserverino`, the program's own new open is refused.
-- [A deleted name](bug-request-waits-for-two-failed-nodes.md) waits for two fences.
-- [A hang after a move's probe](bug-replaced-master-grants-adopted-lock.md) pauses its sessions. Only a simulated cluster shows it.
+- [A deleted name](bugs/request-waits-for-two-failed-nodes.md) waits for two fences.
+- [A hang after a move's probe](bugs/replaced-master-grants-adopted-lock.md) pauses its sessions. Only a simulated cluster shows it.
 
 Two variants that a known issue names have no test: a save whose node is cut off from the client's next one, and a save across a stop of all nodes.
 

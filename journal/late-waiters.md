@@ -60,5 +60,5 @@ The reorder window already kept a paused master from queueing before it has read
 view or takeover resumes work and no peer message has arrived for 50 ms. That can delay such a waiter by 10 ms in an idle cluster.
 The test is `KeepsRequestOrderWhenAReplacedMasterResumesWithAView`.
 
-An interim answer that a failed link loses [still costs the position](bug-suspected-limits-of-failover.md). A takeover would have to hold a restored waiter back until
+An interim answer that a failed link loses [still costs the position](bugs/suspected-limits-of-failover.md). A takeover would have to hold a restored waiter back until
 each unanswered request with an earlier arrival time has run. Those can be suspended behind it, so that needs a model for deadlocks, and it makes the promised order depend on the clocks.

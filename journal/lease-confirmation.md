@@ -3,7 +3,7 @@
 ## The problem
 
 A virtual machine can resume from a pause that neither of its clocks shows. Its lease then seems valid for up to 3 s, although it
-was declared dead, and it granted a lock that another node's client held. [No local check can tell](bug-paused-machine-grants-lock.md):
+was declared dead, and it granted a lock that another node's client held. [No local check can tell](bugs/paused-machine-grants-lock.md):
 the node must read something outside the machine between a decision and its answer.
 
 ## Who confirms

@@ -26,7 +26,7 @@ cannot tell a fenced host from one that still writes, so they need an agent of t
 K + 1 agents must have started by 15 s - S. For every K, that means an agent on every member.
 
 A power switch executes one command at a time, and cannot withdraw a queued one. With an agent on every member, the next failed node's command waits behind
-all of them: its release took 17.8 s instead of 7.4 s ([measured](bug-fence-restarts-with-master.md)), so P3 breaks for two failures instead of
+all of them: its release took 17.8 s instead of 7.4 s ([measured](bugs/fence-restarts-with-master.md)), so P3 breaks for two failures instead of
 three. A late command could also power off the readmitted host. With such a switch and a slow agent, every choice of K thus breaks P3 in some
 execution. K = 1 stays, and a third member starts again when both have failed (`test_third_member_repeats_a_fence_whose_two_members_have_failed`).
 

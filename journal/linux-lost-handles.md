@@ -4,7 +4,7 @@
 
 Linux's SMB client keeps its descriptors, pages and locks when a handle is lost, and silently opens the path again. Release 0.3.0 guessed
 which open that was, and compared a hash of the file's inode, size and change time
-([its history](bug-linux-dirty-page-replaces-save.md), [and more](bug-linux-descriptor-follows-name.md)). It had a tag in the file ID, newer tags on two nodes and
+([its history](bugs/linux-dirty-page-replaces-save.md), [and more](bugs/linux-descriptor-follows-name.md)). It had a tag in the file ID, newer tags on two nodes and
 in a file of each stop, three tables per connection and four timers. Seven known issues remained. In two, a program overwrote
 another client's file. In four, a sole writer got `EIO`, because its own writes or its rename had changed the hash. A table with more than 1,024
 lost leases also forgot one, and admitted its pages.

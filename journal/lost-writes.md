@@ -19,7 +19,7 @@ An error of the publication, a sync or a close fails the handle. An error of the
 each earlier write was published, so none is left for it to report. The exception is a buffered write
 that overlaps another in time, whose writeback error NFS can consume. Writes and syncs of one descriptor
 exclude each other, or the sync could succeed and be answered while the write holds the only report.
-Later, a failed write began to [verify the earlier ones](bug-reopen-discards-loss.md).
+Later, a failed write began to [verify the earlier ones](bugs/reopen-discards-loss.md).
 
 ## Who remembers
 

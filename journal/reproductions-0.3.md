@@ -9,6 +9,6 @@ The scripts of eight earlier testers were lost. Their finds remain as the projec
 ## Checks that became looser
 
 A reviewer (a model) found several beside the stricter ones. They are corrected: the [history checkers](second-review-of-checks-0.3.md), the
-[tests with two links](bug-client-link-evicts-node.md) and [one of a handover](bug-move-to-node-without-storage.md).
+[tests with two links](bugs/client-link-evicts-node.md) and [one of a handover](bugs/move-to-node-without-storage.md).
 
-Later reviewers (models) found more, which [the third review](third-review-of-checks-0.3.md) corrected. The simulator's call of an administrator is [strict again](bug-no-start-after-power-loss.md).
+Later reviewers (models) found more, which [the third review](third-review-of-checks-0.3.md) corrected. The simulator's call of an administrator is [strict again](bugs/no-start-after-power-loss.md).

@@ -42,7 +42,7 @@ then removed the allowances of the fault tests.
 | Two deleted tests: a destination's storage stalls; a stat races with a change of case | Restored. In the first, the sessions may end with the destination, since they now move before its eviction |
 
 With the new rules, 98 scenarios passed in one run at a load average above 100, and each `cephfs-*` one afterwards. The new
-scenario `share-unmounted` found [a bug](bug-save-refused-after-remount.md).
+scenario `share-unmounted` found [a bug](bugs/save-refused-after-remount.md).
 
 These remain: storage outages and failing fence agents extend the deadlines, as the guarantees say; `blocked_files`; a stat's fields
 are checked one by one; nothing bounds the scans of a listing that exceeds the cache; and the gaps of the Spin models, of the

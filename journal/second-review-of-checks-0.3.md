@@ -68,10 +68,10 @@ Both left out `thousand-processes`, and ran at load averages of 55 to 215 on 32 
 |---|---|
 | d16e75f, seed 90117, the earlier checker | 114 of 115 passed. The failure was the rule for the slow agent's kill |
 | d2c2b86, seed 90119, this checker | 119 of 122 passed. The failures were `promises-fuse` and the first two mistakes below |
-| The simulator at d2c2b86, seeds 12000001 to 12012000 | Seed 12006837 failed: "a write lease was restored after another open". That is [fixed](bug-paused-master-restores-lease.md) |
+| The simulator at d2c2b86, seeds 12000001 to 12012000 | Seed 12006837 failed: "a write lease was restored after another open". That is [fixed](bugs/paused-master-restores-lease.md) |
 
 - **`promises-fuse` fails whenever it draws the 8 s agent and a request waits for both failed nodes**, as in both of its runs, which preceded a854902. That is
-  [a bug of its own](bug-request-waits-for-two-failed-nodes.md). Opens took 15.4 to 17.3 s. In the run where it was measured, the host delayed a process by at most 4 ms.
+  [a bug of its own](bugs/request-waits-for-two-failed-nodes.md). Opens took 15.4 to 17.3 s. In the run where it was measured, the host delayed a process by at most 4 ms.
 - With 45% packet loss at d16e75f, a node was evicted after 15.9 s, and two opens waited 15.7 s. d7fdbd4 evicted such a member sooner, which a854902 undid.
 - In `cephfs-silent-host`, an open that had waited for a renamer's death got the name that the recovery then removed, and its own rename failed.
   ff2c75e fixed that independently; a unit test of this order failed before it and passed after it.

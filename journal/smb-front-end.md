@@ -99,7 +99,7 @@ that need multichannel, compression, snapshots, special share settings or Samba'
 | `replay.channel-sequence` | Channel sequence numbers are ignored |
 | `getinfo.getinfo_access`, `name-mangling.mangle` | No generated short names |
 | `streams.rename` | A named stream cannot be renamed |
-| `streams.attributes1` | Basic information is returned without `FILE_READ_ATTRIBUTES`, [deliberately](bug-attributes-read-without-right.md) |
+| `streams.attributes1` | Basic information is returned without `FILE_READ_ATTRIBUTES`, [deliberately](bugs/attributes-read-without-right.md) |
 | `rw.append` | A handle with only append access writes at the end, whatever the offset |
 | `session-id` | The test truncates the 64-bit session ID to 32 bits |
 | `timestamps.modern_write_time_update-1` | A handle that set the write time restores it after another handle's write (inferred) |

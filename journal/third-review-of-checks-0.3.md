@@ -27,7 +27,7 @@ barrier, which the manual had omitted. That wait precedes every effect.
 | D84 | Each expected failure or skip of smbtorture must occur at its recorded assertion, so it hides no earlier one |
 | J57 | Both tests keep their limits, and their clusters run on tmpfs, so a slow disk cannot cause a miss. That was not tried on a throttled disk |
 | J54 | Three in ten caching handles of the independent check now have a batch oplock, under the rules for leases |
-| J58 | A test applies the unit's capabilities and filters. It found [a bug](bug-unit-hides-quota.md) |
+| J58 | A test applies the unit's capabilities and filters. It found [a bug](bugs/unit-hides-quota.md) |
 
 What remains is missing coverage. None of it lets a checker accept an answer that it can see to be wrong.
 
@@ -65,7 +65,7 @@ All had new seeds, at load averages of 50 to 80 on 32 cores.
 | The three long `promises-*`, once | `promises-fuse` had an answer after 15.1 s, during two pauses with the 8 s agent |
 | The simulator, CI's 3,000 seeds and 4,000 from 31000001 | No failure |
 
-Both failures are [the wait for two failed nodes](bug-request-waits-for-two-failed-nodes.md). An earlier `--quick` failed twice: by the rule for
+Both failures are [the wait for two failed nodes](bugs/request-waits-for-two-failed-nodes.md). An earlier `--quick` failed twice: by the rule for
 logoffs without any allowance, and in `client-stops-reading`, whose paused recorder died, probably with the shell that had started the run. Five
 later runs of that scenario passed.
 
@@ -95,9 +95,9 @@ By the log, it was refused for that deadlock, and its close ended it before the 
 (`DetectsClosedWaiterOvertakenUnlessItCouldDeadlock`). That seed was not run again.
 
 Each expected failure fails in its bug's assertion, and has a known issue. These had neither: virtual machines after a power loss, a clock step under `godwit lock`, a move beside a
-close that waits for a fence, a stop without a reserve, and [a late write](bug-late-write-of-ended-session.md). One test failed in an eighth of its runs, because of [a bug](bug-pending-open-refuses-adoption.md).
+close that waits for a fence, a stop without a reserve, and [a late write](bugs/late-write-of-ended-session.md). One test failed in an eighth of its runs, because of [a bug](bugs/pending-open-refuses-adoption.md).
 
-A `mkdir` that [waited for the fence of two silent masters](bug-creation-polls-inode-of-unfenced-node.md) in a stop has since been fixed.
+A `mkdir` that [waited for the fence of two silent masters](bugs/creation-polls-inode-of-unfenced-node.md) in a stop has since been fixed.
 A paused client whose probe port is blocked still loses its locks 10 minutes after a move. Its expected failure shortens that time with a key of `[testing]`.
 
 A further reviewer (a model) found that the allowance for a deadlock's refusal that a close ends (c7bcf4f9) is too wide: it also accepts an overtaken waiter whose

@@ -1,7 +1,7 @@
 # The order of overlapping writes
 
 **Problem.** A storage call cannot be recalled. If a write blocks in one node's storage and its client saves the file through another node, the first write lands
-over the save. [Five fixes](bug-late-write-of-ended-session.md) had added announcements of an ended session's writes, a timer of 1 s, probes of the previous node, and a wait for every
+over the save. [Five fixes](bugs/late-write-of-ended-session.md) had added announcements of an ended session's writes, a timer of 1 s, probes of the previous node, and a wait for every
 file that a silent node might have open. Three cases remained: a crashed node announces nothing, a session that its node keeps is never abandoned, and an announcement delayed disjoint writes.
 
 **Invariant.** A change of a file's data starts only when every overlapping one has completed, or its node is fenced. Nobody needs to know who replaced whom.

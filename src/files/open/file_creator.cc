@@ -63,8 +63,8 @@ class FileCreator {
     if (!is_lease_key_refused_)
       value = co_await (is_directory_ ? CompleteDirectory() : CompleteFile());
     if (!value) {
-      // The name lock has kept other opens away from the new file.
-      if (!is_directory_)
+      // The name lock has kept other requests away from the new file.
+      if (!is_directory_ && !co_await RemoveNewFile())
         std::ignore =
             co_await context_.locks.UpdateLinkBeforeClose(*grant->claim, MakeDeletion(handle));
       claim_ = {};
@@ -143,6 +143,20 @@ class FileCreator {
         });
     co_await ReportCreation(ToStatus(created));
     co_return ToRetryOrStatus(created);
+  }
+
+  Task<bool> RemoveNewFile() {
+    location_.descriptor = {};
+    if (RenamesOpenFiles(tree_.root->mount.info)) co_await context_.closer.WaitForEarlierCloses();
+    if (co_await attempt_.OpenParent() != Status::kSuccess) co_return false;
+    const SystemResult<bool> removed = co_await context_.storage.Run(
+        GetJobKey(), JobLength::kShort, [this](FileSystem& file_system) {
+          return RemoveEntry(file_system, GetEntryName(location_), GetIdentity(*location_.metadata),
+                             /*is_directory=*/false);
+        });
+    if (removed != true) co_return false;
+    co_await ReportNameChange(context_, tree_, {.old_path = location_.path});
+    co_return (co_await context_.directory_syncer.SyncNames(location_.parent)).has_value();
   }
 
   Task<> ReportCreation(Status status) {

@@ -110,11 +110,11 @@ class NamingAttempt {
     if (status != Status::kSuccess) co_return status;
     bool needs_sync = !is_dirty && !handle_.is_special_file;
     const auto names = GetCandidateNames(handle_, context_.locks.FindLinkState(*handle_.claim));
+    // RefreshLocations reads the entry. Until then only its path and its name's key matter.
+    source_ = {.path = names.front().path,
+               .parent = {.file_system_id = tree_.options.file_system_id,
+                          .metadata = {.inode = names.front().parent_inode}}};
     if (!needs_sync && names.size() == 1 && attempts_.IsFirstAttempt()) {
-      // RefreshLocations reads the entry. Until then only its path and its name's key matter.
-      source_ = {.path = names.front().path,
-                 .parent = {.file_system_id = tree_.options.file_system_id,
-                            .metadata = {.inode = names.front().parent_inode}}};
       if (!IsSourceReachable()) co_return GetUnreachableStatus();
       co_return context_.lost_writes.GetStatus(GetFileKey(handle_));
     }
@@ -130,7 +130,9 @@ class NamingAttempt {
       if (!needs_sync) source = co_await context_.locator.LocateLink(handle_, std::nullopt);
     }
     if (!source) co_return source.error();
-    source_ = {.path = source->path, .parent = source->parent.CopyAddress()};
+    // A replacement that has removed the name can still restore it, until it releases its lock.
+    if (!IsInternalName(GetLastName(source->parent.path)))
+      source_ = {.path = source->path, .parent = source->parent.CopyAddress()};
     if (!IsSourceReachable()) co_return GetUnreachableStatus();
     if (!needs_sync) co_return context_.lost_writes.GetStatus(GetFileKey(handle_));
     co_return co_await SyncAllWrites(context_, handle_, std::move(source->descriptor));
@@ -231,6 +233,7 @@ class NamingAttempt {
     auto source = co_await context_.locator.ReadLink(handle_, attempts_.IsFirstAttempt());
     if (!source) co_return source.error();
     source_ = std::move(*source);
+    if (!IsSourceReachable()) co_return GetUnreachableStatus();
     Status status = co_await ResolveTarget();
     if (status != Status::kSuccess) co_return status;
     if (get_locked_names() != locked_names) co_return Status::kRetry;

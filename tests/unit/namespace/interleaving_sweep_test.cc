@@ -229,7 +229,6 @@ struct Setup {
 struct Outcome {
   std::string first_answer;  // Empty if there is none, or it does not state the effect.
   std::string rest;          // The second answer and the final state.
-  bool is_second_refused = false;
 };
 
 FileCluster& AddFiles(FileCluster& cluster, StorageKind storage) {
@@ -295,9 +294,7 @@ class Execution {
       if (!is_in_doubt) first_answer = first.GetResult();
       first_.CloseHandle();
     }
-    const std::string& answer = second.GetResult();
-    return Outcome{first_answer, fmt::format("{} {}", answer, ReadFinalState()),
-                   answer != FormatStatus(Status::kSuccess) && !answer.starts_with("action=")};
+    return Outcome{first_answer, fmt::format("{} {}", second.GetResult(), ReadFinalState())};
   }
 
   const std::string& GetBlockedCall() const { return blocked_call_; }
@@ -381,17 +378,6 @@ class Execution {
   std::string blocked_call_;
 };
 
-// The README's known issues: the second request is refused because of a change that is then undone.
-bool HasKnownDifference(const Setup& setup, Fault fault) {
-  const std::string first = setup.first.GetName();
-  const std::string second = setup.second.GetName();
-  if (first == "Create_c")
-    return fault >= Fault::kError && (second == "Rename_a2_to_c" || second == "Link_b_to_c");
-  return setup.storage == StorageKind::kCephFuse && second == "Replace_a_to_b" &&
-         (first == "Replace_b_to_a" || first == "ReplaceWithLink_b_to_a") &&
-         (fault == Fault::kCrash || fault == Fault::kError);
-}
-
 // Returns the number of concurrent executions.
 int SweepCalls(const Setup& setup, Fault fault) {
   std::map<std::string_view, Outcome> serial_outcomes;
@@ -406,18 +392,11 @@ int SweepCalls(const Setup& setup, Fault fault) {
              (outcome.first_answer.empty() || outcome.first_answer == entry->second.first_answer);
     });
   };
-  bool has_difference = false;
   for (int call_index = 0;; ++call_index) {
     Execution execution(setup);
     const std::optional<Outcome> outcome = execution.RunConcurrently(fault, call_index);
-    if (!outcome) {
-      EXPECT_TRUE(has_difference || !HasKnownDifference(setup, fault))
-          << "second=" << setup.second.GetName() << " no longer has its known difference";
-      return call_index;
-    }
+    if (!outcome) return call_index;
     if (is_serializable(*outcome)) continue;
-    has_difference = true;
-    if (HasKnownDifference(setup, fault) && outcome->is_second_refused) continue;
     std::string report = fmt::format("actual: {} {}", outcome->first_answer, outcome->rest);
     for (const auto& [order, serial] : serial_outcomes) {
       report += fmt::format("\n{:>6}: {} {}", order, serial.first_answer, serial.rest);

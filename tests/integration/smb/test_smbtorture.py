@@ -1,4 +1,4 @@
-"""Compares smbtorture's results with smbtorture.tsv, and that file with docs/smb.md."""
+"""Compares smbtorture's results with smbtorture.tsv, and that file with docs/internals/smb.md."""
 
 import csv
 import re
@@ -27,6 +27,6 @@ def test_suite_has_the_expected_results(fresh_cluster, tmp_path, suite):
 
 
 def test_each_failure_is_documented():
-    manual = (REPOSITORY_DIRECTORY / "docs" / "smb.md").read_text()
+    manual = (REPOSITORY_DIRECTORY / "docs/internals/smb.md").read_text()
     failures = [f"{row['suite']}.{row['test']}" for row in ROWS if row["result"] != "success"]
     assert [name for name in failures if f"`{name}`" not in manual] == []

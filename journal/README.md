@@ -1,0 +1,143 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes its own time, so its paths and
+figures can be old; [the developers' pages](../docs/internals/README.md) describe the present. Add a line here with each new entry.
+
+[`bugs/`](bugs) has one file per defect that was found up to release 0.3.0 and shortly after, named for its symptom. Search it with `grep -ril WORD journal/bugs`.
+
+## Membership, failure detection and fencing
+
+- [One log for views and transactions](cluster-log.md)
+- [The growth of the cluster log](cluster-log-growth.md)
+- [Whom to evict, and when](failure-detection.md)
+- [Suspecting a silent node within 300 ms](fast-suspicion.md)
+- [Leases, proof of death and fencing on network storage](leases-and-fencing.md)
+- [Confirming the lease on a virtual machine](lease-confirmation.md)
+- [What no failover can promise](limits-of-failover.md)
+- [A slow node is not a failed node](overload.md)
+- [The control loop waited for a starved record thread](priority-inversion.md)
+- [Moving public addresses](public-addresses.md)
+
+## Lock records and their recovery
+
+- [Recover from claims, not from the highest sequence number](claims-instead-of-record-copies.md)
+- [Records that fail one at a time](bucket-takeover.md)
+- [Takeover at a suspicion](takeover-at-suspicion.md)
+- [Who selects the data masters in a recovery](recovery-selection.md)
+- [Rebuilding less in a recovery](retained-keys.md)
+- [Records that claims imply](implied-records.md)
+- [What the survivors notice of a failure](failover-latency.md)
+- [Waiters that arrive at the end of a recovery](late-waiters.md)
+- [The cost and order of a lock queue](lock-queue.md)
+- [Delegations](delegations.md)
+- [When a record migrates](migration-policy.md)
+- [A refusal waits until its cause is a claim](refusals-need-a-lasting-cause.md)
+- [The largest peer message](peer-message-size.md)
+
+## Names, deletions and renames
+
+- [Names in memory](directory-records.md)
+- [Proving that a name is absent](case-insensitive-lookup.md)
+- [Entry locks and a dead node's changes](entry-locks.md)
+- [One intent log per node](intent-log.md)
+- [Replacing a file that is open](replacing-open-files.md)
+- [Handles that own no descriptor](open-files-and-paths.md)
+- [Change notification](change-notification.md)
+
+## File data and storage
+
+- [File data on close-to-open storage](close-to-open-storage.md)
+- [The order of overlapping writes](write-order.md)
+- [A request's commit point](commit-points.md)
+- [Writes that the storage loses, and reports once](lost-writes.md)
+- [Blocked storage calls](blocked-storage-calls.md)
+- [The storage thread pool](storage-thread-pool.md)
+- [Tying a share to its volume](share-volumes.md)
+- [Stored formats](stored-formats.md)
+- [What the code assumes of Linux, its libraries and the storage](platform-assumptions.md)
+
+## Sessions and clients
+
+- [Resuming a session without losing or repeating a request](session-resume.md)
+- [Moving sessions without losing a grant](session-handover.md)
+- [A paused client is not a vanished one](paused-clients.md)
+- [Slow requests and memory limits](request-limits.md)
+- [IDs that clients keep](client-ids.md)
+- [The C++ client and the godwit command](client-and-cli.md)
+- [Client interfaces, bulk transfers and memory](client-interfaces.md)
+
+## SMB
+
+- [The SMB front end](smb-front-end.md)
+- [NTLMv2 without GSSAPI](smb-authentication.md)
+- [File leases](file-leases.md)
+- [Durable handles](durable-handles.md)
+- [A disconnected handle stays in its record](disconnected-handles.md)
+- [Linux's lost handles](linux-lost-handles.md)
+- [Named streams](named-streams.md)
+
+## Identities and permissions
+
+- [Checking Windows ACLs in user space](access-check.md)
+- [Traverse bypass, hidden entries and privileges](windows-permissions.md)
+- [The permissions of a save that removes the document's name first](save-permissions.md)
+- [Authenticating descriptors in `user.NTACL`](signed-descriptors.md)
+- [Allocating IDs, and the cost of identity changes](identity-allocation.md)
+- [Password verifiers](password-verifiers.md)
+- [Active Directory](active-directory.md)
+- [The audit log](audit-log.md)
+
+## Administration
+
+- [Where persistent data lives on a node](persistent-store.md)
+- [Administrator queries and monitoring](administrator-queries.md)
+- [Changing and examining a running cluster](operation.md)
+- [Packaging](packaging.md)
+
+## Processor time and memory
+
+- [The request path](request-path.md)
+- [What the file service costs a request](file-request-cost.md)
+- [Runtime costs](runtime-costs.md)
+- [The event loop and the TLS connection](network-runtime.md)
+- [I/O threads](io-threads.md)
+- [TLS records](tls-records.md)
+- [mimalloc in place of our own allocators](allocator.md)
+- [Memory under file churn](memory-under-churn.md)
+
+## Measuring
+
+- [The baseline](baseline.md)
+- [Checking every answer of a benchmark](benchmark-checker.md)
+- [Measuring what desktops get](measuring-over-smb.md)
+- [Measuring the office at its full rate](measuring-the-full-load.md)
+- [Asserting the cost of each operation](operation-budgets.md)
+- [Separate hosts on a network file system](separate-hosts.md)
+- [Figures of the first release](first-release-figures.md)
+- [Figures of earlier builds](earlier-figures.md)
+
+## Testing
+
+- [Checking names, sizes and times](checking-names.md)
+- [The sweep of interleavings in the simulator](interleaving-sweep.md)
+- [Storage and kernels for tests](test-storage.md)
+- [Intermittent test failures](intermittent-tests.md)
+- [Build time](build-time.md)
+
+## Reviews and findings
+
+- [Design review](design-review.md)
+- [Using the product with bad input and unusual shapes](new-user-review.md)
+- [Robustness findings](robustness-findings.md)
+- [What the simulator found](simulator-findings.md)
+- [Seeds from 270109000, on 149ac918](simulator-seeds-after-ordered-writes.md)
+- [What the fault tests found](fault-test-findings.md)
+- [Fault runs of releases 0.1.0 and 0.2.0](fault-runs-0.2.md)
+- [An independent check of the promises, before release 0.2](independent-check-0.2.md)
+- [Faults that the random tests missed, and the checks that now find them](checks-against-the-release.md)
+- [Review of the checks, before release 0.3](review-of-checks-0.3.md)
+- [Second review of the checks, before release 0.3](second-review-of-checks-0.3.md)
+- [Third review of the checks, before release 0.3](third-review-of-checks-0.3.md)
+- [Fourth review of the checks, before release 0.3](fourth-review-of-checks-0.3.md)
+- [The testers' reproductions](reproductions-0.3.md)
+- [The independent check after the redesign of writes, deletions, saves and handles](independent-check-0.4.md)

@@ -64,9 +64,18 @@ It must be known wherever the client sends its second step. Version 0.3.0 waited
 The simulator's two-step saves found that one failed write of the log failed a rename, so the append is repeated for 5 s. The first key had the directory's
 path on storage without birth times, as the cache of creation times has, and so missed a directory that was renamed between the steps.
 
-On a full volume the log holds about 195 entries. Refusing further deletions left no way to free space. Acknowledging them would promise an entry that a
-failure of all nodes loses. So such a deletion takes effect once the members have the entry, and reports an error, like one whose own intent does not fit.
-The entries still take the space of other intents for 90 s.
+On a full volume the log cannot grow, and held about 195 entries. They then took the space of all other intents for 90 s.
+
+| Option for an entry that does not fit | Verdict |
+|---|---|
+| Refuse the deletion | Leaves no way to free space |
+| Delete, and report an error | The first design. The answer is misleading, and the log stays full |
+| Wait until older entries expire | 195 deletions in 90 s, which exceeds a client's timeout |
+| Allocate more in advance | Moves the limit; the live entries can reach 20 MiB |
+| **Log one wildcard per user** | It matches every name and allows only that user. The members have the exact entries, so it applies only after its writer's death. Chosen |
+
+Entries may use half of the log's reserved space, about 70 on a volume that was never extended. The price needs a volume that stays full and then a death
+within 90 s: that user's new files of the next 90 s are private. A node that has started on a full volume has no log, and its private deletions still report an error.
 
 A persistent transaction would give the same guarantees without new messages, but appends a file to the cluster log for each removal.
 
@@ -74,8 +83,9 @@ A persistent transaction would give the same guarantees without new messages, bu
 
 It is 90 s, which was the length after a node's failure: a Windows client waits 60 s for a silent server. A window of 15 s would need that second timer again.
 It counts seconds in which the node has its lease, so an outage of the storage or a pause does not use it up, and no clocks are compared. An entry from a dead
-node's log starts a new window. While the storage blocks the removal itself, its node publishes the entry again every 30 s. For a deletion that another
-handle delays, the window starts at the request.
+node's log starts a new window. While the storage blocks the removal itself, its node publishes the entry again every 30 s. Another handle can delay a deletion
+for any time, so the deletion carries its entry, in the link's state and in its intent, and the node that removes the name publishes it again. Renewing it from the deleter's
+node would have ended with that node.
 
 ## Bounded memory
 

@@ -37,6 +37,9 @@ class IntentLog {
   Task<SystemResult<>> AppendIntent(Intent intent);
   // A crash or a storage error can lose the intent.
   void StartAppend(Intent intent) { writer_.QueueIntent(std::move(intent)); }
+  // Extends the file, so that appends need no free space while the intents and tombstones have at
+  // most `size` bytes.
+  Task<SystemResult<>> ReserveSpace(std::size_t size) { return writer_.ReserveSpace(size); }
 
   // These three end the intent with the kind and key of `id`, unless it has a higher version. After
   // an error, the end takes effect once the storage works again.

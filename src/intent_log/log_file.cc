@@ -68,7 +68,7 @@ SystemResult<LogContent> ParseLogFile(std::string_view data) {
 }
 
 SystemResult<> LogFile::Reserve(FileSystem& file_system, std::size_t snapshot_size) {
-  while (segment_count_ == 0 || GetSegmentSize(segment_count_ - 1) < 2 * snapshot_size) {
+  while (segment_count_ == 0 || GetReservedSize() < snapshot_size) {
     if (segment_count_ == 0) {
       if (const auto created = CreateFile(file_system); !created) return created;
     }
@@ -86,6 +86,10 @@ SystemResult<> LogFile::Reserve(FileSystem& file_system, std::size_t snapshot_si
     segment_count_ += 2;
   }
   return {};
+}
+
+std::size_t LogFile::GetReservedSize() const {
+  return segment_count_ == 0 ? 0 : GetSegmentSize(segment_count_ - 1) / 2;
 }
 
 bool LogFile::CanAppend(const wire::Batch& batch) const {

@@ -34,6 +34,8 @@ class LogFile {
   // Creates or extends the file, so that a snapshot of `snapshot_size` bytes fills at most half of
   // a segment. No other method needs free space.
   SystemResult<> Reserve(FileSystem& file_system, std::size_t snapshot_size);
+  // Returns the largest `snapshot_size` for which that does nothing.
+  std::size_t GetReservedSize() const;
 
   // Returns false if the next write must be a snapshot. That holds after every failure, because a
   // repeated sync can succeed although the data is lost. A segment's last quarter is for ends.

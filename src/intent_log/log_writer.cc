@@ -53,6 +53,12 @@ Task<SystemResult<>> LogWriter::CommitEnds() {
   co_return (co_await commit_.Run()).ends;
 }
 
+Task<SystemResult<>> LogWriter::ReserveSpace(std::size_t size) {
+  if (size <= reserved_size_) co_return SystemResult<>();
+  queued_reservation_size_ = std::max(queued_reservation_size_, size);
+  co_return (co_await commit_.Run()).reservation;
+}
+
 // Returns true if the file can have that intent.
 bool LogWriter::EraseIntent(const IntentId& id) {
   queued_intents_.RemoveThrough(id);
@@ -72,10 +78,15 @@ Task<LogWriter::CommitResult> LogWriter::RunCommit() {
   committing_intents_ = std::exchange(queued_intents_, {});
   const wire::Batch ends = std::exchange(queued_ends_, {});
   const IntentTable tombstones = uncommitted_tombstones_;
+  const std::size_t reservation_size = std::exchange(queued_reservation_size_, 0);
   is_file_outdated_ |= HasEnds(ends);
   while (!file_) co_await opening_.Wait();
 
   CommitResult result;
+  if (reservation_size > reserved_size_) {
+    result.reservation = co_await storage_.Run(
+        [&](FileSystem& file_system) { return file_->Reserve(file_system, reservation_size); });
+  }
   wire::Batch batch = AddCommittingIntents(ends);
   const bool is_snapshot = !file_->CanAppend(batch);
   if (is_snapshot) {
@@ -93,6 +104,7 @@ Task<LogWriter::CommitResult> LogWriter::RunCommit() {
     });
     is_file_outdated_ = !result.ends;
   }
+  reserved_size_ = file_->GetReservedSize();
   if (result.intents) result.intents = result.ends;
   for (const Intent& intent : std::exchange(committing_intents_, {})) {
     if (result.intents) content_.intents.Insert(intent);

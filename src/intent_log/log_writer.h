@@ -36,6 +36,8 @@ class LogWriter {
   Task<SystemResult<>> CommitIntents();
   Task<SystemResult<>> CommitEnds();
 
+  Task<SystemResult<>> ReserveSpace(std::size_t size);
+
   // Has the committed intents that have not ended, and all tombstones.
   const LogContent& GetContent() const { return content_; }
 
@@ -43,6 +45,7 @@ class LogWriter {
   struct CommitResult {
     SystemResult<> intents;
     SystemResult<> ends;
+    SystemResult<> reservation;
   };
 
   bool EraseIntent(const IntentId& id);
@@ -60,6 +63,8 @@ class LogWriter {
   IntentTable committing_intents_;
   IntentTable uncommitted_tombstones_;
   wire::Batch queued_ends_;
+  std::size_t queued_reservation_size_ = 0;
+  std::size_t reserved_size_ = 0;
   // The file can have an intent that `content_` lacks, or lack a tombstone, although no end is
   // queued: a commit of ends is in progress, or a write has failed.
   bool is_file_outdated_ = false;

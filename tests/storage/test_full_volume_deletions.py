@@ -53,9 +53,7 @@ def test_deletions_of_private_files_free_a_full_volume(small_cluster, connect):
     for name in names:
         statuses.append(delete_on_full_volume(small_cluster, session, name))
         assert not (small_cluster.share_directory / name).exists(), statuses[-1]
-    # A deletion whose entry does not fit in the intent log is not acknowledged.
-    assert set(statuses[:150]) == {"SUCCESS"}
-    assert set(statuses[150:]) == {"SUCCESS", "UNEXPECTED_IO_ERROR"}
+    assert set(statuses) == {"SUCCESS"}
 
 
 @pytest.mark.parametrize("uses_disposition", [False, True])
@@ -81,8 +79,6 @@ def test_node_without_a_log_deletes_a_private_file(small_cluster, connect, uses_
     assert path.stat().st_mode & 0o777 == 0o644
 
 
-@pytest.mark.xfail(strict=True, raises=godwit.Error,
-                   reason="the entries of removed names fill the intent log")
 def test_private_deletions_leave_space_for_other_intents(small_cluster, connect):
     shared_path = small_cluster.share_directory / "shared"
     shared_path.touch()

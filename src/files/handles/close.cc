@@ -79,7 +79,8 @@ Task<Status> FindLink(Context& context, const Handle& handle) {
 // Precedes the deletion of the handle's link. Without `creation_time`, the name's next file keeps
 // its own. After kDiskFull the deletion proceeds, because it can free the volume.
 Task<Status> RecordDeletedName(Context& context, const Handle& handle,
-                               std::optional<FileTime> creation_time) {
+                               std::optional<FileTime> creation_time,
+                               proto::RemovedEntry& removed_entry) {
   if (handle.is_directory) co_return Status::kSuccess;
   const auto location = co_await context.locator.ReadLink(handle, /*uses_cache=*/true);
   if (!location) {
@@ -90,7 +91,7 @@ Task<Status> RecordDeletedName(Context& context, const Handle& handle,
   if (IsInternalName(GetLastName(location->parent.path))) co_return Status::kSuccess;
   if (creation_time && !handle.is_special_file)
     context.tunnels.AddName(location->parent, location->GetName(), *creation_time);
-  co_return co_await RecordRemovedName(context, *handle.tree, *location);
+  co_return co_await RecordRemovedName(context, *handle.tree, *location, &removed_entry);
 }
 
 // A deletion is acknowledged only if RecordDeletedName, which returned `record_status`, succeeded.
@@ -119,12 +120,14 @@ Task<Status> DeleteOnClose(FileService& service, Context& context, Handle& handl
   }
   // A file that ends with the handle that created it has never been a document.
   Status record_status = Status::kSuccess;
+  proto::RemovedEntry removed_entry;
   if (!handle.has_created_file)
-    record_status = co_await RecordDeletedName(context, handle, creation_time);
+    record_status = co_await RecordDeletedName(context, handle, creation_time, removed_entry);
   if (record_status != Status::kSuccess && record_status != Status::kDiskFull)
     co_return record_status;
-  const Status status = co_await RequestDeletion(
-      context, handle, DeletionAcknowledgement::kAfterClose, DeletionLocks());
+  const Status status =
+      co_await RequestDeletion(context, handle, DeletionAcknowledgement::kAfterClose,
+                               DeletionLocks(), std::move(removed_entry));
   co_return GetDeletionStatus(status, record_status);
 }
 
@@ -205,8 +208,6 @@ Task<Status> SyncBeforeClose(Context& context, Handle& handle) {
 Task<Status> CloseClaim(Context& context, std::unique_ptr<Handle> handle, bool is_deleted) {
   RenameBarriers::Operation operation(context.barriers);
   operation.ReservePath(GetCandidatePaths(*handle, nullptr).front());
-  records::ScopedLock retention;
-  if (is_deleted) retention = context.removed_entries.RetainEntries(GetFileKey(*handle));
   const Status status =
       co_await context.locks.Close(*handle->claim, [&](const locking::LinkState& link) {
         is_deleted = true;
@@ -237,13 +238,15 @@ Task<Status> DeleteLink(FileService& service, Context& context, Handle& handle,
   Result<DeletionLocks> locks;
   if (handle.is_directory) locks = co_await LockEmptyDirectory(context, handle);
   if (!locks) co_return locks.error();
-  const Status record_status = co_await RecordDeletedName(context, handle, info->creation_time);
+  proto::RemovedEntry removed_entry;
+  const Status record_status =
+      co_await RecordDeletedName(context, handle, info->creation_time, removed_entry);
   if (record_status != Status::kSuccess && record_status != Status::kDiskFull)
     co_return record_status;
   const bool had_set_delete_pending = handle.has_set_delete_pending;
   if (!handle.is_closing) handle.has_set_delete_pending = true;
-  const Status status =
-      co_await RequestDeletion(context, handle, acknowledgement, *std::move(locks));
+  const Status status = co_await RequestDeletion(context, handle, acknowledgement,
+                                                 *std::move(locks), std::move(removed_entry));
   if (status == Status::kWithdrawn) handle.has_set_delete_pending = had_set_delete_pending;
   if (status == Status::kObjectNameNotFound || status == Status::kWithdrawn) co_return status;
   ReportDeletePending(context, handle);

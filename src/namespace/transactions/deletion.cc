@@ -243,6 +243,11 @@ Task<Status> RemoveNames(Context& context, const Handle& handle, const locking::
   // The replay of an interrupted replacement can give the file its name back.
   if (co_await context.gate.WaitForPath(paths.front()) != Status::kSuccess)
     co_return Status::kRetry;
+  const records::ScopedLock retention = context.removed_entries.RetainEntries(GetFileKey(deleted));
+  for (const proto::RemovedEntry& entry : target.removed_entries()) {
+    const Status status = co_await context.removed_entries.RenewEntry(entry, GetFileKey(deleted));
+    if (status == Status::kUnexpectedIoError) co_return Status::kRetry;
+  }
   co_return co_await CompleteDeletion(context, deleted, std::move(paths));
 }
 

@@ -58,6 +58,23 @@ Task<Status> UpdateDeletion(Context& context, Handle& handle, locking::LinkUpdat
       context.locks.UpdateLink(*handle.claim, std::move(update)));
 }
 
+// Keeps the entries of the users who have deleted the link before.
+proto::RemovalTarget DescribeDeletion(records::LockService& locks, const Handle& handle,
+                                      proto::RemovedEntry removed_entry) {
+  proto::RemovalTarget target = DescribeRemovalTarget(handle);
+  const locking::LinkState* link = locks.FindLinkState(*handle.claim);
+  if (link != nullptr && link->is_delete_pending) {
+    const proto::RemovalTarget previous = DecodeRemovalTarget(*link);
+    for (const proto::RemovedEntry& entry : previous.removed_entries()) {
+      if (!removed_entry.has_directory() || entry.uid() != removed_entry.uid())
+        *target.add_removed_entries() = entry;
+    }
+  }
+  if (!removed_entry.permissions().empty())
+    *target.add_removed_entries() = std::move(removed_entry);
+  return target;
+}
+
 proto::RemovalTarget DescribeStream(const Handle& handle, std::string path) {
   proto::RemovalTarget target = DescribeRemovalTarget(handle);
   target.set_opened_path(std::move(path));
@@ -176,11 +193,15 @@ Task<Result<records::ScopedLock>> LockOpenedName(Context& context, const Handle&
 }
 
 Task<Status> RequestDeletion(Context& context, Handle& handle,
-                             DeletionAcknowledgement acknowledgement, DeletionLocks locks) {
+                             DeletionAcknowledgement acknowledgement, DeletionLocks locks,
+                             proto::RemovedEntry removed_entry) {
   // The client takes the file for its temporary one, but it may have replaced a document.
   if (handle.has_unconfirmed_rename) co_return Status::kUnexpectedIoError;
-  locking::LinkUpdate deletion = MakeDeletion(handle);
-  deletion.is_withdrawable = true;
+  locking::LinkUpdate deletion{
+      .is_delete_pending = true,
+      .removal_target =
+          DescribeDeletion(context.locks, handle, std::move(removed_entry)).SerializeAsString(),
+      .is_withdrawable = true};
   if (acknowledgement == DeletionAcknowledgement::kAfterClose) {
     Result<records::ScopedLock> name_lock;
     // That of a directory is in `locks`.

@@ -35,9 +35,10 @@ Task<Status> DeleteLink(FileService& service, Context& context, Handle& handle,
                         DeletionAcknowledgement acknowledgement);
 
 // The caller has checked that the handle may delete its file. After kUnexpectedIoError, the link
-// can be delete-pending.
+// can be delete-pending. `removed_entry` is the one that RecordRemovedName has published, if any.
 Task<Status> RequestDeletion(Context& context, Handle& handle,
-                             DeletionAcknowledgement acknowledgement, DeletionLocks locks);
+                             DeletionAcknowledgement acknowledgement, DeletionLocks locks,
+                             proto::RemovedEntry removed_entry = {});
 Task<Status> CancelDeletion(Context& context, Handle& handle);
 
 // Returns the status of `step`, which precedes or makes the deletion on close of `handle`. The

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <fmt/format.h>
+
 #include "base/check.h"
 #include "base/progress.h"
 #include "effects/concurrent_tasks.h"
@@ -15,9 +17,27 @@ namespace {
 constexpr std::int64_t kWindowTickCount = RemovedEntries::kWindow / 1s;
 constexpr std::int64_t kRenewalTickCount = kWindowTickCount / 3;
 constexpr std::size_t kMaxMessageSize = 1 << 20;
+// Bounds what the log stores of an intent apart from its payload.
+constexpr std::int64_t kIntentOverheadSize = 64;
 
 RemovedEntries::Key GetKey(const proto::RemovedEntry& entry) {
   return {records::Decode(entry.directory()), entry.name_hash(), entry.uid()};
+}
+
+RemovedEntries::Key GetWildcardKey(std::uint32_t uid) { return {records::RecordKey(), 0, uid}; }
+
+intent_log::IntentId GetWildcardId(const intent_log::IntentId& entry_id, std::uint32_t uid) {
+  return {entry_id.kind, fmt::format("user-{}", uid), entry_id.version};
+}
+
+proto::RemovedEntry MakeWildcard(std::uint32_t uid, std::int64_t version) {
+  FilePermissions permissions{.posix = {.uid = uid, .acl = access::PosixAcl::FromMode(0600)}};
+  permissions.descriptor = DeriveDescriptor(permissions, {});
+  proto::RemovedEntry wildcard;
+  wildcard.set_uid(uid);
+  wildcard.set_version(version);
+  wildcard.set_permissions(EncodePermissions(permissions));
+  return wildcard;
 }
 
 }  // namespace
@@ -51,7 +71,8 @@ void RemovedEntries::HandleMessage(NodeId sender, const proto::FilesMessage& mes
 }
 
 Task<Status> RemovedEntries::RecordRemoval(Key key, records::RecordKey file,
-                                           const FilePermissions* permissions) {
+                                           const FilePermissions* permissions,
+                                           proto::RemovedEntry* published) {
   const proto::RemovedEntry* previous = FindEntry(key);
   if (permissions == nullptr && (previous == nullptr || previous->permissions().empty()))
     co_return Status::kSuccess;
@@ -64,11 +85,21 @@ Task<Status> RemovedEntries::RecordRemoval(Key key, records::RecordKey file,
   entry.set_version(std::max(environment_.scheduler.GetWallTime().time_since_epoch().count(),
                              previous != nullptr ? previous->version() + 1 : 0));
   if (permissions != nullptr) entry.set_permissions(EncodePermissions(*permissions));
+  if (published != nullptr) *published = entry;
 
   const records::ScopedLock retention = RetainEntries(file);
   Result<Status> status = co_await AwaitInterruptibly(WaitForBudget(uid));
   if (status) status = co_await AwaitInterruptibly(PublishEntry(std::move(entry), file));
   co_return status.value_or(Status::kWithdrawn);
+}
+
+Task<Status> RemovedEntries::RenewEntry(proto::RemovedEntry entry, records::RecordKey file) {
+  const auto known = entries_.find(GetKey(entry));
+  if (known != entries_.end() && known->second.message.version() >= entry.version()) {
+    if (known->second.is_own && known->second.import_tick >= tick_ - 1) co_return Status::kSuccess;
+    entry = known->second.message;
+  }
+  co_return co_await PublishEntry(std::move(entry), file);
 }
 
 records::ScopedLock RemovedEntries::RetainEntries(records::RecordKey file) {
@@ -80,6 +111,9 @@ Task<Result<std::optional<FilePermissions>>> RemovedEntries::FindPermissions(Key
   if (!is_fetched_ && !co_await AwaitInterruptibly(WaitUntilFetched()))
     co_return Fail(Status::kWithdrawn);
   const proto::RemovedEntry* entry = FindEntry(key);
+  const proto::RemovedEntry* wildcard = FindEntry(GetWildcardKey(std::get<std::uint32_t>(key)));
+  if (wildcard != nullptr && (entry == nullptr || entry->version() < wildcard->version()))
+    entry = wildcard;
   if (entry == nullptr || entry->permissions().empty()) co_return std::nullopt;
   co_return DecodePermissions(entry->permissions());
 }
@@ -113,32 +147,44 @@ Task<Status> RemovedEntries::WaitForBudget(std::uint32_t uid) {
 Task<Status> RemovedEntries::PublishEntry(proto::RemovedEntry message, records::RecordKey file) {
   environment_.counters.Increment("files.replicated_names");
   ImportEntry(message);
+  entries_.at(GetKey(message)).is_own = true;
   intent_log::Intent intent{log_.AllocateId(intent_log::IntentKind::kRemovedName),
                             message.SerializeAsString(), kWindow};
+  intent.id.version.sequence_number = SequenceNumber{++publication_count_};
   const std::int64_t size = std::ssize(intent.payload);
   publications_.push_back({intent.id, GetKey(message), file, size, tick_});
   published_sizes_[message.uid()] += size;
+  logged_size_ += size + kIntentOverheadSize;
   budget_ -= size;
+  max_version_ = std::max(max_version_, message.version());
 
   proto::FilesMessage request;
-  *request.mutable_removed_entries()->add_entries() = std::move(message);
+  *request.mutable_removed_entries()->add_entries() = message;
   // A member that does not answer this node can still be the client's next one.
   const auto send_entry = [&]() -> Task<Status> {
     co_await poll_.AskMembers([&](NodeId) { return request; }, std::nullopt, /*needs_lease=*/true);
     co_return Status::kSuccess;
   };
   std::vector<Task<Status>> tasks;
-  tasks.push_back(AppendIntent(std::move(intent)));
+  tasks.push_back(LogEntry(std::move(intent), std::move(message)));
   tasks.push_back(send_entry());
   co_return (co_await RunConcurrently(environment_.scheduler, std::move(tasks))).front();
 }
 
 // A transient error of the cluster directory must not fail a request that concerns only a share.
 // kDiskFull is not retried, because that would delay each deletion that can free the volume.
-Task<Status> RemovedEntries::AppendIntent(intent_log::Intent intent) {
+Task<Status> RemovedEntries::LogEntry(intent_log::Intent intent, proto::RemovedEntry message) {
   constexpr Duration kRetryTimeout = 5s;
   constexpr Duration kRetryDelay = 100ms;
   const Time deadline = environment_.scheduler.GetTime() + kRetryTimeout;
+  // The other half is for the wildcards, and for the intents of deletions and renames.
+  if (ToStatus(co_await log_.ReserveSpace(2 * logged_size_)) == Status::kDiskFull) {
+    // Without a cancellation, a crash can only keep a restriction.
+    if (message.permissions().empty()) co_return Status::kSuccess;
+    environment_.counters.Increment("files.unlogged_names");
+    intent.id = GetWildcardId(intent.id, message.uid());
+    intent.payload = MakeWildcard(message.uid(), max_version_).SerializeAsString();
+  }
   while (true) {
     const Status status = ToStatus(co_await log_.AppendIntent(intent));
     if (status == Status::kSuccess || status == Status::kDiskFull) co_return status;
@@ -147,7 +193,7 @@ Task<Status> RemovedEntries::AppendIntent(intent_log::Intent intent) {
   }
 }
 
-Task<> RemovedEntries::RenewEntry(Publication publication) {
+Task<> RemovedEntries::RepeatPublication(Publication publication) {
   std::ignore = co_await PublishEntry(entries_.at(publication.key).message, publication.file);
 }
 
@@ -216,15 +262,18 @@ void RemovedEntries::HandleTick() {
       std::ranges::equal_range(publications_, tick_ - kRenewalTickCount, {}, &Publication::tick),
       std::back_inserter(renewals),
       [&](const Publication& publication) { return retained_files_.contains(publication.file); });
-  for (Publication& publication : renewals) tasks_.Spawn(RenewEntry(std::move(publication)));
+  for (Publication& publication : renewals) tasks_.Spawn(RepeatPublication(std::move(publication)));
 
   const Tick expired_tick = tick_ - kWindowTickCount - 1;
   for (; !publications_.empty() && publications_.front().tick <= expired_tick;
        publications_.pop_front()) {
     CountBulkStep();
     const Publication& publication = publications_.front();
+    const std::uint32_t uid = std::get<std::uint32_t>(publication.key);
     log_.DiscardOwnIntent(publication.intent_id);
-    const auto size = published_sizes_.find(std::get<std::uint32_t>(publication.key));
+    log_.DiscardOwnIntent(GetWildcardId(publication.intent_id, uid));
+    logged_size_ -= publication.size + kIntentOverheadSize;
+    const auto size = published_sizes_.find(uid);
     size->second -= publication.size;
     if (size->second == 0) published_sizes_.erase(size);
   }

@@ -26,6 +26,10 @@ namespace godwit::files {
 // tests/model/removed_entries.pml models this.
 //
 // No entry is evicted. A limit on the rate of publications bounds the memory instead.
+//
+// If a full volume leaves the log no space for an entry, it gets the user's *wildcard*: one intent
+// that stands for all such entries, matches every name and allows only that user. Only its writer's
+// death brings it into force.
 class RemovedEntries {
  public:
   // It counts only the time during which this node has a lease, and starts again when the entry's
@@ -50,8 +54,14 @@ class RemovedEntries {
 
   // Precedes the removal of the name of `file`, which must not happen after a failure.
   // `permissions` is null unless the file is private. Such a removal only cancels an entry with the
-  // same key, and does nothing without one. It can be withdrawn.
-  Task<Status> RecordRemoval(Key key, records::RecordKey file, const FilePermissions* permissions);
+  // same key, and does nothing without one. It can be withdrawn. Sets `published`, unless that is
+  // null, to the entry.
+  Task<Status> RecordRemoval(Key key, records::RecordKey file, const FilePermissions* permissions,
+                             proto::RemovedEntry* published);
+
+  // Precedes a removal that can be later than its RecordRemoval, or on another node. Starts the
+  // window of `entry` again, unless this node has just published it.
+  Task<Status> RenewEntry(proto::RemovedEntry entry, records::RecordKey file);
 
   // The storage can block a removal for any time. While the result exists, the entries that this
   // node has published for `file` do not expire.
@@ -67,10 +77,11 @@ class RemovedEntries {
   struct Entry {
     proto::RemovedEntry message;
     Tick import_tick = 0;
+    bool is_own = false;  // This node has published it at `import_tick`.
   };
 
   struct Publication {
-    intent_log::IntentId intent_id;
+    intent_log::IntentId intent_id;  // Its version also orders the user's wildcards.
     Key key;
     records::RecordKey file;
     std::int64_t size = 0;
@@ -81,8 +92,8 @@ class RemovedEntries {
   void ImportEntry(const proto::RemovedEntry& message);
   Task<Status> WaitForBudget(std::uint32_t uid);
   Task<Status> PublishEntry(proto::RemovedEntry message, records::RecordKey file);
-  Task<Status> AppendIntent(intent_log::Intent intent);
-  Task<> RenewEntry(Publication publication);
+  Task<Status> LogEntry(intent_log::Intent intent, proto::RemovedEntry message);
+  Task<> RepeatPublication(Publication publication);
   Task<> FetchEntries();
   Task<> WaitUntilFetched();
   void SendEntries(NodeId recipient, bool includes_other_nodes);
@@ -97,6 +108,9 @@ class RemovedEntries {
   std::deque<std::pair<Tick, Key>> imports_;  // The oldest first, as in `publications_`.
   std::deque<Publication> publications_;
   std::map<std::uint32_t, std::int64_t> published_sizes_;  // Of `publications_`, by UID.
+  std::int64_t logged_size_ = 0;  // An upper bound for the intents of `publications_`.
+  std::uint64_t publication_count_ = 0;
+  std::int64_t max_version_ = 0;  // Of this node's publications.
   std::multiset<records::RecordKey> retained_files_;
   std::int64_t budget_ = kBurstSize;
   Tick tick_ = 0;

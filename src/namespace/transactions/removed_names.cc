@@ -35,13 +35,14 @@ bool IsPrivateName(const Tree& tree, const Location& file, const FilePermissions
 
 }  // namespace
 
-Task<Status> RecordRemovedName(Context& context, const Tree& tree, const Location& file) {
+Task<Status> RecordRemovedName(Context& context, const Tree& tree, const Location& file,
+                               proto::RemovedEntry* published) {
   const auto permissions = co_await ResolvePermissions(context.resolver, tree, file);
   if (!permissions) co_return Status::kSuccess;
   const bool is_private = IsPrivateName(tree, file, *permissions);
   co_return co_await context.removed_entries.RecordRemoval(
       MakeKey(tree, file.parent, file.GetName()), file.GetFileKey(),
-      is_private ? &*permissions : nullptr);
+      is_private ? &*permissions : nullptr, published);
 }
 
 Task<Result<std::optional<FilePermissions>>> PlanCreation(

@@ -8,8 +8,10 @@
 namespace godwit::files {
 
 // Precedes the removal of the name `file`, which must not be acknowledged after a failure. After
-// kDiskFull, every member has the entry, but the intent log does not.
-Task<Status> RecordRemovedName(Context& context, const Tree& tree, const Location& file);
+// kDiskFull, every member has the entry, but this node has no intent log. Sets `published` as
+// RemovedEntries::RecordRemoval does.
+Task<Status> RecordRemovedName(Context& context, const Tree& tree, const Location& file,
+                               proto::RemovedEntry* published = nullptr);
 
 // Returns the result of PlanNewPermissions for the entry at `location`, restricted if the user has
 // just removed a private file of that name.

@@ -1,7 +1,5 @@
 #include "namespace/transactions/removed_entries.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "unit/files/file_cluster.h"
 
 namespace godwit::files {
@@ -113,16 +111,64 @@ TEST_F(RemovedEntriesTest, BlockedRemovalKeepsItsEntry) {
   }
 }
 
-// An expected failure; see the README's known issues.
 TEST_F(RemovedEntriesTest, DeletionThatAReaderDelaysKeepsItsEntry) {
+  for (const int reader_node : {0, 2}) {
+    for (const Duration delay : {kWindow / 2, kWindow + 4s}) {
+      OpenFile reader = ConnectUser(reader_node).Open("plan", "r");
+      ASSERT_EQ(ConnectUser(0).Delete("plan"), kSuccess);
+      simulation.RunFor(delay);
+      ASSERT_TRUE(volume.FindInode("/share/plan"));
+      ASSERT_EQ(reader.Close(), kSuccess);
+      simulation.RunFor(kWindow - 2s);
+      ASSERT_EQ(CreatePlan(1), kPrivateMode);
+    }
+  }
+}
+
+TEST_F(RemovedEntriesTest, DelayedDeletionThatARestartCompletesKeepsItsEntry) {
+  Client client = ConnectUser(2);
+  std::ignore = client.Open("plan", "r");
+  ASSERT_EQ(ConnectUser(0).Delete("plan"), kSuccess);
+  simulation.RunFor(3 * kWindow);
+  RestartAllNodes(1s);
+  simulation.RunFor(5s);
+  ASSERT_FALSE(volume.FindInode("/share/plan"));
+  EXPECT_EQ(CreatePlan(1), kPrivateMode);
+}
+
+TEST_F(RemovedEntriesTest, SecondDeleterKeepsTheEntryOfTheFirst) {
+  volume.FindInode("/share/plan")->metadata.gid = 2001;
+  volume.FindInode("/share/plan")->metadata.mode = 0660;
+  Client client = ConnectUser(2, 1002);
+  OpenFile second_deleter = client.Open("plan", "d");
+  ASSERT_EQ(ConnectUser(0).Delete("plan"), kSuccess);
+  ASSERT_EQ(second_deleter.SetDeletePending(), kSuccess);
+  simulation.RunFor(3 * kWindow);
+  ASSERT_EQ(second_deleter.Close(), kSuccess);
+  EXPECT_EQ(CreatePlan(1) & 07, 0);
+}
+
+TEST_F(RemovedEntriesTest, WildcardStandsForTheEntriesThatAFullVolumeRefuses) {
+  constexpr int kFileCount = 400;
+  for (int index = 0; index < kFileCount; ++index) WritePrivateFile(fmt::to_string(index));
   Client client = ConnectUser(0);
-  OpenFile reader = client.Open("plan", "r");
-  ASSERT_EQ(client.Delete("plan"), kSuccess);
-  simulation.RunFor(kWindow + 4s);
-  ASSERT_TRUE(volume.FindInode("/share/plan"));
-  ASSERT_EQ(reader.Close(), kSuccess);
-  const std::uint32_t mode = CreatePlan(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mode, kPrivateMode), "kPrivateMode");
+  volume.SetCapacity(0);
+  for (int index = 0; index < kFileCount; ++index)
+    ASSERT_EQ(client.Delete(fmt::to_string(index)), kSuccess);
+  ASSERT_EQ(client.Rename("plan", "backup"), kSuccess);
+  EXPECT_GT(client.GetCount("files.unlogged_names"), 0);
+  const auto create_file = [&](std::uint32_t uid, const std::string& name) {
+    EXPECT_EQ(ConnectUser(1, uid).Create(name), kSuccess);
+    return volume.FindInode("/share/" + name)->metadata.mode;
+  };
+  EXPECT_EQ(create_file(1001, "before"), kPublicMode);
+
+  volume.SetCapacity(1 << 30);
+  RestartAllNodes(1s);
+  EXPECT_EQ(CreatePlan(1), kPrivateMode);
+  EXPECT_EQ(create_file(1002, "other"), kPublicMode);
+  simulation.RunFor(kWindow + 2s);
+  EXPECT_EQ(create_file(1001, "after"), kPublicMode);
 }
 
 TEST_F(RemovedEntriesTest, CancellationSurvivesARestart) {

@@ -1,9 +1,37 @@
-# Seeds from 270109000, on 149ac918
+# Four simulator seeds after the ordering of writes
 
-Four of 100,000 failed. These are read from their logs. Neither the server nor the simulator's rules were changed for them, so they still fail.
+Four of 100,000 seeds from 270109000 failed on 149ac918. One was a defect of the server, and three were rules that the simulator stated wrongly.
 
-| Seed | Report | Reading |
-|---|---|---|
-| 270109245, 270135518 | A node answered after it was declared dead | Both need lease confirmations. The node seems to have been paused between a confirmation's read and its answer. The state that it reports is then from before its death, as with an answer that the network delays. The rule assumes that the check and the answer are one event, so it should compare the death with the time of that read |
-| 270157883 | A request overtook a waiter | The waiter's node was paused in the middle of its move, and evicted at 9.7 s. The later request was granted at 10.1 s, and the destination failed the waiter with the retryable error at 11.2 s. The promised order ends once a waiter's node is evicted and can answer no more; whether that held here is not established |
-| 270204756 | A request overtook a waiter | After a node was killed in its stop, two requests waited about 0.9 s without an interim answer. The one that was sent 160 ms later was queued 1 ms earlier; the manual promises the order of arrival to within 50 ms. The cause is not traced |
+## 270204756: a delayed waiter was queued behind younger ones
+
+The first guess was the node that had been killed in its stop. That was over by then. The link from a waiter's node to the master was held for 1 s, and that node was
+also the master's witness. So the master's own, younger waiter was suspended for its registration, and a third node's behind it. When the link returned,
+the delayed waiter was sorted with nothing, and appended.
+
+An [earlier fix](bugs/own-request-precedes-held-one.md) sorted the suspended operations with a delayed one only if all were the master's own. That special case is gone:
+suspended waiters are now kept in order of arrival, whichever node they come from, and deferred work joins them before they resume.
+
+Test: `DelayedWaiterPrecedesYoungerSuspendedOnesOfSeveralNodes`.
+
+## 270157883: a session outlived its node's lease
+
+The waiter's node was the second to fail, in the middle of a move. Its grant was withheld, and released when its lease ended, as designed. The node then resumed,
+and yielded the session before it learned of its eviction. The destination adopted the handles, and failed the waiter with the retryable error.
+
+The promised order ends with the lease of the waiter's node. The checker looked only at the session's last node.
+
+| Option | Verdict |
+|---|---|
+| Refuse a yield after the source's lease | The client would lose all its locks, instead of one queue position |
+| Keep a withheld grant until the death | Later waiters would need a second fence, which breaks P3 |
+| **The checker uses the source's lease** | Chosen, and only if that ended before the adoption, and the waiter was not granted |
+
+Test: `SessionThatMovesAfterItsSourcesLeaseLosesOnlyAWithheldGrant`.
+
+## 270109245 and 270135518: a pause between a confirmation and its answer
+
+The logs prove it: each pause began 6 to 11 us after a confirmation, and the answer came 2 to 3 us after the pause. The answer was decided before the read that
+found the lease valid, so it is the same as one that the network has delayed. No server can check and send in one step.
+
+The rule now accepts an answer of a dead node only if its clocks stopped, its request began before a read of its lease file, that read preceded the death, and the
+node has run for less than 0.2 ms since. `LeaseConfirmationTest` has both sides.

@@ -50,7 +50,10 @@ void LocationMaster::SubmitOperation(const RecordKey& key, PendingOperation pend
       }
       deferred_work_[key].emplace_back(std::move(pending));
     } else {
-      suspended_[key].Append({.origin = environment_.self.id, .pending = std::move(pending)});
+      const Duration arrival_time = clock_.ConvertTime(pending.arrival_time);
+      suspended_[key].Insert({.origin = environment_.self.id,
+                              .arrival_time = arrival_time,
+                              .pending = std::move(pending)});
     }
     return;
   }
@@ -88,8 +91,13 @@ void LocationMaster::HandleMessage(NodeId sender, const wire::RecordMessage& mes
   });
 }
 
+// A deferred waiter can be older than a suspended one, so it joins those before they resume.
 void LocationMaster::ResumeWork(const RecordKey& key) {
+  ResumeDeferredWork(key);
   ResumeSuspendedOperations(key);
+}
+
+void LocationMaster::ResumeDeferredWork(const RecordKey& key) {
   const auto entry = deferred_work_.find(key);
   if (entry == deferred_work_.end() || !IsServing(key)) return;
   if (pause_detector_.IsInReorderWindow() && std::ranges::any_of(entry->second, HasWaiter)) return;
@@ -319,23 +327,7 @@ void LocationMaster::HandleRequest(NodeId requester, const RecordKey& key,
     inactive_batches_.emplace_back(key, RemoteBatch{requester, request});
     return;
   }
-  const bool has_waiter = std::ranges::any_of(request.operations(), IsWaiter);
-  // This node's operations that await only a round trip can be younger than a delayed request, so
-  // they are sorted with it.
-  if (const auto own = suspended_.find(key);
-      has_waiter && own != suspended_.end() && pause_detector_.IsInReorderWindow() &&
-      !buckets_.HasAbsentNode() &&
-      std::ranges::all_of(own->second.GetEntries(), [this](const auto& entry) {
-        return entry.origin == environment_.self.id;
-      })) {
-    std::list<DeferredWork> items;
-    for (SuspendedOperations::Entry& entry : own->second.ExtractEntries(environment_.self.id)) {
-      items.emplace_back(std::move(entry.pending));
-    }
-    suspended_.erase(own);
-    deferred_work_[key].splice(deferred_work_[key].begin(), items);
-  }
-  Record* record = PrepareRecord(key, has_waiter);
+  Record* record = PrepareRecord(key, std::ranges::any_of(request.operations(), IsWaiter));
   if (record == nullptr) {
     deferred_work_[key].emplace_back(RemoteBatch{requester, request});
   } else if (ShouldMigrate(*record, requester, request, options_) && !suspended_.contains(key) &&
@@ -372,7 +364,8 @@ void LocationMaster::ExecuteBatch(NodeId requester, const RecordKey& key, Record
   *reply.mutable_key() = request.key();
   for (const wire::Operation& operation : request.operations()) {
     if (MustSuspend(key, record, requester, operation)) {
-      suspended_[key].Append({requester, ++last_suspension_id_, {operation}});
+      suspended_[key].Insert(
+          {requester, ++last_suspension_id_, Duration(request.arrival_time()), {operation}});
       reply.add_results()->set_suspension_id(last_suspension_id_);
     } else {
       *reply.add_results() = ExecuteOperation(key, record, operation);

@@ -167,6 +167,7 @@ class LocationMaster {
                          const wire::Operation& operation);
   wire::OperationResult ExecuteOperation(const RecordKey& key, Record& record,
                                          const wire::Operation& operation);
+  void ResumeDeferredWork(const RecordKey& key);
   void ResumeSuspendedOperations(const RecordKey& key);
   void AnswerSuspendedOperation(const RecordKey& key, SuspendedOperations::Entry& entry,
                                 wire::OperationResult result);

@@ -87,11 +87,16 @@ bool SuspendedOperations::HasPredecessor(const wire::Operation& operation,
   return predecessors_.MustPrecede(operation, ranges, has_bound);
 }
 
-void SuspendedOperations::Append(Entry entry) {
+void SuspendedOperations::Insert(Entry entry) {
   predecessors_.AddOperation(entry.pending.operation);
   const locking::EntryId id = GetRequestId(entry.pending.operation);
-  entries_.push_back(std::move(entry));
-  if (id != locking::EntryId{}) requests_[id] = std::prev(entries_.end());
+  const auto must_precede = [&](const Entry& other) {
+    return !IsWaiter(entry.pending.operation) || other.origin == entry.origin ||
+           other.arrival_time <= entry.arrival_time;
+  };
+  const auto position = std::find_if(entries_.rbegin(), entries_.rend(), must_precede).base();
+  const auto inserted = entries_.insert(position, std::move(entry));
+  if (id != locking::EntryId{}) requests_[id] = inserted;
 }
 
 void SuspendedOperations::ExecuteEntries(const locking::RangeTable& ranges, bool has_bound,

@@ -21,6 +21,7 @@ class SuspendedOperations {
   struct Entry {
     NodeId origin{};
     std::uint64_t suspension_id = 0;  // Zero for an operation of this node.
+    Duration arrival_time{};          // At its origin, by the ClusterClock.
     PendingOperation pending;
   };
 
@@ -28,10 +29,12 @@ class SuspendedOperations {
   // Returns true if `operation` must follow one of these.
   bool HasPredecessor(const wire::Operation& operation, const locking::RangeTable& ranges,
                       bool has_bound) const;
-  void Append(Entry entry);
+  // Appends `entry`, except that a waiter passes the last entries of other origins if they are
+  // younger.
+  void Insert(Entry entry);
 
   // Offers each entry without a remaining predecessor to `try_execute`, and removes it if that
-  // returns true. `try_execute` may call Append.
+  // returns true. `try_execute` may call Insert.
   void ExecuteEntries(const locking::RangeTable& ranges, bool has_bound,
                       absl::FunctionRef<bool(Entry&)> try_execute);
   std::list<Entry> ExtractEntries(NodeId origin);

@@ -170,6 +170,7 @@ Task<> ClientConnection::ServeRequest(proto::Request request, Acquisition* acqui
     logger.debug("session {} at node {}: {}", index_, daemon_->GetId(), request.ShortDebugString());
   }
   Daemon& daemon = *daemon_;
+  const Duration start_time = simulation_.GetTime();
   const sessions::SessionPointer session = session_;
   std::optional<sessions::Session::RequestScope> request_scope;
   if (session) {
@@ -205,7 +206,7 @@ Task<> ClientConnection::ServeRequest(proto::Request request, Acquisition* acqui
   simulation_.GetEventQueue().AddToTrace(response.status());
   cluster_.CountAnswer(status);
   // The answer to a cancel request is constant, so it states nothing about the cluster.
-  if (status != Status::kRetry && !request.has_cancel() && daemon_->GetHistory().death_generation) {
+  if (status != Status::kRetry && !request.has_cancel() && !daemon_->MayAnswer(start_time)) {
     cluster_.ReportViolation(fmt::format(
         "a node answered after it was declared dead: session={} request={}", index_, request.id()));
   }
@@ -327,6 +328,13 @@ Task<> ClientConnection::ResumeMovedSession(Daemon& daemon) {
 void ClientConnection::AdoptMovedSession(Daemon& daemon, sessions::SessionPointer session) {
   cluster_.RecordEvent(session_->HasEnded() ? "client.followed" : "client.outlived_source",
                        daemon.GetId());
+  if (const Duration lease_end_time = daemon_->GetHistory().lease_end_time;
+      &daemon != daemon_ && lease_end_time < cluster_.GetAdoptionTime(session_id_)) {
+    for (auto& [id, call] : calls_) {
+      if (call.acquisition != nullptr && call.is_started)
+        call.acquisition->source_lease_end_time = lease_end_time;
+    }
+  }
   daemon_ = &daemon;
   session_ = std::move(session);
   known_host_count_ = cluster_.GetSessionImporters(session_id_).size();

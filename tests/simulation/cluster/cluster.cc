@@ -175,6 +175,7 @@ void Cluster::StartDaemon(NodeId node) {
     daemon.GetProcess().GetCounters(loop).SetObserver([this, &daemon](std::string_view name) {
       if (name != "node.message_sent") logger_.trace("counter {}: node={}", name, daemon.GetId());
       if (name == "handover.imported") RecordImports(daemon);
+      if (name == "handover.adopted") RecordAdoptions(daemon);
       if (name == "recovery.returns")
         daemon.GetHistory().return_times.push_back(simulation_.GetTime());
       if (hooks_.handle_counter) hooks_.handle_counter(daemon, name);
@@ -195,6 +196,7 @@ std::optional<FileFault> Cluster::HandleFileCall(const FileCall& call) {
   };
   if (const auto fault = hosts_[call.caller.id].daemon->GetFenceFault(call))
     return record_intent_error(fault);
+  hosts_[call.caller.id].daemon->RecordLeaseRead(call);
   if (call.operation == FileOperation::kLink) simulation_.Schedule({}, [this] { ReadViews(); });
   if (call.operation == FileOperation::kLink &&
       call.path.find("/.godwit:links/") != std::string::npos) {
@@ -218,8 +220,15 @@ void Cluster::RecordImports(Daemon& daemon) {
   daemon.GetNode().GetSessionManager().VisitSessions([&](const sessions::Session& session) {
     if (session.IsQuiesced() && session.IsMoveUnconfirmed()) {
       importers_[session.GetId()].push_back(&daemon);
+      adoption_times_[session.GetId()] = kNever;
     }
   });
+}
+
+void Cluster::RecordAdoptions(Daemon& daemon) {
+  for (auto& [id, time] : adoption_times_) {
+    if (importers_[id].back() == &daemon) time = std::min(time, simulation_.GetTime());
+  }
 }
 
 bool Cluster::HasTakeoverView(Generation start, Generation end) const {

@@ -45,6 +45,8 @@ class Cluster {
 
   // Returns the incarnations that have imported the session, in order.
   const std::vector<Daemon*>& GetSessionImporters(sessions::SessionId id) { return importers_[id]; }
+  // Returns when the last of those had adopted it, or kNever.
+  Duration GetAdoptionTime(sessions::SessionId id) const { return adoption_times_.at(id); }
 
   // Returns true if a node has tried to give the file a hidden link at or after `time`.
   bool HasHiddenLinkSince(std::uint64_t inode, Duration time) const;
@@ -95,6 +97,7 @@ class Cluster {
   std::optional<FileFault> HandleFileCall(const FileCall& call);
   void ReadViews();
   void RecordImports(Daemon& daemon);
+  void RecordAdoptions(Daemon& daemon);
 
   Simulation& simulation_;
   Scenario scenario_;
@@ -113,6 +116,7 @@ class Cluster {
   Duration fence_agent_repair_time_{};
   std::map<NodeId, Host> hosts_;
   std::map<sessions::SessionId, std::vector<Daemon*>> importers_;
+  std::map<sessions::SessionId, Duration> adoption_times_;
   std::map<std::uint64_t, Duration> hidden_link_times_;  // The latest, by inode number.
   std::deque<Daemon> daemons_;
   std::deque<Clone> clones_;

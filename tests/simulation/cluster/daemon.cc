@@ -1,5 +1,6 @@
 #include "simulation/cluster/daemon.h"
 
+#include "membership/incarnation_file.h"
 #include "simulation/cluster/cluster.h"
 
 namespace godwit::simulation {
@@ -7,6 +8,8 @@ namespace {
 
 constexpr std::string_view kLogDirectory = "/storage/cluster/log";
 static_assert(kLogDirectory.starts_with(kClusterDirectory));
+// The callbacks from a confirmation's read to its answers take at most this long.
+constexpr Duration kMaxConfirmationDelay = 200us;
 
 }  // namespace
 
@@ -103,6 +106,25 @@ std::optional<FileFault> Daemon::GetFenceFault(const FileCall& call) {
     return std::nullopt;
   }
   return FileFault{.error = std::errc::no_such_file_or_directory};
+}
+
+void Daemon::RecordLeaseRead(const FileCall& call) {
+  if (call.operation != FileOperation::kRead || history_.death_generation ||
+      !call.path.ends_with("/" + membership::GetIncarnationFileName(process_.GetMember()))) {
+    return;
+  }
+  lease_read_time_ = cluster_.GetSimulation().GetTime();
+  lease_read_clock_time_ = process_.GetEventLoop().GetTime();
+}
+
+bool Daemon::MayAnswer(Duration start_time) {
+  if (!history_.death_generation) return true;
+  if (!history_.has_stopped_clocks || start_time > lease_read_time_ ||
+      process_.GetEventLoop().GetTime() > lease_read_clock_time_ + kMaxConfirmationDelay) {
+    return false;
+  }
+  cluster_.RecordEvent("host.answer_confirmed_before_death", GetId());
+  return true;
 }
 
 void Daemon::ArmKillTimer(Time deadline) {

@@ -50,6 +50,11 @@ class Daemon final : membership::Host {
   // The storage rejects this incarnation's mount from now on, and the process keeps running.
   void FenceMount();
   std::optional<FileFault> GetFenceFault(const FileCall& call);
+  void RecordLeaseRead(const FileCall& call);
+  // Returns true if the node may answer a request that it began at `start_time`: it is not dead, or
+  // it was paused between the read that confirmed its lease and this answer. No server can prevent
+  // that, and the client cannot tell it from an answer that the network has delayed.
+  bool MayAnswer(Duration start_time);
 
   membership::ProcessIdentity GetIdentity() const override { return identity_; }
 
@@ -76,6 +81,9 @@ class Daemon final : membership::Host {
   DaemonHistory history_;
   std::optional<EventQueue::EventId> kill_timer_;
   Time kill_deadline_;
+  // The last read of its lease file before its death, in virtual time and by its own clock.
+  Duration lease_read_time_{};
+  Time lease_read_clock_time_;
   bool is_fenced_ = false;
   // The log entries that the fenced mount has in its cache.
   Inode::Entries cached_log_entries_;

@@ -620,6 +620,44 @@ TEST_F(UnfencedHandoverTest, SessionsOutliveASourceThatIsPausedBeyondTheFollowTi
   ExpectGrantsInOrder(true);
 }
 
+// The source is the second node to fail, so the grant of its waiter is withheld only until its
+// lease ends. It then resumes, and yields the session before it learns of its eviction.
+TEST_F(UnfencedHandoverTest, SessionThatMovesAfterItsSourcesLeaseLosesOnlyAWithheldGrant) {
+  ExpectGrantsInOrder(true);
+  for (Client& client : queue_) simulation_.RunTask(client.session.LogOff());
+  cluster_.FailFenceAgentFor(25s);
+  GetDaemon(kThirdNode).GetProcess().Pause();
+  simulation_.RunFor(10s);
+  const auto add_client = [this](NodeId node) -> Client& {
+    Client& client = queue_.emplace_back(Client{clients_.CreateSession(GetDaemon(node))});
+    tasks_.Spawn(OpenAndLock(client));
+    simulation_.RunFor(1s);
+    return client;
+  };
+  Client& holder = add_client(kFourthNode);
+  Client& moved_waiter = add_client(kSource);
+  Client& later_waiter = add_client(kFourthNode);
+  ASSERT_EQ(holder.lock_status, Status::kSuccess);
+
+  Process& source = GetDaemon(kSource).GetProcess();
+  DrainSource();
+  ASSERT_TRUE(
+      simulation_.RunUntil([&] { return cluster_.SumCounters().contains("handover.committed"); }));
+  source.Pause();
+  simulation_.RunFor(1s);
+  simulation_.RunTask(holder.session.Unlock(holder.handle, 0, 1));
+  simulation_.RunFor(1s);
+  EXPECT_EQ(later_waiter.lock_status, Status::kPending);
+  ASSERT_TRUE(simulation_.RunUntil([&] { return later_waiter.lock_status == Status::kSuccess; }));
+  source.GetEventLoop(Loop::kControl).Pause();
+  source.Resume();
+  simulation_.RunFor(30s);
+  EXPECT_FALSE(moved_waiter.session.IsLost());
+  EXPECT_EQ(moved_waiter.lock_status, Status::kRetry);
+  EXPECT_THAT(clients_.CheckHistory([](Duration, Duration) { return true; }), testing::IsEmpty());
+  EXPECT_THAT(cluster_.GetViolations(), testing::IsEmpty());
+}
+
 constexpr std::array<std::string_view, 8> kSteps = {"quiesced", "copied",  "prepared", "committed",
                                                     "imported", "yielded", "adopted",  "completed"};
 

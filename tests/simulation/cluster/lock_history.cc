@@ -66,7 +66,7 @@ Duration GetCertainWaitEnd(const Acquisition& waiter) {
   const Duration expiry = waiter.timeout == kNever ? kNever : waiter.request_time + waiter.timeout;
   // A refusal that prevents a deadlock precedes the timeout, and its answer by an unknown time.
   if (IsRefused(waiter) && waiter.answer_time < expiry) return waiter.request_time;
-  return std::min({end, waiter.cancel_time, expiry});
+  return std::min({end, waiter.cancel_time, waiter.source_lease_end_time, expiry});
 }
 
 // A request without a timeout can be delayed behind I/O and then refused: a lock request if a

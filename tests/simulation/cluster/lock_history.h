@@ -61,6 +61,8 @@ struct Acquisition {
   Generation answer_generation{};
   // The last time before its first answer at which the node learned that it had been absent.
   Duration node_return_time = Duration::min();
+  // The end of the lease of the node that had it, if that preceded the adoption of its session.
+  Duration source_lease_end_time = kNever;
   bool had_blocked_link = false;  // Its node had one between the request and its first answer.
   // A view after `request_generation`, up to `answer_generation`, changed the participants or
   // rebuilt.

@@ -113,6 +113,20 @@ TEST_F(LockHistoryTest, DetectsOvertakenWaiter) {
   ExpectValid();
 }
 
+TEST_F(LockHistoryTest, MovedWaiterMayFailOnlyAfterTheEndOfItsSourcesLease) {
+  Acquisition& waiter = AddRequest(kExclusiveLock, 0s);
+  waiter.timeout = kNever;
+  waiter.queued_time = 1s;
+  waiter.answer_time = 10s;
+  AddRequest(kExclusiveLock, 2s).release_request_time = 4s;
+  waiter.source_lease_end_time = 1500ms;
+  ExpectViolation("overtook a waiter");
+  waiter.status = Status::kRetry;
+  ExpectValid();
+  waiter.source_lease_end_time = 3500ms;
+  ExpectViolation("overtook a waiter");
+}
+
 TEST_F(LockHistoryTest, DetectsUnansweredWaiterOvertakenUnlessItsNodeWasAbsent) {
   Acquisition& waiter = AddRequest(kExclusiveLock, 1s);
   waiter.answer_time = 10s;

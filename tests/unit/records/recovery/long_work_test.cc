@@ -151,6 +151,24 @@ TEST_F(RequestOrderTest, WaitersThatWereSentDuringAPauseOfTheDataMasterKeepTheir
   ExpectGrantOrder(waiters);
 }
 
+// Node 1 is the master's witness. The master's own waiter awaits its registration there, and that
+// of node 2 is suspended behind it.
+TEST_F(RequestOrderTest, DelayedWaiterPrecedesYoungerSuspendedOnesOfSeveralNodes) {
+  const std::array handles = {Open(1), Open(0), Open(2)};
+  const Handle holder = Open(3);
+  ASSERT_TRUE(TryLock(holder));
+  ASSERT_TRUE(IsDataMaster(0));
+
+  HoldLink(1, 0);
+  std::vector<Waiter*> waiters;
+  for (const Handle handle : handles) waiters.push_back(&StartWaiter(handle));
+  for (const Waiter* waiter : waiters) ASSERT_EQ(waiter->interim_answer_count, 0);
+  ReleaseLink(1, 0);
+  RunUntilIdle();
+  Unlock(holder);
+  ExpectGrantOrder(waiters);
+}
+
 TEST_F(RequestOrderTest, RecoveryKeepsWhichLocksOfASessionPrecedeAWaiter) {
   const Handle writer = Open(0);
   session = SessionId{7};

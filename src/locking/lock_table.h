@@ -16,6 +16,8 @@ struct TableContents {
   std::vector<LinkState> links;
   std::vector<RangeEntry> ranges;
   std::vector<RangeRequest> waiters;  // In queue order.
+  // The request that made a link delete-pending, or zero. Its origin has one of the opens.
+  EntryId deletion_request{};
 
   friend bool operator==(const TableContents&, const TableContents&) = default;
 };

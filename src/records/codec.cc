@@ -168,13 +168,15 @@ void Encode(const locking::TableContents& contents, wire::TableContents& message
   EncodeAll(contents.links, *message.mutable_links());
   if (!contents.ranges.empty()) Encode(contents.ranges, *message.mutable_ranges());
   EncodeAll(contents.waiters, *message.mutable_waiters());
+  message.set_deletion_request(ToInteger(contents.deletion_request));
 }
 
 locking::TableContents Decode(const wire::TableContents& message) {
   return {.opens = DecodeAll(message.opens()),
           .links = DecodeAll(message.links()),
           .ranges = Decode(message.ranges()),
-          .waiters = DecodeAll(message.waiters())};
+          .waiters = DecodeAll(message.waiters()),
+          .deletion_request = locking::EntryId{message.deletion_request()}};
 }
 
 void Encode(const locking::Resolution& resolution, wire::Resolution& message) {

@@ -120,9 +120,11 @@ Task<Status> LockService::ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUp
                   std::ranges::all_of(result.opener_nodes(), [this](std::uint32_t node) {
                     return node == ToInteger(claims_.GetNodeId());
                   });
-    if (!is_unshared) return;
-    LinkClaim& link = *handle.file->FindLink(handle.open.link);
-    link.log.unshared_version = link.state.deletion_version;
+    LinkClaim* const link = handle.file->FindLink(handle.open.link);
+    if (is_unshared) link->log.unshared_version = link->state.deletion_version;
+    if (link == nullptr || update.is_delete_pending != true) return;
+    link->log.request_id = request_id;
+    link->log.requested_version = link->state.deletion_version;
   };
   const Status status =
       co_await router_.ExecuteInterruptibly(key, std::move(operation), handle_result)

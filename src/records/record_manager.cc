@@ -3,21 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "records/protocol/entry_origin.h"
-
 namespace godwit::records {
-namespace {
-
-// A record leaves without its `deletion_request`, so its next master would refuse opens for a
-// deletion that is not stored yet.
-Task<> ReturnAfterRequest(RefusalVerifier& verifier, Router& router, RecordKey key,
-                          locking::EntryId request_id) {
-  while (!verifier.IsConfirmed(request_id))
-    std::ignore = co_await verifier.VerifyRefusal(key, request_id, router.GetEpoch());
-  router.ReturnRecord(key);
-}
-
-}  // namespace
 
 RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMessage> sender,
                              const Options& options)
@@ -64,16 +50,7 @@ void RecordManager::HandleMessage(NodeId sender, const wire::RecordMessage& mess
   // After the replies, of which one can have brought the record.
   for (const wire::RecordKey& recalled : message.recalled_records()) {
     const RecordKey key = Decode(recalled);
-    if (!buckets_.IsCurrent(key, sender, epoch)) continue;
-    const Record* record = GetStore().Find(key);
-    if (record == nullptr || record->deletion_request == locking::EntryId{} ||
-        GetOrigin(record->deletion_request) != environment_.self.id ||
-        verifier_.IsConfirmed(record->deletion_request)) {
-      data_master_.ReturnRecord(key);
-    } else {
-      lock_service_.GetBackgroundTasks().Spawn(
-          ReturnAfterRequest(verifier_, router_, key, record->deletion_request));
-    }
+    if (buckets_.IsCurrent(key, sender, epoch)) data_master_.ReturnRecord(key);
   }
   location_master_.HandleMessage(sender, message);
   withheld_grants_.HandleMessage(sender, message);

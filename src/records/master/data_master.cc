@@ -67,7 +67,7 @@ Record& DataMaster::ImportRecord(const wire::Record& message) {
   record.sequence_number =
       std::max(record.sequence_number, SequenceNumber{message.sequence_number()});
   if (message.has_scope()) record.scope = Decode(message.scope());
-  record.table.ImportContents(Decode(message.contents()));
+  record.ImportContents(Decode(message.contents()));
   StartWork(key, record);
   ScheduleVacuum();
   return record;
@@ -78,7 +78,7 @@ void DataMaster::ExportRecord(const RecordKey& key, wire::Record& message) {
   const Record& record = store_.FindOrCreate(key);
   Encode(key, *message.mutable_key());
   if (record.table.GetSize() > 0) {
-    Encode(record.table.ExportContents(), *message.mutable_contents());
+    Encode(record.ExportContents(), *message.mutable_contents());
   }
   message.set_sequence_number(ToInteger(record.sequence_number));
   store_.Erase(key);

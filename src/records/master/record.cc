@@ -201,6 +201,18 @@ wire::OperationResult ApplyOperation(Record& record, Version version,
   return result;
 }
 
+locking::TableContents Record::ExportContents() const {
+  locking::TableContents contents = table.ExportContents();
+  if (deletion_request != EntryId{} && HasOpener(*this, GetOrigin(deletion_request)))
+    contents.deletion_request = deletion_request;
+  return contents;
+}
+
+void Record::ImportContents(const locking::TableContents& contents) {
+  table.ImportContents(contents);
+  if (contents.deletion_request != EntryId{}) deletion_request = contents.deletion_request;
+}
+
 void EraseOrigin(Record& record, NodeId origin) {
   const std::size_t open_count = record.table.GetOpens().GetSize();
   if (record.table.GetSize() > open_count || HasOpener(record, origin)) {

@@ -57,6 +57,8 @@ struct Record {
   bool is_used = true;                             // Since RecordStore::ListIdleKeys last saw it.
   bool is_recent = false;                          // Awaits a visit by RecordStore::Vacuum.
 
+  locking::TableContents ExportContents() const;
+  void ImportContents(const locking::TableContents& contents);
   bool HasRecalls() const { return delegations && !delegations->recalled_ids.empty(); }
   void EraseDelegation(locking::EntryId id);
   void IncrementSequenceNumber() {

@@ -94,7 +94,7 @@ std::unique_ptr<Record> RecordStore::BuildFromClaims(const RecordKey& key) {
   record->sequence_number = first_sequence_number_;
   if (const FileClaims* file = claims_.Find(key)) {
     file->ExportContents(exported_claims_);
-    record->table.ImportContents(exported_claims_);
+    record->ImportContents(exported_claims_);
     record->scope = file->GetScope();
     WidenScope(record->scope);
   }

@@ -192,7 +192,7 @@ void LocationMaster::MergeClaims(const RecordKey& key, locking::TableContents co
   for (locking::RangeRequest& waiter : std::exchange(contents.waiters, {})) {
     takeovers_.at(buckets_.GetMoveEpoch(key)).waiters.push_back({key, std::move(waiter)});
   }
-  if (contents != locking::TableContents()) store_.FindOrCreate(key).table.ImportContents(contents);
+  if (contents != locking::TableContents()) store_.FindOrCreate(key).ImportContents(contents);
 }
 
 void LocationMaster::MergeOwnClaims(const FileClaims& file) {

@@ -58,12 +58,16 @@ void FileClaims::ExportContents(locking::TableContents& contents) const {
   contents.opens.clear();
   contents.links.clear();
   contents.ranges.clear();
+  contents.deletion_request = {};
   for (const HandleClaim& handle : handles) {
     if (handle.is_open_granted) contents.opens.push_back(handle.open);
     if (handle.ranges) handle.ranges->AppendEntries(contents.ranges);
   }
   for (const LinkClaim& link : links) {
-    if (HasGrantedOpen(link.state.id)) contents.links.push_back(link.state);
+    if (!HasGrantedOpen(link.state.id)) continue;
+    contents.links.push_back(link.state);
+    if (link.state.is_delete_pending && link.log.requested_version == link.state.deletion_version)
+      contents.deletion_request = link.log.request_id;
   }
 }
 

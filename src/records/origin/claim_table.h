@@ -66,6 +66,9 @@ struct DeletionLogState {
   bool is_durable = false;
   // A deletion that no other node knows, and that is acknowledged only after the removal.
   Version unshared_version;
+  // This node's request, and the deletion that it has begun.
+  locking::EntryId request_id{};
+  Version requested_version;
   Version unlogged_version;  // A deletion that another opener has failed to store.
 };
 

@@ -215,6 +215,36 @@ TEST_F(FileClusterTest, DeadNodesDeletionThatAnotherHasCancelledIsNotRestored) {
   EXPECT_EQ(Connect(2).TryOpen("file"), kSuccess);
 }
 
+// The records of these files have different masters, so the crash moves some of them.
+TEST_F(FileClusterTest, TakeoverRefusesNoOpenForADeletionThatIsNotStored) {
+  std::vector<std::string> paths;
+  std::vector<OpenFile> files;
+  for (int index = 0; index < 12; ++index) {
+    paths.push_back(fmt::format("file{}", index));
+    ASSERT_EQ(second.Create(paths.back()), kSuccess);
+    files.push_back(first.Open(paths.back(), "d"));
+    ASSERT_EQ(second.TryOpen(paths.back()), kSuccess);  // The record returns to its master.
+  }
+  const auto stall = StallCalls(0, FileOperation::kWrite);
+  std::deque<Future<Status>> deletions;
+  for (OpenFile& file : files)
+    deletions.emplace_back(first.service.SetDeletePending(file.handle, true));
+  RunUntilIdle();
+  CrashNode(2);
+  PublishView();
+  std::deque<Future<Result<OpenResult>>> opens;
+  for (const std::string& path : paths)
+    opens.emplace_back(second.StartOpen(path, MakeOptions("r")));
+  simulation.RunFor(1s);
+  for (const auto& open : opens) EXPECT_FALSE(open.IsReady());
+  simulation.EndStall(stall);
+  simulation.RunFor(1s);
+  for (auto& open : opens) {
+    ASSERT_TRUE(open.IsReady());
+    EXPECT_EQ(GetStatus(open.GetResult()), kDeletePending);
+  }
+}
+
 TEST_F(FileClusterTest, DeletionThatAnotherOpenerCannotStoreIsNotAcknowledged) {
   second.Open("file", "r");
   OpenFile file = first.Open("file", "d");

@@ -9,8 +9,8 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "file_store/stored_attributes.h"
 #include "file_store/stream_format.h"
-#include "files/attributes/attribute_jobs.h"
 
 namespace godwit::files {
 namespace {
@@ -32,18 +32,6 @@ bool IsClientKey(std::string_view key) {
          !IsReservedKey(key);
 }
 
-SystemResult<std::vector<ClientAttribute>> ReadAttributes(const ExtendedAttributes& file) {
-  std::vector<ClientAttribute> attributes;
-  for (const std::string& key : file.GetKeys()) {
-    if (!IsClientKey(key)) continue;
-    auto value = file.ReadValue(key.c_str());
-    if (!value) return Fail(value.error());
-    if (*value && !(*value)->empty() && (*value)->size() <= kMaxClientAttributeSize)
-      attributes.push_back({key.substr(kKeyPrefix.size()), **std::move(value)});
-  }
-  return attributes;
-}
-
 std::string FindKey(const ExtendedAttributes& file, const std::string& name) {
   const std::string key = std::string(kKeyPrefix) + name;
   const auto stored_key = std::ranges::find_if(
@@ -62,6 +50,18 @@ bool CanSetClientAttributes(std::span<const ClientAttribute> attributes) {
   return std::ranges::all_of(attributes, [](const ClientAttribute& attribute) {
     return IsClientKey(std::string(kKeyPrefix) + attribute.name);
   });
+}
+
+SystemResult<std::vector<ClientAttribute>> ReadClientAttributes(const ExtendedAttributes& file) {
+  std::vector<ClientAttribute> attributes;
+  for (const std::string& key : file.GetKeys()) {
+    if (!IsClientKey(key)) continue;
+    auto value = file.ReadValue(key.c_str());
+    if (!value) return Fail(value.error());
+    if (*value && !(*value)->empty() && (*value)->size() <= kMaxClientAttributeSize)
+      attributes.push_back({key.substr(kKeyPrefix.size()), **std::move(value)});
+  }
+  return attributes;
 }
 
 SystemResult<> WriteClientAttributes(const ExtendedAttributes& file,
@@ -105,39 +105,6 @@ bool IsValidAttributeName(std::string_view name) {
   };
   return !name.empty() && kKeyPrefix.size() + name.size() <= kMaxExtendedAttributeKeySize &&
          std::ranges::all_of(name, is_allowed);
-}
-
-Task<Result<std::vector<ClientAttribute>>> FileService::QueryClientAttributes(Handle& handle) {
-  if (!HasAny(handle.access, AccessMask::kReadExtendedAttributes))
-    co_return Fail(Status::kAccessDenied);
-  const HandleTable::Call call(context_->handles, handle);
-  co_return co_await RunAttributeJob(*context_, handle, ReadAttributes);
-}
-
-Task<Status> FileService::SetClientAttributes(Handle& handle,
-                                              std::span<const ClientAttribute> attributes) {
-  if (handle.is_special_file || !HasAny(handle.access, AccessMask::kWriteExtendedAttributes) ||
-      !CanSetClientAttributes(attributes)) {
-    co_return Status::kAccessDenied;
-  }
-  const HandleTable::Call call(context_->handles, handle);
-  const auto lock = co_await AwaitInterruptibly(LockAttributes(*context_, handle));
-  if (!lock) co_return lock.error();
-  const Result<void> written = co_await RunAttributeChange(
-      *context_, handle,
-      [&](const ExtendedAttributes& file) { return WriteClientAttributes(file, attributes); });
-  co_await ReportModification(*context_, handle, notification::Filter::kExtendedAttributes);
-  co_return written ? Status::kSuccess : written.error();
-}
-
-Task<Result<bool>> FileService::HasExtendedAttributes(const Tree& tree) {
-  const JobKey key = MakeFileJobKey(tree.options.file_system_id, tree.root->inode);
-  co_return co_await context_->storage.Run(key, JobLength::kShort, [&](FileSystem& file_system) {
-    const Descriptor root = *tree.root->descriptor;
-    const auto unsupported = Fail(std::errc::operation_not_supported);
-    return file_system.ListExtendedAttributes(root, "") != unsupported &&
-           file_system.ReadExtendedAttribute(root, "", kDosAttributeKey) != unsupported;
-  });
 }
 
 }  // namespace godwit::files

@@ -1,40 +1,40 @@
 godwit_add_library(files
   SOURCES
-    attributes/attributes.cc
-    attributes/permissions.cc
+    attributes/file_attributes.cc
+    attributes/security_descriptors.cc
     descriptors/descriptor_cache.cc
     descriptors/page_cache_policy.cc
     directories/alias_notifier.cc
-    directories/change_reports.cc
+    directories/change_reporter.cc
+    directories/directory_listings.cc
     directories/directory_watch.cc
-    directories/list.cc
     directories/previous_versions.cc
     file_service.cc
     handles/activity_profiler.cc
-    handles/close.cc
     handles/delayed_deletions.cc
+    handles/handle_closer.cc
     handles/handle_table.cc
     handles/handle_transfer.cc
     handles/link_locator.cc
-    handles/range_locks.cc
+    handles/range_locker.cc
     io/cache_owners.cc
     io/data_jobs.cc
-    io/durability.cc
+    io/file_reader.cc
+    io/file_writer.cc
+    io/handle_syncer.cc
     io/lost_writes.cc
     io/modification_claims.cc
-    io/read.cc
     io/replaced_files.cc
-    io/sparse_files.cc
     io/transfer_monitor.cc
-    io/write.cc
     io/write_order.cc
-    open/directory_completion.cc
+    open/directory_completer.cc
+    open/existing_file_opener.cc
     open/file_creator.cc
     open/file_opener.cc
-    open/open.cc
     open/open_attempt.cc
     open/open_rules.cc
-    open/path_snapshot.cc
-    streams/stream_io.cc
-    streams/stream_open.cc
+    open/path_snapshots.cc
+    streams/stream_closer.cc
+    streams/stream_data.cc
+    streams/stream_opener.cc
   DEPENDS godwit::namespace godwit::notification godwit::volumes)

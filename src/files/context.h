@@ -4,31 +4,57 @@
 #include <set>
 
 #include "file_store/directory_syncer.h"
+#include "files/attributes/attribute_jobs.h"
+#include "files/attributes/file_attributes.h"
+#include "files/attributes/security_descriptors.h"
 #include "files/descriptors/descriptor_cache.h"
 #include "files/descriptors/descriptor_loan.h"
 #include "files/directories/alias_notifier.h"
-#include "files/directories/change_reports.h"
+#include "files/directories/change_reporter.h"
+#include "files/directories/directory_listings.h"
+#include "files/directories/directory_watch.h"
+#include "files/directories/previous_versions.h"
 #include "files/file_service.h"
 #include "files/handles/abandoned_handles.h"
 #include "files/handles/activity_profiler.h"
 #include "files/handles/delayed_deletions.h"
+#include "files/handles/handle_closer.h"
 #include "files/handles/handle_table.h"
+#include "files/handles/handle_transfer.h"
 #include "files/handles/link_locator.h"
+#include "files/handles/range_locker.h"
 #include "files/io/cache_owners.h"
+#include "files/io/data_jobs.h"
+#include "files/io/file_reader.h"
+#include "files/io/file_writer.h"
+#include "files/io/handle_syncer.h"
 #include "files/io/modification_claims.h"
+#include "files/io/replaced_files.h"
 #include "files/io/transfer_monitor.h"
 #include "files/io/write_order.h"
+#include "files/open/directory_completer.h"
+#include "files/open/existing_file_opener.h"
+#include "files/open/file_creator.h"
+#include "files/open/file_opener.h"
+#include "files/open/path_snapshots.h"
+#include "files/streams/stream_closer.h"
+#include "files/streams/stream_data.h"
+#include "files/streams/stream_opener.h"
 #include "intent_log/intent_log.h"
 #include "namespace/intents/intents.h"
 #include "namespace/intents/name_recovery.h"
 #include "namespace/intents/recovery_gate.h"
+#include "namespace/resolution/directory_lister.h"
 #include "namespace/resolution/entry_claims.h"
 #include "namespace/resolution/nested_volumes.h"
 #include "namespace/resolution/path_resolver.h"
+#include "namespace/transactions/attempt_sequence.h"
 #include "namespace/transactions/deletion.h"
 #include "namespace/transactions/hidden_link_sweeper.h"
+#include "namespace/transactions/link_deleter.h"
 #include "namespace/transactions/move_counter.h"
 #include "namespace/transactions/removed_entries.h"
+#include "namespace/transactions/rename.h"
 #include "namespace/transactions/rename_barriers.h"
 #include "namespace/transactions/tunnel_cache.h"
 #include "notification/notifier.h"
@@ -37,13 +63,13 @@
 
 namespace godwit::files {
 
-// The state of a FileService. Its operations are in open.cc, close.cc, read.cc, write.cc,
-// range_locks.cc, attributes.cc, permissions.cc, path_snapshot.cc, rename.cc and list.cc.
+// Owns and connects the parts of a FileService.
 struct Context {
-  Context(Environment node_environment, Storage& node_storage, records::LockService& lock_service,
-          names::NameService& name_service, PeerSender<proto::FilesMessage> send,
-          FileServiceOptions service_options)
-      : environment(node_environment),
+  Context(FileService& file_service, Environment node_environment, Storage& node_storage,
+          records::LockService& lock_service, names::NameService& name_service,
+          PeerSender<proto::FilesMessage> send, FileServiceOptions service_options)
+      : service(file_service),
+        environment(node_environment),
         storage(node_storage),
         locks(lock_service),
         names(name_service),
@@ -54,6 +80,7 @@ struct Context {
                            std::bind_front(PinOrphanedLink, std::ref(*this)));
   }
 
+  FileService& service;
   Environment environment;
   Storage& storage;
   records::LockService& locks;
@@ -98,7 +125,8 @@ struct Context {
                     directory_descriptors, reader,  filler};
   PathCache paths{environment, names, lookup, options.max_cached_directory_count};
   PathResolver resolver{storage, locks, names, directory_descriptors, lookup, paths, gate};
-  NestedVolumes volumes{resolver, roots, options.volumes};
+  NestedVolumes volumes{resolver, roots, options.volumes,
+                        std::bind_front(&FileService::ConnectTree, &service)};
   LinkLocator locator{environment, storage, closer, locks, resolver, budget};
   LostWrites lost_writes{environment, poll, locks, [this](records::RecordKey file, Status status) {
                            descriptors.FailWriters(file, status);
@@ -120,6 +148,53 @@ struct Context {
   MoveCounter moves{poll};
   DirectorySyncer directory_syncer{environment, storage};
   RenameBarriers barriers{environment, poll, roots, handles, locks, gate};
+  RetryConditions retries{environment, locks, gate, abandoned, barriers};
+  DirectoryWatch::Services watch_services{environment, locks, notifier, handles, locator, budget};
+  LinkDeleter deleter{*this};
+  ChangeReporter reporter{notifier, alias_notifier, handles, lookup, resolver};
+  DirectoryLister lister{names, gate, reader, filler, lookup, resolver};
+  DirectoryListings listings{locks, handles, resolver, volumes, lister};
+  PreviousVersions versions{storage, closer, options.snapshot_directory};
+  ReplacedFiles replaced_files{storage, locks, budget, roots, handles, locator};
+  DataJobs data_jobs{storage, lost_writes, descriptors, modifications};
+  HandleSyncer syncer{environment, storage,     locks,       budget,           handles,
+                      locator,     lost_writes, descriptors, directory_syncer, replaced_files};
+  AttributeJobs attribute_jobs{storage, locks, descriptors, modifications};
+  StreamData streams{locks, handles, descriptors, modifications, reporter, syncer, attribute_jobs};
+  FileAttributes attributes{storage,     locks,         handles,  resolver,       volumes, locator,
+                            descriptors, modifications, reporter, attribute_jobs, streams};
+  FileReader file_reader{storage,     locks,     profiler, handles,   transfers,
+                         descriptors, data_jobs, streams,  attributes};
+  FileWriter file_writer{locks,          profiler,    handles,      write_order,
+                         transfers,      descriptors, cache_owners, reporter,
+                         replaced_files, data_jobs,   syncer,       streams};
+  RangeLocker range_locker{locks, profiler, handles};
+  StreamCloser stream_closer{storage,     locks,       claims,  budget,   handles, locator,
+                             lost_writes, descriptors, deleter, reporter, syncer,  attribute_jobs};
+  HandleCloser handle_closer{environment,    storage,   locks,        closer,
+                             handles,        abandoned, lost_writes,  descriptors,
+                             modifications,  barriers,  deleter,      reporter,
+                             replaced_files, syncer,    stream_closer};
+  DirectoryCompleter directory_completer{storage, locks, claims};
+  ExistingFileOpener existing_files{
+      environment, storage,           locks,    gate,    claims,        profiler,        closer,
+      abandoned,   delayed_deletions, resolver, locator, modifications, removed_entries, reporter};
+  FileOpener opener{environment,    locks,
+                    gate,           budget,
+                    handles,        resolver,
+                    volumes,        descriptors,
+                    barriers,       retries,
+                    handle_closer,  directory_completer,
+                    existing_files, std::bind_front(CreateNewFile, std::ref(*this))};
+  StreamOpener stream_opener{locks,   handles,  abandoned,      descriptors,   retries,
+                             deleter, reporter, attribute_jobs, handle_closer, opener};
+  PathSnapshots snapshots{environment, storage, locks, gate, profiler, filler, resolver, barriers};
+  SecurityDescriptors permissions{storage,  locks,         handles,     resolver,      volumes,
+                                  locator,  lost_writes,   descriptors, modifications, moves,
+                                  reporter, handle_closer, opener};
+  HandleTransfer transfer{locks,       handles,       barriers, descriptors,
+                          lost_writes, modifications, tunnels};
+  LinkRenamer renamer{*this};
   HiddenLinkSweeper sweeper{*this};
   NameRecovery name_recovery{*this};
   TaskScope orphan_removals;

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "file_store/access_rules.h"
 #include "files/context.h"
-#include "namespace/transactions/deletion_request.h"
 
 namespace godwit::files {
 namespace {
@@ -40,12 +40,20 @@ Task<Status> ApplyToPath(FileService& service, const Tree& tree, std::string_vie
   }
 }
 
+Task<Result<OpenResult>> OpenVersion(FileService& service, const Tree& tree, std::string_view path,
+                                     OpenOptions options) {
+  const auto version = co_await service.ConnectVersion(tree, *options.version_time);
+  if (!version) co_return Fail(version.error());
+  options.version_time.reset();
+  co_return co_await service.Open(**version, path, options);
+}
+
 }  // namespace
 
 FileService::FileService(Environment environment, Storage& storage, records::LockService& locks,
                          names::NameService& names, PeerSender<proto::FilesMessage> send,
                          FileServiceOptions options)
-    : context_(std::make_unique<Context>(environment, storage, locks, names, std::move(send),
+    : context_(std::make_unique<Context>(*this, environment, storage, locks, names, std::move(send),
                                          std::move(options))) {
   context_->roots.GetProtectedPaths().SetSnapshotDirectory(context_->options.snapshot_directory);
 }
@@ -118,6 +126,181 @@ Task<Result<TreePointer>> FileService::ConnectTree(TreeOptions options) {
   co_return connected;
 }
 
+Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view path,
+                                           OpenOptions options) {
+  if (options.version_time) return OpenVersion(*this, tree, path, options);
+  return options.stream_name.empty()
+             ? context_->opener.Open(tree, path, options)
+             : context_->stream_opener.OpenStream(SelectTree(tree, options.access), path, options);
+}
+
+Task<Result<FileInfo>> FileService::StatPath(const Tree& tree, std::string_view path) {
+  return CheckPathAccess(tree, path, AccessMask::kReadAttributes);
+}
+
+Task<Result<std::shared_ptr<DirectoryWatch>>> FileService::WatchDirectory(
+    Handle& directory, const WatchOptions& options) {
+  if (!directory.is_directory) co_return Fail(Status::kInvalidParameter);
+  if (!HasAny(directory.access, AccessMask::kReadData)) co_return Fail(Status::kAccessDenied);
+  co_return std::make_shared<DirectoryWatch>(context_->watch_services, directory, options);
+}
+
+Task<Result<std::vector<VersionTime>>> FileService::ListVersions(const Tree& tree) {
+  return context_->versions.ListVersions(tree);
+}
+
+Task<Result<TreePointer>> FileService::ConnectVersion(const Tree& tree, VersionTime time) {
+  return context_->versions.ConnectVersion(tree, time);
+}
+
+Task<Status> FileService::Close(Handle& handle, Interruption* interruption, bool is_withdrawable) {
+  return context_->handle_closer.Close(handle, interruption, is_withdrawable);
+}
+
+void FileService::AbandonHandle(Handle& handle) {
+  return context_->handle_closer.AbandonHandle(handle);
+}
+
+Task<Status> FileService::SetDeletePending(Handle& handle, bool is_delete_pending) {
+  return context_->deleter.SetDeletePending(handle, is_delete_pending);
+}
+
+Task<Result<std::size_t>> FileService::Read(Handle& handle, std::uint64_t offset,
+                                            std::span<char> buffer) {
+  return context_->file_reader.Read(handle, offset, buffer);
+}
+
+Task<Result<std::vector<locking::ByteRange>>> FileService::ListAllocatedRanges(
+    Handle& handle, locking::ByteRange range, std::size_t max_count) {
+  return context_->file_reader.ListAllocatedRanges(handle, range, max_count);
+}
+
+Task<Status> FileService::Write(Handle& handle, std::uint64_t offset, std::string_view data) {
+  return context_->file_writer.Write(handle, offset, data);
+}
+
+Task<Status> FileService::ZeroRange(Handle& handle, locking::ByteRange range) {
+  return context_->file_writer.ZeroRange(handle, range);
+}
+
+Task<Status> FileService::SetSize(Handle& handle, std::uint64_t size) {
+  return context_->file_writer.SetSize(handle, size);
+}
+
+Task<Status> FileService::SetAllocationSize(Handle& handle, std::uint64_t size) {
+  return context_->file_writer.SetAllocationSize(handle, size);
+}
+
+Task<Status> FileService::Flush(Handle& handle) { return context_->syncer.Flush(handle); }
+
+Task<Result<Version>> FileService::ChangeLocks(Handle& handle,
+                                               std::span<const LockElement> elements,
+                                               records::LockWait* wait) {
+  return context_->range_locker.ChangeLocks(handle, elements, wait);
+}
+
+HandleInfo FileService::GetHandleInfo(const Handle& handle) const {
+  return context_->attributes.GetHandleInfo(handle);
+}
+
+Task<Result<FileInfo>> FileService::QueryInfo(Handle& handle) {
+  return context_->attributes.QueryInfo(handle);
+}
+
+Task<Result<FileInfo>> FileService::QueryFinalInfo(Handle& handle) {
+  return context_->attributes.QueryFinalInfo(handle);
+}
+
+Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) {
+  return context_->attributes.SetAttributes(handle, update);
+}
+
+Task<Result<std::vector<ClientAttribute>>> FileService::QueryClientAttributes(Handle& handle) {
+  return context_->attributes.QueryClientAttributes(handle);
+}
+
+Task<Status> FileService::SetClientAttributes(Handle& handle,
+                                              std::span<const ClientAttribute> attributes) {
+  return context_->attributes.SetClientAttributes(handle, attributes);
+}
+
+Task<Result<bool>> FileService::HasExtendedAttributes(const Tree& tree) {
+  return context_->attributes.HasExtendedAttributes(tree);
+}
+
+Task<Result<FileInfo>> FileService::CheckPathAccess(const Tree& tree, std::string_view path,
+                                                    AccessMask access) {
+  return context_->attributes.CheckPathAccess(tree, path, access);
+}
+
+Task<Status> FileService::CheckHandleAccess(Handle& handle, const Tree& tree, bool is_creator) {
+  return context_->attributes.CheckHandleAccess(handle, tree, is_creator);
+}
+
+Task<Result<SpaceUsage>> FileService::GetSpaceUsage(const Tree& tree) {
+  return context_->attributes.GetSpaceUsage(tree);
+}
+
+Task<Result<access::DescriptorPointer>> FileService::QueryDescriptor(Handle& handle) {
+  return context_->permissions.QueryDescriptor(handle);
+}
+
+Task<Status> FileService::SetDescriptor(Handle& handle, access::DescriptorUpdate update) {
+  return context_->permissions.SetDescriptor(handle, std::move(update));
+}
+
+Task<Result<access::DescriptorPointer>> FileService::QueryPathDescriptor(const Tree& tree,
+                                                                         std::string_view path) {
+  return context_->permissions.QueryPathDescriptor(tree, path);
+}
+
+Task<Status> FileService::SetPathDescriptor(const Tree& tree, std::string_view path,
+                                            access::DescriptorUpdate update, bool inherits,
+                                            std::optional<SessionId> session) {
+  return context_->permissions.SetPathDescriptor(tree, path, std::move(update), inherits, session);
+}
+
+Task<Result<MoveCounts>> FileService::CountMoves(const Tree& tree, std::string_view path) {
+  return context_->permissions.CountMoves(tree, path);
+}
+
+Task<Result<std::vector<StreamInfo>>> FileService::ListStreams(Handle& handle) {
+  return context_->streams.ListStreams(handle);
+}
+
+Task<Result<ListPage>> FileService::List(Handle& handle, ListOptions options) {
+  return context_->listings.List(handle, options);
+}
+
+Task<Result<ListPage>> FileService::ListPath(const Tree& tree, std::string_view path,
+                                             ListOptions options) {
+  return context_->listings.ListPath(tree, path, options);
+}
+
+Task<Result<PathSnapshot>> FileService::TakeSnapshot(const Tree& tree, std::string_view path,
+                                                     const OpenOptions& options) {
+  return context_->snapshots.TakeSnapshot(tree, path, options);
+}
+
+void FileService::SetEvictedLinkFinder(RenameBarriers::EvictedLinkFinder finder) {
+  context_->barriers.SetEvictedLinkFinder(std::move(finder));
+}
+
+Task<Status> FileService::Rename(Handle& handle, std::string_view new_path, bool can_replace,
+                                 const Tree* caller) {
+  return context_->renamer.Rename(handle, new_path, can_replace, caller);
+}
+
+Task<Status> FileService::PublishFile(Handle& handle, std::string_view new_path, bool can_replace,
+                                      const Tree* caller) {
+  return context_->renamer.PublishFile(handle, new_path, can_replace, caller);
+}
+
+Task<Status> FileService::CreateHardLink(Handle& handle, std::string_view new_path,
+                                         bool can_replace, const Tree* caller) {
+  return context_->renamer.CreateHardLink(handle, new_path, can_replace, caller);
+}
+
 Task<Status> FileService::CreateDirectory(const Tree& tree, std::string_view path) {
   return ApplyToPath(*this, tree, path,
                      {.disposition = Disposition::kCreate, .kind = FileKind::kDirectory}, nullptr);
@@ -127,8 +310,8 @@ Task<Status> FileService::DeletePath(const Tree& tree, std::string_view path,
                                      std::optional<SessionId> session) {
   return ApplyToPath(*this, tree, path, {.access = AccessMask::kDelete, .session = session},
                      [this](Handle& handle) {
-                       return DeleteLink(*this, *context_, handle,
-                                         DeletionAcknowledgement::kAfterClose);
+                       return context_->deleter.DeleteLink(handle,
+                                                           DeletionAcknowledgement::kAfterClose);
                      });
 }
 
@@ -181,6 +364,8 @@ DelayedDeletions& FileService::GetDelayedDeletions() { return context_->delayed_
 intent_log::IntentLog& FileService::GetIntentLog() { return context_->intent_log; }
 
 CacheOwners& FileService::GetCacheOwners() { return context_->cache_owners; }
+
+const HandleTransfer& FileService::GetHandleTransfer() const { return context_->transfer; }
 
 ActivityProfiler& FileService::GetProfiler() { return context_->profiler; }
 

@@ -15,6 +15,7 @@
 #include "effects/transport.h"
 #include "file_store/tree.h"
 #include "file_store/types.h"
+#include "files/open/path_snapshots.h"
 #include "godwit/proto/files.pb.h"
 #include "records/lock_service.h"
 #include "volumes/mount_guard.h"
@@ -36,6 +37,7 @@ class CacheOwners;
 struct Context;
 class DelayedDeletions;
 class DirectoryWatch;
+class HandleTransfer;
 struct WatchOptions;
 
 struct MoveCounts;
@@ -55,13 +57,6 @@ struct FileServiceOptions {
   std::function<bool()> has_lease = [] { return true; };  // See RemovedEntries::kWindow.
   MountGuard admit_mount;
   VolumeCallbacks volumes;
-};
-
-// What an open without data access, queries of its handle and its close would have returned.
-struct PathSnapshot {
-  FileInfo info;
-  HandleInfo handle;
-  AccessMask maximal_access = AccessMask::kNone;  // If OpenOptions::needs_maximal_access.
 };
 
 // Files with Windows semantics, consistent across the cluster; see docs/file-semantics.md.
@@ -224,13 +219,12 @@ class FileService {
   std::size_t GetHandleCount() const;
   DelayedDeletions& GetDelayedDeletions();
   CacheOwners& GetCacheOwners();
+  const HandleTransfer& GetHandleTransfer() const;
   ActivityProfiler& GetProfiler();
   intent_log::IntentLog& GetIntentLog();
   records::LockService& GetLockService();
 
  private:
-  friend class HandleTransfer;
-
   std::unique_ptr<Context> context_;
 };
 

@@ -13,6 +13,7 @@ godwit_add_library(namespace
     resolution/path_cache.cc
     resolution/path_resolver.cc
     resolution/record_filler.cc
+    resolution/write_access.cc
     transactions/addition_locks.cc
     transactions/attempt_sequence.cc
     transactions/deletion.cc
@@ -20,6 +21,7 @@ godwit_add_library(namespace
     transactions/evicted_links.cc
     transactions/evicted_opens.cc
     transactions/hidden_link_sweeper.cc
+    transactions/link_deleter.cc
     transactions/link_names.cc
     transactions/move_counter.cc
     transactions/naming_change.cc

@@ -4,22 +4,12 @@
 
 #include "access/access_check.h"
 #include "file_store/access_rules.h"
-#include "files/context.h"
-#include "files/directories/change_reports.h"
+#include "files/handles/handle_table.h"
+#include "files/handles/link_locator.h"
+#include "notification/notifier.h"
 
 namespace godwit::files {
 namespace {
-
-Task<bool> CanKeepWatch(Context& context, Handle& directory, const access::Token& token) {
-  // The watch of a former administrator hides nothing.
-  const Tree& tree = *directory.tree;
-  if (HidesUnreadableEntries(tree, token) && !HidesUnreadableEntries(tree, *tree.token))
-    co_return false;
-  const HandleTable::Call call(context.handles, directory);
-  const auto location = co_await context.locator.ReadLink(directory, /*uses_cache=*/true);
-  co_return location&& HasAny(GetOwnAccess(token, location->permissions.value()),
-                              AccessMask::kReadData);
-}
 
 notification::Filter SelectFilter(const Tree& tree, notification::Filter filter) {
   return HidesUnreadableEntries(tree, *tree.token) ? filter | notification::Filter::kNeedsDescriptor
@@ -28,20 +18,13 @@ notification::Filter SelectFilter(const Tree& tree, notification::Filter filter)
 
 }  // namespace
 
-Task<Result<std::shared_ptr<DirectoryWatch>>> FileService::WatchDirectory(
-    Handle& directory, const WatchOptions& options) {
-  if (!directory.is_directory) co_return Fail(Status::kInvalidParameter);
-  if (!HasAny(directory.access, AccessMask::kReadData)) co_return Fail(Status::kAccessDenied);
-  co_return std::make_shared<DirectoryWatch>(*context_, directory, options);
-}
-
-DirectoryWatch::DirectoryWatch(Context& context, Handle& directory, WatchOptions options)
-    : context_(context),
+DirectoryWatch::DirectoryWatch(Services services, Handle& directory, WatchOptions options)
+    : services_(services),
       directory_(directory),
       token_(directory.tree->token),
-      watch_(context.notifier.StartWatch({EscapeName(GetStoredPath(context, directory)),
-                                          SelectFilter(*directory.tree, options.filter),
-                                          options.is_recursive})) {}
+      watch_(services.notifier.StartWatch({EscapeName(services.handles.GetStoredPath(directory)),
+                                           SelectFilter(*directory.tree, options.filter),
+                                           options.is_recursive})) {}
 
 Task<Result<notification::Events>> DirectoryWatch::WaitForEvents(Request& request) {
   requests_.push_back(request);
@@ -49,8 +32,8 @@ Task<Result<notification::Events>> DirectoryWatch::WaitForEvents(Request& reques
   request.unlink();
   WakeRequests();
   if (events) {
-    context_.environment.counters.Increment(*events ? "notification.answers"
-                                                    : "notification.overflows");
+    services_.environment.counters.Increment(*events ? "notification.answers"
+                                                     : "notification.overflows");
   }
   co_return events;
 }
@@ -77,7 +60,7 @@ Task<Result<notification::Events>> DirectoryWatch::RunRequest(Request& request) 
       if (watch_ && directory_.tree->token->GetOptions().has_backup_intent)
         token = token.map(access::EnableBackupIntent);
       const bool is_token_new = token && *token != token_ && **token != *token_;
-      if (watch_ && is_token_new && !co_await CanKeepWatch(context_, directory_, **token)) {
+      if (watch_ && is_token_new && !co_await CanKeepWatch(**token)) {
         token = Fail(Status::kAccessDenied);
       }
       if (!watch_ || request.is_cancelled_) break;
@@ -99,18 +82,29 @@ Task<Result<notification::Events>> DirectoryWatch::RunRequest(Request& request) 
   co_return Fail(watch_ ? Status::kCancelled : Status::kFileClosed);
 }
 
+Task<bool> DirectoryWatch::CanKeepWatch(const access::Token& token) {
+  // The watch of a former administrator hides nothing.
+  const Tree& tree = *directory_.tree;
+  if (HidesUnreadableEntries(tree, token) && !HidesUnreadableEntries(tree, *tree.token))
+    co_return false;
+  const HandleTable::Call call(services_.handles, directory_);
+  const auto location = co_await services_.locator.ReadLink(directory_, /*uses_cache=*/true);
+  co_return location&& HasAny(GetOwnAccess(token, location->permissions.value()),
+                              AccessMask::kReadData);
+}
+
 // A link has several names during a rename, and after one whose node has died.
 Task<Result<std::string>> DirectoryWatch::LocateDirectory() {
-  const locking::LinkState* link = context_.locks.FindLinkState(*directory_.claim);
+  const locking::LinkState* link = services_.locks.FindLinkState(*directory_.claim);
   if (link != nullptr && link->is_delete_pending) co_return Fail(Status::kDeletePending);
   if (link == nullptr || link->names.size() <= 1) {
-    co_return EscapeName(GetStoredPath(context_, directory_));
+    co_return EscapeName(services_.handles.GetStoredPath(directory_));
   }
-  const HandleTable::Call call(context_.handles, directory_);
-  DescriptorBudget::Permit permit(context_.budget, Location::kDescriptorCount,
+  const HandleTable::Call call(services_.handles, directory_);
+  DescriptorBudget::Permit permit(services_.budget, Location::kDescriptorCount,
                                   GetJobKey(directory_));
   co_await permit.Acquire();
-  const auto location = co_await context_.locator.LocateLink(directory_, std::nullopt);
+  const auto location = co_await services_.locator.LocateLink(directory_, std::nullopt);
   co_return location.map([](const Location& found) { return EscapeName(found.path); });
 }
 

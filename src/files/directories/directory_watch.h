@@ -7,13 +7,21 @@
 
 #include "access/token.h"
 #include "base/status.h"
+#include "effects/environment.h"
 #include "effects/wait_queue.h"
 #include "file_store/types.h"
 #include "notification/watch.h"
+#include "records/lock_service.h"
+
+namespace godwit::notification {
+class Notifier;
+}  // namespace godwit::notification
 
 namespace godwit::files {
 
-struct Context;
+class DescriptorBudget;
+class HandleTable;
+class LinkLocator;
 
 struct WatchOptions {
   notification::Filter filter = notification::Filter::kNone;
@@ -54,7 +62,16 @@ class DirectoryWatch {
     bool is_cancelled_ = false;
   };
 
-  DirectoryWatch(Context& context, Handle& directory, WatchOptions options);
+  struct Services {
+    Environment environment;
+    const records::LockService& locks;
+    notification::Notifier& notifier;
+    HandleTable& handles;
+    LinkLocator& locator;
+    DescriptorBudget& budget;
+  };
+
+  DirectoryWatch(Services services, Handle& directory, WatchOptions options);
 
   // Waits for at least one event, or for an overflow. Concurrent requests complete in order. Fails
   // with kCancelled, with kDeletePending, or with kFileClosed after Stop.
@@ -68,10 +85,11 @@ class DirectoryWatch {
 
  private:
   Task<Result<notification::Events>> RunRequest(Request& request);
+  Task<bool> CanKeepWatch(const access::Token& token);
   Task<Result<std::string>> LocateDirectory();
   void WakeRequests();
 
-  Context& context_;
+  Services services_;
   Handle& directory_;
   access::TokenPointer token_;                  // As of the latest check for events.
   std::unique_ptr<notification::Watch> watch_;  // Null after Stop.

@@ -1,13 +1,14 @@
-// FileService::ListVersions and ConnectVersion. A snapshot is served as a read-only tree with a
-// file system ID of its own: its files have the live ones' inode numbers, and must not share their
-// records.
+#include "files/directories/previous_versions.h"
 
 #include <ranges>
 
 #include <absl/time/time.h>
 
 #include "base/parse_integer.h"
-#include "files/context.h"
+#include "file_store/location.h"
+#include "file_store/names.h"
+#include "file_store/owned_descriptor.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 namespace {
@@ -64,19 +65,21 @@ SystemResult<std::map<VersionTime, std::string>> ReadSnapshots(FileSystem& file_
   return paths;
 }
 
-Task<Result<std::shared_ptr<const ShareRoot>>> OpenSnapshot(Context& context, const Tree& tree,
-                                                            VersionTime time) {
+}  // namespace
+
+Task<Result<std::shared_ptr<const ShareRoot>>> PreviousVersions::OpenSnapshot(const Tree& tree,
+                                                                              VersionTime time) {
   const ShareRoot& live_root = *tree.root;
   auto& snapshots = live_root.snapshots;
   if (!snapshots.contains(time)) co_return Fail(Status::kObjectNameNotFound);
 
   const std::string path = snapshots.at(time).path;
   OwnedDescriptor descriptor;
-  const SystemResult<FileMetadata> metadata = co_await context.storage.Run(
+  const SystemResult<FileMetadata> metadata = co_await storage_.Run(
       MakePathJobKey(tree.options.file_system_id, live_root.path), [&](FileSystem& file_system) {
         return file_system.OpenFile(*live_root.descriptor, path, OpenMode::kRead)
             .and_then([&](Descriptor opened) {
-              descriptor = OwnedDescriptor(context.closer, opened);
+              descriptor = OwnedDescriptor(closer_, opened);
               return ReadSnapshotTime(file_system, *live_root.descriptor, path);
             })
             .and_then([&](std::optional<VersionTime> current_time) -> SystemResult<FileMetadata> {
@@ -106,14 +109,11 @@ Task<Result<std::shared_ptr<const ShareRoot>>> OpenSnapshot(Context& context, co
   co_return root;
 }
 
-}  // namespace
-
-Task<Result<std::vector<VersionTime>>> FileService::ListVersions(const Tree& tree) {
+Task<Result<std::vector<VersionTime>>> PreviousVersions::ListVersions(const Tree& tree) {
   const ShareRoot& root = *tree.root;
-  const std::string directory =
-      IsCeph(root.mount.info) ? kCephDirectory : context_->options.snapshot_directory;
+  const std::string directory = IsCeph(root.mount.info) ? kCephDirectory : snapshot_directory_;
   if (directory.empty()) co_return std::vector<VersionTime>();
-  auto paths = co_await context_->storage.Run(
+  auto paths = co_await storage_.Run(
       MakeFileJobKey(tree.options.file_system_id, root.inode), [&](FileSystem& file_system) {
         return ReadSnapshots(file_system, *root.descriptor, directory);
       });
@@ -129,12 +129,12 @@ Task<Result<std::vector<VersionTime>>> FileService::ListVersions(const Tree& tre
   co_return times;
 }
 
-Task<Result<TreePointer>> FileService::ConnectVersion(const Tree& tree, VersionTime time) {
-  auto root = co_await OpenSnapshot(*context_, tree, time);
+Task<Result<TreePointer>> PreviousVersions::ConnectVersion(const Tree& tree, VersionTime time) {
+  auto root = co_await OpenSnapshot(tree, time);
   if (root == Fail(Status::kObjectNameNotFound)) {
     const auto times = co_await ListVersions(tree);
     if (!times) co_return Fail(times.error());
-    root = co_await OpenSnapshot(*context_, tree, time);
+    root = co_await OpenSnapshot(tree, time);
   }
   if (!root) co_return Fail(root.error());
   const boost::intrusive_ptr<Tree> version(new Tree());

@@ -75,6 +75,10 @@ void HandleTable::VisitHandles(absl::FunctionRef<void(const Handle&)> visitor) c
   }
 }
 
+std::string HandleTable::GetStoredPath(const Handle& handle) const {
+  return std::move(GetCandidatePaths(handle, locks_.FindLinkState(*handle.claim)).front());
+}
+
 PathUse HandleTable::FindUseBelow(std::string_view directory) const {
   PathUse result = PathUse::kNone;
   VisitUsesBelow(directory, [&result](const records::HandleClaim& /*claim*/, PathUse use) {

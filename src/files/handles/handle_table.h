@@ -61,6 +61,9 @@ class HandleTable {
   std::unique_ptr<Handle> ExtractHandle(Handle& handle);
   void VisitHandles(absl::FunctionRef<void(const Handle&)> visitor) const;
 
+  // Returns the handle's absolute path as stored, or its old one during a rename.
+  std::string GetStoredPath(const Handle& handle) const;
+
   std::size_t GetSize() const { return handle_count_; }
 
   // Visits only the handles below `directory`, and those whose file was renamed while it was open.

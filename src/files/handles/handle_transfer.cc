@@ -4,7 +4,12 @@
 #include <cstring>
 
 #include "file_store/entry_jobs.h"
-#include "files/context.h"
+#include "files/descriptors/descriptor_cache.h"
+#include "files/handles/handle_table.h"
+#include "files/io/lost_writes.h"
+#include "files/io/modification_claims.h"
+#include "namespace/transactions/rename_barriers.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 
@@ -12,7 +17,7 @@ namespace wire = proto::handover;
 
 bool HandleTransfer::PrepareExport(Handle& handle) {
   if (handle.call_count == 0 && handle.cached_descriptor && handle.cached_descriptor->IsDirty()) {
-    context_.descriptors.StartEviction(handle);
+    descriptors_.StartEviction(handle);
   }
   // The export has no stream state. Clients keep a stream open only briefly.
   return handle.call_count == 0 && !handle.stream;
@@ -25,7 +30,7 @@ const TreeOptions& HandleTransfer::GetTreeOptions(const Handle& handle) {
 std::size_t HandleTransfer::EstimateExportSize(const Handle& handle) const {
   constexpr std::size_t kMaxFixedSize = 208;  // Of a handle, and of a link state.
   std::size_t size = kMaxFixedSize + std::strlen(handle.opened_path.get());
-  if (const locking::LinkState* link = context_.locks.FindLinkState(*handle.claim)) {
+  if (const locking::LinkState* link = locks_.FindLinkState(*handle.claim)) {
     size += kMaxFixedSize;
     for (const locking::LinkName& name : link->names) size += name.path.size();
   }
@@ -57,15 +62,15 @@ void HandleTransfer::ExportHandle(const Handle& handle, wire::HandleState& state
 }
 
 bool HandleTransfer::HasLinkState(const Handle& handle) const {
-  return context_.locks.FindLinkState(*handle.claim) != nullptr;
+  return locks_.FindLinkState(*handle.claim) != nullptr;
 }
 
 void HandleTransfer::ExportClaim(const Handle& handle, wire::Claim& state) const {
-  context_.locks.ExportClaim(*handle.claim, state);
+  locks_.ExportClaim(*handle.claim, state);
 }
 
 bool HandleTransfer::CanImportHandle(const Tree& tree, const wire::HandleState& state) const {
-  const RenameBarriers::Operation operation(context_.barriers);
+  const RenameBarriers::Operation operation(barriers_);
   const auto& names = state.claim().link().names();
   if (names.empty()) return !operation.IsBlocked(tree.root->path + state.opened_path());
   return std::ranges::none_of(names,
@@ -73,17 +78,17 @@ bool HandleTransfer::CanImportHandle(const Tree& tree, const wire::HandleState& 
 }
 
 void HandleTransfer::ExportWaiter(const records::LockWait& wait, wire::QueuedLock& state) const {
-  context_.locks.ExportWaiter(wait, state);
+  locks_.ExportWaiter(wait, state);
 }
 
 Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::HandleState& state) {
-  Handle& handle = context_.handles.AddHandle(tree, state.opened_path(), state.parent_inode(),
-                                              context_.locks.ImportClaim(state.claim()));
+  Handle& handle = handles_.AddHandle(tree, state.opened_path(), state.parent_inode(),
+                                      locks_.ImportClaim(state.claim()));
   handle.identity = {state.claim().key().inode(), WallTime(Duration(state.birth_time()))};
   handle.access = static_cast<AccessMask>(state.access());
   handle.share = static_cast<locking::Access>(state.share());
   if (const Status status{state.sync_status()}; status != Status::kSuccess)
-    context_.lost_writes.AddHandle(handle, status);
+    lost_writes_.AddHandle(handle, status);
   handle.is_directory = state.is_directory();
   handle.is_special_file = state.is_special_file();
   handle.is_delete_on_close = state.is_delete_on_close();
@@ -105,29 +110,27 @@ void HandleTransfer::ImportFixedTime(const wire::HandleState& state, Handle& han
 
 Task<Result<Version>> HandleTransfer::ImportWaiter(Handle& handle, const wire::QueuedLock& state,
                                                    records::LockWait& wait) {
-  return context_.locks.ImportWaiter(*handle.claim, state, wait);
+  return locks_.ImportWaiter(*handle.claim, state, wait);
 }
 
 void HandleTransfer::YieldHandle(Handle& handle, NodeId destination) {
   records::LockService::YieldClaim(*handle.claim, destination);
 }
 
-Task<Status> HandleTransfer::AdoptHandle(Handle& handle) {
-  return context_.locks.Adopt(*handle.claim);
-}
+Task<Status> HandleTransfer::AdoptHandle(Handle& handle) { return locks_.Adopt(*handle.claim); }
 
 void HandleTransfer::CompleteAdoption(Handle& handle) {
   records::LockService::CompleteAdoption(*handle.claim);
 }
 
 void HandleTransfer::DiscardHandle(Handle& handle) {
-  context_.descriptors.RemoveDescriptor(handle);
-  context_.lost_writes.RemoveHandle(handle);
-  context_.modifications.ReleaseClaims(handle);
-  const std::unique_ptr<Handle> owner = context_.handles.ExtractHandle(handle);
-  context_.locks.DiscardClaim(*handle.claim);
+  descriptors_.RemoveDescriptor(handle);
+  lost_writes_.RemoveHandle(handle);
+  modifications_.ReleaseClaims(handle);
+  const std::unique_ptr<Handle> owner = handles_.ExtractHandle(handle);
+  locks_.DiscardClaim(*handle.claim);
 }
 
-TunnelCache& HandleTransfer::GetTunnelCache() { return context_.tunnels; }
+TunnelCache& HandleTransfer::GetTunnelCache() { return tunnels_; }
 
 }  // namespace godwit::files

@@ -6,10 +6,26 @@
 
 namespace godwit::files {
 
+class DescriptorCache;
+class HandleTable;
+class LostWrites;
+class ModificationClaims;
+class RenameBarriers;
+
 // Moves handles, with their claims and waiters, from one node's FileService to another's.
 class HandleTransfer {
  public:
-  explicit HandleTransfer(FileService& service) : context_(*service.context_) {}
+  HandleTransfer(records::LockService& locks, HandleTable& handles, RenameBarriers& barriers,
+                 DescriptorCache& descriptors, LostWrites& lost_writes,
+                 ModificationClaims& modifications, TunnelCache& tunnels)
+      : locks_(locks),
+        handles_(handles),
+        barriers_(barriers),
+        descriptors_(descriptors),
+        lost_writes_(lost_writes),
+        modifications_(modifications),
+        tunnels_(tunnels) {}
+  explicit HandleTransfer(FileService& service) : HandleTransfer(service.GetHandleTransfer()) {}
 
   // Returns true if the handle has no call in progress and no unsynced write, which only this node
   // can make durable. Otherwise it starts that sync.
@@ -45,7 +61,13 @@ class HandleTransfer {
   TunnelCache& GetTunnelCache();
 
  private:
-  Context& context_;
+  records::LockService& locks_;
+  HandleTable& handles_;
+  RenameBarriers& barriers_;
+  DescriptorCache& descriptors_;
+  LostWrites& lost_writes_;
+  ModificationClaims& modifications_;
+  TunnelCache& tunnels_;
 };
 
 }  // namespace godwit::files

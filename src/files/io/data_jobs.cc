@@ -1,7 +1,10 @@
 #include "files/io/data_jobs.h"
 
-#include "effects/interruption.h"
+#include "files/descriptors/descriptor_cache.h"
+#include "files/io/lost_writes.h"
+#include "files/io/modification_claims.h"
 #include "volumes/mount_session.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 namespace {
@@ -34,44 +37,46 @@ JobLength GetJobLength(std::size_t size) {
   return size <= kMaxShortTransferSize ? JobLength::kShort : JobLength::kLong;
 }
 
-Task<SystemResult<std::size_t>> RunReadJob(Context& context, CachedDescriptor& entry,
-                                           std::uint64_t offset, std::span<char> buffer) {
-  const DataAccess access(entry, false);
-  const Coherence coherence = access.is_cache_valid ? Coherence::kSkipped : Coherence::kEnforced;
-  return context.storage.Run(GetJobKey(entry.handle), GetJobLength(buffer.size()),
-                             [=](FileSystem& file_system) {
-                               access.SelectCredentials(file_system);
-                               return file_system.ReadFile(access.file, offset, buffer, coherence);
-                             });
-}
-
 bool NeedsTimeCleared(const Handle& handle) {
   return IsCephfs(handle.tree->root->mount.info) && !handle.fixed_modification_time;
 }
 
+}  // namespace
+
+Task<SystemResult<std::size_t>> DataJobs::RunReadJob(CachedDescriptor& entry, std::uint64_t offset,
+                                                     std::span<char> buffer) {
+  const DataAccess access(entry, false);
+  const Coherence coherence = access.is_cache_valid ? Coherence::kSkipped : Coherence::kEnforced;
+  return storage_.Run(GetJobKey(entry.handle), GetJobLength(buffer.size()),
+                      [=](FileSystem& file_system) {
+                        access.SelectCredentials(file_system);
+                        return file_system.ReadFile(access.file, offset, buffer, coherence);
+                      });
+}
+
 // Precedes a write or a change of size.
-Task<SystemResult<>> ClearModificationTime(EffectToken /*token*/, Context& context,
-                                           CachedDescriptor& entry) {
+Task<SystemResult<>> DataJobs::ClearModificationTime(EffectToken /*token*/,
+                                                     CachedDescriptor& entry) {
   const MountInfo& mount = entry.handle.tree->root->mount.info;
-  const SystemResult<bool> is_cleared = co_await context.storage.Run(
+  const SystemResult<bool> is_cleared = co_await storage_.Run(
       GetJobKey(entry.handle), JobLength::kShort, [&](FileSystem& file_system) {
         return ClearExplicitTime(file_system, mount, *entry.descriptor);
       });
-  if (is_cleared != false) context.modifications.RecordAttributeChange(entry.handle);
+  if (is_cleared != false) modifications_.RecordAttributeChange(entry.handle);
   co_return is_cleared.map([](bool) {});
 }
 
 // Follows a write or a change of size. A job that finds another time afterwards has raced with
 // SetAttributes, whose time it may have overwritten.
-Task<SystemResult<>> RestoreModificationTime(EffectToken /*token*/, Context& context,
-                                             CachedDescriptor& entry) {
+Task<SystemResult<>> DataJobs::RestoreModificationTime(EffectToken /*token*/,
+                                                       CachedDescriptor& entry) {
   std::optional<FileTime> restored_time;
   const auto& fixed_time = entry.handle.fixed_modification_time;
   const MountInfo& mount = entry.handle.tree->root->mount.info;
   while (fixed_time && restored_time != *fixed_time) {
     restored_time = *fixed_time;
     bool has_written_attribute = false;
-    const auto result = co_await context.storage.Run(
+    const auto result = co_await storage_.Run(
         GetJobKey(entry.handle), JobLength::kShort, [&](FileSystem& file_system) {
           return SetTrackedArchiveAttribute(file_system, *entry.descriptor)
               .and_then([&](bool has_written) {
@@ -81,7 +86,7 @@ Task<SystemResult<>> RestoreModificationTime(EffectToken /*token*/, Context& con
               })
               .map([&](bool has_written) { has_written_attribute |= has_written; });
         });
-    if (has_written_attribute) context.modifications.RecordAttributeChange(entry.handle);
+    if (has_written_attribute) modifications_.RecordAttributeChange(entry.handle);
     if (!result) co_return result;
   }
   co_return {};
@@ -89,31 +94,30 @@ Task<SystemResult<>> RestoreModificationTime(EffectToken /*token*/, Context& con
 
 // If the volume was full or read-only when it was probed, a transfer's `error` is the first sign
 // that it rejects unaligned direct transfers. Returns true if the descriptor is now buffered.
-Task<bool> TryDisableDirectIo(Context& context, CachedDescriptor& entry, std::errc error) {
+Task<bool> DataJobs::TryDisableDirectIo(CachedDescriptor& entry, std::errc error) {
   Handle& handle = entry.handle;
   const ShareRoot& root = *handle.tree->root;
   if (error != std::errc::invalid_argument || root.mount.info.is_local ||
       (root.mount.is_probed && root.io_mode == IoMode::kDirect) ||
-      co_await context.descriptors.SyncWrites(handle) != Status::kSuccess) {
+      co_await descriptors_.SyncWrites(handle) != Status::kSuccess) {
     co_return false;
   }
   const DataAccess access(entry, false);
   const OpenMode mode = GetOpenMode(GetAccessClasses(handle.access));
-  co_return co_await context.storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+  co_return co_await storage_.Run(GetJobKey(handle), [&](FileSystem& file_system) {
     access.SelectCredentials(file_system);
     return file_system.ReopenFile(access.file, mode, IoMode::kBuffered).has_value();
   });
 }
 
 // A write has failed with `error`. Returns that error if it was the report of earlier writes' loss.
-Task<SystemResult<>> VerifyUnsyncedWrites(Context& context, CachedDescriptor& entry,
-                                          std::errc error) {
+Task<SystemResult<>> DataJobs::VerifyUnsyncedWrites(CachedDescriptor& entry, std::errc error) {
   const std::unique_ptr<WriteChecksums> writes = std::move(entry.unsynced_writes);
   if (!writes || writes->IsEmpty()) co_return {};
   const Descriptor file = *entry.descriptor;
   const IoMode io_mode = entry.handle.tree->root->io_mode;
   const SystemResult<bool> is_intact =
-      co_await context.storage.Run(GetJobKey(entry.handle), [&](FileSystem& file_system) {
+      co_await storage_.Run(GetJobKey(entry.handle), [&](FileSystem& file_system) {
         return file_system.SyncFile(file)
             .and_then([&] { return file_system.DiscardCachedData(file); })
             .and_then([&] { return file_system.OpenFile(file, "", OpenMode::kRead, io_mode); })
@@ -128,11 +132,11 @@ Task<SystemResult<>> VerifyUnsyncedWrites(Context& context, CachedDescriptor& en
 // On network storage, publishes the write. The client can repeat a write that fails, but not the
 // earlier ones that its error may concern, so their loss fails the handle.
 template <typename Write>
-Task<SystemResult<>> WriteAndPublish(EffectToken /*token*/, Context& context,
-                                     CachedDescriptor& entry, locking::ByteRange range,
-                                     std::string_view data, Write write) {
-  co_await context.descriptors.BeginWrite(entry);
-  const records::ScopedLock call = context.lost_writes.TrackCall(entry.file);
+Task<SystemResult<>> DataJobs::WriteAndPublish(EffectToken /*token*/, CachedDescriptor& entry,
+                                               locking::ByteRange range, std::string_view data,
+                                               Write write) {
+  co_await descriptors_.BeginWrite(entry);
+  const records::ScopedLock call = lost_writes_.TrackCall(entry.file);
   const DataAccess access(entry, true);
   const bool needs_checksum = !data.empty() && !HasAny(entry.handle.share, Access::kWrite);
   if (entry.unsynced_writes)
@@ -140,7 +144,7 @@ Task<SystemResult<>> WriteAndPublish(EffectToken /*token*/, Context& context,
   const std::uint64_t earlier_write_count = entry.write_count;
   std::size_t checksum = 0;
   SystemResult<> published;
-  SystemResult<> result = co_await context.storage.Run(
+  SystemResult<> result = co_await storage_.Run(
       GetJobKey(entry.handle), GetJobLength(range.length), [&](FileSystem& file_system) {
         if (needs_checksum) checksum = WriteChecksums::ComputeChecksum(data);
         access.SelectCredentials(file_system);
@@ -160,62 +164,63 @@ Task<SystemResult<>> WriteAndPublish(EffectToken /*token*/, Context& context,
   } else if (!result && is_buffered && entry.write_count != earlier_write_count) {
     earlier_writes = result;
   } else if (!result && result.error() != std::errc::invalid_argument) {
-    earlier_writes = co_await VerifyUnsyncedWrites(context, entry, result.error());
+    earlier_writes = co_await VerifyUnsyncedWrites(entry, result.error());
   }
   if (!earlier_writes) {
-    co_await context.lost_writes.ReportLoss(entry.handle, earlier_writes.error());
+    co_await lost_writes_.ReportLoss(entry.handle, earlier_writes.error());
   } else if (!published) {
-    co_await context.lost_writes.ReportLoss(entry.file, published.error());
+    co_await lost_writes_.ReportLoss(entry.file, published.error());
   }
 
   if (result && entry.concurrent_write_error) result = Fail(*entry.concurrent_write_error);
-  if (result) context.descriptors.MarkWritten(entry);
+  if (result) descriptors_.MarkWritten(entry);
   if (result && needs_checksum) {
     if (!entry.unsynced_writes) entry.unsynced_writes = std::make_unique<WriteChecksums>();
     entry.unsynced_writes->AddWrite(range.offset, range.length, checksum);
   }
-  context.descriptors.EndWrite(entry);
+  descriptors_.EndWrite(entry);
   co_return result;
 }
 
 // Runs `write(file_system, descriptor)`, which changes `range`, in a job. `data` is what it writes,
 // or empty.
 template <typename Write>
-Task<SystemResult<>> RunWriteJob(EffectToken token, Context& context, CachedDescriptor& entry,
-                                 locking::ByteRange range, std::string_view data, Write write) {
+Task<SystemResult<>> DataJobs::RunWriteJob(EffectToken token, CachedDescriptor& entry,
+                                           locking::ByteRange range, std::string_view data,
+                                           Write write) {
   if (NeedsTimeCleared(entry.handle)) {
-    if (const auto cleared = co_await ClearModificationTime(token, context, entry); !cleared)
+    if (const auto cleared = co_await ClearModificationTime(token, entry); !cleared)
       co_return cleared;
   }
   const DataAccess access(entry, true);
   SystemResult<> written;
   if (access.is_local) {
-    written = co_await context.storage.Run(GetJobKey(entry.handle), GetJobLength(range.length),
-                                           [&](FileSystem& file_system) {
-                                             access.SelectCredentials(file_system);
-                                             return write(file_system, access.file);
-                                           });
-    if (written) context.descriptors.MarkWritten(entry);
+    written = co_await storage_.Run(GetJobKey(entry.handle), GetJobLength(range.length),
+                                    [&](FileSystem& file_system) {
+                                      access.SelectCredentials(file_system);
+                                      return write(file_system, access.file);
+                                    });
+    if (written) descriptors_.MarkWritten(entry);
   } else {
-    written = co_await WriteAndPublish(token, context, entry, range, data, write);
+    written = co_await WriteAndPublish(token, entry, range, data, write);
   }
   entry.handle.is_modified = true;  // A write that has failed may have been applied in part.
   SystemResult<> restored;
   if (entry.handle.fixed_modification_time)
-    restored = co_await RestoreModificationTime(token, context, entry);
+    restored = co_await RestoreModificationTime(token, entry);
   co_return written ? restored : written;
 }
 
-Task<SystemResult<>> RunTruncationJob(EffectToken token, Context& context, CachedDescriptor& entry,
-                                      std::uint64_t size) {
+Task<SystemResult<>> DataJobs::RunTruncationJob(EffectToken token, CachedDescriptor& entry,
+                                                std::uint64_t size) {
   if (NeedsTimeCleared(entry.handle)) {
-    if (const auto cleared = co_await ClearModificationTime(token, context, entry); !cleared)
+    if (const auto cleared = co_await ClearModificationTime(token, entry); !cleared)
       co_return cleared;
   }
   const DataAccess access(entry, true);
   bool is_applied = false;  // A truncation can fail after its effect.
   const SystemResult<> truncated =
-      co_await context.storage.Run(GetJobKey(entry.handle), [&](FileSystem& file_system) {
+      co_await storage_.Run(GetJobKey(entry.handle), [&](FileSystem& file_system) {
         access.SelectCredentials(file_system);
         const SystemResult<> result = file_system.TruncateFile(access.file, size);
         is_applied =
@@ -224,71 +229,69 @@ Task<SystemResult<>> RunTruncationJob(EffectToken token, Context& context, Cache
       });
   entry.handle.is_modified = true;
   if (entry.unsynced_writes) entry.unsynced_writes->RemoveWrites(size, kMaxOffset);
-  if (is_applied) context.descriptors.MarkWritten(entry);
+  if (is_applied) descriptors_.MarkWritten(entry);
   if (!truncated) co_return truncated;
-  co_return co_await RestoreModificationTime(token, context, entry);
+  co_return co_await RestoreModificationTime(token, entry);
 }
 
 // See RunWriteJob.
 template <typename Write>
-Task<Status> ChangeRange(Context& context, CachedDescriptor& entry, locking::ByteRange range,
-                         std::string_view data, Write write) {
+Task<Status> DataJobs::ChangeRange(CachedDescriptor& entry, locking::ByteRange range,
+                                   std::string_view data, Write write) {
   if (entry.cache_use != CacheUse::kForbidden)
-    co_await context.descriptors.PrepareTransfer(entry, range.length);
+    co_await descriptors_.PrepareTransfer(entry, range.length);
   const auto change = [&](EffectToken token) -> Task<Status> {
-    SystemResult<> result = co_await RunWriteJob(token, context, entry, range, data, write);
-    if (!result && co_await TryDisableDirectIo(context, entry, result.error()))
-      result = co_await RunWriteJob(token, context, entry, range, data, write);
+    SystemResult<> result = co_await RunWriteJob(token, entry, range, data, write);
+    if (!result && co_await TryDisableDirectIo(entry, result.error()))
+      result = co_await RunWriteJob(token, entry, range, data, write);
     co_return ToStatus(result);
   };
-  co_return co_await context.modifications.RunChange(entry.handle, Modification::kData, change);
+  co_return co_await modifications_.RunChange(entry.handle, Modification::kData, change);
 }
 
-}  // namespace
-
-Task<Result<std::uint64_t>> ReadSize(Context& context, const CachedDescriptor& entry) {
-  const auto metadata = co_await context.storage.Run(
+Task<Result<std::uint64_t>> DataJobs::ReadSize(const CachedDescriptor& entry) {
+  const auto metadata = co_await storage_.Run(
       GetJobKey(entry.handle), JobLength::kShort,
       [&](FileSystem& file_system) { return file_system.GetMetadata(*entry.descriptor); });
   if (!metadata) co_return Fail(ToStatus(metadata));
   co_return metadata->size;
 }
 
-Task<Result<std::size_t>> ReadData(Context& context, CachedDescriptor& entry, std::uint64_t offset,
-                                   std::span<char> buffer) {
+Task<Result<std::size_t>> DataJobs::ReadData(CachedDescriptor& entry, std::uint64_t offset,
+                                             std::span<char> buffer) {
   if (entry.cache_use != CacheUse::kForbidden)
-    co_await context.descriptors.PrepareTransfer(entry, buffer.size());
-  SystemResult<std::size_t> byte_count = co_await RunReadJob(context, entry, offset, buffer);
-  if (!byte_count && co_await TryDisableDirectIo(context, entry, byte_count.error()))
-    byte_count = co_await RunReadJob(context, entry, offset, buffer);
+    co_await descriptors_.PrepareTransfer(entry, buffer.size());
+  SystemResult<std::size_t> byte_count = co_await RunReadJob(entry, offset, buffer);
+  if (!byte_count && co_await TryDisableDirectIo(entry, byte_count.error()))
+    byte_count = co_await RunReadJob(entry, offset, buffer);
   if (!byte_count) co_return Fail(ToStatus(byte_count));
   co_return *byte_count;
 }
 
-Task<Status> WriteData(Context& context, CachedDescriptor& entry, std::uint64_t offset,
-                       std::string_view data) {
-  return ChangeRange(context, entry, {offset, data.size()}, data,
+Task<Status> DataJobs::WriteData(CachedDescriptor& entry, std::uint64_t offset,
+                                 std::string_view data) {
+  return ChangeRange(entry, {offset, data.size()}, data,
                      [offset, data](FileSystem& file_system, Descriptor file) {
                        return file_system.WriteFile(file, offset, data, Coherence::kSkipped);
                      });
 }
 
-Task<Status> PunchHole(Context& context, CachedDescriptor& entry, locking::ByteRange range) {
+Task<Status> DataJobs::PunchHole(CachedDescriptor& entry, locking::ByteRange range) {
   bool is_supported = true;
   const auto punch = [&](FileSystem& file_system, Descriptor file) {
     const SystemResult<> punched = file_system.PunchHole(file, range.offset, range.length);
     is_supported = punched != Fail(std::errc::operation_not_supported);
     return is_supported ? punched : SystemResult<>();
   };
-  const Status status = co_await ChangeRange(context, entry, range, {}, punch);
+  const Status status = co_await ChangeRange(entry, range, {}, punch);
   co_return status == Status::kSuccess && !is_supported ? Status::kNotSupported : status;
 }
 
-Task<Status> TruncateData(Context& context, CachedDescriptor& entry, std::uint64_t size) {
-  const auto truncate = [&context, &entry, size](EffectToken token) -> Task<Status> {
-    co_return ToStatus(co_await RunTruncationJob(token, context, entry, size));
+Task<Status> DataJobs::TruncateData(CachedDescriptor& entry, std::uint64_t size) {
+  const auto truncate = [this, &entry, size](EffectToken token) -> Task<Status> {
+    co_return ToStatus(co_await RunTruncationJob(token, entry, size));
   };
-  return context.modifications.RunChange(entry.handle, Modification::kData, truncate);
+  return modifications_.RunChange(entry.handle, Modification::kData, truncate);
 }
 
 }  // namespace godwit::files

@@ -1,26 +1,30 @@
 #include "files/io/replaced_files.h"
 
+#include "file_store/descriptor_budget.h"
 #include "file_store/hidden_links.h"
-#include "files/context.h"
+#include "files/handles/handle_table.h"
+#include "files/handles/link_locator.h"
+#include "records/lock_service.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 
-Task<Status> CheckFileIsNamed(Context& context, Handle& handle) {
-  const locking::LinkState* link = context.locks.FindLinkState(*handle.claim);
+Task<Status> ReplacedFiles::CheckFileIsNamed(Handle& handle) {
+  const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
   if (link == nullptr || link->FindHiddenName() == nullptr) co_return Status::kSuccess;
   // The replacement may be in progress, or have failed, and the file can have other hard links.
-  const HandleTable::Call call(context.handles, handle);
-  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount, GetJobKey(handle));
+  const HandleTable::Call call(handles_, handle);
+  DescriptorBudget::Permit permit(budget_, Location::kDescriptorCount, GetJobKey(handle));
   co_await permit.Acquire();
-  auto location = co_await context.locator.LocateLink(handle, std::nullopt);
+  auto location = co_await locator_.LocateLink(handle, std::nullopt);
   if (!location) co_return location.error();
   if (!IsInternalName(GetLastName(GetParentPath(location->path)))) co_return Status::kSuccess;
   if (location->metadata->link_count == 1) co_return Status::kDeletePending;
   location->CloseDescriptors();
-  const std::set<std::string> root_paths = context.roots.GetProtectedPaths().ListOverlappingRoots(
-      GetParentPath(GetParentPath(location->path)));
+  const std::set<std::string> root_paths =
+      roots_.GetProtectedPaths().ListOverlappingRoots(GetParentPath(GetParentPath(location->path)));
   const SystemResult<bool> is_unnamed =
-      co_await context.storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+      co_await storage_.Run(GetJobKey(handle), [&](FileSystem& file_system) {
         return HasOnlyHiddenLinks(file_system, root_paths, handle.identity);
       });
   if (!is_unnamed) co_return Status::kUnexpectedIoError;

@@ -1,4 +1,4 @@
-// CreateNewFile.
+#include "files/open/file_creator.h"
 
 #include "effects/concurrent_tasks.h"
 #include "effects/interruption.h"
@@ -6,7 +6,7 @@
 #include "file_store/creation_jobs.h"
 #include "file_store/entry_jobs.h"
 #include "file_store/open_jobs.h"
-#include "files/open/open_attempt.h"
+#include "files/context.h"
 #include "files/open/open_rules.h"
 #include "namespace/transactions/addition_locks.h"
 #include "namespace/transactions/deletion.h"
@@ -22,9 +22,9 @@ constexpr std::size_t kMaxRejectedInodeCount = 8;
 
 class FileCreator {
  public:
-  explicit FileCreator(OpenAttempt& attempt)
+  FileCreator(Context& context, OpenAttempt& attempt)
       : attempt_(attempt),
-        context_(attempt.context),
+        context_(context),
         tree_(attempt.tree),
         options_(attempt.options),
         location_(attempt.location),
@@ -155,13 +155,13 @@ class FileCreator {
                              /*is_directory=*/false);
         });
     if (removed != true) co_return false;
-    co_await ReportNameChange(context_, tree_, {.old_path = location_.path});
+    co_await context_.reporter.ReportNameChange(tree_, {.old_path = location_.path});
     co_return (co_await context_.directory_syncer.SyncNames(location_.parent)).has_value();
   }
 
   Task<> ReportCreation(Status status) {
-    return ReportNameChange(
-        context_, tree_,
+    return context_.reporter.ReportNameChange(
+        tree_,
         {.new_path = location_.path,
          .is_directory = is_directory_,
          .descriptor = location_.permissions ? location_.permissions->descriptor : nullptr},
@@ -192,7 +192,7 @@ class FileCreator {
         // It only keeps the close from waiting for a restored deletion, which can be abandoned too.
         const auto reuse_lock =
             co_await AwaitUnlessUrgent(context_.locks.LockName(GetInodeReuseLockKey(location_)));
-        std::ignore = co_await attempt_.service.Close(attempt_.AddHandle(*grant->claim));
+        std::ignore = co_await context_.handle_closer.Close(attempt_.AddHandle(*grant->claim));
       }
       if (is_directory_ && !is_withdrawn && !has_intent && !co_await HasHandleOfRemovedFile())
         co_return co_await OpenRecord(/*repeats_conflicts=*/true);
@@ -212,14 +212,14 @@ class FileCreator {
       if (created == Fail(std::errc::directory_not_empty))
         co_return co_await OpenRecord(/*repeats_conflicts=*/true);
       if (!created) {
-        co_await ReportNameChange(context_, tree_,
-                                  {.old_path = location_.path, .is_directory = is_directory_},
-                                  Status::kUnexpectedIoError);
+        co_await context_.reporter.ReportNameChange(
+            tree_, {.old_path = location_.path, .is_directory = is_directory_},
+            Status::kUnexpectedIoError);
         co_return Fail(ToStatus(created));
       }
       if (!can_reject) {
-        co_await ReportNameChange(context_, tree_,
-                                  {.old_path = location_.path, .is_directory = is_directory_});
+        co_await context_.reporter.ReportNameChange(
+            tree_, {.old_path = location_.path, .is_directory = is_directory_});
         co_return Fail(has_intent ? Status::kRetry : Status::kWithdrawn);
       }
       // A listing can have missed the name meanwhile.
@@ -244,7 +244,7 @@ class FileCreator {
     records::OpenRequest request = attempt_.MakeRecordRequest(GetAccessClasses(options_.access));
     request.lease.wait = nullptr;  // This loop polls.
     Result<records::ScopedLock> reuse_lock;
-    AttemptSequence attempts(context_, kReusedInodeTimeout);
+    AttemptSequence attempts(context_.retries, kReusedInodeTimeout);
     const auto open_record = [&]() -> Task<Result<records::OpenGrant>> {
       auto result = co_await context_.locks.Open(location_.GetFileKey(), request);
       if (result || result.error() != Status::kInvalidParameter) co_return result;
@@ -336,8 +336,8 @@ class FileCreator {
 
 }  // namespace
 
-Task<Result<OpenResult>> CreateNewFile(OpenAttempt& attempt) {
-  co_return co_await FileCreator(attempt).Run();
+Task<Result<OpenResult>> CreateNewFile(Context& context, OpenAttempt& attempt) {
+  co_return co_await FileCreator(context, attempt).Run();
 }
 
 }  // namespace godwit::files

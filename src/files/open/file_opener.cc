@@ -1,417 +1,195 @@
-// OpenExistingFile.
-//
-// The access check and the record's grant rest on a lookup that locks nothing, so the open then
-// verifies that lookup. A handle with data access does so by opening its descriptor by name, unless
-// the lookup has left one; any other asks the directory's record.
+#include "files/open/file_opener.h"
 
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
-#include "file_store/creation_jobs.h"
-#include "file_store/open_jobs.h"
-#include "file_store/stream_format.h"
+#include "file_store/client_attributes.h"
+#include "file_store/descriptor_budget.h"
+#include "files/descriptors/descriptor_cache.h"
+#include "files/handles/handle_closer.h"
+#include "files/handles/handle_table.h"
+#include "files/open/directory_completer.h"
+#include "files/open/existing_file_opener.h"
 #include "files/open/open_attempt.h"
 #include "files/open/open_rules.h"
-#include "files/streams/streams.h"
-#include "namespace/transactions/naming_rules.h"
-#include "namespace/transactions/removed_names.h"
+#include "namespace/intents/recovery_gate.h"
+#include "namespace/resolution/nested_volumes.h"
+#include "namespace/resolution/path_resolver.h"
+#include "namespace/transactions/attempt_sequence.h"
+#include "namespace/transactions/rename_barriers.h"
+#include "records/lock_service.h"
 
 namespace godwit::files {
 namespace {
 
-using locking::Access;
-
-// Between hosts. Beyond it, a direct change of only an ACL can go unnoticed until its value
-// expires.
-constexpr Duration kMaxClockDifference = 30s;
-
-constexpr AccessMask kModifyingAccess = AccessMask::kWriteData | AccessMask::kAppendData |
-                                        AccessMask::kWriteExtendedAttributes |
-                                        AccessMask::kWriteAttributes | AccessMask::kDelete |
-                                        AccessMask::kWritePermissions | AccessMask::kWriteOwner;
-
-class FileOpener {
- public:
-  FileOpener(OpenAttempt& attempt, AccessMask access_limit)
-      : attempt_(attempt),
-        context_(attempt.context),
-        tree_(attempt.tree),
-        location_(attempt.location),
-        requested_options_(attempt.options),
-        access_limit_(access_limit),
-        has_abandoned_handle_(context_.abandoned.HasHandle(location_.GetFileKey())) {}
-
-  Task<Result<OpenResult>> Run() {
-    const OpenOptions& options = attempt_.options;
-    if (options.disposition == Disposition::kCreate) co_return Fail(co_await RefuseCreation());
-    if (HasAny(options.access, AccessMask::kDelete | AccessMask::kMaximumAllowed)) {
-      const Status status = co_await CheckStorageWriteAccess(context_, tree_, location_.parent);
-      if (status != Status::kSuccess) co_return Fail(status);
-    }
-    const auto access = CheckAccess();
-    if (!access) co_return Fail(access.error());
-    attempt_.options.access = *access;
-    if (HasAny(*access, kModifyingAccess) || IsTruncating(options.disposition) ||
-        options.can_modify_stream) {
-      const Status status = co_await context_.resolver.VerifyDirectory(tree_, location_.parent);
-      if (status != Status::kSuccess) co_return Fail(status);
-    }
-    if (IsDirectory(*location_.metadata) && HasAny(*access, AccessMask::kReadData)) {
-      Directory directory{.file_system_id = tree_.options.file_system_id,
-                          .metadata = *location_.metadata,
-                          .permissions = location_.permissions,
-                          .path = location_.path};
-      const Status status =
-          co_await context_.resolver.CheckStorageAccess(tree_, directory, OpenMode::kRead);
-      if (status != Status::kSuccess) co_return Fail(status);
-    }
-
-    records::OpenRequest request = attempt_.MakeRecordRequest(GetInitialAccess(options));
-    // A caller who can write neither the directory nor the file must not exclude other readers.
-    if (!HasAny(request.mode.access, Access::kWrite) && !HasAny(options.share, Access::kRead) &&
-        !CanAddEntry(tree_, location_.parent, /*is_directory=*/false)) {
-      request.mode.share = request.mode.share | Access::kRead;
-    }
-    // A directory loses its marker early, so any open that can conflict waits for its creator. No
-    // record has a value for it before that creator's open is granted.
-    if (IsDirectory(*location_.metadata) && request.mode.access != Access::kNone &&
-        !location_.is_root && !attempt_.name_lock && attempt_.HasReadStorage()) {
-      auto lock = co_await AwaitInterruptibly(
-          context_.locks.LockName(location_.GetNameKey(), locking::RangeMode::kShared));
-      if (!lock) co_return Fail(lock.error());
-      attempt_.name_lock = *std::move(lock);
-    }
-    context_.profiler.CountRequest(&FileActivity::open_count, location_.GetFileKey(),
-                                   location_.path);
-    const auto grant = co_await context_.locks.Open(location_.GetFileKey(), request);
-    if (!grant) co_return Fail(co_await VerifyRefusal(request, grant.error()));
-    attempt_.name_lock.reset();
-
-    Handle& handle = attempt_.AddHandle(*grant->claim);
-    const Status status = co_await PrepareFile(handle);
-    if (status != Status::kSuccess) {
-      co_await attempt_.CloseHandle(handle);
-      co_return Fail(status);
-    }
-    const CreateAction action = GetActionOnExistingFile(options.disposition);
-    attempt_.CompleteHandle(handle, action);
-    if (GetAccessClasses(options.access) != request.mode.access)
-      co_await context_.locks.ReduceAccess(*grant->claim, GetAccessClasses(options.access));
-    if (action != CreateAction::kOpened) {
-      using enum notification::Filter;
-      const auto filter = kDataFilter | kAttributes;
-      co_await ReportModification(
-          context_, handle,
-          options.client_attributes.empty() ? filter : filter | kExtendedAttributes);
-      for (const std::string& name : stream_names_)
-        co_await ReportStreamChange(context_, handle, name, notification::Action::kStreamRemoved);
-    }
-    co_return OpenResult{
-        &handle, action, grant->version, GetInfo(),
-        options.needs_maximal_access ? GetMaximalAccess(tree_, location_) : AccessMask::kNone};
-  }
-
- private:
-  Result<AccessMask> CheckAccess() const {
-    return CheckExistingFile(tree_, location_, requested_options_).map([this](AccessMask access) {
-      return access & access_limit_;
-    });
-  }
-
-  FileInfo GetInfo() const { return ToFileInfo(*location_.metadata, location_.attributes.value()); }
-
-  // Unlike the path, it is equal in all mounts.
-  locking::NameHash GetLinkHash() const { return location_.GetLinkHash(*location_.metadata); }
-
-  JobKey GetJobKey() const {
-    return MakeFileJobKey(tree_.options.file_system_id, location_.metadata->inode);
-  }
-
-  Task<Status> RefuseCreation() {
-    const records::OpenRequest request{.name = GetLinkHash()};
-    const Status status = co_await context_.locks.ProbeOpen(location_.GetFileKey(), request);
-    co_return co_await VerifyRefusal(
-        request, status == Status::kSuccess ? Status::kObjectNameCollision : status);
-  }
-
-  // A refusal is no answer if its cause may be a handle that no client holds, or if the file has
-  // lost the name.
-  Task<Status> VerifyRefusal(records::OpenRequest request, Status refusal) {
-    if (refusal == Status::kObjectNameCollision && context_.gate.IsBlocked(location_.path))
-      co_return attempt_.attempts.HandleRecordStatus(Status::kRetry);
-    AttemptSequence& attempts = attempt_.attempts;
-    const records::RecordKey key = location_.GetFileKey();
-    if (refusal == Status::kRetry || refusal == Status::kCancelled || refusal == Status::kWithdrawn)
-      co_return attempts.HandleRecordStatus(refusal);
-    if (has_abandoned_handle_) co_return attempts.RetryAfterPendingCloses(key);
-    if (refusal == Status::kOtherLinkConflict)
-      refusal = co_await attempts.HandleOtherLinkConflict(key, request);
-    if (refusal == Status::kRetry || co_await context_.resolver.IsUnchanged(location_))
-      co_return refusal;
-
-    Status status = co_await attempt_.OpenParent();
-    if (status != Status::kSuccess) co_return status;
-    status = co_await context_.storage.Run(
-        GetJobKey(), JobLength::kShort,
-        [this](FileSystem& file_system) { return VerifyName(file_system, location_); });
-    if (status == Status::kRetry) co_await DiscardCachedValue();
-    co_return status == Status::kSuccess ? refusal : status;
-  }
-
-  bool IsRecoveryPending() const {
-    return context_.gate.IsBlocked(location_.path) ||
-           context_.gate.IsFileBlocked(location_.GetFileKey());
-  }
-
-  // The grant can have followed the loss of the link's deletion, or its renamer's death. It is kept
-  // meanwhile, because it may already have caused a refusal.
-  Task<Status> WaitForRecovery(const Handle& handle) {
-    RecoveryGate& gate = context_.gate;
-    Status status = co_await gate.WaitForGlobalBlocks();
-    if (status != Status::kSuccess || !IsRecoveryPending()) co_return status;
-    status = (co_await AwaitInterruptibly(gate.WaitForPath(location_.path)))
-                 .value_or(Status::kWithdrawn);
-    if (status == Status::kSuccess)
-      status = (co_await AwaitInterruptibly(gate.WaitForFile(GetFileKey(handle))))
-                   .value_or(Status::kWithdrawn);
-    co_return IsDeletePending(handle) ? Status::kDeletePending : status;
-  }
-
-  bool IsDeletePending(const Handle& handle) const {
-    const locking::LinkState* link = context_.locks.FindLinkState(*handle.claim);
-    return link != nullptr && link->is_delete_pending;
-  }
-
-  // Returns true if a rename by link and unlink may have made only its link. It can undo that.
-  bool IsNameTentative(const Handle& handle) const {
-    const locking::LinkState* link = context_.locks.FindLinkState(*handle.claim);
-    return !handle.is_directory && location_.metadata->link_count > 1 && link != nullptr &&
-           link->names.size() > 1 && link->names.back().hash == GetLinkHash();
-  }
-
-  Task<Status> WaitForTentativeName(const Handle& handle) {
-    const auto lock = co_await AwaitInterruptibly(
-        context_.locks.LockName(location_.GetNameKey(), locking::RangeMode::kShared));
-    if (!lock) co_return lock.error();
-    const auto names = GetCandidateNames(handle, context_.locks.FindLinkState(*handle.claim));
-    const bool has_name = std::ranges::count(names, GetLinkHash(), &locking::LinkName::hash) > 0;
-    co_return has_name ? Status::kSuccess : Status::kRetry;
-  }
-
-  // Returns true if this user's creation of the file has died before it stored the permissions.
-  bool IsRepeatedCreation() const {
-    const FileMetadata& file = *location_.metadata;
-    return file.mode == (kIncompleteMode | kCreationMarker) && HasCreationMarker(file) &&
-           file.size == 0 && CanCreate(attempt_.options.disposition) &&
-           !location_.permissions.value().is_stored &&
-           file.uid == GetNewOwner(tree_, location_.parent.permissions.value()).uid;
-  }
-
-  // Requires: the attribute lock.
-  Task<Status> CompleteCreation(Handle& handle) {
-    auto permissions = co_await PlanCreation(context_.removed_entries, tree_, location_,
-                                             /*is_directory=*/false, attempt_.options.descriptor);
-    if (!permissions) co_return permissions.error();
-    if (!*permissions) co_return Status::kSuccess;
-    location_.permissions = *std::move(permissions);
-    co_return co_await context_.modifications.RunModification(
-        handle, Modification::kPermissions,
-        context_.storage.Run(GetJobKey(), [&](FileSystem& file_system) {
-          return GetStatus(
-              CompleteEntry(file_system, context_.closer, tree_, std::nullopt, location_)
-                  .map([&](const EntryValue& value) { location_.metadata = value.metadata; }));
-        }));
-  }
-
-  Task<Status> PrepareFile(Handle& handle) {
-    if (IsNameTentative(handle)) {
-      was_name_tentative_ = true;
-      if (const Status status = co_await WaitForTentativeName(handle); status != Status::kSuccess)
-        co_return status;
-    }
-    if (IsRecoveryPending()) {
-      if (const Status status = co_await WaitForRecovery(handle); status != Status::kSuccess)
-        co_return status;
-    }
-    const OpenOptions& options = attempt_.options;
-    if ((HasAny(GetInitialAccess(options), Access::kWrite) || options.can_modify_stream) &&
-        context_.delayed_deletions.HasDeletion(GetFileKey(handle))) {
-      if (!co_await AwaitInterruptibly(
-              context_.delayed_deletions.WaitForDeletions(GetFileKey(handle))))
-        co_return Status::kWithdrawn;
-      if (IsDeletePending(handle)) co_return Status::kDeletePending;
-    }
-    const bool is_truncating = IsTruncating(options.disposition);
-    // The holders of these two can need a permit, so they precede that of VerifyFile.
-    WriteReservation reservation;
-    Result<records::ScopedLock> attribute_lock;
-    if (is_truncating) {
-      const Status status = co_await reservation.Reserve(
-          context_.locks, *handle.claim,
-          {locking::MakeUnboundedRange(0), locking::RangeMode::kResize});
-      if (status != Status::kSuccess) co_return status;
-    }
-    const bool can_write =
-        !handle.is_directory && HasAny(GetInitialAccess(options), Access::kWrite);
-    const bool needs_creation_time =
-        can_write && IsCreationTimeDerived(*location_.metadata, location_.attributes.value());
-    const bool may_complete = can_write && IsRepeatedCreation();
-    if (needs_creation_time || is_truncating || may_complete)
-      attribute_lock = co_await AwaitInterruptibly(
-          context_.locks.LockName(GetAttributeLockKey(GetFileKey(handle))));
-    if (!attribute_lock) co_return attribute_lock.error();
-    Status status = co_await VerifyFile(handle);
-    if (status == Status::kSuccess && may_complete && IsRepeatedCreation())
-      status = co_await CompleteCreation(handle);
-    if (status == Status::kSuccess && is_truncating) status = co_await CheckStreamsClosed(handle);
-    if (status != Status::kSuccess) co_return status;
-
-    if (is_truncating) {
-      co_return co_await context_.modifications.RunChange(
-          handle, Modification::kAttributes,
-          [&](EffectToken token) { return OverwriteFile(token, needs_creation_time); });
-    }
-    const bool needs_tracking =
-        can_write && NeedsModificationTracking(*location_.metadata, location_.attributes.value());
-    if (needs_tracking || needs_creation_time) {
-      // No client can observe these, so they do not commit the request.
-      status = co_await context_.modifications.RunModification(
-          handle, Modification::kAttributes,
-          context_.storage.Run(GetJobKey(), [&](FileSystem& file_system) {
-            if (needs_creation_time) StoreCreationTime(file_system, location_);
-            return needs_tracking ? StartModificationTracking(file_system, location_)
-                                  : Status::kSuccess;
-          }));
-    }
-    if (status != Status::kSuccess || !options.is_delete_on_close) co_return status;
-    const auto token = co_await BeginEffect();  // Nothing revokes that deletion.
-    co_return token ? Status::kSuccess : token.error();
-  }
-
-  Task<Status> OverwriteFile(EffectToken /*token*/, bool needs_creation_time) {
-    return context_.storage.Run(GetJobKey(), [this, needs_creation_time](FileSystem& file_system) {
-      if (needs_creation_time) StoreCreationTime(file_system, location_);
-      const bool has_cache_owners = location_.attributes->has_cache_owners;
-      Status status = PrepareOverwrite(file_system, tree_, attempt_.options, location_);
-      if (status == Status::kSuccess && has_cache_owners) {
-        status = ToStatus(CacheOwners::PrepareTruncation(file_system, *location_.descriptor,
-                                                         attempt_.options.lease));
-      }
-      return status == Status::kSuccess ? RemoveContent(file_system, tree_, location_) : status;
-    });
-  }
-
-  // An overwrite removes the streams. The attribute lock keeps them from being opened meanwhile.
-  Task<Status> CheckStreamsClosed(const Handle& handle) {
-    const auto keys =
-        co_await context_.storage.Run(GetJobKey(), JobLength::kShort, [&](FileSystem& file_system) {
-          return ExtendedAttributes::List(file_system, *location_.descriptor, "",
-                                          *location_.metadata);
-        });
-    if (!keys) co_return ToStatus(keys);
-    for (const std::string_view name : GetStreamNames(*keys)) {
-      const Status status = co_await context_.locks.ProbeOpen(
-          GetStreamKey(handle, name), {.mode = {Access::kAll, Access::kNone}});
-      if (status == Status::kRetry || status == Status::kWithdrawn)
-        co_return attempt_.attempts.HandleRecordStatus(status);
-      if (status != Status::kSuccess) co_return Status::kSharingViolation;
-      stream_names_.emplace_back(name);
-    }
-    co_return Status::kSuccess;
-  }
-
-  // Brings `location_` up to the time of the grant.
-  Task<Status> VerifyFile(const Handle& handle) {
-    const OpenMode mode = handle.is_directory || handle.is_special_file
-                              ? OpenMode::kPath
-                              : GetOpenMode(GetInitialAccess(attempt_.options));
-    if (mode == OpenMode::kPath && co_await context_.resolver.IsUnchanged(location_))
-      co_return Status::kSuccess;
-    if (co_await TryOpenLookupDescriptor(mode)) co_return Status::kSuccess;
-
-    const FileMetadata expected = *location_.metadata;
-    bool has_read_permissions = false;
-    const auto read_file = [&, rereads = CanChangeTimeHideChange()](FileSystem& file_system) {
-      return RefreshLocation(file_system, context_.closer, tree_, mode, rereads, location_)
-          .map([&](bool has_read) { has_read_permissions = has_read; });
-    };
-    Status status = co_await attempt_.OpenParent();
-    if (status == Status::kSuccess)
-      status = GetStatus(co_await context_.storage.Run(GetJobKey(), JobLength::kShort, read_file));
-    if (status != Status::kSuccess || has_read_permissions ||
-        location_.metadata->size != expected.size ||
-        location_.metadata->modification_time != expected.modification_time) {
-      co_await DiscardCachedValue();
-    }
-    if (status == Status::kRetry && co_await FollowRename(handle, mode))
-      status = GetStatus(co_await context_.storage.Run(GetJobKey(), JobLength::kShort, read_file));
-    if (status != Status::kSuccess || !has_read_permissions) co_return status;
-    co_return CheckAccess() == attempt_.options.access ? Status::kSuccess : Status::kRetry;
-  }
-
-  // On CephFS, a host whose clock is behind the file's change time leaves that time as it is.
-  bool CanChangeTimeHideChange() const {
-    if (attempt_.HasReadStorage()) return false;
-    const Scheduler& scheduler = context_.environment.scheduler;
-    const WallTime read_time =
-        scheduler.GetWallTime() - (scheduler.GetTime() - location_.read_time);
-    return location_.metadata->change_time > read_time - kMaxClockDifference;
-  }
-
-  // The lookup has read the storage during this request, so only the cluster can have outdated it.
-  Task<bool> TryOpenLookupDescriptor(OpenMode mode) {
-    const bool is_current =
-        location_.lookup_descriptor.IsOpen() && co_await context_.resolver.IsUnchanged(location_);
-    if (is_current) co_await attempt_.permit.Acquire();
-    // The permit may have been revoked meanwhile.
-    const OwnedDescriptor file = std::exchange(location_.lookup_descriptor, {});
-    if (!is_current || !file.IsOpen()) co_return false;
-    const auto opened =
-        co_await context_.storage.Run(GetJobKey(), JobLength::kShort, [&](FileSystem& file_system) {
-          return OpenAsUser(file_system, tree_, mode, location_, *file, "");
-        });
-    if (opened) location_.descriptor = OwnedDescriptor(context_.closer, *opened);
-    co_return opened.has_value();
-  }
-
-  // The storage contradicts the lookup. Unless a claim explains that, the change was a direct one.
-  Task<> DiscardCachedValue() {
-    if (attempt_.HasReadStorage() || !co_await context_.resolver.IsUnchanged(location_)) co_return;
-    std::ignore = co_await context_.claims.ClaimEntry(
-        location_.parent.GetKey(), location_.is_root ? kOwnEntryName : location_.GetName());
-  }
-
-  // An open that was granted before a rename follows the file, because its share mode may already
-  // have caused a refusal. So does one that was granted before a replacement. Returns false if its
-  // link has no other name, or no longer exists.
-  Task<bool> FollowRename(const Handle& handle, OpenMode mode) {
-    const locking::LinkState* link = context_.locks.FindLinkState(*handle.claim);
-    if (link == nullptr || link->names.empty() || was_name_tentative_) co_return false;
-    location_.CloseDescriptors();  // The permit covers one location.
-    auto location = co_await context_.locator.FindLink(handle, mode);
-    if (location) location_.descriptor = std::move(location->descriptor);
-    co_return location.has_value();
-  }
-
-  static Status GetStatus(const Result<void>& result) {
-    return result ? Status::kSuccess : result.error();
-  }
-
-  OpenAttempt& attempt_;
-  Context& context_;
-  const Tree& tree_;
-  Location& location_;
-  const OpenOptions requested_options_;
-  const AccessMask access_limit_;
-  const bool has_abandoned_handle_;  // The file had one before this attempt's record operation.
-  // If that rename is undone, the file has never had the requested name.
-  bool was_name_tentative_ = false;
-  std::vector<std::string> stream_names_;  // Of the streams that an overwrite removes.
-};
+// Requires: the entry exists.
+bool IsIncompleteDirectory(const Location& location) {
+  return HasDirectoryMarker(*location.metadata) ||
+         (IsDirectory(*location.metadata) && location.permissions &&
+          location.permissions->is_incomplete);
+}
 
 }  // namespace
 
-Task<Result<OpenResult>> OpenExistingFile(OpenAttempt& attempt, AccessMask access_limit) {
-  co_return co_await FileOpener(attempt, access_limit).Run();
+// Sets the attempt's location, and locks its name if that is needed.
+class FileOpener::NameStep {
+ public:
+  NameStep(FileOpener& owner, OpenAttempt& attempt, const std::string& path)
+      : owner_(owner), attempt_(attempt), path_(path) {}
+
+  Task<Status> Run() {
+    // Such an open expects an absent name, which it would look up again under the lock.
+    const bool skips_last_name =
+        attempt_.options.disposition == Disposition::kCreate && attempt_.attempts.IsFirstAttempt();
+    Status status = co_await ResolvePath({.skips_last_name = skips_last_name});
+    if (status == Status::kSuccess && NeedsNameLock()) status = co_await LockAndResolveName();
+    // A direct change that allows the open counts at once. That costs only denied opens a call.
+    if (status != Status::kSuccess || !IsDeniedByCachedValue()) co_return status;
+    co_return co_await ResolvePath({.bypasses_cache = true});
+  }
+
+ private:
+  Task<Status> ResolvePath(ResolveOptions options = {}) {
+    const records::RecordKey locked_key =
+        attempt_.name_lock ? attempt_.location.GetNameKey() : records::RecordKey();
+    options.mode = GetMode();
+    options.follows_last_link = !OpensLinkItself(attempt_.options);
+    options.can_lock_names = !attempt_.name_lock;
+    options.keeps_descriptor = AccessesData(options.mode);
+    auto location = co_await owner_.resolver_.ResolvePath(attempt_.tree, path_, options);
+    if (!location) co_return location.error();
+    if (owner_.budget_.HasWaiters()) location->lookup_descriptor = {};
+    attempt_.location = std::move(*location);
+    if (attempt_.location.lookup_descriptor.IsOpen()) {
+      co_await attempt_.permit.Acquire();
+      attempt_.permit.AllowRevocation();
+    }
+    if (attempt_.name_lock) {
+      co_return attempt_.location.GetNameKey() == locked_key ? Status::kSuccess : Status::kRetry;
+    }
+    if (options.bypasses_cache && NeedsNameLock()) co_return Status::kRetry;
+    co_return Status::kSuccess;
+  }
+
+  OpenMode GetMode() const {
+    if (attempt_.options.disposition == Disposition::kCreate) return OpenMode::kPath;
+    return GetOpenMode(GetInitialAccess(attempt_.options));
+  }
+
+  // A creator holds the name lock until its open is granted, so that no other open precedes it. An
+  // attempt that follows a failed one holds it too, so that further saves cannot overtake it.
+  bool NeedsNameLock() const {
+    const Location& location = attempt_.location;
+    if (location.is_root) return false;
+    if (!location.metadata) return CanCreate(attempt_.options.disposition);
+    return IsIncomplete(*location.metadata) || IsIncompleteDirectory(location) ||
+           !attempt_.attempts.IsFirstAttempt();
+  }
+
+  // The lock is exclusive if the name does not exist. Those who lose a race to create it share the
+  // lock, because taking turns would cost each of them a round trip for every predecessor.
+  Task<Status> LockAndResolveName() {
+    records::LockService& locks = owner_.locks_;
+    const records::RecordKey key = attempt_.location.GetNameKey();
+    Status status = co_await ResolveLockedName(co_await locks.TryLockName(key));
+    if (attempt_.name_lock || status == Status::kWithdrawn) co_return status;
+    status = co_await ResolveLockedName(
+        co_await AwaitInterruptibly(locks.LockName(key, locking::RangeMode::kShared)));
+    if (status != Status::kSuccess || attempt_.location.metadata) co_return status;
+    attempt_.name_lock.reset();
+    co_return co_await ResolveLockedName(co_await AwaitInterruptibly(locks.LockName(key)));
+  }
+
+  Task<Status> ResolveLockedName(Result<records::ScopedLock> lock) {
+    if (!lock) co_return lock.error();
+    attempt_.name_lock = *std::move(lock);
+    co_return co_await ResolvePath();
+  }
+
+  bool IsDeniedByCachedValue() const {
+    return attempt_.location.metadata && !attempt_.HasReadStorage() && AccessesData(GetMode()) &&
+           CheckExistingFile(attempt_.tree, attempt_.location, attempt_.options) ==
+               Fail(Status::kAccessDenied);
+  }
+
+  FileOpener& owner_;
+  OpenAttempt& attempt_;
+  const std::string& path_;
+};
+
+Task<Result<OpenResult>> FileOpener::RunAttempt(OpenAttempt& attempt, const std::string& path,
+                                                AccessMask access_limit) {
+  RenameBarriers::Operation operation(barriers_);
+  const Status status = co_await NameStep(*this, attempt, path).Run();
+  if (status != Status::kSuccess) co_return Fail(status);
+  if (operation.IsBlocked(attempt.location.path)) {
+    attempt.name_lock.reset();
+    const bool is_lowered = co_await operation.YieldToBarrier(attempt.location.path);
+    co_return Fail(is_lowered ? Status::kRetry : Status::kWithdrawn);
+  }
+  // The lookup has not waited if it held the name lock.
+  if (gate_.IsBlocked(attempt.location.path)) co_return Fail(Status::kRetry);
+  if (attempt.location.metadata) {
+    const Status recovery_status = attempt.attempts.CheckRecovery({attempt.location.GetFileKey()});
+    if (recovery_status != Status::kSuccess) co_return Fail(recovery_status);
+  }
+  operation.ReservePath(attempt.location.path);
+  if (!attempt.location.metadata) co_return co_await create_file_(attempt);
+  if (attempt.name_lock && IsIncompleteDirectory(attempt.location)) {
+    const Status completion_status =
+        co_await directory_completer_.CompleteInterruptedDirectory(attempt);
+    if (completion_status != Status::kSuccess) co_return Fail(completion_status);
+  }
+  operation.BeginOpen(attempt.location.GetFileKey());
+  co_return co_await existing_files_.OpenExistingFile(attempt, access_limit);
+}
+
+Task<Result<OpenResult>> FileOpener::Open(const Tree& tree, std::string_view path,
+                                          OpenOptions options) {
+  if (const Tree& selected = SelectTree(tree, options.access); &selected != &tree)
+    co_return co_await Open(selected, path, options);
+  const auto normalized_path = NormalizePath(path);
+  if (!normalized_path) co_return Fail(normalized_path.error());
+  if (const Status status = CheckOptions(tree, options); status != Status::kSuccess) {
+    co_return Fail(status);
+  }
+
+  if (options.disposition != Disposition::kOpen &&
+      !CanSetClientAttributes(options.client_attributes))
+    co_return Fail(Status::kAccessDenied);
+
+  while (options.disposition != Disposition::kOpen &&
+         descriptors_.IsCongested(tree.options.file_system_id)) {
+    co_await descriptors_.WaitForSync();
+  }
+  // Storage can refuse to write a file whatever its permissions: on a read-only mount, or while the
+  // file is being executed. An open for the maximum then does without.
+  const AccessMask reduced_limit =
+      ~(AccessMask::kWriteData | AccessMask::kAppendData) | options.access;
+  AccessMask access_limit = ~AccessMask::kNone;
+  records::BreakWait break_wait(options.session.value_or(SessionId{}));
+  if (options.break_wait == nullptr) options.break_wait = &break_wait;
+  AttemptSequence attempts(retries_, options.break_wait);
+  while (true) {
+    Result<OpenResult> result;
+    {
+      OpenAttempt attempt(
+          {environment_.scheduler, budget_, resolver_, handles_, descriptors_, handle_closer_},
+          attempts, tree, options);
+      result = co_await RunAttempt(attempt, *normalized_path, access_limit);
+    }
+    if (!result && result.error() == Status::kAccessDenied &&
+        HasAny(options.access, AccessMask::kMaximumAllowed) &&
+        std::exchange(access_limit, reduced_limit) != reduced_limit) {
+      continue;
+    }
+    if (!result && result.error() == Status::kNotSameDevice) {
+      const auto nested = co_await volumes_.EnterVolume(tree, path);
+      if (!nested) co_return Fail(nested.error());
+      co_return co_await Open(*nested->tree, nested->path, options);
+    }
+    if (result || !attempts.ShouldRepeat(result.error())) co_return result;
+    if (!co_await attempts.WaitForNextAttempt()) co_return Fail(Status::kWithdrawn);
+  }
 }
 
 }  // namespace godwit::files

@@ -1,5 +1,7 @@
 #include "files/open/open_attempt.h"
 
+#include "files/descriptors/descriptor_cache.h"
+#include "files/handles/handle_closer.h"
 #include "files/open/lease_options.h"
 
 namespace godwit::files {
@@ -20,11 +22,11 @@ records::OpenRequest OpenAttempt::MakeRecordRequest(locking::Access access) cons
 
 Task<Status> OpenAttempt::OpenParent() {
   co_await permit.Acquire();
-  co_return co_await context.resolver.OpenDirectory(tree, location.parent);
+  co_return co_await services.resolver.OpenDirectory(tree, location.parent);
 }
 
 Handle& OpenAttempt::AddHandle(records::HandleClaim& claim) {
-  Handle& handle = context.handles.AddHandle(tree, location, claim);
+  Handle& handle = services.handles.AddHandle(tree, location, claim);
   handle.is_opening = true;
   return handle;
 }
@@ -37,9 +39,9 @@ void OpenAttempt::CompleteHandle(Handle& handle, CreateAction action) {
   handle.is_write_through = options.is_write_through;
   handle.has_checked_cache_owners = !location.attributes || !location.attributes->has_cache_owners;
   if (!location.descriptor.IsOpen()) return;
-  const DescriptorCache::Pin pin = context.descriptors.AddDescriptor(handle, location);
+  const DescriptorCache::Pin pin = services.descriptors.AddDescriptor(handle, location);
   if (action != CreateAction::kOpened && !handle.is_directory)
-    context.descriptors.MarkWritten(*pin);
+    services.descriptors.MarkWritten(*pin);
 }
 
 Task<> OpenAttempt::CloseHandle(Handle& handle) {
@@ -47,7 +49,7 @@ Task<> OpenAttempt::CloseHandle(Handle& handle) {
   location.CloseDescriptors();
   permit.AllowRevocation();
   name_lock.reset();
-  std::ignore = co_await service.Close(handle);
+  std::ignore = co_await services.closer.Close(handle);
 }
 
 }  // namespace godwit::files

@@ -1,23 +1,38 @@
 #pragma once
 
-#include "files/context.h"
+#include "file_store/descriptor_budget.h"
+#include "file_store/location.h"
+#include "files/handles/handle.h"
 #include "namespace/transactions/attempt_sequence.h"
 
 namespace godwit::files {
 
-// What the steps of one attempt of FileService::Open share. An attempt fails with kRetry if it
+class DescriptorCache;
+class HandleCloser;
+class HandleTable;
+class PathResolver;
+
+// What the steps of one attempt of FileOpener::Open share. An attempt fails with kRetry if it
 // loses a race for the name.
 struct OpenAttempt {
-  OpenAttempt(FileService& file_service, Context& file_context, AttemptSequence& sequence,
-              const Tree& caller, const OpenOptions& open_options)
-      : service(file_service),
-        context(file_context),
+  struct Services {
+    Scheduler& scheduler;
+    DescriptorBudget& budget;
+    PathResolver& resolver;
+    HandleTable& handles;
+    DescriptorCache& descriptors;
+    HandleCloser& closer;
+  };
+
+  OpenAttempt(Services node_services, AttemptSequence& sequence, const Tree& caller,
+              const OpenOptions& open_options)
+      : services(node_services),
         attempts(sequence),
         tree(caller),
         options(open_options),
-        start_time(context.environment.scheduler.GetTime()),
+        start_time(services.scheduler.GetTime()),
         permit(
-            context.budget, Location::kDescriptorCount, [this] { return GetJobKey(); },
+            services.budget, Location::kDescriptorCount, [this] { return GetJobKey(); },
             [this] { location.CloseDescriptors(); }) {}
 
   // Returns false if `location` comes from a directory's record, and so can miss a direct change.
@@ -34,8 +49,7 @@ struct OpenAttempt {
   void CompleteHandle(Handle& handle, CreateAction action);
   Task<> CloseHandle(Handle& handle);
 
-  FileService& service;
-  Context& context;
+  Services services;
   AttemptSequence& attempts;
   const Tree& tree;
   OpenOptions options;  // Its access becomes the granted one.
@@ -44,15 +58,5 @@ struct OpenAttempt {
   DescriptorBudget::Permit permit;
   std::optional<records::ScopedLock> name_lock;
 };
-
-// The handle gets no right outside `access_limit`. Requires: the entry exists.
-Task<Result<OpenResult>> OpenExistingFile(OpenAttempt& attempt, AccessMask access_limit);
-
-// Stores the inherited permissions of a directory whose creator has failed, if this user is that
-// creator, and updates the attempt's location. Requires: it is incomplete, and the name lock.
-Task<Status> CompleteInterruptedDirectory(OpenAttempt& attempt);
-
-// Requires: the entry is absent. If the disposition can create it, its name is locked exclusively.
-Task<Result<OpenResult>> CreateNewFile(OpenAttempt& attempt);
 
 }  // namespace godwit::files

@@ -187,8 +187,8 @@ Task<Status> RecoverRename(Context& context, const UnfinishedIntent& unfinished,
   });
   if (recovered) recovered = co_await context.intent_log.EndIntent(unfinished.id);
   context.environment.counters.Increment("files.recovered_renames");
-  co_await ReportNameChange(context, **tree, {source_path, rename.target_path()},
-                            Status::kUnexpectedIoError);
+  co_await context.reporter.ReportNameChange(**tree, {source_path, rename.target_path()},
+                                             Status::kUnexpectedIoError);
   co_return ToStatus(recovered);
 }
 

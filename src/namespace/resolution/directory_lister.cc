@@ -3,13 +3,50 @@
 #include "access/access_check.h"
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
-#include "files/context.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 
-Task<Result<ListPage>> DirectoryLister::ReadPage() {
+class DirectoryLister::PageReader {
+ public:
+  PageReader(DirectoryLister& owner, const Tree& tree, const Directory& directory,
+             ListOptions options)
+      : owner_(owner), tree_(tree), directory_(directory), options_(options) {}
+
+  Task<Result<ListPage>> ReadPage();
+
+ private:
+  // The entries that have one folded name.
+  using Equivalents = std::vector<StoredEntry>;
+
+  Task<Status> ListMatchingNames();
+  Task<Result<std::vector<Equivalents>>> CompleteEntries(names::Answer& answer);
+  Task<Result<Equivalents>> LookUpName(const std::string& name);
+  bool HidesEntries() const;
+  // Applies access-based enumeration. A symbolic link is as visible as its target.
+  Task<Status> RemoveHiddenEntries(std::span<Equivalents> groups);
+  Task<Result<Location>> ResolveLink(const std::string& name);
+  // Returns false if the page has no room for all of them.
+  bool AddEntries(Equivalents& entries);
+  Task<Status> FollowSymbolicLinks();
+
+  DirectoryLister& owner_;
+  const Tree& tree_;
+  const Directory& directory_;
+  ListOptions options_;
+  ListPage page_;
+  std::size_t hidden_count_ = 0;
+  std::vector<std::pair<std::size_t, std::string>> links_;  // Indexes in the page, and names.
+};
+
+Task<Result<ListPage>> DirectoryLister::ReadPage(const Tree& tree, const Directory& directory,
+                                                 ListOptions options) {
+  co_return co_await PageReader(*this, tree, directory, options).ReadPage();
+}
+
+Task<Result<ListPage>> DirectoryLister::PageReader::ReadPage() {
   Status status = (co_await AwaitInterruptibly(
-                       context_.gate.WaitForPath(directory_.path, RecoveryGate::Scope::kChildren)))
+                       owner_.gate_.WaitForPath(directory_.path, RecoveryGate::Scope::kChildren)))
                       .value_or(Status::kWithdrawn);
   if (status != Status::kSuccess) co_return Fail(status);
   if (options_.max_entry_count == 0 || options_.cursor.size() > kMaxPathSize) {
@@ -33,7 +70,7 @@ Task<Result<ListPage>> DirectoryLister::ReadPage() {
 }
 
 // A later page accepts any scan, because the record has learned of every change since.
-Task<Status> DirectoryLister::ListMatchingNames() {
+Task<Status> DirectoryLister::PageReader::ListMatchingNames() {
   names::Query query{.directory = directory_.GetId(),
                      .max_age = tree_.options.max_cache_age,
                      .needs_permissions = HidesEntries()};
@@ -46,10 +83,10 @@ Task<Status> DirectoryLister::ListMatchingNames() {
     // Otherwise the page's last entry could take a message for each hidden one before it.
     const std::size_t count = options_.max_entry_count - page_.entries.size() + hidden_count_;
     names::Answer answer =
-        co_await context_.names.ListNames(query, options_.pattern, count, is_continuation);
+        co_await owner_.names_.ListNames(query, options_.pattern, count, is_continuation);
     query.first_stamp = answer.first_stamp;
     const Status status =
-        co_await context_.filler.HandleAnswer(tree_, directory_, query.directory, answer);
+        co_await owner_.filler_.HandleAnswer(tree_, directory_, query.directory, answer);
     if (status != Status::kSuccess) co_return status;
     if (answer.needs_scan) {
       ++scan_count;
@@ -74,13 +111,13 @@ Task<Status> DirectoryLister::ListMatchingNames() {
   co_return Status::kUnexpectedIoError;
 }
 
-Task<Result<std::vector<DirectoryLister::Equivalents>>> DirectoryLister::CompleteEntries(
-    names::Answer& answer) {
+Task<Result<std::vector<DirectoryLister::PageReader::Equivalents>>>
+DirectoryLister::PageReader::CompleteEntries(names::Answer& answer) {
   std::vector<Equivalents> groups(answer.entries.size());
   std::vector<const names::Spellings*> unknown_entries;
   for (std::size_t index = 0; index < groups.size(); ++index) {
     names::Entry& entry = answer.entries[index];
-    if (auto value = context_.lookup.DecodeValue(entry);
+    if (auto value = owner_.lookup_.DecodeValue(entry);
         value && (value->permissions || !HidesEntries())) {
       groups[index].emplace_back(std::move(entry.spellings.front()), *std::move(value));
     } else {
@@ -89,15 +126,15 @@ Task<Result<std::vector<DirectoryLister::Equivalents>>> DirectoryLister::Complet
   }
   if (unknown_entries.empty()) co_return groups;
 
-  auto read = co_await context_.reader.ReadEntries(tree_, directory_, unknown_entries,
-                                                   /*needs_permissions=*/HidesEntries());
+  auto read = co_await owner_.reader_.ReadEntries(tree_, directory_, unknown_entries,
+                                                  /*needs_permissions=*/HidesEntries());
   if (!read) co_return Fail(read.error());
   auto found = read->begin();
   for (std::size_t index = 0; index < groups.size(); ++index) {
     if (!groups[index].empty()) continue;
     groups[index] = std::move(*found++);
     if (!groups[index].empty()) {
-      context_.filler.StoreEntries(directory_, answer.stamp, groups[index]);
+      owner_.filler_.StoreEntries(directory_, answer.stamp, groups[index]);
       continue;
     }
     // It may only have changed its case, or have been replaced.
@@ -108,8 +145,9 @@ Task<Result<std::vector<DirectoryLister::Equivalents>>> DirectoryLister::Complet
   co_return groups;
 }
 
-Task<Result<DirectoryLister::Equivalents>> DirectoryLister::LookUpName(const std::string& name) {
-  auto found = co_await context_.lookup.LookUpName(
+Task<Result<DirectoryLister::PageReader::Equivalents>> DirectoryLister::PageReader::LookUpName(
+    const std::string& name) {
+  auto found = co_await owner_.lookup_.LookUpName(
       tree_, directory_, name, {.max_age = tree_.options.max_cache_age, .can_lock_name = true});
   if (!found) co_return Fail(found.error());
   Equivalents entries;
@@ -117,9 +155,11 @@ Task<Result<DirectoryLister::Equivalents>> DirectoryLister::LookUpName(const std
   co_return entries;
 }
 
-bool DirectoryLister::HidesEntries() const { return HidesUnreadableEntries(tree_, *tree_.token); }
+bool DirectoryLister::PageReader::HidesEntries() const {
+  return HidesUnreadableEntries(tree_, *tree_.token);
+}
 
-Task<Status> DirectoryLister::RemoveHiddenEntries(std::span<Equivalents> groups) {
+Task<Status> DirectoryLister::PageReader::RemoveHiddenEntries(std::span<Equivalents> groups) {
   if (!HidesEntries()) co_return Status::kSuccess;
   const auto is_readable = [this](const FilePermissions& file) {
     return HasAll(GetOwnAccess(tree_, file), access::kVisibilityRights);
@@ -142,13 +182,13 @@ Task<Status> DirectoryLister::RemoveHiddenEntries(std::span<Equivalents> groups)
   co_return Status::kSuccess;
 }
 
-Task<Result<Location>> DirectoryLister::ResolveLink(const std::string& name) {
+Task<Result<Location>> DirectoryLister::PageReader::ResolveLink(const std::string& name) {
   const std::string path = JoinPath(directory_.path, name);
   if (!IsBelow(path, tree_.root->path)) co_return Fail(Status::kAccessDenied);
-  co_return co_await context_.resolver.ResolvePath(tree_, path.substr(tree_.root->path.size()), {});
+  co_return co_await owner_.resolver_.ResolvePath(tree_, path.substr(tree_.root->path.size()), {});
 }
 
-bool DirectoryLister::AddEntries(Equivalents& entries) {
+bool DirectoryLister::PageReader::AddEntries(Equivalents& entries) {
   std::ranges::sort(entries, {}, &StoredEntry::name);
   const std::string_view cursor = options_.cursor;
   for (StoredEntry& entry : entries) {
@@ -169,7 +209,7 @@ bool DirectoryLister::AddEntries(Equivalents& entries) {
 }
 
 // Replaces each link's metadata with that of its target, if the client can reach that.
-Task<Status> DirectoryLister::FollowSymbolicLinks() {
+Task<Status> DirectoryLister::PageReader::FollowSymbolicLinks() {
   for (const auto& [index, name] : links_) {
     const auto target = co_await ResolveLink(name);
     if (!target && !IsUnreachable(target)) co_return target.error();

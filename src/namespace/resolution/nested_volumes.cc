@@ -1,6 +1,5 @@
 #include "namespace/resolution/nested_volumes.h"
 
-#include "files/file_service.h"
 #include "volumes/share_roots.h"
 
 namespace godwit::files {
@@ -12,8 +11,7 @@ Status ToVolumeStatus(Status status) {
 
 }  // namespace
 
-Task<Result<TreePath>> NestedVolumes::EnterVolume(FileService& service, const Tree& tree,
-                                                  std::string_view path) {
+Task<Result<TreePath>> NestedVolumes::EnterVolume(const Tree& tree, std::string_view path) {
   auto normalized_path = NormalizePath(path);
   if (!normalized_path) co_return Fail(normalized_path.error());
   auto mount_point = co_await resolver_.FindMountPoint(tree, *std::move(normalized_path));
@@ -33,13 +31,13 @@ Task<Result<TreePath>> NestedVolumes::EnterVolume(FileService& service, const Tr
   options.file_system_id = address->file_system_id;
   options.volume = address->volume;
   options.path_in_share += mount_point->path.substr(tree.root->path.size());
-  auto nested = co_await service.ConnectTree(std::move(options));
+  auto nested = co_await connect_tree_(std::move(options));
   // The volume's file system ID can have been replaced during the connect, or a restore can have
   // deleted its record. A registration that begins after this call finds the root of `nested`.
   const auto latest = co_await callbacks_.resolve_nested_volume(mount_point->path);
   if (latest && latest->file_system_id != address->file_system_id) {
     nested = TreePointer();
-    co_return co_await EnterVolume(service, tree, path);
+    co_return co_await EnterVolume(tree, path);
   }
   if (!nested) co_return Fail(ToVolumeStatus(nested.error()));
   if (!latest) co_return Fail(ToVolumeStatus(latest.error().status));

@@ -8,7 +8,6 @@
 
 namespace godwit::files {
 
-class FileService;
 class ShareRoots;
 
 // A client's path, relative to the root of `tree`.
@@ -21,17 +20,24 @@ struct TreePath {
 // need another file system ID. An operation whose path gives kNotSameDevice continues in that tree.
 class NestedVolumes {
  public:
-  NestedVolumes(PathResolver& resolver, ShareRoots& roots, const VolumeCallbacks& callbacks)
-      : resolver_(resolver), roots_(roots), callbacks_(callbacks) {}
+  using ConnectFunction = Function<Task<Result<TreePointer>>(TreeOptions)>;
+
+  NestedVolumes(PathResolver& resolver, ShareRoots& roots, const VolumeCallbacks& callbacks,
+                ConnectFunction connect_tree)
+      : resolver_(resolver),
+        roots_(roots),
+        callbacks_(callbacks),
+        connect_tree_(std::move(connect_tree)) {}
 
   // Returns the tree of the first volume that `path` enters, and the rest of `path`. Fails with
   // kNotSameDevice if it enters none, and with kAccessDenied if this node cannot serve the volume.
-  Task<Result<TreePath>> EnterVolume(FileService& service, const Tree& tree, std::string_view path);
+  Task<Result<TreePath>> EnterVolume(const Tree& tree, std::string_view path);
 
  private:
   PathResolver& resolver_;
   ShareRoots& roots_;
   const VolumeCallbacks& callbacks_;
+  ConnectFunction connect_tree_;
 };
 
 }  // namespace godwit::files

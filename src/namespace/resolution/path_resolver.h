@@ -84,6 +84,10 @@ class PathResolver {
   // the user such an open of the directory.
   Task<Status> CheckStorageAccess(const Tree& tree, Directory& directory, OpenMode mode);
 
+  // Sets `directory.is_write_refused`, before a check that lets the daemon remove or add one of its
+  // entries.
+  Task<Status> CheckStorageWriteAccess(const Tree& tree, Directory& directory);
+
  private:
   class Walk;
 

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "effects/interruption.h"
-#include "files/context.h"
+#include "files/handles/abandoned_handles.h"
+#include "namespace/intents/recovery_gate.h"
+#include "namespace/transactions/rename_barriers.h"
 #include "records/protocol/entry_origin.h"
 
 namespace godwit::files {
@@ -11,40 +13,39 @@ namespace {
 
 constexpr int kMaxDoublingCount = 10;  // Of the delay between attempts.
 
-Task<> WaitForAbandonedHandles(Context& context, records::RecordKey key) {
-  while (context.abandoned.HasHandle(key)) co_await context.abandoned.WaitForClose();
+Task<> WaitForAbandonedHandles(const RetryConditions& conditions, records::RecordKey key) {
+  while (conditions.abandoned.HasHandle(key)) co_await conditions.abandoned.WaitForClose();
 }
 
 }  // namespace
 
-AttemptSequence::AttemptSequence(Context& context, Duration timeout)
-    : context_(context), deadline_(context.environment.scheduler.GetTime() + timeout) {}
+AttemptSequence::AttemptSequence(const RetryConditions& conditions, Duration timeout)
+    : conditions_(conditions), deadline_(conditions.environment.scheduler.GetTime() + timeout) {}
 
 bool AttemptSequence::ShouldRepeat(Status failure) const {
-  if (deadline_) return context_.environment.scheduler.GetTime() <= *deadline_;
+  if (deadline_) return conditions_.environment.scheduler.GetTime() <= *deadline_;
   return failure == Status::kRetry && lost_race_count_ < kMaxLostRaceCount;
 }
 
 Task<bool> AttemptSequence::WaitForNextAttempt() {
-  context_.environment.counters.Increment("files.retries");
+  conditions_.environment.counters.Increment("files.retries");
   if (break_wait_ != nullptr && break_wait_->IsPending()) {
     // After a cancellation, the next attempt fails if it needs a break too.
-    std::ignore = co_await context_.locks.WaitForLeaseBreak(*break_wait_);
+    std::ignore = co_await conditions_.locks.WaitForLeaseBreak(*break_wait_);
     is_blocked_ = false;
     co_return true;
   }
   Result<void> waited;
   if (const auto drain = std::exchange(drain_, std::nullopt)) {
-    waited = co_await AwaitInterruptibly(context_.barriers.DrainOpens(drain->first, drain->second));
-  } else if (const auto key = std::exchange(abandoned_file_, std::nullopt)) {
-    waited = co_await AwaitInterruptibly(WaitForAbandonedHandles(context_, *key));
-  } else if (const auto file = std::exchange(recovered_file_, std::nullopt)) {
     waited =
-        (co_await AwaitInterruptibly(context_.gate.WaitForFile(*file))).map([this](Status status) {
-          recovery_status_ = status;
-        });
+        co_await AwaitInterruptibly(conditions_.barriers.DrainOpens(drain->first, drain->second));
+  } else if (const auto key = std::exchange(abandoned_file_, std::nullopt)) {
+    waited = co_await AwaitInterruptibly(WaitForAbandonedHandles(conditions_, *key));
+  } else if (const auto file = std::exchange(recovered_file_, std::nullopt)) {
+    waited = (co_await AwaitInterruptibly(conditions_.gate.WaitForFile(*file)))
+                 .map([this](Status status) { recovery_status_ = status; });
   } else {
-    co_await SleepFor(context_.environment.scheduler,
+    co_await SleepFor(conditions_.environment.scheduler,
                       50us * ((1 << std::min(attempt_count_ - 1, kMaxDoublingCount)) - 1));
     Interruption* const interruption = co_await GetInterruption();
     if (attempt_count_ > kMaxDoublingCount && interruption != nullptr &&
@@ -58,7 +59,7 @@ Task<bool> AttemptSequence::WaitForNextAttempt() {
 
 Task<Status> AttemptSequence::HandleOtherLinkConflict(records::RecordKey key,
                                                       records::OpenRequest request) {
-  const auto blocker = co_await context_.locks.FindConflictingOpen(key, request);
+  const auto blocker = co_await conditions_.locks.FindConflictingOpen(key, request);
   if (!blocker) co_return Status::kRetry;
   if (std::ranges::find(earlier_blockers_, *blocker) != earlier_blockers_.end()) {
     co_return request.is_replacing ? Status::kAccessDenied : Status::kSharingViolation;
@@ -82,7 +83,7 @@ Status AttemptSequence::RetryAfterPendingCloses(records::RecordKey key) {
 
 Status AttemptSequence::CheckRecovery(std::initializer_list<records::RecordKey> files) {
   for (const records::RecordKey file : files) {
-    if (!context_.gate.IsFileBlocked(file)) continue;
+    if (!conditions_.gate.IsFileBlocked(file)) continue;
     if (recovery_status_ != Status::kSuccess) return recovery_status_;
     recovered_file_ = file;
     return HandleRecordStatus(Status::kRetry);

@@ -3,21 +3,34 @@
 #include <optional>
 #include <vector>
 
+#include "effects/environment.h"
 #include "records/lock_service.h"
 
 namespace godwit::files {
 
-struct Context;
+class AbandonedHandles;
+class RecoveryGate;
+class RenameBarriers;
+
+// What the next attempt of an AttemptSequence can wait for.
+struct RetryConditions {
+  Environment environment;
+  records::LockService& locks;
+  RecoveryGate& gate;
+  AbandonedHandles& abandoned;
+  RenameBarriers& barriers;
+};
 
 // The attempts of one open or rename. An attempt that loses a race fails with kRetry, and the
 // operation starts again. The client gets kRetry after kMaxLostRaceCount such attempts.
 class AttemptSequence {
  public:
   // The next attempt follows the lease break that the previous one has left in `break_wait`.
-  explicit AttemptSequence(Context& context, records::BreakWait* break_wait = nullptr)
-      : context_(context), break_wait_(break_wait) {}
+  explicit AttemptSequence(const RetryConditions& conditions,
+                           records::BreakWait* break_wait = nullptr)
+      : conditions_(conditions), break_wait_(break_wait) {}
   // For a step that cannot give the client kRetry. Any failure is repeated until `timeout`.
-  AttemptSequence(Context& context, Duration timeout);
+  AttemptSequence(const RetryConditions& conditions, Duration timeout);
 
   bool IsFirstAttempt() const { return attempt_count_ == 1; }
   records::BreakWait* GetBreakWait() const { return break_wait_; }
@@ -52,7 +65,7 @@ class AttemptSequence {
   static constexpr int kMaxLostRaceCount = 24;
   static constexpr int kMaxClaimedNameCount = 16;
 
-  Context& context_;
+  const RetryConditions& conditions_;
   records::BreakWait* break_wait_ = nullptr;
   std::optional<Time> deadline_;
   int attempt_count_ = 1;

@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "file_store/hidden_links.h"
 #include "files/context.h"
-#include "files/streams/streams.h"
 #include "namespace/transactions/attempt_sequence.h"
 #include "namespace/transactions/deletion_request.h"
 
@@ -55,7 +54,7 @@ Task<Result<bool>> UnlinkEntry(Context& context, const Handle& handle, Location&
   const auto name_lock = co_await LockRemovedName(context, location);
   if (!name_lock) co_return Fail(name_lock.error());
   context.environment.counters.Increment("files.deletions");
-  const auto descriptor = co_await ReadWatchedDescriptor(context, tree, location.path);
+  const auto descriptor = co_await context.reporter.ReadWatchedDescriptor(tree, location.path);
   EntryClaim claim = co_await context.claims.ClaimEntry(
       location.parent.GetKey(), location.GetName(),
       handle.is_directory ? ClaimKind::kDirectory : ClaimKind::kEntry);
@@ -73,8 +72,8 @@ Task<Result<bool>> UnlinkEntry(Context& context, const Handle& handle, Location&
   if (removed != true) context.directory_descriptors.DiscardDescriptor(location.parent.path);
   if (removed == false) co_return false;
   if (removed) claim.SetAbsent();
-  co_await ReportNameChange(
-      context, tree,
+  co_await context.reporter.ReportNameChange(
+      tree,
       {.old_path = location.path, .is_directory = handle.is_directory, .descriptor = descriptor},
       ToStatus(removed));
   // Storage becomes read-only after an error of its own.
@@ -131,7 +130,7 @@ Task<Status> RemoveLinkDurably(Context& context, const Handle& handle,
 // Ends a deletion of `handle`'s file, with or without its removal, or returns kRetry.
 Task<Status> CompleteDeletion(Context& context, const Handle& handle,
                               std::vector<std::string> paths) {
-  AttemptSequence attempts(context, kUnlinkTimeout);
+  AttemptSequence attempts(context.retries, kUnlinkTimeout);
   for (bool has_sync_failed = false;;) {
     const Status status = co_await RemoveLinkDurably(context, handle, paths, has_sync_failed);
     const bool is_last_attempt = !attempts.ShouldRepeat(status);
@@ -267,7 +266,7 @@ Task<Status> TryRemoveOrphanedLink(Context& context, records::RecordKey key,
   Handle handle;
   SetRemovedFile(handle, *tree, key.inode, target);
   if (!target.stream_name().empty()) {
-    const Status status = co_await RemoveOrphanedStream(context, handle, target);
+    const Status status = co_await context.stream_closer.RemoveOrphanedStream(handle, target);
     if (IsTransientFailure(status)) co_return Status::kRetry;
     co_await RemoveStreamLink(context, key, target);
     co_return status;

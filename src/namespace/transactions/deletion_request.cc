@@ -4,9 +4,7 @@
 #include "effects/operation_tracker.h"
 #include "file_store/hidden_links.h"
 #include "file_store/stream_format.h"
-#include "files/attributes/attribute_jobs.h"
 #include "files/context.h"
-#include "files/streams/streams.h"
 #include "records/leases/lease_breaker.h"
 
 namespace godwit::files {
@@ -303,10 +301,11 @@ Task<> RemoveStreamLink(Context& context, records::RecordKey stream_key,
 
 Task<Status> CheckNoStreamIsDeleted(Context& context, Handle& handle) {
   if (handle.is_special_file) co_return Status::kSuccess;
-  const auto names = co_await RunAttributeJob(context, handle, [](const ExtendedAttributes& file) {
-    const std::vector<std::string_view> keys = GetStreamNames(file);
-    return SystemResult<std::vector<std::string>>(tl::in_place, keys.begin(), keys.end());
-  });
+  const auto names =
+      co_await context.attribute_jobs.RunAttributeJob(handle, [](const ExtendedAttributes& file) {
+        const std::vector<std::string_view> keys = GetStreamNames(file);
+        return SystemResult<std::vector<std::string>>(tl::in_place, keys.begin(), keys.end());
+      });
   if (!names) co_return names.error();
   for (const std::string& name : *names) {
     const Status status = co_await context.locks.ProbeOpen(GetStreamKey(handle, name), {});

@@ -10,7 +10,6 @@
 namespace godwit::files {
 
 struct Context;
-class FileService;
 
 // Returns the key of the lock of one of the handle's GetCandidateNames.
 records::RecordKey GetNameKey(const Handle& handle, const locking::LinkName& name);
@@ -29,10 +28,6 @@ struct DeletionLocks {
   records::ScopedLock name_lock;  // If the handle `is_bound_to_name`.
   records::ScopedLock addition_lock;
 };
-
-// FileService::SetDeletePending(handle, true) for a handle without a stream. It is in close.cc.
-Task<Status> DeleteLink(FileService& service, Context& context, Handle& handle,
-                        DeletionAcknowledgement acknowledgement);
 
 // The caller has checked that the handle may delete its file. After kUnexpectedIoError, the link
 // can be delete-pending. `removed_entry` is the one that RecordRemovedName has published, if any.

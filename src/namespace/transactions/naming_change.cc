@@ -126,14 +126,13 @@ Task<Status> RunJob(EffectToken /*token*/, Context& context, Handle& handle, Nam
     return file.permissions ? GetLimitedDescriptor(*handle.tree, *file.permissions) : nullptr;
   };
   if (changed && job.is_replacing)
-    co_await ReportNameChange(
-        context, *handle.tree,
-        {.old_path = job.target.path, .descriptor = get_descriptor(job.target)});
+    co_await context.reporter.ReportNameChange(
+        *handle.tree, {.old_path = job.target.path, .descriptor = get_descriptor(job.target)});
   const std::string new_path = JoinPath(job.target.parent.path, job.new_name);
   const auto old_path = job.is_hard_link ? std::string_view() : job.source.path;
-  co_await ReportNameChange(context, *handle.tree,
-                            {old_path, new_path, handle.is_directory, get_descriptor(job.source)},
-                            ToStatus(changed));
+  co_await context.reporter.ReportNameChange(
+      *handle.tree, {old_path, new_path, handle.is_directory, get_descriptor(job.source)},
+      ToStatus(changed));
   // After kAccessDenied, the Linux client would delete the target.
   co_return job.is_hidden_link_refused ? Status::kSharingViolation : ToRetryOrStatus(changed);
 }

@@ -1,4 +1,4 @@
-// FileService::Rename, FileService::PublishFile and FileService::CreateHardLink.
+#include "namespace/transactions/rename.h"
 
 #include <set>
 
@@ -7,9 +7,7 @@
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
 #include "file_store/hidden_links.h"
-#include "files/attributes/attribute_jobs.h"
 #include "files/context.h"
-#include "files/io/durability.h"
 #include "namespace/transactions/addition_locks.h"
 #include "namespace/transactions/attempt_sequence.h"
 #include "namespace/transactions/deletion_request.h"
@@ -80,8 +78,8 @@ class NamingAttempt {
     if (!IsArchived(ToFileInfo(*source_.metadata, source_.attributes.value()))) co_return;
     std::ignore = co_await context_.modifications.RunModification(
         handle_, Modification::kAttributes,
-        RunAttributeJob(context_, handle_, SetArchiveAttribute));
-    co_await ReportModification(context_, handle_, notification::Filter::kAttributes);
+        context_.attribute_jobs.RunAttributeJob(handle_, SetArchiveAttribute));
+    co_await context_.reporter.ReportModification(handle_, notification::Filter::kAttributes);
   }
 
   Task<Status> SyncNames() {
@@ -135,7 +133,7 @@ class NamingAttempt {
       source_ = {.path = source->path, .parent = source->parent.CopyAddress()};
     if (!IsSourceReachable()) co_return GetUnreachableStatus();
     if (!needs_sync) co_return context_.lost_writes.GetStatus(GetFileKey(handle_));
-    co_return co_await SyncAllWrites(context_, handle_, std::move(source->descriptor));
+    co_return co_await context_.syncer.SyncAllWrites(handle_, std::move(source->descriptor));
   }
 
   // Acquires the barrier, the operation and the name locks in the only order that cannot deadlock.
@@ -237,7 +235,7 @@ class NamingAttempt {
     Status status = co_await ResolveTarget();
     if (status != Status::kSuccess) co_return status;
     if (get_locked_names() != locked_names) co_return Status::kRetry;
-    status = co_await CheckStorageWriteAccess(context_, tree_, target_.parent);
+    status = co_await context_.resolver.CheckStorageWriteAccess(tree_, target_.parent);
     if (status != Status::kSuccess) co_return status;
     const bool replaces = IsReplacing() && request_.can_replace;
     const auto authorized =
@@ -451,7 +449,7 @@ Task<Status> AddName(FileService& service, Context& context, Handle& handle,
   if (handle.stream) co_return Status::kNotSupported;
   if (request.tree.options.path_in_share != handle.tree->options.path_in_share) {
     if (!request.is_hard_link && !CanRemoveName(handle)) co_return Status::kAccessDenied;
-    const auto nested = co_await context.volumes.EnterVolume(service, request.tree, request.path);
+    const auto nested = co_await context.volumes.EnterVolume(request.tree, request.path);
     if (!nested) co_return nested.error();
     if (nested->path.empty()) co_return Status::kAccessDenied;
     co_return co_await AddName(service, context, handle,
@@ -479,7 +477,7 @@ Task<Status> AddName(FileService& service, Context& context, Handle& handle,
     if (status != Status::kSuccess) co_return status;
   }
   records::BreakWait break_wait(records::LockService::GetSession(*handle.claim));
-  AttemptSequence attempts(context, &break_wait);
+  AttemptSequence attempts(context.retries, &break_wait);
   while (true) {
     const Status status = co_await NamingAttempt(service, context, attempts, handle, request).Run();
     // The storage frees a replaced file's space when its last descriptor is closed.
@@ -492,29 +490,25 @@ Task<Status> AddName(FileService& service, Context& context, Handle& handle,
 
 }  // namespace
 
-void FileService::SetEvictedLinkFinder(RenameBarriers::EvictedLinkFinder finder) {
-  context_->barriers.SetEvictedLinkFinder(std::move(finder));
-}
-
-Task<Status> FileService::Rename(Handle& handle, std::string_view new_path, bool can_replace,
+Task<Status> LinkRenamer::Rename(Handle& handle, std::string_view new_path, bool can_replace,
                                  const Tree* caller) {
-  return AddName(*this, *context_, handle,
+  return AddName(context_.service, context_, handle,
                  {.tree = SelectTree(caller != nullptr ? *caller : *handle.tree, handle.access),
                   .path = std::string(new_path),
                   .can_replace = can_replace});
 }
 
-Task<Status> FileService::PublishFile(Handle& handle, std::string_view new_path, bool can_replace,
+Task<Status> LinkRenamer::PublishFile(Handle& handle, std::string_view new_path, bool can_replace,
                                       const Tree* caller) {
-  const HandleTable::Call call(context_->handles, handle);
+  const HandleTable::Call call(context_.handles, handle);
   // After the success of this one, the failure of the other would delete the file.
   if (handle.is_publishing) co_return Status::kInvalidParameter;
   handle.is_publishing = true;
-  bool needs_deletion = GetHandleInfo(handle).is_delete_pending;
-  Status status = co_await SetDeletePending(handle, false);
+  bool needs_deletion = context_.attributes.GetHandleInfo(handle).is_delete_pending;
+  Status status = co_await context_.deleter.SetDeletePending(handle, false);
   if (status == Status::kWithdrawn) needs_deletion = false;  // It is still delete-pending.
   if (status == Status::kSuccess) {
-    status = co_await AddName(*this, *context_, handle,
+    status = co_await AddName(context_.service, context_, handle,
                               {.tree = *caller,
                                .path = std::string(new_path),
                                .can_replace = can_replace,
@@ -525,7 +519,8 @@ Task<Status> FileService::PublishFile(Handle& handle, std::string_view new_path,
   // SetDeletePending refuses a file that has become read-only while it was delete-pending. After a
   // withdrawal, its lease breaks could wait for a fence.
   if (needs_deletion && !(is_file && status == Status::kWithdrawn)) {
-    const Status restored = co_await SetDeletePending(handle, true).WithInterruption(nullptr);
+    const Status restored =
+        co_await context_.deleter.SetDeletePending(handle, true).WithInterruption(nullptr);
     // An ended session starts no deletion, except that of its closes.
     if (restored == Status::kCancelled) handle.is_delete_on_close = true;
     needs_deletion = is_file && restored == Status::kCannotDelete;
@@ -533,16 +528,16 @@ Task<Status> FileService::PublishFile(Handle& handle, std::string_view new_path,
   if (needs_deletion) {
     handle.has_set_delete_pending = true;
     std::ignore =
-        co_await RequestDeletion(*context_, handle, DeletionAcknowledgement::kImmediate, {})
+        co_await RequestDeletion(context_, handle, DeletionAcknowledgement::kImmediate, {})
             .WithInterruption(nullptr);
   }
   handle.is_publishing = false;
   co_return status;
 }
 
-Task<Status> FileService::CreateHardLink(Handle& handle, std::string_view new_path,
+Task<Status> LinkRenamer::CreateHardLink(Handle& handle, std::string_view new_path,
                                          bool can_replace, const Tree* caller) {
-  return AddName(*this, *context_, handle,
+  return AddName(context_.service, context_, handle,
                  {.tree = SelectTree(caller != nullptr ? *caller : *handle.tree, handle.access),
                   .path = std::string(new_path),
                   .can_replace = can_replace,

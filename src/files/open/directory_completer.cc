@@ -1,9 +1,11 @@
-// CompleteInterruptedDirectory.
+#include "files/open/directory_completer.h"
 
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
 #include "files/open/open_attempt.h"
 #include "files/open/open_rules.h"
+#include "namespace/resolution/entry_claims.h"
+#include "records/lock_service.h"
 
 namespace godwit::files {
 namespace {
@@ -62,21 +64,20 @@ SystemResult<std::pair<FileMetadata, FilePermissions>> StorePermissions(
 
 }  // namespace
 
-Task<Status> CompleteInterruptedDirectory(OpenAttempt& attempt) {
-  Context& context = attempt.context;
+Task<Status> DirectoryCompleter::CompleteInterruptedDirectory(OpenAttempt& attempt) {
   Location& location = attempt.location;
   if (!CanAddEntry(attempt.tree, location.parent, /*is_directory=*/true))
     co_return Status::kSuccess;
   const auto permissions = PlanCompletion(attempt, location.permissions.value());
   if (!permissions) co_return Status::kSuccess;
-  const auto attribute_lock = co_await AwaitInterruptibly(
-      context.locks.LockName(GetAttributeLockKey(location.GetFileKey())));
+  const auto attribute_lock =
+      co_await AwaitInterruptibly(locks_.LockName(GetAttributeLockKey(location.GetFileKey())));
   if (!attribute_lock) co_return attribute_lock.error();
-  const EntryClaim claim = co_await context.claims.ClaimEntry(
-      location.parent.GetKey(), location.GetName(), ClaimKind::kDirectory);
+  const EntryClaim claim = co_await claims_.ClaimEntry(location.parent.GetKey(), location.GetName(),
+                                                       ClaimKind::kDirectory);
   if (const Status status = co_await attempt.OpenParent(); status != Status::kSuccess)
     co_return status;
-  auto stored = co_await context.storage.Run(attempt.GetJobKey(), [&](FileSystem& file_system) {
+  auto stored = co_await storage_.Run(attempt.GetJobKey(), [&](FileSystem& file_system) {
     return StorePermissions(file_system, location, *permissions);
   });
   attempt.permit.AllowRevocation();

@@ -1,10 +1,12 @@
-// FileService::ChangeLocks.
+#include "files/handles/range_locker.h"
 
 #include <boost/container/small_vector.hpp>
 
 #include "effects/interruption.h"
-#include "files/context.h"
+#include "files/handles/activity_profiler.h"
+#include "files/handles/handle_table.h"
 #include "locking/range_set.h"
+#include "records/lock_service.h"
 
 namespace godwit::files {
 namespace {
@@ -39,16 +41,18 @@ bool HasInternalConflict(const RangeLocks& locks) {
   return false;
 }
 
+}  // namespace
+
 // Requires: no other unlock of the handle has set `is_unlocking`.
-Task<Status> UnlockRanges(Context& context, Handle& handle, std::span<const LockElement> elements) {
-  const HandleTable::Call call(context.handles, handle);
+Task<Status> RangeLocker::UnlockRanges(Handle& handle, std::span<const LockElement> elements) {
+  const HandleTable::Call call(handles_, handle);
   // I/O in progress may rely on a lock, so later calls are held back until the last release. A
   // single release that need not wait takes effect at once, and holds nothing back.
   const bool is_exclusive = handle.io_count > 0 || elements.size() > 1;
   if (is_exclusive) handle.is_unlocking = true;
   Status status = Status::kSuccess;
   if (handle.io_count > 0) {
-    while (handle.io_count > 0) co_await context.handles.WaitForProgress();
+    while (handle.io_count > 0) co_await handles_.WaitForProgress();
     if (HasWithdrawnPredecessor(co_await GetInterruption())) status = Status::kWithdrawn;
   }
 
@@ -59,19 +63,17 @@ Task<Status> UnlockRanges(Context& context, Handle& handle, std::span<const Lock
     } else if (!range.IsValid()) {
       status = Status::kInvalidLockRange;
     } else {
-      status = co_await context.locks.Unlock(GetDataClaim(handle), range, prefers_shared);
+      status = co_await locks_.Unlock(GetDataClaim(handle), range, prefers_shared);
     }
   }
   if (is_exclusive) {
     handle.is_unlocking = false;
-    context.handles.NotifyProgress();
+    handles_.NotifyProgress();
   }
   co_return status;
 }
 
-}  // namespace
-
-Task<Result<Version>> FileService::ChangeLocks(Handle& handle,
+Task<Result<Version>> RangeLocker::ChangeLocks(Handle& handle,
                                                std::span<const LockElement> elements,
                                                records::LockWait* wait) {
   if (elements.empty() || (handle.is_directory && !handle.stream))
@@ -80,13 +82,13 @@ Task<Result<Version>> FileService::ChangeLocks(Handle& handle,
     co_return Fail(Status::kAccessDenied);
   }
   if (handle.is_unlocking) {
-    const HandleTable::Call call(context_->handles, handle);
-    if (!co_await context_->handles.WaitForUnlock(handle)) co_return Fail(Status::kWithdrawn);
+    const HandleTable::Call call(handles_, handle);
+    if (!co_await handles_.WaitForUnlock(handle)) co_return Fail(Status::kWithdrawn);
   }
 
-  context_->profiler.CountRequest(&FileActivity::lock_count, handle);
+  profiler_.CountRequest(&FileActivity::lock_count, handle);
   if ((elements.front().flags & LockElement::kUnlock) != 0) {
-    const Status status = co_await UnlockRanges(*context_, handle, elements);
+    const Status status = co_await UnlockRanges(handle, elements);
     if (status != Status::kSuccess) co_return Fail(status);
     co_return Version{};
   }
@@ -95,8 +97,7 @@ Task<Result<Version>> FileService::ChangeLocks(Handle& handle,
   if (HasInternalConflict(*locks)) co_return Fail(Status::kLockNotGranted);
   if ((elements.front().flags & LockElement::kFailImmediately) != 0) wait = nullptr;
   // Close does not wait for this request, so `handle` may be destroyed before it ends.
-  co_return co_await context_->locks.Lock(GetDataClaim(handle), {locks->data(), locks->size()},
-                                          wait);
+  co_return co_await locks_.Lock(GetDataClaim(handle), {locks->data(), locks->size()}, wait);
 }
 
 }  // namespace godwit::files

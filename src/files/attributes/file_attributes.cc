@@ -1,11 +1,20 @@
-// The operations of FileService that read and set metadata.
+#include "files/attributes/file_attributes.h"
 
 #include "access/access_check.h"
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
+#include "file_store/client_attributes.h"
 #include "files/attributes/attribute_jobs.h"
-#include "files/context.h"
-#include "files/streams/streams.h"
+#include "files/descriptors/descriptor_cache.h"
+#include "files/directories/change_reporter.h"
+#include "files/handles/handle_table.h"
+#include "files/handles/link_locator.h"
+#include "files/io/modification_claims.h"
+#include "files/streams/stream_data.h"
+#include "namespace/resolution/nested_volumes.h"
+#include "namespace/resolution/path_resolver.h"
+#include "records/lock_service.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 namespace {
@@ -51,8 +60,8 @@ SystemResult<> ApplyUpdate(FileSystem& file_system, const MountInfo& mount, Desc
 
 }  // namespace
 
-HandleInfo FileService::GetHandleInfo(const Handle& handle) const {
-  const locking::LinkState* link = context_->locks.FindLinkState(*handle.claim);
+HandleInfo FileAttributes::GetHandleInfo(const Handle& handle) const {
+  const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
   const std::string& root_path = handle.tree->root->path;
   std::string path = std::move(GetCandidatePaths(handle, link).front());
   const bool is_replaced = link != nullptr && link->IsReplaced();
@@ -69,40 +78,40 @@ HandleInfo FileService::GetHandleInfo(const Handle& handle) const {
       .is_delete_on_close = handle.is_delete_on_close,
       .is_write_through = handle.is_write_through,
       .is_delete_pending = is_replaced || (link != nullptr && link->is_delete_pending)};
-  return handle.stream ? AddStreamInfo(*context_, handle, std::move(info)) : info;
+  return handle.stream ? streams_.AddStreamInfo(handle, std::move(info)) : info;
 }
 
-Task<Result<FileInfo>> FileService::QueryInfo(Handle& handle) {
-  if (handle.stream) co_return co_await QueryStreamInfo(*context_, handle);
-  const HandleTable::Call call(context_->handles, handle);
+Task<Result<FileInfo>> FileAttributes::QueryInfo(Handle& handle) {
+  if (handle.stream) co_return co_await streams_.QueryStreamInfo(handle);
+  const HandleTable::Call call(handles_, handle);
   // A handle with data access sees a direct change at once, since a stale size would truncate a
   // copy.
   if (handle.is_directory || !HasAccess(handle, locking::kDataAccess)) {
-    if (const auto location = co_await context_->locator.LookUpLink(handle))
+    if (const auto location = co_await locator_.LookUpLink(handle))
       co_return ToFileInfo(*location->metadata, location->attributes.value());
   }
-  const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
+  const auto pin = co_await descriptors_.AcquireDescriptor(handle);
   if (!pin) co_return Fail(pin.error());
   const Descriptor file = *(*pin)->descriptor;
-  const auto info = co_await context_->storage.Run(
-      GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
+  const auto info =
+      co_await storage_.Run(GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
         return ExtendedAttributes::List(file_system, file).and_then(ReadFileInfo);
       });
   if (!info) co_return Fail(ToStatus(info));
   co_return *info;
 }
 
-Task<Result<FileInfo>> FileService::QueryFinalInfo(Handle& handle) {
-  const HandleTable::Call call(context_->handles, handle);
+Task<Result<FileInfo>> FileAttributes::QueryFinalInfo(Handle& handle) {
+  const HandleTable::Call call(handles_, handle);
   // A modified file has no cached value, and a local call costs less than a message.
   if (!handle.stream && !handle.is_modified && !handle.tree->root->mount.info.is_local) {
-    if (const auto location = co_await context_->locator.LookUpLink(handle))
+    if (const auto location = co_await locator_.LookUpLink(handle))
       co_return ToFileInfo(*location->metadata, location->attributes.value());
   }
   co_return co_await QueryInfo(handle);
 }
 
-Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) {
+Task<Status> FileAttributes::SetAttributes(Handle& handle, AttributeUpdate update) {
   const bool sets_only_sparse = update == AttributeUpdate{.is_sparse = update.is_sparse == true};
   if (!HasAny(handle.access, AccessMask::kWriteAttributes) &&
       !(sets_only_sparse &&
@@ -112,14 +121,13 @@ Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) 
   if (handle.is_directory && (IsTemporary(update.dos_attributes) || update.is_sparse.has_value())) {
     co_return Status::kInvalidParameter;
   }
-  const HandleTable::Call call(context_->handles, handle);
+  const HandleTable::Call call(handles_, handle);
   Result<records::ScopedLock> lock;
   if (ChangesStoredAttributes(update) ||
       (update.modification_time && handle.identity.birth_time == WallTime{}))
-    lock = co_await AwaitInterruptibly(
-        context_->locks.LockName(GetAttributeLockKey(GetFileKey(handle))));
+    lock = co_await AwaitInterruptibly(locks_.LockName(GetAttributeLockKey(GetFileKey(handle))));
   if (!lock) co_return lock.error();
-  const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
+  const auto pin = co_await descriptors_.AcquireDescriptor(handle);
   if (!pin) co_return pin.error();
   const Descriptor file = *(*pin)->descriptor;
   std::optional<FileTime> fixed_time = update.modification_time;
@@ -132,34 +140,30 @@ Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) 
                         .and_then(ReadFileInfo)
                         .map([&](const FileInfo& info) { fixed_time = info.modification_time; }));
   };
-  const Status status = co_await context_->modifications.RunChange(
+  const Status status = co_await modifications_.RunChange(
       handle, ChangesStoredAttributes(update) ? Modification::kAttributes : Modification::kData,
-      [&](EffectToken) { return context_->storage.Run(GetJobKey(handle), apply_update); });
-  if (effects.has_written_attributes) context_->modifications.RecordAttributeChange(handle);
+      [&](EffectToken) { return storage_.Run(GetJobKey(handle), apply_update); });
+  if (effects.has_written_attributes) modifications_.RecordAttributeChange(handle);
   if (effects.is_partial || status == Status::kUnexpectedIoError)
-    co_await ReportAttributeUpdate(*context_, handle, update);
+    co_await reporter_.ReportAttributeUpdate(handle, update);
   if (status != Status::kSuccess) co_return status;
   if (update.keeps_modification_time == false) {
     handle.fixed_modification_time.reset();
   } else if (fixed_time) {
     handle.fixed_modification_time = std::make_unique<FileTime>(*fixed_time);
   }
-  co_await ReportAttributeUpdate(*context_, handle, update);
+  co_await reporter_.ReportAttributeUpdate(handle, update);
   co_return Status::kSuccess;
 }
 
-Task<Result<FileInfo>> FileService::StatPath(const Tree& tree, std::string_view path) {
-  return CheckPathAccess(tree, path, AccessMask::kReadAttributes);
-}
-
-Task<Result<FileInfo>> FileService::CheckPathAccess(const Tree& tree, std::string_view path,
-                                                    AccessMask access) {
+Task<Result<FileInfo>> FileAttributes::CheckPathAccess(const Tree& tree, std::string_view path,
+                                                       AccessMask access) {
   auto normalized_path = NormalizePath(path);
   if (!normalized_path) co_return Fail(normalized_path.error());
-  const auto location = co_await context_->resolver.ResolvePath(tree, std::move(*normalized_path),
-                                                                {.can_lock_names = true});
+  const auto location =
+      co_await resolver_.ResolvePath(tree, std::move(*normalized_path), {.can_lock_names = true});
   if (!location && location.error() == Status::kNotSameDevice) {
-    const auto nested = co_await context_->volumes.EnterVolume(*this, tree, path);
+    const auto nested = co_await volumes_.EnterVolume(tree, path);
     if (!nested) co_return Fail(nested.error());
     co_return co_await CheckPathAccess(*nested->tree, nested->path, access);
   }
@@ -170,7 +174,7 @@ Task<Result<FileInfo>> FileService::CheckPathAccess(const Tree& tree, std::strin
   });
 }
 
-Task<Status> FileService::CheckHandleAccess(Handle& handle, const Tree& tree, bool is_creator) {
+Task<Status> FileAttributes::CheckHandleAccess(Handle& handle, const Tree& tree, bool is_creator) {
   using enum AccessMask;
   if (const Tree& selected = SelectTree(tree, handle.access); &selected != &tree)
     co_return co_await CheckHandleAccess(handle, selected, is_creator);
@@ -179,8 +183,8 @@ Task<Status> FileService::CheckHandleAccess(Handle& handle, const Tree& tree, bo
   if (tree.options.is_read_only && HasAny(handle.access, kModifyingRights))
     co_return Status::kAccessDenied;
   if (is_creator) co_return Status::kSuccess;
-  const HandleTable::Call call(context_->handles, handle);
-  const auto permissions = co_await RunAttributeJob(*context_, handle, ReadPermissions);
+  const HandleTable::Call call(handles_, handle);
+  const auto permissions = co_await attribute_jobs_.RunAttributeJob(handle, ReadPermissions);
   if (!permissions) co_return permissions.error();
   // The parent directory can grant the first two.
   AccessMask available = kDelete | kReadAttributes | GetOwnAccess(tree, *permissions);
@@ -194,14 +198,47 @@ Task<Status> FileService::CheckHandleAccess(Handle& handle, const Tree& tree, bo
   co_return is_deletion_denied ? Status::kAccessDenied : Status::kSuccess;
 }
 
-Task<Result<SpaceUsage>> FileService::GetSpaceUsage(const Tree& tree) {
+Task<Result<SpaceUsage>> FileAttributes::GetSpaceUsage(const Tree& tree) {
   const JobKey key = MakeFileJobKey(tree.options.file_system_id, tree.root->inode);
-  const auto usage = co_await context_->storage.Run(key, [&](FileSystem& file_system) {
+  const auto usage = co_await storage_.Run(key, [&](FileSystem& file_system) {
     file_system.SetCredentials(tree.options.credentials);
     return file_system.GetSpaceUsage(*tree.root->descriptor);
   });
   if (!usage) co_return Fail(ToStatus(usage));
   co_return *usage;
+}
+
+Task<Result<std::vector<ClientAttribute>>> FileAttributes::QueryClientAttributes(Handle& handle) {
+  if (!HasAny(handle.access, AccessMask::kReadExtendedAttributes))
+    co_return Fail(Status::kAccessDenied);
+  const HandleTable::Call call(handles_, handle);
+  co_return co_await attribute_jobs_.RunAttributeJob(handle, ReadClientAttributes);
+}
+
+Task<Status> FileAttributes::SetClientAttributes(Handle& handle,
+                                                 std::span<const ClientAttribute> attributes) {
+  if (handle.is_special_file || !HasAny(handle.access, AccessMask::kWriteExtendedAttributes) ||
+      !CanSetClientAttributes(attributes)) {
+    co_return Status::kAccessDenied;
+  }
+  const HandleTable::Call call(handles_, handle);
+  const auto lock = co_await AwaitInterruptibly(attribute_jobs_.LockAttributes(handle));
+  if (!lock) co_return lock.error();
+  const Result<void> written = co_await attribute_jobs_.RunAttributeChange(
+      handle,
+      [&](const ExtendedAttributes& file) { return WriteClientAttributes(file, attributes); });
+  co_await reporter_.ReportModification(handle, notification::Filter::kExtendedAttributes);
+  co_return written ? Status::kSuccess : written.error();
+}
+
+Task<Result<bool>> FileAttributes::HasExtendedAttributes(const Tree& tree) {
+  const JobKey key = MakeFileJobKey(tree.options.file_system_id, tree.root->inode);
+  co_return co_await storage_.Run(key, JobLength::kShort, [&](FileSystem& file_system) {
+    const Descriptor root = *tree.root->descriptor;
+    const auto unsupported = Fail(std::errc::operation_not_supported);
+    return file_system.ListExtendedAttributes(root, "") != unsupported &&
+           file_system.ReadExtendedAttribute(root, "", kDosAttributeKey) != unsupported;
+  });
 }
 
 }  // namespace godwit::files

@@ -1,10 +1,19 @@
-// FileService::Write, ZeroRange, SetSize and SetAllocationSize.
+#include "files/io/file_writer.h"
 
+#include "files/descriptors/descriptor_cache.h"
+#include "files/directories/change_reporter.h"
+#include "files/handles/activity_profiler.h"
+#include "files/handles/handle_table.h"
 #include "files/io/append_rules.h"
+#include "files/io/cache_owners.h"
 #include "files/io/data_jobs.h"
-#include "files/io/durability.h"
+#include "files/io/handle_syncer.h"
 #include "files/io/replaced_files.h"
-#include "files/streams/streams.h"
+#include "files/io/transfer_monitor.h"
+#include "files/io/write_order.h"
+#include "files/streams/stream_data.h"
+#include "records/lock_service.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 namespace {
@@ -16,26 +25,32 @@ using locking::RangeMode;
 constexpr std::uint64_t kMaxFileSize = 0xFFF'FFFF'0000;  // That of NTFS: 16 TiB less 64 KiB.
 constexpr std::uint64_t kMaxZeroWriteSize = 1 << 20;
 
+bool CanWrite(const Handle& handle) {
+  return HasAny(GetAccessClasses(GetDataAccess(handle)), locking::Access::kWrite);
+}
+
+}  // namespace
+
 // One request that changes a file's data. It follows its handle's overlapping requests, reserves
 // its range, and only then takes a descriptor, for which the holder of a reservation could wait.
-class DataChange {
+class FileWriter::DataChange {
  public:
-  DataChange(Context& context, Handle& handle) : context_(context), handle_(handle) {}
+  DataChange(FileWriter& owner, Handle& handle) : owner_(owner), handle_(handle) {}
 
   // Awaits `change`, which stays within `range`: a task of one of the methods below, or a change of
   // a stream. Requires: the request has not suspended since its arrival, which would reorder it.
   Task<Status> Run(ByteRange range, Task<Status> change) {
     if (handle_.sync_status != Status::kSuccess) co_return handle_.sync_status;
-    const HandleTable::Call call(context_.handles, handle_);
-    if (handle_.is_unlocking && !co_await context_.handles.WaitForUnlock(handle_))
+    const HandleTable::Call call(owner_.handles_, handle_);
+    if (handle_.is_unlocking && !co_await owner_.handles_.WaitForUnlock(handle_))
       co_return Status::kWithdrawn;
     Status status = Status::kWithdrawn;
     {
       // Locks do not restrict the size, but a client that changes it under a lock relies on that.
-      const HandleTable::Call io(context_.handles, handle_, HandleTable::Call::Kind::kIo);
-      WriteOrder::Entry entry(context_.write_order, handle_, range);
+      const HandleTable::Call io(owner_.handles_, handle_, HandleTable::Call::Kind::kIo);
+      WriteOrder::Entry entry(owner_.write_order_, handle_, range);
       if (!entry.HasPredecessor() || co_await entry.WaitForPredecessors())
-        status = co_await CheckFileIsNamed(context_, handle_);
+        status = co_await owner_.replaced_files_.CheckFileIsNamed(handle_);
       if (status == Status::kSuccess) status = co_await change;
       transfer_.reset();
       pin_.reset();
@@ -43,9 +58,9 @@ class DataChange {
     }
     // A job that has failed may have been applied in part.
     if (!has_started_job_ || status == Status::kCancelled) co_return status;
-    co_await ReportModification(context_, handle_, kDataFilter);
+    co_await owner_.reporter_.ReportModification(handle_, kDataFilter);
     if (status != Status::kSuccess || !handle_.is_write_through) co_return status;
-    co_return co_await SyncHandle(context_, handle_);
+    co_return co_await owner_.syncer_.SyncHandle(handle_);
   }
 
   Task<Status> Write(std::uint64_t offset, std::string_view data) {
@@ -58,12 +73,12 @@ class DataChange {
     if (const Status status = co_await PrepareTransfer({offset, data.size()});
         status != Status::kSuccess)
       co_return status;
-    const auto size = co_await ReadSize(context_, *pin_);
+    const auto size = co_await owner_.data_jobs_.ReadSize(*pin_);
     if (!size) co_return size.error();
     std::string existing_data(ClipRange(ByteRange{offset, data.size()}, *size).length, '\0');
     if (!existing_data.empty()) {
       if (!CanRepeatData(handle_)) co_return Status::kAccessDenied;
-      const auto byte_count = co_await ReadData(context_, *pin_, offset, existing_data);
+      const auto byte_count = co_await owner_.data_jobs_.ReadData(*pin_, offset, existing_data);
       if (!byte_count) co_return byte_count.error();
       if (*byte_count < existing_data.size() || !data.starts_with(existing_data))
         co_return Status::kAccessDenied;
@@ -97,16 +112,17 @@ class DataChange {
     Status status = co_await PrepareTransfer(range);
     if (status != Status::kSuccess) co_return status;
     has_started_job_ = true;
-    status = co_await PunchHole(context_, *pin_, range);
+    status = co_await owner_.data_jobs_.PunchHole(*pin_, range);
     if (status != Status::kNotSupported) co_return status;
 
-    size = co_await ReadSize(context_, *pin_);  // A truncation can have preceded the reservation.
+    size = co_await owner_.data_jobs_.ReadSize(
+        *pin_);  // A truncation can have preceded the reservation.
     if (!size) co_return size.error();
     range = ClipRange(range, *size);
     static const std::string zeros(kMaxZeroWriteSize, '\0');
     for (std::uint64_t count = 0; count < range.length; count += zeros.size()) {
       if (handle_.is_closing) co_return Status::kFileClosed;
-      transfer_.emplace(context_.transfers, GetFileKey(handle_), nullptr);
+      transfer_.emplace(owner_.transfers_, GetFileKey(handle_), nullptr);
       status = co_await RunWriteJob(range.offset + count,
                                     std::string_view(zeros).substr(0, range.length - count));
       if (status != Status::kSuccess) co_return status;
@@ -121,39 +137,39 @@ class DataChange {
     if (status == Status::kSuccess) status = co_await PinDescriptor();
     if (status != Status::kSuccess) co_return status;
     if (!can_extend) {
-      const auto current_size = co_await ReadSize(context_, *pin_);
+      const auto current_size = co_await owner_.data_jobs_.ReadSize(*pin_);
       if (!current_size) co_return current_size.error();
       if (*current_size <= size) co_return Status::kSuccess;
     }
     has_started_job_ = true;
-    status = co_await TruncateData(context_, *pin_, size);
+    status = co_await owner_.data_jobs_.TruncateData(*pin_, size);
     // A CephFS client keeps a new size in its cache, even for a direct descriptor.
     const bool needs_sync = status == Status::kSuccess &&
                             !handle_.tree->root->mount.info.is_local &&
                             HasAny(handle_.share, locking::kDataAccess);
-    co_return needs_sync ? co_await context_.descriptors.SyncWrites(handle_) : status;
+    co_return needs_sync ? co_await owner_.descriptors_.SyncWrites(handle_) : status;
   }
 
  private:
   Task<Status> Reserve(locking::RangeLock range) {
     if (!handle_.has_checked_cache_owners) {
-      const Status status = co_await context_.cache_owners.PrepareChange(handle_);
+      const Status status = co_await owner_.cache_owners_.PrepareChange(handle_);
       if (status != Status::kSuccess) co_return status;
     }
-    co_return co_await reservation_.Reserve(context_.locks, *handle_.claim, range);
+    co_return co_await reservation_.Reserve(owner_.locks_, *handle_.claim, range);
   }
 
   Task<Status> PinDescriptor() {
-    auto pin = co_await context_.descriptors.AcquireDescriptor(handle_);
+    auto pin = co_await owner_.descriptors_.AcquireDescriptor(handle_);
     if (!pin) co_return pin.error();
     pin_ = *std::move(pin);
     co_return Status::kSuccess;
   }
 
   Task<Result<std::uint64_t>> QuerySize() {
-    const auto pin = co_await context_.descriptors.AcquireDescriptor(handle_);
+    const auto pin = co_await owner_.descriptors_.AcquireDescriptor(handle_);
     if (!pin) co_return Fail(pin.error());
-    co_return co_await ReadSize(context_, **pin);
+    co_return co_await owner_.data_jobs_.ReadSize(**pin);
   }
 
   Task<Status> PrepareTransfer(ByteRange range) {
@@ -167,11 +183,11 @@ class DataChange {
     if (range.GetEnd() > kMaxFileSize) co_return Status::kInvalidParameter;
     // It waits here, where it can still be withdrawn, instead of in the storage.
     const records::RecordKey file = GetFileKey(handle_);
-    if (context_.transfers.HasBlockedTransfer(file) &&
-        !co_await AwaitInterruptibly(context_.transfers.WaitForBlockedTransfers(file)))
+    if (owner_.transfers_.HasBlockedTransfer(file) &&
+        !co_await AwaitInterruptibly(owner_.transfers_.WaitForBlockedTransfers(file)))
       co_return Status::kWithdrawn;
     const Status status = co_await PinDescriptor();
-    if (status == Status::kSuccess) transfer_.emplace(context_.transfers, file, nullptr);
+    if (status == Status::kSuccess) transfer_.emplace(owner_.transfers_, file, nullptr);
     co_return status;
   }
 
@@ -198,10 +214,10 @@ class DataChange {
 
   Task<Status> RunWriteJob(std::uint64_t offset, std::string_view data) {
     has_started_job_ = true;
-    return WriteData(context_, *pin_, offset, data);
+    return owner_.data_jobs_.WriteData(*pin_, offset, data);
   }
 
-  Context& context_;
+  FileWriter& owner_;
   Handle& handle_;
   WriteReservation reservation_;
   DescriptorCache::Pin pin_;
@@ -209,34 +225,26 @@ class DataChange {
   bool has_started_job_ = false;
 };
 
-bool CanWrite(const Handle& handle) {
-  return HasAny(GetAccessClasses(GetDataAccess(handle)), locking::Access::kWrite);
-}
-
 // Each change of a stream replaces all of it.
-Task<Status> RunStreamChange(Context& context, Handle& handle, Task<Status> change) {
-  co_return co_await DataChange(context, handle).Run(MakeUnboundedRange(0), std::move(change));
+Task<Status> FileWriter::RunStreamChange(Handle& handle, Task<Status> change) {
+  co_return co_await DataChange(*this, handle).Run(MakeUnboundedRange(0), std::move(change));
 }
 
-Task<Status> ChangeSize(Context& context, Handle& handle, std::uint64_t size, bool can_extend) {
+Task<Status> FileWriter::ChangeSize(Handle& handle, std::uint64_t size, bool can_extend) {
   if (!CanWrite(handle)) co_return Status::kAccessDenied;
   if (handle.stream) {
-    co_return co_await RunStreamChange(context, handle,
-                                       SetStreamSize(context, handle, size, can_extend));
+    co_return co_await RunStreamChange(handle, streams_.SetStreamSize(handle, size, can_extend));
   }
   if (IsAppendOnly(handle)) co_return Status::kAccessDenied;
   if (handle.is_directory || size > kMaxFileSize) co_return Status::kInvalidParameter;
-  DataChange change(context, handle);
+  DataChange change(*this, handle);
   co_return co_await change.Run(MakeUnboundedRange(size), change.Resize(size, can_extend));
 }
 
-}  // namespace
-
-Task<Status> FileService::Write(Handle& handle, std::uint64_t offset, std::string_view data) {
+Task<Status> FileWriter::Write(Handle& handle, std::uint64_t offset, std::string_view data) {
   if (!CanWrite(handle)) co_return Status::kAccessDenied;
   if (handle.stream) {
-    co_return co_await RunStreamChange(*context_, handle,
-                                       WriteStreamData(*context_, handle, offset, data));
+    co_return co_await RunStreamChange(handle, streams_.WriteStreamData(handle, offset, data));
   }
   if (handle.is_directory) co_return Status::kInvalidDeviceRequest;
   const ByteRange range{offset, data.size()};
@@ -244,33 +252,32 @@ Task<Status> FileService::Write(Handle& handle, std::uint64_t offset, std::strin
   if (!is_append && (!range.IsValid() || (data.empty() && offset > kMaxOffset)))
     co_return Status::kInvalidParameter;
   if (data.empty()) co_return handle.sync_status;
-  context_->profiler.CountRequest(&FileActivity::io_count, handle);
-  DataChange change(*context_, handle);
+  profiler_.CountRequest(&FileActivity::io_count, handle);
+  DataChange change(*this, handle);
   if (!IsAppendOnly(handle)) co_return co_await change.Run(range, change.Write(offset, data));
   // These depend on the size, so they run in order of arrival: a client sends a large one in parts.
   co_return co_await change.Run(
       MakeUnboundedRange(0), is_append ? change.Append(data) : change.WriteBeyondEnd(offset, data));
 }
 
-Task<Status> FileService::ZeroRange(Handle& handle, ByteRange range) {
+Task<Status> FileWriter::ZeroRange(Handle& handle, ByteRange range) {
   if (IsAppendOnly(handle)) co_return Status::kAccessDenied;
   if (!CanWrite(handle)) co_return Status::kAccessDenied;
   if (handle.stream) {
-    co_return co_await RunStreamChange(*context_, handle,
-                                       ZeroStreamRange(*context_, handle, range));
+    co_return co_await RunStreamChange(handle, streams_.ZeroStreamRange(handle, range));
   }
   if (handle.is_directory) co_return Status::kInvalidParameter;
-  context_->profiler.CountRequest(&FileActivity::io_count, handle);
-  DataChange change(*context_, handle);
+  profiler_.CountRequest(&FileActivity::io_count, handle);
+  DataChange change(*this, handle);
   co_return co_await change.Run(range, change.Zero(range));
 }
 
-Task<Status> FileService::SetSize(Handle& handle, std::uint64_t size) {
-  return ChangeSize(*context_, handle, size, /*can_extend=*/true);
+Task<Status> FileWriter::SetSize(Handle& handle, std::uint64_t size) {
+  return ChangeSize(handle, size, /*can_extend=*/true);
 }
 
-Task<Status> FileService::SetAllocationSize(Handle& handle, std::uint64_t size) {
-  return ChangeSize(*context_, handle, size, /*can_extend=*/false);
+Task<Status> FileWriter::SetAllocationSize(Handle& handle, std::uint64_t size) {
+  return ChangeSize(handle, size, /*can_extend=*/false);
 }
 
 }  // namespace godwit::files

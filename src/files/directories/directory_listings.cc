@@ -1,25 +1,28 @@
-// FileService::List and FileService::ListPath.
+#include "files/directories/directory_listings.h"
 
 #include "file_store/access_rules.h"
-#include "files/context.h"
+#include "files/handles/handle_table.h"
 #include "namespace/resolution/directory_lister.h"
+#include "namespace/resolution/nested_volumes.h"
+#include "namespace/resolution/path_resolver.h"
+#include "records/lock_service.h"
 
 namespace godwit::files {
 
-Task<Result<ListPage>> FileService::List(Handle& handle, ListOptions options) {
+Task<Result<ListPage>> DirectoryListings::List(Handle& handle, ListOptions options) {
   if (!handle.is_directory) co_return Fail(Status::kInvalidParameter);
   if (!HasAny(handle.access, AccessMask::kReadData)) co_return Fail(Status::kAccessDenied);
-  const HandleTable::Call call(context_->handles, handle);
+  const HandleTable::Call call(handles_, handle);
   Directory directory{.file_system_id = handle.tree->options.file_system_id,
                       .metadata = {.type = FileType::kDirectory,
                                    .inode = handle.identity.inode,
                                    .birth_time = handle.identity.birth_time}};
   // During a rename the directory has one of several paths.
   for (int attempt_count = 0; attempt_count < kMaxLookupRaceCount; ++attempt_count) {
-    const locking::LinkState* link = context_->locks.FindLinkState(*handle.claim);
+    const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
     for (std::string& path : GetCandidatePaths(handle, link)) {
       directory.path = std::move(path);
-      auto page = co_await DirectoryLister(*context_, *handle.tree, directory, options).ReadPage();
+      auto page = co_await lister_.ReadPage(*handle.tree, directory, options);
       if (page || page.error() != Status::kRetry) co_return page;
     }
   }
@@ -27,16 +30,16 @@ Task<Result<ListPage>> FileService::List(Handle& handle, ListOptions options) {
   co_return Fail(Status::kUnexpectedIoError);
 }
 
-Task<Result<ListPage>> FileService::ListPath(const Tree& tree, std::string_view path,
-                                             ListOptions options) {
+Task<Result<ListPage>> DirectoryListings::ListPath(const Tree& tree, std::string_view path,
+                                                   ListOptions options) {
   const auto normalized_path = NormalizePath(path);
   if (!normalized_path) co_return Fail(normalized_path.error());
   for (int attempt_count = 0; attempt_count < kMaxLookupRaceCount; ++attempt_count) {
-    auto location = co_await context_->resolver.ResolvePath(
+    auto location = co_await resolver_.ResolvePath(
         tree, *normalized_path,
         {.mode = OpenMode::kRead, .bypasses_cache = attempt_count > 0, .can_lock_names = true});
     if (!location && location.error() == Status::kNotSameDevice) {
-      const auto nested = co_await context_->volumes.EnterVolume(*this, tree, path);
+      const auto nested = co_await volumes_.EnterVolume(tree, path);
       if (!nested) co_return Fail(nested.error());
       co_return co_await ListPath(*nested->tree, nested->path, options);
     }
@@ -48,11 +51,10 @@ Task<Result<ListPage>> FileService::ListPath(const Tree& tree, std::string_view 
                         .metadata = *location->metadata,
                         .permissions = std::move(location->permissions),
                         .path = std::move(location->path)};
-    const Status status =
-        co_await context_->resolver.CheckStorageAccess(tree, directory, OpenMode::kRead);
+    const Status status = co_await resolver_.CheckStorageAccess(tree, directory, OpenMode::kRead);
     if (status == Status::kRetry) continue;
     if (status != Status::kSuccess) co_return Fail(status);
-    auto page = co_await DirectoryLister(*context_, tree, directory, options).ReadPage();
+    auto page = co_await lister_.ReadPage(tree, directory, options);
     if (page || page.error() != Status::kRetry) co_return page;
   }
   co_return Fail(Status::kUnexpectedIoError);

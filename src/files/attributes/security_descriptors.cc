@@ -1,40 +1,29 @@
-// The operations of FileService that read and set security descriptors.
+#include "files/attributes/security_descriptors.h"
 
 #include "access/access_check.h"
 #include "access/inheritance.h"
 #include "access/traversal.h"
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
-#include "files/context.h"
+#include "files/descriptors/descriptor_cache.h"
+#include "files/directories/change_reporter.h"
+#include "files/handles/handle_closer.h"
+#include "files/handles/handle_table.h"
+#include "files/handles/link_locator.h"
+#include "files/io/lost_writes.h"
+#include "files/io/modification_claims.h"
+#include "files/open/file_opener.h"
+#include "namespace/resolution/nested_volumes.h"
+#include "namespace/resolution/path_resolver.h"
 #include "namespace/transactions/addition_locks.h"
+#include "namespace/transactions/move_counter.h"
+#include "records/lock_service.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 namespace {
 
 using access::DescriptorParts;
-
-Task<Result<FilePermissions>> ReadHandlePermissions(Context& context, Handle& handle) {
-  const auto pin = co_await context.descriptors.AcquireDescriptor(handle);
-  if (!pin) co_return Fail(pin.error());
-  auto permissions = co_await context.storage.Run(
-      GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
-        return ExtendedAttributes::List(file_system, *(*pin)->descriptor).and_then(ReadPermissions);
-      });
-  if (!permissions) co_return Fail(ToStatus(permissions));
-  co_return *std::move(permissions);
-}
-
-// Fails if the entry is absent.
-Task<Result<Location>> ReadPathPermissions(Context& context, const Tree& tree,
-                                           std::string_view path, ResolveOptions options) {
-  auto normalized_path = NormalizePath(path);
-  if (!normalized_path) co_return Fail(normalized_path.error());
-  options.can_lock_names = true;
-  auto location = co_await context.resolver.ResolvePath(tree, *std::move(normalized_path), options);
-  if (!location) co_return location;
-  if (!location->metadata) co_return Fail(Status::kObjectNameNotFound);
-  co_return location;
-}
 
 // Adapts the DACL of `update` to `file`, and adds what it inherits from `parent`, which can be
 // null.
@@ -60,13 +49,40 @@ void CompleteDacl(const Tree& tree, const FilePermissions& file,
   }
 }
 
+}  // namespace
+
+Task<Result<FilePermissions>> SecurityDescriptors::ReadHandlePermissions(Handle& handle) {
+  const auto pin = co_await descriptors_.AcquireDescriptor(handle);
+  if (!pin) co_return Fail(pin.error());
+  auto permissions =
+      co_await storage_.Run(GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
+        return ExtendedAttributes::List(file_system, *(*pin)->descriptor).and_then(ReadPermissions);
+      });
+  if (!permissions) co_return Fail(ToStatus(permissions));
+  co_return *std::move(permissions);
+}
+
+// Fails if the entry is absent.
+Task<Result<Location>> SecurityDescriptors::ReadPathPermissions(const Tree& tree,
+                                                                std::string_view path,
+                                                                ResolveOptions options) {
+  auto normalized_path = NormalizePath(path);
+  if (!normalized_path) co_return Fail(normalized_path.error());
+  options.can_lock_names = true;
+  auto location = co_await resolver_.ResolvePath(tree, *std::move(normalized_path), options);
+  if (!location) co_return location;
+  if (!location->metadata) co_return Fail(Status::kObjectNameNotFound);
+  co_return location;
+}
+
 // The root of a volume inside a share inherits from the directory that has its mount point.
-Task<Status> InheritAcrossMount(Context& context, const Tree& tree, std::string_view path,
-                                const Tree& nested_tree, access::DescriptorUpdate& update) {
+Task<Status> SecurityDescriptors::InheritAcrossMount(const Tree& tree, std::string_view path,
+                                                     const Tree& nested_tree,
+                                                     access::DescriptorUpdate& update) {
   const std::string parent_path = std::string(path) + "/..";
-  const auto parent = co_await ReadPathPermissions(context, tree, parent_path, {});
+  const auto parent = co_await ReadPathPermissions(tree, parent_path, {});
   if (!parent) co_return parent.error();
-  const auto root = co_await ReadPathPermissions(context, nested_tree, "", {});
+  const auto root = co_await ReadPathPermissions(nested_tree, "", {});
   if (!root) co_return root.error();
   CompleteDacl(tree, root->permissions.value(), parent->permissions.value().descriptor.get(),
                update);
@@ -75,11 +91,11 @@ Task<Status> InheritAcrossMount(Context& context, const Tree& tree, std::string_
 
 // A save reads the permissions of its source and its target under their name locks. Fails with
 // kDeletePending if one has replaced the handle's file, whose permissions then protect nothing.
-Task<Result<records::ScopedLock>> LockLinkName(Context& context, const Handle& handle) {
+Task<Result<records::ScopedLock>> SecurityDescriptors::LockLinkName(const Handle& handle) {
   records::ScopedLock lock;
   if (handle.is_directory) co_return lock;
   for (std::optional<records::RecordKey> locked_key;;) {
-    const auto link = co_await context.locator.ReadLink(handle, /*uses_cache=*/true);
+    const auto link = co_await locator_.ReadLink(handle, /*uses_cache=*/true);
     if (!link) co_return Fail(link.error());
     if (IsInternalName(GetLastName(GetParentPath(link->path)))) {
       co_return Fail(Status::kDeletePending);
@@ -87,19 +103,17 @@ Task<Result<records::ScopedLock>> LockLinkName(Context& context, const Handle& h
     if (locked_key == link->GetNameKey()) co_return lock;
     lock = {};
     locked_key = link->GetNameKey();
-    auto acquired = co_await AwaitInterruptibly(context.locks.LockName(*locked_key));
+    auto acquired = co_await AwaitInterruptibly(locks_.LockName(*locked_key));
     if (!acquired) co_return acquired;
     lock = *std::move(acquired);
   }
 }
 
-}  // namespace
-
-Task<Result<access::DescriptorPointer>> FileService::QueryPathDescriptor(const Tree& tree,
-                                                                         std::string_view path) {
-  const auto location = co_await ReadPathPermissions(*context_, tree, path, {});
+Task<Result<access::DescriptorPointer>> SecurityDescriptors::QueryPathDescriptor(
+    const Tree& tree, std::string_view path) {
+  const auto location = co_await ReadPathPermissions(tree, path, {});
   if (!location && location.error() == Status::kNotSameDevice) {
-    const auto nested = co_await context_->volumes.EnterVolume(*this, tree, path);
+    const auto nested = co_await volumes_.EnterVolume(tree, path);
     if (!nested) co_return Fail(nested.error());
     co_return co_await QueryPathDescriptor(*nested->tree, nested->path);
   }
@@ -109,29 +123,27 @@ Task<Result<access::DescriptorPointer>> FileService::QueryPathDescriptor(const T
   });
 }
 
-Task<Result<MoveCounts>> FileService::CountMoves(const Tree& tree, std::string_view path) {
-  const auto location = co_await ReadPathPermissions(*context_, tree, path, {});
+Task<Result<MoveCounts>> SecurityDescriptors::CountMoves(const Tree& tree, std::string_view path) {
+  const auto location = co_await ReadPathPermissions(tree, path, {});
   if (!location && location.error() == Status::kNotSameDevice) {
-    const auto nested = co_await context_->volumes.EnterVolume(*this, tree, path);
+    const auto nested = co_await volumes_.EnterVolume(tree, path);
     if (!nested) co_return Fail(nested.error());
     co_return co_await CountMoves(*nested->tree, nested->path);
   }
   if (!location) co_return Fail(location.error());
   if (!GrantAccess(tree, *location, AccessMask::kReadData)) co_return Fail(Status::kAccessDenied);
-  co_return co_await AwaitInterruptibly(context_->moves.QueryCounts(location->path));
+  co_return co_await AwaitInterruptibly(moves_.QueryCounts(location->path));
 }
 
-Task<Status> FileService::SetPathDescriptor(const Tree& tree, std::string_view path,
-                                            access::DescriptorUpdate update, bool inherits,
-                                            std::optional<SessionId> session) {
-  const auto location =
-      co_await ReadPathPermissions(*context_, tree, path, {.follows_last_link = false});
+Task<Status> SecurityDescriptors::SetPathDescriptor(const Tree& tree, std::string_view path,
+                                                    access::DescriptorUpdate update, bool inherits,
+                                                    std::optional<SessionId> session) {
+  const auto location = co_await ReadPathPermissions(tree, path, {.follows_last_link = false});
   if (!location && location.error() == Status::kNotSameDevice) {
-    const auto nested = co_await context_->volumes.EnterVolume(*this, tree, path);
+    const auto nested = co_await volumes_.EnterVolume(tree, path);
     if (!nested) co_return nested.error();
     if (nested->path.empty() && update.values.dacl && std::exchange(inherits, false)) {
-      const Status status =
-          co_await InheritAcrossMount(*context_, tree, path, *nested->tree, update);
+      const Status status = co_await InheritAcrossMount(tree, path, *nested->tree, update);
       if (status != Status::kSuccess) co_return status;
     }
     co_return co_await SetPathDescriptor(*nested->tree, nested->path, std::move(update), inherits,
@@ -153,62 +165,62 @@ Task<Status> FileService::SetPathDescriptor(const Tree& tree, std::string_view p
                  update);
   }
   while (true) {
-    const auto opened =
-        co_await Open(tree, path, {.access = GetRightsToUpdate(update.parts), .session = session});
+    const auto opened = co_await opener_.Open(
+        tree, path, {.access = GetRightsToUpdate(update.parts), .session = session});
     if (!opened) co_return opened.error();
     const Status status = co_await SetDescriptor(*opened->handle, update);
-    const Status close_status = co_await Close(*opened->handle);
+    const Status close_status = co_await handle_closer_.Close(*opened->handle);
     // Otherwise a save has given the path another file.
     if (status != Status::kDeletePending)
       co_return status == Status::kSuccess ? close_status : status;
   }
 }
 
-Task<Result<access::DescriptorPointer>> FileService::QueryDescriptor(Handle& handle) {
+Task<Result<access::DescriptorPointer>> SecurityDescriptors::QueryDescriptor(Handle& handle) {
   if (!HasAny(handle.access, AccessMask::kReadPermissions | AccessMask::kSystemSecurity))
     co_return Fail(Status::kAccessDenied);
-  const HandleTable::Call call(context_->handles, handle);
+  const HandleTable::Call call(handles_, handle);
   if (!handle.cached_descriptor) {
-    if (const auto location = co_await context_->locator.LookUpLink(handle))
+    if (const auto location = co_await locator_.LookUpLink(handle))
       co_return GetVisibleDescriptor(*handle.tree, location->permissions.value());
   }
-  const auto permissions = co_await ReadHandlePermissions(*context_, handle);
+  const auto permissions = co_await ReadHandlePermissions(handle);
   if (!permissions) co_return Fail(permissions.error());
   co_return GetVisibleDescriptor(*handle.tree, *permissions);
 }
 
-Task<Status> FileService::SetDescriptor(Handle& handle, access::DescriptorUpdate update) {
+Task<Status> SecurityDescriptors::SetDescriptor(Handle& handle, access::DescriptorUpdate update) {
   if (!HasAll(handle.access, GetRightsToUpdate(update.parts))) co_return Status::kAccessDenied;
   if (update.parts == DescriptorParts::kNone) co_return Status::kSuccess;
   // kSystemSecurity is also the right to read audit entries, so a handle can have it there.
   if (handle.tree->options.is_read_only ||
-      handle.tree->root->IsInSnapshots(GetStoredPath(*context_, handle)))
+      handle.tree->root->IsInSnapshots(handles_.GetStoredPath(handle)))
     co_return Status::kAccessDenied;
   if (handle.is_special_file) co_return Status::kInvalidDeviceRequest;
-  const HandleTable::Call call(context_->handles, handle);
-  const auto name_lock = co_await LockLinkName(*context_, handle);
+  const HandleTable::Call call(handles_, handle);
+  const auto name_lock = co_await LockLinkName(handle);
   if (!name_lock) co_return name_lock.error();
   // WaitForOutdatedCreations follows the change, so it cannot be withdrawn.
   if (handle.is_directory) {
-    const Status status = co_await WaitForSilentCreators(context_->locks, GetFileKey(handle));
+    const Status status = co_await WaitForSilentCreators(locks_, GetFileKey(handle));
     if (status != Status::kSuccess) co_return status;
   }
-  const auto lock = co_await AwaitInterruptibly(
-      context_->locks.LockName(GetAttributeLockKey(GetFileKey(handle))));
+  const auto lock =
+      co_await AwaitInterruptibly(locks_.LockName(GetAttributeLockKey(GetFileKey(handle))));
   if (!lock) co_return lock.error();
-  const auto current = co_await ReadHandlePermissions(*context_, handle);
+  const auto current = co_await ReadHandlePermissions(handle);
   if (!current) co_return current.error();
   const auto permissions = PlanPermissionUpdate(*handle.tree, *current, update);
   if (!permissions) co_return permissions.error();
   if (!permissions->is_stored) {
-    co_await ReportModification(*context_, handle, notification::Filter::kSecurity);
+    co_await reporter_.ReportModification(handle, notification::Filter::kSecurity);
     co_return Status::kSuccess;
   }
 
-  const auto pin = co_await context_->descriptors.AcquireDescriptor(handle);
+  const auto pin = co_await descriptors_.AcquireDescriptor(handle);
   if (!pin) co_return pin.error();
   SystemResult<> sync_result;
-  records::ScopedLock tracked_call = context_->lost_writes.TrackCall(GetFileKey(handle));
+  records::ScopedLock tracked_call = lost_writes_.TrackCall(GetFileKey(handle));
   const auto write_permissions = [&](FileSystem& file_system) {
     return ToStatus(ExtendedAttributes::List(file_system, *(*pin)->descriptor)
                         .and_then([&](const ExtendedAttributes& file) {
@@ -217,20 +229,19 @@ Task<Status> FileService::SetDescriptor(Handle& handle, access::DescriptorUpdate
                           });
                         }));
   };
-  const Status write_status = co_await context_->modifications.RunChange(
+  const Status write_status = co_await modifications_.RunChange(
       handle, Modification::kPermissions,
-      [&](EffectToken) { return context_->storage.Run(GetJobKey(handle), write_permissions); });
+      [&](EffectToken) { return storage_.Run(GetJobKey(handle), write_permissions); });
   if (write_status == Status::kCancelled) co_return write_status;
   if (!sync_result && !handle.is_directory)
-    co_await context_->lost_writes.ReportLoss(GetFileKey(handle), sync_result.error());
+    co_await lost_writes_.ReportLoss(GetFileKey(handle), sync_result.error());
   tracked_call = {};
   // The entries that inherit the previous permissions must exist when the caller lists them.
   if (handle.is_directory) {
-    const auto stored = co_await ReadHandlePermissions(*context_, handle);
-    co_await WaitForOutdatedCreations(context_->locks, GetFileKey(handle),
-                                      stored ? &*stored : nullptr);
+    const auto stored = co_await ReadHandlePermissions(handle);
+    co_await WaitForOutdatedCreations(locks_, GetFileKey(handle), stored ? &*stored : nullptr);
   }
-  co_await ReportModification(*context_, handle, notification::Filter::kSecurity);
+  co_await reporter_.ReportModification(handle, notification::Filter::kSecurity);
   co_return write_status;
 }
 

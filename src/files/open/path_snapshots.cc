@@ -1,9 +1,15 @@
-// FileService::TakeSnapshot.
+#include "files/open/path_snapshots.h"
 
 #include "file_store/access_rules.h"
 #include "file_store/open_jobs.h"
-#include "files/context.h"
+#include "files/handles/activity_profiler.h"
 #include "files/open/open_rules.h"
+#include "namespace/intents/recovery_gate.h"
+#include "namespace/resolution/path_resolver.h"
+#include "namespace/resolution/record_filler.h"
+#include "namespace/transactions/rename_barriers.h"
+#include "records/lock_service.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 namespace {
@@ -15,16 +21,18 @@ bool IsWithoutEffect(const Tree& tree, const OpenOptions& options) {
          CheckOptions(tree, options) == Status::kSuccess;
 }
 
+}  // namespace
+
 // Returns true if an open would have succeeded at some moment of this call. The file can have been
 // delete-pending during ResolvePath and removed before ProbeOpen, which then succeeds too, so the
 // name is verified afterwards.
-Task<bool> IsUndeleted(Context& context, const Tree& tree, Location& location, bool is_cached) {
+Task<bool> PathSnapshots::IsUndeleted(const Tree& tree, Location& location, bool is_cached) {
   const records::OpenRequest request{.name = location.GetLinkHash(*location.metadata)};
-  if (co_await context.locks.ProbeOpen(location.GetFileKey(), request) != Status::kSuccess ||
-      context.gate.IsBlocked(location.path) || context.gate.IsFileBlocked(location.GetFileKey())) {
+  if (co_await locks_.ProbeOpen(location.GetFileKey(), request) != Status::kSuccess ||
+      gate_.IsBlocked(location.path) || gate_.IsFileBlocked(location.GetFileKey())) {
     co_return false;
   }
-  if (co_await context.resolver.IsUnchanged(location)) {
+  if (co_await resolver_.IsUnchanged(location)) {
     if (!is_cached) co_return true;  // The name can have further spellings.
     const StoredEntry entry{
         location.is_root ? kOwnEntryName : location.GetName(),
@@ -33,31 +41,26 @@ Task<bool> IsUndeleted(Context& context, const Tree& tree, Location& location, b
          .permissions = std::make_shared<FilePermissions>(location.permissions.value()),
          .read_time = location.read_time,
          .is_undeleted = true}};
-    context.filler.StoreEntries(location.parent, location.stamp, {&entry, 1});
+    filler_.StoreEntries(location.parent, location.stamp, {&entry, 1});
     co_return true;
   }
-  if (co_await context.resolver.OpenDirectory(tree, location.parent) != Status::kSuccess)
-    co_return false;
-  co_return co_await context.storage.Run(
+  if (co_await resolver_.OpenDirectory(tree, location.parent) != Status::kSuccess) co_return false;
+  co_return co_await storage_.Run(
       MakeFileJobKey(tree.options.file_system_id, location.metadata->inode), JobLength::kShort,
       [&](FileSystem& file_system) {
         return VerifyName(file_system, location) == Status::kSuccess;
       });
 }
 
-}  // namespace
-
-Task<Result<PathSnapshot>> FileService::TakeSnapshot(const Tree& tree, std::string_view path,
-                                                     const OpenOptions& options) {
+Task<Result<PathSnapshot>> PathSnapshots::TakeSnapshot(const Tree& tree, std::string_view path,
+                                                       const OpenOptions& options) {
   if (const Tree& selected = SelectTree(tree, options.access); &selected != &tree)
     co_return co_await TakeSnapshot(selected, path, options);
   const auto normalized_path = NormalizePath(path);
   if (!normalized_path || !IsWithoutEffect(tree, options)) co_return Fail(Status::kRetry);
-  Context& context = *context_;
-  const RenameBarriers::Operation operation(context.barriers);
-  const Time start_time = context.environment.scheduler.GetTime();
-  auto resolved =
-      co_await context.resolver.ResolvePath(tree, *normalized_path, {.can_lock_names = true});
+  const RenameBarriers::Operation operation(barriers_);
+  const Time start_time = environment_.scheduler.GetTime();
+  auto resolved = co_await resolver_.ResolvePath(tree, *normalized_path, {.can_lock_names = true});
   if (!resolved)
     co_return Fail(resolved.error() == Status::kNotSameDevice ? Status::kRetry : resolved.error());
   Location& location = *resolved;
@@ -70,12 +73,12 @@ Task<Result<PathSnapshot>> FileService::TakeSnapshot(const Tree& tree, std::stri
   const auto access = CheckExistingFile(tree, location, options);
   if (!access) co_return Fail(access.error());
 
-  context.profiler.CountRequest(&FileActivity::open_count, location.GetFileKey(), location.path);
+  profiler_.CountRequest(&FileActivity::open_count, location.GetFileKey(), location.path);
   if (!location.is_undeleted &&
-      !co_await IsUndeleted(context, tree, location, location.read_time < start_time)) {
+      !co_await IsUndeleted(tree, location, location.read_time < start_time)) {
     co_return Fail(Status::kRetry);
   }
-  context.environment.counters.Increment("files.snapshots");
+  environment_.counters.Increment("files.snapshots");
   co_return PathSnapshot{
       .info = ToFileInfo(file, location.attributes.value()),
       .handle = {.path = EscapeName(location.path.substr(tree.root->path.size()).erase(0, 1)),

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "base/task.h"
+#include "effects/storage.h"
+#include "file_store/location.h"
+#include "files/handles/handle.h"
+
+namespace godwit::files {
+
+class ChangeReporter;
+class DescriptorCache;
+class FileOpener;
+class HandleCloser;
+class HandleTable;
+class LinkLocator;
+class LostWrites;
+class ModificationClaims;
+class MoveCounter;
+class NestedVolumes;
+class PathResolver;
+struct MoveCounts;
+struct ResolveOptions;
+
+// Reads and sets security descriptors. FileService documents the methods of the same names.
+class SecurityDescriptors {
+ public:
+  SecurityDescriptors(Storage& storage, records::LockService& locks, HandleTable& handles,
+                      PathResolver& resolver, NestedVolumes& volumes, LinkLocator& locator,
+                      LostWrites& lost_writes, DescriptorCache& descriptors,
+                      ModificationClaims& modifications, MoveCounter& moves,
+                      ChangeReporter& reporter, HandleCloser& handle_closer, FileOpener& opener)
+      : storage_(storage),
+        locks_(locks),
+        handles_(handles),
+        resolver_(resolver),
+        volumes_(volumes),
+        locator_(locator),
+        lost_writes_(lost_writes),
+        descriptors_(descriptors),
+        modifications_(modifications),
+        moves_(moves),
+        reporter_(reporter),
+        handle_closer_(handle_closer),
+        opener_(opener) {}
+
+  Task<Result<access::DescriptorPointer>> QueryDescriptor(Handle& handle);
+  Task<Status> SetDescriptor(Handle& handle, access::DescriptorUpdate update);
+
+  Task<Result<access::DescriptorPointer>> QueryPathDescriptor(const Tree& tree,
+                                                              std::string_view path);
+  Task<Status> SetPathDescriptor(const Tree& tree, std::string_view path,
+                                 access::DescriptorUpdate update, bool inherits,
+                                 std::optional<SessionId> session);
+  Task<Result<MoveCounts>> CountMoves(const Tree& tree, std::string_view path);
+
+ private:
+  Task<Result<FilePermissions>> ReadHandlePermissions(Handle& handle);
+  Task<Result<Location>> ReadPathPermissions(const Tree& tree, std::string_view path,
+                                             ResolveOptions options);
+  Task<Status> InheritAcrossMount(const Tree& tree, std::string_view path, const Tree& nested_tree,
+                                  access::DescriptorUpdate& update);
+  Task<Result<records::ScopedLock>> LockLinkName(const Handle& handle);
+
+  Storage& storage_;
+  records::LockService& locks_;
+  HandleTable& handles_;
+  PathResolver& resolver_;
+  NestedVolumes& volumes_;
+  LinkLocator& locator_;
+  LostWrites& lost_writes_;
+  DescriptorCache& descriptors_;
+  ModificationClaims& modifications_;
+  MoveCounter& moves_;
+  ChangeReporter& reporter_;
+  HandleCloser& handle_closer_;
+  FileOpener& opener_;
+};
+
+}  // namespace godwit::files

@@ -1,0 +1,78 @@
+#pragma once
+
+#include "base/task.h"
+#include "effects/environment.h"
+#include "effects/storage.h"
+#include "files/handles/handle.h"
+
+namespace godwit::files {
+
+class AbandonedHandles;
+class ChangeReporter;
+class DescriptorCache;
+class DescriptorCloser;
+class HandleSyncer;
+class HandleTable;
+class LinkDeleter;
+class LostWrites;
+class ModificationClaims;
+class RenameBarriers;
+class ReplacedFiles;
+class StreamCloser;
+
+// Closes handles. FileService documents the methods of the same names.
+class HandleCloser {
+ public:
+  HandleCloser(Environment environment, Storage& storage, records::LockService& locks,
+               DescriptorCloser& closer, HandleTable& handles, AbandonedHandles& abandoned,
+               LostWrites& lost_writes, DescriptorCache& descriptors,
+               ModificationClaims& modifications, RenameBarriers& barriers, LinkDeleter& deleter,
+               ChangeReporter& reporter, ReplacedFiles& replaced_files, HandleSyncer& syncer,
+               StreamCloser& stream_closer)
+      : environment_(environment),
+        storage_(storage),
+        locks_(locks),
+        closer_(closer),
+        handles_(handles),
+        abandoned_(abandoned),
+        lost_writes_(lost_writes),
+        descriptors_(descriptors),
+        modifications_(modifications),
+        barriers_(barriers),
+        deleter_(deleter),
+        reporter_(reporter),
+        replaced_files_(replaced_files),
+        syncer_(syncer),
+        stream_closer_(stream_closer) {}
+
+  Task<Status> Close(Handle& handle, Interruption* interruption = nullptr,
+                     bool is_withdrawable = false);
+  void AbandonHandle(Handle& handle);
+
+ private:
+  Task<Status> WaitForCalls(const Handle& handle, Interruption* withdrawal);
+  Task<Status> WaitForAbsentOpeners(const Handle& handle);
+  Task<Result<FileMetadata>> ReadMetadata(Handle& handle);
+  Task<Status> CompleteEntryValue(Handle& handle);
+  Task<bool> IsBeingDeleted(Handle& handle);
+  Task<Status> SyncBeforeClose(Handle& handle);
+  Task<Status> CloseClaim(std::unique_ptr<Handle> handle, bool is_deleted);
+
+  Environment environment_;
+  Storage& storage_;
+  records::LockService& locks_;
+  DescriptorCloser& closer_;
+  HandleTable& handles_;
+  AbandonedHandles& abandoned_;
+  LostWrites& lost_writes_;
+  DescriptorCache& descriptors_;
+  ModificationClaims& modifications_;
+  RenameBarriers& barriers_;
+  LinkDeleter& deleter_;
+  ChangeReporter& reporter_;
+  ReplacedFiles& replaced_files_;
+  HandleSyncer& syncer_;
+  StreamCloser& stream_closer_;
+};
+
+}  // namespace godwit::files

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "files/open/open_attempt.h"
+
+namespace godwit::files {
+
+struct Context;
+
+// See CreateFunction.
+Task<Result<OpenResult>> CreateNewFile(Context& context, OpenAttempt& attempt);
+
+}  // namespace godwit::files

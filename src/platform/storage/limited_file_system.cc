@@ -277,7 +277,7 @@ std::unique_ptr<CallLimiter> CreateCallLimiter(const std::string& cluster_direct
   if (!opened) return nullptr;
   const ScopedDescriptor directory(*file_system, *opened);
   const std::string type = file_system->GetMountInfo(*directory).value_or(MountInfo()).type;
-  // ceph-fuse starts a thread for each request; see docs/storage.md.
+  // ceph-fuse starts a thread for each request; see docs/internals/storage.md.
   if (!type.starts_with("fuse") || type == "fuse.ceph-fuse") return nullptr;
   return std::make_unique<CallLimiter>(GetFileId(*directory).device, max_deferred_close_count,
                                        cluster_directory);

@@ -281,7 +281,7 @@ TEST_F(FileClusterTest, FileIsNotUsedWhileItsCancellationCannotBeStored) {
   EXPECT_FALSE(volume.FindInode("/share/file"));
 }
 
-// An expected failure; see the README's known issues.
+// An expected failure; see docs/known-issues.md.
 TEST_F(FileClusterTest, DeadNodesDeletionAwaitsNoOtherNodesFence) {
   ASSERT_EQ(first.Open("file", "d").SetDeletePending(), kSuccess);
   CrashNode(0);
@@ -308,7 +308,7 @@ void RestartWithoutIntentLogs(FileCluster& cluster) {
   cluster.simulation.RunFor(30s);
 }
 
-// An expected failure; see the README's known issues.
+// An expected failure; see docs/known-issues.md.
 TEST_F(FileClusterTest, LinkToADeletedNameIsAnsweredWithoutAnIntentLog) {
   ASSERT_EQ(first.Link("file", "archive"), kSuccess);
   ASSERT_EQ(first.Open("file", "d").SetDeletePending(), kSuccess);
@@ -324,7 +324,7 @@ TEST_F(FileClusterTest, LinkToADeletedNameIsAnsweredWithoutAnIntentLog) {
   EXPECT_EQ(link.GetResult(), kSuccess);
 }
 
-// An expected failure; see the README's known issues.
+// An expected failure; see docs/known-issues.md.
 TEST_F(FileClusterTest, InterruptedRenameIsCompletedWithoutAnIntentLog) {
   volume.DisableNoReplaceRename();
   volume.SetFaultInjector([](const FileCall& call) {

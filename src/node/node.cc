@@ -92,7 +92,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
            options.membership.cluster_directory, options.membership.node_ids.size() == 1,
            record_loop.domain_backend, std::bind_front(&files::FileService::FindVolumeUse, &files_),
            options.files.snapshot_directory, std::bind_front(&Node::AdvanceGeneration, this)}),
-      names_(environment_, record_loop.storage, records_.GetBuckets(), lease_,
+      names_(environment_, record_loop.storage, records_, recovery_, lease_,
              dispatcher_.ConnectModule<names::wire::NamesMessage>(PeerEnvelope::NAMES, &names_),
              files::MatchPattern, options.names),
       files_(environment_, record_loop.storage, records_.GetLockService(), names_,
@@ -181,7 +181,6 @@ void Node::PrepareToStop(Callback completion) {
 void Node::HandleView(const cluster_log::View& view) {
   dispatcher_.SetView(view);
   recovery_.HandleView(view);
-  names_.HandleView(view);
   addresses_.HandleView(view);
   databases_.HandleView(view);
   files_.HandleView(view);
@@ -226,7 +225,6 @@ recovery::Recovery::Handlers Node::CreateRecoveryHandlers() {
   Scheduler& control_scheduler = control_loop_.environment.scheduler;
   recovery::Recovery::Handlers handlers;
   handlers.evict_member = std::bind_front(&Node::RequestEviction, this);
-  handlers.on_bucket_change = [this] { names_.HandleBucketChange(); };
   handlers.on_thawed = [this, &control_scheduler](Generation generation) {
     thawed_generation_ = generation;
     addresses_.HandleThaw();

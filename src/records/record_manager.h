@@ -51,6 +51,7 @@ class RecordManager {
   const ClusterClock& GetClock() const { return clock_; }
   LocationMaster& GetLocationMaster() { return location_master_; }
   RangeRequests& GetRangeRequests() { return ranges_; }
+  Registrations& GetRegistrations() { return registrations_; }
   RecordStore& GetStore() { return data_master_.GetStore(); }
 
  private:

@@ -4,9 +4,10 @@ godwit_add_library(directory_records
     directory_store.cc
     entry_table.cc
     generation_confirmer.cc
+    lock_client.cc
+    lock_server.cc
     name_service.cc
     outbox.cc
     query_server.cc
-    takeover_tracker.cc
   DEPENDS absl::flat_hash_map absl::inlined_vector absl::node_hash_set godwit::effects
-          godwit::membership godwit::namespace_proto godwit::records)
+          godwit::membership godwit::namespace_proto godwit::recovery)

@@ -25,6 +25,11 @@ inline void EncodeValue(Value value, Time now, wire::Value& message) {
   message.set_age(static_cast<std::uint64_t>((now - value.read_time).count()));
 }
 
+inline void EncodeEntry(Entry entry, Time now, wire::Entry& message) {
+  for (std::string& spelling : entry.spellings) message.add_spellings(std::move(spelling));
+  if (entry.value) EncodeValue(*std::move(entry.value), now, *message.mutable_value());
+}
+
 inline Entry DecodeEntry(const wire::Entry& message, Time now) {
   Entry entry{.spellings = {message.spellings().begin(), message.spellings().end()}};
   if (message.has_value()) {
@@ -32,6 +37,25 @@ inline Entry DecodeEntry(const wire::Entry& message, Time now) {
     entry.value = {value.info(), value.permissions(), now - Duration(value.age())};
   }
   return entry;
+}
+
+// The stamps have no epoch yet.
+inline Answer DecodeAnswer(const wire::Reply& reply, Time now) {
+  Answer answer{.stamp = {.time = reply.stamp()},
+                .first_stamp = {.time = reply.first_stamp()},
+                .needs_scan = reply.needs_scan(),
+                .is_refresher = reply.is_refresher(),
+                .is_provisional = reply.is_provisional(),
+                .is_held = reply.is_held(),
+                .is_unchanged = reply.is_unchanged(),
+                .may_be_empty = reply.may_be_empty(),
+                .has_all_spellings = reply.has_all_spellings(),
+                .may_be_deleted = reply.may_be_deleted()};
+  if (reply.has_next_key()) answer.next_key = reply.next_key();
+  answer.entries.reserve(static_cast<std::size_t>(reply.entries_size()));
+  for (const wire::Entry& entry : reply.entries())
+    answer.entries.push_back(DecodeEntry(entry, now));
+  return answer;
 }
 
 }  // namespace godwit::names

@@ -1,10 +1,26 @@
 #include "records/directories/directory_master.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/check.h"
 
 namespace godwit::names {
+
+DirectoryMaster::DirectoryMaster(Environment environment, Storage& storage,
+                                 records::RecordManager& records,
+                                 const recovery::Recovery& recovery, Outbox& outbox,
+                                 std::size_t max_byte_count, PatternMatcher match_pattern)
+    : environment_(environment),
+      records_(records),
+      buckets_(records.GetBuckets()),
+      recovery_(recovery),
+      outbox_(outbox),
+      store_(environment, storage, max_byte_count),
+      queries_(environment, store_, outbox, match_pattern),
+      locks_(environment.counters, buckets_, records.GetBounds(), recovery,
+             {[this](const records::RecordKey& key) { return CountOutdatedNodes(key) <= 1; },
+              std::bind_front(&DirectoryMaster::GrantLock, this)}) {}
 
 void DirectoryMaster::HandleRequest(NodeId sender, const wire::Request& request) {
   const DirectoryId directory = DecodeDirectory(request.directory());
@@ -14,6 +30,8 @@ void DirectoryMaster::HandleRequest(NodeId sender, const wire::Request& request)
       !buckets_.IsCurrent(directory.key, sender, records::Epoch{request.epoch()})) {
     return;
   }
+  if (request.has_lock()) return locks_.AddRequest(directory.key, sender, request);
+  if (request.has_unlock()) return ReleaseLock(directory, sender, request);
   if (request.has_claim() && !CanAddClaim(directory.key, request.claim())) {
     environment_.counters.Increment("names.deferred_claims");
     deferred_claims_.emplace_back(sender, request);
@@ -43,11 +61,15 @@ void DirectoryMaster::HandleRequest(NodeId sender, const wire::Request& request)
       AddClaim(record, sender, request);
       break;
     case wire::Request::kReleaseClaim:
-      ReleaseClaim(record, sender, request);
+      GODWIT_CHECK(ReleaseClaim(record, sender, request.key(), request.release_claim()),
+                   "node {} released the unknown claim {}", sender,
+                   request.release_claim().claim_id());
       break;
     case wire::Request::kReleaseHold:
       ReleaseHold(record, sender, request.key());
       break;
+    case wire::Request::kLock:
+    case wire::Request::kUnlock:
     case wire::Request::BODY_NOT_SET:
       break;
   }
@@ -59,10 +81,10 @@ DirectoryRecord& DirectoryMaster::PrepareRecord(const DirectoryId& directory) {
   if (record == nullptr) {
     record = &store_.CreateRecord(directory);
     record->epoch = buckets_.GetEpoch();
-    record->is_provisional = takeovers_.IsProvisional(directory.key);
+    record->is_provisional = FindTakeover(directory.key) != nullptr;
   }
   // A scan of a provisional record can have overlapped a claim that this node did not know.
-  if (record->is_provisional && !takeovers_.IsProvisional(directory.key)) {
+  if (record->is_provisional && FindTakeover(directory.key) == nullptr) {
     record->is_provisional = false;
     record->ClearEntries(store_.TakeStamp());
   }
@@ -75,40 +97,43 @@ DirectoryRecord& DirectoryMaster::PrepareRecord(const DirectoryId& directory) {
   return *record;
 }
 
+const recovery::Takeover* DirectoryMaster::FindTakeover(const records::RecordKey& key) const {
+  return recovery_.FindTakeover(std::max(buckets_.GetMoveEpoch(key), peer_loss_epoch_));
+}
+
+std::size_t DirectoryMaster::CountOutdatedNodes(const records::RecordKey& key) const {
+  const recovery::Takeover* takeover = FindTakeover(key);
+  if (takeover == nullptr) return 0;
+  return static_cast<std::size_t>(std::ranges::count_if(
+      takeover->awaited_nodes, [this](NodeId node) { return !buckets_.HasLeaseEnded(node); }));
+}
+
 // A stale answer needs two outdated nodes: the previous master, and one that asks it or confirms
 // its epoch. A stale path needs only its holder.
 bool DirectoryMaster::CanAddClaim(const records::RecordKey& key,
                                   const wire::Request::Claim& claim) const {
-  return claim.is_restored() ||
-         takeovers_.CountOutdatedNodes(key) <= (claim.recalls_holds() ? 0 : 1);
+  return claim.is_restored() || CountOutdatedNodes(key) <= (claim.recalls_holds() ? 0 : 1);
 }
 
 void DirectoryMaster::AddClaim(DirectoryRecord& record, NodeId sender,
                                const wire::Request& request) {
   const wire::Request::Claim& message = request.claim();
   const std::string& key = request.key();
-  NameUsers& users = record.users[key];
-  for (ClaimState& other : users.claims) other.is_sole = false;
   ClaimState claim{.origin = sender,
                    .id = request.id(),
-                   .spelling = message.spelling(),
+                   .spellings = {message.spellings().begin(), message.spellings().end()},
                    .recalls_holds = message.recalls_holds(),
-                   .is_granted = message.is_restored(),
-                   .is_sole = users.claims.empty() && !record.is_provisional};
-
+                   .is_granted = message.is_restored()};
   const std::uint64_t stamp = store_.TakeStamp();
   const EntryTable::Candidate* candidate = record.entries.FindCandidate(key);
-  if (candidate != nullptr && candidate->spellings.front() == claim.spelling) {
+  if (candidate != nullptr && candidate->spellings == claim.spellings) {
     queries_.CopyValue(record, key, Duration::max(), /*needs_permissions=*/true, stamp,
                        claim.previous_entry);
   }
-  record.entries.InvalidateEntry(key, claim.spelling, stamp);
-  users.claims.push_back(std::move(claim));
+  record.AddClaim(key, std::move(claim), stamp);
 
   if (message.recalls_holds()) {
-    absl::erase_if(users.holders,
-                   [this](NodeId node) { return !takeovers_.CanAnswerClients(node); });
-    for (const NodeId holder : users.holders) {
+    for (const NodeId holder : record.users[key].holders) {
       environment_.counters.Increment("names.recalls");
       wire::Recall& recall = *outbox_.GetMessage(holder).add_recalls();
       *recall.mutable_directory() = request.directory();
@@ -118,31 +143,79 @@ void DirectoryMaster::AddClaim(DirectoryRecord& record, NodeId sender,
   GrantClaims(record, key);
 }
 
-void DirectoryMaster::ReleaseClaim(DirectoryRecord& record, NodeId sender,
-                                   const wire::Request& request) {
-  const wire::Request::ReleaseClaim& release = request.release_claim();
-  const std::string& key = request.key();
+bool DirectoryMaster::ReleaseClaim(DirectoryRecord& record, NodeId sender, const std::string& key,
+                                   const wire::Request::ReleaseClaim& release) {
+  if (!record.IsClaimed(key)) return false;
   std::vector<ClaimState>& claims = record.users[key].claims;
   const auto position = std::ranges::find_if(claims, [&](const ClaimState& claim) {
     return claim.origin == sender && claim.id == release.claim_id();
   });
-  GODWIT_CHECK(position != claims.end(), "node {} released the unknown claim {}", sender,
-               release.claim_id());
+  if (position == claims.end()) return false;
   const ClaimState claim = std::move(*position);
   claims.erase(position);
 
-  EntryTable& entries = record.entries;
   const std::uint64_t stamp = store_.TakeStamp();
-  entries.InvalidateEntry(key, claim.spelling, stamp);
-  if (claim.is_sole && entries.FindCandidate(key)->spellings.size() == 1) {
-    if (release.has_value()) {
-      entries.SetValue(key, release.value(), stamp - std::min(stamp, release.value().age()),
-                       sender);
-    } else if (release.is_absent()) {
-      entries.SetSpellings(key, {}, sender);
+  record.InvalidateEntry(key, claim, stamp);
+  if (claim.is_sole && release.has_outcome()) {
+    const wire::Entry& outcome = release.outcome();
+    Spellings spellings(outcome.spellings().begin(), outcome.spellings().end());
+    for (const std::string& other : record.entries.FindCandidate(key)->spellings) {
+      if (std::ranges::count(claim.spellings, other) == 0) AddSpelling(spellings, other);
+    }
+    const bool has_value = outcome.has_value() && spellings.size() == 1;
+    record.entries.SetSpellings(key, std::move(spellings), sender);
+    if (has_value) {
+      record.entries.SetValue(key, outcome.value(), stamp - std::min(stamp, outcome.value().age()),
+                              sender);
     }
   }
   GrantClaims(record, key);
+  return true;
+}
+
+void DirectoryMaster::GrantLock(NodeId origin, const wire::Request& request) {
+  DirectoryRecord& record = PrepareRecord(DecodeDirectory(request.directory()));
+  for (int index = 0; index < request.lock().items_size(); ++index) {
+    const wire::Request::Lock::Item& item = request.lock().items(index);
+    const std::uint64_t id = request.id() + static_cast<std::uint64_t>(index);
+    if (item.spellings().empty()) {
+      wire::Reply& reply = *outbox_.GetMessage(origin).add_replies();
+      reply.set_id(id);
+      reply.set_may_be_deleted(MayBeDeleted(record.id.key));
+      continue;
+    }
+    const wire::Reply& reply = queries_.DescribeLockedEntry(record, origin, request, index);
+    if (!item.is_exclusive()) continue;
+    ClaimState claim{.origin = origin,
+                     .id = id,
+                     .spellings = {item.spellings().begin(), item.spellings().end()},
+                     .is_granted = true};
+    for (const wire::Entry& entry : reply.entries()) {
+      for (const std::string& spelling : entry.spellings()) AddSpelling(claim.spellings, spelling);
+    }
+    record.AddClaim(item.key(), std::move(claim), reply.stamp());
+  }
+  store_.MarkUsed(record);
+}
+
+void DirectoryMaster::ReleaseLock(const DirectoryId& directory, NodeId sender,
+                                  const wire::Request& request) {
+  DirectoryRecord* record = store_.FindRecord(directory.key);
+  if (request.unlock().is_cancel() && record != nullptr) {
+    wire::Request::ReleaseClaim release;
+    release.set_claim_id(request.unlock().lock_id());
+    if (ReleaseClaim(*record, sender, request.key(), release)) store_.MarkUsed(*record);
+  }
+  locks_.RemoveLock(directory.key, request.key(), {sender, request.unlock().lock_id()});
+}
+
+// The record of the directory's own opens has the same key, and so the same location master.
+bool DirectoryMaster::MayBeDeleted(const records::RecordKey& key) const {
+  const records::LocationMaster& master = records_.GetLocationMaster();
+  if (master.FindUser(key) || master.HasBound(key)) return true;
+  const records::Record* record = records_.GetStore().Find(key);
+  return record != nullptr && std::ranges::any_of(record->table.GetOpens().GetLinkStates(),
+                                                  &locking::LinkState::is_delete_pending);
 }
 
 void DirectoryMaster::ReleaseHold(DirectoryRecord& record, NodeId sender, const std::string& key) {
@@ -163,39 +236,41 @@ void DirectoryMaster::GrantClaims(DirectoryRecord& record, const std::string& ke
   if (users.claims.empty() && users.holders.empty()) record.users.erase(name);
 }
 
-void DirectoryMaster::HandleMarker(NodeId sender, records::Epoch epoch) {
-  takeovers_.HandleMarker(sender, epoch);
-  ResumeClaims();
-}
-
-void DirectoryMaster::HandleView(const cluster_log::View& view) {
-  const std::uint64_t peer_loss_count = GetPeerLossCount();
-  const std::vector<NodeId> dead_nodes = takeovers_.HandleView(view);
-  if (GetPeerLossCount() != peer_loss_count) {
-    for (const records::RecordKey& key : store_.ListKeys()) {
-      DirectoryRecord& record = *store_.FindRecord(key);
-      record.is_provisional = true;
-      record.ClearEntries(store_.TakeStamp());
-    }
-  }
-  std::vector<NodeId> stopped_nodes = dead_nodes;
-  for (const Member member : view.evicted) {
-    if (!takeovers_.CanAnswerClients(member.id)) stopped_nodes.push_back(member.id);
+void DirectoryMaster::HandleBucketChange(std::span<const NodeId> dead_nodes) {
+  const std::vector<Member> previous_members =
+      std::exchange(members_, {buckets_.GetMembers().begin(), buckets_.GetMembers().end()});
+  const bool has_lost_peers = !std::ranges::includes(members_, previous_members) &&
+                              std::ranges::none_of(buckets_.GetMasters(), [this](NodeId node) {
+                                return node != environment_.self.id && buckets_.IsActive(node);
+                              });
+  if (has_lost_peers) {
+    ++peer_loss_count_;
+    peer_loss_epoch_ = buckets_.GetLastMoveEpoch();
   }
   for (const NodeId node : dead_nodes) {
     queries_.DistrustValues(node);
     outbox_.DiscardMessage(node);
     std::erase_if(deferred_claims_, [node](const auto& claim) { return claim.sender == node; });
   }
-  if (stopped_nodes.empty()) return;
+  std::vector<NodeId> stopped_nodes = buckets_.GetParticipants();
+  std::erase_if(stopped_nodes, [this](NodeId node) { return !buckets_.HasLeaseEnded(node); });
+
   for (const records::RecordKey& key : store_.ListKeys()) {
     DirectoryRecord* record = store_.FindRecord(key);
     if (record == nullptr) continue;
-    for (const NodeId node : stopped_nodes) {
-      EraseNode(*record, node, std::ranges::count(dead_nodes, node) != 0);
+    if (!buckets_.IsCurrent(key, record->epoch)) {
+      store_.EraseRecord(*record);
+      continue;
     }
+    if (has_lost_peers) {
+      record->is_provisional = true;
+      record->ClearEntries(store_.TakeStamp());
+    }
+    for (const NodeId node : dead_nodes) EraseNode(*record, node, /*is_dead=*/true);
+    for (const NodeId node : stopped_nodes) EraseNode(*record, node, /*is_dead=*/false);
     if (!record->is_linked()) store_.MarkUsed(*record);
   }
+  locks_.HandleBucketChange(dead_nodes);
 }
 
 // A node's holds end with its lease, but its claims only with its storage calls.
@@ -205,7 +280,7 @@ void DirectoryMaster::EraseNode(DirectoryRecord& record, NodeId node, bool is_de
     users.holders.erase(node);
     std::erase_if(users.claims, [&](const ClaimState& claim) {
       if (!is_dead || claim.origin != node) return false;
-      record.entries.InvalidateEntry(key, claim.spelling, store_.TakeStamp());
+      record.InvalidateEntry(key, claim, store_.TakeStamp());
       return true;
     });
     GrantClaims(record, key);
@@ -216,24 +291,11 @@ void DirectoryMaster::EraseNode(DirectoryRecord& record, NodeId node, bool is_de
   if (record.scan.deadline != Time::min()) queries_.RestartScan(record);
 }
 
-void DirectoryMaster::HandleBucketChange() {
-  const std::vector<NodeId> nodes = takeovers_.HandleBucketChange();
-  for (const NodeId node : nodes) {
-    outbox_.GetMessage(node).set_takeover(ToInteger(buckets_.GetEpoch()));
-  }
-  if (!nodes.empty()) {
-    for (const records::RecordKey& key : store_.ListKeys()) {
-      DirectoryRecord& record = *store_.FindRecord(key);
-      if (!buckets_.IsCurrent(key, record.epoch)) store_.EraseRecord(record);
-    }
-  }
-  ResumeClaims();
-}
-
-void DirectoryMaster::ResumeClaims() {
+void DirectoryMaster::ResumeRequests() {
   for (const DeferredRequest& claim : std::exchange(deferred_claims_, {})) {
     HandleRequest(claim.sender, claim.request);
   }
+  locks_.GrantAllWaiters();
 }
 
 void DirectoryMaster::DiscardVolume(std::uint32_t file_system_id) {

@@ -1,52 +1,63 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
+#include "records/directories/lock_server.h"
 #include "records/directories/query_server.h"
-#include "records/directories/takeover_tracker.h"
 
 namespace godwit::names {
 
-// Serves the directories of this node's buckets. It grants claims, recalls holds, and keeps its
-// caches from outliving a move of their bucket. It never accesses the storage.
+// Serves the directories of this node's buckets. It grants locks and claims, recalls holds, and
+// keeps its caches from outliving a move of their bucket. It never accesses the storage.
 class DirectoryMaster {
  public:
-  DirectoryMaster(Environment environment, Storage& storage, const records::BucketMap& buckets,
-                  Outbox& outbox, std::size_t max_byte_count, PatternMatcher match_pattern)
-      : environment_(environment),
-        buckets_(buckets),
-        outbox_(outbox),
-        takeovers_(environment.self.id, buckets),
-        store_(environment, storage, max_byte_count),
-        queries_(environment, store_, outbox, match_pattern) {}
+  DirectoryMaster(Environment environment, Storage& storage, records::RecordManager& records,
+                  const recovery::Recovery& recovery, Outbox& outbox, std::size_t max_byte_count,
+                  PatternMatcher match_pattern);
 
   void HandleRequest(NodeId sender, const wire::Request& request);
-  void HandleMarker(NodeId sender, records::Epoch epoch);
-  void HandleView(const cluster_log::View& view);
-  void HandleBucketChange();
+  void HandleBucketChange(std::span<const NodeId> dead_nodes);
+  // Continues those that have waited for a takeover, or for another node.
+  void ResumeRequests();
 
-  std::uint64_t GetPeerLossCount() const { return takeovers_.GetPeerLossCount(); }
+  // Counts the views that removed this node's last active peer. The removed nodes can have taken
+  // its buckets over before, and no member is left to tell it. So all of them count as moved.
+  std::uint64_t GetPeerLossCount() const { return peer_loss_count_; }
   void DiscardVolume(std::uint32_t file_system_id);
   std::size_t GetByteCount() const { return store_.GetByteCount(); }
 
  private:
   DirectoryRecord& PrepareRecord(const DirectoryId& directory);
+  // Returns null unless a node may have a claim that this one does not know.
+  const recovery::Takeover* FindTakeover(const records::RecordKey& key) const;
+  // Returns how many nodes may still answer clients by an earlier map of the key's bucket.
+  std::size_t CountOutdatedNodes(const records::RecordKey& key) const;
   bool CanAddClaim(const records::RecordKey& key, const wire::Request::Claim& claim) const;
   void AddClaim(DirectoryRecord& record, NodeId sender, const wire::Request& request);
-  void ReleaseClaim(DirectoryRecord& record, NodeId sender, const wire::Request& request);
+  // Returns false if the record does not have the claim.
+  bool ReleaseClaim(DirectoryRecord& record, NodeId sender, const std::string& key,
+                    const wire::Request::ReleaseClaim& release);
+  void GrantLock(NodeId origin, const wire::Request& request);
+  void ReleaseLock(const DirectoryId& directory, NodeId sender, const wire::Request& request);
+  bool MayBeDeleted(const records::RecordKey& key) const;
   void ReleaseHold(DirectoryRecord& record, NodeId sender, const std::string& key);
   // Grants the claims that no hold delays, and erases `name` if it has no user.
   void GrantClaims(DirectoryRecord& record, const std::string& key);
   void EraseNode(DirectoryRecord& record, NodeId node, bool is_dead);
-  void ResumeClaims();
 
   Environment environment_;
+  records::RecordManager& records_;
   const records::BucketMap& buckets_;
+  const recovery::Recovery& recovery_;
   Outbox& outbox_;
-  TakeoverTracker takeovers_;
   DirectoryStore store_;
   QueryServer queries_;
+  LockServer locks_;
   std::vector<DeferredRequest> deferred_claims_;  // They wait for markers.
+  std::vector<Member> members_;
+  std::uint64_t peer_loss_count_ = 0;
+  records::Epoch peer_loss_epoch_{};  // Of the takeover that awaits the last lost peers.
 };
 
 }  // namespace godwit::names

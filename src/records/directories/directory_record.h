@@ -17,7 +17,7 @@ namespace godwit::names {
 struct ClaimState {
   NodeId origin{};
   std::uint64_t id = 0;
-  std::string spelling;
+  Spellings spellings;
   bool recalls_holds = false;
   bool is_granted = false;
   // No other claim has overlapped it, so the outcome that its origin reports is still true.
@@ -56,12 +56,24 @@ struct DirectoryRecord
     return entry != users.end() && !entry->second.claims.empty();
   }
 
+  void InvalidateEntry(const std::string& key, const ClaimState& claim, std::uint64_t stamp) {
+    for (const std::string& spelling : claim.spellings)
+      entries.InvalidateEntry(key, spelling, stamp);
+  }
+
+  void AddClaim(const std::string& key, ClaimState claim, std::uint64_t stamp) {
+    std::vector<ClaimState>& claims = users[key].claims;
+    for (ClaimState& other : claims) other.is_sole = false;
+    claim.is_sole = claims.empty() && !is_provisional;
+    InvalidateEntry(key, claims.emplace_back(std::move(claim)), stamp);
+  }
+
   // Discards what is cached. A claimed name keeps its spellings, which a scan can miss.
   void ClearEntries(std::uint64_t stamp) {
     entries.Clear(stamp);
     for (auto& [key, name] : users) {
       for (ClaimState& claim : name.claims) {
-        entries.InvalidateEntry(key, claim.spelling, stamp);
+        InvalidateEntry(key, claim, stamp);
         claim.is_sole = false;
       }
     }

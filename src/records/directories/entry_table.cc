@@ -56,9 +56,7 @@ void EntryTable::InvalidateEntry(const std::string& key, std::string_view spelli
   const auto [entry, is_new] = candidates_.try_emplace(key);
   if (is_new) name_byte_count_ += GetNameSize(key);
   Candidate& candidate = entry->second;
-  if (std::ranges::count(candidate.spellings, spelling) == 0) {
-    candidate.spellings.emplace_back(spelling);
-  }
+  AddSpelling(candidate.spellings, spelling);
   candidate.stamp = stamp;
   EraseValue(key);
 }

@@ -26,25 +26,34 @@ Claim::~Claim() {
 }
 
 void Claim::SetValue(Value value) {
-  service_->claims_.at(id_).value = std::move(value);
-  service_->claims_.at(id_).is_absent = false;
+  NameService::GrantedClaim& claim = service_->claims_.at(id_);
+  const auto& spellings = claim.request.spellings();
+  if (!claim.outcome) claim.outcome = {{spellings.begin(), spellings.end()}};
+  if (claim.outcome->spellings.size() == 1) claim.outcome->value = std::move(value);
 }
 
-void Claim::SetAbsent() {
-  service_->claims_.at(id_).value.reset();
-  service_->claims_.at(id_).is_absent = true;
+void Claim::SetSpellings(Spellings spellings) {
+  service_->claims_.at(id_).outcome = {std::move(spellings)};
 }
 
-NameService::NameService(Environment environment, Storage& storage,
-                         const records::BucketMap& buckets, membership::NodeLease& lease,
+void Claim::DiscardValue() {
+  if (std::optional<Entry>& outcome = service_->claims_.at(id_).outcome) outcome->value.reset();
+}
+
+NameService::NameService(Environment environment, Storage& storage, records::RecordManager& records,
+                         recovery::Recovery& recovery, membership::NodeLease& lease,
                          PeerSender<wire::NamesMessage> sender, PatternMatcher match_pattern,
                          const Options& options)
     : environment_(environment),
-      buckets_(buckets),
-      outbox_(environment.scheduler, lease, std::move(sender)),
-      confirmer_(environment, buckets, outbox_),
-      master_(environment, storage, buckets, outbox_, options.max_cache_byte_count, match_pattern),
-      bucket_change_(environment.scheduler) {}
+      buckets_(records.GetBuckets()),
+      outbox_(environment.scheduler, buckets_, lease, std::move(sender)),
+      confirmer_(environment, buckets_, outbox_),
+      master_(environment, storage, records, recovery, outbox_, options.max_cache_byte_count,
+              match_pattern),
+      locks_(environment, buckets_, records.GetRegistrations(), outbox_),
+      bucket_change_(environment.scheduler) {
+  recovery.SetListener(*this);
+}
 
 void NameService::HandleMessage(NodeId sender, const wire::NamesMessage& message) {
   for (const wire::Request& request : message.requests()) master_.HandleRequest(sender, request);
@@ -55,27 +64,28 @@ void NameService::HandleMessage(NodeId sender, const wire::NamesMessage& message
     ReleaseHold(directory, recall.key());
   }
   confirmer_.HandleMessage(sender, message);
-  if (message.takeover() != 0) outbox_.GetMessage(sender).set_marker(message.takeover());
-  if (message.marker() != 0) master_.HandleMarker(sender, records::Epoch{message.marker()});
 }
 
-void NameService::HandleView(const cluster_log::View& view) {
-  master_.HandleView(view);
-  HandleBucketChange();
-}
-
-void NameService::HandleBucketChange() {
-  if (!buckets_.IsInitialized()) return;
-  master_.HandleBucketChange();
+void NameService::HandleBucketChange(std::span<const NodeId> dead_nodes) {
+  master_.HandleBucketChange(dead_nodes);
   confirmer_.HandleBucketChange();
+  Outbox::Report report;
+  locks_.HandleBucketChange(report);
   for (auto& [id, claim] : claims_) {
     if (buckets_.IsCurrent(claim.directory.key, claim.epoch)) continue;
     environment_.counters.Increment("names.restored_claims");
     claim.epoch = buckets_.GetEpoch();
-    wire::Request& request = AddRequest(claim.directory, claim.key);
+    wire::Request& request = outbox_.AddRequest(report, claim.directory, claim.key);
     request.set_id(id);
     *request.mutable_claim() = claim.request;
     request.mutable_claim()->set_is_restored(true);
+  }
+  for (auto& [master, message] : report) {
+    if (master == environment_.self.id) {
+      HandleMessage(master, message);  // Its own marker takes no message either.
+    } else {
+      outbox_.SendReport(master, std::move(message));
+    }
   }
   for (const auto& [id, pending] : pending_requests_) pending->completion.NotifyAll();
   bucket_change_.NotifyAll();
@@ -123,12 +133,9 @@ Task<bool> NameService::VerifyEntry(DirectoryId directory, std::string key, Stam
 void NameService::StoreEntry(const DirectoryId& directory, std::string_view key, Stamp stamp,
                              Entry entry) {
   if (!IsCurrent(directory.key, stamp)) return;
-  wire::Request::StoreEntry& store = *AddRequest(directory, key).mutable_store_entry();
+  wire::Request::StoreEntry& store = *outbox_.AddRequest(directory, key).mutable_store_entry();
   store.set_stamp(stamp.time);
-  wire::Entry& message = *store.mutable_entry();
-  for (std::string& spelling : entry.spellings) message.add_spellings(std::move(spelling));
-  if (!entry.value) return;
-  EncodeValue(*std::move(entry.value), environment_.scheduler.GetTime(), *message.mutable_value());
+  EncodeEntry(std::move(entry), environment_.scheduler.GetTime(), *store.mutable_entry());
 }
 
 // The last part is not awaited: the caller's next request follows it in the same message.
@@ -137,7 +144,7 @@ Task<> NameService::StoreNames(DirectoryId directory, Stamp stamp,
   std::span<ScannedName> rest;
   if (names) rest = *names;
   for (std::string start_key; IsCurrent(directory.key, stamp);) {
-    wire::Request& request = AddRequest(directory, start_key);
+    wire::Request& request = outbox_.AddRequest(directory, start_key);
     wire::Request::StoreNames& part = *request.mutable_store_names();
     part.set_stamp(stamp.time);
     part.set_has_failed(!names);
@@ -159,7 +166,7 @@ Task<> NameService::StoreNames(DirectoryId directory, Stamp stamp,
 Task<Claim> NameService::ClaimEntry(DirectoryId directory, std::string key, std::string spelling,
                                     bool recalls_holds) {
   wire::Request::Claim message;
-  message.set_spelling(std::move(spelling));
+  message.add_spellings(std::move(spelling));
   message.set_recalls_holds(recalls_holds);
   Claim claim;
   Answer answer = co_await SendRequest(directory, key, [&](wire::Request& request) {
@@ -174,33 +181,58 @@ Task<Claim> NameService::ClaimEntry(DirectoryId directory, std::string key, std:
   co_return claim;
 }
 
+Task<Result<std::vector<Grant>>> NameService::LockEntries(DirectoryId directory,
+                                                          std::vector<LockRequest> requests,
+                                                          Duration max_age) {
+  while (!buckets_.IsInitialized()) co_await bucket_change_.Wait();
+  while (true) {
+    const std::uint64_t first_id = last_request_id_ + 1;
+    last_request_id_ += requests.size();
+    auto granted = co_await locks_.AcquireLocks(directory, first_id, requests, max_age);
+    if (granted == Fail(Status::kRetry)) continue;
+    if (!granted) co_return Fail(granted.error());
+
+    std::vector<Grant> grants;
+    grants.reserve(requests.size());
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      LockRequest& request = requests[index];
+      auto& [lock, answer] = (*granted)[index];
+      Grant& grant = grants.emplace_back(std::move(lock), Claim(), std::move(answer));
+      if (request.mode == LockMode::kShared || request.spellings.empty()) continue;
+      for (const Entry& entry : grant.answer.entries) {
+        for (const std::string& spelling : entry.spellings)
+          AddSpelling(request.spellings, spelling);
+      }
+      wire::Request::Claim message;
+      for (std::string& spelling : request.spellings) message.add_spellings(std::move(spelling));
+      grant.claim.service_ = this;
+      grant.claim.id_ = first_id + index;
+      claims_.emplace(grant.claim.id_, GrantedClaim{directory, std::move(request.key),
+                                                    std::move(message), grant.answer.stamp.epoch});
+    }
+    co_return grants;
+  }
+}
+
 void NameService::ReleaseClaim(std::uint64_t id) {
   GrantedClaim claim = std::move(claims_.extract(id).mapped());
   wire::Request::ReleaseClaim& release =
-      *AddRequest(claim.directory, claim.key).mutable_release_claim();
+      *outbox_.AddRequest(claim.directory, claim.key).mutable_release_claim();
   release.set_claim_id(id);
-  if (claim.is_absent) release.set_is_absent(true);
-  if (!claim.value) return;
-  EncodeValue(*std::move(claim.value), environment_.scheduler.GetTime(), *release.mutable_value());
+  if (!claim.outcome) return;
+  EncodeEntry(*std::move(claim.outcome), environment_.scheduler.GetTime(),
+              *release.mutable_outcome());
 }
 
 void NameService::ReleaseHold(const DirectoryId& directory, std::string_view key) {
-  AddRequest(directory, key).set_release_hold(true);
-}
-
-wire::Request& NameService::AddRequest(const DirectoryId& directory, std::string_view key) {
-  wire::Request& request = *outbox_.GetMessage(buckets_.GetMaster(directory.key)).add_requests();
-  request.set_epoch(ToInteger(buckets_.GetEpoch()));
-  EncodeDirectory(directory, *request.mutable_directory());
-  request.set_key(std::string(key));
-  return request;
+  outbox_.AddRequest(directory, key).set_release_hold(true);
 }
 
 Task<Answer> NameService::SendRequest(const DirectoryId& directory, std::string_view key,
                                       absl::FunctionRef<void(wire::Request&)> set_body) {
   while (!buckets_.IsInitialized()) co_await bucket_change_.Wait();
   while (true) {
-    wire::Request& request = AddRequest(directory, key);
+    wire::Request& request = outbox_.AddRequest(directory, key);
     request.set_id(++last_request_id_);
     set_body(request);
     const bool is_claim = request.has_claim();
@@ -237,23 +269,9 @@ Task<std::optional<Answer>> NameService::AwaitAnswer(const records::RecordKey& d
 
 void NameService::HandleReply(const wire::Reply& reply) {
   const auto entry = pending_requests_.find(reply.id());
-  if (entry == pending_requests_.end()) return;
+  if (entry == pending_requests_.end()) return locks_.HandleReply(reply);
   entry->second->completion.NotifyAll();
-  Answer& answer =
-      entry->second->answer.emplace(Answer{.stamp = {.time = reply.stamp()},
-                                           .first_stamp = {.time = reply.first_stamp()},
-                                           .needs_scan = reply.needs_scan(),
-                                           .is_refresher = reply.is_refresher(),
-                                           .is_provisional = reply.is_provisional(),
-                                           .is_held = reply.is_held(),
-                                           .is_unchanged = reply.is_unchanged(),
-                                           .may_be_empty = reply.may_be_empty()});
-  if (reply.has_next_key()) answer.next_key = reply.next_key();
-  const Time now = environment_.scheduler.GetTime();
-  answer.entries.reserve(static_cast<std::size_t>(reply.entries_size()));
-  for (const wire::Entry& message : reply.entries()) {
-    answer.entries.push_back(DecodeEntry(message, now));
-  }
+  entry->second->answer = DecodeAnswer(reply, environment_.scheduler.GetTime());
 }
 
 }  // namespace godwit::names

@@ -7,6 +7,7 @@
 
 #include "records/directories/directory_master.h"
 #include "records/directories/generation_confirmer.h"
+#include "records/directories/lock_client.h"
 
 namespace godwit::names {
 
@@ -23,21 +24,6 @@ struct Query {
   bool needs_permissions = false;  // In a listing's values. Those of a lookup always have them.
 };
 
-struct Answer {
-  Stamp stamp;
-  Stamp first_stamp;
-  std::vector<Entry> entries;  // A lookup has one, unless the name is absent.
-  // The caller scans and calls StoreNames. A lookup or listing has no result, and is then repeated.
-  bool needs_scan = false;
-  bool is_refresher = false;  // The caller calls GetRefreshWork periodically.
-  // A node's claims are unknown, so a change of case can hide a name from one scan.
-  bool is_provisional = false;
-  bool is_held = false;
-  bool is_unchanged = false;
-  bool may_be_empty = false;            // With an absent name: no entry has been seen.
-  std::optional<std::string> next_key;  // Where a listing continues.
-};
-
 class NameService;
 
 // While it exists, its entry is not cached, so this node may change that on the storage. It
@@ -49,13 +35,18 @@ class [[nodiscard]] Claim {
   Claim& operator=(Claim&& other) noexcept;
   ~Claim();
 
+  bool IsHeld() const { return service_ != nullptr; }
+
   // Returns what was cached at the grant. It can have any age.
   const std::optional<Value>& GetPreviousValue() const { return previous_value_; }
 
   // These state what the change has left on the storage, which saves the next reader its calls.
   // The master ignores that if another claim has overlapped this one.
   void SetValue(Value value);
-  void SetAbsent();
+  void SetAbsent() { SetSpellings({}); }
+  // Any other spelling that was claimed, or granted with a lock, is absent. It discards the value.
+  void SetSpellings(Spellings spellings);
+  void DiscardValue();
 
  private:
   friend class NameService;
@@ -65,23 +56,26 @@ class [[nodiscard]] Claim {
   std::optional<Value> previous_value_;
 };
 
+struct Grant {
+  Lock lock;
+  Claim claim;  // Of an exclusive lock. Its release comes first, so the next grant has its value.
+  Answer answer;
+};
+
 // The cluster's cache of names and attributes, as one node uses it. A directory's record is at the
 // master of its bucket. The callers read the storage when that lacks an answer, and claim every
 // entry that they change, so each answer is one that the storage would have given during the call.
-class NameService {
+class NameService final : recovery::TakeoverListener {
  public:
   // The handler gives up what this node has cached under its hold of a name.
   using RecallHandler = Function<void(const records::RecordKey& directory, const std::string& key)>;
 
-  NameService(Environment environment, Storage& storage, const records::BucketMap& buckets,
-              membership::NodeLease& lease, PeerSender<wire::NamesMessage> sender,
-              PatternMatcher match_pattern, const Options& options);
+  NameService(Environment environment, Storage& storage, records::RecordManager& records,
+              recovery::Recovery& recovery, membership::NodeLease& lease,
+              PeerSender<wire::NamesMessage> sender, PatternMatcher match_pattern,
+              const Options& options);
 
   void HandleMessage(NodeId sender, const wire::NamesMessage& message);
-  // Requires: the bucket map has the view.
-  void HandleView(const cluster_log::View& view);
-  // Follows each change of the bucket map that no view causes.
-  void HandleBucketChange();
 
   // A caller that finds none of an answer's spellings asks again, with its stamp as
   // `absence_stamp`. A *hold* lets this node keep a directory's value until a recall, a bucket
@@ -105,6 +99,11 @@ class NameService {
   // With `recalls_holds`, it waits until no node has the entry in its cached paths.
   Task<Claim> ClaimEntry(DirectoryId directory, std::string key, std::string spelling,
                          bool recalls_holds);
+
+  // Locks entries of one directory, all at once. Each answer is that of a lookup at the grant, but
+  // asks for no scan. Fails with kWithdrawn at an interruption. Requires: the keys are distinct.
+  Task<Result<std::vector<Grant>>> LockEntries(DirectoryId directory,
+                                               std::vector<LockRequest> requests, Duration max_age);
 
   void SetRecallHandler(RecallHandler handler) { handle_recall_ = std::move(handler); }
   void ReleaseHold(const DirectoryId& directory, std::string_view key);
@@ -132,11 +131,12 @@ class NameService {
     std::string key;
     wire::Request::Claim request;
     records::Epoch epoch{};  // In which its master was told of it.
-    std::optional<Value> value;
-    bool is_absent = false;
+    std::optional<Entry> outcome;
   };
 
-  wire::Request& AddRequest(const DirectoryId& directory, std::string_view key);
+  void HandleBucketChange(std::span<const NodeId> dead_nodes) override;
+  void HandleTakeoverProgress() override { master_.ResumeRequests(); }
+
   // `set_body` completes the request. It is called again after each move of the bucket.
   Task<Answer> SendRequest(const DirectoryId& directory, std::string_view key,
                            absl::FunctionRef<void(wire::Request&)> set_body);
@@ -152,8 +152,9 @@ class NameService {
   Outbox outbox_;
   GenerationConfirmer confirmer_;
   DirectoryMaster master_;
-  RecallHandler handle_recall_;
   std::uint64_t last_request_id_ = 0;
+  LockClient locks_;
+  RecallHandler handle_recall_;
   std::map<std::uint64_t, PendingRequest*> pending_requests_;
   std::map<std::uint64_t, GrantedClaim> claims_;
   WaitQueue bucket_change_;

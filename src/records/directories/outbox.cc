@@ -10,6 +10,24 @@ wire::NamesMessage& Outbox::GetMessage(NodeId recipient) {
   return messages_.emplace_back(recipient, wire::NamesMessage()).second;
 }
 
+wire::Request& Outbox::AddRequest(const DirectoryId& directory, std::string_view key) {
+  return AddRequest(GetMessage(buckets_.GetMaster(directory.key)), directory, key);
+}
+
+wire::Request& Outbox::AddRequest(Report& report, const DirectoryId& directory,
+                                  std::string_view key) const {
+  return AddRequest(report[buckets_.GetMaster(directory.key)], directory, key);
+}
+
+wire::Request& Outbox::AddRequest(wire::NamesMessage& message, const DirectoryId& directory,
+                                  std::string_view key) const {
+  wire::Request& request = *message.add_requests();
+  request.set_epoch(ToInteger(buckets_.GetEpoch()));
+  EncodeDirectory(directory, *request.mutable_directory());
+  request.set_key(std::string(key));
+  return request;
+}
+
 void Outbox::DiscardMessage(NodeId recipient) {
   std::erase_if(messages_, [recipient](const auto& entry) { return entry.first == recipient; });
 }

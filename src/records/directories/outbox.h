@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <utility>
 #include <vector>
 
@@ -16,19 +17,34 @@ namespace godwit::names {
 // so that node must no longer answer from its records, nor confirm another node's generation.
 class Outbox {
  public:
-  Outbox(Scheduler& scheduler, membership::NodeLease& lease, PeerSender<wire::NamesMessage> sender)
-      : scheduler_(scheduler), lease_(lease), sender_(std::move(sender)) {}
+  // This node's claims and locks in the buckets that have just moved, by their new masters.
+  using Report = std::map<NodeId, wire::NamesMessage>;
 
-  // The reference is valid until the next call.
+  Outbox(Scheduler& scheduler, const records::BucketMap& buckets, membership::NodeLease& lease,
+         PeerSender<wire::NamesMessage> sender)
+      : scheduler_(scheduler), buckets_(buckets), lease_(lease), sender_(std::move(sender)) {}
+
+  // Each reference is valid until the next call.
   wire::NamesMessage& GetMessage(NodeId recipient);
+  wire::Request& AddRequest(const DirectoryId& directory, std::string_view key);
+  wire::Request& AddRequest(Report& report, const DirectoryId& directory,
+                            std::string_view key) const;
+
+  // Sends at once, with or without a lease, because the marker follows.
+  void SendReport(NodeId recipient, wire::NamesMessage message) {
+    sender_(recipient, std::move(message));
+  }
 
   // Keeps a dead incarnation's message from reaching its successor.
   void DiscardMessage(NodeId recipient);
 
  private:
+  wire::Request& AddRequest(wire::NamesMessage& message, const DirectoryId& directory,
+                            std::string_view key) const;
   Task<> Flush();
 
   Scheduler& scheduler_;
+  const records::BucketMap& buckets_;
   membership::NodeLease& lease_;
   PeerSender<wire::NamesMessage> sender_;
   std::vector<std::pair<NodeId, wire::NamesMessage>> messages_;

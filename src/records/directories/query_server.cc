@@ -94,6 +94,36 @@ void QueryServer::LookUpName(const Query& query) {
   reply.set_is_held(true);
 }
 
+wire::Reply& QueryServer::DescribeLockedEntry(DirectoryRecord& record, NodeId sender,
+                                              const wire::Request& request, int index) {
+  const wire::Request::Lock::Item& item = request.lock().items(index);
+  const std::uint64_t stamp = store_.TakeStamp();
+  const Duration max_age(record.is_provisional ? 0 : request.lock().max_age());
+  const Query query{record, sender, request, stamp, stamp, max_age};
+  const bool are_names_valid = AreNamesValid(query);
+  EntryTable& entries = record.entries;
+  for (const std::string& spelling : item.spellings()) {
+    const EntryTable::Candidate* candidate = entries.FindCandidate(item.key());
+    if (candidate != nullptr && std::ranges::count(candidate->spellings, spelling) != 0) continue;
+    RecordNamesUse(query);
+    if (!are_names_valid) entries.InvalidateEntry(item.key(), spelling, stamp);
+  }
+
+  wire::Reply& reply = AddReply(query);
+  reply.set_id(request.id() + static_cast<std::uint64_t>(index));
+  reply.set_has_all_spellings(are_names_valid);
+  const EntryTable::Candidate* candidate = entries.FindCandidate(item.key());
+  if (candidate == nullptr) {
+    reply.set_may_be_empty(!entries.HasSeenEntry());
+    return reply;
+  }
+  wire::Entry& entry = *reply.add_entries();
+  CopySpellings(*candidate, entry);
+  CopyValue(record, item.key(), (are_names_valid ? kValueAgeFactor : 1) * max_age,
+            /*needs_permissions=*/true, stamp, entry);
+  return reply;
+}
+
 void QueryServer::ListNames(const Query& query) {
   const wire::Request::List& list = query.request.list();
   const EntryTable& entries = query.record.entries;

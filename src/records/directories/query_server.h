@@ -18,6 +18,9 @@ class QueryServer {
 
   // For a LookUp or a List.
   void HandleQuery(DirectoryRecord& record, NodeId sender, const wire::Request& request);
+  // Adds the reply for the granted item `index` of a Lock, as that of a lookup which never scans.
+  wire::Reply& DescribeLockedEntry(DirectoryRecord& record, NodeId sender,
+                                   const wire::Request& request, int index);
   void PlanRefresh(DirectoryRecord& record, NodeId sender, const wire::Request& request);
   void VerifyEntry(const DirectoryRecord& record, NodeId sender, const wire::Request& request);
   void StoreEntry(DirectoryRecord& record, NodeId sender, const wire::Request& request);

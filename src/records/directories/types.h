@@ -1,11 +1,13 @@
 #pragma once
 
-// The vocabulary of the directory records; see "Names" in docs/architecture.md.
+// The vocabulary of the directory records; see docs/names.md.
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include <absl/container/inlined_vector.h>
 
@@ -26,6 +28,10 @@ struct DirectoryId {
 // case, or after direct access to the storage.
 using Spellings = absl::InlinedVector<std::string, 1>;
 
+inline void AddSpelling(Spellings& spellings, std::string_view spelling) {
+  if (std::ranges::count(spellings, spelling) == 0) spellings.emplace_back(spelling);
+}
+
 // What is cached of an existing entry. This module does not interpret the encodings.
 struct Value {
   std::string info;
@@ -44,6 +50,27 @@ struct Stamp {
   records::Epoch epoch{};
   std::uint64_t time = 0;  // By the master's clock. Zero if no master was asked.
 };
+
+// A master's reply.
+struct Answer {
+  Stamp stamp;
+  Stamp first_stamp;
+  std::vector<Entry> entries;  // A lookup has one, unless the name is absent.
+  // The caller scans and calls StoreNames. A lookup or listing has no result, and is then repeated.
+  bool needs_scan = false;
+  bool is_refresher = false;  // The caller calls GetRefreshWork periodically.
+  // A node's claims are unknown, so a change of case can hide a name from one scan.
+  bool is_provisional = false;
+  bool is_held = false;
+  bool is_unchanged = false;
+  bool may_be_empty = false;            // With an absent name: no entry has been seen.
+  std::optional<std::string> next_key;  // Where a listing continues.
+  // In a lock's grant: no spelling exists beside those of the entry.
+  bool has_all_spellings = false;
+  bool may_be_deleted = false;  // In the grant of a lock without an entry: the directory.
+};
+
+enum class LockMode : std::uint8_t { kShared, kExclusive };
 
 // One result of a directory scan.
 struct ScannedName {

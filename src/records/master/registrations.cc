@@ -65,6 +65,16 @@ void Registrations::RestoreScope(const RecordKey& key, const locking::Scope& sco
   registration.serial_number = last_serial_number_ + 1;  // RepeatRegistrations requests that.
 }
 
+void Registrations::PinScope(const RecordKey& key, locking::Scope scope) {
+  if (scope.IsEmpty()) {
+    pinned_scopes_.erase(key);
+  } else {
+    pinned_scopes_.insert_or_assign(key, std::move(scope));
+  }
+  const auto entry = registrations_.find(key);
+  SendRegistration(key, entry != registrations_.end() ? entry->second.scope : locking::Scope());
+}
+
 void Registrations::ConfirmMastership(ConfirmationHandler handler) {
   if (IsSoleMember()) return handler(true);
   confirmations_.emplace(RequestAcknowledgement(), std::move(handler));
@@ -86,11 +96,8 @@ void Registrations::RepeatRegistrations() {
   if (witness_epoch_ >= buckets_.GetLastMoveEpoch()) return;
   witness_epoch_ = buckets_.GetEpoch();
   witness_ = buckets_.FindWitness(environment_.self.id);
-  if (witness_) {
-    for (const auto& [key, registration] : registrations_) {
-      SendRegistration(key, registration.scope);
-    }
-  }
+  for (const auto& [key, scope] : pinned_scopes_) SendRegistration(key, {});
+  for (const auto& [key, registration] : registrations_) SendRegistration(key, registration.scope);
   RequestAcknowledgement();
   ScheduleIdleCheck();
 }
@@ -136,8 +143,11 @@ std::uint64_t Registrations::RequestAcknowledgement() {
   return last_serial_number_;
 }
 
-void Registrations::SendRegistration(const RecordKey& key, const locking::Scope& scope) {
-  if (witness_) Encode(key, scope, *outbox_.GetMessage(*witness_).add_registrations());
+void Registrations::SendRegistration(const RecordKey& key, locking::Scope scope) {
+  if (!witness_) return;
+  const auto pinned = pinned_scopes_.find(key);
+  if (pinned != pinned_scopes_.end()) scope.AddScope(pinned->second);
+  Encode(key, scope, *outbox_.GetMessage(*witness_).add_registrations());
 }
 
 void Registrations::ScheduleIdleCheck() {

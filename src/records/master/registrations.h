@@ -49,6 +49,9 @@ class Registrations {
   void WithdrawUnclaimedScope(const RecordKey& key);
   // Adds a scope of this node's report on a bucket that has moved here.
   void RestoreScope(const RecordKey& key, const locking::Scope& scope);
+  // Registers a scope that no record has, until the next call for `key` replaces it. It is usable
+  // after a later ConfirmMastership.
+  void PinScope(const RecordKey& key, locking::Scope scope);
 
   // Has the witness confirm that no bucket has moved up to now. A refusal or a probe needs this,
   // because it depends on other nodes' entries, which no registration preserves.
@@ -79,7 +82,7 @@ class Registrations {
     return serial_number <= usable_serial_number_ || IsSoleMember();
   }
   std::uint64_t RequestAcknowledgement();
-  void SendRegistration(const RecordKey& key, const locking::Scope& scope);
+  void SendRegistration(const RecordKey& key, locking::Scope scope);
   void ScheduleIdleCheck();
   void WithdrawIdleRegistrations();
   // Reduces `registration` to the claims of `file` and to `used_scope`.
@@ -92,6 +95,7 @@ class Registrations {
   Outbox& outbox_;
   BoundTable& bounds_;
   boost::unordered_flat_map<RecordKey, Registration> registrations_;
+  boost::unordered_flat_map<RecordKey, locking::Scope> pinned_scopes_;
   IdleTimer idle_timer_;
 
   std::optional<NodeId> witness_;

@@ -22,6 +22,18 @@ std::size_t CountUsedRecords(records::RecordStore& store) {
   return record_count;
 }
 
+std::vector<NodeId> ListDeadNodes(const cluster_log::View& previous_view,
+                                  const cluster_log::View& view) {
+  std::vector<NodeId> nodes;
+  for (const auto* members : {&previous_view.members, &previous_view.evicted}) {
+    for (const Member member : *members) {
+      if (!view.HasMember(member) && std::ranges::count(view.evicted, member) == 0)
+        nodes.push_back(member.id);
+    }
+  }
+  return nodes;
+}
+
 }  // namespace
 
 Recovery::Recovery(Environment environment, records::RecordManager& records,
@@ -42,8 +54,7 @@ void Recovery::HandleView(const cluster_log::View& view) {
   }
   StartStep(Step::kFreeze);
   records_.HandleView(view);
-  view_ = view;
-  StartEpoch();
+  StartEpoch(ListDeadNodes(std::exchange(view_, view), view));
 }
 
 void Recovery::ReportClaims() {
@@ -97,7 +108,7 @@ void Recovery::HandleMessage(NodeId sender, const wire::RecoveryMessage& message
   if (message.is_report_complete()) HandleMarker(sender, epoch);
 }
 
-void Recovery::StartEpoch() {
+void Recovery::StartEpoch(std::span<const NodeId> dead_nodes) {
   const records::BucketMap& buckets = records_.GetBuckets();
   // A node's next incarnation can join in the view that declares it dead. It has no claims yet.
   for (auto& [epoch, takeover] : takeovers_) {
@@ -120,12 +131,12 @@ void Recovery::StartEpoch() {
   awaited_masters_ = {buckets.GetMasters().begin(), buckets.GetMasters().end()};
   unrecovered_masters_ = awaited_masters_;
   view_.recovery_master == environment_.self.id ? RestartProgressTimer() : progress_timer_.Cancel();
+  if (listener_ != nullptr) listener_->HandleBucketChange(dead_nodes);
 }
 
 void Recovery::HandlePresenceChange() {
   StartStep(Step::kFreeze);
-  StartEpoch();
-  handlers_.on_bucket_change();
+  StartEpoch({});
   ReportClaims();
 }
 
@@ -170,6 +181,7 @@ void Recovery::HandleMarker(NodeId sender, records::Epoch epoch) {
   if (epoch == buckets.GetEpoch()) awaited_masters_.erase(sender);
   if (records_.IsFrozen()) return;
   ServeTakeovers();
+  if (listener_ != nullptr) listener_->HandleTakeoverProgress();
   if (!awaited_masters_.empty() || !buckets.IsActivated()) return;
   if (std::exchange(recovered_epoch_, buckets.GetEpoch()) == buckets.GetEpoch()) return;
   records_.GetBounds().HandleRecovery();

@@ -35,6 +35,30 @@ struct RecoverySummary {
   std::size_t record_count = 0;  // Of which this node is the data master.
 };
 
+// The rebuild of the buckets that have moved to this node in one epoch.
+struct Takeover {
+  bool IsServed() const { return omitted_node_count.has_value(); }
+
+  Generation generation{};
+  records::Presence presence;
+  std::set<NodeId> awaited_nodes;                 // Those whose markers it lacks.
+  std::optional<std::size_t> omitted_node_count;  // When it was last served.
+  std::set<NodeId> unbounded_nodes;               // Among the omitted ones.
+};
+
+// Keeps another kind of record in the buckets, under the same markers and bounds.
+class TakeoverListener {
+ public:
+  // Follows each change of the BucketMap. Before it returns, it adds to the bounds and to this
+  // node's registrations, and sends its part of the report.
+  virtual void HandleBucketChange(std::span<const NodeId> dead_nodes) = 0;
+  // A marker has arrived, so a takeover may have been served, or a node activated.
+  virtual void HandleTakeoverProgress() = 0;
+
+ protected:
+  ~TakeoverListener() = default;
+};
+
 // Rebuilds the buckets that each change of the BucketMap moves to this node. Such a *takeover* is
 // served once it has, for each participant, its marker or its complete bounds, whatever else fails.
 // An evicted node without either is *unbounded* once its lease has ended: it may hold anything, so
@@ -51,12 +75,13 @@ class Recovery {
     // Asks membership to evict a member that stalls the recovery of this recovery master.
     Function<void(Generation, NodeId)> evict_member;
     Function<void(Generation)> on_thawed;
-    // Follows each change of the BucketMap that no view causes.
-    Callback on_bucket_change;
   };
 
   Recovery(Environment environment, records::RecordManager& records,
            PeerSender<wire::RecoveryMessage> sender, Handlers handlers, const Options& options);
+
+  // Precedes the first view.
+  void SetListener(TakeoverListener& listener) { listener_ = &listener; }
 
   // Freezes this node. Requires: it is given every view since its admission.
   void HandleView(const cluster_log::View& view);
@@ -71,6 +96,12 @@ class Recovery {
   // Requires: HandleView was called for the sender's view or a later one.
   void HandleMessage(NodeId sender, const wire::RecoveryMessage& message);
 
+  // Returns the takeover that began in `epoch`, or null once it has every marker.
+  const Takeover* FindTakeover(records::Epoch epoch) const {
+    const auto entry = takeovers_.find(epoch);
+    return entry == takeovers_.end() ? nullptr : &entry->second;
+  }
+
   // Is also true until the first recovery has ended.
   bool IsRecovering() const { return start_time_.has_value() || history_.empty(); }
 
@@ -81,15 +112,7 @@ class Recovery {
   const std::deque<RecoverySummary>& GetHistory() const { return history_; }
 
  private:
-  struct Takeover {
-    Generation generation{};
-    records::Presence presence;
-    std::set<NodeId> awaited_nodes;                 // Those whose markers it lacks.
-    std::optional<std::size_t> omitted_node_count;  // When it was last served.
-    std::set<NodeId> unbounded_nodes;               // Among the omitted ones.
-  };
-
-  void StartEpoch();
+  void StartEpoch(std::span<const NodeId> dead_nodes);
   void HandlePresenceChange();
   void SendMessage(NodeId recipient, wire::RecoveryMessage message);
   NodeId GetCommitter() const;
@@ -109,6 +132,7 @@ class Recovery {
   PeerSender<wire::RecoveryMessage> sender_;
   Handlers handlers_;
   Options options_;
+  TakeoverListener* listener_ = nullptr;
 
   cluster_log::View view_;
   std::vector<Member> suspects_;

@@ -57,12 +57,9 @@ FileCluster::Node::Node(FileCluster& cluster, NodeId id)
     : process(cluster.simulation, id),
       records(process.GetEnvironment(), cluster.record_bus_.CreateSender(process), {}),
       recovery(process.GetEnvironment(), records, cluster.recovery_bus_.CreateSender(process),
-               {.evict_member = [](Generation, NodeId) {},
-                .on_thawed = [](Generation) {},
-                .on_bucket_change = [this] { names.HandleBucketChange(); }},
-               {}),
+               {.evict_member = [](Generation, NodeId) {}, .on_thawed = [](Generation) {}}, {}),
       lease(process.GetEnvironment().scheduler),
-      names(process.GetEnvironment(), *this, records.GetBuckets(), lease,
+      names(process.GetEnvironment(), *this, records, recovery, lease,
             cluster.names_bus_.CreateSender(process), MatchPattern, cluster.name_options_),
       files(process.GetEnvironment(), *this, records.GetLockService(), names,
             cluster.files_bus_.CreateSender(process), cluster.options_) {
@@ -107,7 +104,6 @@ void FileCluster::PublishView(std::optional<int> evicted_node, bool has_lease_en
   for (const Member member : view.members) {
     nodes_[ToInteger(member.id)]->recovery.HandleView(view);
     nodes_[ToInteger(member.id)]->recovery.ReportClaims();
-    nodes_[ToInteger(member.id)]->names.HandleView(view);
     nodes_[ToInteger(member.id)]->files.HandleView(view);
   }
 }

@@ -66,6 +66,7 @@ TEST_F(CacheTest, KeepsNamesThatChangedDuringAScan) {
   const Stamp stamp = simulation.RunTask(StartListing(1)).stamp;
   ClaimEntry(2, "created").SetValue(MakeValue(2, "new"));
   ClaimEntry(2, "deleted").SetAbsent();
+  RunUntilIdle();
   StoreNames(1, stamp, {"deleted"});
   EXPECT_EQ(GetState(3, "earlier"), "unknown");
   EXPECT_EQ(GetState(3, "created"), "new");

@@ -11,36 +11,17 @@ bool HasPrefix(std::string_view pattern, std::string_view spelling) {
 
 NameClusterTest::Node::Node(NameClusterTest& cluster, NodeId id, const Options& options)
     : process(cluster.simulation, id),
-      buckets(id),
+      records(process.GetEnvironment(), cluster.record_bus.CreateSender(process), {}),
+      recovery(process.GetEnvironment(), records, cluster.recovery_bus.CreateSender(process),
+               {.evict_member = [](Generation, NodeId) {}, .on_thawed = [](Generation) {}}, {}),
       lease(process.GetEnvironment().scheduler),
-      names(
-          process.GetEnvironment(), process.GetStorage(), buckets, lease,
-          [this, send = cluster.bus.CreateSender(process)](NodeId recipient,
-                                                           wire::NamesMessage message) mutable {
-            send(recipient,
-                 {view, buckets.GetLastMoveEpoch(), buckets.GetPresence(), std::move(message)});
-          },
-          HasPrefix, options) {
+      names(process.GetEnvironment(), process.GetStorage(), records, recovery, lease,
+            cluster.bus.CreateSender(process), HasPrefix, options) {
   lease.ExtendTo(Time::max());
   names.SetRecallHandler([this](const auto&, const auto&) { ++recall_count; });
-  cluster.bus.SetHandler(process, [this](NodeId sender, const Envelope& envelope) {
-    ApplyView(envelope.view);
-    if (buckets.IsMember(sender) &&
-        buckets.ApplyAnnouncement(sender, envelope.presence_epoch, envelope.presence)) {
-      names.HandleBucketChange();
-    }
-    if (buckets.IsParticipant(sender)) names.HandleMessage(sender, envelope.message);
-  });
-}
-
-void NameClusterTest::Node::ApplyView(const cluster_log::View& new_view) {
-  if (new_view.generation <= view.generation) return;
-  view = new_view;
-  buckets.ApplyView(view);
-  if (view.generation == Generation{1}) {
-    buckets.ActivatePresence(buckets.GetEpoch(), buckets.GetPresence());
-  }
-  names.HandleView(view);
+  cluster.record_bus.Attach(process, records);
+  cluster.recovery_bus.Attach(process, recovery);
+  cluster.bus.Attach(process, names);
 }
 
 NameClusterTest::NameClusterTest(const Options& options) {
@@ -49,7 +30,7 @@ NameClusterTest::NameClusterTest(const Options& options) {
     view.members.push_back(nodes.back().process.GetMember());
   }
   PublishView();
-  while (nodes[0].buckets.GetMaster(directory.key) != NodeId{0}) ++directory.key.inode;
+  while (nodes[0].records.GetBuckets().GetMaster(directory.key) != NodeId{0}) ++directory.key.inode;
 }
 
 NameClusterTest::~NameClusterTest() {
@@ -65,9 +46,9 @@ void NameClusterTest::EvictNode(int node, bool has_lease_ended) {
 
 void NameClusterTest::SuspectNode(int node) {
   for (Node& observer : nodes) {
-    if (observer.buckets.ApplySuspicion(nodes[node].process.GetMember())) {
-      observer.names.HandleBucketChange();
-    }
+    if (!observer.process.IsRunning()) continue;
+    observer.recovery.HandleSuspicion({nodes[node].process.GetMember()});
+    observer.recovery.HandleSuspicion({});
   }
   RunUntilIdle();
 }
@@ -81,7 +62,11 @@ void NameClusterTest::DeclareNodeDead(int node) {
 
 void NameClusterTest::PublishView() {
   view.generation = Generation{ToInteger(view.generation) + 1};
-  for (const Member member : view.members) nodes[ToInteger(member.id)].ApplyView(view);
+  view.recovery_master = view.members.front().id;
+  for (const Member member : view.members) {
+    nodes[ToInteger(member.id)].recovery.HandleView(view);
+    nodes[ToInteger(member.id)].recovery.ReportClaims();
+  }
   RunUntilIdle();
 }
 

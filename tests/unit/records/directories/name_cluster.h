@@ -21,21 +21,12 @@ class NameClusterTest : public testing::Test {
  protected:
   static constexpr int kNodeCount = 4;
 
-  // Like the PeerDispatcher, a node handles a message only with its sender's view.
-  struct Envelope {
-    cluster_log::View view;
-    records::Epoch presence_epoch;
-    records::Presence presence;
-    wire::NamesMessage message;
-  };
-
   struct Node {
     Node(NameClusterTest& cluster, NodeId id, const Options& options);
-    void ApplyView(const cluster_log::View& new_view);
 
     simulation::Process process;
-    cluster_log::View view;
-    records::BucketMap buckets;
+    records::RecordManager records;
+    recovery::Recovery recovery;
     membership::NodeLease lease;
     NameService names;
     int recall_count = 0;
@@ -77,7 +68,9 @@ class NameClusterTest : public testing::Test {
   std::string GetState(int node, std::string name);
 
   simulation::Simulation simulation;
-  simulation::PeerBus<Envelope> bus{simulation};
+  simulation::PeerBus<records::wire::RecordMessage> record_bus{simulation};
+  simulation::PeerBus<recovery::wire::RecoveryMessage> recovery_bus{simulation};
+  simulation::PeerBus<wire::NamesMessage> bus{simulation};
   std::deque<Node> nodes;
   cluster_log::View view;
   DirectoryId directory;

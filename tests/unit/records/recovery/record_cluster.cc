@@ -25,8 +25,7 @@ RecordCluster::Node::Node(RecordCluster& cluster, NodeId id)
           process.GetEnvironment(), records, cluster.recovery_bus_.CreateSender(process),
           {.evict_member = [&cluster](Generation,
                                       NodeId node) { cluster.eviction_requests.push_back(node); },
-           .on_thawed = [](Generation) {},
-           .on_bucket_change = [] {}},
+           .on_thawed = [](Generation) {}},
           cluster.recovery_options) {
   records.GetLockService().SetDeletionStore(deletions);
   records.GetLockService().SetOrphanRemover(

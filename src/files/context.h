@@ -98,6 +98,7 @@ struct Context {
   RecoveryGate gate{environment.scheduler};
   EntryDecoder decoder;
   EntryClaims claims{names, decoder};
+  EntryLocks entry_locks{names, claims, decoder, gate};
   notification::Notifier notifier{environment, [this](NodeId recipient, auto content) {
                                     proto::FilesMessage message;
                                     *message.mutable_notification() = std::move(content);

@@ -7,6 +7,7 @@ godwit_add_library(namespace
     resolution/directory_descriptors.cc
     resolution/directory_lister.cc
     resolution/entry_claims.cc
+    resolution/entry_locks.cc
     resolution/entry_reader.cc
     resolution/name_lookup.cc
     resolution/nested_volumes.cc

@@ -39,6 +39,8 @@ class [[nodiscard]] EntryClaim {
 
  private:
   friend class EntryClaims;
+  friend class EntryLock;
+  friend class EntryLocks;
 
   names::Claim claim_;
   EntryDecoder* decoder_ = nullptr;

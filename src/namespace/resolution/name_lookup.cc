@@ -16,13 +16,17 @@ Task<Result<LookupResult>> NameLookup::LookUpName(const Tree& tree, const Direct
   const bool is_snapshot_directory = name == ".snap" && IsCephfs(tree.root->mount.info);
   if (is_snapshot_directory || IsNfsTemporaryName(tree.root->mount.info, name))
     co_return Fail(Status::kObjectNameInvalid);
+  if (options.lock != nullptr && !options.lock->Covers(directory, name)) options.lock = nullptr;
   const bool is_local = tree.root->mount.info.is_local;
   const names::Spellings spellings{name};
   const bool reads_first = is_local && !options.requests_hold;
   if (reads_first) {
     auto entries = co_await reader_.ReadEntry(tree, directory, spellings);
     if (!entries) co_return Fail(entries.error());
-    if (!entries->empty()) co_return LookupResult{.entry = std::move(entries->front())};
+    if (!entries->empty()) {
+      if (options.lock != nullptr) options.lock->RecordEntry(entries->front());
+      co_return LookupResult{.entry = std::move(entries->front())};
+    }
     options.bypasses_cache = true;
   }
   auto result = co_await AskMaster(tree, directory, name, options);
@@ -36,6 +40,7 @@ Task<Result<LookupResult>> NameLookup::LookUpName(const Tree& tree, const Direct
   if (!entries) co_return Fail(entries.error());
   if (entries->empty()) co_return result;
   std::ignore = co_await claims_.ClaimEntry(directory.GetKey(), name);  // Adds the spelling.
+  if (options.lock != nullptr) options.lock->RecordLookup(*entries);
   co_return co_await AskMaster(tree, directory, name, options);
 }
 
@@ -44,9 +49,15 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
   names::Query query{GetRecordId(directory.GetId(), name), FoldName(name), options.max_age};
   names::Stamp absence_stamp;
   records::ScopedLock name_lock;
+  EntryLock* const lock = options.lock;
   for (int attempt_count = 0; attempt_count < kMaxLookupRaceCount; ++attempt_count) {
-    names::Answer answer =
-        co_await names_.LookUpName(query, name, absence_stamp, options.requests_hold);
+    names::Answer answer;
+    if (lock != nullptr && attempt_count == 0) {
+      answer = lock->answer_;
+      lock->answer_.is_refresher = false;
+    } else {
+      answer = co_await names_.LookUpName(query, name, absence_stamp, options.requests_hold);
+    }
     query.first_stamp = answer.first_stamp;
     if (answer.needs_scan || answer.is_refresher) {
       const Status status = co_await filler_.HandleAnswer(tree, directory, query.directory, answer);
@@ -56,7 +67,10 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
     LookupResult result{.stamp = answer.stamp,
                         .is_held = answer.is_held,
                         .is_directory_empty = answer.may_be_empty};
-    if (answer.entries.empty()) co_return result;
+    if (answer.entries.empty()) {
+      if (lock != nullptr) lock->RecordLookup({});
+      co_return result;
+    }
 
     names::Entry& entry = answer.entries.front();
     std::optional<EntryValue> value;
@@ -65,6 +79,7 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
     }
     if (value && value->permissions) {
       result.entry = {std::move(entry.spellings.front()), *std::move(value)};
+      if (lock != nullptr) lock->RecordEntry(*result.entry);
       co_return result;
     }
 
@@ -74,19 +89,26 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
     if (found->empty()) {
       const Status status = co_await ConfirmMountSession(storage_, *tree.root);
       if (status != Status::kSuccess) co_return Fail(status);
+      if (answer.has_all_spellings) {
+        names_.StoreEntry(query.directory, query.key, answer.stamp, {});
+        lock->RecordLookup({});
+        co_return result;
+      }
       const MountInfo& mount = tree.root->mount.info;
       if ((HidesOtherLinksOfReplacedFiles(mount) || IsNfs(mount)) &&
           std::exchange(options.can_lock_name, false)) {
-        auto lock = co_await AwaitInterruptibly(
+        auto shared_lock = co_await AwaitInterruptibly(
             locks_.LockName(directory.GetNameKey(name), locking::RangeMode::kShared));
-        if (!lock) co_return Fail(lock.error());
-        name_lock = *std::move(lock);
+        if (!shared_lock) co_return Fail(shared_lock.error());
+        name_lock = *std::move(shared_lock);
         continue;
       }
       absence_stamp = answer.stamp;
       continue;
     }
-    filler_.StoreEntries(directory, answer.stamp, *found);
+    if (lock == nullptr || !lock->claim_.IsHeld())
+      filler_.StoreEntries(directory, answer.stamp, *found);
+    if (lock != nullptr) lock->RecordLookup(*found);
     // Only a change that needs no recall can have begun since the hold: the directory's creation.
     result.is_held =
         result.is_held && co_await names_.VerifyEntry(query.directory, query.key, answer.stamp);
@@ -95,6 +117,7 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
     result.entry = std::move(exact_match != found->end()
                                  ? *exact_match
                                  : *std::ranges::min_element(*found, {}, &StoredEntry::name));
+    if (lock != nullptr) lock->RecordEntry(*result.entry);
     co_return result;
   }
   co_return Fail(Status::kRetry);

@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "namespace/resolution/entry_claims.h"
+#include "namespace/resolution/entry_locks.h"
 #include "namespace/resolution/entry_reader.h"
 #include "namespace/resolution/record_filler.h"
 #include "records/lock_service.h"
@@ -19,6 +19,7 @@ struct LookupOptions {
   bool requests_hold = false;     // See names::NameService::LookUpName.
   bool can_lock_name = false;     // Requires: the caller holds no name lock.
   bool keeps_descriptor = false;  // See EntryReader::ReadEntry.
+  EntryLock* lock = nullptr;      // If it covers the name, its grant is the master's first answer.
 };
 
 struct LookupResult {

@@ -117,6 +117,21 @@ void AppendJointGrants(Acl& result, const Acl& first, const Acl& second, const T
   }
 }
 
+// Returns, without flags, the entries that have `inheritance_flag`, or if that is zero, those that
+// apply to the directory itself.
+Acl SelectEntries(const Acl& dacl, std::uint8_t inheritance_flag) {
+  Acl entries;
+  for (const Ace& ace : dacl) {
+    if (inheritance_flag == 0 ? ace.HasAnyFlag(Ace::kInheritOnly)
+                              : !ace.HasAnyFlag(inheritance_flag))
+      continue;
+    // The result's entries propagate, which a grant must not start to do.
+    if (inheritance_flag != 0 && ace.HasAnyFlag(Ace::kNoPropagate) && !ace.IsDenying()) continue;
+    entries.push_back({ace.type, 0, MapGenericRights(ace.access), ace.sid, ace.condition});
+  }
+  return entries;
+}
+
 }  // namespace
 
 Acl RestrictDacl(const Acl& dacl, const Acl& limit, const Token& user,
@@ -193,6 +208,29 @@ Acl IntersectDacls(const Acl& first, const Acl& second, const Token& user,
   for (std::size_t size = GetEntriesSize(result); size > max_size && result.size() > required_count;
        result.pop_back()) {
     size -= GetEntrySize(result.back());
+  }
+  return result;
+}
+
+Acl IntersectDirectoryDacls(const Acl& first, const Acl& second, const Token& user,
+                            const IdentityMap* identities) {
+  std::vector<std::pair<Acl, std::uint8_t>> parts;
+  for (const std::uint8_t flag : {std::uint8_t{0}, Ace::kObjectInherit, Ace::kContainerInherit}) {
+    Acl entries =
+        IntersectDacls(SelectEntries(first, flag), SelectEntries(second, flag), user, identities);
+    const auto equal_part = std::ranges::find(parts, entries, &decltype(parts)::value_type::first);
+    if (equal_part != parts.end()) {
+      equal_part->second |= flag;
+    } else {
+      parts.emplace_back(std::move(entries), flag == 0 ? 0 : flag | Ace::kInheritOnly);
+    }
+  }
+  Acl result;
+  for (auto& [entries, flags] : parts) {
+    for (Ace& ace : entries) {
+      ace.flags = flags;
+      result.push_back(std::move(ace));
+    }
   }
   return result;
 }

@@ -23,4 +23,9 @@ void AppendAuthenticatedGrants(Acl& restricted, const Acl& dacl, const Acl& limi
 Acl IntersectDacls(const Acl& first, const Acl& second, const Token& user,
                    const IdentityMap* identities);
 
+// The same for two directories. It intersects separately what applies to the directory, what its
+// files inherit, and what its subdirectories do.
+Acl IntersectDirectoryDacls(const Acl& first, const Acl& second, const Token& user,
+                            const IdentityMap* identities);
+
 }  // namespace godwit::access

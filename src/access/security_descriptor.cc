@@ -13,7 +13,7 @@ struct DescriptorHeader {
   static constexpr std::uint16_t kSelfRelative = 0x8000;
 
   std::uint8_t revision = 1;
-  std::uint8_t reserved = 0;  // Zero, or SecurityDescriptor::kDaclDefaulted.
+  std::uint8_t reserved = 0;  // The bits of SecurityDescriptor::kHiddenControl.
   Le16 control = kSelfRelative;
   Le32 owner_offset = 0;
   Le32 group_offset = 0;
@@ -124,7 +124,7 @@ std::optional<DescriptorUpdate> DecodeDescriptor(std::string_view bytes, std::si
   SecurityDescriptor& descriptor = update.values;
   descriptor.control =
       header->control & (SecurityDescriptor::kDaclControl | SecurityDescriptor::kSaclControl);
-  descriptor.control |= header->reserved & SecurityDescriptor::kDaclDefaulted;
+  descriptor.control |= header->reserved & SecurityDescriptor::kHiddenControl;
   if (header->owner_offset != 0) {
     descriptor.owner = DecodeSid(bytes, header->owner_offset);
     if (!descriptor.owner) return std::nullopt;
@@ -185,7 +185,7 @@ std::string EncodeDescriptor(const SecurityDescriptor& descriptor, DescriptorPar
   if (HasAny(parts, DescriptorParts::kDacl)) {
     header.control |=
         DescriptorHeader::kHasDacl | (descriptor.control & SecurityDescriptor::kDaclControl);
-    header.reserved = descriptor.control & SecurityDescriptor::kDaclDefaulted;
+    header.reserved = descriptor.control & SecurityDescriptor::kHiddenControl;
     if (descriptor.dacl) {
       header.dacl_offset = ToLe32(output.size());
       AppendAcl(output, *descriptor.dacl);

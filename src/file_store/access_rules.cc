@@ -25,7 +25,8 @@ AccessMask GetPathAccess(const Tree& tree, std::string_view path) {
 }
 
 AccessMask GetDirectoryAccess(const Tree& tree, const Directory& directory) {
-  const AccessMask access = GetOwnAccess(tree, directory.permissions.value());
+  const AccessMask access =
+      GetOwnAccess(tree, directory.permissions.value()) & directory.descendant_limit;
   return directory.is_write_refused ? access & ~kModifyingRights : access;
 }
 
@@ -141,7 +142,7 @@ AccessMask GetMaximalAccess(const Tree& tree, const Location& location) {
       !location.is_symbolic_link_target && CanDelete(tree, location, own_access);
   return ((own_access & ~kDelete) | (can_list ? kReadAttributes : kNone) |
           (can_delete ? kDelete : kNone)) &
-         GetPathAccess(tree, location.path);
+         GetPathAccess(tree, location.path) & location.parent.descendant_limit;
 }
 
 Result<AccessMask> GrantAccess(const Tree& tree, const Location& location,
@@ -189,7 +190,7 @@ access::DescriptorPointer GetVisibleDescriptor(const Tree& tree, const FilePermi
   access::DescriptorPointer limited = GetLimitedDescriptor(tree, file);
   if (!shows_own_owner && !limited->HasControl(SecurityDescriptor::kDaclDefaulted)) return limited;
   const auto descriptor = std::make_shared<SecurityDescriptor>(*limited);
-  descriptor->control &= ~SecurityDescriptor::kDaclDefaulted;
+  descriptor->control &= ~SecurityDescriptor::kHiddenControl;
   if (shows_own_owner) descriptor->owner = GetOwnerSid(tree);
   return descriptor;
 }
@@ -219,6 +220,19 @@ access::DescriptorPointer GetLimitedDescriptor(const Tree& tree, const FilePermi
 bool CanTraverse(const Tree& tree, const FilePermissions& directory) {
   return HasAny(GetOwnAccess(tree, directory), kExecute) ||
          (directory.is_stored && IsDescriptorOwner(tree, directory));
+}
+
+AccessMask GetDescendantLimit(const Tree& tree, const FilePermissions& directory) {
+  if (!directory.descriptor->HasControl(SecurityDescriptor::kDaclLimitsDescendants) ||
+      tree.token->IsPrivileged() || IsDescriptorOwner(tree, directory)) {
+    return kFileAll;
+  }
+  const AccessMask access = GetOwnAccess(*tree.token, directory);
+  if (!HasAny(access, kExecute)) return kNone;
+  AccessMask limit = kFileAll;
+  if (!HasAny(access, kReadData)) limit &= ~(kDataRights & ~(kWriteData | kAppendData));
+  if (!HasAny(access, kWriteData)) limit &= ~kModifyingRights;
+  return limit;
 }
 
 bool HidesUnreadableEntries(const Tree& tree, const access::Token& token) {
@@ -281,7 +295,8 @@ Result<FilePermissions> PlanPermissionUpdate(const Tree& tree, const FilePermiss
   // Storing the entries that a mode implies does not make them anybody's choice.
   if (!HasAny(update.parts, access::DescriptorParts::kDacl) &&
       (!current.is_stored || current.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted))) {
-    descriptor->control |= SecurityDescriptor::kDaclDefaulted;
+    descriptor->control |= SecurityDescriptor::kDaclDefaulted |
+                           (current.descriptor->control & SecurityDescriptor::kHiddenControl);
   }
   if (!descriptor->owner)
     descriptor->owner = access::MakeUnixSid({UnixIdType::kUser, current.posix.uid});

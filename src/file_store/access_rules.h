@@ -62,6 +62,10 @@ access::DescriptorPointer GetLimitedDescriptor(const Tree& tree, const FilePermi
 // As in Samba, the owner in a stored descriptor needs no entry for it.
 bool CanTraverse(const Tree& tree, const FilePermissions& directory);
 
+// Returns the most that the user may get to anything below `directory`, whatever its own
+// permissions are. Only a directory with kDaclLimitsDescendants limits that.
+AccessMask GetDescendantLimit(const Tree& tree, const FilePermissions& directory);
+
 // Returns true if listings and notifications omit the files to which `token` lacks
 // access::kVisibilityRights. An administrator sees all, or its recursive change of permissions
 // would miss some.

@@ -46,6 +46,8 @@ struct Directory {
   std::optional<FilePermissions> permissions;
   // The storage does not let the user change it, and it has no descriptor that overrides that.
   bool is_write_refused = false;
+  // The most that the user gets to its entries; see GetDescendantLimit.
+  AccessMask descendant_limit = AccessMask::kFileAll;
   std::string path;  // Absolute and as stored.
 };
 

@@ -21,8 +21,8 @@ FilePermissions ApplyPosixLimit(const Tree& tree, FilePermissions file) {
   return file;
 }
 
-PosixAcl GetInheritedPosixAcl(const FilePermissions& parent) {
-  const std::uint32_t mode = GetInheritedMode(parent, /*is_directory=*/false);
+PosixAcl GetInheritedPosixAcl(const FilePermissions& parent, bool is_directory) {
+  const std::uint32_t mode = GetInheritedMode(parent, is_directory);
   const auto& default_acl = parent.posix.default_acl;
   return default_acl ? default_acl->ApplyCreationMode(mode) : PosixAcl::FromMode(mode);
 }
@@ -42,15 +42,38 @@ bool HasThirdOwner(const Tree& tree, const FilePermissions& source, const FilePe
          !HaveSameOwner(tree, *source.descriptor, *target.descriptor);
 }
 
+access::Ace MakeOwnEntry(const Tree& tree, const FilePermissions& file, AccessMask own_access) {
+  return {.flags = file.posix.is_directory ? access::Ace::kInheritable : std::uint8_t{0},
+          .access = own_access,
+          .sid = GetOwnerSid(tree)};
+}
+
+// A new directory does not have kDaclDefaulted, so there only entries that cannot have been
+// inherited count.
+bool HasChosenEntries(const FilePermissions& file) {
+  const SecurityDescriptor& descriptor = *file.descriptor;
+  if (!file.is_stored || descriptor.HasControl(SecurityDescriptor::kDaclDefaulted)) return false;
+  if (!file.posix.is_directory || descriptor.HasControl(SecurityDescriptor::kDaclProtected))
+    return true;
+  return descriptor.HasControl(SecurityDescriptor::kDaclAutoInherited) &&
+         !std::ranges::all_of(access::GetEffectiveDacl(descriptor), [](const access::Ace& entry) {
+           return entry.HasAnyFlag(access::Ace::kInherited);
+         });
+}
+
 // Returns permissions for `source` that allow others no more than it does now, and no more than
 // `target` does, or nullopt if it has such permissions. An owner can read, so unless both files
 // have the same one, the user becomes that.
 std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermissions source,
                                                     const FilePermissions& target) {
   const bool has_third_owner = HasThirdOwner(tree, source, target);
+  const bool is_directory = source.posix.is_directory;
   if (!source.is_stored && !target.is_stored) {
     const std::uint32_t uid = tree.token->GetOptions().uid;
     std::uint32_t limit = target.posix.acl.GetConservativeMode();
+    // The right to traverse reaches public files, so only those who could also list keep it.
+    if (is_directory) limit &= 0666 | ((limit & 0444) >> 2);
+    const std::uint32_t limited_bits = is_directory ? 077 : 066;
     // A member of either group can be in the other file's group, or among its others.
     // Every user is in the share's group.
     if (source.posix.gid != target.posix.gid) {
@@ -58,12 +81,13 @@ std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermis
       limit = (limit & (limit >> 3) & 07) * 011;
     }
     if ((source.posix.acl == target.posix.acl && source.posix.gid == target.posix.gid) ||
-        ((source.posix.acl.GetMode() & ~limit & 066) == 0 &&
-         (!source.posix.acl.mask || (source.posix.acl.GetMode() & 060) == 0))) {
+        ((source.posix.acl.GetMode() & ~limit & limited_bits) == 0 &&
+         (!source.posix.acl.mask || (source.posix.acl.GetMode() & limited_bits & 070) == 0))) {
       source.posix.uid = uid;
       return has_third_owner ? std::optional(std::move(source)) : std::nullopt;
     }
-    source.posix.acl = PosixAcl::FromMode(source.posix.acl.GetConservativeMode() & (limit | 0711));
+    source.posix.acl =
+        PosixAcl::FromMode(source.posix.acl.GetConservativeMode() & (limit | ~limited_bits));
     if (source.enforces_posix && source.posix.uid != target.posix.uid) source.posix.uid = uid;
     return source;
   }
@@ -82,13 +106,14 @@ std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermis
     return std::nullopt;
   SecurityDescriptor descriptor = *GetVisibleDescriptor(tree, source);
   descriptor.control |= SecurityDescriptor::kDaclProtected;
-  descriptor.dacl = IntersectDacls(target_dacl, own_dacl, *tree.token, identities);
+  const auto intersect = is_directory ? access::IntersectDirectoryDacls : access::IntersectDacls;
+  descriptor.dacl = intersect(target_dacl, own_dacl, *tree.token, identities);
   if (!CanEncode(descriptor)) descriptor.dacl = access::Acl();
   // The user's rights can come from different groups in the two lists. The user could delete
   // `target`, perhaps by a rule that does not apply to a stored descriptor.
   const AccessMask own_access = GetOwnAccess(tree, source) & (GetOwnAccess(tree, target) | kDelete);
   if (!HasAll(access::GetGrantedAccess(*tree.token, descriptor), own_access)) {
-    descriptor.dacl->push_back({.access = own_access, .sid = GetOwnerSid(tree)});
+    descriptor.dacl->push_back(MakeOwnEntry(tree, source, own_access));
   }
   if (!descriptor.owner || !HaveSameOwner(tree, descriptor, *target.descriptor))
     descriptor.owner = GetOwnerSid(tree);
@@ -111,7 +136,9 @@ bool AllowsMoreDataAccess(const Tree& tree, const FilePermissions& file,
     entry.access = (HasAny(entry.access, ~(kWriteData | kAppendData)) ? kReadData : kNone) |
                    (HasAny(entry.access, ~(kReadData | kExecute)) ? kWriteData : kNone);
   }
-  std::erase_if(dacl, [](const access::Ace& entry) { return entry.access == kNone; });
+  std::erase_if(dacl, [](const access::Ace& entry) {
+    return entry.access == kNone || entry.HasAnyFlag(access::Ace::kInheritOnly);
+  });
   return RestrictDacl(dacl, access::GetEffectiveDacl(*GetLimitedDescriptor(tree, document)),
                       *tree.token, tree.options.identities) != dacl;
 }
@@ -120,7 +147,7 @@ bool AllowsMoreDataAccess(const Tree& tree, const FilePermissions& file,
 // which a file that may be unrelated does not take.
 FilePermissions AddOwnerWriteBit(FilePermissions file) {
   const std::uint32_t mode = file.posix.acl.GetMode();
-  if (file.is_stored || file.posix.acl.mask) return file;
+  if (file.is_stored || file.posix.acl.mask || file.posix.is_directory) return file;
   file.posix.acl = PosixAcl::FromMode(mode | 0200);
   file.descriptor = DeriveDescriptor(file, {});
   return file;
@@ -134,19 +161,26 @@ bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions&
     const SecurityDescriptor& descriptor = *file.descriptor;
     return descriptor.owner && descriptor.group &&
            descriptor.dacl == access::InheritDescriptor(
-                                  *parent.descriptor, {false, *descriptor.owner, *descriptor.group})
+                                  *parent.descriptor,
+                                  {file.posix.is_directory, *descriptor.owner, *descriptor.group})
                                   .dacl;
   }
-  return file.posix.acl == GetInheritedPosixAcl(parent);
+  return file.posix.acl == GetInheritedPosixAcl(parent, file.posix.is_directory);
 }
 
 FilePermissions GetNewFilePermissions(const Tree& tree, const FilePermissions& parent,
-                                      std::optional<FilePermissions> planned) {
+                                      std::optional<FilePermissions> planned, bool is_directory) {
   if (planned) return *std::move(planned);
   const Credentials owner = GetNewOwner(tree, parent);
-  FilePermissions file{
-      .posix = {.uid = owner.uid, .gid = owner.gid, .acl = GetInheritedPosixAcl(parent)},
-      .enforces_posix = parent.enforces_posix};
+  FilePermissions file{.posix = {.is_directory = is_directory,
+                                 .uid = owner.uid,
+                                 .gid = owner.gid,
+                                 .acl = GetInheritedPosixAcl(parent, is_directory)},
+                       .enforces_posix = parent.enforces_posix};
+  if (is_directory) {
+    file.posix.special_bits = parent.posix.special_bits & kSetGroupIdBit;
+    file.posix.default_acl = parent.posix.default_acl;
+  }
   file.descriptor = DeriveDescriptor(file, {});
   return file;
 }
@@ -156,8 +190,10 @@ bool IsPrivateFile(const Tree& tree, const FilePermissions& file, const FilePerm
       (file.is_stored || file.posix.gid == GetNewOwner(tree, parent).gid)) {
     return false;
   }
-  const auto planned = PlanNewPermissions(tree, parent, /*is_directory=*/false, nullptr);
-  return planned && AllowsMoreDataAccess(tree, GetNewFilePermissions(tree, parent, *planned), file);
+  const bool is_directory = file.posix.is_directory;
+  const auto planned = PlanNewPermissions(tree, parent, is_directory, nullptr);
+  return planned && AllowsMoreDataAccess(
+                        tree, GetNewFilePermissions(tree, parent, *planned, is_directory), file);
 }
 
 std::optional<FilePermissions> ComputeRestrictedPermissions(const Tree& tree,
@@ -168,8 +204,7 @@ std::optional<FilePermissions> ComputeRestrictedPermissions(const Tree& tree,
                             (HaveSameOwner(tree, *file.descriptor, *removed.descriptor) &&
                              HasAny(GetOwnAccess(tree, file), kWritePermissions));
   if (!can_restrict && (file.is_stored || file.enforces_posix)) return std::nullopt;
-  if (file.is_stored && !file.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted))
-    return std::nullopt;
+  if (HasChosenEntries(file)) return std::nullopt;
   const FilePermissions limit = AddOwnerWriteBit(ApplyPosixLimit(tree, removed));
   const FilePermissions own = ApplyPosixLimit(tree, file);
   if (*own.descriptor == *limit.descriptor || !AllowsMoreDataAccess(tree, own, limit))
@@ -183,10 +218,11 @@ std::optional<FilePermissions> ComputeRestrictedPermissions(const Tree& tree,
   // count as chosen, which would let it publish a more private file that it replaces.
   SecurityDescriptor descriptor = *restricted.descriptor;
   descriptor.control |= SecurityDescriptor::kDaclDefaulted;
+  if (file.posix.is_directory) descriptor.control |= SecurityDescriptor::kDaclLimitsDescendants;
   const AccessMask own_access = GetOwnAccess(tree, file);
   if (!HasAll(access::GetGrantedAccess(*tree.token, descriptor), own_access)) {
     access::Acl& dacl = descriptor.dacl.value();
-    dacl.insert(dacl.begin(), {.access = own_access, .sid = GetOwnerSid(tree)});
+    dacl.insert(dacl.begin(), MakeOwnEntry(tree, file, own_access));
   }
   return AssignDescriptor(tree, std::move(restricted), std::move(descriptor));
 }

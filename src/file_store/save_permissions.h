@@ -10,22 +10,24 @@
 
 namespace godwit::files {
 
-// Returns the permissions that a new regular file has if PlanNewPermissions has returned `planned`.
+// Returns the permissions that a new entry has if PlanNewPermissions has returned `planned`.
 FilePermissions GetNewFilePermissions(const Tree& tree, const FilePermissions& parent,
-                                      std::optional<FilePermissions> planned);
+                                      std::optional<FilePermissions> planned,
+                                      bool is_directory = false);
 
 // Returns true if `file` has the permissions that `parent` passes on.
 bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions& parent);
 
 // Returns true if a file that the user creates in `parent` may let others read or write, and `file`
-// does not.
+// does not. If `file` is a directory, it is compared with a new directory.
 bool IsPrivateFile(const Tree& tree, const FilePermissions& file, const FilePermissions& parent);
 
 // The rule for a save in two steps: the user has removed the name of a private file that had the
 // permissions `removed`, and now gives that name to `file`. Returns permissions that allow others
 // only what both do, and the user what `file` does. Returns nullopt if `file` keeps its own:
 // because they allow no more, a client has chosen them, or it is another user's. That
-// excepts a file of the owner of `removed` whose entries the user may change.
+// excepts a file of the owner of `removed` whose entries the user may change. Either both are
+// directories or neither is. A directory's result also limits the files that it already has.
 std::optional<FilePermissions> ComputeRestrictedPermissions(const Tree& tree,
                                                             const FilePermissions& file,
                                                             const FilePermissions& removed);

@@ -178,9 +178,12 @@ class PathResolver::Walk {
     }
   }
 
-  // Returns true if the user may enter the directory `entry`, and updates `is_bypassing_`.
+  // Returns true if the user may enter the directory `entry`, and updates `is_bypassing_` and the
+  // descendant limit.
   bool CheckTraversal(const PathEntry& entry) {
     const FilePermissions& permissions = *entry.value.permissions;
+    directory_.descendant_limit &= GetDescendantLimit(tree_, permissions);
+    if (directory_.descendant_limit == AccessMask::kNone) return false;
     const bool is_traversable = IsTraversable(tree_, permissions);
     if (!permissions.is_stored) return is_traversable;
     if (is_bypassing_ && HasImpliedEntries(permissions)) return tree_.token->IsPrivileged();

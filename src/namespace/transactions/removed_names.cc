@@ -7,25 +7,31 @@ namespace godwit::files {
 namespace {
 
 // It omits the directory's path, which can change during a save. So on storage without birth times,
-// it also matches a later directory with that inode number.
-RemovedEntries::Key MakeKey(const Tree& tree, const Directory& directory, std::string_view name) {
-  const std::uint64_t seed = directory.metadata.birth_time.time_since_epoch().count();
+// it also matches a later directory with that inode number. A file and a subdirectory of one name
+// have different keys.
+RemovedEntries::Key MakeKey(const Tree& tree, const Directory& directory, std::string_view name,
+                            bool is_subdirectory) {
+  const std::uint64_t seed =
+      directory.metadata.birth_time.time_since_epoch().count() + (is_subdirectory ? 1 : 0);
   return {directory.GetKey(), HashName(name, seed), tree.token->GetOptions().uid};
 }
 
-// Returns the permissions of the regular file that has the name `file`, or that is the target of
-// that symbolic link.
+bool CanBeSaved(const Location& file) {
+  return file.metadata &&
+         (file.metadata->type == FileType::kRegular || IsDirectory(*file.metadata));
+}
+
+// Returns the permissions of the regular file or directory that has the name `file`, or that is the
+// target of that symbolic link.
 Task<std::optional<FilePermissions>> ResolvePermissions(PathResolver& resolver, const Tree& tree,
                                                         const Location& file) {
   const FileType type = file.metadata.value().type;
-  if (type == FileType::kRegular) co_return file.permissions;
+  if (CanBeSaved(file)) co_return file.permissions;
   if (type != FileType::kSymbolicLink || !IsBelow(file.path, tree.root->path))
     co_return std::nullopt;
   const auto target =
       co_await resolver.ResolvePath(tree, file.path.substr(tree.root->path.size()), {});
-  const bool is_regular =
-      target && target->metadata && target->metadata->type == FileType::kRegular;
-  co_return is_regular ? target->permissions : std::nullopt;
+  co_return target&& CanBeSaved(*target) ? target->permissions : std::nullopt;
 }
 
 // `permissions` are the result of ResolvePermissions for `file`.
@@ -41,8 +47,8 @@ Task<Status> RecordRemovedName(Context& context, const Tree& tree, const Locatio
   if (!permissions) co_return Status::kSuccess;
   const bool is_private = IsPrivateName(tree, file, *permissions);
   co_return co_await context.removed_entries.RecordRemoval(
-      MakeKey(tree, file.parent, file.GetName()), file.GetFileKey(),
-      is_private ? &*permissions : nullptr, published);
+      MakeKey(tree, file.parent, file.GetName(), permissions->posix.is_directory),
+      file.GetFileKey(), is_private ? &*permissions : nullptr, published);
 }
 
 Task<Result<std::optional<FilePermissions>>> PlanCreation(
@@ -50,13 +56,15 @@ Task<Result<std::optional<FilePermissions>>> PlanCreation(
     const access::DescriptorUpdate* requested) {
   const FilePermissions& parent = location.parent.permissions.value();
   auto planned = PlanNewPermissions(tree, parent, is_directory, requested);
-  if (!planned || is_directory) co_return planned;
-  const auto removed =
-      co_await removed_entries.FindPermissions(MakeKey(tree, location.parent, location.GetName()));
+  if (!planned ||
+      (requested != nullptr && HasAny(requested->parts, access::DescriptorParts::kDacl)))
+    co_return planned;
+  const auto removed = co_await removed_entries.FindPermissions(
+      MakeKey(tree, location.parent, location.GetName(), is_directory));
   if (!removed) co_return Fail(removed.error());
   if (!*removed) co_return planned;
-  auto restricted =
-      ComputeRestrictedPermissions(tree, GetNewFilePermissions(tree, parent, *planned), **removed);
+  auto restricted = ComputeRestrictedPermissions(
+      tree, GetNewFilePermissions(tree, parent, *planned, is_directory), **removed);
   if (!restricted) co_return planned;
   co_return restricted;
 }
@@ -65,8 +73,9 @@ Task<Result<std::optional<FilePermissions>>> PlanNewName(RemovedEntries& removed
                                                          const Tree& tree, const Location& source,
                                                          const Directory& directory,
                                                          std::string_view name) {
-  if (source.metadata.value().type != FileType::kRegular) co_return std::nullopt;
-  auto removed = co_await removed_entries.FindPermissions(MakeKey(tree, directory, name));
+  if (!CanBeSaved(source)) co_return std::nullopt;
+  auto removed = co_await removed_entries.FindPermissions(
+      MakeKey(tree, directory, name, IsDirectory(*source.metadata)));
   if (!removed || !*removed) co_return removed;
   co_return ComputeRestrictedPermissions(tree, source.permissions.value(), **removed);
 }
@@ -74,9 +83,11 @@ Task<Result<std::optional<FilePermissions>>> PlanNewName(RemovedEntries& removed
 Task<std::optional<FilePermissions>> PlanReplacedName(PathResolver& resolver, const Tree& tree,
                                                       const Location& source,
                                                       const Location& target) {
-  if (source.metadata.value().type != FileType::kRegular) co_return std::nullopt;
+  if (!CanBeSaved(source)) co_return std::nullopt;
   const auto removed = co_await ResolvePermissions(resolver, tree, target);
-  if (!removed || !IsPrivateName(tree, target, *removed)) co_return std::nullopt;
+  if (!removed || removed->posix.is_directory != IsDirectory(*source.metadata) ||
+      !IsPrivateName(tree, target, *removed))
+    co_return std::nullopt;
   co_return ComputeRestrictedPermissions(tree, source.permissions.value(), *removed);
 }
 

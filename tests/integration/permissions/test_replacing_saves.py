@@ -36,7 +36,6 @@ def test_save_that_keeps_the_owner_stays_private(root_site, has_stored_descripto
     assert site.list_readers("plan") == ["hanna"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rule of saves covers a directory")
 def test_directory_that_is_saved_by_two_renames_stays_private(root_site):
     site, session = root_site, root_site.sessions["hanna"]
     with run_set_up():

@@ -1,0 +1,96 @@
+"""A directory that takes the name of a private one keeps its files private."""
+
+import godwit
+import pytest
+
+from permissions.share_site import UIDS
+
+PRIVATE = ("allow:hanna:full", "allow:admin:full")
+
+
+def create_directories(site, *document_entries):
+    session = site.sessions["hanna"]
+    site.set_acl("", "allow:Everyone:full")
+    for directory in ("document", "new", "new/images"):
+        session.mkdir(site.share, directory)
+    site.create_file("hanna", "new/images/logo")
+    site.set_acl("document", *document_entries)
+    return session
+
+
+def swap_directories(site, backup_name="old"):
+    site.sessions["hanna"].rename(site.share, "document", backup_name)
+    site.sessions["hanna"].rename(site.share, "new", "document")
+
+
+def test_limit_applies_at_any_depth_and_to_a_second_save(root_site):
+    session = create_directories(root_site, *PRIVATE)
+    swap_directories(root_site)
+    assert root_site.list_readers("document/images/logo") == ["hanna"]
+    session.mkdir(root_site.share, "new")
+    root_site.create_file("hanna", "new/text")
+    swap_directories(root_site, "older")
+    assert root_site.list_readers("document/text") == ["hanna"]
+
+
+def test_reader_of_old_directory_cannot_change_new_files(root_site):
+    create_directories(root_site, *PRIVATE, "allow:erik:read")
+    swap_directories(root_site)
+    assert root_site.list_readers("document/images/logo") == ["hanna", "erik"]
+    erik = root_site.sessions["erik"]
+    with pytest.raises(godwit.AccessDenied):
+        erik.open(root_site.share, "document/images/logo", "w")
+    with pytest.raises(godwit.AccessDenied):
+        erik.delete(root_site.share, "document/images/logo")
+    with pytest.raises(godwit.AccessDenied):
+        root_site.create_file("erik", "document/images/banner")
+    root_site.create_file("hanna", "document/text")
+    assert root_site.list_readers("document/text") == ["hanna", "erik"]
+
+
+def test_right_to_traverse_old_directory_reads_no_new_file(root_site):
+    create_directories(root_site, *PRIVATE, "allow:erik:traverse")
+    swap_directories(root_site)
+    assert root_site.list_readers("document/images/logo") == ["hanna"]
+
+
+def test_change_of_owner_keeps_the_limit_and_new_entries_end_it(root_site):
+    create_directories(root_site, *PRIVATE)
+    swap_directories(root_site)
+    root_site.administrator.set_owner(root_site.share, "document", "erik")
+    assert root_site.list_readers("document/images/logo") == ["hanna", "erik"]
+    root_site.set_acl("document", "--inherit")
+    assert root_site.list_readers("document/images/logo") == list(UIDS)
+
+
+def test_entries_that_were_set_on_new_directory_apply(root_site):
+    create_directories(root_site, *PRIVATE)
+    root_site.set_acl("new", *PRIVATE, "allow:erik:read", "--recursive")
+    swap_directories(root_site)
+    assert root_site.list_readers("document/images/logo") == ["hanna", "erik"]
+
+
+@pytest.mark.parametrize("removal", ["rename", "delete"])
+@pytest.mark.parametrize("has_stored_descriptors", [False, True])
+def test_directory_that_is_created_again_stays_private(root_site, removal, has_stored_descriptors):
+    site, session = root_site, root_site.sessions["hanna"]
+    if has_stored_descriptors:
+        create_directories(site, *PRIVATE)
+    else:
+        session.mkdir(site.share, "document")
+        (site.directory / "document").chmod(0o711)
+        site.cluster.run_cli("share", "refresh", site.share)
+    if removal == "rename":
+        session.rename(site.share, "document", "old")
+    else:
+        session.delete(site.share, "document")
+    session.mkdir(site.share, "document")
+    site.create_file("hanna", "text")
+    session.rename(site.share, "text", "document/text")
+    assert site.list_readers("document/text") == ["hanna"]
+
+
+def test_directory_that_replaces_a_shared_one_stays_shared(root_site):
+    create_directories(root_site, "--inherit")
+    swap_directories(root_site)
+    assert root_site.list_readers("document/images/logo") == list(UIDS)

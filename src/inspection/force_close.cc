@@ -29,11 +29,11 @@ Task<std::optional<Status>> ForceCloseLocally(Context& context,
     co_return co_await context.sessions.ForceCloseSession(session->GetId());
   }
   const sessions::HandleId handle_id{request.handle_id()};
-  if (session->FindHandle(handle_id) == nullptr) co_return std::nullopt;
+  if (session->GetHandles().Find(handle_id) == nullptr) co_return std::nullopt;
   WriteAuditLine(
       context.environment, message, *session,
       fmt::format("handle={} path={:?}", request.handle_id(), GetHandlePath(*session, handle_id)));
-  co_return co_await session->ForceClose(handle_id);
+  co_return co_await session->GetCloser().ForceClose(handle_id);
 }
 
 }  // namespace godwit::inspection

@@ -213,7 +213,7 @@ Task<sessions::AdminResult> Inspector::ForceClose(const sessions::User& administ
   Message message;
   *message.mutable_force_close()->mutable_request() = request;
   message.mutable_force_close()->set_administrator(administrator.name);
-  // The close can wait for the end of a lease; see Session::RecordLeaseUse.
+  // The close can wait for the end of a lease; see LeaseConfirmer::RecordUse.
   const std::vector<Member> members = context_.poll.GetView().members;
   const auto answers =
       co_await AskAboutSessions(std::move(message), 2 * kResponseTimeout, HasClosed);

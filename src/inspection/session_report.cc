@@ -80,8 +80,8 @@ class SessionSearch {
     if (tree_path_.empty()) return !key_ || GetFileKey(handle) == *key_;
     const std::string& share_path =
         share_paths_[identity::FoldName(session.GetShareName(handle_id))];
-    return files::IsAtOrBelow(GetFoldedPath(share_path, session.GetHandleInfo(handle_id)->path),
-                              tree_path_);
+    return files::IsAtOrBelow(
+        GetFoldedPath(share_path, session.GetHandles().GetInfo(handle_id)->path), tree_path_);
   }
 
   void DescribeSession(const Session& session, Report::Session& entry) const {
@@ -99,12 +99,12 @@ class SessionSearch {
 
   Task<> AddHandles(const Session& session, Report::Session& entry) {
     session_byte_count_ = 0;
-    for (const HandleId handle_id : session.ListHandleIds()) {
+    for (const HandleId handle_id : session.GetHandles().ListIds()) {
       if (++examined_count_ % kSliceSize == 0) {
         co_await SleepFor(context_.environment.scheduler, 1us);
         waiters_.reset();
       }
-      const files::Handle* handle = session.FindHandle(handle_id);
+      const files::Handle* handle = session.GetHandles().Find(handle_id);
       if (handle == nullptr || !IsSelected(session, handle_id, *handle)) continue;
       if (IsSessionFull() || !DescribeHandle(session, handle_id, *entry.add_handles())) {
         entry.set_is_truncated(true);
@@ -118,7 +118,7 @@ class SessionSearch {
 
   // Returns false if it omits locks.
   bool DescribeHandle(const Session& session, HandleId handle_id, Report::Handle& entry) {
-    const records::HandleClaim& claim = *session.FindHandle(handle_id)->claim;
+    const records::HandleClaim& claim = *session.GetHandles().Find(handle_id)->claim;
     entry.set_id(ToInteger(handle_id));
     entry.set_path(GetHandlePath(session, handle_id));
     entry.set_access(ToInteger(claim.open.mode.access));
@@ -192,7 +192,7 @@ std::string GetFoldedPath(const std::string& share_path, const std::string& path
 }
 
 std::string GetHandlePath(const Session& session, HandleId handle_id) {
-  const std::string path = session.GetHandleInfo(handle_id)->path;
+  const std::string path = session.GetHandles().GetInfo(handle_id)->path;
   return session.GetShareName(handle_id) + (path.empty() ? "" : "/") + path;
 }
 

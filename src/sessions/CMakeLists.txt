@@ -1,5 +1,6 @@
 godwit_add_library(sessions
   SOURCES
+    client_caches.cc
     continuity/backup_sender.cc
     continuity/backup_store.cc
     continuity/durable_handle.cc
@@ -14,17 +15,21 @@ godwit_add_library(sessions
     continuity/session_drainer.cc
     continuity/session_transfer.cc
     continuity/tree_options_codec.cc
+    durable_opener.cc
+    file_operations.cc
+    handle_closer.cc
+    handle_opener.cc
+    handle_table.cc
+    lease_confirmer.cc
+    lock_requests.cc
+    request_withdrawer.cc
     requests/node_budget.cc
     requests/replay_log.cc
     requests/request_window.cc
     session.cc
-    session_changes.cc
-    session_durability.cc
-    session_linux.cc
-    session_locks.cc
+    session_auditor.cc
     session_manager.cc
     session_messenger.cc
-    session_opens.cc
-    session_withdrawals.cc
+    tree_table.cc
   DEPENDS godwit::addresses godwit::admin_proto godwit::audit godwit::files godwit::identity
           godwit::session_proto)

@@ -5,7 +5,6 @@
 #include "godwit/proto/session.pb.h"
 #include "identity/constant_time.h"
 #include "sessions/continuity/durable_service.h"
-#include "volumes/share_roots.h"
 
 namespace godwit::sessions {
 namespace {
@@ -19,11 +18,11 @@ constexpr Duration kProbePortCheckDelay = 5s;
 constexpr std::size_t kSecretSize = 16;
 
 Task<> CloseHandle(SessionPointer session, HandleId id) {
-  if (session) std::ignore = co_await session->Close(id);
+  if (session) std::ignore = co_await session->GetCloser().Close(id);
 }
 
 Task<> CloseRevokedHandle(SessionPointer session, HandleId id) {
-  std::ignore = co_await session->ForceClose(id);
+  std::ignore = co_await session->GetCloser().ForceClose(id);
 }
 
 }  // namespace
@@ -66,11 +65,7 @@ void SessionManager::HandleIdentityChange() {
   std::vector<SessionPointer> revoked_sessions;
   for (const auto& [id, session] : sessions_) {
     if (!context_.policy.IsUserActive(session->GetUser())) revoked_sessions.push_back(session);
-    // A removed share's directory must be free to be renamed or unmounted.
-    for (auto& [tree_id, entry] : session->trees_) {
-      if (entry.tree && !entry.tree->root->IsShareRoot(entry.tree->root->path))
-        entry.tree = nullptr;
-    }
+    session->GetTrees().ReleaseRemovedRoots();
   }
   std::ranges::sort(revoked_sessions, {}, &Session::GetId);
   for (const SessionPointer& session : revoked_sessions) tasks_.Spawn(RevokeSession(session));
@@ -93,7 +88,8 @@ void SessionManager::RevokeDurableHandles() {
 
 Task<> SessionManager::RevokeSession(SessionPointer session) {
   context_.environment.logger.info("ending the session of removed or disabled user={:?} client={}",
-                                   session->GetUser().name, session->attachment_.client_address);
+                                   session->GetUser().name,
+                                   session->state_.attachment.client_address);
   if (revoked_ids_.insert(session->GetId()).second) revocation_order_.push_back(session->GetId());
   if (revocation_order_.size() > context_.limits.max_node_session_count) {
     revoked_ids_.erase(revocation_order_.front());
@@ -102,9 +98,9 @@ Task<> SessionManager::RevokeSession(SessionPointer session) {
   // An administrator's own request, such as a restore, can remove it. The answer is delivered
   // first, but its handles end now, and no share admits it any more.
   if (session->admin_request_count_ > 0) {
-    for (const HandleId id : session->ListHandleIds())
+    for (const HandleId id : session->GetHandles().ListIds())
       tasks_.Spawn(CloseRevokedHandle(session, id));
-    while (session->admin_request_count_ > 0) co_await session->state_change_.Wait();
+    while (session->admin_request_count_ > 0) co_await session->state_.change.Wait();
     co_await SleepFor(context_.environment.scheduler, kAnswerDeliveryTime);
   }
   std::ignore = co_await ForceCloseSession(session->GetId());
@@ -166,13 +162,14 @@ Result<SessionPointer> SessionManager::CreateSession(User user, Attachment attac
   }
   SessionPointer session = AddSession(id ? *id : GenerateSessionId(), std::move(user));
   session->home_node_ = redirect_resolver.GetHomeNode(attachment.server_address);
-  session->attachment_ = std::move(attachment);
-  if (session->attachment_.probe_port != 0)
-    tasks_.Spawn(CheckProbePort(session->GetId(), session->attachment_.client_address));
-  if (!session->attachment_.is_transferable) dependencies_.publish_connection(session->attachment_);
+  session->state_.attachment = std::move(attachment);
+  if (session->state_.attachment.probe_port != 0)
+    tasks_.Spawn(CheckProbePort(session->GetId(), session->state_.attachment.client_address));
+  if (!session->state_.attachment.is_transferable)
+    dependencies_.publish_connection(session->state_.attachment);
   context_.environment.counters.Increment("sessions.started");
-  audit::Event event = session->MakeEvent("logon");
-  event.detail = "at " + session->attachment_.server_address;
+  audit::Event event = session->auditor_.MakeEvent("logon");
+  event.detail = "at " + session->state_.attachment.server_address;
   context_.policy.RecordEvent(std::move(event));
   return session;
 }
@@ -221,7 +218,7 @@ Task<Result<SessionPointer>> SessionManager::FindResumableSession(
     context_.environment.counters.Increment("sessions.replay_overflows");
     std::ignore = co_await ForceCloseSession(session->GetId());
   }
-  if (session->has_ended_) co_return Fail(Status::kSessionLost);
+  if (session->state_.has_ended) co_return Fail(Status::kSessionLost);
   co_return session;
 }
 
@@ -231,8 +228,8 @@ Task<SessionPointer> SessionManager::FindSettledSession(SessionId id) {
     if (entry == sessions_.end()) {
       if (view_.members.empty() || !dependencies_.is_frozen()) co_return nullptr;
       co_await thaw_.Wait();
-    } else if (const SessionPointer session = entry->second; session->is_quiesced_) {
-      co_await session->state_change_.Wait();
+    } else if (const SessionPointer session = entry->second; session->state_.is_quiesced) {
+      co_await session->state_.change.Wait();
     } else if (!context_.lease.HasTimeLeft()) {
       co_await context_.lease.WaitForTimeLeft();
     } else {
@@ -271,49 +268,50 @@ bool SessionManager::WasRevoked(const std::string& resume_token) const {
 void SessionManager::AttachSession(Session& session, Attachment attachment) {
   context_.environment.counters.Increment("sessions.resumed");
   attachment.is_probe_port_reachable =
-      session.attachment_.is_probe_port_reachable &&
-      GetHost(attachment.client_address) == GetHost(session.attachment_.client_address);
+      session.state_.attachment.is_probe_port_reachable &&
+      GetHost(attachment.client_address) == GetHost(session.state_.attachment.client_address);
   if (attachment.probe_port != 0 && !attachment.is_probe_port_reachable)
     tasks_.Spawn(CheckProbePort(session.GetId(), attachment.client_address));
-  ClientLink* const previous_link = std::exchange(session.attachment_, std::move(attachment)).link;
+  ClientLink* const previous_link =
+      std::exchange(session.state_.attachment, std::move(attachment)).link;
   if (previous_link != nullptr) previous_link->HandleDetached();
 }
 
 void SessionManager::DetachSession(Session& session) {
-  session.attachment_.link = nullptr;
-  session.attachment_.probe_port = 0;
+  session.state_.attachment.link = nullptr;
+  session.state_.attachment.probe_port = 0;
   StartResumeTimeout(session, context_.limits.resume_timeout);
 }
 
 // A resume waits while its session is quiesced, so that time does not count against the client.
 void SessionManager::SetQuiesced(Session& session, bool is_quiesced) {
-  session.is_quiesced_ = is_quiesced;
+  session.state_.is_quiesced = is_quiesced;
   if (!is_quiesced) session.is_export_prepared_ = false;
-  session.state_change_.NotifyAll();
-  if (ClientLink* link = session.attachment_.link) {
+  session.state_.change.NotifyAll();
+  if (ClientLink* link = session.state_.attachment.link) {
     link->UpdateFlowControl();
   } else if (is_quiesced) {
     session.remaining_timeout_ = std::max(session.expiry_time_ - serving_time_, Duration{});
-  } else if (!session.has_ended_) {
+  } else if (!session.state_.has_ended) {
     StartResumeTimeout(session, session.remaining_timeout_);
   }
 }
 
 Duration SessionManager::GetResumeTimeoutAfterMove(const Session& session) const {
-  return session.attachment_.link != nullptr ? context_.limits.migration_resume_timeout
-                                             : session.remaining_timeout_;
+  return session.state_.attachment.link != nullptr ? context_.limits.migration_resume_timeout
+                                                   : session.remaining_timeout_;
 }
 
 void SessionManager::SetResumeTimeoutAfterMove(const SessionMessenger::MovedClient& client,
                                                Duration timeout, bool has_disconnected) {
   const auto& [id, client_address] = client;
   const SessionPointer session = FindSession(id);
-  if (!session || session->attachment_.link != nullptr ||
-      session->attachment_.client_address != client_address) {
+  if (!session || session->state_.attachment.link != nullptr ||
+      session->state_.attachment.client_address != client_address) {
     return;
   }
-  if (has_disconnected) session->attachment_.probe_port = 0;
-  if (session->is_quiesced_) {
+  if (has_disconnected) session->state_.attachment.probe_port = 0;
+  if (session->state_.is_quiesced) {
     session->remaining_timeout_ = timeout;
   } else {
     StartResumeTimeout(*session, timeout);
@@ -321,14 +319,14 @@ void SessionManager::SetResumeTimeoutAfterMove(const SessionMessenger::MovedClie
 }
 
 bool SessionManager::HasResumeTimedOut(const Session& session) const {
-  return session.attachment_.link == nullptr && !session.is_quiesced_ && !session.has_ended_ &&
-         session.expiry_time_ <= serving_time_;
+  return session.state_.attachment.link == nullptr && !session.state_.is_quiesced &&
+         !session.state_.has_ended && session.expiry_time_ <= serving_time_;
 }
 
 Task<> SessionManager::HandleResumeTimeout(SessionPointer session) {
   co_await AwaitClientInput();
   if (!HasResumeTimedOut(*session)) co_return;
-  if (session->attachment_.probe_port != 0) co_return co_await ProbeClient(session);
+  if (session->state_.attachment.probe_port != 0) co_return co_await ProbeClient(session);
   context_.environment.counters.Increment("sessions.expired");
   AbandonSession(*session);
 }
@@ -336,7 +334,7 @@ Task<> SessionManager::HandleResumeTimeout(SessionPointer session) {
 // A paused client cannot follow its session, and its previous node may have stopped. But its kernel
 // still completes connections to the probe port, and resets them when the client closes that port.
 Task<> SessionManager::ProbeClient(SessionPointer session) {
-  const Attachment attachment = session->attachment_;
+  const Attachment attachment = session->state_.attachment;
   const SessionMessenger::MovedClient client{session->GetId(), attachment.client_address};
   if (!probed_clients_.insert(client).second) co_return;
   context_.environment.counters.Increment("sessions.client_probes");
@@ -360,8 +358,9 @@ Task<> SessionManager::ProbeClient(SessionPointer session) {
 Task<> SessionManager::CheckProbePort(SessionId id, std::string client_address) {
   const auto find_attachment = [&]() -> Attachment* {
     const SessionPointer session = FindSession(id);
-    return session && session->attachment_.client_address == client_address ? &session->attachment_
-                                                                            : nullptr;
+    return session && session->state_.attachment.client_address == client_address
+               ? &session->state_.attachment
+               : nullptr;
   };
   co_await SleepFor(context_.environment.scheduler, kProbePortCheckDelay);
   Attachment* attachment = find_attachment();
@@ -383,28 +382,28 @@ void SessionManager::StartResumeTimeout(Session& session, Duration timeout) {
 }
 
 void SessionManager::AbandonSession(Session& session) {
-  session.attachment_.link = nullptr;
+  session.state_.attachment.link = nullptr;
   tasks_.Spawn(EndUnattendedSession(&session, CloseMode::kUnconfirmed));
 }
 
 Task<Status> SessionManager::EndSession(SessionPointer session, CloseMode mode,
                                         DurableHandles durable_handles) {
-  while (session->is_quiesced_) co_await session->state_change_.Wait();
-  if (session->has_ended_) co_return Status::kSessionLost;
+  while (session->state_.is_quiesced) co_await session->state_.change.Wait();
+  if (session->state_.has_ended) co_return Status::kSessionLost;
   sessions_.erase(session->GetId());
   const records::ScopedLock release = messenger_.TrackRelease(*session);
   context_.environment.counters.Increment("sessions.ended");
-  const Attachment& attachment = session->attachment_;
+  const Attachment& attachment = session->state_.attachment;
   Logoffs* const logoffs = attachment.link != nullptr && !attachment.is_transferable
                                ? &logoffs_[GetHost(attachment.server_address)]
                                : nullptr;
   if (logoffs != nullptr) ++logoffs->running_count;
-  const Status status = co_await session->ReleaseAll(mode, durable_handles);
+  const Status status = co_await session->closer_.ReleaseAll(mode, durable_handles);
   if (logoffs != nullptr) {
     --logoffs->running_count;
     logoffs->delivery_deadline = context_.environment.scheduler.GetTime() + kLogoffDeliveryTime;
   }
-  if (ClientLink* const link = std::exchange(session->attachment_.link, nullptr))
+  if (ClientLink* const link = std::exchange(session->state_.attachment.link, nullptr))
     link->HandleEnded();
   co_return status;
 }
@@ -413,8 +412,8 @@ Task<Status> SessionManager::ForceCloseSession(SessionId id, DurableHandles dura
   const auto entry = sessions_.find(id);
   if (entry == sessions_.end()) co_return Status::kSessionLost;
   SessionPointer session = entry->second;
-  session->is_force_closed_ = true;
-  ClientLink* const link = std::exchange(session->attachment_.link, nullptr);
+  session->state_.is_force_closed = true;
+  ClientLink* const link = std::exchange(session->state_.attachment.link, nullptr);
   if (link != nullptr) link->HandleDetached();
   session->Abandon();
   co_return co_await EndSession(std::move(session), CloseMode::kDurable, durable_handles);
@@ -480,9 +479,9 @@ Task<> SessionManager::EndUnattendedSession(SessionPointer session, CloseMode mo
   session->Abandon();
   const Status status = co_await EndSession(session, mode);
   if (status != Status::kSuccess && status != Status::kSessionLost) {
-    context_.environment.logger.warn("cannot close a file of disconnected user={:?} client={}: {}",
-                                     session->GetUser().name, session->attachment_.client_address,
-                                     GetStatusName(status));
+    context_.environment.logger.warn(
+        "cannot close a file of disconnected user={:?} client={}: {}", session->GetUser().name,
+        session->state_.attachment.client_address, GetStatusName(status));
   }
 }
 
@@ -494,7 +493,9 @@ void SessionManager::SendLeaseBreak(std::span<const records::LeaseHandle> handle
   }
   for (const records::LeaseHandle& handle : handles) {
     const SessionPointer session = FindSession(handle.claim->session);
-    if (session && session->SendLeaseBreak(HandleId{handle.id}, notification)) return;
+    ClientLink* const link = session ? session->GetAttachment().link : nullptr;
+    if (link != nullptr && session->GetHandles().Contains(HandleId{handle.id}))
+      return link->SendLeaseBreak(session->GetId(), HandleId{handle.id}, notification);
   }
 }
 

@@ -142,8 +142,8 @@ Result<access::DescriptorUpdate, std::string> DecodeUpdate(const PrincipalMap& p
 
 Task<Status> CountMoves(sessions::Session& session, Exchange& exchange) {
   const proto::GetAclRequest& request = exchange.GetRequest().get_acl();
-  const auto counts = co_await session.CallOnTree(TreeId{request.tree_id()},
-                                                  &FileService::CountMoves, request.path());
+  const auto counts = co_await session.GetOperations().CallOnTree(
+      TreeId{request.tree_id()}, &FileService::CountMoves, request.path());
   if (!counts) co_return counts.error();
   proto::MoveCounts& response = *exchange.GetResponse().mutable_acl()->mutable_move_counts();
   response.set_generation(ToInteger(counts->generation));
@@ -157,7 +157,7 @@ Task<Status> CountMoves(sessions::Session& session, Exchange& exchange) {
 Task<Status> GetAcl(sessions::Session& session, Exchange& exchange) {
   const proto::GetAclRequest& request = exchange.GetRequest().get_acl();
   if (request.counts_moves()) co_return co_await CountMoves(session, exchange);
-  const auto result = co_await session.CallOnTree(
+  const auto result = co_await session.GetOperations().CallOnTree(
       TreeId{request.tree_id()}, &FileService::QueryPathDescriptor, request.path());
   if (!result) co_return result.error();
   const SecurityDescriptor& descriptor = **result;
@@ -179,8 +179,8 @@ Task<Status> SetAcl(sessions::Session& session, Exchange& exchange) {
     exchange.GetResponse().set_error_message(std::move(update.error()));
     co_return Status::kInvalidParameter;
   }
-  co_return co_await session.SetPathDescriptor(TreeId{request.tree_id()}, request.path(),
-                                               *std::move(update), request.dacl().inherits());
+  co_return co_await session.GetOperations().SetPathDescriptor(
+      TreeId{request.tree_id()}, request.path(), *std::move(update), request.dacl().inherits());
 }
 
 }  // namespace godwit::frontend::native

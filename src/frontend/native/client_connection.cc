@@ -154,7 +154,7 @@ Task<> ClientConnection::ServeSessionRequest(RequestPointer decoded) {
   replay_log.AcknowledgeResponses(request.acknowledged_sequence_number());
   const bool is_retained = !IsIdempotent(request);
   if (!replay_log.RegisterRequest(request.id()) && is_retained &&
-      !session->HasImportedRequest(sessions::RequestId{request.id()})) {
+      !session->GetLocks().HasImportedRequest(sessions::RequestId{request.id()})) {
     server_.sessions.GetEnvironment().counters.Increment("native.repeated_requests");
     co_return;
   }
@@ -195,7 +195,7 @@ Task<Status> ClientConnection::RunInWindow(sessions::Session& session, Exchange&
   const sessions::RequestCost cost = EstimateCost(request, payload_size + exchange.GetArenaSize());
   // An imported lock request already waits, and only its repetition can take its outcome.
   if (!IsAlwaysAdmitted(request) &&
-      !session.HasImportedRequest(sessions::RequestId{request.id()}) &&
+      !session.GetLocks().HasImportedRequest(sessions::RequestId{request.id()}) &&
       !window.CheckAdmission(cost)) {
     co_return Status::kInsufficientResources;
   }
@@ -348,7 +348,7 @@ Task<> ClientConnection::LogOff(Exchange& exchange) {
   server_.logoff_statuses[token] = std::nullopt;
   const sessions::SessionPointer session = session_;
   Status status = co_await server_.sessions.EndSession(session);
-  if (status == Status::kSuccess) status = session->GetForcedCloseStatus();
+  if (status == Status::kSuccess) status = session->GetCloser().GetForcedCloseStatus();
   server_.logoff_statuses[token] = status;
   server_.logoff_order.push_back(token);
   if (server_.logoff_order.size() > server_.limits.max_connection_count) {
@@ -416,7 +416,7 @@ void ClientConnection::RepeatResponses() {
   for (const std::string_view response : session_->GetReplayLog().GetResponses()) {
     SendResponse(response, {});
   }
-  for (const sessions::RequestId request_id : session_->GetQueuedRequests()) {
+  for (const sessions::RequestId request_id : session_->GetLocks().GetQueuedRequests()) {
     SendInterimResponse(*session_, request_id);
   }
 }

@@ -91,7 +91,7 @@ Task<Status> OpenFile(Session& session, Exchange& exchange) {
     exchange.GetResponse().set_error_message("temporary=true requires CREATE and delete access");
     co_return Status::kInvalidParameter;
   }
-  const auto opened = co_await session.Open(
+  const auto opened = co_await session.GetOpener().Open(
       TreeId{request.tree_id()}, request.path(),
       {.access = files::AccessMask{request.access()} & ~files::AccessMask::kUncheckedRights,
        .share = static_cast<locking::Access>(request.share_access()),
@@ -116,8 +116,8 @@ Task<Status> ReadFile(Session& session, Exchange& exchange) {
     co_return Status::kInvalidParameter;
   }
   const std::span buffer(exchange.AllocateBuffer(request.length()), request.length());
-  const auto size = co_await session.CallOnHandle(HandleId{request.handle_id()}, &FileService::Read,
-                                                  request.offset(), buffer);
+  const auto size = co_await session.GetOperations().CallOnHandle(
+      HandleId{request.handle_id()}, &FileService::Read, request.offset(), buffer);
   if (!size) co_return size.error();
   exchange.SetResponseData({buffer.data(), *size});
   co_return Status::kSuccess;
@@ -130,11 +130,11 @@ Task<Status> WriteFile(Session& session, Exchange& exchange) {
   }
   const HandleId handle_id{request.write().handle_id()};
   // The protocol defines that such a handle ignores the offset. Its client caches no data.
-  const files::Handle* handle = session.FindHandle(handle_id);
+  const files::Handle* handle = session.GetHandles().Find(handle_id);
   const bool is_append = handle != nullptr && files::IsAppendOnly(*handle);
-  return session.CallOnHandle(handle_id, &FileService::Write,
-                              is_append ? files::kEndOfFileOffset : request.write().offset(),
-                              request.data());
+  return session.GetOperations().CallOnHandle(
+      handle_id, &FileService::Write,
+      is_append ? files::kEndOfFileOffset : request.write().offset(), request.data());
 }
 
 std::optional<sessions::WaitOptions> GetWaitOptions(Session& session,
@@ -158,9 +158,9 @@ Task<Status> LockRanges(Session& session, Exchange& exchange) {
     const auto mode_flag = range.is_exclusive() ? LockElement::kExclusive : LockElement::kShared;
     elements.push_back({{range.offset(), range.length()}, mode_flag | wait_flag});
   }
-  const auto version = co_await session.ChangeLocks(HandleId{request.lock().handle_id()},
-                                                    {elements.data(), elements.size()},
-                                                    GetWaitOptions(session, request));
+  const auto version = co_await session.GetLocks().ChangeLocks(HandleId{request.lock().handle_id()},
+                                                               {elements.data(), elements.size()},
+                                                               GetWaitOptions(session, request));
   if (!version) co_return version.error();
   EncodeFencingToken(*version, *exchange.GetResponse().mutable_lock());
   co_return Status::kSuccess;
@@ -172,15 +172,15 @@ Task<Status> UnlockRanges(Session& session, const proto::UnlockRequest& request)
     elements.push_back(
         {{range.offset(), range.length()}, LockElement::kUnlock, request.prefers_shared()});
   }
-  const auto result = co_await session.ChangeLocks(HandleId{request.handle_id()},
-                                                   {elements.data(), elements.size()});
+  const auto result = co_await session.GetLocks().ChangeLocks(HandleId{request.handle_id()},
+                                                              {elements.data(), elements.size()});
   co_return result ? Status::kSuccess : result.error();
 }
 
 Task<Status> StatPath(Session& session, Exchange& exchange) {
   const proto::StatRequest& request = exchange.GetRequest().stat();
-  const auto info = co_await session.CallOnTree(TreeId{request.tree_id()}, &FileService::StatPath,
-                                                request.path());
+  const auto info = co_await session.GetOperations().CallOnTree(
+      TreeId{request.tree_id()}, &FileService::StatPath, request.path());
   if (!info) co_return info.error();
   EncodeFileInfo(*info, *exchange.GetResponse().mutable_stat());
   co_return Status::kSuccess;
@@ -188,9 +188,10 @@ Task<Status> StatPath(Session& session, Exchange& exchange) {
 
 Task<Status> QueryInfo(Session& session, Exchange& exchange) {
   const HandleId handle_id{exchange.GetRequest().query_info().handle_id()};
-  const auto info = co_await session.CallOnHandle(handle_id, &FileService::QueryInfo);
+  const auto info =
+      co_await session.GetOperations().CallOnHandle(handle_id, &FileService::QueryInfo);
   if (!info) co_return info.error();
-  auto handle_info = session.GetHandleInfo(handle_id);
+  auto handle_info = session.GetHandles().GetInfo(handle_id);
   if (!handle_info) co_return handle_info.error();
   proto::QueryInfoResponse& response = *exchange.GetResponse().mutable_query_info();
   EncodeFileInfo(*info, *response.mutable_info());
@@ -213,25 +214,28 @@ Task<Status> SetInfo(Session& session, const proto::SetInfoRequest& request) {
 
   Status status = Status::kSuccess;
   if (request.has_size()) {
-    status = co_await session.CallOnHandle(handle_id, &FileService::SetSize, request.size());
+    status = co_await session.GetOperations().CallOnHandle(handle_id, &FileService::SetSize,
+                                                           request.size());
   }
   // A step that follows an effect is repeated by itself, instead of the whole request.
   bool has_effect = request.has_size();
   const auto must_repeat_step = [&] {
     if (status != Status::kWithdrawn || !has_effect) return false;
-    if (session.IsMoveUrgent()) status = Status::kUnexpectedIoError;
+    if (session.GetWithdrawer().IsMoveUrgent()) status = Status::kUnexpectedIoError;
     return status == Status::kWithdrawn;
   };
   if (status == Status::kSuccess &&
       (update.access_time || update.modification_time || update.is_read_only.has_value())) {
     do {
-      status = co_await session.CallOnHandle(handle_id, &FileService::SetAttributes, update);
+      status = co_await session.GetOperations().CallOnHandle(handle_id, &FileService::SetAttributes,
+                                                             update);
     } while (must_repeat_step());
     has_effect = true;
   }
   if (status == Status::kSuccess && request.has_is_delete_pending()) {
     do {
-      status = co_await session.SetDeletePending(handle_id, request.is_delete_pending());
+      status =
+          co_await session.GetOperations().SetDeletePending(handle_id, request.is_delete_pending());
     } while (must_repeat_step());
   }
   co_return status;
@@ -243,11 +247,12 @@ Task<Status> ListDirectory(Session& session, Exchange& exchange) {
   if (request.max_entry_count() != 0) {
     options.max_entry_count = std::min(request.max_entry_count(), kMaxListEntryCount);
   }
-  auto page = co_await (
-      request.handle_id() != 0
-          ? session.CallOnHandle(HandleId{request.handle_id()}, &FileService::List, options)
-          : session.CallOnTree(TreeId{request.tree_id()}, &FileService::ListPath, request.path(),
-                               options));
+  auto page = co_await (request.handle_id() != 0
+                            ? session.GetOperations().CallOnHandle(HandleId{request.handle_id()},
+                                                                   &FileService::List, options)
+                            : session.GetOperations().CallOnTree(TreeId{request.tree_id()},
+                                                                 &FileService::ListPath,
+                                                                 request.path(), options));
   if (!page) co_return page.error();
   proto::ListResponse& response = *exchange.GetResponse().mutable_list();
   if (!page->is_last) response.set_next_cursor(page->GetCursorAfter(page->entries.back()));
@@ -265,20 +270,21 @@ Task<Status> AddName(Session& session, const proto::RenameRequest& request, bool
   }
   const sessions::NewName name{request.new_path(), request.replace(), is_link, request.publish()};
   return request.handle_id() != 0
-             ? session.AddName(HandleId{request.handle_id()}, name)
-             : session.AddName(TreeId{request.tree_id()}, request.path(), name);
+             ? session.GetOperations().AddName(HandleId{request.handle_id()}, name)
+             : session.GetOperations().AddName(TreeId{request.tree_id()}, request.path(), name);
 }
 
 Task<Status> AnswerEcho(Session& session, Exchange& exchange) {
   const Duration send_time(exchange.GetRequest().echo().send_time_ns());
   if (exchange.GetRequest().echo().relies_on_lease() &&
-      !co_await session.PublishLeaseUse(send_time)) {
+      !co_await session.GetLeaseConfirmer().PublishUse(send_time)) {
     exchange.GetResponse().set_error_message("the node cannot write to its cluster directory");
     co_return Status::kUnexpectedIoError;
   }
-  const Duration remaining_time = co_await session.ConfirmLease(send_time);
+  const Duration remaining_time = co_await session.GetLeaseConfirmer().Confirm(send_time);
   const std::uint64_t handle_id = exchange.GetRequest().echo().handle_id();
-  if (handle_id != 0 && session.IsClosing(HandleId{handle_id})) co_return Status::kFileClosed;
+  if (handle_id != 0 && session.GetCloser().IsClosing(HandleId{handle_id}))
+    co_return Status::kFileClosed;
   exchange.GetResponse().mutable_echo()->set_lease_remaining_ms(
       static_cast<std::uint32_t>(remaining_time / 1ms));
   co_return Status::kSuccess;
@@ -300,20 +306,22 @@ Task<Status> ExecuteAttempt(Session& session, Exchange& exchange) {
     case proto::Request::kOpen:
       return OpenFile(session, exchange);
     case proto::Request::kClose:
-      return session.Close(HandleId{request.close().handle_id()}, /*is_withdrawable=*/true);
+      return session.GetCloser().Close(HandleId{request.close().handle_id()},
+                                       /*is_withdrawable=*/true);
     case proto::Request::kRead:
       return ReadFile(session, exchange);
     case proto::Request::kWrite:
       return WriteFile(session, exchange);
     case proto::Request::kFlush:
-      return session.CallOnHandle(HandleId{request.flush().handle_id()}, &FileService::Flush);
+      return session.GetOperations().CallOnHandle(HandleId{request.flush().handle_id()},
+                                                  &FileService::Flush);
     case proto::Request::kLock:
       return LockRanges(session, exchange);
     case proto::Request::kUnlock:
       return UnlockRanges(session, request.unlock());
     case proto::Request::kCancel:
-      session.CancelLock(RequestId{request.cancel().request_id()});
-      session.CancelOpen(RequestId{request.cancel().request_id()});
+      session.GetLocks().Cancel(RequestId{request.cancel().request_id()});
+      session.GetOpener().Cancel(RequestId{request.cancel().request_id()});
       return ReturnStatus(Status::kSuccess);
     case proto::Request::kStat:
       return StatPath(session, exchange);
@@ -326,21 +334,23 @@ Task<Status> ExecuteAttempt(Session& session, Exchange& exchange) {
     case proto::Request::kSetInfo:
       return SetInfo(session, request.set_info());
     case proto::Request::kMakeDirectory:
-      return session.CallOnTree(TreeId{request.make_directory().tree_id()},
-                                &FileService::CreateDirectory, request.make_directory().path());
+      return session.GetOperations().CallOnTree(TreeId{request.make_directory().tree_id()},
+                                                &FileService::CreateDirectory,
+                                                request.make_directory().path());
     case proto::Request::kRename:
       return AddName(session, request.rename(), /*is_link=*/false);
     case proto::Request::kHardLink:
       return AddName(session, request.hard_link(), /*is_link=*/true);
     case proto::Request::kRemove:
-      return session.DeletePath(TreeId{request.remove().tree_id()}, request.remove().path());
+      return session.GetOperations().DeletePath(TreeId{request.remove().tree_id()},
+                                                request.remove().path());
     case proto::Request::kGetAcl:
       return GetAcl(session, exchange);
     case proto::Request::kSetAcl:
       return SetAcl(session, exchange);
     case proto::Request::kTreeConnect:
-      return session.ConnectTree(TreeId{request.tree_connect().tree_id()},
-                                 request.tree_connect().share());
+      return session.GetTrees().Connect(TreeId{request.tree_connect().tree_id()},
+                                        request.tree_connect().share());
     case proto::Request::kTreeDisconnect:
       return session.DisconnectTree(TreeId{request.tree_disconnect().tree_id()});
     case proto::Request::kAdmin:
@@ -361,9 +371,9 @@ Task<Status> ExecuteRequest(Session& session, Exchange& exchange) {
   while (true) {
     const Status status = co_await ExecuteAttempt(session, exchange);
     // An unknown handle fails before any call of the session, which would check the node's lease.
-    if (status == Status::kFileClosed) std::ignore = co_await session.ConfirmLease();
+    if (status == Status::kFileClosed) std::ignore = co_await session.GetLeaseConfirmer().Confirm();
     if (status != Status::kWithdrawn) co_return status;
-    co_await session.WaitForRepetition(RequestId{exchange.GetRequest().id()});
+    co_await session.GetWithdrawer().WaitForRepetition(RequestId{exchange.GetRequest().id()});
   }
 }
 

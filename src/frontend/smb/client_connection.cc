@@ -86,7 +86,7 @@ void ClientConnection::CancelRequest(std::uint64_t message_id) {
   const auto callback = cancel_callbacks_.find(message_id);
   if (callback != cancel_callbacks_.end()) return callback->second();
   for (const auto& [id, session] : sessions_) {
-    if (session->core) session->core->CancelLock(sessions::RequestId{message_id});
+    if (session->core) session->core->GetLocks().Cancel(sessions::RequestId{message_id});
   }
 }
 

@@ -37,7 +37,7 @@ struct Exchange {
     if (!chain.handle_id) return chain.handle_id.error();
     if (chain.snapshot) return Status::kSuccess;
     // The requests of the create's own compound are replayed with it.
-    if (!is_inherited) GetCoreSession().EndReplay(*chain.handle_id);
+    if (!is_inherited) GetCoreSession().GetDurableOpener().EndReplay(*chain.handle_id);
     if (chain.session->FindTreeId(*chain.handle_id) != chain.tree_id) return Status::kFileClosed;
     return CheckChannelSequence();
   }
@@ -68,14 +68,14 @@ struct Exchange {
 
   // For a request with a `file_id`. Returns null if the handle was closed during a suspension.
   OpenState* FindOpen() const {
-    return GetCoreSession().FindExtension<OpenState>(*chain.handle_id);
+    return GetCoreSession().GetHandles().FindExtension<OpenState>(*chain.handle_id);
   }
 
-  // For a request with a `file_id`; see Session::CallOnHandle.
+  // For a request with a `file_id`; see FileOperations::CallOnHandle.
   template <typename Method, typename... Arguments>
   auto CallOnHandle(Method method, Arguments&&... arguments) const {
-    return GetCoreSession().CallOnHandle(*chain.handle_id, method,
-                                         std::forward<Arguments>(arguments)...);
+    return GetCoreSession().GetOperations().CallOnHandle(*chain.handle_id, method,
+                                                         std::forward<Arguments>(arguments)...);
   }
 
   // These two also answer from the chain's snapshot.
@@ -85,7 +85,7 @@ struct Exchange {
   }
   Result<files::HandleInfo> GetHandleInfo() const {
     if (chain.snapshot) return chain.snapshot->handle;
-    return GetCoreSession().GetHandleInfo(*chain.handle_id);
+    return GetCoreSession().GetHandles().GetInfo(*chain.handle_id);
   }
 
   // Returns true if the negotiated maximum and the request's credit charge allow `size`.

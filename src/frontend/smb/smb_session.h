@@ -43,7 +43,8 @@ struct OpenState final : sessions::HandleExtension {
   // Keeps pipelined requests from returning the same entries.
   std::shared_ptr<Semaphore> enumeration_mutex;
   std::shared_ptr<WatchState> watch;  // The only reference.
-  // Has the server-side copies to the handle, and the requests in WaitForCopies, which own it.
+  // Has the server-side copies that use the handle, and the requests in WaitForCopies, which own
+  // it.
   std::weak_ptr<files::WriteOrder> copy_order;
 };
 
@@ -77,7 +78,7 @@ struct SmbSession : boost::intrusive_ref_counter<SmbSession, boost::thread_unsaf
 
   std::optional<sessions::TreeId> FindTreeId(sessions::HandleId handle_id) const {
     const auto pipe = pipes.find(handle_id);
-    return pipe != pipes.end() ? pipe->second.tree_id : core->FindTreeId(handle_id);
+    return pipe != pipes.end() ? pipe->second.tree_id : core->GetHandles().FindTreeId(handle_id);
   }
 
   sessions::TreeId AllocateTreeId() {

@@ -42,8 +42,8 @@ bool SessionDrainer::PrepareDisconnections(bool can_release_locks) {
   bool has_write_caching = false;
   std::set<records::RecordKey> cached_files;
   manager_.VisitSessions([&](const Session& session) {
-    if (session.attachment_.is_transferable) return;
-    for (const auto& [id, entry] : session.handles_) {
+    if (session.state_.attachment.is_transferable) return;
+    for (const auto& [id, entry] : session.handles_.GetEntries()) {
       const files::Handle& handle = *entry.handle;
       if (entry.durable && entry.durable->CanReconnect()) continue;
       has_lock |= HasLocks(handle);
@@ -68,7 +68,7 @@ bool SessionDrainer::PrepareExit() {
   bool is_complete = true;
   std::set<records::RecordKey> cached_files;
   manager_.VisitSessions([&](const Session& session) {
-    for (const auto& [id, entry] : session.handles_) {
+    for (const auto& [id, entry] : session.handles_.GetEntries()) {
       const records::HandleClaim& claim = *entry.handle->claim;
       if (!HasWriteCaching(claim) || IsResentAfterRestart(entry.durable)) continue;
       is_complete = false;
@@ -101,35 +101,37 @@ void SessionDrainer::BreakWriteCaching(const std::set<records::RecordKey>& keys)
 bool SessionDrainer::ShouldDelayLock(const Session& session, HandleId handle_id) const {
   const Time now = manager_.context_.environment.scheduler.GetTime();
   if (now >= deadline_.value_or(now) || session.GetLockCount() > 0) return false;
-  const auto entry = session.handles_.find(handle_id);
-  return entry != session.handles_.end() && !HasWriteCaching(*entry->second.handle->claim) &&
-         !(entry->second.durable && entry->second.durable->CanReconnect());
+  const files::Handle* const handle = session.GetHandles().Find(handle_id);
+  const DurableHandlePointer durable = session.GetHandles().FindDurable(handle_id);
+  return handle != nullptr && !HasWriteCaching(*handle->claim) &&
+         !(durable && durable->CanReconnect());
 }
 
 std::vector<SessionPointer> SessionDrainer::DisconnectSessions() {
   std::vector<SessionPointer> sessions = manager_.ListSessions();
-  std::erase_if(sessions,
-                [](const SessionPointer& session) { return session->attachment_.is_transferable; });
+  std::erase_if(sessions, [](const SessionPointer& session) {
+    return session->state_.attachment.is_transferable;
+  });
   // A connection that is closed abandons every session that still refers to it, without a sync.
   std::vector<ClientLink*> links;
   std::map<ClientLink*, std::vector<SessionPointer>> sessions_by_link;
   for (const SessionPointer& session : sessions) {
-    session->drain_time_ = manager_.context_.environment.scheduler.GetTime();
-    ClientLink* const link = std::exchange(session->attachment_.link, nullptr);
+    session->state_.drain_time = manager_.context_.environment.scheduler.GetTime();
+    ClientLink* const link = std::exchange(session->state_.attachment.link, nullptr);
     if (link == nullptr) continue;
     if (!sessions_by_link.contains(link)) links.push_back(link);
     sessions_by_link[link].push_back(session);
-    session->has_closing_connection_ = true;
+    session->state_.has_closing_connection = true;
   }
   for (ClientLink* const link : links) {
     std::vector<SessionPointer>& attached = sessions_by_link[link];
     const auto address =
-        closing_addresses_.insert(GetHost(attached.front()->attachment_.server_address));
+        closing_addresses_.insert(GetHost(attached.front()->state_.attachment.server_address));
     link->HandleDrained([this, address, attached = std::move(attached)] {
       closing_addresses_.erase(address);
       for (const SessionPointer& session : attached) {
-        session->has_closing_connection_ = false;
-        session->state_change_.NotifyAll();
+        session->state_.has_closing_connection = false;
+        session->state_.change.NotifyAll();
       }
     });
   }

@@ -1,7 +1,6 @@
 #include "sessions/continuity/session_transfer.h"
 
 #include <algorithm>
-#include <limits>
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
@@ -17,8 +16,6 @@ namespace wire = proto::handover;
 constexpr int kMaxHandlesPerPart = 4096;
 constexpr std::size_t kMaxRangeSize = 46;
 constexpr std::size_t kMaxWaiterSize = 80;  // Without its range.
-// Makes the first use of an imported tree check the user's access, and connect it.
-constexpr std::uint64_t kUnknownPolicyVersion = std::numeric_limits<std::uint64_t>::max();
 
 void EncodeOutcome(const Result<Version>& outcome, wire::LockOutcome& message) {
   if (outcome) {
@@ -66,7 +63,7 @@ RootKey GetRootKey(const wire::TreeOptions& message) {
 std::map<RootKey, wire::TreeOptions> SessionTransfer::ExportRoots(const Session& session) {
   boost::unordered_flat_set<const files::TreeOptions*> known_options;
   std::map<RootKey, wire::TreeOptions> roots;
-  for (const auto& [id, entry] : session.handles_) {
+  for (const auto& [id, entry] : session.handles_.GetEntries()) {
     const files::TreeOptions& options = files::HandleTransfer::GetTreeOptions(*entry.handle);
     if (known_options.insert(&options).second)
       EncodeTreeOptions(options, roots[GetRootKey(options)]);
@@ -79,17 +76,17 @@ void SessionTransfer::SetQuiesced(Session& session, bool is_quiesced) {
 }
 
 bool SessionTransfer::PrepareExport(Session& session) {
-  std::size_t waiting_request_count = session.withdrawn_request_ids_.size();
-  for (const auto& [request_id, waiter] : session.waiters_) {
+  std::size_t waiting_request_count = session.withdrawer_.GetWithdrawnRequests().size();
+  for (const auto& [request_id, waiter] : session.locks_.GetWaiters()) {
     // A waiter without a queue position would be submitted again by the destination, behind the
     // requests that its data master has queued meanwhile.
-    const bool can_move = waiter.is_queued && session.handles_.contains(waiter.handle_id);
+    const bool can_move = waiter.is_queued && session.handles_.Contains(waiter.handle_id);
     if (!waiter.outcome && !can_move) return false;
     waiting_request_count += waiter.has_request ? 1 : 0;
   }
-  if (session.request_count_ > waiting_request_count) return false;
+  if (session.state_.request_count > waiting_request_count) return false;
   bool is_prepared = true;
-  for (const auto& [id, entry] : session.handles_) {
+  for (const auto& [id, entry] : session.handles_.GetEntries()) {
     is_prepared &= handles_.PrepareExport(*entry.handle);
   }
   session.is_export_prepared_ = is_prepared;
@@ -98,8 +95,8 @@ bool SessionTransfer::PrepareExport(Session& session) {
 
 std::size_t SessionTransfer::EstimateExportSize(const Session& session) const {
   std::size_t size = session.replay_log_.GetByteCount() + session.GetLockCount() * kMaxRangeSize +
-                     session.waiters_.size() * kMaxWaiterSize;
-  for (const auto& [id, entry] : session.handles_) {
+                     session.locks_.GetWaiters().size() * kMaxWaiterSize;
+  for (const auto& [id, entry] : session.handles_.GetEntries()) {
     size += handles_.EstimateExportSize(*entry.handle);
   }
   return size;
@@ -117,7 +114,7 @@ std::vector<wire::Session> SessionTransfer::ExportSession(const Session& session
   };
 
   std::vector<wire::Session> parts;
-  for (const auto& [id, entry] : session.handles_) {
+  for (const auto& [id, entry] : session.handles_.GetEntries()) {
     CountBulkStep();
     if (state.handles_size() == kMaxHandlesPerPart) {
       parts.emplace_back().mutable_handles()->Swap(state.mutable_handles());
@@ -129,35 +126,35 @@ std::vector<wire::Session> SessionTransfer::ExportSession(const Session& session
         get_options_index(files::HandleTransfer::GetTreeOptions(*entry.handle)));
     handles_.ExportHandle(*entry.handle, handle);
   }
-  for (const auto& [id, entry] : session.trees_) {
+  for (const auto& [id, entry] : session.trees_.GetEntries()) {
     wire::Session::Tree& tree = *state.add_trees();
     tree.set_id(ToInteger(id));
     tree.set_share(entry.share);
   }
   for (const std::string& token : session.previous_resume_tokens_) state.add_resume_tokens(token);
   state.add_resume_tokens(session.resume_token_);
-  EncodeUser(session.user_, state);
-  state.set_client_address(session.attachment_.client_address);
-  state.set_forced_close_status(ToInteger(session.GetForcedCloseStatus()));
+  EncodeUser(session.state_.user, state);
+  state.set_client_address(session.state_.attachment.client_address);
+  state.set_forced_close_status(ToInteger(session.closer_.GetForcedCloseStatus()));
   const membership::ClientLeaseMarker* marker = manager_.context_.client_lease_marker;
   state.set_may_rely_on_lease(marker != nullptr && marker->IsPublished());
-  state.set_probe_port(session.attachment_.probe_port);
-  state.set_is_probe_port_reachable(session.attachment_.is_probe_port_reachable);
+  state.set_probe_port(session.state_.attachment.probe_port);
+  state.set_is_probe_port_reachable(session.state_.attachment.is_probe_port_reachable);
   state.set_resume_timeout(manager_.GetResumeTimeoutAfterMove(session).count());
   state.set_home_node_id(ToInteger(session.home_node_));
-  state.set_last_handle_id(session.last_handle_id_);
+  state.set_last_handle_id(session.handles_.GetLastId());
   session.replay_log_.ExportState(*state.mutable_replay_log());
-  for (const RequestId id : session.withdrawn_request_ids_)
+  for (const RequestId id : session.withdrawer_.GetWithdrawnRequests())
     state.mutable_replay_log()->add_withdrawn_request_ids(ToInteger(id));
   parts.push_back(std::move(state));
-  for (wire::Session& part : parts) part.set_id(ToInteger(session.id_));
+  for (wire::Session& part : parts) part.set_id(ToInteger(session.state_.id));
   return parts;
 }
 
 void SessionTransfer::ExportUpdate(const Session& session, wire::SessionUpdate& update) const {
-  update.set_id(ToInteger(session.id_));
+  update.set_id(ToInteger(session.state_.id));
   boost::unordered_flat_set<HandleId> waiting_handle_ids;
-  for (const auto& [request_id, waiter] : session.waiters_) {
+  for (const auto& [request_id, waiter] : session.locks_.GetWaiters()) {
     wire::Waiter& state = *update.add_waiters();
     state.set_request_id(ToInteger(request_id));
     state.set_handle_id(ToInteger(waiter.handle_id));
@@ -171,7 +168,7 @@ void SessionTransfer::ExportUpdate(const Session& session, wire::SessionUpdate& 
   std::sort(
       update.mutable_waiters()->begin(), update.mutable_waiters()->end(),
       [](const auto& left, const auto& right) { return left.request_id() < right.request_id(); });
-  for (const auto& [id, entry] : session.handles_) {
+  for (const auto& [id, entry] : session.handles_.GetEntries()) {
     if (!waiting_handle_ids.contains(id) && !handles_.HasLinkState(*entry.handle)) continue;
     wire::SessionUpdate::HandleClaim& claim = *update.add_claims();
     claim.set_handle_id(ToInteger(id));
@@ -180,23 +177,23 @@ void SessionTransfer::ExportUpdate(const Session& session, wire::SessionUpdate& 
 }
 
 void SessionTransfer::YieldSession(Session& session, NodeId destination) {
-  for (const auto& [id, entry] : session.handles_) {
+  for (const auto& [id, entry] : session.handles_.GetEntries()) {
     files::HandleTransfer::YieldHandle(*entry.handle, destination);
   }
 }
 
 void SessionTransfer::DiscardSession(Session& session, const std::string& new_server_address) {
-  for (const HandleId id : session.ListHandleIds()) {
+  for (const HandleId id : session.GetHandles().ListIds()) {
     CountBulkStep();
-    handles_.DiscardHandle(session.RemoveHandle(id));
+    handles_.DiscardHandle(session.handles_.Remove(id));
   }
-  session.trees_.clear();
-  session.has_ended_ = true;
-  session.has_moved_ = true;
+  session.trees_.Clear();
+  session.state_.has_ended = true;
+  session.state_.has_moved = true;
   // Without a link, the waiters that the discard ends send no response.
-  ClientLink* const link = std::exchange(session.attachment_.link, nullptr);
+  ClientLink* const link = std::exchange(session.state_.attachment.link, nullptr);
   SetQuiesced(session, false);
-  manager_.sessions_.erase(session.id_);
+  manager_.sessions_.erase(session.state_.id);
   if (link != nullptr) link->HandleMoved(new_server_address);
 }
 
@@ -240,27 +237,26 @@ SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
                                               const wire::SessionUpdate& update) {
   const wire::Session& state = copy.state;
   SessionPointer session = manager_.AddSession(SessionId{state.id()}, DecodeUser(state));
-  session->is_quiesced_ = true;
+  session->state_.is_quiesced = true;
   session->remaining_timeout_ = Duration(state.resume_timeout());
-  if (state.may_rely_on_lease()) session->RecordLeaseUse();
+  if (state.may_rely_on_lease()) session->GetLeaseConfirmer().RecordUse();
   session->previous_resume_tokens_ = {state.resume_tokens().begin(), state.resume_tokens().end()};
-  session->attachment_.client_address = state.client_address();
-  session->forced_close_status_ = Status{state.forced_close_status()};
-  session->attachment_.probe_port = static_cast<std::uint16_t>(state.probe_port());
-  session->attachment_.is_probe_port_reachable = state.is_probe_port_reachable();
+  session->state_.attachment.client_address = state.client_address();
+  session->closer_.SetForcedCloseStatus(Status{state.forced_close_status()});
+  session->state_.attachment.probe_port = static_cast<std::uint16_t>(state.probe_port());
+  session->state_.attachment.is_probe_port_reachable = state.is_probe_port_reachable();
   session->home_node_ = static_cast<NodeId>(state.home_node_id());
-  session->last_handle_id_ = state.last_handle_id();
+  session->handles_.SetLastId(state.last_handle_id());
   session->replay_log_.ImportState(state.replay_log());
   for (const wire::Session::Tree& tree : state.trees()) {
-    session->trees_[TreeId{tree.id()}] = {tree.share(), nullptr, kUnknownPolicyVersion};
+    session->trees_.Import(TreeId{tree.id()}, tree.share());
   }
-  session->handles_.reserve(state.handles_size());
   for (const wire::HandleState& handle : state.handles()) {
     CountBulkStep();
     const HandleId id{handle.id()};
-    session->AddHandle(id, handles_.ImportHandle(*copy.trees.at(handle.options_index()), handle),
-                       TreeId{handle.tree_id()}, handle.opened_path().size());
-    session->AdjustLockCount(id, handle.claim().ranges_size());
+    session->handles_.Add(id, handles_.ImportHandle(*copy.trees.at(handle.options_index()), handle),
+                          TreeId{handle.tree_id()}, handle.opened_path().size());
+    session->handles_.AdjustLockCount(id, handle.claim().ranges_size());
   }
   for (const wire::Waiter& waiter : update.waiters()) {
     manager_.tasks_.Spawn(ContinueWaiter(session, waiter));
@@ -280,16 +276,17 @@ Task<bool> SessionTransfer::AdoptSession(SessionPointer session) {
     if (--state.pending_count == 0) state.completion.NotifyAll();
   };
   TaskScope adoptions;
-  for (const HandleId id : session->ListHandleIds()) {
+  for (const HandleId id : session->GetHandles().ListIds()) {
     CountBulkStep();
-    adoptions.Spawn(adopt_handle(handles_.AdoptHandle(*session->handles_.at(id).handle), progress));
+    adoptions.Spawn(
+        adopt_handle(handles_.AdoptHandle(*session->handles_.GetEntry(id).handle), progress));
   }
   while (progress.pending_count > 0) co_await progress.completion.Wait();
   co_return !progress.has_failed;
 }
 
 void SessionTransfer::StartSession(Session& session) {
-  for (const auto& [id, entry] : session.handles_) {
+  for (const auto& [id, entry] : session.handles_.GetEntries()) {
     files::HandleTransfer::CompleteAdoption(*entry.handle);
   }
   SetQuiesced(session, false);
@@ -298,22 +295,17 @@ void SessionTransfer::StartSession(Session& session) {
 Task<> SessionTransfer::ContinueWaiter(SessionPointer session, const wire::Waiter& state) {
   const RequestId request_id{state.request_id()};
   const HandleId handle_id{state.handle_id()};
-  Session::Waiter& waiter =
-      session->waiters_[request_id] = {.handle_id = handle_id, .has_request = false};
   Counters& counters = manager_.context_.environment.counters;
   if (state.has_outcome()) {
     counters.Increment("sessions.imported_lock_outcomes");
-    waiter.outcome = DecodeOutcome(state.outcome());
-    co_return;
+    co_return session->GetLocks().ImportOutcome(request_id, handle_id,
+                                                DecodeOutcome(state.outcome()));
   }
   counters.Increment("sessions.imported_waiters");
-  records::LockWait wait(std::nullopt, [&] { session->waiters_.at(request_id).is_queued = true; });
-  waiter.wait = &wait;
-  session->AdjustLockCount(handle_id, 1);
-  const auto outcome =
-      co_await handles_.ImportWaiter(*session->handles_.at(handle_id).handle, state.queued(), wait);
-  if (!outcome) session->AdjustLockCount(handle_id, -1);
-  session->StoreOutcome(request_id, outcome);
+  files::Handle& handle = *session->GetHandles().GetEntry(handle_id).handle;
+  co_await session->GetLocks().ImportWaiter(request_id, handle_id, [&](records::LockWait& wait) {
+    return handles_.ImportWaiter(handle, state.queued(), wait);
+  });
 }
 
 }  // namespace godwit::sessions

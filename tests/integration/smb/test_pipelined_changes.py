@@ -114,3 +114,23 @@ def test_unlock_follows_an_earlier_copy(start_slow_cluster, connect_leasing):
         assert response.status == Status.SUCCESS
     assert response.status == Status.SUCCESS
     assert (storage.backing_directory / "data/file").read_bytes() == b"older"
+
+
+@pytest.mark.parametrize("end", ["logoff", "tree_disconnect", "source_close", "source_write"])
+def test_end_of_a_handle_follows_an_earlier_copy(start_slow_cluster, connect_leasing, end):
+    cluster, storage = start_slow_cluster(1)
+    client = connect_leasing(cluster)
+    source_id, file_id = client.open_file("source"), client.open_file("file")
+    assert client.write_data(source_id, 0, b"abcdef") == Status.SUCCESS
+    resume_key = client.control_file(source_id, Control.REQUEST_RESUME_KEY)[1][:24]
+    storage.set_delay(0.05)
+    client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    send_copy(client, file_id, resume_key, (3, 0, 3), (0, 3, 3))
+    client.send_request(Command.WRITE, encode_write(file_id, 5, b"X"))  # It waits for the copy.
+    client.send_request(*{
+        "logoff": (Command.LOGOFF, EMPTY_BODY),
+        "tree_disconnect": (Command.TREE_DISCONNECT, EMPTY_BODY),
+        "source_close": (Command.CLOSE, struct.pack("<H6x16s", 24, source_id)),
+        "source_write": (Command.WRITE, encode_write(source_id, 0, b"newer!"))}[end])
+    assert receive_statuses(client, 3) == {Status.SUCCESS}
+    assert (storage.backing_directory / "data/file").read_bytes() == b"defabX"

@@ -53,8 +53,8 @@ Task<> CachingClient::Run() {
       StoreCaching(Caching::kNone);
       cache_.lock_offset.reset();
       std::ignore = co_await CallOnNode([this]() -> Task<Status> {
-        if (grant_id_) co_await session_->RemoveCacheOwner(handle_id_);
-        co_return co_await session_->Close(handle_id_);
+        if (grant_id_) co_await session_->GetClientCaches().RemoveCacheOwner(handle_id_);
+        co_return co_await session_->GetCloser().Close(handle_id_);
       });
     }
   }
@@ -120,7 +120,7 @@ Task<Status> CachingClient::Connect() {
     const auto session = manager.CreateSession(*user, {.link = this, .is_transferable = false});
     if (!session) co_return session.error();
     session_ = *session;
-    co_return co_await session_->ConnectTree(kTreeId, kShareName);
+    co_return co_await session_->GetTrees().Connect(kTreeId, kShareName);
   });
 }
 
@@ -146,7 +146,8 @@ Task<Status> CachingClient::Open() {
       .lease = &request_};
   return CallOnNode([=, this]() -> Task<Status> {
     const std::size_t truncation = is_truncating ? model_.StartWrite(&cache_, false) : 0;
-    const auto opened = co_await session_->OpenDurable(kTreeId, model_.GetPath(), options, {});
+    const auto opened =
+        co_await session_->GetDurableOpener().Open(kTreeId, model_.GetPath(), options, {});
     if (!opened) co_return opened.error();
     cache_.daemon = daemon_;
     is_durable_ = opened->durable_timeout.has_value();
@@ -157,12 +158,12 @@ Task<Status> CachingClient::Open() {
     if (request_.is_key_of_inode && can_write_ && HasAny(cache_.caching, Caching::kWrite))
       grant_id_ = opened->grant_id;
     if (random_.DrawBool(0.2)) {
-      is_resilient_ =
-          co_await session_->MakeResilient(handle_id_, sessions::kGracePeriod) == Status::kSuccess;
+      is_resilient_ = co_await session_->GetDurableOpener().MakeResilient(
+                          handle_id_, sessions::kGracePeriod) == Status::kSuccess;
     }
     // Until it is synced, a crash can undo the truncation.
-    if (is_truncating &&
-        co_await session_->CallOnHandle(handle_id_, &FileService::Flush) == Status::kSuccess) {
+    if (is_truncating && co_await session_->GetOperations().CallOnHandle(
+                             handle_id_, &FileService::Flush) == Status::kSuccess) {
       model_.CompleteWrite(truncation);
     }
     co_return Status::kSuccess;
@@ -174,7 +175,7 @@ Task<bool> CachingClient::Reconnect() {
   co_await SleepFor(scheduler_, random_.DrawOneOf<Duration>({0ms, 1ms, 100ms}));
   if (co_await Connect() != Status::kSuccess) co_return false;
   const Status status = co_await CallOnNode([this]() -> Task<Status> {
-    const auto opened = co_await session_->Reconnect(
+    const auto opened = co_await session_->GetDurableOpener().Reconnect(
         kTreeId, model_.GetPath(), {.handle_id = handle_id_, .lease_key = request_.key});
     if (opened == Fail(Status::kObjectNameNotFound) && MustReconnect())
       cluster_.ReportViolation(fmt::format("a handle was lost without a cause: client={}", index_));
@@ -214,8 +215,8 @@ Task<> CachingClient::InspectLostFile() {
   if ((!IsConnected() || !session_) && co_await Connect() != Status::kSuccess) co_return;
   std::ignore = co_await CallOnNode([this]() -> Task<Status> {
     const Duration start_time = simulation_.GetTime();
-    const auto file = co_await session_->InspectLostFile(kTreeId, model_.GetPath(), std::nullopt,
-                                                         request_.key, *grant_id_);
+    const auto file = co_await session_->GetClientCaches().InspectLostFile(
+        kTreeId, model_.GetPath(), std::nullopt, request_.key, *grant_id_);
     if (!file || !IsConnected()) co_return Status::kSessionLost;
     const bool is_valid = file->lost_cache != records::LostCache::kOutdated;
     cluster_.RecordEvent(is_valid ? "client.valid_lost_cache" : "client.outdated_lost_cache",
@@ -249,7 +250,8 @@ Task<Status> CachingClient::ChangeLock(std::uint64_t offset, std::uint32_t flags
   const sessions::LockSequence sequence{offset == 0 ? 0U : 1U, lock_request_count_ % 16};
   return CallOnNode([=, this]() -> Task<Status> {
     const files::LockElement element{{offset, kValueSize}, flags};
-    const auto version = co_await session_->ChangeLocks(handle_id_, {&element, 1}, {}, sequence);
+    const auto version =
+        co_await session_->GetLocks().ChangeLocks(handle_id_, {&element, 1}, {}, sequence);
     co_return version ? Status::kSuccess : version.error();
   });
 }
@@ -289,8 +291,8 @@ Task<> CachingClient::Read() {
   std::ignore = co_await CallOnNode([this]() -> Task<Status> {
     const Duration start_time = simulation_.GetTime();
     std::string data(kValueSize, '\0');
-    const auto size =
-        co_await session_->CallOnHandle(handle_id_, &FileService::Read, 0, std::span(data));
+    const auto size = co_await session_->GetOperations().CallOnHandle(
+        handle_id_, &FileService::Read, 0, std::span(data));
     if (!size) co_return size.error();
     const std::optional<std::size_t> value = model_.CheckRead(data, start_time);
     if (HasAny(cache_.caching, Caching::kRead)) cache_.value = value;
@@ -306,8 +308,8 @@ Task<> CachingClient::ReadLockedRange() {
   const std::uint64_t lock_count = holder.lock_count;
   const Status status = co_await CallOnNode([this, offset]() -> Task<Status> {
     std::string data(kValueSize, '\0');
-    const auto size =
-        co_await session_->CallOnHandle(handle_id_, &FileService::Read, offset, std::span(data));
+    const auto size = co_await session_->GetOperations().CallOnHandle(
+        handle_id_, &FileService::Read, offset, std::span(data));
     co_return size ? Status::kSuccess : size.error();
   });
   if (status == Status::kFileLockConflict && holder.daemon == nullptr)
@@ -332,7 +334,8 @@ Task<> CachingClient::Truncate() {
   cache_.value.reset();
   std::ignore = co_await CallOnNode([this]() -> Task<Status> {
     const std::size_t index = model_.StartWrite(&cache_, /*is_cached=*/false);
-    const Status status = co_await session_->CallOnHandle(handle_id_, &FileService::SetSize, 0);
+    const Status status =
+        co_await session_->GetOperations().CallOnHandle(handle_id_, &FileService::SetSize, 0);
     if (status == Status::kSuccess) model_.CompleteWrite(index);
     co_return status;
   });
@@ -351,7 +354,8 @@ Task<Status> CachingClient::SendWrite(std::size_t index) {
   cache_.value.reset();
   return CallOnNode([this, index]() -> Task<Status> {
     const std::string data = CacheModel::EncodeValue(index);
-    const Status status = co_await session_->CallOnHandle(handle_id_, &FileService::Write, 0, data);
+    const Status status =
+        co_await session_->GetOperations().CallOnHandle(handle_id_, &FileService::Write, 0, data);
     if (status == Status::kSuccess) model_.CompleteWrite(index);
     co_return status;
   });
@@ -378,12 +382,13 @@ Task<> CachingClient::AnswerBreak() {
     StoreCaching(retained & unanswered_break_.value_or(Caching::kAll));
     cache_.break_time = kNever;
     if (request_.is_key_of_inode) {
-      if (!co_await session_->AcknowledgeFlush(*request_.key, retained))
+      if (!co_await session_->GetClientCaches().AcknowledgeFlush(*request_.key, retained))
         StoreCaching(Caching::kNone);
       co_return Status::kSuccess;
     }
-    const auto caching = request_.key ? session_->AcknowledgeBreak(*request_.key, retained)
-                                      : session_->AcknowledgeBreak(handle_id_, retained);
+    const auto caching = request_.key
+                             ? session_->GetClientCaches().AcknowledgeBreak(*request_.key, retained)
+                             : session_->GetClientCaches().AcknowledgeBreak(handle_id_, retained);
     if (!caching) StoreCaching(Caching::kNone);
     co_return Status::kSuccess;
   });

@@ -338,7 +338,7 @@ void ClientConnection::AdoptMovedSession(Daemon& daemon, sessions::SessionPointe
   daemon_ = &daemon;
   session_ = std::move(session);
   known_host_count_ = cluster_.GetSessionImporters(session_id_).size();
-  for (const sessions::RequestId id : session_->GetQueuedRequests()) {
+  for (const sessions::RequestId id : session_->GetLocks().GetQueuedRequests()) {
     Acquisition& waiter = *calls_.at(ToInteger(id)).acquisition;
     if (waiter.queued_time == kNever) RecordAnswer(waiter, Status::kPending);
   }
@@ -354,7 +354,7 @@ void ClientConnection::AdoptMovedSession(Daemon& daemon, sessions::SessionPointe
         .has_interim_answer = call.acquisition && call.acquisition->queued_time != kNever};
     const bool is_withdrawn = is_listed && MayBeWithdrawn(request);
     if (std::exchange(call.is_started, false) && !is_withdrawn &&
-        !session_->HasImportedRequest(sessions::RequestId{id})) {
+        !session_->GetLocks().HasImportedRequest(sessions::RequestId{id})) {
       cluster_.ReportViolation(
           fmt::format("a move lost a request: session={} request={}", index_, id));
     }

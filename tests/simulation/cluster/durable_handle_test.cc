@@ -37,7 +37,7 @@ class DurableHandleTest : public testing::Test, private sessions::ClientLink {
     sessions::SessionManager& manager = daemon.GetNode().GetSessionManager();
     const auto user = simulation_.RunTask(manager.Authenticate({kUserName}, kPassword));
     auto session = manager.CreateSession(user.value(), {.link = this, .is_transferable = false});
-    EXPECT_EQ(simulation_.RunTask(session.value()->ConnectTree(kTreeId, kShareName)),
+    EXPECT_EQ(simulation_.RunTask(session.value()->GetTrees().Connect(kTreeId, kShareName)),
               Status::kSuccess);
     return *session;
   }
@@ -45,8 +45,8 @@ class DurableHandleTest : public testing::Test, private sessions::ClientLink {
   static Task<> ChangeLock(sessions::Session& session, File& file, std::uint32_t flags,
                            std::uint32_t sequence_number) {
     const LockElement element{{0, 1}, flags};
-    const auto version =
-        co_await session.ChangeLocks(file.handle_id, {&element, 1}, {}, {1, sequence_number});
+    const auto version = co_await session.GetLocks().ChangeLocks(file.handle_id, {&element, 1}, {},
+                                                                 {1, sequence_number});
     file.statuses.push_back(version ? Status::kSuccess : version.error());
   }
 
@@ -73,7 +73,8 @@ TEST_F(DurableHandleTest, RestoredHandleCanReplayAnUnlockThatOverlappedABackup) 
                                        .disposition = files::Disposition::kOpenIf,
                                        .lease = &file.lease};
       file.handle_id =
-          simulation_.RunTask(session->OpenDurable(kTreeId, file.path, options, {file.path}))
+          simulation_
+              .RunTask(session->GetDurableOpener().Open(kTreeId, file.path, options, {file.path}))
               .value()
               .handle_id;
       simulation_.RunTask(ChangeLock(*session, file, kLock, 1));
@@ -83,7 +84,7 @@ TEST_F(DurableHandleTest, RestoredHandleCanReplayAnUnlockThatOverlappedABackup) 
       simulation_.GetNetwork().HoldLink(peer->GetId(), daemons[0]->GetId());
     for (File& file : files) {
       tasks.Spawn(ChangeLock(*session, file, LockElement::kUnlock, 2));
-      session->EndReplay(file.handle_id);  // It updates the backup.
+      session->GetDurableOpener().EndReplay(file.handle_id);  // It updates the backup.
     }
     simulation_.RunFor(50ms);
     daemons[0]->Kill();
@@ -95,7 +96,8 @@ TEST_F(DurableHandleTest, RestoredHandleCanReplayAnUnlockThatOverlappedABackup) 
   for (File& file : files) {
     const sessions::ReconnectRequest request{.handle_id = file.handle_id,
                                              .lease_key = file.lease.key};
-    if (!simulation_.RunTask(session->Reconnect(kTreeId, file.path, request))) continue;
+    if (!simulation_.RunTask(session->GetDurableOpener().Reconnect(kTreeId, file.path, request)))
+      continue;
     ++restored_count;
     simulation_.RunTask(ChangeLock(*session, file, LockElement::kUnlock, 2));
     simulation_.RunTask(ChangeLock(*session, file, LockElement::kUnlock, 3));
@@ -117,10 +119,12 @@ TEST_F(DurableHandleTest, DrainKeepsTheLockOfAHandleWhoseHandleBreakHasTimedOut)
                              .disposition = files::Disposition::kOpenIf,
                              .lease = &file.lease};
   file.handle_id =
-      simulation_.RunTask(session->OpenDurable(kTreeId, file.path, options, {})).value().handle_id;
+      simulation_.RunTask(session->GetDurableOpener().Open(kTreeId, file.path, options, {}))
+          .value()
+          .handle_id;
   simulation_.RunTask(ChangeLock(*session, file, kLock, 1));
   options.lease = nullptr;
-  ASSERT_FALSE(simulation_.RunTask(other->Open(kTreeId, file.path, options)));
+  ASSERT_FALSE(simulation_.RunTask(other->GetOpener().Open(kTreeId, file.path, options)));
   ASSERT_EQ(cluster_.SumCounters()["leases.break_timeouts"], 1);
 
   sessions::SessionManager& manager = daemons[0]->GetNode().GetSessionManager();
@@ -129,7 +133,8 @@ TEST_F(DurableHandleTest, DrainKeepsTheLockOfAHandleWhoseHandleBreakHasTimedOut)
       manager.ForceCloseSession(session->GetId(), sessions::DurableHandles::kKeep));
   const sessions::ReconnectRequest request{.handle_id = file.handle_id,
                                            .lease_key = file.lease.key};
-  ASSERT_TRUE(simulation_.RunTask(other->Reconnect(kTreeId, file.path, request)));
+  ASSERT_TRUE(
+      simulation_.RunTask(other->GetDurableOpener().Reconnect(kTreeId, file.path, request)));
   simulation_.RunTask(ChangeLock(*other, file, LockElement::kUnlock, 2));
   EXPECT_THAT(file.statuses, testing::ElementsAre(Status::kSuccess, Status::kSuccess));
 }
@@ -152,7 +157,9 @@ TEST_F(DurableHandleTest, PausedMasterRestoresNoLeaseThatAnotherOpenHasPassed) {
   for (const sessions::SessionPointer holder = Connect(*daemons[1]); File & file : files) {
     options.lease = &file.lease;
     file.handle_id =
-        simulation_.RunTask(holder->OpenDurable(kTreeId, file.path, options, {})).value().handle_id;
+        simulation_.RunTask(holder->GetDurableOpener().Open(kTreeId, file.path, options, {}))
+            .value()
+            .handle_id;
   }
   simulation_.RunFor(1s);
 
@@ -163,8 +170,8 @@ TEST_F(DurableHandleTest, PausedMasterRestoresNoLeaseThatAnotherOpenHasPassed) {
   daemons[1]->Kill();
   options.lease = nullptr;
   const auto open_and_close = [&](File& file) -> Task<> {
-    const auto opened = co_await survivor->Open(kTreeId, file.path, options);
-    file.statuses.push_back(co_await survivor->Close(opened.value().handle_id));
+    const auto opened = co_await survivor->GetOpener().Open(kTreeId, file.path, options);
+    file.statuses.push_back(co_await survivor->GetCloser().Close(opened.value().handle_id));
   };
   TaskScope tasks;
   for (File& file : files) tasks.Spawn(open_and_close(file));
@@ -179,7 +186,8 @@ TEST_F(DurableHandleTest, PausedMasterRestoresNoLeaseThatAnotherOpenHasPassed) {
   for (const File& file : opened_files) {
     const sessions::ReconnectRequest request{.handle_id = file.handle_id,
                                              .lease_key = file.lease.key};
-    EXPECT_FALSE(simulation_.RunTask(survivor->Reconnect(kTreeId, file.path, request)))
+    EXPECT_FALSE(
+        simulation_.RunTask(survivor->GetDurableOpener().Reconnect(kTreeId, file.path, request)))
         << file.path;
   }
 }

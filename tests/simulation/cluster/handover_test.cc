@@ -173,7 +173,7 @@ TEST_F(HandoverTest, RetainedHandleCanRepeatALockRequestThatAwaitedABreak) {
     const auto user = co_await manager.Authenticate({kUserName}, kPassword);
     holder.session =
         manager.CreateSession(user.value(), {.link = &link, .is_transferable = false}).value();
-    std::ignore = co_await holder.session->ConnectTree(kTreeId, kShareName);
+    std::ignore = co_await holder.session->GetTrees().Connect(kTreeId, kShareName);
   };
   const auto open_file = [&](sessions::SessionManager& manager, LeaseHolder& holder) -> Task<> {
     co_await connect(manager, holder);
@@ -184,7 +184,8 @@ TEST_F(HandoverTest, RetainedHandleCanRepeatALockRequestThatAwaitedABreak) {
                                      .share = locking::Access::kAll,
                                      .disposition = files::Disposition::kOpen,
                                      .lease = &holder.lease};
-    const auto opened = co_await holder.session->OpenDurable(kTreeId, "cached", options, {});
+    const auto opened =
+        co_await holder.session->GetDurableOpener().Open(kTreeId, "cached", options, {});
     holder.handle_id = opened.value().handle_id;
   };
   const auto change_lock = [](LeaseHolder& holder, bool is_unlock) -> Task<> {
@@ -192,9 +193,9 @@ TEST_F(HandoverTest, RetainedHandleCanRepeatALockRequestThatAwaitedABreak) {
     const LockElement element{
         {holder.sequence.index, 1},
         is_unlock ? LockElement::kUnlock : LockElement::kExclusive | LockElement::kFailImmediately};
-    const auto version =
-        co_await session->ChangeLocks(holder.handle_id, {&element, 1}, {},
-                                      is_unlock ? sessions::LockSequence() : holder.sequence);
+    const auto version = co_await session->GetLocks().ChangeLocks(
+        holder.handle_id, {&element, 1}, {},
+        is_unlock ? sessions::LockSequence() : holder.sequence);
     if (!session->HasEnded())
       holder.statuses.push_back(version ? Status::kSuccess : version.error());
   };
@@ -204,7 +205,7 @@ TEST_F(HandoverTest, RetainedHandleCanRepeatALockRequestThatAwaitedABreak) {
   };
   const auto repeat_request = [&](LeaseHolder& holder) -> Task<> {
     co_await connect(source, holder);
-    std::ignore = co_await holder.session->Reconnect(
+    std::ignore = co_await holder.session->GetDurableOpener().Reconnect(
         kTreeId, "cached", {.handle_id = holder.handle_id, .lease_key = holder.lease.key});
     for (const bool is_unlock : {false, true, true}) co_await change_lock(holder, is_unlock);
   };
@@ -220,7 +221,8 @@ TEST_F(HandoverTest, RetainedHandleCanRepeatALockRequestThatAwaitedABreak) {
           .GetRecordManager()
           .GetLockService()
           .GetLeaseAdopter()
-          .FindBackupNode(holders[0].session->FindHandle(holders[0].handle_id)->claim->file->key);
+          .FindBackupNode(
+              holders[0].session->GetHandles().Find(holders[0].handle_id)->claim->file->key);
   const NodeId reader_node = backup_node == kThirdNode ? kFourthNode : kThirdNode;
   tasks_.Spawn(open_file(GetDaemon(reader_node).GetNode().GetSessionManager(), reader));
   simulation_.RunFor(1s);
@@ -229,7 +231,7 @@ TEST_F(HandoverTest, RetainedHandleCanRepeatALockRequestThatAwaitedABreak) {
   for (LeaseHolder& holder : holders) tasks_.Spawn(change_lock(holder, /*is_unlock=*/false));
   simulation_.RunFor(500ms);
   for (const LeaseHolder& holder : holders) {
-    const records::HandleClaim& claim = *holder.session->FindHandle(holder.handle_id)->claim;
+    const records::HandleClaim& claim = *holder.session->GetHandles().Find(holder.handle_id)->claim;
     ASSERT_TRUE(claim.ranges && claim.ranges->HasLocks() && holder.statuses.empty());
   }
   for (const sessions::SessionPointer& session : source.GetDrainer().DisconnectSessions())
@@ -286,14 +288,14 @@ TEST_F(HandoverTest, BusySessionsRoundDoesNotPostponeTheDisconnectionsOfAStop) {
     const auto user = co_await manager.Authenticate({kUserName}, kPassword);
     smb_session =
         manager.CreateSession(user.value(), {.link = &link, .is_transferable = false}).value();
-    std::ignore = co_await smb_session->ConnectTree(kTreeId, kShareName);
+    std::ignore = co_await smb_session->GetTrees().Connect(kTreeId, kShareName);
     const files::OpenOptions options{.access = files::AccessMask::kReadData,
                                      .disposition = files::Disposition::kCreate};
-    const auto opened = co_await smb_session->Open(kTreeId, "locked", options);
+    const auto opened = co_await smb_session->GetOpener().Open(kTreeId, "locked", options);
     const files::LockElement element{
         {0, 1}, files::LockElement::kExclusive | files::LockElement::kFailImmediately};
     handle_id = opened.value().handle_id;
-    EXPECT_TRUE(co_await smb_session->ChangeLocks(handle_id, {&element, 1}));
+    EXPECT_TRUE(co_await smb_session->GetLocks().ChangeLocks(handle_id, {&element, 1}));
   };
   simulation_.RunTask(lock_file());
   DrainSource();
@@ -304,7 +306,7 @@ TEST_F(HandoverTest, BusySessionsRoundDoesNotPostponeTheDisconnectionsOfAStop) {
   simulation_.RunFor(14s);
   ASSERT_FALSE(smb_session->HasEnded());
   const files::LockElement unlock{{0, 1}, files::LockElement::kUnlock};
-  EXPECT_TRUE(simulation_.RunTask(smb_session->ChangeLocks(handle_id, {&unlock, 1})));
+  EXPECT_TRUE(simulation_.RunTask(smb_session->GetLocks().ChangeLocks(handle_id, {&unlock, 1})));
   simulation_.RunFor(1s);
   EXPECT_TRUE(smb_session->HasEnded());
 }

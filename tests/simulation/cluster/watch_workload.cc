@@ -115,9 +115,9 @@ class WatchWorkload final : public Workload {
     *host = &process;
     using enum notification::Filter;
     const files::WatchOptions options{kFileName | kDirectoryName, /*is_recursive=*/true};
-    const auto watch =
-        co_await session->CallOnHandle(handle_id, &files::FileService::WatchDirectory, options);
-    auto* const extension = session->FindExtension<WatchExtension>(handle_id);
+    const auto watch = co_await session->GetOperations().CallOnHandle(
+        handle_id, &files::FileService::WatchDirectory, options);
+    auto* const extension = session->GetHandles().FindExtension<WatchExtension>(handle_id);
     if (watch && extension != nullptr) {
       extension->watch = *watch;
       co_await MirrorNames(**watch, process.GetEventLoop());

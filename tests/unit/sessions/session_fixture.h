@@ -129,21 +129,21 @@ class SessionFixture : public files::FileClusterTest {
   SessionPointer StartSession() {
     SessionPointer started =
         manager.CreateSession({.name = "user", .sid = "S-1-5-21-1"}, {.link = &link}).value();
-    EXPECT_EQ(simulation.RunTask(started->ConnectTree(kTree, "share")), Status::kSuccess);
+    EXPECT_EQ(simulation.RunTask(started->GetTrees().Connect(kTree, "share")), Status::kSuccess);
     return started;
   }
 
   Result<OpenedFile> TryOpen(std::string_view access = "rw", TreeId tree_id = kTree) {
-    return simulation.RunTask(session->Open(tree_id, "file", MakeOptions(access)));
+    return simulation.RunTask(session->GetOpener().Open(tree_id, "file", MakeOptions(access)));
   }
   HandleId OpenHandle(TreeId tree_id = kTree) { return TryOpen("rw", tree_id).value().handle_id; }
 
   Status ChangeLocks(HandleId handle_id, const std::vector<LockElement>& elements) {
-    return GetStatus(simulation.RunTask(session->ChangeLocks(handle_id, elements)));
+    return GetStatus(simulation.RunTask(session->GetLocks().ChangeLocks(handle_id, elements)));
   }
 
   Task<Result<Version>> WaitForLock(HandleId handle_id, std::uint64_t request_id) {
-    return session->ChangeLocks(
+    return session->GetLocks().ChangeLocks(
         handle_id, {&kExclusiveLock, 1},
         WaitOptions{.request_id = RequestId{request_id}, .on_queued = [] {}});
   }

@@ -16,12 +16,13 @@ constexpr LockElement kUnlock{{0, 10}, LockElement::kUnlock};
 TEST_F(SessionTest, RejectsUnknownTreesAndHandles) {
   EXPECT_EQ(GetStatus(TryOpen("r", TreeId{9})), Status::kNetworkNameDeleted);
   const HandleId handle_id = OpenHandle();
-  EXPECT_EQ(simulation.RunTask(StartSession()->Close(handle_id)), Status::kFileClosed);
-  EXPECT_EQ(simulation.RunTask(session->Close(handle_id)), Status::kSuccess);
+  EXPECT_EQ(simulation.RunTask(StartSession()->GetCloser().Close(handle_id)), Status::kFileClosed);
+  EXPECT_EQ(simulation.RunTask(session->GetCloser().Close(handle_id)), Status::kSuccess);
   EXPECT_NE(OpenHandle(), handle_id);
   EXPECT_EQ(ChangeLocks(handle_id, {kSharedLock}), Status::kFileClosed);
-  EXPECT_EQ(simulation.RunTask(session->CallOnHandle(handle_id, &FileService::Flush)),
-            Status::kFileClosed);
+  EXPECT_EQ(
+      simulation.RunTask(session->GetOperations().CallOnHandle(handle_id, &FileService::Flush)),
+      Status::kFileClosed);
 }
 
 TEST_F(SessionTest, HandleIdOfEndedSessionNamesNoHandleOfLaterSession) {
@@ -29,12 +30,12 @@ TEST_F(SessionTest, HandleIdOfEndedSessionNamesNoHandleOfLaterSession) {
   ASSERT_EQ(simulation.RunTask(manager.EndSession(session)), Status::kSuccess);
   session = StartSession();
   OpenHandle();
-  EXPECT_EQ(simulation.RunTask(session->Close(old_handle_id)), Status::kFileClosed);
+  EXPECT_EQ(simulation.RunTask(session->GetCloser().Close(old_handle_id)), Status::kFileClosed);
   EXPECT_TRUE(IsFileOpen());
 }
 
 TEST_F(SessionTest, RequestWaitsForEarlierConnectOfItsTree) {
-  Future connect(session->ConnectTree(TreeId{2}, "share"));
+  Future connect(session->GetTrees().Connect(TreeId{2}, "share"));
   ASSERT_FALSE(connect.IsReady());
   EXPECT_EQ(GetStatus(TryOpen("rw", TreeId{2})), Status::kSuccess);
 }
@@ -42,11 +43,11 @@ TEST_F(SessionTest, RequestWaitsForEarlierConnectOfItsTree) {
 TEST_F(SessionTest, AnswersNothingWithoutLease) {
   const HandleId handle_id = OpenHandle();
   ExpireLease();
-  Future open(session->Open(kTree, "file", MakeOptions("r")));
-  Future lock(session->ChangeLocks(handle_id, {&kSharedLock, 1}));
-  Future query(session->CallOnHandle(handle_id, &FileService::QueryInfo));
-  Future stat(session->CallOnTree(kTree, &FileService::StatPath, "file"));
-  Future echo(session->ConfirmLease());
+  Future open(session->GetOpener().Open(kTree, "file", MakeOptions("r")));
+  Future lock(session->GetLocks().ChangeLocks(handle_id, {&kSharedLock, 1}));
+  Future query(session->GetOperations().CallOnHandle(handle_id, &FileService::QueryInfo));
+  Future stat(session->GetOperations().CallOnTree(kTree, &FileService::StatPath, "file"));
+  Future echo(session->GetLeaseConfirmer().Confirm());
   const auto get_readiness = [&] {
     RunUntilIdle();
     return std::array{open.IsReady(), lock.IsReady(), query.IsReady(), stat.IsReady(),
@@ -69,16 +70,17 @@ TEST_F(SessionTest, AuthorizesTreeAgainOnlyAfterPolicyChange) {
   policy.SetAccess(Fail(Status::kAccessDenied));
   EXPECT_EQ(GetStatus(TryOpen("r")), Status::kAccessDenied);
   EXPECT_EQ(GetStatus(TryOpen("r")), Status::kAccessDenied);
-  EXPECT_EQ(simulation.RunTask(session->CallOnHandle(handle_id, &FileService::Write, 0, "new")),
+  EXPECT_EQ(simulation.RunTask(
+                session->GetOperations().CallOnHandle(handle_id, &FileService::Write, 0, "new")),
             Status::kSuccess);
 }
 
 TEST_F(SessionTest, LimitsTrees) {
-  EXPECT_EQ(simulation.RunTask(session->ConnectTree(TreeId{2}, "share")), Status::kSuccess);
-  EXPECT_EQ(simulation.RunTask(session->ConnectTree(TreeId{2}, "share")), Status::kSuccess);
-  EXPECT_EQ(simulation.RunTask(session->ConnectTree(TreeId{2}, "other")),
+  EXPECT_EQ(simulation.RunTask(session->GetTrees().Connect(TreeId{2}, "share")), Status::kSuccess);
+  EXPECT_EQ(simulation.RunTask(session->GetTrees().Connect(TreeId{2}, "share")), Status::kSuccess);
+  EXPECT_EQ(simulation.RunTask(session->GetTrees().Connect(TreeId{2}, "other")),
             Status::kInvalidParameter);
-  EXPECT_EQ(simulation.RunTask(session->ConnectTree(TreeId{3}, "share")),
+  EXPECT_EQ(simulation.RunTask(session->GetTrees().Connect(TreeId{3}, "share")),
             Status::kInsufficientResources);
 }
 
@@ -97,7 +99,7 @@ TEST_F(SessionTest, CountsOnlyHeldLocksAgainstLimit) {
             Status::kRangeNotLocked);
   EXPECT_EQ(ChangeLocks(handle_id, {kExclusiveLock}), Status::kLockNotGranted);
   EXPECT_EQ(session->GetLockCount(), 3);
-  EXPECT_EQ(simulation.RunTask(session->Close(handle_id)), Status::kSuccess);
+  EXPECT_EQ(simulation.RunTask(session->GetCloser().Close(handle_id)), Status::kSuccess);
   EXPECT_EQ(session->GetLockCount(), 0);
 }
 
@@ -119,19 +121,19 @@ TEST_F(SessionTest, LimitsAndCancelsWaiters) {
   EXPECT_EQ(GetStatus(simulation.RunTask(WaitForLock(handle_id, 3))),
             Status::kInsufficientResources);
 
-  session->CancelLock(RequestId{1});
+  session->GetLocks().Cancel(RequestId{1});
   RunUntilIdle();
   EXPECT_EQ(GetStatus(cancelled.GetResult()), Status::kCancelled);
-  EXPECT_THAT(session->GetQueuedRequests(), testing::ElementsAre(RequestId{2}));
+  EXPECT_THAT(session->GetLocks().GetQueuedRequests(), testing::ElementsAre(RequestId{2}));
 
-  EXPECT_EQ(simulation.RunTask(session->Close(handle_id)), Status::kSuccess);
+  EXPECT_EQ(simulation.RunTask(session->GetCloser().Close(handle_id)), Status::kSuccess);
   RunUntilIdle();
   EXPECT_EQ(GetStatus(remaining.GetResult()), Status::kRangeNotLocked);
   EXPECT_EQ(session->GetLockCount(), 0);
 }
 
 TEST_F(SessionTest, DisconnectRemovesWaitersBeforeLocksAndKeepsOtherTrees) {
-  ASSERT_EQ(simulation.RunTask(session->ConnectTree(TreeId{2}, "share")), Status::kSuccess);
+  ASSERT_EQ(simulation.RunTask(session->GetTrees().Connect(TreeId{2}, "share")), Status::kSuccess);
   const HandleId other_tree_handle = OpenHandle(TreeId{2});
   const std::array handle_ids = {OpenHandle(), OpenHandle(), OpenHandle()};
   ASSERT_EQ(ChangeLocks(handle_ids[1], {kExclusiveLock}), Status::kSuccess);
@@ -146,7 +148,7 @@ TEST_F(SessionTest, DisconnectRemovesWaitersBeforeLocksAndKeepsOtherTrees) {
 }
 
 TEST_F(SessionTest, ClosesHandleWhoseOpenOutlivesSession) {
-  Future open(session->Open(kTree, "file", MakeOptions("r")));
+  Future open(session->GetOpener().Open(kTree, "file", MakeOptions("r")));
   manager.AbandonSession(*session);
   RunUntilIdle();
   EXPECT_EQ(GetStatus(open.GetResult()), Status::kNetworkNameDeleted);
@@ -155,9 +157,9 @@ TEST_F(SessionTest, ClosesHandleWhoseOpenOutlivesSession) {
 }
 
 TEST_F(SessionTest, DisconnectReleasesAWrittenFileWithoutWaitingForASync) {
-  ASSERT_EQ(
-      simulation.RunTask(session->CallOnHandle(OpenHandle(), &files::FileService::Write, 0, "new")),
-      Status::kSuccess);
+  ASSERT_EQ(simulation.RunTask(session->GetOperations().CallOnHandle(
+                OpenHandle(), &files::FileService::Write, 0, "new")),
+            Status::kSuccess);
   StallCalls(0, files::FileOperation::kSync);
   manager.AbandonSession(*session);
   RunUntilIdle();
@@ -172,21 +174,23 @@ TEST_F(SessionTest, HandlesOfAllSessionsCountTowardTheNodesLimit) {
   for (const Status expected :
        {Status::kSuccess, Status::kSuccess, Status::kSuccess, Status::kInsufficientResources}) {
     Session& other = *sessions.emplace_back(new Session(limited_context, SessionId{1}, {}, "", 0));
-    ASSERT_EQ(simulation.RunTask(other.ConnectTree(kTree, "share")), Status::kSuccess);
-    EXPECT_EQ(GetStatus(simulation.RunTask(other.Open(kTree, "file", MakeOptions("r")))), expected);
+    ASSERT_EQ(simulation.RunTask(other.GetTrees().Connect(kTree, "share")), Status::kSuccess);
+    EXPECT_EQ(
+        GetStatus(simulation.RunTask(other.GetOpener().Open(kTree, "file", MakeOptions("r")))),
+        expected);
   }
 }
 
 TEST_F(SessionTest, DisconnectOfManyHandlesYieldsToAClose) {
   Context default_context{environment, lease, first.service, policy};
   session = new Session(default_context, SessionId{1}, {}, "", 0);
-  ASSERT_EQ(simulation.RunTask(session->ConnectTree(kTree, "share")), Status::kSuccess);
+  ASSERT_EQ(simulation.RunTask(session->GetTrees().Connect(kTree, "share")), Status::kSuccess);
   for (int index = 0; index < 5000; ++index) OpenHandle();
   Future disconnect(session->DisconnectTree(kTree));
   ASSERT_GT(session->GetHandleCount(), 0);
-  const HandleId remaining_id = session->ListHandleIds().front();
+  const HandleId remaining_id = session->GetHandles().ListIds().front();
   EXPECT_EQ(session->GetShareName(remaining_id), "");
-  EXPECT_EQ(simulation.RunTask(session->Close(remaining_id)), Status::kSuccess);
+  EXPECT_EQ(simulation.RunTask(session->GetCloser().Close(remaining_id)), Status::kSuccess);
   ASSERT_TRUE(simulation.RunUntil([&] { return disconnect.IsReady(); }));
   EXPECT_EQ(first.service.GetHandleCount(), 0);
   session = nullptr;
@@ -196,7 +200,8 @@ TEST_F(SessionTest, HandleOfADisconnectedClientRefusesNoOpen) {
   const auto stall = simulation.StallStorage([](const files::FileCall& call) {
     return call.operation == files::FileOperation::kWrite && call.path == "/share/file";
   });
-  const Future write(session->CallOnHandle(OpenHandle(), &files::FileService::Write, 0, "new"));
+  const Future write(
+      session->GetOperations().CallOnHandle(OpenHandle(), &files::FileService::Write, 0, "new"));
   RunUntilIdle();
   manager.AbandonSession(*session);
   EXPECT_EQ(first.Delete("file"), Status::kSuccess);
@@ -209,11 +214,11 @@ TEST_F(SessionTest, HandleOfADisconnectedClientRefusesNoOpen) {
 
 TEST_F(SessionTest, DisconnectReleasesNoHandleWhileAnotherFileIsBeingWritten) {
   OpenHandle();
-  const auto journal = simulation.RunTask(
-      session->Open(kTree, "journal", MakeOptions("w", "", files::Disposition::kCreate)));
+  const auto journal = simulation.RunTask(session->GetOpener().Open(
+      kTree, "journal", MakeOptions("w", "", files::Disposition::kCreate)));
   const auto stall = StallCalls(0, files::FileOperation::kWrite);
-  const Future write(
-      session->CallOnHandle(journal.value().handle_id, &files::FileService::Write, 0, "new"));
+  const Future write(session->GetOperations().CallOnHandle(journal.value().handle_id,
+                                                           &files::FileService::Write, 0, "new"));
   RunUntilIdle();
   manager.AbandonSession(*session);
   RunUntilIdle();
@@ -226,8 +231,8 @@ TEST_F(SessionTest, DisconnectReleasesNoHandleWhileAnotherFileIsBeingWritten) {
 TEST_F(SessionTest, DisconnectReleasesNoHandleWhileAnotherFileIsBeingCreated) {
   OpenHandle();
   const auto stall = StallCalls(0, files::FileOperation::kCreate);
-  const Future creation(
-      session->Open(kTree, "journal", MakeOptions("w", "", files::Disposition::kCreate)));
+  const Future creation(session->GetOpener().Open(
+      kTree, "journal", MakeOptions("w", "", files::Disposition::kCreate)));
   RunUntilIdle();
   manager.AbandonSession(*session);
   RunUntilIdle();
@@ -239,11 +244,11 @@ TEST_F(SessionTest, DisconnectReleasesNoHandleWhileAnotherFileIsBeingCreated) {
 
 TEST_F(SessionTest, LogoffWaitsForAConcurrentClose) {
   const HandleId handle_id = OpenHandle();
-  ASSERT_EQ(
-      simulation.RunTask(session->CallOnHandle(handle_id, &files::FileService::Write, 0, "new")),
-      Status::kSuccess);
+  ASSERT_EQ(simulation.RunTask(session->GetOperations().CallOnHandle(
+                handle_id, &files::FileService::Write, 0, "new")),
+            Status::kSuccess);
   const auto stall = StallCalls(0, files::FileOperation::kSync);
-  const Future close(session->Close(handle_id));
+  const Future close(session->GetCloser().Close(handle_id));
   const Future logoff(manager.EndSession(session));
   RunUntilIdle();
   EXPECT_FALSE(logoff.IsReady());
@@ -253,7 +258,7 @@ TEST_F(SessionTest, LogoffWaitsForAConcurrentClose) {
 }
 
 TEST_F(SessionTest, LogoffWaitsForAConcurrentOpen) {
-  const Future open(session->Open(kTree, "file", MakeOptions("r")));
+  const Future open(session->GetOpener().Open(kTree, "file", MakeOptions("r")));
   EXPECT_EQ(simulation.RunTask(manager.EndSession(session)), Status::kSuccess);
   EXPECT_TRUE(open.IsReady());
   EXPECT_FALSE(IsFileOpen());

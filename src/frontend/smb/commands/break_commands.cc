@@ -21,8 +21,8 @@ Task<Status> ExecuteOplockAcknowledgement(Exchange& exchange, OplockBreak reques
   if (!retained || HasAny(*retained, Caching::kWrite)) co_return Status::kInvalidParameter;
   if (!co_await WaitForCachedWrites(exchange, *exchange.chain.handle_id))
     co_return Status::kSessionLost;
-  const auto caching =
-      exchange.GetCoreSession().AcknowledgeBreak(*exchange.chain.handle_id, *retained);
+  const auto caching = exchange.GetCoreSession().GetClientCaches().AcknowledgeBreak(
+      *exchange.chain.handle_id, *retained);
   if (!caching) co_return kInvalidOplockProtocol;
   AppendStructure(exchange.output,
                   OplockBreak{.level = ToOplockLevel(*caching), .file_id = request.file_id});
@@ -35,8 +35,9 @@ Task<Status> ExecuteLeaseAcknowledgement(Exchange& exchange, LeaseAcknowledgemen
   const auto retained = static_cast<Caching>(request.state.value());
   if (!co_await WaitForCachedWrites(exchange, key)) co_return Status::kSessionLost;
   sessions::Session& session = exchange.GetCoreSession();
-  auto caching = exchange.IsFromLinux() ? co_await session.AcknowledgeFlush(key, retained)
-                                        : session.AcknowledgeBreak(key, retained);
+  auto caching = exchange.IsFromLinux()
+                     ? co_await session.GetClientCaches().AcknowledgeFlush(key, retained)
+                     : session.GetClientCaches().AcknowledgeBreak(key, retained);
   if (AcknowledgePendingBreak(exchange, key) && !caching) caching = retained;
   if (!caching) co_return caching.error();
   AppendStructure(exchange.output,

@@ -1,6 +1,6 @@
 // Server-side copy. Each run of adjacent chunks is an ordinary read and an ordinary write, so it
 // respects locks, and is ordered with other writes as a whole. Those writes start after the
-// request's arrival, so the later changes of its handle wait for it in WaitForCopies.
+// request's arrival, so the later changes of its two handles wait for it in WaitForCopies.
 
 #include <algorithm>
 #include <memory>
@@ -74,36 +74,55 @@ bool CanExtendRun(const Chunk& run, const Chunk& next) {
           run.target_offset - run.source_offset >= run.length + next.length);
 }
 
-// Returns the smallest range that contains the target of each chunk.
-locking::ByteRange ComputeTargetRange(const std::vector<Chunk>& chunks) {
+// Returns the smallest range that contains each of `offsets` of each chunk, with its length.
+locking::ByteRange ComputeRange(const std::vector<Chunk>& chunks,
+                                std::initializer_list<Le64 Chunk::*> offsets) {
   std::uint64_t start = UINT64_MAX;
   std::uint64_t end = 0;
   for (const Chunk& chunk : chunks) {
-    const auto range = ClipRange(locking::ByteRange{chunk.target_offset, chunk.length}, UINT64_MAX);
-    start = std::min(start, range.offset);
-    end = std::max(end, range.offset + range.length);
+    for (const auto offset : offsets) {
+      const auto range = ClipRange(locking::ByteRange{chunk.*offset, chunk.length}, UINT64_MAX);
+      start = std::min(start, range.offset);
+      end = std::max(end, range.offset + range.length);
+    }
   }
   return {start, chunks.empty() ? 0 : end - start};
 }
 
-// Requires: the request's handle is open.
-std::shared_ptr<files::WriteOrder> AcquireCopyOrder(const Exchange& exchange) {
-  std::weak_ptr<files::WriteOrder>& copy_order = exchange.FindOpen()->copy_order;
-  if (auto order = copy_order.lock()) return order;
-  auto order =
-      std::make_shared<files::WriteOrder>(exchange.connection.GetServer().environment.scheduler);
-  copy_order = order;
-  return order;
-}
+// A request's position among the copies that use one handle.
+class CopyOrderEntry {
+ public:
+  // Requires: `handle_id` is open.
+  CopyOrderEntry(const Exchange& exchange, sessions::HandleId handle_id, locking::ByteRange range)
+      : request_(exchange.GetCoreSession().TrackMultiStepRequest()),
+        order_(AcquireOrder(exchange, handle_id)),
+        entry_(*order_, *exchange.GetCoreSession().GetHandles().Find(handle_id), range) {}
 
-// Requires: the request's handle is open.
-const files::Handle& GetHandle(const Exchange& exchange) {
-  return *exchange.GetCoreSession().FindHandle(*exchange.chain.handle_id);
-}
+  Task<> WaitForPredecessors() {
+    std::ignore =
+        co_await entry_.WaitForPredecessors();  // No SMB request is withdrawn and repeated.
+  }
+
+ private:
+  static std::shared_ptr<files::WriteOrder> AcquireOrder(const Exchange& exchange,
+                                                         sessions::HandleId handle_id) {
+    std::weak_ptr<files::WriteOrder>& copy_order =
+        exchange.GetCoreSession().GetHandles().FindExtension<OpenState>(handle_id)->copy_order;
+    if (auto order = copy_order.lock()) return order;
+    auto order =
+        std::make_shared<files::WriteOrder>(exchange.connection.GetServer().environment.scheduler);
+    copy_order = order;
+    return order;
+  }
+
+  OperationTracker::Scope request_;
+  std::shared_ptr<files::WriteOrder> order_;
+  files::WriteOrder::Entry entry_;
+};
 
 Result<sessions::HandleId> FindSource(const Exchange& exchange, const ResumeKey& key) {
   const sessions::HandleId source_id = GetHandleId(key.file_id);
-  const auto source = exchange.GetCoreSession().GetHandleInfo(source_id);
+  const auto source = exchange.GetCoreSession().GetHandles().GetInfo(source_id);
   if (!source || !exchange.chain.session->OwnsFileId(key.file_id)) {
     return Fail(Status::kObjectNameNotFound);
   }
@@ -121,7 +140,7 @@ Task<Status> CopyChunk(Exchange& exchange, sessions::HandleId source_id, Chunk c
   }
   charge.Adjust(sessions::Resource::kMemoryBytes, chunk.length);
   const auto buffer = std::make_unique_for_overwrite<char[]>(chunk.length);
-  const auto size = co_await exchange.GetCoreSession().CallOnHandle(
+  const auto size = co_await exchange.GetCoreSession().GetOperations().CallOnHandle(
       source_id, &files::FileService::Read, chunk.source_offset,
       std::span(buffer.get(), chunk.length.value()));
   if (!size && size.error() != Status::kEndOfFile) co_return size.error();
@@ -141,10 +160,9 @@ Status RequestResumeKey(FileControl& control) {
 
 Task<> WaitForCopies(const Exchange& exchange, locking::ByteRange range) {
   const OpenState* const open = exchange.FindOpen();
-  const auto order = open != nullptr ? open->copy_order.lock() : nullptr;
-  if (!order) co_return;
-  files::WriteOrder::Entry entry(*order, GetHandle(exchange), range);
-  std::ignore = co_await entry.WaitForPredecessors();  // No SMB request is withdrawn and repeated.
+  if (open == nullptr || open->copy_order.expired()) co_return;
+  CopyOrderEntry entry(exchange, *exchange.chain.handle_id, range);
+  co_await entry.WaitForPredecessors();
 }
 
 Task<Status> CopyChunks(FileControl& control, bool needs_readable_target) {
@@ -166,9 +184,19 @@ Task<Status> CopyChunks(FileControl& control, bool needs_readable_target) {
     co_return Status::kInvalidParameter;
   }
 
-  const auto order = AcquireCopyOrder(control.exchange);
-  files::WriteOrder::Entry entry(*order, GetHandle(control.exchange), ComputeTargetRange(*chunks));
-  std::ignore = co_await entry.WaitForPredecessors();
+  const sessions::HandleId target_id = *control.exchange.chain.handle_id;
+  constexpr auto kSource = &Chunk::source_offset;
+  constexpr auto kTarget = &Chunk::target_offset;
+  // A second entry for one handle would wait for the first.
+  const bool is_one_handle = *source_id == target_id;
+  CopyOrderEntry target_entry(
+      control.exchange, target_id,
+      is_one_handle ? ComputeRange(*chunks, {kSource, kTarget}) : ComputeRange(*chunks, {kTarget}));
+  std::optional<CopyOrderEntry> source_entry;
+  if (!is_one_handle)
+    source_entry.emplace(control.exchange, *source_id, ComputeRange(*chunks, {kSource}));
+  co_await target_entry.WaitForPredecessors();
+  if (source_entry) co_await source_entry->WaitForPredecessors();
 
   CopyResponse response{};
   Status status = Status::kSuccess;

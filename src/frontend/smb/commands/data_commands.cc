@@ -25,7 +25,7 @@ sessions::LockSequence ParseLockSequence(const Exchange& exchange, const LockReq
 // Returns nullopt unless the request's handle has write caching.
 std::optional<CachedWrites::Owner> FindCacheOwner(const Exchange& exchange) {
   const sessions::HandleId handle_id = *exchange.chain.handle_id;
-  const files::Handle* handle = exchange.GetCoreSession().FindHandle(handle_id);
+  const files::Handle* handle = exchange.GetCoreSession().GetHandles().Find(handle_id);
   const auto lease =
       handle != nullptr ? records::LeaseTable::GetState(*handle->claim) : std::nullopt;
   if (!lease || !HasAny(lease->caching, records::Caching::kWrite)) return std::nullopt;
@@ -102,7 +102,7 @@ Task<Status> ExecuteLock(Exchange& exchange, LockRequest request) {
     wait_options = {.request_id = sessions::RequestId{exchange.header.message_id.value()},
                     .on_queued = exchange.send_interim_response};
   }
-  const auto version = co_await exchange.GetCoreSession().ChangeLocks(
+  const auto version = co_await exchange.GetCoreSession().GetLocks().ChangeLocks(
       *exchange.chain.handle_id, {elements.data(), elements.size()}, std::move(wait_options),
       ParseLockSequence(exchange, request));
   if (is_cancelled && version == Fail(Status::kLockNotGranted)) co_return Status::kCancelled;

@@ -136,7 +136,7 @@ Result<Enumeration> SelectEnumeration(Exchange& exchange, const QueryDirectoryRe
   if (current != nullptr && (request.flags & kRestartFlags) == 0) return *current;
 
   // FileService::List checks these too, but a response can consist of "." and "..".
-  const auto handle = exchange.GetCoreSession().GetHandleInfo(*exchange.chain.handle_id);
+  const auto handle = exchange.GetCoreSession().GetHandles().GetInfo(*exchange.chain.handle_id);
   if (!handle) return Fail(handle.error());
   const auto encoded_pattern = request.pattern.ReadFrom(exchange.message);
   if (!handle->is_directory || !encoded_pattern) return Fail(Status::kInvalidParameter);

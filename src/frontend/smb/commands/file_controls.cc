@@ -116,7 +116,7 @@ Task<Status> RequestResiliency(const FileControl& control) {
   const auto request = ReadStructure<std::array<Le32, 2>>(control.input);
   if (!request) co_return Status::kInvalidParameter;
   const Exchange& exchange = control.exchange;
-  co_return co_await exchange.GetCoreSession().MakeResilient(
+  co_return co_await exchange.GetCoreSession().GetDurableOpener().MakeResilient(
       *exchange.chain.handle_id, std::chrono::milliseconds(request->front().value()));
 }
 
@@ -124,7 +124,7 @@ Task<Status> RequestResiliency(const FileControl& control) {
 Task<Status> EnumerateSnapshots(FileControl& control) {
   constexpr std::size_t kMinOutputSize = 16;
   if (control.max_output_size < kMinOutputSize) co_return Status::kInvalidParameter;
-  const auto times = co_await control.exchange.GetCoreSession().CallOnTree(
+  const auto times = co_await control.exchange.GetCoreSession().GetOperations().CallOnTree(
       control.exchange.chain.tree_id, &FileService::ListVersions);
   if (!times) co_return times.error();
   std::string labels;

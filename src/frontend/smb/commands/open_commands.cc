@@ -85,7 +85,8 @@ Status ParseExtras(const Exchange& exchange, const CreateRequest& request, OpenE
 Task<Result<sessions::OpenedFile>> ReconnectHandle(Exchange& exchange, std::string path,
                                                    const OpenExtras& extras) {
   const auto& request = std::get<sessions::ReconnectRequest>(extras.durability);
-  auto file = co_await exchange.GetCoreSession().Reconnect(exchange.chain.tree_id, path, request);
+  auto file = co_await exchange.GetCoreSession().GetDurableOpener().Reconnect(
+      exchange.chain.tree_id, path, request);
   if (!exchange.IsFromLinux()) co_return file;
   if (!file) {
     co_return Fail(co_await DecideReplacement(exchange, std::move(path),
@@ -100,7 +101,8 @@ Task<Result<sessions::OpenedFile>> OpenHandle(Exchange& exchange, const OpenExtr
                                               std::string_view path, files::OpenOptions options) {
   // A snapshot's file gets neither a lease nor a durable handle.
   if (options.version_time) {
-    co_return co_await exchange.GetCoreSession().Open(exchange.chain.tree_id, path, options);
+    co_return co_await exchange.GetCoreSession().GetOpener().Open(exchange.chain.tree_id, path,
+                                                                  options);
   }
   ClientConnection& connection = exchange.connection;
   if (extras.lease && connection.GetServer().options.has_leases) options.lease = &*extras.lease;
@@ -111,9 +113,9 @@ Task<Result<sessions::OpenedFile>> OpenHandle(Exchange& exchange, const OpenExtr
   options.break_wait = &break_wait;
   const sessions::TreeId tree_id = exchange.chain.tree_id;
   if (const auto* durable = std::get_if<sessions::DurableRequest>(&extras.durability)) {
-    co_return co_await session.OpenDurable(tree_id, path, options, *durable);
+    co_return co_await session.GetDurableOpener().Open(tree_id, path, options, *durable);
   }
-  co_return co_await session.Open(tree_id, path, options);
+  co_return co_await session.GetOpener().Open(tree_id, path, options);
 }
 
 Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequest& request,
@@ -152,11 +154,11 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
   sessions::Session& session = exchange.GetCoreSession();
   ChainState& chain = exchange.chain;
   if (exchange.is_attribute_query && !contexts.version_time) {
-    auto snapshot = co_await session.CallOnTree(chain.tree_id, &files::FileService::TakeSnapshot,
-                                                file_path, *options);
+    auto snapshot = co_await session.GetOperations().CallOnTree(
+        chain.tree_id, &files::FileService::TakeSnapshot, file_path, *options);
     if (snapshot) {
       chain.snapshot = std::move(*snapshot);
-      co_return sessions::OpenedFile{.handle_id = session.AllocateHandleId(),
+      co_return sessions::OpenedFile{.handle_id = session.GetHandles().AllocateId(),
                                      .action = files::CreateAction::kOpened,
                                      .info = chain.snapshot->info,
                                      .maximal_access = chain.snapshot->maximal_access};
@@ -246,8 +248,9 @@ Task<Status> ExecuteClose(Exchange& exchange, CloseRequest request) {
   if (exchange.chain.snapshot) co_return Status::kSuccess;
   if (const auto tags = DecodeHandleTags(request.file_id);
       tags && tags->grant_id != files::kNoGrantId)
-    co_await exchange.GetCoreSession().RemoveCacheOwner(*exchange.chain.handle_id);
-  co_return co_await exchange.GetCoreSession().Close(*exchange.chain.handle_id);
+    co_await exchange.GetCoreSession().GetClientCaches().RemoveCacheOwner(
+        *exchange.chain.handle_id);
+  co_return co_await exchange.GetCoreSession().GetCloser().Close(*exchange.chain.handle_id);
 }
 
 }  // namespace godwit::frontend::smb

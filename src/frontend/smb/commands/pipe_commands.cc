@@ -104,7 +104,7 @@ Task<Status> ExecutePipeCreate(Exchange& exchange, CreateRequest request) {
   } else if (chain.session->pipes.size() >= kMaxPipeCount) {
     chain.handle_id = Fail(Status::kInsufficientResources);
   } else {
-    chain.handle_id = exchange.GetCoreSession().AllocateHandleId();
+    chain.handle_id = exchange.GetCoreSession().GetHandles().AllocateId();
   }
   if (!chain.handle_id) co_return chain.handle_id.error();
   chain.session->pipes.try_emplace(*chain.handle_id, chain.tree_id, *service,

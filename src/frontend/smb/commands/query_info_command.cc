@@ -146,8 +146,8 @@ Task<Result<Information>> QueryFile(Exchange& exchange, FileClass info_class) {
 }
 
 Task<Result<Information>> QuerySpaceUsage(Exchange& exchange, FileSystemClass info_class) {
-  const auto usage = co_await exchange.GetCoreSession().CallOnTree(exchange.chain.tree_id,
-                                                                   &FileService::GetSpaceUsage);
+  const auto usage = co_await exchange.GetCoreSession().GetOperations().CallOnTree(
+      exchange.chain.tree_id, &FileService::GetSpaceUsage);
   if (!usage) co_return Fail(usage.error());
   const std::uint64_t total_count = usage->total_bytes / kAllocationUnitSize;
   const std::uint64_t available_count = usage->available_bytes / kAllocationUnitSize;
@@ -158,7 +158,7 @@ Task<Result<Information>> QuerySpaceUsage(Exchange& exchange, FileSystemClass in
 
 Task<Result<Information>> QueryFeatures(Exchange& exchange) {
   using Features = FileSystemAttributeInformation;
-  const auto has_attributes = co_await exchange.GetCoreSession().CallOnTree(
+  const auto has_attributes = co_await exchange.GetCoreSession().GetOperations().CallOnTree(
       exchange.chain.tree_id, &FileService::HasExtendedAttributes);
   if (!has_attributes) co_return Fail(has_attributes.error());
   const Features features{

@@ -36,8 +36,8 @@ Task<Status> SetSecurityInformation(Exchange& exchange, std::uint32_t informatio
   const std::uint32_t supplied_parts =
       ToInteger(update->parts | DescriptorParts::kDacl | DescriptorParts::kSacl);
   update->parts = static_cast<DescriptorParts>(ToInteger(GetParts(information)) & supplied_parts);
-  co_return co_await exchange.GetCoreSession().SetDescriptor(*exchange.chain.handle_id,
-                                                             *std::move(update));
+  co_return co_await exchange.GetCoreSession().GetOperations().SetDescriptor(
+      *exchange.chain.handle_id, *std::move(update));
 }
 
 }  // namespace godwit::frontend::smb

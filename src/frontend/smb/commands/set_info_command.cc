@@ -53,7 +53,7 @@ Task<Status> SetName(Exchange& exchange, FileClass info_class, std::string_view 
   auto path = DecodeUtf16(*encoded_path);
   if (!path) co_return Status::kObjectNameInvalid;
   if (path->starts_with('\\')) path->erase(0, 1);
-  co_return co_await exchange.GetCoreSession().AddName(
+  co_return co_await exchange.GetCoreSession().GetOperations().AddName(
       *exchange.chain.handle_id,
       {*path, information->can_replace != 0, /*is_link=*/info_class == FileClass::kLink});
 }
@@ -75,8 +75,8 @@ Task<Status> SetFileInformation(Exchange& exchange, FileClass info_class, std::s
       co_return co_await SetName(exchange, info_class, input);
     case kDisposition:
       if (input.empty()) co_return kInfoLengthMismatch;
-      co_return co_await exchange.GetCoreSession().SetDeletePending(*exchange.chain.handle_id,
-                                                                    input.front() != 0);
+      co_return co_await exchange.GetCoreSession().GetOperations().SetDeletePending(
+          *exchange.chain.handle_id, input.front() != 0);
     case kEndOfFile:
     case kAllocation:
       if (!number) co_return kInfoLengthMismatch;

@@ -21,7 +21,7 @@ struct TreeConnectAttempt {
 
 Task<> RunTreeConnect(std::shared_ptr<TreeConnectAttempt> attempt, sessions::SessionPointer session,
                       sessions::TreeId tree_id, std::string share) {
-  const Status status = co_await session->ConnectTree(tree_id, std::move(share));
+  const Status status = co_await session->GetTrees().Connect(tree_id, std::move(share));
   if (attempt->status) {
     std::ignore = co_await session->DisconnectTree(tree_id);
   } else {
@@ -65,18 +65,21 @@ Task<Status> ExecuteTreeConnect(Exchange& exchange, TreeConnectRequest request) 
     exchange.connection.MarkAuthenticated(session.core->GetUser());
   }
   // The client's programs can take locks from its leases before it has reconnected the handles.
-  if (is_continuous) co_await session.core->AnnounceReconnections(negotiation.GetClientGuid());
+  if (is_continuous)
+    co_await session.core->GetDurableOpener().AnnounceReconnections(negotiation.GetClientGuid());
   exchange.connection.GetReconnectionState().has_predecessor |= session.has_predecessor;
   session.trees.emplace(tree_id, is_ipc ? TreeKind::kIpc : TreeKind::kShare);
   exchange.chain.tree_id = tree_id;
   using enum files::AccessMask;
-  const bool is_writable = session.core->IsTreeWritable(tree_id);
+  const bool is_writable = session.core->GetTrees().IsWritable(tree_id);
   // Linux forgets the session's flag while it logs on again, but not that of the share.
   const bool repeats_encryption = session.requires_encryption && exchange.IsFromLinux();
   const TreeConnectResponse response{
       .share_type = is_ipc ? TreeConnectResponse::kPipe : TreeConnectResponse::kDisk,
-      .flags = (repeats_encryption ? TreeConnectResponse::kEncryptData : 0) |
-               (session.core->HidesUnreadableEntries(tree_id) ? kAccessBasedEnumerationFlag : 0),
+      .flags =
+          (repeats_encryption ? TreeConnectResponse::kEncryptData : 0) |
+          (session.core->GetTrees().HidesUnreadableEntries(tree_id) ? kAccessBasedEnumerationFlag
+                                                                    : 0),
       .capabilities = is_continuous ? TreeConnectResponse::kContinuousAvailability : 0,
       .maximal_access = ToInteger(is_writable ? kFileAll : kFileRead | kFileExecute)};
   AppendStructure(exchange.output, response);

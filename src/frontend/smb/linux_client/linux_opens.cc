@@ -92,7 +92,7 @@ Task<Result<sessions::OpenedFile>> ReplaceLostHandle(Exchange& exchange, session
   if (file && HashFileIdentity(file->info) != tags.identity_tag) {
     // The path has changed since the reconnection. A program's own open looks the same, so only a
     // new connection makes sure that the lost handle's next attempt is a reconnection again.
-    std::ignore = co_await exchange.GetCoreSession().Close(file->handle_id);
+    std::ignore = co_await exchange.GetCoreSession().GetCloser().Close(file->handle_id);
     exchange.connection.ResetAfterProtocolError("a lost handle's path has another file");
     co_return Fail(Status::kFileClosed);
   }
@@ -128,7 +128,7 @@ Task<Status> DecideReplacement(Exchange& exchange, std::string path,
   const auto tags = DecodeHandleTags({request.persistent_id, request.volatile_id});
   const auto parts = files::ParseStreamPath(path);
   if (status == Status::kObjectNameNotFound && tags && parts) {
-    const auto file = co_await session.InspectLostFile(
+    const auto file = co_await session.GetClientCaches().InspectLostFile(
         exchange.chain.tree_id, parts->file, version_time,
         tags->can_write ? request.lease_key : std::nullopt, tags->grant_id);
     if (file && HashFileIdentity(file->info) == tags->identity_tag &&
@@ -146,7 +146,7 @@ Task<Status> DecideReplacement(Exchange& exchange, std::string path,
   // Linux repeats the reconnection at each use of the descriptor. This break would cancel the
   // acknowledgement of another one.
   if (request.lease_key && !state.pending_breaks.contains(*request.lease_key) &&
-      !session.KnowsCache(*request.lease_key)) {
+      !session.GetClientCaches().KnowsCache(*request.lease_key)) {
     EndCaching(exchange, *request.lease_key, /*needs_acknowledgement=*/false);
   }
   co_return MeansNotFound(status) ? Status::kFileClosed : status;
@@ -168,7 +168,7 @@ Task<Result<sessions::OpenedFile>> OpenLinuxHandle(Exchange& exchange, std::stri
   // Linux 6.12 has the key in the compound of a rename, deletion or truncation, so that it spares
   // its own lease. That open carries no pages, and the client would acknowledge no break for it.
   if (state.has_predecessor && lease && lease->key && lease->caching == Caching::kNone &&
-      !exchange.GetCoreSession().KnowsCache(*lease->key)) {
+      !exchange.GetCoreSession().GetClientCaches().KnowsCache(*lease->key)) {
     lease.reset();
   }
   if (lease) {
@@ -188,7 +188,7 @@ Task<Result<sessions::OpenedFile>> OpenLinuxHandle(Exchange& exchange, std::stri
     co_return co_await ReplaceLostHandle(exchange, replacement->first, options, lease, open);
   if (!key.lease_key || options.kind == files::FileKind::kDirectory ||
       !exchange.connection.GetNegotiation().OffersContinuousAvailability() ||
-      exchange.GetCoreSession().KnowsCache(*key.lease_key)) {
+      exchange.GetCoreSession().GetClientCaches().KnowsCache(*key.lease_key)) {
     co_return co_await open(options);
   }
   co_return co_await OpenAfterBreak(exchange, options, *lease, open);
@@ -200,7 +200,7 @@ std::optional<HandleTags> MakeHandleTags(const Exchange& exchange,
   if (!exchange.IsFromLinux()) return std::nullopt;
   if (reconnection != nullptr)
     return DecodeHandleTags({reconnection->persistent_id, reconnection->volatile_id});
-  const files::Handle* handle = exchange.GetCoreSession().FindHandle(file.handle_id);
+  const files::Handle* handle = exchange.GetCoreSession().GetHandles().Find(file.handle_id);
   if (handle == nullptr) return std::nullopt;
   const bool can_write =
       HasAny(files::GetAccessClasses(GetDataAccess(*handle)), locking::Access::kWrite);
@@ -220,7 +220,7 @@ bool AcknowledgePendingBreak(const Exchange& exchange, const records::LeaseKey& 
   // Linux has applied the break to its open in progress, which would get no caching. It ignores
   // this epoch for a handle that it has.
   sessions::Session& session = exchange.GetCoreSession();
-  if (!session.KnowsCache(key)) {
+  if (!session.GetClientCaches().KnowsCache(key)) {
     exchange.connection.SendLeaseBreak(session.GetId(), {},
                                        {{key, Caching::kNone, /*epoch=*/0}, kUnbrokenState});
   }

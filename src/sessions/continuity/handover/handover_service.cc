@@ -52,9 +52,9 @@ std::uint64_t GetLatestTransferId(const Refusals* refusals) {
 
 // Returns true while a slow request, a silent node or a sync keeps `session` from becoming idle.
 bool IsBusy(Session& session) {
-  return session.GetRequestWindow().HasSlowRequests() || session.HasUndecidedLockRequest() ||
-         std::ranges::any_of(session.ListHandleIds(), [&](sessions::HandleId id) {
-           const auto& descriptor = session.FindHandle(id)->cached_descriptor;
+  return session.GetRequestWindow().HasSlowRequests() || session.GetLocks().HasUndecidedRequest() ||
+         std::ranges::any_of(session.GetHandles().ListIds(), [&](sessions::HandleId id) {
+           const auto& descriptor = session.GetHandles().Find(id)->cached_descriptor;
            return descriptor && descriptor->is_syncing;
          });
 }
@@ -536,13 +536,13 @@ void HandoverService::CloseRefusedHandles(const SessionPointer& session) {
   const auto entry = std::ranges::min_element(
       *refusals, {}, [](const auto& refusal) { return refusal.second.roots.size(); });
   const std::set<sessions::RootKey> roots = refusals->extract(entry).mapped().roots;
-  std::vector<sessions::HandleId> handle_ids = session->ListHandleIds();
+  std::vector<sessions::HandleId> handle_ids = session->GetHandles().ListIds();
   std::erase_if(handle_ids, [&](sessions::HandleId id) {
-    const auto& options = files::HandleTransfer::GetTreeOptions(*session->FindHandle(id));
+    const auto& options = files::HandleTransfer::GetTreeOptions(*session->GetHandles().Find(id));
     return !roots.contains(sessions::GetRootKey(options));
   });
   const auto has_locks = [&](sessions::HandleId id) {
-    return session->FindHandle(id)->claim->HasLocks();
+    return session->GetHandles().Find(id)->claim->HasLocks();
   };
   if (handle_ids.empty() || (!CanReleaseLocks() && std::ranges::any_of(handle_ids, has_locks)))
     return;
@@ -560,7 +560,7 @@ void HandoverService::CloseRefusedHandles(const SessionPointer& session) {
 
 Task<> HandoverService::CloseHandle(SessionPointer session, sessions::HandleId handle_id) {
   ++close_count_;
-  std::ignore = co_await session->ForceClose(handle_id);
+  std::ignore = co_await session->GetCloser().ForceClose(handle_id);
   --close_count_;
 }
 

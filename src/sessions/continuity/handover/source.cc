@@ -38,7 +38,8 @@ std::set<sessions::RootKey> ListRootKeys(const sessions::Session& session) {
 
 void SetWithdrawals(const Moves& moves, Withdrawals withdrawals) {
   for (const auto& [destination, sessions] : moves) {
-    for (const SessionPointer& session : sessions) session->SetWithdrawals(withdrawals);
+    for (const SessionPointer& session : sessions)
+      session->GetWithdrawer().SetWithdrawals(withdrawals);
   }
 }
 
@@ -165,9 +166,9 @@ Task<Moves> Source::TakeIdleSessions(Moves& moves, Time deadline, bool should_in
     for (auto& [destination, sessions] : moves) {
       std::erase_if(sessions, [&, node = destination](const SessionPointer& session) {
         // A lease break can outlast a stop. The client repeats such a request at the destination.
-        if (should_interrupt) session->InterruptBreakWaits();
+        if (should_interrupt) session->GetOpener().InterruptBreakWaits();
         if (!context_.transfer.PrepareExport(*session)) return false;
-        session->SetWithdrawals(Withdrawals::kNone);
+        session->GetWithdrawer().SetWithdrawals(Withdrawals::kNone);
         idle_moves[node].push_back(session);
         return true;
       });

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "sessions/handle_opener.h"
+
+namespace godwit::sessions {
+
+// What the path of a Linux client's lost handle has now.
+struct LostFile {
+  files::FileInfo info;
+  records::LostCache lost_cache{};
+};
+
+// Tracks what the client of one session has cached under its leases.
+class ClientCaches {
+ public:
+  ClientCaches(files::FileService& files, DurableTable& durable_table, HandleTable& handles,
+               HandleOpener& opener, HandleCloser& closer)
+      : files_(files),
+        durable_table_(durable_table),
+        handles_(handles),
+        opener_(opener),
+        closer_(closer) {}
+
+  // See records::LeaseTable::Acknowledge. The second is for an oplock.
+  Result<records::Caching> AcknowledgeBreak(const records::LeaseKey& key,
+                                            records::Caching retained);
+  Result<records::Caching> AcknowledgeBreak(HandleId handle_id, records::Caching retained);
+
+  // These four are for a Linux client; see files::CacheOwners.
+
+  // `key` is present if the lost handle had write access.
+  Task<Result<LostFile>> InspectLostFile(TreeId tree_id, std::string_view path,
+                                         std::optional<files::VersionTime> version_time,
+                                         std::optional<records::LeaseKey> key,
+                                         std::uint32_t grant_id);
+  // Returns true if a lease of this node accounts for all that the client has cached under `key`.
+  bool KnowsCache(const records::LeaseKey& key) const;
+  // AcknowledgeBreak, which also records the end of write caching in the file.
+  Task<Result<records::Caching>> AcknowledgeFlush(records::LeaseKey key, records::Caching retained);
+  // Precedes the client's close.
+  Task<> RemoveCacheOwner(HandleId handle_id);
+
+ private:
+  records::LeaseTable& GetLeases() const;
+
+  files::FileService& files_;
+  DurableTable& durable_table_;
+  HandleTable& handles_;
+  HandleOpener& opener_;
+  HandleCloser& closer_;
+};
+
+}  // namespace godwit::sessions

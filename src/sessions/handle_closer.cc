@@ -1,0 +1,310 @@
+#include "sessions/handle_closer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "effects/concurrent_tasks.h"
+#include "effects/work_quota.h"
+#include "files/handles/delayed_deletions.h"
+#include "files/handles/handle.h"
+#include "records/leases/lease_breaker.h"
+#include "sessions/continuity/durable_table.h"
+
+namespace godwit::sessions {
+namespace {
+
+using records::Caching;
+
+// Bounds the closes in progress, and those that one iteration of the event loop starts.
+constexpr std::size_t kCloseBatchSize = 512;
+constexpr std::size_t kRemovalBatchSize = 4096;
+// A quarter of the time for which a logon waits for its previous session.
+constexpr Duration kMaxDeletionDelay = 500ms;
+
+// It ends within a stop's timeout, after the 15 s that precede a forced drain's own closes.
+constexpr Duration kMaxMoveDelay = 5s;
+
+// Has a value until a deletion on close is pending, or its close has completed.
+using TrackedDeletion = std::optional<files::DelayedDeletions::Deletion>;
+
+std::shared_ptr<TrackedDeletion> TrackDeletion(files::FileService& files,
+                                               const files::Handle& handle) {
+  if (!handle.is_delete_on_close && !(handle.stream && handle.stream->is_delete_on_close))
+    return nullptr;
+  return std::make_shared<TrackedDeletion>(std::in_place, files.GetDelayedDeletions(), handle);
+}
+
+struct ClosingHandle {
+  files::Handle* handle = nullptr;
+  DurableHandlePointer durable;
+  std::shared_ptr<TrackedDeletion> deletion;  // Null without delete-on-close.
+};
+
+bool DeletesAtClose(const files::FileService& files, const files::Handle& handle) {
+  const files::HandleInfo info = files.GetHandleInfo(handle);
+  return info.is_delete_on_close || info.is_delete_pending;
+}
+
+// The handle's close waits for this task, and repeats the deletion whatever its outcome.
+Task<> StartDeletionOnClose(files::FileService& files, ClosingHandle closing) {
+  if (!closing.deletion) co_return;
+  if (co_await files.SetDeletePending(*closing.handle, true) == Status::kSuccess)
+    closing.deletion->reset();
+}
+
+// Returns the first error.
+Task<Status> CloseHandles(Scheduler& scheduler, files::FileService& files, DurableTable& table,
+                          std::vector<ClosingHandle> handles, Interruption* interruption) {
+  Status first_error = Status::kSuccess;
+  std::size_t running_count = 0;
+  WaitQueue completion(scheduler);
+  const auto close_handle = [&](ClosingHandle closing) -> Task<> {
+    ++running_count;
+    if (closing.durable) {
+      co_await table.GetBackups().Withdraw(closing.durable);
+      table.Remove(*closing.durable);
+    }
+    const Status status = co_await files.Close(*closing.handle, interruption);
+    if (closing.deletion) closing.deletion->reset();
+    if (first_error == Status::kSuccess) first_error = status;
+    --running_count;
+    completion.NotifyAll();
+  };
+
+  TaskScope closes;
+  WorkQuota quota(scheduler, kCloseBatchSize);
+  for (const ClosingHandle& handle : handles) {
+    if (quota.Consume()) co_await quota.Yield();
+    while (running_count >= kCloseBatchSize) co_await completion.Wait();
+    closes.Spawn(close_handle(handle));
+  }
+  while (running_count > 0) co_await completion.Wait();
+  co_return first_error;
+}
+
+Task<Status> CloseHandlesInOrder(Scheduler& scheduler, files::FileService& files,
+                                 DurableTable& table, std::vector<ClosingHandle> first_handles,
+                                 std::vector<ClosingHandle> last_handles,
+                                 Interruption* interruption) {
+  const Status first_status =
+      co_await CloseHandles(scheduler, files, table, std::move(first_handles), interruption);
+  const Status last_status =
+      co_await CloseHandles(scheduler, files, table, std::move(last_handles), interruption);
+  co_return first_status != Status::kSuccess ? first_status : last_status;
+}
+
+}  // namespace
+
+Task<Status> HandleCloser::Close(HandleId handle_id, bool is_withdrawable) {
+  while (session_.is_quiesced)
+    co_await session_.change.Wait();  // An administrator can call at any time.
+  if (!handles_.Contains(handle_id)) co_return Status::kFileClosed;
+  if (const DurableHandlePointer durable = handles_.GetEntry(handle_id).durable)
+    durable_table_.Remove(*durable);
+  const TreeId tree_id = handles_.GetEntry(handle_id).tree_id;
+  const std::uint32_t lock_count = handles_.GetEntry(handle_id).lock_count;
+  ShareStatistics::Operation operation = trees_.StartOperation(tree_id);
+  files::Handle& handle = handles_.Remove(handle_id);
+  const OperationTracker::Scope close(closes_);
+  std::optional<OperationTracker::Scope> deletion;
+  if (DeletesAtClose(files_, handle)) deletion.emplace(session_.handle_changes);
+  const std::shared_ptr<TrackedDeletion> tracked_deletion = TrackDeletion(files_, handle);
+  Interruption interruption = withdrawer_.MakeCloseInterruption(
+      [this] { return withdrawer_.GetWithdrawals() != Withdrawals::kNone; });
+  const bool is_interruptible = is_withdrawable || !session_.attachment.is_transferable;
+  Status status =
+      co_await files_.Close(handle, is_interruptible ? &interruption : nullptr, is_withdrawable);
+  if (IsWithdrawn(status) && trees_.Contains(tree_id)) {
+    handles_.Add(handle_id, handle, tree_id, files_.GetHandleInfo(handle).path.size());
+    handles_.AdjustLockCount(handle_id, lock_count);
+    co_return status;
+  }
+  // Otherwise the tree's disconnection has relied on this close.
+  if (IsWithdrawn(status)) status = co_await files_.Close(handle);
+  operation.Complete();
+  if (!lease_.IsValid()) co_await lease_.WaitUntilValid();
+  co_return status;
+}
+
+Task<Status> HandleCloser::ForceClose(HandleId handle_id) {
+  Scheduler& scheduler = session_.environment.scheduler;
+  if (scheduler.GetTime() < lease_confirmer_.GetUseEndTime()) {
+    withdrawer_.BeginForcedClose(handle_id);
+    co_await SleepFor(scheduler, lease_confirmer_.GetUseEndTime() - scheduler.GetTime());
+    // A further confirmation must not precede the close.
+    while (session_.is_quiesced) co_await session_.change.Wait();
+    withdrawer_.EndForcedClose(handle_id);
+    if (!session_.has_moved && handles_.Find(handle_id) == nullptr) co_return Status::kSuccess;
+  }
+  if (auto* const entry = handles_.FindEntry(handle_id); entry != nullptr && entry->durable) {
+    entry->durable->is_discarded = true;
+    co_await durable_table_.GetBackups().Withdraw(entry->durable);
+  }
+  // The lease ends with its last handle, and the client has not asked for that.
+  if (const files::Handle* handle = handles_.Find(handle_id)) {
+    std::optional<records::LeaseState> lease = records::LeaseTable::GetState(*handle->claim);
+    if (lease && lease->caching != Caching::kNone &&
+        records::LeaseTable::GetHandles(*handle->claim).size() == 1) {
+      lease->is_breaking = false;
+      if (lease->epoch) ++*lease->epoch;
+      if (ClientLink* const link = session_.attachment.link)
+        link->SendLeaseBreak(session_.id, handle_id, {*lease, Caching::kNone});
+    }
+  }
+  while (session_.is_quiesced) co_await session_.change.Wait();
+  const files::Handle* handle = handles_.Find(handle_id);
+  const bool is_modified = handle != nullptr && handle->is_modified;
+  // The save counts as a request for a limited time, so that a move normally awaits its outcome.
+  Timer move_delay(scheduler);
+  if (is_modified) {
+    ++forced_save_count_;
+    ++session_.request_count;
+    move_delay.Start(kMaxMoveDelay, [this] { --session_.request_count; });
+  }
+  withdrawer_.BeginForcedClose(handle_id);
+  const Status status = co_await Close(handle_id);
+  withdrawer_.EndForcedClose(handle_id);
+  if (move_delay.IsPending()) --session_.request_count;
+  if (is_modified) --forced_save_count_;
+  if (forced_close_status_ == Status::kSuccess && status != Status::kFileClosed)
+    forced_close_status_ = status;
+  co_return status;
+}
+
+Status HandleCloser::GetForcedCloseStatus() const {
+  const bool is_unknown = forced_close_status_ == Status::kSuccess && forced_save_count_ > 0;
+  return is_unknown ? Status::kUnexpectedIoError : forced_close_status_;
+}
+
+Task<Status> HandleCloser::CloseOrphanedHandles(std::vector<HandleId> handle_ids, CloseMode mode,
+                                                DurableHandles durable_handles) {
+  std::optional<OperationTracker::Scope> close(std::in_place, closes_);
+  const bool has_locks = handles_.GetLockCount() > 0;
+  std::vector<DurableHandlePointer> kept_handles;
+  std::vector<ClosingHandle> handles;
+  handles.reserve(handle_ids.size());
+  WorkQuota quota(session_.environment.scheduler, kRemovalBatchSize);
+  for (const HandleId handle_id : handle_ids) {
+    if (quota.Consume()) co_await quota.Yield();
+    // During a yield, a request can close one of the remaining handles.
+    auto* const entry = handles_.FindEntry(handle_id);
+    if (entry == nullptr) continue;
+    DurableHandlePointer durable = entry->durable;
+    if (durable && durable_handles == DurableHandles::kKeep && SuspendHandle(*entry)) {
+      handles_.Remove(handle_id);
+      kept_handles.push_back(std::move(durable));
+    } else {
+      if (durable) durable->is_discarded = true;
+      files::Handle& handle = handles_.Remove(handle_id);
+      handles.push_back({&handle, std::move(durable), TrackDeletion(files_, handle)});
+    }
+  }
+  Interruption interruption =
+      withdrawer_.MakeCloseInterruption([this] { return withdrawer_.IsMoveUrgent(); });
+  // If slow requests delay the closes, their deletions must not follow a save by the client's next
+  // session. A delete-pending file refuses that save, and keeps its name and its locks.
+  TaskScope deletions;
+  Timer deletion_delay(session_.environment.scheduler);
+  if (session_.has_ended) {
+    deletion_delay.Start(kMaxDeletionDelay, [&] {
+      for (const ClosingHandle& closing : handles) {
+        deletions.Spawn(StartDeletionOnClose(files_, closing).WithInterruption(&interruption));
+      }
+    });
+  }
+  // A lock on one file can protect others, as a database's lock protects its journal. If it were
+  // released first, a change in progress could land after the next holder has read the journal.
+  // An open can wait for an abandoned handle, so AbandonHandle follows the wait for
+  // session_.path_changes.
+  co_await session_.path_changes.WaitForEarlierOperations();
+  for (const ClosingHandle& closing : handles) {
+    if (quota.Consume()) co_await quota.Yield();
+    if (mode == CloseMode::kUnconfirmed) files_.AbandonHandle(*closing.handle);
+  }
+  // Otherwise closing one of these handles could grant a lock to another of them.
+  co_await locks_.CancelOrphanedWaiters();
+  co_await session_.handle_changes.WaitForEarlierOperations();
+  std::vector<Task<Status>> syncs;
+  for (const DurableHandlePointer& handle : kept_handles) {
+    if (quota.Consume()) co_await quota.Yield();
+    if (mode == CloseMode::kDurable) {
+      syncs.push_back(durable_table_.SyncAndSettle(handle));
+    } else {
+      durable_table_.Settle(handle);
+    }
+  }
+  std::vector<Status> statuses =
+      co_await RunConcurrently(session_.environment.scheduler, std::move(syncs));
+  deletion_delay.Cancel();
+  // The client relies on its locks and leases until it has seen the end of its connection.
+  while (session_.has_closing_connection && !handles.empty()) co_await session_.change.Wait();
+  // A deletion at a close is a change that a lock can protect.
+  const auto others = std::ranges::partition(handles, [&](const ClosingHandle& closing) {
+    return has_locks && DeletesAtClose(files_, *closing.handle);
+  });
+  std::vector<ClosingHandle> deleting_handles(handles.begin(), others.begin());
+  handles.erase(handles.begin(), others.begin());
+  // A deletion can wait for a fence, and the disconnection of a tree must not prevent a move.
+  const bool can_move = session_.attachment.is_transferable && !session_.has_ended;
+  // A session that cannot move ends with its node, so its syncs must not be left to the background.
+  Task<Status> closes = CloseHandlesInOrder(
+      session_.environment.scheduler, files_, durable_table_, std::move(deleting_handles),
+      std::move(handles), session_.attachment.is_transferable ? nullptr : &interruption);
+  statuses.push_back((co_await AwaitUnlessUrgent(std::move(closes))
+                          .WithInterruption(can_move ? &interruption : nullptr))
+                         .value_or(Status::kUnexpectedIoError));
+  const auto failure =
+      std::ranges::find_if(statuses, [](Status each) { return each != Status::kSuccess; });
+  const Status status = failure == statuses.end() ? Status::kSuccess : *failure;
+  close.reset();
+  co_await closes_.WaitForEarlierOperations();
+  co_await lease_.WaitUntilValid();
+  co_return status;
+}
+
+Task<Status> HandleCloser::ReleaseAll(CloseMode mode, DurableHandles durable_handles) {
+  session_.has_ended = true;
+  trees_.Clear();
+  for (const auto& [handle_id, entry] : handles_.GetEntries())
+    files_.GetLockService().GetLeases().RepeatBreak(*entry.handle->claim);
+  // The release follows the requests in progress, which must therefore wait for no other client.
+  records::LeaseBreaker& breaker = files_.GetLockService().GetLeaseBreaker();
+  breaker.SetSessionEnding(session_.id, true);
+  Scheduler& scheduler = session_.environment.scheduler;
+  if (session_.is_force_closed && handles_.GetCount() > 0 &&
+      scheduler.GetTime() < lease_confirmer_.GetUseEndTime())
+    co_await SleepFor(scheduler, lease_confirmer_.GetUseEndTime() - scheduler.GetTime());
+  // The storage can delay even a deletion's first step, and a close can have begun earlier.
+  Timer announcement_delay(scheduler);
+  announcement_delay.Start(kMaxDeletionDelay,
+                           [this] { files_.GetDelayedDeletions().AnnounceDeletions(session_.id); });
+  co_await WaitForMultiStepRequests();
+  const Status status = co_await CloseOrphanedHandles(handles_.ListIds(), mode, durable_handles);
+  breaker.SetSessionEnding(session_.id, false);
+  co_return status;
+}
+
+bool HandleCloser::SuspendHandle(HandleTable::Entry& entry) {
+  DurableHandle& handle = *entry.durable;
+  if (!durable_table_.Disconnect(entry.durable, session_.drain_time.has_value())) return false;
+  handle.extension = std::move(entry.extension);
+  handle.charge = std::make_unique<ResourceCharge>(session_.budget, session_.user);
+  handle.charge->Adjust(Resource::kHandles, 1);
+  handle.charge->Adjust(Resource::kMemoryBytes, entry.byte_count);
+  return true;
+}
+
+Task<Status> HandleCloser::CloseTree(TreeId tree_id) {
+  std::vector<HandleId> handle_ids = handles_.TakeIdsInTree(tree_id);
+  co_await WaitForMultiStepRequests();
+  co_return co_await CloseOrphanedHandles(std::move(handle_ids), CloseMode::kDurable,
+                                          DurableHandles::kClose);
+}
+
+// Without a connection, nobody has asked for this order.
+Task<> HandleCloser::WaitForMultiStepRequests() {
+  if (session_.attachment.link != nullptr && !session_.is_abandoned)
+    co_await session_.multi_step_requests.WaitForEarlierOperations();
+}
+
+}  // namespace godwit::sessions

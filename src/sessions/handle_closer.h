@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "sessions/lease_confirmer.h"
+#include "sessions/lock_requests.h"
+
+namespace godwit::sessions {
+
+// kUnconfirmed is for closes whose status no client receives; see FileService::AbandonHandle.
+enum class CloseMode : std::uint8_t { kDurable, kUnconfirmed };
+
+// What the end of a session does with its durable handles.
+enum class DurableHandles : std::uint8_t { kKeep, kClose };
+
+// Closes the handles of one session, after the requests that their locks protect.
+class HandleCloser {
+ public:
+  HandleCloser(SessionState& session, membership::NodeLease& lease, files::FileService& files,
+               DurableTable& durable_table, TreeTable& trees, HandleTable& handles,
+               RequestWithdrawer& withdrawer, LockRequests& locks,
+               const LeaseConfirmer& lease_confirmer)
+      : session_(session),
+        lease_(lease),
+        files_(files),
+        durable_table_(durable_table),
+        trees_(trees),
+        handles_(handles),
+        withdrawer_(withdrawer),
+        locks_(locks),
+        lease_confirmer_(lease_confirmer) {}
+
+  // With `is_withdrawable` it can fail with kWithdrawn, and the handle then remains open.
+  Task<Status> Close(HandleId handle_id, bool is_withdrawable = false);
+  // For an administrator. It also ends the client's caching.
+  Task<Status> ForceClose(HandleId handle_id);
+  // Returns the first failure of such a close, which the client has not received. A save in
+  // progress counts as kUnexpectedIoError: a session that moves never gets its outcome.
+  Status GetForcedCloseStatus() const;
+  void SetForcedCloseStatus(Status status) { forced_close_status_ = status; }
+  // Returns true if the handle is closed, or an administrator is closing it.
+  bool IsClosing(HandleId handle_id) const {
+    return !handles_.Contains(handle_id) || withdrawer_.HasForcedClose(handle_id);
+  }
+
+  // For a tree that is no longer connected. Returns the first error.
+  Task<Status> CloseTree(TreeId tree_id);
+  // Closes handles whose trees are no longer connected, and waits until concurrent operations have
+  // released theirs.
+  Task<Status> CloseOrphanedHandles(std::vector<HandleId> handle_ids, CloseMode mode,
+                                    DurableHandles durable_handles);
+  // Ends the session.
+  Task<Status> ReleaseAll(CloseMode mode, DurableHandles durable_handles);
+
+ private:
+  Task<> WaitForMultiStepRequests();
+  // Makes the entry's durable handle busy, or returns false if it must be closed.
+  bool SuspendHandle(HandleTable::Entry& entry);
+
+  SessionState& session_;
+  membership::NodeLease& lease_;
+  files::FileService& files_;
+  DurableTable& durable_table_;
+  TreeTable& trees_;
+  HandleTable& handles_;
+  RequestWithdrawer& withdrawer_;
+  LockRequests& locks_;
+  const LeaseConfirmer& lease_confirmer_;
+  OperationTracker closes_{session_.environment.scheduler};
+  std::uint32_t forced_save_count_ = 0;  // Forced closes of modified handles, in progress.
+  Status forced_close_status_ = Status::kSuccess;
+};
+
+}  // namespace godwit::sessions

@@ -1,0 +1,235 @@
+#include "sessions/lock_requests.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "effects/work_quota.h"
+#include "sessions/continuity/durable_table.h"
+
+namespace godwit::sessions {
+namespace {
+
+constexpr std::size_t kBatchSize = 256;  // Of unlocks and cancellations.
+
+Task<> UndoLocks(files::FileService& files, files::Handle& handle,
+                 std::span<const files::LockElement> locks) {
+  std::vector<files::LockElement> unlocks;
+  for (const files::LockElement& lock : locks) {
+    const bool is_shared = (lock.flags & files::LockElement::kShared) != 0;
+    unlocks.push_back({lock.range, files::LockElement::kUnlock, is_shared});
+  }
+  std::ignore = co_await files.ChangeLocks(handle, unlocks);
+}
+
+}  // namespace
+
+Task<Result<Version>> LockRequests::ChangeLocks(HandleId handle_id,
+                                                std::span<const files::LockElement> elements,
+                                                std::optional<WaitOptions> wait_options,
+                                                LockSequence sequence) {
+  if (wait_options && HasImportedRequest(wait_options->request_id)) {
+    return TakeOutcome(wait_options->request_id);
+  }
+  const bool is_unlock =
+      !elements.empty() && (elements[0].flags & files::LockElement::kUnlock) != 0;
+  Task<Result<Version>> change =
+      is_unlock ? Unlock(handle_id, elements) : Lock(handle_id, elements, std::move(wait_options));
+  auto* const entry = handles_.FindEntry(handle_id);
+  if (entry == nullptr || !entry->durable) return change;
+  return ChangeDurableLocks(entry->durable, std::move(change), elements, sequence);
+}
+
+Task<Result<Version>> LockRequests::Lock(HandleId handle_id,
+                                         std::span<const files::LockElement> elements,
+                                         std::optional<WaitOptions> wait_options) {
+  auto* const entry = handles_.FindEntry(handle_id);
+  if (entry == nullptr) co_return Fail(Status::kFileClosed);
+  if (elements.size() > session_.limits.max_range_count ||
+      handles_.GetLockCount() + elements.size() > session_.limits.max_lock_count ||
+      !session_.charge.CheckAvailable(Resource::kLocks, elements.size()) ||
+      (wait_options && waiters_.size() >= session_.limits.max_waiter_count)) {
+    co_return Fail(Status::kInsufficientResources);
+  }
+
+  std::optional<records::LockWait> wait;
+  if (wait_options) {
+    wait.emplace(wait_options->timeout, [this, &wait_options] {
+      waiters_.at(wait_options->request_id).is_queued = true;
+      wait_options->on_queued();
+    });
+    if (!waiters_.emplace(wait_options->request_id, Waiter{&*wait, handle_id}).second) {
+      co_return Fail(Status::kInvalidParameter);
+    }
+  }
+  handles_.AdjustLockCount(handle_id, std::ssize(elements));
+  ShareStatistics::Operation operation = trees_.StartOperation(entry->tree_id);
+  if (wait) operation.unlink();  // Its time depends on other clients.
+  auto version = co_await withdrawer_.RunWithdrawable(
+      files_.ChangeLocks(*entry->handle, elements, wait ? &*wait : nullptr), entry->tree_id,
+      handle_id, wait ? Withdrawals::kAll : Withdrawals::kExceptBlockingLocks);
+  // Only the client can repeat it with the rest of its timeout.
+  if (wait && IsWithdrawn(version)) version = Fail(Status::kRetry);
+  if (!wait) operation.Complete();
+  if (!version) handles_.AdjustLockCount(handle_id, -std::ssize(elements));
+  if (wait_options) {
+    StoreOutcome(wait_options->request_id, version);
+    co_return co_await TakeOutcome(wait_options->request_id);
+  }
+  if (!lease_.IsValid()) co_await lease_.WaitUntilValid();
+  co_return version;
+}
+
+void LockRequests::StoreOutcome(RequestId request_id, Result<Version> outcome) {
+  Waiter& waiter = waiters_.at(request_id);
+  const bool is_orphaned =
+      outcome == Fail(Status::kCancelled) && !handles_.Contains(waiter.handle_id);
+  waiter.outcome = is_orphaned ? Fail(Status::kRangeNotLocked) : outcome;
+  waiter.wait = nullptr;
+  if (waiter.outcome_arrival != nullptr) waiter.outcome_arrival->NotifyAll();
+  session_.change.NotifyAll();
+}
+
+Task<Result<Version>> LockRequests::TakeOutcome(RequestId request_id) {
+  waiters_.at(request_id).has_request = true;
+  if (!waiters_.at(request_id).outcome) {
+    WaitQueue outcome_arrival(session_.environment.scheduler);
+    waiters_.at(request_id).outcome_arrival = &outcome_arrival;
+    co_await outcome_arrival.Wait();
+  }
+  do {
+    while (session_.is_quiesced) co_await session_.change.Wait();
+    if (!lease_.IsValid()) co_await lease_.WaitUntilValid();
+  } while (session_.is_quiesced);
+  const Result<Version> outcome = *waiters_.at(request_id).outcome;
+  waiters_.erase(request_id);
+  session_.change.NotifyAll();
+  co_return outcome;
+}
+
+// Releases one range at a time, because the lock count depends on how many precede a failure.
+Task<Result<Version>> LockRequests::Unlock(HandleId handle_id,
+                                           std::span<const files::LockElement> elements) {
+  if (elements.size() > session_.limits.max_range_count) {
+    co_return Fail(Status::kInsufficientResources);
+  }
+  const DurableHandlePointer durable = handles_.FindDurable(handle_id);
+  WorkQuota quota(session_.environment.scheduler, kBatchSize);
+  for (const files::LockElement& element : elements) {
+    if (element.flags != files::LockElement::kUnlock) co_return Fail(Status::kInvalidParameter);
+    // A handle that outlives this session must not keep only some of the ranges: a repetition of
+    // the request would fail at the first one.
+    const bool is_disconnected = durable && durable->claim != nullptr && session_.has_ended;
+    Result<Version> result;
+    do {  // For the same reason, only the first range can be withdrawn.
+      result = co_await (is_disconnected
+                             ? files_.ChangeLocks(*durable->handle, {&element, 1})
+                             : operations_.CallOnHandle(handle_id, &files::FileService::ChangeLocks,
+                                                        {&element, 1}, nullptr));
+    } while (IsWithdrawn(result) && &element != elements.data());
+    if (!result) co_return result;
+    handles_.AdjustLockCount(handle_id, -1);
+    if (quota.Consume()) co_await quota.Yield();
+  }
+  co_return Version{};
+}
+
+Task<Result<Version>> LockRequests::ChangeDurableLocks(DurableHandlePointer handle,
+                                                       Task<Result<Version>> change,
+                                                       std::span<const files::LockElement> elements,
+                                                       LockSequence sequence) {
+  auto& sequences = *handle->durability.mutable_lock_sequences();
+  const bool has_sequence = sequence.index != 0 && handle->durability.timeout() != 0;
+  if (const auto latest = sequences.find(sequence.index);
+      has_sequence && latest != sequences.end()) {
+    if (latest->second == sequence.number) {
+      session_.environment.counters.Increment("durable.replayed_locks");
+      co_await lease_.WaitUntilValid();
+      co_return Version{};
+    }
+    sequences.erase(latest);
+  }
+  ++handle->running_lock_request_count;
+  ++handle->unsequenced_request_count;
+  const Result<Version> version = co_await std::move(change);
+  --handle->unsequenced_request_count;
+  if (has_sequence && version) sequences[sequence.index] = sequence.number;
+  // A failed unlock can have released some of its ranges.
+  if (version != Fail(Status::kLockNotGranted)) {
+    co_await durable_table_.GetBackups().Synchronize(handle);
+    co_await lease_.WaitUntilValid();
+  } else {
+    durable_table_.GetBackups().Store(*handle);  // The request can have prevented an update.
+  }
+  // The client cannot receive this grant, and its repeated request would conflict with it.
+  if (version && !has_sequence && session_.attachment.link == nullptr && handle->claim != nullptr &&
+      elements.front().flags != files::LockElement::kUnlock) {
+    co_await UndoLocks(files_, *handle->handle, elements);
+    co_await durable_table_.GetBackups().Synchronize(handle);
+  }
+  --handle->running_lock_request_count;
+  co_return version;
+}
+
+void LockRequests::Cancel(RequestId request_id) {
+  const auto entry = waiters_.find(request_id);
+  if (entry != waiters_.end() && entry->second.wait != nullptr) entry->second.wait->Cancel();
+}
+
+bool LockRequests::HasImportedRequest(RequestId request_id) const {
+  const auto entry = waiters_.find(request_id);
+  return entry != waiters_.end() && !entry->second.has_request;
+}
+
+bool LockRequests::HasUndecidedRequest() const {
+  return files_.GetLockService().HasAbsentNode() &&
+         std::ranges::any_of(waiters_, [](const auto& entry) {
+           return !entry.second.is_queued && !entry.second.outcome;
+         });
+}
+
+std::vector<RequestId> LockRequests::GetQueuedRequests() const {
+  std::vector<RequestId> request_ids;
+  for (const auto& [request_id, waiter] : waiters_) {
+    if (waiter.is_queued) request_ids.push_back(request_id);
+  }
+  return request_ids;
+}
+
+Task<> LockRequests::CancelOrphanedWaiters() {
+  std::vector<RequestId> request_ids;
+  for (const auto& [request_id, waiter] : waiters_) {
+    if (!handles_.Contains(waiter.handle_id)) request_ids.push_back(request_id);
+  }
+  // Latest first: cancelling a waiter can grant those behind it.
+  std::ranges::sort(request_ids, std::greater());
+  WorkQuota quota(session_.environment.scheduler, kBatchSize);
+  for (const RequestId request_id : request_ids) {
+    Cancel(request_id);
+    if (quota.Consume()) co_await quota.Yield();
+  }
+  const auto is_in_progress = [this](RequestId request_id) {
+    const auto entry = waiters_.find(request_id);
+    return entry != waiters_.end() && (entry->second.has_request || !entry->second.outcome);
+  };
+  for (const RequestId request_id : request_ids) {
+    while (is_in_progress(request_id)) co_await session_.change.Wait();
+  }
+}
+
+void LockRequests::ImportOutcome(RequestId request_id, HandleId handle_id,
+                                 Result<Version> outcome) {
+  waiters_[request_id] = {.handle_id = handle_id, .has_request = false, .outcome = outcome};
+}
+
+Task<> LockRequests::ImportWaiter(
+    RequestId request_id, HandleId handle_id,
+    Function<Task<Result<Version>>(records::LockWait& wait)> continuation) {
+  records::LockWait wait(std::nullopt, [&] { waiters_.at(request_id).is_queued = true; });
+  waiters_[request_id] = {.wait = &wait, .handle_id = handle_id, .has_request = false};
+  handles_.AdjustLockCount(handle_id, 1);
+  const Result<Version> outcome = co_await continuation(wait);
+  if (!outcome) handles_.AdjustLockCount(handle_id, -1);
+  StoreOutcome(request_id, outcome);
+}
+
+}  // namespace godwit::sessions

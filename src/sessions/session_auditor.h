@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string_view>
+
+#include "sessions/handle_table.h"
+#include "sessions/session_state.h"
+#include "sessions/tree_table.h"
+
+namespace godwit::sessions {
+
+// Creates and records the audit events of one session.
+class SessionAuditor {
+ public:
+  SessionAuditor(const SessionState& session, AccessPolicy& policy, const TreeTable& trees,
+                 const HandleTable& handles)
+      : session_(session), policy_(policy), trees_(trees), handles_(handles) {}
+
+  audit::Event MakeEvent(std::string_view type) const;
+  audit::Event MakeEvent(std::string_view type, TreeId tree_id, std::string_view path) const;
+  audit::Event MakeEvent(std::string_view type, HandleId handle_id) const;
+  void RecordEvent(audit::Event event) { policy_.RecordEvent(std::move(event)); }
+  // Records `event` if the change may have taken effect. Returns the status for the client.
+  Status RecordChange(audit::Event&& event, Status status);
+
+ private:
+  const SessionState& session_;
+  AccessPolicy& policy_;
+  const TreeTable& trees_;
+  const HandleTable& handles_;
+};
+
+}  // namespace godwit::sessions

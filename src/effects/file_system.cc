@@ -50,6 +50,19 @@ SystemResult<> RenameByLink(FileSystem& file_system, Descriptor directory, const
   return unlinked;
 }
 
+void FileSystem::RunConcurrently(std::size_t call_count, IndexedCall call) {
+  const auto run_call = [&](FileSystem& file_system, std::size_t index) {
+    file_system.SetCredentials(std::nullopt);
+    call(file_system, index);
+  };
+  if (dispatcher_ && call_count > 1) {
+    dispatcher_(call_count, run_call);
+  } else {
+    for (std::size_t index = 0; index < call_count; ++index) run_call(*this, index);
+  }
+  SetCredentials(std::nullopt);
+}
+
 SystemResult<IoMode> SelectUncachedIoMode(FileSystem& file_system, Descriptor directory,
                                           const std::string& path, IoMode io_mode) {
   const auto mount = file_system.GetMountInfo(directory);

@@ -11,6 +11,8 @@
 #include <utility>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "base/file_time.h"
 #include "base/status.h"
 #include "base/time.h"
@@ -133,7 +135,19 @@ inline constexpr std::size_t kMaxExtendedAttributeSize = std::size_t{64} << 10;
 // which would deny that its name exists; it fails with ESTALE instead.
 class FileSystem {
  public:
+  using IndexedCall = absl::FunctionRef<void(FileSystem&, std::size_t index)>;
+  using Dispatcher = std::function<void(std::size_t call_count, IndexedCall call)>;
+
   virtual ~FileSystem() = default;
+
+  // Runs `call` once for each index below `call_count`, and returns when all have completed. On
+  // slow storage they overlap, and otherwise they can run one after the other in any order. Each
+  // may run on another thread, so it uses only the FileSystem that it receives, and returns nothing
+  // that refers to that, such as a ScopedDescriptor. Each starts with the daemon's credentials, and
+  // so does the rest of the job.
+  void RunConcurrently(std::size_t call_count, IndexedCall call);
+  // For the Storage that owns this object. Without a dispatcher, the calls do not overlap.
+  void SetDispatcher(Dispatcher dispatcher) { dispatcher_ = std::move(dispatcher); }
 
   // The remaining calls of this job check permissions as `credentials`, and create files that it
   // owns; nullopt selects the daemon's own, with which every job starts. Has no effect in a daemon
@@ -246,6 +260,9 @@ class FileSystem {
   virtual SystemResult<> RenameFile(Descriptor directory, const std::string& name,
                                     Descriptor new_directory, const std::string& new_name,
                                     RenameMode mode = RenameMode::kReplace) = 0;
+
+ private:
+  Dispatcher dispatcher_;
 };
 
 // Returns `io_mode`, or kBuffered if `directory` is on a local file system or on one that rejects

@@ -14,7 +14,9 @@ class FiberStorage::Worker {
         simulation_(storage.simulation_),
         file_system_(simulation_.GetVolume(), storage.descriptors_, storage.self_,
                      [this](const FileCall& call) { AdmitCall(call); }),
-        fiber_([this] { RunJobs(); }) {}
+        fiber_([this] { RunJobs(); }) {
+    file_system_.SetDispatcher(std::bind_front(&Worker::DispatchCalls, this));
+  }
 
   ~Worker() {
     GODWIT_CHECK(!is_running_, "a job cannot crash its own process; use Process::Kill");
@@ -53,11 +55,25 @@ class FiberStorage::Worker {
       WaitUntilRunnable();
       file_system_.SetCredentials(std::nullopt);
       std::exchange(job_, nullptr)(file_system_);
-      storage_.loop_.Post(std::move(completion_));
+      if (completion_) storage_.loop_.Post(std::move(completion_));
       storage_.idle_workers_.push_back(this);
       is_in_job_ = false;
       fiber_.Suspend();
     }
+  }
+
+  void DispatchCalls(std::size_t call_count, FileSystem::IndexedCall call) {
+    std::size_t running_count = call_count;
+    for (std::size_t index = 1; index < call_count; ++index) {
+      const auto run_call = [&, index](FileSystem& file_system) {
+        call(file_system, index);
+        if (--running_count == 0) ScheduleResume();
+      };
+      storage_.TakeIdleWorker().StartJob(run_call, nullptr);
+    }
+    call(file_system_, 0);
+    if (--running_count > 0) fiber_.Suspend();
+    WaitUntilRunnable();
   }
 
   void AdmitCall(const FileCall& call) {
@@ -116,12 +132,14 @@ FiberStorage::~FiberStorage() {
 }
 
 void FiberStorage::Submit(Job job, Callback completion) {
-  if (is_stopped_) return;
-  if (idle_workers_.empty()) {
-    idle_workers_.push_back(workers_.emplace_back(std::make_unique<Worker>(*this)).get());
-  }
-  idle_workers_.back()->StartJob(std::move(job), std::move(completion));
+  if (!is_stopped_) TakeIdleWorker().StartJob(std::move(job), std::move(completion));
+}
+
+FiberStorage::Worker& FiberStorage::TakeIdleWorker() {
+  if (idle_workers_.empty()) return *workers_.emplace_back(std::make_unique<Worker>(*this));
+  Worker& worker = *idle_workers_.back();
   idle_workers_.pop_back();
+  return worker;
 }
 
 void FiberStorage::SetLeaseExpiry(Time expiry) {

@@ -48,6 +48,7 @@ class FiberStorage final : public Storage {
  private:
   class Worker;
 
+  Worker& TakeIdleWorker();
   void ReportIfDrained();
 
   Simulation& simulation_;

@@ -1,6 +1,7 @@
 #include "platform/storage/thread_pool_storage.h"
 
 #include <algorithm>
+#include <latch>
 #include <thread>
 
 #include <boost/container/static_vector.hpp>
@@ -8,6 +9,7 @@
 #include <unistd.h>
 
 #include "base/check.h"
+#include "platform/runtime/clock.h"
 #include "platform/storage/limited_file_system.h"
 
 namespace godwit::platform {
@@ -17,6 +19,29 @@ constexpr Duration kIdleTimeout = 30s;
 constexpr std::size_t kFanOut = 2;
 // If the jobs do not block, the running threads finish them before more have woken.
 constexpr std::size_t kMaxWakingCount = 8;
+// Faster calls end before a helper has woken.
+constexpr Duration kMinOverlappedCallDuration = 50us;
+constexpr std::size_t kThreadsPerHelper = 8;
+
+// The calls of one FileSystem::RunConcurrently. A helper can start after all have completed.
+struct CallGroup {
+  CallGroup(std::size_t count, FileSystem::IndexedCall indexed_call)
+      : call_count(count), call(indexed_call), completion(static_cast<std::ptrdiff_t>(count)) {}
+
+  // Returns false if all calls have started.
+  bool RunNextCall(FileSystem& file_system) {
+    const std::size_t index = next_index++;
+    if (index >= call_count) return false;
+    call(file_system, index);
+    completion.count_down();
+    return true;
+  }
+
+  const std::size_t call_count;
+  const FileSystem::IndexedCall call;
+  std::atomic<std::size_t> next_index = 0;
+  std::latch completion;
+};
 
 }  // namespace
 
@@ -57,7 +82,7 @@ void ThreadPoolStorage::WakeThreadsAndUnlock(std::unique_lock<std::mutex>& lock,
       threads.push_back(std::move(idle_threads_.back()));
       idle_threads_.pop_back();
       threads.back()->is_woken = true;
-    } else if (thread_count_ < max_thread_count_) {
+    } else if (thread_count_ < max_thread_count_ + helper_count_) {
       threads.emplace_back();
       ++thread_count_;
     } else {
@@ -87,6 +112,8 @@ void ThreadPoolStorage::RunThread() {
   // Explicit, because a long job can create files by other means, as SQLite does.
   const Credentials daemon_credentials{geteuid(), getegid()};
   file_system->SetCredentials(daemon_credentials);
+  file_system->SetDispatcher(
+      std::bind_front(&ThreadPoolStorage::DispatchCalls, this, std::ref(*file_system)));
   const auto self = std::make_shared<IdleThread>();
   std::unique_lock lock(mutex_);
   --waking_count_;
@@ -97,12 +124,42 @@ void ThreadPoolStorage::RunThread() {
     WakeThreadsAndUnlock(lock, kFanOut);
     work->job(*file_system);
     file_system->SetCredentials(daemon_credentials);
+    const bool is_helper = !work->completion;
     // The job's captures belong to the loop, so they are destroyed there.
-    loop_.Post([work = std::move(work)] { work->completion(); });
+    if (!is_helper) loop_.Post([work = std::move(work)] { work->completion(); });
     lock.lock();
+    helper_count_ -= is_helper ? 1 : 0;
   }
   --thread_count_;
   thread_exit_.notify_one();
+}
+
+void ThreadPoolStorage::DispatchCalls(FileSystem& file_system, std::size_t call_count,
+                                      FileSystem::IndexedCall call) {
+  const auto group = std::make_shared<CallGroup>(call_count, call);
+  if (call_duration_.load() >= kMinOverlappedCallDuration) {
+    const auto run_calls = [group](FileSystem& own) {
+      while (group->RunNextCall(own)) {
+      }
+    };
+    std::unique_lock lock(mutex_);
+    const std::size_t max_helper_count = max_thread_count_ / kThreadsPerHelper;
+    for (std::size_t count = 1; count < call_count && helper_count_ < max_helper_count; ++count) {
+      short_queue_.push_front(std::make_unique<Work>(run_calls, nullptr, JobLength::kShort));
+      ++helper_count_;
+    }
+    WakeThreadsAndUnlock(lock, kFanOut);
+  }
+  const Time start_time = ReadBootClock();
+  if (group->RunNextCall(file_system)) {
+    // One slow call suffices to start the helpers, and about 16 fast ones stop them.
+    const Duration duration =
+        std::min(ReadBootClock() - start_time, 8 * kMinOverlappedCallDuration);
+    call_duration_ = (7 * call_duration_.load() + duration) / 8;
+  }
+  while (group->RunNextCall(file_system)) {
+  }
+  group->completion.wait();
 }
 
 bool ThreadPoolStorage::WaitForWork(std::unique_lock<std::mutex>& lock,

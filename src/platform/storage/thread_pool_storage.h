@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <memory>
@@ -20,6 +21,9 @@ namespace godwit::platform {
 // and leaves others behind first wakes up to two successors. A blocked job therefore delays no
 // other, up to the thread limit, and n jobs that all block have their threads after log(n) wake-ups
 // in a row. Short jobs, for which a client usually waits, precede a burst of long ones.
+//
+// For FileSystem::RunConcurrently, a job queues *helpers*, which precede all jobs. The job and its
+// helpers each take the next call that has not started, so the job never waits for a free thread.
 class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
  public:
   // See CreateLimitedFileSystem for `lease_guard` and `limiter`.
@@ -39,7 +43,7 @@ class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
  private:
   struct Work {
     Job job;
-    Callback completion;
+    Callback completion;  // Null for a helper.
     JobLength length;
   };
 
@@ -54,6 +58,7 @@ class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
   void WakeThreadsAndUnlock(std::unique_lock<std::mutex>& lock, std::size_t max_count);
   void StartThread();
   void RunThread();
+  void DispatchCalls(FileSystem& file_system, std::size_t call_count, FileSystem::IndexedCall call);
   // Returns false if the thread is to exit.
   bool WaitForWork(std::unique_lock<std::mutex>& lock, const std::shared_ptr<IdleThread>& self);
 
@@ -62,6 +67,7 @@ class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
   CallLimiter* const limiter_;
   const std::size_t max_thread_count_;
   std::vector<std::unique_ptr<Work>> submitted_work_;
+  std::atomic<Duration> call_duration_{};  // A moving average of those in DispatchCalls.
 
   std::mutex mutex_;  // Guards the members below.
   std::deque<std::unique_ptr<Work>> short_queue_;
@@ -69,6 +75,8 @@ class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
   // A stack, so that the thread with the most recent cache contents runs and the surplus expires.
   std::vector<std::shared_ptr<IdleThread>> idle_threads_;
   std::size_t thread_count_ = 0;
+  // Queued or running. Each raises the thread limit, so that blocked ones take no job's thread.
+  std::size_t helper_count_ = 0;
   std::size_t waking_count_ = 0;  // Threads that were woken or started, and have not run yet.
   bool is_stopping_ = false;
   std::condition_variable thread_exit_;

@@ -1,9 +1,11 @@
 #include "platform/storage/thread_pool_storage.h"
 
 #include <future>
+#include <latch>
 
 #include <gtest/gtest.h>
 
+#include "effects/concurrent_calls.h"
 #include "unit/platform/fixtures.h"
 
 namespace godwit::platform {
@@ -64,6 +66,58 @@ TEST_F(ThreadPoolStorageTest, BlockedFileDelaysNoNeighboringInodeOfAnotherVolume
   EXPECT_TRUE(WaitForCompletions(1));
   release.set_value();
   EXPECT_TRUE(WaitForCompletions(kBlockedJobCount + 1));
+}
+
+void RunSlowCalls(FileSystem& file_system) {
+  file_system.RunConcurrently(2,
+                              [](FileSystem&, std::size_t) { std::this_thread::sleep_for(1ms); });
+}
+
+TEST_F(ThreadPoolStorageTest, CallsOverlapOnceOneWasSlow) {
+  Submit([](FileSystem& file_system) {
+    RunSlowCalls(file_system);
+    constexpr int kCallCount = 12;
+    std::latch arrivals(kCallCount);
+    file_system.RunConcurrently(kCallCount,
+                                [&](FileSystem&, std::size_t) { arrivals.arrive_and_wait(); });
+  });
+  EXPECT_TRUE(WaitForCompletions(1));
+}
+
+TEST_F(ThreadPoolStorageTest, ConcurrentCallsStartWithTheDaemonsCredentials) {
+  Submit([](FileSystem& file_system) {
+    const auto swap_user = [](FileSystem& own) {
+      const std::uint32_t uid = own.GetUserId();
+      own.SetCredentials(Credentials{1001, 1001});
+      return uid;
+    };
+    swap_user(file_system);
+    EXPECT_EQ(CallConcurrently(file_system, swap_user, swap_user),
+              std::tuple(geteuid(), geteuid()));
+    EXPECT_EQ(file_system.GetUserId(), geteuid());
+  });
+  EXPECT_TRUE(WaitForCompletions(1));
+}
+
+TEST_F(ThreadPoolStorageTest, BlockedConcurrentCallsTakeNoOtherJobsThread) {
+  ThreadPoolStorage pool(loop, nullptr, /*max_thread_count=*/16);
+  std::promise<void> release;
+  const std::shared_future<void> released = release.get_future();
+  std::atomic<int> blocked_count = 0;
+  const auto block_calls = [&](FileSystem& file_system) {
+    RunSlowCalls(file_system);
+    file_system.RunConcurrently(100, [&](FileSystem&, std::size_t) {
+      ++blocked_count;
+      released.wait();
+    });
+  };
+  for (int index = 0; index < 15; ++index) pool.Submit(block_calls, [this] { ++completion_count; });
+  EXPECT_TRUE(RunUntil(loop, [&] { return blocked_count >= 15; }));
+  pool.Submit(RunSlowCalls, [this] { ++completion_count; });
+  EXPECT_TRUE(WaitForCompletions(1));
+  release.set_value();
+  EXPECT_TRUE(WaitForCompletions(16));
+  EXPECT_EQ(blocked_count, 1500);
 }
 
 TEST_F(ThreadPoolStorageTest, ShortJobsPrecedeQueuedLongOnes) {

@@ -469,6 +469,7 @@ FileMetadata SimulatedFileSystem::ReadMetadata(Inode& inode) const {
   FileMetadata metadata = inode.metadata;
   // Differs between hosts and between mounts, like st_dev.
   metadata.device = 100 + ToInteger(caller_.id) + 10'000 * volume_.mount_numbers_[caller_.id];
+  if (inode.has_constant_times) metadata.modification_time = metadata.change_time = WallTime();
   metadata.size = inode.data.size();
   metadata.allocated_size = (metadata.size + kBlockSize - 1) / kBlockSize * kBlockSize;
   return metadata;

@@ -99,6 +99,9 @@ struct Inode {
   WriteHistory write_history;
   int open_count = 0;
   bool is_locked = false;
+  // Its times are reported as the epoch. On CephFS, a host whose clock is behind changes a file
+  // without advancing its change time.
+  bool has_constant_times = false;
 };
 
 // The state of the shared storage. Processes reach it through SimulatedFileSystem.

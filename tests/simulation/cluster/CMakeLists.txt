@@ -18,6 +18,7 @@ godwit_add_library(cluster_simulation
     lock_workload.cc
     name_workload.cc
     overwrite_workload.cc
+    part_workload.cc
     queue_workload.cc
     run.cc
     scenario.cc

@@ -13,7 +13,9 @@ class CacheWorkload final : public Workload {
       : cluster_(cluster), simulation_(cluster.GetSimulation()), random_(simulation_.GetRandom()) {
     for (int index = random_.DrawOneOf({1, 3, 10}); index > 0; --index) {
       const CacheModel& model = models_.emplace_back(cluster, fmt::format("cached-{}", index));
-      simulation_.GetVolume().WriteFile(GetStoragePath(model.GetPath()), "");
+      const std::string path = GetStoragePath(model.GetPath());
+      simulation_.GetVolume().WriteFile(path, "");
+      simulation_.GetVolume().FindInode(path)->has_constant_times = random_.DrawBool(0.5);
     }
   }
 

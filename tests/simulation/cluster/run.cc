@@ -27,8 +27,8 @@ class Run {
     }
     for (const auto create_workload :
          {CreateCacheWorkload, CreateLockWorkload, CreateCounterWorkload, CreateDocumentWorkload,
-          CreateNameWorkload, CreateOverwriteWorkload, CreateTransactionWorkload,
-          CreateTreeWorkload, CreateWatchWorkload}) {
+          CreateNameWorkload, CreateOverwriteWorkload, CreatePartWorkload,
+          CreateTransactionWorkload, CreateTreeWorkload, CreateWatchWorkload}) {
       if (random_.DrawBool(0.4)) workloads_.push_back(create_workload(cluster_));
     }
     if (workloads_.empty()) workloads_.push_back(CreateLockWorkload(cluster_));

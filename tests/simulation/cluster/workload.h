@@ -38,6 +38,10 @@ std::unique_ptr<Workload> CreateCounterWorkload(Cluster& cluster);
 // reports a late one.
 std::unique_ptr<Workload> CreateOverwriteWorkload(Cluster& cluster);
 
+// Readers that deny writing get the content that the storage has, after writes that leave the
+// times of the file unchanged, and after direct changes.
+std::unique_ptr<Workload> CreatePartWorkload(Cluster& cluster);
+
 // Saves by renaming a temporary file. Readers get a complete version that no save has superseded.
 std::unique_ptr<Workload> CreateDocumentWorkload(Cluster& cluster);
 

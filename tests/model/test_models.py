@@ -39,6 +39,11 @@ MUTATIONS = {
     "delegation": [
         "NO_RECALL", "RETURN_WITHOUT_GRANT", "RELEASE_OVERTAKES_RETURN",
         "DELEGATION_SURVIVES_FREEZE"],
+    "data_cache": [
+        "NO_VERIFICATION", "VERIFICATION_OUTLASTS_PERIOD", "LOAD_OUTLASTS_PERIOD",
+        "STAMP_REPLACED_UNDER_DATA", "STAMP_CONFIRMED_DURING_CLAIM", "STAMP_SURVIVES_RECORD",
+        "PERIOD_SURVIVES_CLOSE", "PERIOD_SURVIVES_BREAK", "PERIOD_SURVIVES_LOCAL_WRITE",
+        "PERIOD_DURING_LOCAL_WRITE"],
     "hand_off": [
         "CANCELLED_SUCCESSOR_ACCEPTS", "NO_REPORT", "PENDING_REQUEST_IGNORED",
         "UNANSWERED_RELEASE_IGNORED", "SUCCESSORS_SURVIVE_FREEZE"],
@@ -117,6 +122,7 @@ def run_verifier(directory, model, definitions):
     ("withdrawal", []),
     ("deletion", []),
     ("delegation", []),
+    ("data_cache", []),
     ("hand_off", ["LOCK_COUNT=3", "EVENT_COUNT=2"]),
     ("hand_off", ["LOCK_COUNT=4", "EVENT_COUNT=1"]),
     ("withheld_grant", []),

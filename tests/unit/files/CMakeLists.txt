@@ -5,6 +5,7 @@ godwit_add_test(files
     concurrency_test.cc
     delete_test.cc
     descriptor_budget_test.cc
+    direct_change_test.cc
     directory_test.cc
     durability_test.cc
     file_cluster.cc

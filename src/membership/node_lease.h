@@ -15,7 +15,7 @@ namespace godwit::membership {
 // dead. An answer that depends on cluster state is sent only after a check made after the state
 // was read:
 //
-//   if (!lease.IsValid()) co_await lease.WaitUntilValid();
+//   if (!lease.CanAnswerAtOnce()) co_await lease.WaitUntilValid();
 //
 // The boot clock of a paused virtual machine can stop, so the lease also ends by the wall clock.
 // Where both can stop, only the storage can tell: each check then awaits a *confirmation*, which
@@ -29,8 +29,8 @@ class NodeLease {
 
   void RequireConfirmations(Confirmer confirmer) { confirmer_ = std::move(confirmer); }
 
-  // Returns true if an answer needs no wait, which is never so if confirmations are required.
-  bool IsValid() const { return !confirmer_ && HasTimeLeft(); }
+  bool NeedsConfirmations() const { return confirmer_ != nullptr; }
+  bool CanAnswerAtOnce() const { return !NeedsConfirmations() && HasTimeLeft(); }
   Task<> WaitUntilValid() {
     // The checks that begin during one confirmation share the next.
     const std::uint64_t required_count = confirmer_ ? started_count_ + 1 : 0;

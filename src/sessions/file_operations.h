@@ -76,7 +76,7 @@ class FileOperations {
         operation.GetShare().written_byte_count += std::get<1>(std::tie(arguments...)).size();
       }
     }
-    if (!lease_.IsValid()) co_await lease_.WaitUntilValid();
+    if (!lease_.CanAnswerAtOnce()) co_await lease_.WaitUntilValid();
     co_return result;
   }
 
@@ -93,7 +93,7 @@ class FileOperations {
     Value result =
         co_await withdrawer_.RunWithdrawable((files_.*method)(**tree, arguments...), tree_id);
     operation.Complete();
-    if (!lease_.IsValid()) co_await lease_.WaitUntilValid();
+    if (!lease_.CanAnswerAtOnce()) co_await lease_.WaitUntilValid();
     co_return result;
   }
 

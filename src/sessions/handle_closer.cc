@@ -122,7 +122,7 @@ Task<Status> HandleCloser::Close(HandleId handle_id, bool is_withdrawable) {
   // Otherwise the tree's disconnection has relied on this close.
   if (IsWithdrawn(status)) status = co_await files_.Close(handle);
   operation.Complete();
-  if (!lease_.IsValid()) co_await lease_.WaitUntilValid();
+  if (!lease_.CanAnswerAtOnce()) co_await lease_.WaitUntilValid();
   co_return status;
 }
 

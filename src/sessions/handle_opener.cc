@@ -99,7 +99,7 @@ Task<Result<OpenedFile>> HandleOpener::Open(TreeId tree_id, std::string_view pat
     grant_id = co_await files_.GetCacheOwners().PrepareGrant(*opened, lease);
   // Nothing revokes this deletion, and the close can happen on another node, without a client.
   if (opened && deletion) auditor_.RecordEvent(*std::move(deletion));
-  if (!lease_.IsValid()) co_await lease_.WaitUntilValid();
+  if (!lease_.CanAnswerAtOnce()) co_await lease_.WaitUntilValid();
 
   const bool is_connected = trees_.Contains(tree_id);
   if (!opened) {

@@ -18,7 +18,7 @@ Task<bool> LeaseConfirmer::PublishUse(Duration send_time) {
 
 Task<Duration> LeaseConfirmer::Confirm(Duration send_time) {
   Duration remaining_time = MeasureLease(send_time);
-  if (remaining_time == Duration{}) {
+  if (remaining_time == Duration{} || lease_.NeedsConfirmations()) {
     co_await lease_.WaitUntilValid();
     remaining_time = MeasureLease(send_time);
   }

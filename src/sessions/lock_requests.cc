@@ -75,7 +75,7 @@ Task<Result<Version>> LockRequests::Lock(HandleId handle_id,
     StoreOutcome(wait_options->request_id, version);
     co_return co_await TakeOutcome(wait_options->request_id);
   }
-  if (!lease_.IsValid()) co_await lease_.WaitUntilValid();
+  if (!lease_.CanAnswerAtOnce()) co_await lease_.WaitUntilValid();
   co_return version;
 }
 
@@ -98,7 +98,7 @@ Task<Result<Version>> LockRequests::TakeOutcome(RequestId request_id) {
   }
   do {
     while (session_.is_quiesced) co_await session_.change.Wait();
-    if (!lease_.IsValid()) co_await lease_.WaitUntilValid();
+    if (!lease_.CanAnswerAtOnce()) co_await lease_.WaitUntilValid();
   } while (session_.is_quiesced);
   const Result<Version> outcome = *waiters_.at(request_id).outcome;
   waiters_.erase(request_id);

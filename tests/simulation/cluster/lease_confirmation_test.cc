@@ -77,6 +77,18 @@ TEST_F(LeaseConfirmationTest, RequestThatAwaitsThePauseGetsNoAnswer) {
   EXPECT_THAT(cluster_->GetViolations(), testing::IsEmpty());
 }
 
+// Its answer would tell the client that its locks are safe for three more seconds.
+TEST_F(LeaseConfirmationTest, EchoThatAwaitsThePauseGetsNoAnswer) {
+  StartCluster(/*needs_confirmations=*/true);
+  PauseDaemon();
+  proto::Request request;
+  request.mutable_echo();
+  Future response(session_->Call(request));
+  AwaitResumption();
+  EXPECT_EQ(Status{response.GetResult().status()}, Status::kSessionLost);
+  EXPECT_THAT(cluster_->GetViolations(), testing::IsEmpty());
+}
+
 TEST_F(LeaseConfirmationTest, UnconfirmedAnswerAfterThePauseIsAViolation) {
   StartCluster(/*needs_confirmations=*/false);
   PauseDaemon();

@@ -25,10 +25,10 @@ class NodeLeaseTest : public testing::Test {
 
 TEST_F(NodeLeaseTest, ForwardStepShortensTheLeaseUntilTheNextRenewal) {
   StepWallClock(1s);
-  EXPECT_TRUE(lease_.IsValid());
+  EXPECT_TRUE(lease_.CanAnswerAtOnce());
   EXPECT_EQ(lease_.GetRemainingTime(), kLeaseDuration - 1s);
   StepWallClock(kLeaseDuration - 1s);
-  EXPECT_FALSE(lease_.IsValid());
+  EXPECT_FALSE(lease_.CanAnswerAtOnce());
   EXPECT_FALSE(lease_.HasExpired());
   RenewLease();
   EXPECT_EQ(lease_.GetRemainingTime(), kLeaseDuration);
@@ -36,22 +36,22 @@ TEST_F(NodeLeaseTest, ForwardStepShortensTheLeaseUntilTheNextRenewal) {
 
 TEST_F(NodeLeaseTest, BackwardStepNeitherEndsNorExtendsTheLease) {
   StepWallClock(-3600s);
-  EXPECT_TRUE(lease_.IsValid());
+  EXPECT_TRUE(lease_.CanAnswerAtOnce());
   simulation_.RunFor(kLeaseDuration);
-  EXPECT_FALSE(lease_.IsValid());
+  EXPECT_FALSE(lease_.CanAnswerAtOnce());
 }
 
 TEST_F(NodeLeaseTest, EarlierBackwardStepDoesNotHideAForwardStep) {
   StepWallClock(-3600s);
   RenewLease();
   StepWallClock(kLeaseDuration);
-  EXPECT_FALSE(lease_.IsValid());
+  EXPECT_FALSE(lease_.CanAnswerAtOnce());
 }
 
 TEST_F(NodeLeaseTest, CheckAwaitsAConfirmationThatBeginsAfterIt) {
   std::vector<Callback> confirmations;
   lease_.RequireConfirmations([&](Callback done) { confirmations.push_back(std::move(done)); });
-  EXPECT_FALSE(lease_.IsValid());
+  EXPECT_FALSE(lease_.CanAnswerAtOnce());
   int answer_count = 0;
   const auto answer = [&]() -> Task<> {
     co_await lease_.WaitUntilValid();

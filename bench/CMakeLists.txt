@@ -37,6 +37,8 @@ godwit_add_executable(godwit-bench
     workloads/first_listing.cc
     workloads/hold.cc
     workloads/locking.cc
+    workloads/logon_storm.cc
+    workloads/noisy_neighbor.cc
     workloads/office_peak.cc
     workloads/persistent.cc
     workloads/replay.cc

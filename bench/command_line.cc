@@ -54,6 +54,10 @@ constexpr Parameter kConcurrentSaveRate{"--save-rate", &Options::saves_per_secon
                                         "Saves per second by further clients, as in save-storm"};
 constexpr Parameter kAssemblyUsers{"--assembly-users", &Options::assembly_user_count, 0, 1'000'000,
                                    "Further clients, which run assembly-storm after the warm-up"};
+constexpr Parameter kNeighborClients{"--neighbor-clients", &Options::neighbor_client_count, 1, 1000,
+                                     "The neighbor's connections"};
+constexpr Parameter kNeighborFiles{"--neighbor-files", &Options::neighbor_file_count, 1, kMaxCount,
+                                   "Files that the neighbor scans"};
 
 using Defaults = std::vector<std::pair<Parameter, std::uint32_t>>;
 
@@ -76,12 +80,19 @@ std::vector<WorkloadDefinition> GetWorkloadDefinitions() {
   office_peak.insert(office_peak.end(), {{kConcurrentSaveRate, 0}, {kAssemblyUsers, 0}});
   auto recovery = office;
   recovery.emplace_back(kRecords, 2'000'000);
+  auto noisy_neighbor = office;
+  noisy_neighbor.insert(noisy_neighbor.end(),
+                        {{kNeighborClients, 1}, {kNeighborFiles, 1'000'000}, {kQueueDepth, 64}});
   // clang-format off
   return {
       {"office-peak", "An office's mix of requests, at a fixed rate", MakeOfficePeak, office_peak},
       {"failover", "A node fails during office-peak", FailureCommand{}, office},
       {"recovery", "A node fails during office-peak, with many records held", FailureCommand{},
        recovery},
+      {"noisy-neighbor", "One user overloads a node during the second half of office-peak",
+       MakeNoisyNeighbor, noisy_neighbor, 20s},
+      {"logon-storm", "All desktops log on at once, or those of nodes that crash", StormCommand{},
+       office, 15s},
       {"hot-file", "Clients lock and unlock their own ranges of one file", MakeHotFile,
        {{kClients, 800}, {kHeldRanges, 0}}},
       {"hot-open", "Clients open and close one file", MakeHotOpen,
@@ -126,15 +137,24 @@ void AddSecondsOption(CLI::App& command, const std::string& name, Duration& dura
       ->default_str(std::to_string(default_duration / 1s));
 }
 
+// The first choice must be the default of what `set_value` sets.
+template <typename Value>
+void AddChoiceOption(CLI::App& command, const std::string& name,
+                     const std::vector<std::pair<std::string, Value>>& choices,
+                     std::function<void(Value)> set_value, const std::string& description) {
+  const std::map<std::string, Value> values(choices.begin(), choices.end());
+  command
+      .add_option_function<std::string>(
+          name, [=](const std::string& choice) { set_value(values.at(choice)); }, description)
+      ->check(CLI::IsMember(values))
+      ->default_str(choices.front().first);
+}
+
 void AddFailureOptions(CLI::App& command, CommandLine& result) {
-  const std::map<std::string, int> signals = {
-      {"kill", SIGKILL}, {"pause", SIGSTOP}, {"external", 0}, {"none", 0}};
-  const auto set_fault = [&result, signals](const std::string& name) {
-    std::get<FailureCommand>(result.command).signal_number = signals.at(name);
-  };
-  command.add_option_function<std::string>("--fault", set_fault, "How the node fails")
-      ->check(CLI::IsMember(signals))
-      ->default_str("kill");
+  AddChoiceOption<int>(
+      command, "--fault", {{"kill", SIGKILL}, {"pause", SIGSTOP}, {"external", 0}, {"none", 0}},
+      [&result](int number) { std::get<FailureCommand>(result.command).signal_number = number; },
+      "How the node fails");
   command.add_option_function<std::uint32_t>(
       "--failed-node",
       [&result](std::uint32_t id) { std::get<FailureCommand>(result.command).failed_node_id = id; },
@@ -171,6 +191,7 @@ void AddWorkloadCommand(CLI::App& run, const WorkloadDefinition& workload, Comma
   command.preparse_callback([&result, workload](std::size_t /*argument_count*/) {
     result.command = workload.command;
     result.options.duration = workload.duration;
+    if (IsWorkload(workload.command, MakeNoisyNeighbor)) result.options.noise = Noise::kFlood;
     for (const auto& [parameter, value] : workload.defaults) {
       result.options.*parameter.field = value;
     }
@@ -189,7 +210,23 @@ void AddWorkloadCommand(CLI::App& run, const WorkloadDefinition& workload, Comma
   const bool is_failure = std::holds_alternative<FailureCommand>(workload.command);
   const bool is_save_storm = IsWorkload(workload.command, MakeSaveStorm);
   if (is_failure) AddFailureOptions(command, result);
-  if (is_failure || is_save_storm || IsWorkload(workload.command, MakeOfficePeak)) {
+  const bool is_storm = std::holds_alternative<StormCommand>(workload.command);
+  if (is_storm) {
+    AddChoiceOption<std::uint32_t>(
+        command, "--event", {{"logon", 0}, {"crash", 3}, {"restart", 1}},
+        [&result](std::uint32_t stride) { result.command = StormCommand{stride}; },
+        "All log on, a third of the nodes are killed, or all nodes are");
+  }
+  const bool is_noisy = IsWorkload(workload.command, MakeNoisyNeighbor);
+  if (is_noisy) {
+    AddChoiceOption<Noise>(
+        command, "--noise",
+        {{"flood", Noise::kFlood}, {"bulk", Noise::kBulk}, {"scan", Noise::kScan}},
+        [&result](Noise noise) { result.options.noise = noise; }, "What the neighbor does");
+  }
+  if (is_storm || is_noisy) {
+    AddTreeOption(command, result, /*is_always_deep=*/true);
+  } else if (is_failure || is_save_storm || IsWorkload(workload.command, MakeOfficePeak)) {
     AddTreeOption(command, result, /*is_always_deep=*/is_save_storm);
   }
   if (IsWorkload(workload.command, MakeSharedDatabase)) {
@@ -274,12 +311,18 @@ CommandLine ParseCommandLine(int argc, char** argv) {
   if (result.protocol == Protocol::kSmb && IsWorkload(result.command, MakePersistent)) {
     ExitWithError("--protocol smb is invalid for `persistent`; SMB has no transactions");
   }
-  const bool needs_cluster = std::holds_alternative<FailureCommand>(result.command) ||
-                             std::holds_alternative<HoldCommand>(result.command) ||
-                             result.share_directory == "";
+  // Only SMB clients have users of their own.
+  const bool needs_users = std::holds_alternative<StormCommand>(result.command) ||
+                           IsWorkload(result.command, MakeNoisyNeighbor);
+  if (needs_users) result.protocol = Protocol::kSmb;
+  const bool needs_cluster =
+      needs_users || std::holds_alternative<FailureCommand>(result.command) ||
+      std::holds_alternative<HoldCommand>(result.command) || result.share_directory == "";
   if (!result.smb_servers.empty() && needs_cluster) {
     ExitWithError(
-        "--smb-server needs a --share-directory, and excludes `failover`, `recovery` and `hold`");
+        "--smb-server needs a --share-directory, and excludes `failover`, `recovery`, "
+        "`logon-storm`, "
+        "`noisy-neighbor` and `hold`");
   }
   return result;
 }

@@ -28,8 +28,13 @@ struct FailureCommand {
   int signal_number = SIGKILL;                  // Zero leaves the fault to someone else.
 };
 
-using Command =
-    std::variant<WorkloadFactory, RooflineProtocol, ReplayCommand, HoldCommand, FailureCommand>;
+struct StormCommand {
+  // The nodes whose index is a multiple of this are killed. Zero: all clients log on instead.
+  std::uint32_t node_stride = 0;
+};
+
+using Command = std::variant<WorkloadFactory, RooflineProtocol, ReplayCommand, HoldCommand,
+                             FailureCommand, StormCommand>;
 
 enum class Protocol : std::uint8_t { kNative, kSmb };
 

@@ -153,6 +153,8 @@ bool EvaluateRun(const WorkloadRun& run, const RunResult& result, const Target& 
   if (target.smb) {
     report["timeout_count"] = result.timeout_count;
     report["durable_percent"] = GetDurablePercent(measurement);
+    report["reclaimed_handle_count"] = result.reclaimed_handle_count;
+    report["unreclaimed_handle_count"] = result.unreclaimed_handle_count;
   }
   run.workload.AddResults(measurement, report);
   return PrintFindings(measurement.history, run.workload, result, check, recovery_times);
@@ -205,9 +207,38 @@ int MeasureWorkload(const CommandLine& command_line,
   return 0;
 }
 
-int RunCommand(const CommandLine& command_line, WorkloadFactory make_workload) {
-  return MeasureWorkload(command_line, LoadConfigurationUnlessForeign(command_line),
-                         *make_workload(command_line.options));
+void SetNodeCount(const client::Configuration& configuration, WorkloadOptions& options) {
+  options.node_count =
+      std::max(static_cast<std::uint32_t>(configuration.node_addresses.size()), 1U);
+}
+
+int RunCommand(CommandLine command_line, WorkloadFactory make_workload) {
+  const auto configuration = LoadConfigurationUnlessForeign(command_line);
+  if (configuration) SetNodeCount(*configuration, command_line.options);
+  return MeasureWorkload(command_line, configuration, *make_workload(command_line.options));
+}
+
+int RunCommand(CommandLine command_line, StormCommand storm) {
+  const client::Configuration configuration = LoadConfiguration(command_line);
+  SetNodeCount(configuration, command_line.options);
+  Callback inject_fault;
+  if (storm.node_stride > 0) {
+    const proto::ClusterStatusResponse status = QueryClusterStatus(configuration);
+    std::vector<Callback> senders;
+    std::uint32_t node_index = 0;
+    for (const auto& node : status.nodes()) {
+      if (configuration.node_addresses.contains(static_cast<NodeId>(node.id())) &&
+          node_index++ % storm.node_stride == 0) {
+        senders.push_back(MakeSignalSender(configuration, node, SIGKILL));
+      }
+    }
+    inject_fault = [senders = std::move(senders)]() mutable {
+      for (Callback& send_signal : senders) send_signal();
+    };
+  }
+  return MeasureWorkload(
+      command_line, configuration,
+      *MakeLogonStorm(command_line.options, storm.node_stride, std::move(inject_fault)));
 }
 
 int RunCommand(const CommandLine& command_line, const ReplayCommand& replay) {

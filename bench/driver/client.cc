@@ -39,8 +39,8 @@ Task<> Client::SleepUntil(Timestamp time) {
 }
 
 Task<> Client::ScheduleRequest(Timestamp time) {
+  if (const Timestamp now = Clock::now(); now < time) co_await SleepFor(context_.loop, time - now);
   scheduled_time_ = std::max(time, wait_end_time_);
-  return SleepUntil(time);
 }
 
 void Client::RecordUnsentRequest(OperationKind kind, Timestamp scheduled_time) {
@@ -166,9 +166,7 @@ Task<Status> Client::Rename(Path path, Path new_path, bool is_replacing) {
 }
 
 Task<> Client::Echo() {
-  const auto scheduled_time = std::exchange(scheduled_time_, std::nullopt);
   Operation operation = StartOperation(OperationKind::kEcho, kNoPath);
-  scheduled_time_ = scheduled_time;
   RecordOperation(operation, co_await session_->Echo());
 }
 

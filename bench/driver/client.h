@@ -57,9 +57,10 @@ class Client {
   std::uint32_t GetIndex() const { return index_; }
   std::uint32_t GetLostSessionCount() const { return session_->GetLossCount(); }
   std::uint32_t GetTimeoutCount() const { return session_->GetTimeoutCount(); }
+  ReclaimCounts GetReclaimCounts() const { return session_->GetReclaimCounts(); }
 
   bool IsOpen(Handle handle) const {
-    return handle.remote.id != 0 && handle.remote.epoch == session_->GetEpoch();
+    return handle.remote.id != 0 && session_->IsOpen(handle.remote);
   }
 
   Status GetOpenStatus(Handle handle) const { return context_.history[handle.open].status; }
@@ -88,7 +89,6 @@ class Client {
   Task<> List(Path path, std::optional<ExpectedNames> expected_names = {});
   Task<> Delete(Path path);
   Task<Status> Rename(Path path, Path new_path, bool is_replacing);
-  // Ignores the schedule, so it can run beside the client's other requests.
   Task<> Echo();
 
   // These two require the native protocol. Without `expected_value`, the commit has no comparison.

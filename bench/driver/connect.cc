@@ -25,28 +25,29 @@ Task<std::unique_ptr<client::Session>> ConnectSession(platform::EventLoop& loop,
 
 Task<std::unique_ptr<ProtocolSession>> ConnectClient(platform::EventLoop& loop,
                                                      const Target& target, std::uint32_t client_id,
-                                                     bool will_reconnect) {
+                                                     ClientOptions options) {
   if (!target.smb) {
     co_return MakeNativeSession(
         co_await ConnectSession(loop, target.configuration.value(), client_id));
   }
-  const auto& [servers, users, password, open_options] = *target.smb;
+  const auto& [servers, users, separate_user, password, open_options] = *target.smb;
   // The sum spreads each user's clients over the servers even if the counts have a common factor.
-  const std::string& user = users[(client_id + client_id / users.size()) % users.size()];
+  const std::string& user = options.has_separate_user
+                                ? separate_user
+                                : users[(client_id + client_id / users.size()) % users.size()];
   const auto create_channel = [&loop, endpoints = std::span(servers)](std::size_t index) {
     return std::make_shared<SmbChannel>(loop, endpoints[index]);
   };
   auto connector = std::make_unique<SmbConnector>(loop, servers.size(), create_channel, client_id,
                                                   SmbCredentials{user, password});
-  if (const Status status = co_await connector->Connect(); status != Status::kSuccess) {
+  const Status status =
+      options.is_logon_deferred ? Status::kSuccess : co_await connector->Connect();
+  if (status != Status::kSuccess) {
     ExitWithError(fmt::format("cannot start an SMB session of user={} on {}: {}", user,
                               servers[client_id % servers.size()].ToString(),
                               GetStatusName(status)));
   }
-  // The client reclaims no durable handle, so the server would keep its locks until the timeout.
-  co_return MakeSmbSession(
-      loop, std::move(connector),
-      {open_options.requests_lease, open_options.requests_durability && !will_reconnect});
+  co_return MakeSmbSession(loop, std::move(connector), open_options);
 }
 
 }  // namespace godwit::bench

@@ -16,7 +16,8 @@ namespace godwit::bench {
 struct SmbAccess {
   std::vector<platform::Endpoint> servers;  // In the order of the configuration's nodes.
   std::vector<std::string> users;
-  std::string password;  // Of every user.
+  std::string separate_user;  // See Workload::HasOwnUser.
+  std::string password;       // Of every user.
   SmbOpenOptions open_options;
 };
 
@@ -27,6 +28,11 @@ struct Target {
   std::optional<SmbAccess> smb;  // If present, the workload's clients use it.
 };
 
+struct ClientOptions {
+  bool has_separate_user = false;
+  bool is_logon_deferred = false;  // Until its first request.
+};
+
 // Both start a session on node `client_id` modulo the node count, and exit the program on failure.
 // The first uses any node without `client_id`, or if the configuration lists none.
 Task<std::unique_ptr<client::Session>> ConnectSession(platform::EventLoop& loop,
@@ -34,6 +40,6 @@ Task<std::unique_ptr<client::Session>> ConnectSession(platform::EventLoop& loop,
                                                       std::optional<std::uint32_t> client_id = {});
 Task<std::unique_ptr<ProtocolSession>> ConnectClient(platform::EventLoop& loop,
                                                      const Target& target, std::uint32_t client_id,
-                                                     bool will_reconnect = false);
+                                                     ClientOptions options = {});
 
 }  // namespace godwit::bench

@@ -48,7 +48,7 @@ std::vector<std::optional<Client>> ConnectClients(const Workload& workload, cons
     clients[position].emplace(
         context, index,
         co_await ConnectClient(context.loop, target, workload.GetClientId(index),
-                               workload.WillReconnect(index)));
+                               {workload.HasOwnUser(), workload.IsLogonMeasured()}));
   };
   RunTasks(context.loop, clients.size(), connect, kMaxConcurrentLogons);
   return clients;
@@ -106,6 +106,8 @@ std::vector<RunResult> RunWorkloads(std::span<const WorkloadRun> runs, const Tar
     for (const auto& client : clients) {
       result.lost_session_count += client->GetLostSessionCount();
       result.timeout_count += client->GetTimeoutCount();
+      result.reclaimed_handle_count += client->GetReclaimCounts().granted_count;
+      result.unreclaimed_handle_count += client->GetReclaimCounts().refused_count;
       if (workload.WillReconnect(client->GetIndex())) continue;
       result.unexpected_loss_count += client->GetLostSessionCount();
     }
@@ -128,6 +130,8 @@ std::vector<RunResult> RunWorkloads(std::span<const WorkloadRun> runs, const Tar
     const RunResult& result = worker_results[index];
     RunResult& total = totals[workers[index].run_index];
     total.timeout_count += result.timeout_count;
+    total.reclaimed_handle_count += result.reclaimed_handle_count;
+    total.unreclaimed_handle_count += result.unreclaimed_handle_count;
     total.lost_session_count += result.lost_session_count;
     total.unexpected_loss_count += result.unexpected_loss_count;
     total.max_worker_cpu_percent =

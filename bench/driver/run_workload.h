@@ -21,7 +21,9 @@ struct RunResult {
   std::size_t lost_session_count = 0;
   std::size_t unexpected_loss_count = 0;  // See Workload::WillReconnect.
   std::size_t timeout_count = 0;          // See ProtocolSession::GetTimeoutCount.
-  double max_worker_cpu_percent = 0;      // Of one core, while the clients ran.
+  std::size_t reclaimed_handle_count = 0;
+  std::size_t unreclaimed_handle_count = 0;
+  double max_worker_cpu_percent = 0;  // Of one core, while the clients ran.
 };
 
 // Connects and prepares the clients of each workload in its own worker processes, and starts all

@@ -29,6 +29,11 @@ class Workload : public DataSet {
   // Any other client fails the run if it loses its session.
   virtual bool WillReconnect(std::uint32_t /*client_index*/) const { return false; }
 
+  // Both need SMB. If true, a client logs on with its first request, instead of before Prepare.
+  virtual bool IsLogonMeasured() const { return false; }
+  // If true, all clients are of one user, who has no client in another workload.
+  virtual bool HasOwnUser() const { return false; }
+
   // The number of concurrent calls of Prepare, and then of Run, for each client.
   virtual std::uint32_t GetQueueDepth() const { return 1; }
 

@@ -37,6 +37,12 @@ struct LockOptions {
   Callback queued_handler;  // Runs if the request has to wait, when it has its queue position.
 };
 
+// Of the durable handles that SMB clients had when they lost their sessions.
+struct ReclaimCounts {
+  std::size_t granted_count = 0;
+  std::size_t refused_count = 0;
+};
+
 // The operations of a workload on the share kShareName, in one wire protocol. Paths have slashes.
 // Requests can overlap. One that the server answers with kRetry is repeated. If the node fails, the
 // requests in progress get kSessionLost, and later ones go to another node.
@@ -44,8 +50,10 @@ class ProtocolSession {
  public:
   virtual ~ProtocolSession() = default;
 
-  // Increases when the session is lost, which ends all of its handles.
+  // Increases when the session is lost, which ends its handles unless they are durable.
   virtual std::uint32_t GetEpoch() const = 0;
+  virtual bool IsOpen(RemoteHandle handle) const { return handle.epoch == GetEpoch(); }
+  virtual ReclaimCounts GetReclaimCounts() const { return {}; }
   virtual std::uint32_t GetLossCount() const = 0;
   // Counts the SMB requests that got kRetry, or no response in time.
   virtual std::uint32_t GetTimeoutCount() const { return 0; }
@@ -54,7 +62,7 @@ class ProtocolSession {
 
   virtual Task<OpenAnswer> Open(std::string path, OpenMode mode) = 0;
 
-  // These require a handle of the current epoch.
+  // These require IsOpen(handle).
   virtual Task<Status> Close(RemoteHandle handle) = 0;
   // Returns kCancelled if the client, not the server, has enforced the timeout.
   virtual Task<Status> Lock(RemoteHandle handle, LockOptions options) = 0;

@@ -10,6 +10,8 @@ namespace {
 // Both for a reconnection and for a request that gets kRetry.
 constexpr Duration kRetryTimeout = 60s;
 constexpr Duration kRetryDelay = 10ms;
+// The delay between logons doubles up to this.
+constexpr Duration kMaxLogonDelay = 640ms;
 
 bool HasStatus(const SmbResponses& responses, Status status) {
   return std::ranges::find(responses, status, &SmbResponse::status) != responses.end();
@@ -26,13 +28,17 @@ SmbConnector::SmbConnector(Scheduler& scheduler, std::size_t server_count,
       client_id_(client_id),
       credentials_(std::move(credentials)),
       server_index_(client_id % server_count),
-      channel_(create_channel_(server_index_)),
       reconnection_end_(scheduler) {}
+
+Task<Status> SmbConnector::Connect() {
+  channel_ = create_channel_(server_index_);
+  return LogOn(*channel_);
+}
 
 Task<SmbResponses> SmbConnector::ExecuteCompound(SmbCompound compound,
                                                  SmbChannel::InterimHandler interim_handler,
                                                  Duration max_wait) {
-  if (IsLost()) co_await Reconnect();
+  if (!channel_ || IsLost()) co_await AwaitSession();
   const std::shared_ptr<SmbChannel> channel = channel_;
   bool has_timed_out = false;
   const auto count_timeout = [&] { timeout_count_ += std::exchange(has_timed_out, true) ? 0 : 1; };
@@ -65,20 +71,27 @@ Task<Status> SmbConnector::LogOn(SmbChannel& channel) {
   co_return co_await channel.ConnectShare(credentials_, kShareName);
 }
 
-Task<> SmbConnector::Reconnect() {
+Task<> SmbConnector::AwaitSession() {
+  if (channel_ && !IsLost()) co_return;
   if (std::exchange(is_reconnecting_, true)) co_return co_await reconnection_end_.Wait();
   // The clients of one server spread over all the others.
-  server_index_ += client_id_ / server_count_ % std::max<std::size_t>(server_count_ - 1, 1);
-  for (const Time deadline = scheduler_.GetTime() + kRetryTimeout;
-       scheduler_.GetTime() < deadline;) {
-    server_index_ = (server_index_ + 1) % server_count_;
+  if (channel_)
+    server_index_ += 1 + client_id_ / server_count_ % std::max<std::size_t>(server_count_ - 1, 1);
+  const Time deadline = scheduler_.GetTime() + kRetryTimeout;
+  for (Duration delay = kRetryDelay;; delay = std::min(2 * delay, kMaxLogonDelay)) {
+    server_index_ %= server_count_;
     auto channel = create_channel_(server_index_);
-    if (co_await LogOn(*channel) == Status::kSuccess) {
+    if (channel_) channel->ContinueClient(*channel_);
+    const bool has_session = co_await LogOn(*channel) == Status::kSuccess;
+    if (has_session && channel_ && reconnection_handler_) co_await reconnection_handler_(*channel);
+    if (has_session || scheduler_.GetTime() >= deadline) {
+      if (!has_session) channel->Close();
+      replaced_count_ += channel_ ? 1 : 0;
       channel_ = std::move(channel);
-      ++replaced_count_;
       break;
     }
-    co_await SleepFor(scheduler_, kRetryDelay);
+    ++server_index_;
+    co_await SleepFor(scheduler_, delay);
   }
   is_reconnecting_ = false;
   reconnection_end_.NotifyAll();

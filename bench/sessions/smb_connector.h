@@ -20,11 +20,17 @@ class SmbConnector {
   SmbConnector(Scheduler& scheduler, std::size_t server_count, ChannelFactory create_channel,
                std::uint32_t client_id, SmbCredentials credentials);
 
-  // Starts the first session.
-  Task<Status> Connect() { return LogOn(*channel_); }
+  // Starts the first session. Otherwise the first request does.
+  Task<Status> Connect();
+  // `handler` runs on each later session, before its other requests.
+  void SetReconnectionHandler(Function<Task<>(SmbChannel&)> handler) {
+    reconnection_handler_ = std::move(handler);
+  }
+  // Completes when there is a session, or after a timeout.
+  Task<> AwaitSession();
 
   std::uint32_t GetLossCount() const { return replaced_count_ + (IsLost() ? 1 : 0); }
-  bool IsLost() const { return channel_->IsClosed(); }
+  bool IsLost() const { return channel_ && channel_->IsClosed(); }
   // Counts the compounds that got kRetry, or no response in time.
   std::uint32_t GetTimeoutCount() const { return timeout_count_; }
 
@@ -37,7 +43,6 @@ class SmbConnector {
 
  private:
   Task<Status> LogOn(SmbChannel& channel);
-  Task<> Reconnect();
 
   Scheduler& scheduler_;
   std::size_t server_count_;
@@ -45,7 +50,9 @@ class SmbConnector {
   std::uint32_t client_id_;
   SmbCredentials credentials_;
   std::size_t server_index_;
-  std::shared_ptr<SmbChannel> channel_;  // Its requests in progress share it.
+  // Null before the first session. Its requests in progress share it.
+  std::shared_ptr<SmbChannel> channel_;
+  Function<Task<>(SmbChannel&)> reconnection_handler_;
   std::uint32_t replaced_count_ = 0;
   std::uint32_t timeout_count_ = 0;
   bool is_reconnecting_ = false;

@@ -78,9 +78,22 @@ struct DurabilityRequest {
   smb::Guid create_guid;
 };
 
+// MS-SMB2 2.2.13.2.12. It replaces DurabilityRequest.
+struct ReconnectionRequest {
+  CreateContext context{.next_offset = sizeof(ReconnectionRequest),
+                        .data_offset = sizeof(CreateContext),
+                        .data_size = sizeof(smb::FileId) + sizeof(smb::Guid) + sizeof(Le32),
+                        .padded_name = {"DH2C"}};
+  smb::FileId file_id;
+  smb::Guid create_guid;
+  Le32 flags;
+  Le32 padding;
+};
+
 struct CachingRequest {
   std::optional<smb::Guid> lease_key;
-  std::optional<smb::Guid> create_guid;  // Of a durable handle.
+  std::optional<smb::Guid> create_guid;    // Of a durable handle.
+  std::optional<smb::FileId> previous_id;  // Of that handle, to reclaim it.
 };
 
 smb::Guid MakeGuid(std::uint64_t first_word, std::uint64_t second_word) {
@@ -94,7 +107,10 @@ smb::Guid MakeLeaseKey(const std::string& path, std::uint64_t salt) {
 
 std::string EncodeCreateContexts(const CachingRequest& caching) {
   std::string bytes;
-  if (caching.create_guid) {
+  if (caching.previous_id) {
+    smb::AppendStructure(bytes, ReconnectionRequest{.file_id = *caching.previous_id,
+                                                    .create_guid = caching.create_guid.value()});
+  } else if (caching.create_guid) {
     smb::AppendStructure(bytes, DurabilityRequest{.create_guid = *caching.create_guid});
   }
   if (caching.lease_key) {
@@ -116,8 +132,6 @@ bool HasCreateContext(const SmbResponse& response, std::string_view name) {
   }
   return false;
 }
-
-smb::FileId ConvertHandle(RemoteHandle handle) { return {handle.persistent_id, handle.id}; }
 
 std::string EncodePath(std::string path) {
   std::ranges::replace(path, '/', '\\');
@@ -155,8 +169,8 @@ SmbCompound MakeCreate(std::string path, OpenMode mode, std::uint32_t options = 
   return {Command::kCreate, request, payload.append(contexts)};
 }
 
-SmbCompound MakeLock(RemoteHandle handle, Range range, std::uint32_t flags) {
-  return {Command::kLock, smb::LockRequest{.element_count = 1, .file_id = ConvertHandle(handle)},
+SmbCompound MakeLock(smb::FileId file_id, Range range, std::uint32_t flags) {
+  return {Command::kLock, smb::LockRequest{.element_count = 1, .file_id = file_id},
           GetBytes(smb::LockRequestElement{range.offset, range.length, flags})};
 }
 
@@ -193,17 +207,23 @@ Status FindFirstFailure(const SmbResponses& responses) {
 class SmbSession final : public ProtocolSession {
  public:
   SmbSession(Scheduler& scheduler, std::unique_ptr<SmbConnector> connector, SmbOpenOptions options)
-      : scheduler_(scheduler), connector_(std::move(connector)), options_(options) {}
+      : scheduler_(scheduler), connector_(std::move(connector)), options_(options) {
+    connector_->SetReconnectionHandler(std::bind_front(&SmbSession::ReclaimHandles, this));
+  }
 
   std::uint32_t GetEpoch() const override { return GetLossCount(); }
+  bool IsOpen(RemoteHandle handle) const override {
+    return handle.epoch == GetEpoch() || durable_handles_.contains(GetKey(handle));
+  }
+  ReclaimCounts GetReclaimCounts() const override { return reclaim_counts_; }
   std::uint32_t GetLossCount() const override { return connector_->GetLossCount(); }
   std::uint32_t GetTimeoutCount() const override { return connector_->GetTimeoutCount(); }
 
   Task<OpenAnswer> Open(std::string path, OpenMode mode) override {
     // The connection can be lost between the response and the continuation of this task.
     const std::uint32_t epoch = GetEpoch();
+    CachingRequest caching;
     const auto send_create = [&](std::uint64_t key_salt) {
-      CachingRequest caching;
       if (options_.requests_lease && (mode.access & kReadWriteAccess) != 0) {
         caching.lease_key = MakeLeaseKey(path, key_salt);
         if (options_.requests_durability)
@@ -219,18 +239,26 @@ class SmbSession final : public ProtocolSession {
     const auto body = responses[0].GetBody<smb::CreateResponse>();
     const RemoteHandle handle{body.file_id.volatile_id, body.file_id.persistent_id, epoch};
     const bool is_durable = HasCreateContext(responses[0], "DH2Q");
-    if (is_durable) durable_handles_[handle.id] = handle;
+    caching.previous_id = body.file_id;
+    if (is_durable && epoch == GetEpoch())
+      durable_handles_[GetKey(handle)] = {std::move(path), mode, caching};
     co_return OpenAnswer{Status::kSuccess, handle, body.action == kCreatedAction, is_durable};
   }
 
   Task<Status> Close(RemoteHandle handle) override {
-    durable_handles_.erase(handle.id);
-    return Execute({Command::kClose, smb::CloseRequest{.flags = smb::CloseRequest::kQueryAttributes,
-                                                       .file_id = ConvertHandle(handle)}});
+    const auto file_id = co_await FindFileId(handle);
+    if (!file_id) co_return file_id.error();
+    durable_handles_.erase(GetKey(handle));
+    co_return co_await Execute(
+        {Command::kClose,
+         smb::CloseRequest{.flags = smb::CloseRequest::kQueryAttributes, .file_id = *file_id}});
   }
 
   // SMB has no lock timeout, so the client cancels a request that waits for too long.
   Task<Status> Lock(RemoteHandle handle, LockOptions options) override {
+    const auto file_id = co_await FindFileId(handle);
+    if (!file_id) co_return file_id.error();
+    const std::uint32_t epoch = GetEpoch();
     const std::uint32_t flags =
         (options.is_exclusive ? LockElement::kExclusive : LockElement::kShared) |
         (options.timeout_ms == 0 ? LockElement::kFailImmediately : 0);
@@ -239,21 +267,25 @@ class SmbSession final : public ProtocolSession {
     const auto handle_interim = [&](const smb::Header& header) {
       if (options.timeout_ms == 0) return;  // The request is only slow.
       options.queued_handler();
-      timer.Start(deadline - scheduler_.GetTime(), [this, handle, header] {
-        if (handle.epoch == GetEpoch()) connector_->CancelRequest(header);
+      timer.Start(deadline - scheduler_.GetTime(), [this, epoch, header] {
+        if (epoch == GetEpoch()) connector_->CancelRequest(header);
       });
     };
     co_return FindFirstFailure(co_await connector_->ExecuteCompound(
-        MakeLock(handle, options.range, flags), handle_interim, options.timeout_ms * 1ms));
+        MakeLock(*file_id, options.range, flags), handle_interim, options.timeout_ms * 1ms));
   }
 
   Task<Status> Unlock(RemoteHandle handle, Range range) override {
-    return Execute(MakeLock(handle, range, LockElement::kUnlock));
+    const auto file_id = co_await FindFileId(handle);
+    if (!file_id) co_return file_id.error();
+    co_return co_await Execute(MakeLock(*file_id, range, LockElement::kUnlock));
   }
 
   Task<Result<std::string>> Read(RemoteHandle handle, Range range) override {
+    const auto file_id = co_await FindFileId(handle);
+    if (!file_id) co_return Fail(file_id.error());
     const smb::ReadRequest request{
-        .length = ToLe32(range.length), .offset = range.offset, .file_id = ConvertHandle(handle)};
+        .length = ToLe32(range.length), .offset = range.offset, .file_id = *file_id};
     // The request's structure_size includes one byte of payload.
     const SmbResponses responses = co_await connector_->ExecuteCompound(
         {Command::kRead, request, GetBytes(std::uint8_t{0}), range.length});
@@ -264,10 +296,12 @@ class SmbSession final : public ProtocolSession {
   }
 
   Task<Status> Write(RemoteHandle handle, std::uint64_t offset, std::string_view data) override {
+    const auto file_id = co_await FindFileId(handle);
+    if (!file_id) co_return file_id.error();
     const smb::WriteRequest request{
         .data = {kPayloadOffset<smb::WriteRequest>, ToLe32(data.size())},
         .offset = offset,
-        .file_id = ConvertHandle(handle)};
+        .file_id = *file_id};
     const SmbResponses responses =
         co_await connector_->ExecuteCompound({Command::kWrite, request, data});
     if (responses[0].status != Status::kSuccess) co_return responses[0].status;
@@ -276,7 +310,9 @@ class SmbSession final : public ProtocolSession {
   }
 
   Task<Status> Flush(RemoteHandle handle) override {
-    return Execute({Command::kFlush, smb::FlushRequest{.file_id = ConvertHandle(handle)}});
+    const auto file_id = co_await FindFileId(handle);
+    if (!file_id) co_return file_id.error();
+    co_return co_await Execute({Command::kFlush, smb::FlushRequest{.file_id = *file_id}});
   }
 
   Task<Result<std::uint64_t>> GetSize(std::string path) override {
@@ -345,14 +381,55 @@ class SmbSession final : public ProtocolSession {
 
   // Durable handles would outlive the session.
   Task<> LogOff() override {
-    for (const auto& [id, handle] : std::exchange(durable_handles_, {})) {
-      if (handle.epoch == GetEpoch()) std::ignore = co_await Close(handle);
+    while (!durable_handles_.empty() && !connector_->IsLost()) {
+      const auto [epoch, id] = durable_handles_.begin()->first;
+      std::ignore = co_await Close({.id = id, .epoch = epoch});
     }
     if (!connector_->IsLost())
       co_await connector_->ExecuteCompound({Command::kLogoff, smb::EmptyBody{}});
   }
 
  private:
+  using HandleKey = std::pair<std::uint32_t, std::uint64_t>;
+
+  struct DurableHandle {
+    std::string path;
+    OpenMode mode;
+    CachingRequest caching;  // Its `previous_id` is that of the latest session.
+  };
+
+  static HandleKey GetKey(RemoteHandle handle) { return {handle.epoch, handle.id}; }
+
+  Task<Result<smb::FileId>> FindFileId(RemoteHandle handle) {
+    if (connector_->IsLost()) co_await connector_->AwaitSession();
+    const auto durable = durable_handles_.find(GetKey(handle));
+    if (durable != durable_handles_.end()) co_return durable->second.caching.previous_id.value();
+    if (handle.epoch != GetEpoch()) co_return Fail(Status::kSessionLost);
+    co_return smb::FileId{handle.persistent_id, handle.id};
+  }
+
+  // No other request changes `durable_handles_` meanwhile, because each awaits the session.
+  Task<> ReclaimHandles(SmbChannel& channel) {
+    constexpr Duration kRetryDelay = 100ms;
+    const Time deadline = scheduler_.GetTime() + SmbConnector::kResponseTimeout;
+    for (auto entry = durable_handles_.begin(); entry != durable_handles_.end();) {
+      auto& [path, mode, caching] = entry->second;
+      const SmbResponses responses =
+          co_await channel.ExecuteCompound(MakeCreate(path, mode, 0, caching));
+      if (channel.IsClosed()) break;
+      if (responses[0].status == Status::kRetry && scheduler_.GetTime() < deadline) {
+        co_await SleepFor(scheduler_, kRetryDelay);
+      } else if (responses[0].status == Status::kSuccess) {
+        caching.previous_id = responses[0].GetBody<smb::CreateResponse>().file_id;
+        ++reclaim_counts_.granted_count;
+        ++entry;
+      } else {
+        ++reclaim_counts_.refused_count;
+        entry = durable_handles_.erase(entry);
+      }
+    }
+  }
+
   Task<Status> Execute(SmbCompound compound) {
     co_return FindFirstFailure(co_await connector_->ExecuteCompound(std::move(compound)));
   }
@@ -375,7 +452,8 @@ class SmbSession final : public ProtocolSession {
   const std::uint64_t guid_prefix_ =
       smb::ReadStructure<smb::Le64>(platform::GenerateRandomBytes(sizeof(smb::Le64))).value();
   std::uint64_t create_count_ = 0;
-  absl::btree_map<std::uint64_t, RemoteHandle> durable_handles_;  // By RemoteHandle::id.
+  absl::btree_map<HandleKey, DurableHandle> durable_handles_;
+  ReclaimCounts reclaim_counts_;
   std::uint64_t last_key_salt_ = 0;
 };
 

@@ -13,8 +13,7 @@ struct SmbOpenOptions {
   bool requests_durability = true;  // Has no effect without a lease.
 };
 
-// Sends each operation as a Windows client does; see docs/benchmarks.md. It reclaims no durable
-// handle of a lost session. Requires: `connector` is connected.
+// Sends each operation as a Windows client does; see docs/benchmarks.md.
 std::unique_ptr<ProtocolSession> MakeSmbSession(Scheduler& scheduler,
                                                 std::unique_ptr<SmbConnector> connector,
                                                 SmbOpenOptions options);

@@ -52,7 +52,10 @@ std::array<char, Size> GenerateRandomArray() {
 }  // namespace
 
 SmbChannel::SmbChannel(Scheduler& scheduler, ConnectionFactory create_connection)
-    : scheduler_(scheduler), connection_(create_connection(*this)), credit_arrival_(scheduler) {}
+    : scheduler_(scheduler),
+      connection_(create_connection(*this)),
+      client_guid_(GenerateRandomArray<sizeof(smb::Guid)>()),
+      credit_arrival_(scheduler) {}
 
 SmbChannel::SmbChannel(platform::EventLoop& loop, const platform::Endpoint& server,
                        const platform::ConnectionOptions& options)
@@ -186,9 +189,8 @@ Task<Status> SmbChannel::ExecuteAndStore(SmbCompound compound, Callback interim_
 }
 
 Task<Status> SmbChannel::Negotiate(bool is_guest) {
-  smb::NegotiateRequest request{.dialect_count = 1,
-                                .security_mode = smb::kSigningEnabled,
-                                .client_guid = GenerateRandomArray<sizeof(smb::Guid)>()};
+  smb::NegotiateRequest request{
+      .dialect_count = 1, .security_mode = smb::kSigningEnabled, .client_guid = client_guid_};
   if (is_guest) {
     co_return co_await ExecuteRequest(Command::kNegotiate, request,
                                       GetBytes(Le16(ToInteger(smb::Dialect::kSmb210))));
@@ -230,7 +232,8 @@ Task<Status> SmbChannel::LogOn(SmbCredentials credentials) {
 
 Task<Status> SmbChannel::SendToken(std::string_view token) {
   const smb::SessionSetupRequest request{
-      .token = {kPayloadOffset<smb::SessionSetupRequest>, ToLe16(token.size())}};
+      .token = {kPayloadOffset<smb::SessionSetupRequest>, ToLe16(token.size())},
+      .previous_session_id = previous_session_id_};
   return ExecuteRequest(Command::kSessionSetup, request, token);
 }
 

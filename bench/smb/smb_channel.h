@@ -34,6 +34,11 @@ class SmbChannel final : private platform::Connection::Handler {
   SmbChannel(platform::EventLoop& loop, const platform::Endpoint& server,
              const platform::ConnectionOptions& options = {});
 
+  // Makes this a new connection of the client of `previous`. Precedes ConnectShare.
+  void ContinueClient(const SmbChannel& previous) {
+    client_guid_ = previous.client_guid_;
+    previous_session_id_ = previous.session_id_;
+  }
   // Negotiates, logs on and connects to `share`. Precedes every other request.
   Task<Status> ConnectShare(SmbCredentials credentials, std::string_view share);
 
@@ -90,6 +95,8 @@ class SmbChannel final : private platform::Connection::Handler {
   bool is_closed_ = false;
   std::optional<smb::PreauthHash> preauth_hash_;  // Exists during a user's logon.
   std::optional<smb::MessageCipher> cipher_;
+  smb::Guid client_guid_;
+  smb::Le64 previous_session_id_ = 0;
   smb::Le64 session_id_ = 0;
   smb::Le32 tree_id_ = 0;
   std::uint64_t next_message_id_ = 0;

@@ -384,6 +384,7 @@ std::vector<ConcurrentWorkload> MakeConcurrentWorkloads(const WorkloadOptions& o
                                                         .warmup_duration = options.warmup_duration,
                                                         .duration = options.duration / 2})});
   }
+  if (options.noise != Noise::kNone) workloads.push_back({"neighbor", MakeNoise(options)});
   return workloads;
 }
 

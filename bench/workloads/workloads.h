@@ -23,8 +23,16 @@ std::unique_ptr<Workload> MakeSaveStorm(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeSharedDatabase(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeBulkIo(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakePersistent(const WorkloadOptions& options);
+// The office, and the user who runs beside it.
+std::unique_ptr<Workload> MakeNoisyNeighbor(const WorkloadOptions& options);
+std::unique_ptr<Workload> MakeNoise(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeReplay(Trace trace);
 std::unique_ptr<Workload> MakeHold(std::uint32_t record_count, std::uint32_t node_count);
+
+// The nodes whose index is a multiple of `node_stride` fail through `inject_fault`. Without that,
+// nobody is logged on at the start.
+std::unique_ptr<Workload> MakeLogonStorm(const WorkloadOptions& options, std::uint32_t node_stride,
+                                         Callback inject_fault);
 
 // The defaults of assembly-storm and save-storm, which also apply when they run beside office-peak.
 inline constexpr std::uint32_t kAssemblyPartCount = 300;
@@ -37,7 +45,7 @@ struct ConcurrentWorkload {
   std::unique_ptr<Workload> workload;
 };
 
-// Returns those that `saves_per_second` and `assembly_user_count` of `options` ask for.
+// Returns those that `saves_per_second`, `assembly_user_count` and `noise` of `options` ask for.
 std::vector<ConcurrentWorkload> MakeConcurrentWorkloads(const WorkloadOptions& options);
 
 // Makes SIGTERM and SIGINT end the workload of MakeHold, which otherwise runs forever.
@@ -88,6 +96,26 @@ class TimedWorkload : public Workload {
   }
 
   const WorkloadOptions options_;
+};
+
+// Runs office-peak, for a workload that adds to it.
+class OfficeExtension : public TimedWorkload {
+ public:
+  using TimedWorkload::TimedWorkload;
+
+  PathId GetPathCount() const override { return office_->GetPathCount(); }
+  std::string GetPath(PathId id) const override { return office_->GetPath(id); }
+  PathState GetInitialState(PathId id) const override { return office_->GetInitialState(id); }
+  std::string GetMarkerPath() const override { return office_->GetMarkerPath(); }
+
+  Task<> Prepare(Client& client) override { return office_->Prepare(client); }
+  Task<> Run(Client& client, Timestamp start_time) override {
+    return office_->Run(client, start_time);
+  }
+  Task<> CleanUp(Client& client) override { return office_->CleanUp(client); }
+
+ protected:
+  const std::unique_ptr<Workload> office_ = MakeOfficePeak(options_);
 };
 
 }  // namespace godwit::bench

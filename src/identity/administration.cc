@@ -56,6 +56,7 @@ Task<AdminResult> ListUsers(Registry& registry, const proto::UserListRequest& re
     entry.set_sid(user.sid());
     entry.set_is_administrator(user.is_administrator());
     entry.set_is_disabled(user.is_disabled());
+    if (user.has_limit()) *entry.mutable_limit() = user.limit();
     entry.set_uid(records.FindRecord(kMappingsBySid, user.sid()).value().uid());
     for (const proto::GroupRecord& group : GetGroups(records, user)) entry.add_groups(group.name());
     return entry.ByteSizeLong();

@@ -38,6 +38,11 @@ bool IdentityService::IsActive(const User& user) const {
   return user.IsGuest() || FindActiveUser(Records(dependencies_.databases.GetStore()), user);
 }
 
+proto::UserLimit IdentityService::GetUserLimit(const User& user) const {
+  const auto record = FindActiveUser(Records(dependencies_.databases.GetStore()), user);
+  return record ? record->limit() : proto::UserLimit();
+}
+
 Task<Result<ShareGrant>> IdentityService::AuthorizeShare(const User& user, std::string share_name) {
   auto grant = authorizer_.AuthorizeUser(co_await registry_.ReadRecords(), user, share_name);
   if (!grant) co_return grant;

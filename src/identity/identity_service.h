@@ -38,6 +38,8 @@ class IdentityService {
 
   // Returns false if this node has applied the user's removal or disabling.
   bool IsActive(const User& user) const;
+  // Returns what this node has applied.
+  proto::UserLimit GetUserLimit(const User& user) const;
 
   // Fails with kBadNetworkName or kAccessDenied.
   Task<Result<ShareGrant>> AuthorizeShare(const User& user, std::string share_name);

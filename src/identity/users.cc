@@ -56,6 +56,7 @@ RequestResult<> SetUser(Records& records, const proto::UserSetRequest& request,
   if (request.has_is_administrator()) user->set_is_administrator(request.is_administrator());
   if (request.has_is_disabled()) user->set_is_disabled(request.is_disabled());
   if (verifier) *user->mutable_password() = *verifier;
+  if (request.has_limit()) user->mutable_limit()->MergeFrom(request.limit());
   records.PutRecord(kUsers, user->name(), *user);
   if (!could_administer || CanAdminister(*user)) return {};
   return CheckAdministratorRemains(records, user->name());

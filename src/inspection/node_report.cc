@@ -12,6 +12,8 @@ namespace {
 
 // Far more than the merged answer has, so that it includes files whose requests are spread evenly.
 constexpr int kMaxHotFileCount = 1000;
+// Likewise, for each of the two orders: by requests and by bytes.
+constexpr std::size_t kMaxClientCount = 200;
 
 Report ReportAddresses(const Context& context) {
   std::map<std::string, std::uint64_t> session_counts;
@@ -65,11 +67,38 @@ void DescribeLoad(const Context& context,
   }
 }
 
+void DescribeTraffic(const sessions::TrafficProfile& profile, Report::Load& load) {
+  using Entry = sessions::TrafficProfile::value_type;
+  std::vector<const Entry*> entries;
+  for (const Entry& entry : profile) entries.push_back(&entry);
+  if (entries.size() > 2 * kMaxClientCount) {
+    const auto rest = entries.begin() + kMaxClientCount;
+    std::ranges::nth_element(entries, rest, std::greater(),
+                             [](const Entry* entry) { return entry->second.request_count; });
+    std::ranges::nth_element(rest, rest + kMaxClientCount, entries.end(), std::greater(),
+                             [](const Entry* entry) { return entry->second.transfer_byte_count; });
+    entries.resize(2 * kMaxClientCount);
+  }
+  for (const Entry* entry : entries) {
+    Report::ClientTraffic& client = *load.add_clients();
+    client.set_user(entry->first.first);
+    client.set_host(entry->first.second);
+    client.set_request_count(entry->second.request_count);
+    client.set_transfer_byte_count(entry->second.transfer_byte_count);
+    client.set_total_queue_us(entry->second.queue_time / 1us);
+  }
+}
+
 Task<Report> ReportHotFiles(const Context& context, Duration duration) {
   auto earlier_activities = ReadActivities(context);
+  sessions::RequestScheduler& scheduler = context.sessions.GetBudget()->GetScheduler();
+  sessions::TrafficRecording recording(scheduler);
   const auto profile = co_await context.files.GetProfiler().RecordProfile(duration);
   Report report;
-  DescribeLoad(context, std::move(earlier_activities), *report.add_loads());
+  Report::Load& load = *report.add_loads();
+  DescribeLoad(context, std::move(earlier_activities), load);
+  DescribeTraffic(recording.profile, load);
+  load.set_backlog_us(scheduler.GetBacklogAge() / 1us);
   for (const auto& [key, activity] : profile) {
     Report::HotFile& entry = *report.add_hot_files();
     entry.set_file_system_id(key.file_system_id);

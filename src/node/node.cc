@@ -135,6 +135,11 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
     sessions_.HandleIdentityChange();
     identities_.GetVolumes().HandleChange();
   });
+  sessions_.GetBudget()->GetScheduler().SetLimitFinder([this](const identity::User& user) {
+    const proto::UserLimit limit = identities_.GetUserLimit(user);
+    return sessions::UserLimit{limit.bytes_per_second(), limit.requests_per_second(),
+                               limit.concurrent_request_count()};
+  });
   files_.SetEvictedLinkFinder(std::bind_front(files::HasEvictedLinkBelow, std::ref(records_)));
   if (options.membership.needs_lease_confirmations) {
     lease_.RequireConfirmations([this](Callback completion) {

@@ -25,6 +25,7 @@ godwit_add_library(sessions
     request_withdrawer.cc
     requests/node_budget.cc
     requests/replay_log.cc
+    requests/request_scheduler.cc
     requests/request_window.cc
     session.cc
     session_auditor.cc

@@ -62,6 +62,7 @@ void SessionManager::HandleView(const cluster_log::View& view) {
 }
 
 void SessionManager::HandleIdentityChange() {
+  GetBudget()->GetScheduler().HandleLimitChange();
   std::vector<SessionPointer> revoked_sessions;
   for (const auto& [id, session] : sessions_) {
     if (!context_.policy.IsUserActive(session->GetUser())) revoked_sessions.push_back(session);

@@ -32,6 +32,7 @@ godwit_add_executable(godwit
     id_map_commands.cc
     import_commands.cc
     inspection.cc
+    limit_commands.cc
     local_file.cc
     lock_commands.cc
     main.cc

@@ -42,6 +42,19 @@ inline Task<Result<proto::AdminResponse, Error>> FetchShares(Context& context) {
       });
 }
 
+inline Task<Result<proto::AdminResponse, Error>> FetchUsers(Context& context) {
+  proto::AdminRequest first_request;
+  first_request.mutable_user_list();
+  return FetchAllPages(
+      context, first_request,
+      [](proto::AdminRequest& request, const proto::AdminResponse& response) {
+        const auto& page = response.user_list();
+        if (!page.has_more()) return false;
+        request.mutable_user_list()->set_start_after(page.users().rbegin()->name());
+        return true;
+      });
+}
+
 inline Task<Result<proto::AdminResponse, Error>> FetchGroups(Context& context) {
   proto::AdminRequest first_request;
   first_request.mutable_group_list();

@@ -18,6 +18,7 @@ void AddConfigurationCommands(Command root);
 void AddCertificateCommands(Command root);
 void AddClusterCommands(Command root);
 void AddUserCommands(Command root);
+void AddLimitCommands(Command root);
 void AddUserImportCommand(Command user);
 void AddGroupCommands(Command root);
 void AddDomainCommands(Command root);

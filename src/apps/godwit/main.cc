@@ -19,6 +19,7 @@ void AddCommands(Command root) {
   AddCertificateCommands(root);
   AddClusterCommands(root);
   AddUserCommands(root);
+  AddLimitCommands(root);
   AddGroupCommands(root);
   AddDomainCommands(root);
   AddIdMapCommands(root);

@@ -65,7 +65,8 @@ std::vector<const char*> AddTotalColumns(std::vector<const char*> columns) {
 
 Section BuildNodeSection(const proto::ClusterStatusResponse& status, const Report& report,
                          double seconds) {
-  Section section{"nodes", AddTotalColumns({"node", "state", "sessions", "handles", "waiters"})};
+  Section section{
+      "nodes", AddTotalColumns({"node", "state", "sessions", "handles", "waiters", "backlog_ms"})};
   std::map<std::uint32_t, Report::Load> loads;
   for (const Report::Load& load : report.loads()) loads[load.node_id()] = load;
   for (const auto& node : status.nodes()) {
@@ -73,7 +74,8 @@ Section BuildNodeSection(const proto::ClusterStatusResponse& status, const Repor
     Totals totals;
     for (const Report::Activity& activity : load.activities()) totals.AddActivity(activity);
     section.rows.push_back(totals.ExtendRow(
-        {node.id(), node.state(), load.session_count(), load.handle_count(), load.waiter_count()},
+        {node.id(), node.state(), load.session_count(), load.handle_count(), load.waiter_count(),
+         Round(static_cast<double>(load.backlog_us()) / 1000)},
         seconds));
   }
   return section;
@@ -93,6 +95,37 @@ Section BuildShareSection(const Report& report, double seconds) {
   for (const auto& [name, share] : shares) {
     if (section.rows.size() < kMaxRowCount)
       section.rows.push_back(share.ExtendRow({name}, seconds));
+  }
+  return section;
+}
+
+// Groups by user or by host. A request counts like a transfer of 64 KiB in the order.
+Section BuildTrafficSection(Section section, const Report& report, double seconds,
+                            const std::string& (Report::ClientTraffic::*get_key)() const) {
+  struct Traffic {
+    double request_count = 0;
+    double mib = 0;
+    double queue_ms = 0;
+  };
+  constexpr double kRequestsPerMebibyte = 16;
+  std::map<std::string, Traffic> totals;
+  for (const Report::Load& load : report.loads()) {
+    for (const Report::ClientTraffic& client : load.clients()) {
+      Traffic& total = totals[(client.*get_key)()];
+      total.request_count += static_cast<double>(client.request_count());
+      total.mib += static_cast<double>(client.transfer_byte_count()) / (1 << 20);
+      total.queue_ms += static_cast<double>(client.total_queue_us()) / 1000;
+    }
+  }
+  std::vector<std::pair<std::string, Traffic>> entries(totals.begin(), totals.end());
+  std::ranges::sort(entries, std::greater(), [](const auto& entry) {
+    return entry.second.request_count + entry.second.mib * kRequestsPerMebibyte;
+  });
+  entries.resize(std::min(entries.size(), kMaxRowCount));
+  section.columns.insert(section.columns.begin(), {"requests/s", "mib/s", "mean_queue_ms"});
+  for (const auto& [key, total] : entries) {
+    section.rows.push_back({Round(total.request_count / seconds), Round(total.mib / seconds),
+                            Round(total.queue_ms / total.request_count), key});
   }
   return section;
 }
@@ -178,8 +211,12 @@ CommandTask ShowSample(Context& context, std::uint32_t seconds) {
     if (!waiters) co_return Fail(waiters.error());
   }
   const std::vector<Section> sections = {
-      BuildNodeSection(*status, *report, seconds), BuildShareSection(*report, seconds),
-      BuildFileSection(*report, seconds), BuildWaiterSection(*waiters)};
+      BuildNodeSection(*status, *report, seconds),
+      BuildShareSection(*report, seconds),
+      BuildTrafficSection({"users", {"user"}}, *report, seconds, &Report::ClientTraffic::user),
+      BuildTrafficSection({"clients", {"client"}}, *report, seconds, &Report::ClientTraffic::host),
+      BuildFileSection(*report, seconds),
+      BuildWaiterSection(*waiters)};
   context.is_json ? PrintJsonSections(*report, sections) : PrintSections(sections);
   if (std::fflush(stdout) != 0) co_return FailSystemCall("write", "standard output");
   co_return {};
@@ -199,8 +236,9 @@ CommandTask RunTop(Context& context, const Arguments& arguments) {
 }  // namespace
 
 void AddTopCommand(Command root) {
-  Command top = root.AddCommand("top", "Show the load of nodes, shares and files, and the waiters",
-                                "godwit top\ngodwit top --samples 1 --json");
+  Command top =
+      root.AddCommand("top", "Show the load of nodes, shares, users and files, and the waiters",
+                      "godwit top\ngodwit top --samples 1 --json");
   Arguments& arguments = top.SetAction(RunTop);
   top.AddOption("--seconds N", arguments.seconds, "The length of a sample: 1 to 10 (default: 2)");
   top.AddOption("--samples N", arguments.sample_count, "Exit after this many (default: never)");

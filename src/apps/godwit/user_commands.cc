@@ -116,15 +116,7 @@ CommandTask RemoveUser(Context& context, const std::string& name) {
 }
 
 CommandTask ListUsers(Context& context) {
-  AdminRequest first_request;
-  first_request.mutable_user_list();
-  const auto listing = co_await FetchAllPages(
-      context, first_request, [](AdminRequest& request, const proto::AdminResponse& response) {
-        const auto& page = response.user_list();
-        if (!page.has_more()) return false;
-        request.mutable_user_list()->set_start_after(page.users().rbegin()->name());
-        return true;
-      });
+  const auto listing = co_await FetchUsers(context);
   if (!listing) co_return Fail(listing.error());
   boost::json::array users;
   Table table = {{"NAME", "SID", "UID", "ADMINISTRATOR", "DISABLED", "GROUPS"}};

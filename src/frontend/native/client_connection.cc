@@ -48,11 +48,13 @@ ClientConnection::ClientConnection(ServerContext& server, ConnectionId id,
           {.tls = &server.tls, .can_peer_pause = true}, server.registry,
           [this](std::string_view payload) -> Callback {
             return [this, request = DecodeRequest(payload)]() mutable {
-              HandleRequest(std::move(request));
+              HandleFrame(std::move(request));
             };
           },
           *this)),
       close_timer_(server.loop),
+      client_address_(transport_->GetRemoteEndpoint().ToString()),
+      request_gate_(server.sessions.GetBudget()->GetScheduler(), client_address_),
       deferred_input_timer_(server.loop) {
   AwaitAuthentication();
 }
@@ -61,6 +63,19 @@ void ClientConnection::Reset() {
   transport_->Abort();
   if (session_) server_.sessions.DetachSession(*session_);
   Close();
+}
+
+// A logon is cheap beside its TLS handshake, which the I/O loop schedules. A resume is urgent.
+void ClientConnection::HandleFrame(RequestPointer decoded) {
+  if (!session_) return HandleRequest(std::move(decoded));
+  const sessions::UserQueuePointer& user = session_->GetRequestWindow().GetUserQueue();
+  const sessions::RequestLoad load = EstimateLoad(decoded->exchange.GetRequest());
+  if (request_gate_.TryStart(user, load)) return HandleRequest(std::move(decoded));
+  request_gate_.Hold(user, load, [this, request = std::move(decoded)]() mutable {
+    UpdateFlowControl();
+    HandleRequest(std::move(request));
+  });
+  transport_->PauseReading();
 }
 
 void ClientConnection::HandleRequest(RequestPointer decoded) {
@@ -204,6 +219,8 @@ Task<Status> ClientConnection::RunInWindow(sessions::Session& session, Exchange&
   });
   // A waiting lock request must not keep the unlock or cancel that ends it from being read.
   if (CanWaitForLock(request)) entry.MarkWaiting();
+  const sessions::RequestSlot slot(
+      CanWaitForLock(request) || IsAlwaysAdmitted(request) ? nullptr : window.GetUserQueue());
   if (window.IsFull()) transport_->PauseReading();
   const Status status = co_await ExecuteRequest(session, exchange);
   GetLatencyHistogram(server_, request).AddSample(server_.loop.GetTime() - entry.GetStartTime());
@@ -377,7 +394,7 @@ void ClientConnection::HandleRequestDuringLogoff(RequestPointer decoded) {
 
 sessions::Attachment ClientConnection::MakeAttachment() {
   return {.link = this,
-          .client_address = transport_->GetRemoteEndpoint().ToString(),
+          .client_address = client_address_,
           .server_address = transport_->GetLocalEndpoint().ToString(),
           .probe_port = probe_port_};
 }
@@ -437,7 +454,7 @@ void ClientConnection::UpdateFlowControl() {
         (session_->IsQuiesced() && deferred_input_) || window.IsFull() || has_overflowed_;
   }
   // After a move, input is discarded, and reading must continue to see the end of the connection.
-  if (!moved_session_ && (is_changing_session_ || is_session_busy ||
+  if (!moved_session_ && (is_changing_session_ || is_session_busy || request_gate_.IsHolding() ||
                           transport_->GetUnsentByteCount() > max_unsent_bytes)) {
     transport_->PauseReading();
   } else if (deferred_input_) {
@@ -455,8 +472,7 @@ void ClientConnection::EndSessionAfterOverflow() {
 void ClientConnection::ResetAfterProtocolError(std::string_view cause) {
   const Environment& environment = server_.sessions.GetEnvironment();
   environment.counters.Increment("native.protocol_errors");
-  environment.logger.debug("reset the connection of client={}: {}",
-                           transport_->GetRemoteEndpoint().ToString(), cause);
+  environment.logger.debug("reset the connection of client={}: {}", client_address_, cause);
   Reset();
 }
 
@@ -465,6 +481,7 @@ void ClientConnection::Close() {
   session_ = nullptr;
   close_timer_.Cancel();
   deferred_input_timer_.Cancel();
+  request_gate_.TakeHeldFrame();
   server_.unauthenticated_ids.erase(id_);
   const ClientConnectionPointer self(this);
   server_.connections.erase(id_);

@@ -57,6 +57,7 @@ class ClientConnection final
   void HandleMoved(const std::string& server_address) override;
   void RedirectClient(const std::string& server_address) override;
 
+  void HandleFrame(RequestPointer decoded);
   void HandleRequest(RequestPointer decoded);
   // Pauses reading, and runs `handler` once the session is no longer quiesced, or has moved.
   void DeferInput(Callback handler);
@@ -95,6 +96,8 @@ class ClientConnection final
   // Set once the session has moved away, until the client disconnects. Its charge stays too.
   sessions::SessionPointer moved_session_;
   Timer close_timer_;  // Pending without a session, and after an overflow of the buffers.
+  const std::string client_address_;
+  sessions::RequestGate request_gate_;
   RequestPointer request_after_logoff_;
   Callback deferred_input_;
   Timer deferred_input_timer_;

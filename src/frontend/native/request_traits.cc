@@ -46,6 +46,13 @@ bool NeedsValidTicket(const proto::Request& request) {
   return request.has_admin() || !(IsAlwaysAdmitted(request) || request.has_logoff());
 }
 
+sessions::RequestLoad EstimateLoad(const proto::Request& request) {
+  return {.is_urgent = IsAlwaysAdmitted(request) || request.has_logoff(),
+          .has_listing = request.has_list(),
+          .transfer_byte_count =
+              std::min<std::size_t>(request.read().length(), kMaxIoSize) + request.data().size()};
+}
+
 sessions::RequestCost EstimateCost(const proto::Request& request, std::size_t request_size) {
   if (request.has_read()) {
     return {request_size + std::min<std::size_t>(request.read().length(), kMaxIoSize),

@@ -22,6 +22,8 @@ bool IsAlwaysAdmitted(const proto::Request& request);
 // Returns false for a request that only releases something or keeps the connection alive.
 bool NeedsValidTicket(const proto::Request& request);
 
+sessions::RequestLoad EstimateLoad(const proto::Request& request);
+
 // `request_size` is the memory of `request` itself.
 sessions::RequestCost EstimateCost(const proto::Request& request, std::size_t request_size);
 

@@ -16,12 +16,16 @@ constexpr Duration kLogInterval = 60s;
 
 struct NodeBudget::Account {
   Account(std::shared_ptr<NodeBudget> node_budget, const identity::User& user)
-      : budget(std::move(node_budget)), sid(user.sid), user_name(user.name) {}
+      : budget(std::move(node_budget)),
+        sid(user.sid),
+        user_name(user.name),
+        queue(budget->scheduler_, user) {}
   ~Account() { budget->accounts_.erase(sid); }
 
   std::shared_ptr<NodeBudget> budget;
   std::string sid;
   std::string user_name;
+  UserQueue queue;
   Amounts amounts{};
   Time next_log_time = Time::min();
 };
@@ -47,7 +51,11 @@ void ResourceCharge::Adjust(Resource resource, std::ptrdiff_t difference) {
   for (auto* amounts : {&amounts_, &account_->amounts, &account_->budget->amounts_}) {
     (*amounts)[ToInteger(resource)] += difference;
   }
+  if (resource == Resource::kSessions)
+    account_->queue.SetSessionCount(account_->amounts[ToInteger(resource)]);
 }
+
+UserQueuePointer ResourceCharge::GetUserQueue() const { return {account_, &account_->queue}; }
 
 MemoryPressure ResourceCharge::GetMemoryPressure() const {
   const std::size_t used_bytes = account_->amounts[ToInteger(Resource::kMemoryBytes)];

@@ -11,6 +11,7 @@
 #include "effects/environment.h"
 #include "identity/user.h"
 #include "sessions/limits.h"
+#include "sessions/requests/request_scheduler.h"
 
 namespace godwit::sessions {
 
@@ -31,6 +32,9 @@ class NodeBudget {
  public:
   NodeBudget(Environment environment, const Limits& limits);
 
+  // It divides the node's time among the same users.
+  RequestScheduler& GetScheduler() { return scheduler_; }
+
  private:
   friend class ResourceCharge;
 
@@ -38,6 +42,7 @@ class NodeBudget {
   struct Account;
 
   Environment environment_;
+  RequestScheduler scheduler_{environment_};
   Amounts capacities_;
   Amounts amounts_{};
   boost::unordered_flat_map<std::string, std::weak_ptr<Account>> accounts_;  // By SID.
@@ -55,6 +60,7 @@ class ResourceCharge {
   void Adjust(Resource resource, std::ptrdiff_t difference);
   std::size_t GetAmount(Resource resource) const { return amounts_[ToInteger(resource)]; }
 
+  UserQueuePointer GetUserQueue() const;
   MemoryPressure GetMemoryPressure() const;
   // Returns false, and reports the refusal, unless the user may acquire `count` more. It also
   // checks the memory, so `count` is zero for kMemoryBytes.

@@ -84,7 +84,7 @@ void RequestWindow::Request::HandleCheckTime(Time now) {
 }
 
 void RequestWindow::SetUser(std::shared_ptr<NodeBudget> budget, const identity::User& user) {
-  if (!charge_) charge_.emplace(std::move(budget), user);
+  if (!charge_) user_queue_ = charge_.emplace(std::move(budget), user).GetUserQueue();
 }
 
 // The capacity grows by the slow requests, and thus doubles with each kSlowRequestAge in which a

@@ -65,6 +65,8 @@ class RequestWindow {
 
   // Charges the requests and buffers to `user` from now on. Only the first call has an effect.
   void SetUser(std::shared_ptr<NodeBudget> budget, const identity::User& user);
+  // Returns null before SetUser.
+  const UserQueuePointer& GetUserQueue() const { return user_queue_; }
 
   bool HasRequests() const { return request_bytes_ > 0; }
   bool HasSlowRequests() const { return slow_load_.request_count > 0; }
@@ -108,6 +110,7 @@ class RequestWindow {
   std::size_t checked_bytes_ = 0;  // The sum of both at the latest SetBufferedBytes.
   boost::unordered_flat_map<HandleId, Backlog> backlogs_;
   std::optional<ResourceCharge> charge_;
+  UserQueuePointer user_queue_;
 };
 
 // Finds a node's slow requests with one timer, so that a request costs no timer of its own.

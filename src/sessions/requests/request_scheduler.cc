@@ -1,0 +1,218 @@
+#include "sessions/requests/request_scheduler.h"
+
+#include <algorithm>
+
+#include "effects/wait_queue.h"
+#include "sessions/attachment.h"
+
+namespace godwit::sessions {
+namespace {
+
+// A user who waits for a rate limit notices its change within this time.
+constexpr Duration kLimitCheckInterval = 500ms;
+
+// Returns the time that `count` items take at `rate` per second, which is unlimited if zero.
+Duration GetServiceTime(std::uint64_t count, std::uint64_t rate) {
+  return rate == 0 ? Duration{} : Duration(count * Duration(1s).count() / rate);
+}
+
+}  // namespace
+
+bool RequestGate::TryStart(const UserQueuePointer& user, RequestLoad load) {
+  const Time now = scheduler_.environment_.scheduler.GetTime();
+  if (!scheduler_.CanStart(user.get(), load, now)) return false;
+  scheduler_.ChargeFrame(*this, user.get(), load, now, now);
+  return true;
+}
+
+void RequestGate::Hold(UserQueuePointer user, RequestLoad load, Callback start) {
+  user_ = std::move(user);
+  load_ = load;
+  hold_time_ = scheduler_.environment_.scheduler.GetTime();
+  start_ = std::move(start);
+  scheduler_.EnqueueGate(*this);
+}
+
+Callback RequestGate::TakeHeldFrame() {
+  unlink();
+  user_ = nullptr;
+  return std::exchange(start_, nullptr);
+}
+
+RequestSlot::RequestSlot(UserQueuePointer user) : user_(std::move(user)) {
+  if (!user_) return;
+  ++user_->slot_count_;
+  stall_count_ = user_->stall_count_;
+}
+
+void RequestSlot::Release() {
+  const UserQueuePointer user = std::move(user_);
+  if (!user) return;
+  user->has_progress_ = true;
+  if (stall_count_ != user->stall_count_) return;
+  --user->slot_count_;
+  if (!user->gates_.empty()) user->scheduler_.MarkReady(*user);
+}
+
+TrafficRecording::TrafficRecording(RequestScheduler& scheduler) {
+  scheduler.recordings_.push_back(*this);
+}
+
+UserQueue::UserQueue(RequestScheduler& scheduler, const identity::User& user)
+    : scheduler_(scheduler), user_(user), timer_(scheduler.environment_.scheduler) {}
+
+Duration RequestScheduler::GetBacklogAge() const {
+  const Time now = environment_.scheduler.GetTime();
+  Time oldest_time = now;
+  const auto visit_gates = [&](const SchedulerList<RequestGate>& gates) {
+    if (!gates.empty()) oldest_time = std::min(oldest_time, gates.front().hold_time_);
+  };
+  visit_gates(urgent_gates_);
+  visit_gates(logon_gates_);
+  for (const UserQueue& user : ready_users_) {
+    if (user.next_start_time_ == Time::min()) visit_gates(user.gates_);
+  }
+  return now - oldest_time;
+}
+
+Task<> RequestScheduler::AwaitLogonTurn() {
+  if (logon_gates_.empty()) co_return;
+  const std::string no_address;
+  RequestGate gate(*this, no_address);
+  WaitQueue turn(environment_.scheduler);
+  gate.Hold(nullptr, {}, [&turn] { turn.NotifyAll(); });
+  co_await turn.Wait();
+}
+
+// A turn begins by starting every waiting frame that it can, so a frame that finds a part of it
+// unused passes none that could have started.
+bool RequestScheduler::CanStart(UserQueue* user, RequestLoad load, Time now) {
+  if (user == nullptr) return turn_cost_ < kTurnCost;
+  if (load.is_urgent) return HasTurnQuota(*user, kUrgentTurnCost, now);
+  return turn_cost_ < kTurnCost && user->gates_.empty() && GetRateDelay(*user, now) <= 0s &&
+         HasTurnQuota(*user, kUserTurnCost, now) && HasFreeSlot(*user, now);
+}
+
+bool RequestScheduler::AreOthersActive(const UserQueue& user, Time now) const {
+  return (&user == last_user_ ? other_user_time_ : last_user_time_) > now - kActivityDuration;
+}
+
+std::size_t& RequestScheduler::GetTurnCost(UserQueue& user) const {
+  if (std::exchange(user.turn_, turn_) != turn_) user.turn_cost_ = 0;
+  return user.turn_cost_;
+}
+
+bool RequestScheduler::HasTurnQuota(UserQueue& user, std::size_t quota, Time now) const {
+  return GetTurnCost(user) < quota || !AreOthersActive(user, now);
+}
+
+bool RequestScheduler::HasFreeSlot(const UserQueue& user, Time now) const {
+  const std::size_t count = user.limit_.concurrent_request_count != 0
+                                ? user.limit_.concurrent_request_count
+                                : kUserSlotCount + user.session_count_ / kSessionsPerSlot;
+  return user.slot_count_ < count || !AreOthersActive(user, now);
+}
+
+Duration RequestScheduler::GetRateDelay(UserQueue& user, Time now) {
+  if (std::exchange(user.limit_version_, limit_version_) != limit_version_) {
+    const UserLimit limit = find_limit_(user.user_);
+    if (std::exchange(user.limit_, limit) != limit) user.next_start_time_ = Time::min();
+  }
+  return std::max(user.next_start_time_, now) - now;
+}
+
+void RequestScheduler::ChargeFrame(const RequestGate& gate, UserQueue* user, RequestLoad load,
+                                   Time arrival_time, Time now) {
+  const std::size_t cost =
+      (load.has_listing ? kListingCost : 1) + load.transfer_byte_count / kBytesPerCost;
+  turn_cost_ += cost;
+  // At a low load a turn spans many iterations, which saves a timer in each.
+  if (turn_cost_ >= kTurnCost / 2) ScheduleTurn();
+  if (user == nullptr) return;
+  GetTurnCost(*user) += cost;
+  for (TrafficRecording& recording : recordings_) {
+    ClientTraffic& traffic = recording.profile[{user->user_.name, GetHost(gate.client_address_)}];
+    ++traffic.request_count;
+    traffic.transfer_byte_count += load.transfer_byte_count;
+    traffic.queue_time += now - arrival_time;
+  }
+  if (load.is_urgent) return;
+  if (std::exchange(last_user_, user) != user) other_user_time_ = last_user_time_;
+  last_user_time_ = now;
+  const UserLimit& limit = user->limit_;
+  if (limit.requests_per_second == 0 && limit.bytes_per_second == 0) return;
+  user->next_start_time_ =
+      std::max(user->next_start_time_, now - kBurstDuration) +
+      std::max(GetServiceTime(1, limit.requests_per_second),
+               GetServiceTime(load.transfer_byte_count, limit.bytes_per_second));
+}
+
+void RequestScheduler::EnqueueGate(RequestGate& gate) {
+  environment_.counters.Increment("sessions.held_requests");
+  if (!gate.user_ || gate.load_.is_urgent) {
+    (gate.user_ ? urgent_gates_ : logon_gates_).push_back(gate);
+    return ScheduleTurn();
+  }
+  gate.user_->gates_.push_back(gate);
+  if (!gate.user_->timer_.IsPending()) MarkReady(*gate.user_);
+}
+
+void RequestScheduler::MarkReady(UserQueue& user) {
+  user.timer_.Cancel();
+  if (!user.is_linked()) ready_users_.push_back(user);
+  ScheduleTurn();
+}
+
+void RequestScheduler::ScheduleTurn() {
+  if (!turn_timer_.IsPending()) turn_timer_.Start(0s, [this] { RunTurn(); });
+}
+
+void RequestScheduler::RunTurn() {
+  const Time now = environment_.scheduler.GetTime();
+  ++turn_;
+  turn_cost_ = 0;
+  StartFrames(urgent_gates_, kUrgentTurnCost, now);
+  StartFrames(logon_gates_, turn_cost_ + kMinLogonTurnCost, now);
+  StartUserFrames(now);
+  StartFrames(logon_gates_, kTurnCost, now);
+  if (!urgent_gates_.empty() || !ready_users_.empty() || !logon_gates_.empty()) ScheduleTurn();
+}
+
+void RequestScheduler::StartFrames(SchedulerList<RequestGate>& gates, std::size_t end_cost,
+                                   Time now) {
+  while (!gates.empty() && turn_cost_ < end_cost) StartFrame(gates.front(), now);
+}
+
+void RequestScheduler::StartUserFrames(Time now) {
+  SchedulerList<UserQueue> served_users;
+  while (!ready_users_.empty() && turn_cost_ < kTurnCost) {
+    UserQueue& user = ready_users_.front();
+    ready_users_.pop_front();
+    if (user.gates_.empty()) continue;
+    if (const Duration delay = GetRateDelay(user, now); delay > 0s) {
+      user.timer_.Start(std::min(delay, kLimitCheckInterval), [this, &user] { MarkReady(user); });
+    } else if (!HasFreeSlot(user, now)) {
+      user.has_progress_ = false;
+      user.timer_.Start(kStallTimeout, [this, &user] {
+        if (!user.has_progress_) {
+          ++user.stall_count_;
+          user.slot_count_ = 0;
+        }
+        MarkReady(user);
+      });
+    } else if (!HasTurnQuota(user, kUserTurnCost, now)) {
+      served_users.push_back(user);
+    } else {
+      ready_users_.push_back(user);
+      StartFrame(user.gates_.front(), now);
+    }
+  }
+  ready_users_.splice(ready_users_.end(), served_users);
+}
+
+void RequestScheduler::StartFrame(RequestGate& gate, Time now) {
+  ChargeFrame(gate, gate.user_.get(), gate.load_, gate.hold_time_, now);
+  gate.TakeHeldFrame()();
+}
+
+}  // namespace godwit::sessions

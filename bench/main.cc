@@ -81,7 +81,12 @@ Target PrepareTarget(const CommandLine& command_line,
   } else if (command_line.protocol == Protocol::kSmb) {
     const std::uint32_t user_count =
         std::clamp(workload.GetClientCount(), 1U, command_line.user_count);
-    target.smb = PrepareSmbAccess(*configuration, user_count);
+    const bool has_neighbor = command_line.options.noise != Noise::kNone;
+    target.smb = PrepareSmbAccess(*configuration, user_count + (has_neighbor ? 1 : 0));
+    if (has_neighbor) {
+      target.smb->separate_user = target.smb->users.back();
+      target.smb->users.pop_back();
+    }
   }
   if (target.smb) {
     target.smb->open_options = {command_line.requests_leases, command_line.requests_durability};

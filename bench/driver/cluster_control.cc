@@ -154,21 +154,19 @@ SmbAccess PrepareSmbAccess(const client::Configuration& configuration, std::uint
   for (std::uint32_t index = 0; index < user_count; ++index) {
     access.users.push_back(fmt::format("godwit-bench-{}", index));
   }
-  access.separate_user = access.users.emplace_back("godwit-bench-neighbor");
   // A node hashes two passwords at a time.
   platform::EventLoop loop;
   const auto prepare_user = [&](std::size_t index) -> Task<> {
     const auto session = co_await ConnectSession(loop, configuration, index);
     co_await PrepareUser(*session, access.users[index], access.password);
   };
-  RunTasks(loop, access.users.size(), prepare_user, 2 * access.servers.size());
+  RunTasks(loop, user_count, prepare_user, 2 * access.servers.size());
   // Concurrent changes of one share would conflict.
   const auto session = client::RunTask(loop, ConnectSession(loop, configuration));
   const auto grant_access = [&](std::size_t index) {
     return GrantWriteAccess(*session, access.users[index]);
   };
-  RunTasks(loop, access.users.size(), grant_access, 1);
-  access.users.pop_back();
+  RunTasks(loop, user_count, grant_access, 1);
   return access;
 }
 

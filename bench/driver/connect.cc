@@ -47,7 +47,9 @@ Task<std::unique_ptr<ProtocolSession>> ConnectClient(platform::EventLoop& loop,
                               servers[client_id % servers.size()].ToString(),
                               GetStatusName(status)));
   }
-  co_return MakeSmbSession(loop, std::move(connector), open_options);
+  co_return MakeSmbSession(
+      loop, std::move(connector),
+      {open_options.requests_lease, open_options.requests_durability && options.allows_durability});
 }
 
 }  // namespace godwit::bench

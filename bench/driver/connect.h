@@ -31,6 +31,7 @@ struct Target {
 struct ClientOptions {
   bool has_separate_user = false;
   bool is_logon_deferred = false;  // Until its first request.
+  bool allows_durability = true;
 };
 
 // Both start a session on node `client_id` modulo the node count, and exit the program on failure.

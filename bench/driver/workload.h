@@ -29,6 +29,9 @@ class Workload : public DataSet {
   // Any other client fails the run if it loses its session.
   virtual bool WillReconnect(std::uint32_t /*client_index*/) const { return false; }
 
+  // If false, the SMB client's handles end with its session.
+  virtual bool AllowsDurability(std::uint32_t /*client_index*/) const { return true; }
+
   // Both need SMB. If true, a client logs on with its first request, instead of before Prepare.
   virtual bool IsLogonMeasured() const { return false; }
   // If true, all clients are of one user, who has no client in another workload.

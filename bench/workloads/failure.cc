@@ -49,6 +49,11 @@ class FailureWorkload : public TimedWorkload {
     return layout_.IsOnFailedNode(client_index);
   }
 
+  // The others on the failed node must not reclaim the grants whose release the run measures.
+  bool AllowsDurability(std::uint32_t client_index) const override {
+    return layout_.GetRole(client_index) == Role::kOffice || !WillReconnect(client_index);
+  }
+
   Task<> Prepare(Client& client) override {
     const Role role = layout_.GetRole(client.GetIndex());
     if (role == Role::kOffice) {

@@ -316,6 +316,25 @@ def test_failover_accepts_an_external_failure_of_the_failed_node_only(
     assert ("fault_to_first_grant_ms" in json.loads(output)) == (killed_id == 1)
 
 
+@pytest.mark.parametrize("noise", ["flood", "bulk", "scan"])
+def test_noisy_neighbor_runs_beside_the_office(cluster, noise):
+    arguments = f"--noise {noise} --neighbor-files 500 --users 3 --warmup 0 --duration 1"
+    report = get_report(cluster, "run", "noisy-neighbor", *f"{OFFICE_SIZES} {arguments}".split())
+    assert report["neighbor"]["request_count"] > 0
+    assert (report["neighbor"]["written_mib_per_second"] > 0) == (noise == "bulk")
+    for name in ("same_node_latency_ms", "other_nodes_latency_ms"):
+        assert all(report[name][phase]["p99"] > 0 for phase in ("before", "during"))
+
+
+@pytest.mark.parametrize("event, affected_count", [("logon", 30), ("crash", 10)])
+def test_logon_storm_serves_every_affected_client(cluster, event, affected_count):
+    arguments = f"--event {event} --users 3 --warmup 0 --duration 3 --json"
+    result = run_bench(cluster, "run", "logon-storm", *f"{OFFICE_SIZES} {arguments}".split())
+    report = json.loads(result.stdout)
+    assert (report["affected_client_count"], report["unserved_client_count"]) == (affected_count, 0)
+    assert (report["reclaimed_handle_count"] > 0) == (event == "crash")
+
+
 def test_replay_skips_lines_of_refused_handles_and_locks(
     cluster, test_directory, write_trace, protocol
 ):

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <set>
 
 #include "file_store/directory_syncer.h"
 #include "files/attributes/attribute_jobs.h"
@@ -41,6 +40,7 @@
 #include "files/streams/stream_data.h"
 #include "files/streams/stream_opener.h"
 #include "intent_log/intent_log.h"
+#include "namespace/intents/intent_replayer.h"
 #include "namespace/intents/intents.h"
 #include "namespace/intents/name_recovery.h"
 #include "namespace/intents/recovery_gate.h"
@@ -49,12 +49,13 @@
 #include "namespace/resolution/nested_volumes.h"
 #include "namespace/resolution/path_resolver.h"
 #include "namespace/transactions/attempt_sequence.h"
-#include "namespace/transactions/deletion.h"
 #include "namespace/transactions/hidden_link_sweeper.h"
 #include "namespace/transactions/link_deleter.h"
+#include "namespace/transactions/link_remover.h"
+#include "namespace/transactions/link_renamer.h"
 #include "namespace/transactions/move_counter.h"
+#include "namespace/transactions/naming_job_runner.h"
 #include "namespace/transactions/removed_entries.h"
-#include "namespace/transactions/rename.h"
 #include "namespace/transactions/rename_barriers.h"
 #include "namespace/transactions/tunnel_cache.h"
 #include "notification/notifier.h"
@@ -76,8 +77,9 @@ struct Context {
         options(std::move(service_options)),
         poll(environment.scheduler, std::move(send)) {
     locks.SetDeletionStore(deletion_intents);
-    locks.SetOrphanRemover(std::bind_front(RemoveOrphanedLink, std::ref(*this)), orphan_removals,
-                           std::bind_front(PinOrphanedLink, std::ref(*this)));
+    locks.SetOrphanRemover(std::bind_front(&LinkRemover::RemoveOrphanedLink, &remover),
+                           orphan_removals,
+                           std::bind_front(&LinkRemover::PinOrphanedLink, &remover));
   }
 
   FileService& service;
@@ -94,7 +96,6 @@ struct Context {
                                      poll.SendMessage(recipient, std::move(message));
                                    }};
   DeletionIntents deletion_intents{environment.logger, intent_log};
-  std::set<std::uint32_t> volumes_with_split_renames;  // See NamingJob::NeedsIntent.
   RecoveryGate gate{environment.scheduler};
   EntryDecoder decoder;
   EntryClaims claims{names, decoder};
@@ -122,10 +123,10 @@ struct Context {
   EntryReader reader{environment.scheduler, storage, closer, directory_descriptors,
                      options.volumes};
   RecordFiller filler{environment, names, reader};
-  NameLookup lookup{environment.scheduler, storage, locks, names, claims, decoder,
+  NameLookup lookup{environment.scheduler, storage, entry_locks, names, claims, decoder,
                     directory_descriptors, reader,  filler};
   PathCache paths{environment, names, lookup, options.max_cached_directory_count};
-  PathResolver resolver{storage, locks, names, directory_descriptors, lookup, paths, gate};
+  PathResolver resolver{storage, entry_locks, names, directory_descriptors, lookup, paths, gate};
   NestedVolumes volumes{resolver, roots, options.volumes,
                         std::bind_front(&FileService::ConnectTree, &service)};
   LinkLocator locator{environment, storage, closer, locks, resolver, budget};
@@ -151,7 +152,6 @@ struct Context {
   RenameBarriers barriers{environment, poll, roots, handles, locks, gate};
   RetryConditions retries{environment, locks, gate, abandoned, barriers};
   DirectoryWatch::Services watch_services{environment, locks, notifier, handles, locator, budget};
-  LinkDeleter deleter{*this};
   ChangeReporter reporter{notifier, alias_notifier, handles, lookup, resolver};
   DirectoryLister lister{names, gate, reader, filler, lookup, resolver};
   DirectoryListings listings{locks, handles, resolver, volumes, lister};
@@ -170,34 +170,56 @@ struct Context {
                          transfers,      descriptors, cache_owners, reporter,
                          replaced_files, data_jobs,   syncer,       streams};
   RangeLocker range_locker{locks, profiler, handles};
-  StreamCloser stream_closer{storage,     locks,       claims,  budget,   handles, locator,
-                             lost_writes, descriptors, deleter, reporter, syncer,  attribute_jobs};
-  HandleCloser handle_closer{environment,    storage,   locks,        closer,
-                             handles,        abandoned, lost_writes,  descriptors,
-                             modifications,  barriers,  deleter,      reporter,
-                             replaced_files, syncer,    stream_closer};
+  NameTransaction::Services transactions{environment.scheduler, storage,  locks,
+                                         entry_locks,           resolver, locator,
+                                         directory_descriptors, reporter};
+  StreamDeleter stream_deleter{{storage, locks, entry_locks, budget, locator, attribute_jobs}};
+  StreamCloser stream_closer{storage,        locks,    claims,      budget,
+                             handles,        locator,  lost_writes, descriptors,
+                             stream_deleter, reporter, syncer,      attribute_jobs};
+  LinkDeleter deleter{{environment.scheduler, storage, locks, entry_locks, retries, budget, handles,
+                       resolver, locator, descriptors, modifications, tunnels, removed_entries,
+                       directory_syncer, reporter, syncer, attributes, stream_deleter,
+                       stream_closer}};
+  LinkRemover remover{{environment, transactions, retries, budget, closer, roots, directory_syncer,
+                       removed_entries, stream_closer, stream_deleter}};
+  HandleCloser handle_closer{environment,   storage,        locks,       closer,
+                             handles,       abandoned,      lost_writes, descriptors,
+                             modifications, barriers,       deleter,     remover,
+                             reporter,      replaced_files, syncer,      stream_closer};
+  FileCreator creator{{environment, transactions, retries, profiler, closer, modifications, tunnels,
+                       removed_entries, directory_syncer}};
   DirectoryCompleter directory_completer{storage, locks, claims};
-  ExistingFileOpener existing_files{
-      environment, storage,           locks,    gate,    claims,        profiler,        closer,
-      abandoned,   delayed_deletions, resolver, locator, modifications, removed_entries, reporter};
-  FileOpener opener{environment,    locks,
-                    gate,           budget,
-                    handles,        resolver,
-                    volumes,        descriptors,
-                    barriers,       retries,
-                    handle_closer,  directory_completer,
-                    existing_files, std::bind_front(CreateNewFile, std::ref(*this))};
+  ExistingFileOpener existing_files{environment,   storage,           locks,    gate,
+                                    claims,        entry_locks,       profiler, closer,
+                                    abandoned,     delayed_deletions, resolver, locator,
+                                    modifications, removed_entries,   reporter};
+  FileOpener opener{environment,    transactions, gate,          budget,
+                    handles,        resolver,     volumes,       descriptors,
+                    barriers,       retries,      handle_closer, directory_completer,
+                    existing_files, creator};
   StreamOpener stream_opener{locks,   handles,  abandoned,      descriptors,   retries,
-                             deleter, reporter, attribute_jobs, handle_closer, opener};
+                             remover, reporter, attribute_jobs, handle_closer, opener};
   PathSnapshots snapshots{environment, storage, locks, gate, profiler, filler, resolver, barriers};
-  SecurityDescriptors permissions{storage,  locks,         handles,     resolver,      volumes,
-                                  locator,  lost_writes,   descriptors, modifications, moves,
-                                  reporter, handle_closer, opener};
+  SecurityDescriptors permissions{storage, locks,    handles,       entry_locks, resolver,
+                                  volumes, locator,  lost_writes,   descriptors, modifications,
+                                  moves,   reporter, handle_closer, opener};
   HandleTransfer transfer{locks,       handles,       barriers, descriptors,
                           lost_writes, modifications, tunnels};
-  LinkRenamer renamer{*this};
-  HiddenLinkSweeper sweeper{*this};
-  NameRecovery name_recovery{*this};
+  HiddenLinkSweeper sweeper{{environment, storage, locks, gate, handles, handle_closer}};
+  IntentReplayer replayer{
+      {environment, storage, locks, entry_locks, intent_log, reporter, remover}};
+  LinkNameResolver link_names{
+      {environment, locks, entry_locks, budget, handles, locator, handle_closer}};
+  NameRecovery name_recovery{
+      {environment, options.cluster_directory, poll, intent_log, gate, replayer, link_names}};
+  NamingJobRunner naming_jobs{{storage, locks, intent_log, closer, resolver, lost_writes,
+                               descriptors, tunnels, removed_entries, moves, name_recovery}};
+  LinkRenamer renamer{{environment,    transactions,     retries,       poll,           budget,
+                       closer,         handles,          volumes,       lost_writes,    descriptors,
+                       modifications,  directory_syncer, syncer,        attribute_jobs, attributes,
+                       stream_deleter, deleter,          handle_closer, naming_jobs,    sweeper,
+                       name_recovery}};
   TaskScope orphan_removals;
 };
 

@@ -70,14 +70,14 @@ void FileService::HandleView(const cluster_log::View& view) {
   context_->lost_writes.HandleView();
   context_->delayed_deletions.HandleView();
   context_->sweeper.HandleView();
-  context_->name_recovery.HandleView(*this);
+  context_->name_recovery.HandleView();
 }
 
 void FileService::HandleMessage(NodeId sender, const proto::FilesMessage& message) {
   if (message.has_response()) {
     context_->poll.HandleResponse(sender, message);
   } else if (message.has_recover_names()) {
-    context_->name_recovery.HandleRequest(*this, sender, message);
+    context_->name_recovery.HandleRequest(sender, message);
   } else if (message.has_intent_log()) {
     context_->intent_log.HandleMessage(sender, message.intent_log());
   } else if (message.has_notification()) {
@@ -122,7 +122,7 @@ Task<Result<TreePointer>> FileService::ConnectTree(TreeOptions options) {
   tree->options = std::move(options);
   tree->root = std::move(*root);
   TreePointer connected(tree.release());
-  context_->sweeper.StartSweep(*this, *connected);
+  context_->sweeper.StartSweep(*connected);
   co_return connected;
 }
 

@@ -1,9 +1,10 @@
 godwit_add_library(namespace
   SOURCES
+    intents/intent_replayer.cc
     intents/intents.cc
+    intents/link_name_resolver.cc
     intents/name_recovery.cc
     intents/recovery_gate.cc
-    intents/rename_recovery.cc
     resolution/directory_descriptors.cc
     resolution/directory_lister.cc
     resolution/entry_claims.cc
@@ -15,22 +16,22 @@ godwit_add_library(namespace
     resolution/path_resolver.cc
     resolution/record_filler.cc
     resolution/write_access.cc
-    transactions/addition_locks.cc
     transactions/attempt_sequence.cc
-    transactions/deletion.cc
-    transactions/deletion_request.cc
     transactions/evicted_links.cc
     transactions/evicted_opens.cc
     transactions/hidden_link_sweeper.cc
     transactions/link_deleter.cc
-    transactions/link_names.cc
+    transactions/link_remover.cc
+    transactions/link_renamer.cc
     transactions/move_counter.cc
-    transactions/naming_change.cc
+    transactions/name_transaction.cc
     transactions/naming_job.cc
+    transactions/naming_job_runner.cc
     transactions/naming_rules.cc
+    transactions/removal_target.cc
     transactions/removed_entries.cc
     transactions/removed_names.cc
-    transactions/rename.cc
     transactions/rename_barriers.cc
+    transactions/stream_deleter.cc
     transactions/tunnel_cache.cc
   DEPENDS godwit::files godwit::notification godwit::volumes)

@@ -69,8 +69,8 @@ foreach(file
     inspection/force_close.cc
     locking/range_set.cc
     membership/fencer.cc
-    namespace/transactions/deletion.cc
-    namespace/transactions/rename.cc
+    namespace/transactions/link_remover.cc
+    namespace/transactions/link_renamer.cc
     persistent/coordinator.cc
     persistent/submitter.cc
     records/leases/lease_breaker.cc

@@ -13,9 +13,9 @@
 #include "files/io/lost_writes.h"
 #include "files/io/modification_claims.h"
 #include "files/open/file_opener.h"
+#include "namespace/resolution/entry_locks.h"
 #include "namespace/resolution/nested_volumes.h"
 #include "namespace/resolution/path_resolver.h"
-#include "namespace/transactions/addition_locks.h"
 #include "namespace/transactions/move_counter.h"
 #include "records/lock_service.h"
 #include "volumes/share_roots.h"
@@ -89,24 +89,29 @@ Task<Status> SecurityDescriptors::InheritAcrossMount(const Tree& tree, std::stri
   co_return Status::kSuccess;
 }
 
-// A save reads the permissions of its source and its target under their name locks. Fails with
+// A save reads the permissions of its source and its target under their entry locks. Fails with
 // kDeletePending if one has replaced the handle's file, whose permissions then protect nothing.
-Task<Result<records::ScopedLock>> SecurityDescriptors::LockLinkName(const Handle& handle) {
-  records::ScopedLock lock;
-  if (handle.is_directory) co_return lock;
-  for (std::optional<records::RecordKey> locked_key;;) {
+Task<Result<EntryLock>> SecurityDescriptors::LockLinkName(const Handle& handle) {
+  if (handle.is_directory) co_return EntryLock();
+  for (Result<EntryLock> lock;;) {
     const auto link = co_await locator_.ReadLink(handle, /*uses_cache=*/true);
     if (!link) co_return Fail(link.error());
     if (IsInternalName(GetLastName(GetParentPath(link->path)))) {
       co_return Fail(Status::kDeletePending);
     }
-    if (locked_key == link->GetNameKey()) co_return lock;
-    lock = {};
-    locked_key = link->GetNameKey();
-    auto acquired = co_await AwaitInterruptibly(locks_.LockName(*locked_key));
-    if (!acquired) co_return acquired;
-    lock = *std::move(acquired);
+    if (lock->Covers(link->parent, link->GetName())) co_return lock;
+    lock = EntryLock();
+    lock = co_await entry_locks_.LockEntry(*handle.tree,
+                                           {link->parent, link->GetName(), LockMode::kShared});
+    if (!lock) co_return lock;
   }
+}
+
+Task<Status> SecurityDescriptors::WaitForCreations(const Handle& directory) {
+  const Directory address{.file_system_id = GetFileKey(directory).file_system_id,
+                          .metadata = {.inode = directory.identity.inode}};
+  const auto lock = co_await entry_locks_.LockEntry(*directory.tree, {address, kNewFileLock});
+  co_return lock ? Status::kSuccess : lock.error();
 }
 
 Task<Result<access::DescriptorPointer>> SecurityDescriptors::QueryPathDescriptor(
@@ -200,9 +205,9 @@ Task<Status> SecurityDescriptors::SetDescriptor(Handle& handle, access::Descript
   const HandleTable::Call call(handles_, handle);
   const auto name_lock = co_await LockLinkName(handle);
   if (!name_lock) co_return name_lock.error();
-  // WaitForOutdatedCreations follows the change, so it cannot be withdrawn.
-  if (handle.is_directory) {
-    const Status status = co_await WaitForSilentCreators(locks_, GetFileKey(handle));
+  // The wait that follows the change cannot be withdrawn.
+  if (handle.is_directory && locks_.HasAbsentNode()) {
+    const Status status = co_await WaitForCreations(handle);
     if (status != Status::kSuccess) co_return status;
   }
   const auto lock =
@@ -237,10 +242,8 @@ Task<Status> SecurityDescriptors::SetDescriptor(Handle& handle, access::Descript
     co_await lost_writes_.ReportLoss(GetFileKey(handle), sync_result.error());
   tracked_call = {};
   // The entries that inherit the previous permissions must exist when the caller lists them.
-  if (handle.is_directory) {
-    const auto stored = co_await ReadHandlePermissions(handle);
-    co_await WaitForOutdatedCreations(locks_, GetFileKey(handle), stored ? &*stored : nullptr);
-  }
+  if (handle.is_directory)
+    std::ignore = co_await WaitForCreations(handle).WithInterruption(nullptr);
   co_await reporter_.ReportModification(handle, notification::Filter::kSecurity);
   co_return write_status;
 }

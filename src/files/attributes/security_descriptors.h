@@ -9,6 +9,8 @@ namespace godwit::files {
 
 class ChangeReporter;
 class DescriptorCache;
+class EntryLock;
+class EntryLocks;
 class FileOpener;
 class HandleCloser;
 class HandleTable;
@@ -25,13 +27,14 @@ struct ResolveOptions;
 class SecurityDescriptors {
  public:
   SecurityDescriptors(Storage& storage, records::LockService& locks, HandleTable& handles,
-                      PathResolver& resolver, NestedVolumes& volumes, LinkLocator& locator,
-                      LostWrites& lost_writes, DescriptorCache& descriptors,
+                      EntryLocks& entry_locks, PathResolver& resolver, NestedVolumes& volumes,
+                      LinkLocator& locator, LostWrites& lost_writes, DescriptorCache& descriptors,
                       ModificationClaims& modifications, MoveCounter& moves,
                       ChangeReporter& reporter, HandleCloser& handle_closer, FileOpener& opener)
       : storage_(storage),
         locks_(locks),
         handles_(handles),
+        entry_locks_(entry_locks),
         resolver_(resolver),
         volumes_(volumes),
         locator_(locator),
@@ -59,11 +62,13 @@ class SecurityDescriptors {
                                              ResolveOptions options);
   Task<Status> InheritAcrossMount(const Tree& tree, std::string_view path, const Tree& nested_tree,
                                   access::DescriptorUpdate& update);
-  Task<Result<records::ScopedLock>> LockLinkName(const Handle& handle);
+  Task<Result<EntryLock>> LockLinkName(const Handle& handle);
+  Task<Status> WaitForCreations(const Handle& directory);
 
   Storage& storage_;
   records::LockService& locks_;
   HandleTable& handles_;
+  EntryLocks& entry_locks_;
   PathResolver& resolver_;
   NestedVolumes& volumes_;
   LinkLocator& locator_;

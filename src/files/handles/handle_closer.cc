@@ -13,6 +13,7 @@
 #include "files/io/replaced_files.h"
 #include "files/streams/stream_closer.h"
 #include "namespace/transactions/link_deleter.h"
+#include "namespace/transactions/link_remover.h"
 #include "namespace/transactions/rename_barriers.h"
 #include "records/lock_service.h"
 #include "records/origin/claim_table.h"
@@ -91,7 +92,7 @@ Task<Status> HandleCloser::CloseClaim(std::unique_ptr<Handle> handle, bool is_de
   operation.ReservePath(GetCandidatePaths(*handle, nullptr).front());
   const Status status = co_await locks_.Close(*handle->claim, [&](const locking::LinkState& link) {
     is_deleted = true;
-    return deleter_.RemoveNames(*handle, link);
+    return remover_.RemoveNames(*handle, link);
   });
   // The storage frees a file's space when its last descriptor is closed.
   if (is_deleted) co_await closer_.WaitForEarlierCloses();

@@ -14,6 +14,7 @@ class DescriptorCloser;
 class HandleSyncer;
 class HandleTable;
 class LinkDeleter;
+class LinkRemover;
 class LostWrites;
 class ModificationClaims;
 class RenameBarriers;
@@ -27,8 +28,8 @@ class HandleCloser {
                DescriptorCloser& closer, HandleTable& handles, AbandonedHandles& abandoned,
                LostWrites& lost_writes, DescriptorCache& descriptors,
                ModificationClaims& modifications, RenameBarriers& barriers, LinkDeleter& deleter,
-               ChangeReporter& reporter, ReplacedFiles& replaced_files, HandleSyncer& syncer,
-               StreamCloser& stream_closer)
+               LinkRemover& remover, ChangeReporter& reporter, ReplacedFiles& replaced_files,
+               HandleSyncer& syncer, StreamCloser& stream_closer)
       : environment_(environment),
         storage_(storage),
         locks_(locks),
@@ -40,6 +41,7 @@ class HandleCloser {
         modifications_(modifications),
         barriers_(barriers),
         deleter_(deleter),
+        remover_(remover),
         reporter_(reporter),
         replaced_files_(replaced_files),
         syncer_(syncer),
@@ -69,6 +71,7 @@ class HandleCloser {
   ModificationClaims& modifications_;
   RenameBarriers& barriers_;
   LinkDeleter& deleter_;
+  LinkRemover& remover_;
   ChangeReporter& reporter_;
   ReplacedFiles& replaced_files_;
   HandleSyncer& syncer_;

@@ -50,7 +50,7 @@ bool IsOutdatedPathError(std::errc error) {
 
 }  // namespace
 
-Task<std::optional<Location>> LinkLocator::LookUpLink(const Handle& handle) {
+Task<std::optional<Location>> LinkLocator::LookUpLink(const Handle& handle, EntryLock* lock) {
   const std::vector<std::string> paths =
       GetCandidatePaths(handle, locks_.FindLinkState(*handle.claim));
   const std::string& root_path = handle.tree->root->path;
@@ -58,8 +58,9 @@ Task<std::optional<Location>> LinkLocator::LookUpLink(const Handle& handle) {
       IsInternalName(GetLastName(GetParentPath(paths.front())))) {
     co_return std::nullopt;
   }
-  auto location = co_await resolver_.ResolvePath(
-      *handle.tree, paths.front().substr(root_path.size()), {.follows_last_link = false});
+  auto location =
+      co_await resolver_.ResolvePath(*handle.tree, paths.front().substr(root_path.size()),
+                                     {.follows_last_link = false, .lock = lock});
   if (!location || !location->metadata || location->path != paths.front() ||
       GetIdentity(*location->metadata) != handle.identity) {
     co_return std::nullopt;
@@ -67,9 +68,10 @@ Task<std::optional<Location>> LinkLocator::LookUpLink(const Handle& handle) {
   co_return *std::move(location);
 }
 
-Task<Result<Location>> LinkLocator::ReadLink(const Handle& handle, bool uses_cache) {
+Task<Result<Location>> LinkLocator::ReadLink(const Handle& handle, bool uses_cache,
+                                             EntryLock* lock) {
   if (uses_cache) {
-    if (auto location = co_await LookUpLink(handle)) co_return *std::move(location);
+    if (auto location = co_await LookUpLink(handle, lock)) co_return *std::move(location);
   }
   DescriptorBudget::Permit permit(budget_, Location::kDescriptorCount, GetJobKey(handle));
   co_await permit.Acquire();

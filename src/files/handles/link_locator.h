@@ -23,11 +23,11 @@ class LinkLocator {
 
   // Returns what a lookup of the handle's path finds, and so usually makes no storage call. Returns
   // nullopt if that is not its file, during a rename, and if its user cannot reach that path.
-  Task<std::optional<Location>> LookUpLink(const Handle& handle);
+  Task<std::optional<Location>> LookUpLink(const Handle& handle, EntryLock* lock = nullptr);
 
   // Returns the entry with its permissions and attributes, and without descriptors. It tries
   // LookUpLink first if it `uses_cache`, and otherwise fails as LocateLink does.
-  Task<Result<Location>> ReadLink(const Handle& handle, bool uses_cache);
+  Task<Result<Location>> ReadLink(const Handle& handle, bool uses_cache, EntryLock* lock = nullptr);
 
   // Returns the open directory that the cached paths have above the absolute `path`, if any. After
   // a direct change it need not contain that entry.

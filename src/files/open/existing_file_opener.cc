@@ -13,6 +13,7 @@
 #include "files/handles/link_locator.h"
 #include "files/io/cache_owners.h"
 #include "files/io/modification_claims.h"
+#include "files/io/write_order.h"
 #include "files/open/open_attempt.h"
 #include "files/open/open_rules.h"
 #include "files/streams/stream_data.h"
@@ -85,9 +86,8 @@ class ExistingFileOpener::Open {
     // A directory loses its marker early, so any open that can conflict waits for its creator. No
     // record has a value for it before that creator's open is granted.
     if (IsDirectory(*location_.metadata) && request.mode.access != Access::kNone &&
-        !location_.is_root && !attempt_.name_lock && attempt_.HasReadStorage()) {
-      auto lock = co_await AwaitInterruptibly(
-          owner_.locks_.LockName(location_.GetNameKey(), locking::RangeMode::kShared));
+        !location_.is_root && !attempt_.name_lock.IsHeld() && attempt_.HasReadStorage()) {
+      auto lock = co_await LockName();
       if (!lock) co_return Fail(lock.error());
       attempt_.name_lock = *std::move(lock);
     }
@@ -95,7 +95,7 @@ class ExistingFileOpener::Open {
                                   location_.path);
     const auto grant = co_await owner_.locks_.Open(location_.GetFileKey(), request);
     if (!grant) co_return Fail(co_await VerifyRefusal(request, grant.error()));
-    attempt_.name_lock.reset();
+    attempt_.UnlockName();
 
     Handle& handle = attempt_.AddHandle(*grant->claim);
     const Status status = co_await PrepareFile(handle);
@@ -135,6 +135,11 @@ class ExistingFileOpener::Open {
 
   JobKey GetJobKey() const {
     return MakeFileJobKey(tree_.options.file_system_id, location_.metadata->inode);
+  }
+
+  Task<Result<EntryLock>> LockName() const {
+    return owner_.entry_locks_.LockEntry(
+        tree_, {location_.parent, location_.GetName(), LockMode::kShared});
   }
 
   Task<Status> RefuseCreation() {
@@ -200,8 +205,7 @@ class ExistingFileOpener::Open {
   }
 
   Task<Status> WaitForTentativeName(const Handle& handle) {
-    const auto lock = co_await AwaitInterruptibly(
-        owner_.locks_.LockName(location_.GetNameKey(), locking::RangeMode::kShared));
+    const auto lock = co_await LockName();
     if (!lock) co_return lock.error();
     const auto names = GetCandidateNames(handle, owner_.locks_.FindLinkState(*handle.claim));
     const bool has_name = std::ranges::count(names, GetLinkHash(), &locking::LinkName::hash) > 0;

@@ -13,6 +13,7 @@ class ChangeReporter;
 class DelayedDeletions;
 class DescriptorCloser;
 class EntryClaims;
+class EntryLocks;
 class LinkLocator;
 class ModificationClaims;
 class PathResolver;
@@ -28,16 +29,18 @@ struct OpenAttempt;
 class ExistingFileOpener {
  public:
   ExistingFileOpener(Environment environment, Storage& storage, records::LockService& locks,
-                     RecoveryGate& gate, EntryClaims& claims, ActivityProfiler& profiler,
-                     DescriptorCloser& closer, AbandonedHandles& abandoned,
-                     DelayedDeletions& delayed_deletions, PathResolver& resolver,
-                     LinkLocator& locator, ModificationClaims& modifications,
-                     RemovedEntries& removed_entries, ChangeReporter& reporter)
+                     RecoveryGate& gate, EntryClaims& claims, EntryLocks& entry_locks,
+                     ActivityProfiler& profiler, DescriptorCloser& closer,
+                     AbandonedHandles& abandoned, DelayedDeletions& delayed_deletions,
+                     PathResolver& resolver, LinkLocator& locator,
+                     ModificationClaims& modifications, RemovedEntries& removed_entries,
+                     ChangeReporter& reporter)
       : environment_(environment),
         storage_(storage),
         locks_(locks),
         gate_(gate),
         claims_(claims),
+        entry_locks_(entry_locks),
         profiler_(profiler),
         closer_(closer),
         abandoned_(abandoned),
@@ -59,6 +62,7 @@ class ExistingFileOpener {
   records::LockService& locks_;
   RecoveryGate& gate_;
   EntryClaims& claims_;
+  EntryLocks& entry_locks_;
   ActivityProfiler& profiler_;
   DescriptorCloser& closer_;
   AbandonedHandles& abandoned_;

@@ -1,17 +1,20 @@
 #include "files/open/file_creator.h"
 
-#include "effects/concurrent_tasks.h"
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
 #include "file_store/creation_jobs.h"
+#include "file_store/directory_syncer.h"
 #include "file_store/entry_jobs.h"
 #include "file_store/open_jobs.h"
-#include "files/context.h"
+#include "files/handles/activity_profiler.h"
+#include "files/handles/handle_closer.h"
+#include "files/io/modification_claims.h"
 #include "files/open/open_rules.h"
-#include "namespace/transactions/addition_locks.h"
-#include "namespace/transactions/deletion.h"
+#include "namespace/transactions/link_remover.h"
 #include "namespace/transactions/removed_names.h"
+#include "namespace/transactions/tunnel_cache.h"
 #include "records/leases/lease_table.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 namespace {
@@ -20,11 +23,13 @@ namespace {
 constexpr Duration kReusedInodeTimeout = 30s;
 constexpr std::size_t kMaxRejectedInodeCount = 8;
 
-class FileCreator {
+}  // namespace
+
+class FileCreator::Creation {
  public:
-  FileCreator(Context& context, OpenAttempt& attempt)
-      : attempt_(attempt),
-        context_(context),
+  Creation(const Services& services, OpenAttempt& attempt)
+      : services_(services),
+        attempt_(attempt),
         tree_(attempt.tree),
         options_(attempt.options),
         location_(attempt.location),
@@ -35,7 +40,7 @@ class FileCreator {
     if (!access) co_return Fail(access.error());
     if (IsLeaseKeyUsed()) co_return Fail(Status::kInvalidParameter);
     attempt_.options.access = *access;
-    auto permissions = co_await PlanCreation(context_.removed_entries, tree_, location_,
+    auto permissions = co_await PlanCreation(services_.removed_entries, tree_, location_,
                                              is_directory_, options_.descriptor);
     if (!permissions) co_return Fail(permissions.error());
     location_.permissions = *std::move(permissions);
@@ -43,16 +48,16 @@ class FileCreator {
       co_return Fail(status);
     const AccessMask maximal_access =
         location_.permissions ? GetMaximalAccess(tree_, location_) : AccessMask::kFileAll;
-    context_.environment.counters.Increment("files.creations");
-    context_.profiler.CountRequest(&FileActivity::open_count, location_.GetFileKey(),
-                                   location_.path);
+    services_.environment.counters.Increment("files.creations");
+    services_.profiler.CountRequest(&FileActivity::open_count, location_.GetFileKey(),
+                                    location_.path);
 
     attempt_.permit.AllowRevocation();
     // The request is committed, but its wait for the record can be withdrawn by removing the entry.
     Interruption* const request = co_await GetInterruption();
     Interruption withdrawal{
-        .scheduler = context_.environment.scheduler,
-        .abandoned_tasks = context_.locks.GetBackgroundTasks(),
+        .scheduler = services_.environment.scheduler,
+        .abandoned_tasks = services_.transactions.locks.GetBackgroundTasks(),
         .is_requested = [request] { return request != nullptr && request->is_requested(); }};
     const auto grant = co_await OpenUnusedRecord(&withdrawal).WithInterruption(nullptr);
     if (!grant && grant.error() == Status::kWithdrawn) co_return Fail(Status::kWithdrawn);
@@ -63,10 +68,10 @@ class FileCreator {
     if (!is_lease_key_refused_)
       value = co_await (is_directory_ ? CompleteDirectory() : CompleteFile());
     if (!value) {
-      // The name lock has kept other requests away from the new file.
+      // The entry's lock has kept other requests away from the new file.
       if (!is_directory_ && !co_await RemoveNewFile())
-        std::ignore =
-            co_await context_.locks.UpdateLinkBeforeClose(*grant->claim, MakeDeletion(handle));
+        std::ignore = co_await services_.transactions.locks.UpdateLinkBeforeClose(
+            *grant->claim, MakeDeletion(DescribeRemovalTarget(handle)));
       claim_ = {};
       co_await attempt_.CloseHandle(handle);
       co_return Fail(value.error());
@@ -74,9 +79,10 @@ class FileCreator {
     const FileInfo info = ToFileInfo(value->metadata, value->attributes);
     attempt_.CompleteHandle(handle, CreateAction::kCreated);
     handle.has_created_file = true;
+    if (!is_directory_) UnlockEntry();
     value->read_time = attempt_.start_time;
     value->is_undeleted = true;
-    context_.modifications.AdoptClaim(handle, std::move(claim_), *std::move(value));
+    services_.modifications.AdoptClaim(handle, std::move(claim_), *std::move(value));
     co_return OpenResult{&handle, CreateAction::kCreated, grant->version, info, maximal_access};
   }
 
@@ -88,84 +94,50 @@ class FileCreator {
   // The record refuses a key that belongs to another file, but only once the new one exists.
   bool IsLeaseKeyUsed() const {
     const records::LeaseRequest* lease = options_.lease;
-    return lease != nullptr && lease->key && context_.locks.GetLeases().FindFileKey(*lease->key);
-  }
-
-  Task<Status> ClaimEntry() {
-    claim_ = co_await context_.claims.ClaimEntry(location_.parent.GetKey(), location_.GetName());
-    co_return Status::kSuccess;
-  }
-
-  Task<Status> LockParent() {
-    auto lock = co_await AwaitInterruptibly(LockForNewFile(context_.locks, location_.parent));
-    if (!lock) co_return lock.error();
-    addition_lock_ = *std::move(lock);
-    const records::RecordKey key = location_.parent.GetKey();
-    const Status status = co_await context_.locks.ProbeOpen(key, {.name = kDirectoryLinkHash});
-    co_return status == Status::kSuccess ? attempt_.attempts.CheckRecovery({key}) : status;
-  }
-
-  // Requires: the addition lock, for which a later change of those permissions waits.
-  Task<Status> VerifyInheritedPermissions() {
-    const auto parent = co_await context_.resolver.FindDirectory(tree_, location_.parent.path);
-    if (!parent)
-      co_return parent.error() == Status::kObjectPathNotFound ? Status::kRetry : parent.error();
-    const FilePermissions& planned = location_.parent.permissions.value();
-    const FilePermissions& current = parent->permissions.value();
-    const bool is_unchanged =
-        current.posix == planned.posix && *current.descriptor == *planned.descriptor;
-    co_return is_unchanged ? Status::kSuccess : Status::kRetry;
+    return lease != nullptr && lease->key &&
+           services_.transactions.locks.GetLeases().FindFileKey(*lease->key);
   }
 
   Task<Status> AddEntry() {
-    std::vector<Task<Status>> requests;
-    Interruption* const interruption = co_await GetInterruption();
-    requests.push_back(LockParent().WithInterruption(interruption));
-    requests.push_back(ClaimEntry());
-    requests.push_back(context_.resolver.VerifyDirectory(tree_, location_.parent));
-    const std::vector<Status> results =
-        co_await RunConcurrently(context_.environment.scheduler, std::move(requests));
-    if (results.front() != Status::kSuccess)
-      co_return attempt_.attempts.HandleRecordStatus(results.front());
-    if (results.back() != Status::kSuccess) co_return results.back();
-    Status status = co_await VerifyInheritedPermissions();
-    if (status == Status::kSuccess)
-      status = co_await SyncNameOfEmptyParent(context_.storage, tree_, location_);
-    if (status == Status::kSuccess) status = co_await attempt_.OpenParent();
+    NameTransaction& transaction = attempt_.creation.value();
+    Status status = co_await transaction.CheckTargetDirectory(attempt_.attempts);
     if (status != Status::kSuccess) co_return status;
-    co_return co_await RunEffect([this](EffectToken token) { return RunCreationJob(token); });
+    co_await attempt_.permit.Acquire();
+    status = co_await transaction.Prepare();
+    if (status != Status::kSuccess) co_return status;
+    const NameChange change = DescribeCreation();
+    const auto create_entry = [this](FileSystem& file_system) {
+      return CreateEntry(file_system, services_.closer, tree_, options_, location_);
+    };
+    co_return co_await transaction.Apply(
+        services_.transactions.storage.Run(GetJobKey(), JobLength::kShort, create_entry),
+        {&change, 1});
   }
 
-  Task<Status> RunCreationJob(EffectToken /*token*/) {
-    const SystemResult<> created = co_await context_.storage.Run(
-        GetJobKey(), JobLength::kShort, [this](FileSystem& file_system) {
-          return CreateEntry(file_system, context_.closer, tree_, options_, location_);
-        });
-    co_await ReportCreation(ToStatus(created));
-    co_return ToRetryOrStatus(created);
+  // The claim remains for the handle's changes.
+  void UnlockEntry() {
+    attempt_.creation->SetTarget(location_.GetName(), std::nullopt);
+    claim_ = attempt_.creation->TakeTargetLock().ConvertToClaim();
   }
 
   Task<bool> RemoveNewFile() {
     location_.descriptor = {};
-    if (RenamesOpenFiles(tree_.root->mount.info)) co_await context_.closer.WaitForEarlierCloses();
+    if (RenamesOpenFiles(tree_.root->mount.info)) co_await services_.closer.WaitForEarlierCloses();
     if (co_await attempt_.OpenParent() != Status::kSuccess) co_return false;
-    const SystemResult<bool> removed = co_await context_.storage.Run(
+    const SystemResult<bool> removed = co_await services_.transactions.storage.Run(
         GetJobKey(), JobLength::kShort, [this](FileSystem& file_system) {
           return RemoveEntry(file_system, GetEntryName(location_), GetIdentity(*location_.metadata),
                              /*is_directory=*/false);
         });
     if (removed != true) co_return false;
-    co_await context_.reporter.ReportNameChange(tree_, {.old_path = location_.path});
-    co_return (co_await context_.directory_syncer.SyncNames(location_.parent)).has_value();
+    co_await services_.transactions.reporter.ReportNameChange(tree_, {.old_path = location_.path});
+    co_return (co_await services_.directory_syncer.SyncNames(location_.parent)).has_value();
   }
 
-  Task<> ReportCreation(Status status) {
-    return context_.reporter.ReportNameChange(
-        tree_,
-        {.new_path = location_.path,
-         .is_directory = is_directory_,
-         .descriptor = location_.permissions ? location_.permissions->descriptor : nullptr},
-        status);
+  NameChange DescribeCreation() const {
+    return {.new_path = location_.path,
+            .is_directory = is_directory_,
+            .descriptor = location_.permissions ? location_.permissions->descriptor : nullptr};
   }
 
   // A file that was removed directly keeps its handles, whose share modes and locks would bind a
@@ -175,55 +147,56 @@ class FileCreator {
   Task<Result<records::OpenGrant>> OpenUnusedRecord(Interruption* withdrawal) {
     std::vector<OwnedDescriptor> rejected_files;  // No file gets the number of an open one.
     // A number whose record waits for a fence is rejected too.
-    Interruption rejection{.scheduler = context_.environment.scheduler,
-                           .abandoned_tasks = context_.locks.GetBackgroundTasks(),
-                           .is_requested = [this] { return context_.locks.HasEvictedNode(); }};
+    Interruption rejection{
+        .scheduler = services_.environment.scheduler,
+        .abandoned_tasks = services_.transactions.locks.GetBackgroundTasks(),
+        .is_requested = [this] { return services_.transactions.locks.HasEvictedNode(); }};
     while (true) {
       const bool can_reject = rejected_files.size() < kMaxRejectedInodeCount;
       const auto grant = co_await OpenRecord(/*repeats_conflicts=*/!can_reject)
                              .WithInterruption(can_reject ? &rejection : withdrawal);
       // A dead node's deletion of that number would be restored for the new entry.
-      if (grant) std::ignore = co_await context_.gate.WaitForGlobalBlocks();
-      const bool has_intent = grant && context_.gate.IsFileBlocked(location_.GetFileKey());
+      if (grant) std::ignore = co_await services_.retries.gate.WaitForGlobalBlocks();
+      const bool has_intent = grant && services_.retries.gate.IsFileBlocked(location_.GetFileKey());
       const bool is_used = grant ? grant->may_have_other_open : grant.error() != Status::kRetry;
       const bool is_withdrawn = !grant && grant.error() == Status::kWithdrawn;
       if (!is_withdrawn && !has_intent && (!can_reject || !is_used)) co_return grant;
       if (grant) {
         // It only keeps the close from waiting for a restored deletion, which can be abandoned too.
-        const auto reuse_lock =
-            co_await AwaitUnlessUrgent(context_.locks.LockName(GetInodeReuseLockKey(location_)));
-        std::ignore = co_await context_.handle_closer.Close(attempt_.AddHandle(*grant->claim));
+        const auto reuse_lock = co_await AwaitUnlessUrgent(
+            services_.transactions.locks.LockName(GetInodeReuseLockKey(location_)));
+        std::ignore = co_await attempt_.services.closer.Close(attempt_.AddHandle(*grant->claim));
       }
       if (is_directory_ && !is_withdrawn && !has_intent && !co_await HasHandleOfRemovedFile())
         co_return co_await OpenRecord(/*repeats_conflicts=*/true);
-      context_.environment.counters.Increment("files.rejected_inodes");
+      services_.environment.counters.Increment("files.rejected_inodes");
       if (const Status status = co_await attempt_.OpenParent(); status != Status::kSuccess)
         co_return Fail(status);
       rejected_files.push_back(std::exchange(location_.descriptor, {}));
-      const SystemResult<> created = co_await context_.storage.Run(
+      const SystemResult<> created = co_await services_.transactions.storage.Run(
           GetJobKey(), JobLength::kShort, [this, can_reject](FileSystem& file_system) {
             return RemoveEntry(file_system, GetEntryName(location_),
                                GetIdentity(*location_.metadata), is_directory_)
                 .and_then([&](bool) -> SystemResult<> {
                   if (!can_reject) return {};
-                  return CreateEntry(file_system, context_.closer, tree_, options_, location_);
+                  return CreateEntry(file_system, services_.closer, tree_, options_, location_);
                 });
           });
       if (created == Fail(std::errc::directory_not_empty))
         co_return co_await OpenRecord(/*repeats_conflicts=*/true);
       if (!created) {
-        co_await context_.reporter.ReportNameChange(
+        co_await services_.transactions.reporter.ReportNameChange(
             tree_, {.old_path = location_.path, .is_directory = is_directory_},
             Status::kUnexpectedIoError);
         co_return Fail(ToStatus(created));
       }
       if (!can_reject) {
-        co_await context_.reporter.ReportNameChange(
+        co_await services_.transactions.reporter.ReportNameChange(
             tree_, {.old_path = location_.path, .is_directory = is_directory_});
         co_return Fail(has_intent ? Status::kRetry : Status::kWithdrawn);
       }
       // A listing can have missed the name meanwhile.
-      co_await ReportCreation(Status::kSuccess);
+      co_await services_.transactions.reporter.ReportNameChange(tree_, DescribeCreation());
       attempt_.permit.AllowRevocation();
     }
   }
@@ -232,7 +205,7 @@ class FileCreator {
   // conflict.
   Task<bool> HasHandleOfRemovedFile() {
     using locking::Access;
-    const Status status = co_await context_.locks.ProbeOpen(
+    const Status status = co_await services_.transactions.locks.ProbeOpen(
         location_.GetFileKey(),
         {.mode = {Access::kAll, Access::kNone}, .name = kDirectoryLinkHash});
     co_return status == Status::kSharingViolation || status == Status::kOtherLinkConflict;
@@ -244,31 +217,32 @@ class FileCreator {
     records::OpenRequest request = attempt_.MakeRecordRequest(GetAccessClasses(options_.access));
     request.lease.wait = nullptr;  // This loop polls.
     Result<records::ScopedLock> reuse_lock;
-    AttemptSequence attempts(context_.retries, kReusedInodeTimeout);
+    AttemptSequence attempts(services_.retries, kReusedInodeTimeout);
     const auto open_record = [&]() -> Task<Result<records::OpenGrant>> {
-      auto result = co_await context_.locks.Open(location_.GetFileKey(), request);
+      auto result = co_await services_.transactions.locks.Open(location_.GetFileKey(), request);
       if (result || result.error() != Status::kInvalidParameter) co_return result;
       // Another open has taken the lease key since. Removing the new file needs a handle.
       is_lease_key_refused_ = true;
       request.lease.request = nullptr;
-      co_return co_await context_.locks.Open(location_.GetFileKey(), request);
+      co_return co_await services_.transactions.locks.Open(location_.GetFileKey(), request);
     };
     auto grant = co_await open_record();
     while (!grant && (repeats_conflicts || grant.error() == Status::kRetry) &&
            attempts.ShouldRepeat(grant.error())) {
       if (attempts.IsFirstAttempt()) {
-        reuse_lock =
-            co_await AwaitInterruptibly(context_.locks.LockName(GetInodeReuseLockKey(location_)));
+        reuse_lock = co_await AwaitInterruptibly(
+            services_.transactions.locks.LockName(GetInodeReuseLockKey(location_)));
       }
       if (!reuse_lock || !co_await attempts.WaitForNextAttempt())
         co_return Fail(Status::kWithdrawn);
       grant = co_await open_record();
     }
     // A deleted file whose close is in progress keeps its last path in the record.
-    if (grant && context_.locks.FindLinkState(*grant->claim) != nullptr) {
+    if (grant && services_.transactions.locks.FindLinkState(*grant->claim) != nullptr) {
       locking::LinkUpdate update{
           .names = {{request.name, location_.path, location_.parent.metadata.inode}}};
-      std::ignore = co_await context_.locks.UpdateLink(*grant->claim, std::move(update));
+      std::ignore =
+          co_await services_.transactions.locks.UpdateLink(*grant->claim, std::move(update));
     }
     co_return grant;
   }
@@ -281,7 +255,7 @@ class FileCreator {
     }
     if (is_directory_) return update;
     if (const auto time =
-            context_.tunnels.FindCreationTime(location_.parent, location_.GetName())) {
+            services_.tunnels.FindCreationTime(location_.parent, location_.GetName())) {
       if (!update) update.emplace();
       update->creation_time = time;
     }
@@ -294,16 +268,16 @@ class FileCreator {
 
   // A directory has lost its marker, so other handles can already change its attributes.
   Task<Result<EntryValue>> CompleteDirectory() {
-    attempt_.name_lock.reset();
+    UnlockEntry();
     const std::optional<AttributeUpdate> update = PlanAttributes();
     Result<records::ScopedLock> attribute_lock;
     if (update) {
       attribute_lock = co_await AwaitUnlessUrgent(
-          context_.locks.LockName(GetAttributeLockKey(location_.GetFileKey())));
+          services_.transactions.locks.LockName(GetAttributeLockKey(location_.GetFileKey())));
     }
     // Any other status would deny that the directory exists.
     if (!attribute_lock || co_await attempt_.OpenParent() != Status::kSuccess ||
-        !co_await context_.directory_syncer.SyncNames(location_.parent)) {
+        !co_await services_.directory_syncer.SyncNames(location_.parent)) {
       co_return Fail(Status::kUnexpectedIoError);
     }
     auto value = co_await RunCompletionJob(update);
@@ -317,27 +291,24 @@ class FileCreator {
   Task<Result<EntryValue>> RunCompletionJob(std::optional<AttributeUpdate> update) {
     if (const Status status = co_await attempt_.OpenParent(); status != Status::kSuccess)
       co_return Fail(status);
-    co_return co_await context_.storage.Run(
+    co_return co_await services_.transactions.storage.Run(
         GetJobKey(), JobLength::kShort, [&](FileSystem& file_system) {
-          return CompleteEntry(file_system, context_.closer, tree_, update, location_);
+          return CompleteEntry(file_system, services_.closer, tree_, update, location_);
         });
   }
 
+  const Services& services_;
   OpenAttempt& attempt_;
-  Context& context_;
   const Tree& tree_;
   const OpenOptions& options_;
   Location& location_;
   const bool is_directory_;
   bool is_lease_key_refused_ = false;
   EntryClaim claim_;
-  records::ScopedLock addition_lock_;
 };
 
-}  // namespace
-
-Task<Result<OpenResult>> CreateNewFile(Context& context, OpenAttempt& attempt) {
-  co_return co_await FileCreator(context, attempt).Run();
+Task<Result<OpenResult>> FileCreator::CreateFile(OpenAttempt& attempt) {
+  co_return co_await Creation(services_, attempt).Run();
 }
 
 }  // namespace godwit::files

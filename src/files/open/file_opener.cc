@@ -1,5 +1,7 @@
 #include "files/open/file_opener.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
 #include "file_store/client_attributes.h"
@@ -9,6 +11,7 @@
 #include "files/handles/handle_table.h"
 #include "files/open/directory_completer.h"
 #include "files/open/existing_file_opener.h"
+#include "files/open/file_creator.h"
 #include "files/open/open_attempt.h"
 #include "files/open/open_rules.h"
 #include "namespace/intents/recovery_gate.h"
@@ -16,7 +19,6 @@
 #include "namespace/resolution/path_resolver.h"
 #include "namespace/transactions/attempt_sequence.h"
 #include "namespace/transactions/rename_barriers.h"
-#include "records/lock_service.h"
 
 namespace godwit::files {
 namespace {
@@ -49,25 +51,32 @@ class FileOpener::NameStep {
 
  private:
   Task<Status> ResolvePath(ResolveOptions options = {}) {
-    const records::RecordKey locked_key =
-        attempt_.name_lock ? attempt_.location.GetNameKey() : records::RecordKey();
+    const bool is_locked = attempt_.creation || attempt_.name_lock.IsHeld();
     options.mode = GetMode();
     options.follows_last_link = !OpensLinkItself(attempt_.options);
-    options.can_lock_names = !attempt_.name_lock;
+    options.can_lock_names = !is_locked;
     options.keeps_descriptor = AccessesData(options.mode);
-    auto location = co_await owner_.resolver_.ResolvePath(attempt_.tree, path_, options);
-    if (!location) co_return location.error();
-    if (owner_.budget_.HasWaiters()) location->lookup_descriptor = {};
-    attempt_.location = std::move(*location);
-    if (attempt_.location.lookup_descriptor.IsOpen()) {
+    Location& location = attempt_.location;
+    if (attempt_.creation) {
+      const Status status = co_await attempt_.creation->ReadTarget(path_, options);
+      if (status != Status::kSuccess) co_return status;
+    } else {
+      options.lock = is_locked ? &attempt_.name_lock : nullptr;
+      auto resolved = co_await owner_.resolver_.ResolvePath(attempt_.tree, path_, options);
+      if (!resolved) co_return resolved.error();
+      location = std::move(*resolved);
+      if (is_locked && !attempt_.name_lock.Covers(location.parent, location.GetName()))
+        co_return Status::kRetry;
+    }
+    if (owner_.budget_.HasWaiters()) location.lookup_descriptor = {};
+    if (location.lookup_descriptor.IsOpen()) {
       co_await attempt_.permit.Acquire();
       attempt_.permit.AllowRevocation();
     }
-    if (attempt_.name_lock) {
-      co_return attempt_.location.GetNameKey() == locked_key ? Status::kSuccess : Status::kRetry;
-    }
-    if (options.bypasses_cache && NeedsNameLock()) co_return Status::kRetry;
-    co_return Status::kSuccess;
+    // What a second read finds can need another lock.
+    const bool lacks_lock = location.metadata ? !is_locked : !attempt_.creation;
+    co_return options.bypasses_cache&& lacks_lock&& NeedsNameLock() ? Status::kRetry
+                                                                    : Status::kSuccess;
   }
 
   OpenMode GetMode() const {
@@ -75,8 +84,8 @@ class FileOpener::NameStep {
     return GetOpenMode(GetInitialAccess(attempt_.options));
   }
 
-  // A creator holds the name lock until its open is granted, so that no other open precedes it. An
-  // attempt that follows a failed one holds it too, so that further saves cannot overtake it.
+  // A creator holds the entry's lock until its open is granted, so that no other open precedes it.
+  // An attempt that follows a failed one holds it too, so that further saves cannot overtake it.
   bool NeedsNameLock() const {
     const Location& location = attempt_.location;
     if (location.is_root) return false;
@@ -85,24 +94,30 @@ class FileOpener::NameStep {
            !attempt_.attempts.IsFirstAttempt();
   }
 
-  // The lock is exclusive if the name does not exist. Those who lose a race to create it share the
-  // lock, because taking turns would cost each of them a round trip for every predecessor.
+  // An existing entry is locked shared, and an absent one for its creation. Of this node's opens,
+  // only one at a time expects to create it. Taking turns would cost each of the others a round
+  // trip for every predecessor.
   Task<Status> LockAndResolveName() {
-    records::LockService& locks = owner_.locks_;
-    const records::RecordKey key = attempt_.location.GetNameKey();
-    Status status = co_await ResolveLockedName(co_await locks.TryLockName(key));
-    if (attempt_.name_lock || status == Status::kWithdrawn) co_return status;
-    status = co_await ResolveLockedName(
-        co_await AwaitInterruptibly(locks.LockName(key, locking::RangeMode::kShared)));
-    if (status != Status::kSuccess || attempt_.location.metadata) co_return status;
-    attempt_.name_lock.reset();
-    co_return co_await ResolveLockedName(co_await AwaitInterruptibly(locks.LockName(key)));
-  }
-
-  Task<Status> ResolveLockedName(Result<records::ScopedLock> lock) {
-    if (!lock) co_return lock.error();
-    attempt_.name_lock = *std::move(lock);
-    co_return co_await ResolvePath();
+    Location& location = attempt_.location;
+    if (location.metadata || owner_.created_names_.contains(location.GetNameKey())) {
+      auto lock = co_await owner_.transactions_.entry_locks.LockEntry(
+          attempt_.tree, {location.parent, location.GetName(), LockMode::kShared});
+      if (!lock) co_return lock.error();
+      attempt_.name_lock = *std::move(lock);
+      const Status status = co_await ResolvePath();
+      if (status != Status::kSuccess || location.metadata || !NeedsNameLock()) co_return status;
+      attempt_.UnlockName();
+    }
+    const auto created_name = owner_.created_names_.insert(location.GetNameKey());
+    const absl::Cleanup cleanup = [&] { owner_.created_names_.erase(created_name); };
+    attempt_.creation.emplace(owner_.transactions_, attempt_.tree,
+                              NameTransaction::Entries{.target = &location});
+    Status status = co_await attempt_.creation->Acquire();
+    if (status == Status::kSuccess) status = co_await ResolvePath();
+    if (status != Status::kSuccess || !location.metadata) co_return status;
+    attempt_.name_lock = attempt_.creation->TakeTargetLock();
+    attempt_.creation.reset();
+    co_return status;
   }
 
   bool IsDeniedByCachedValue() const {
@@ -122,19 +137,19 @@ Task<Result<OpenResult>> FileOpener::RunAttempt(OpenAttempt& attempt, const std:
   const Status status = co_await NameStep(*this, attempt, path).Run();
   if (status != Status::kSuccess) co_return Fail(status);
   if (operation.IsBlocked(attempt.location.path)) {
-    attempt.name_lock.reset();
+    attempt.UnlockName();
     const bool is_lowered = co_await operation.YieldToBarrier(attempt.location.path);
     co_return Fail(is_lowered ? Status::kRetry : Status::kWithdrawn);
   }
-  // The lookup has not waited if it held the name lock.
+  // The lookup has not waited if it held the entry's lock.
   if (gate_.IsBlocked(attempt.location.path)) co_return Fail(Status::kRetry);
   if (attempt.location.metadata) {
     const Status recovery_status = attempt.attempts.CheckRecovery({attempt.location.GetFileKey()});
     if (recovery_status != Status::kSuccess) co_return Fail(recovery_status);
   }
   operation.ReservePath(attempt.location.path);
-  if (!attempt.location.metadata) co_return co_await create_file_(attempt);
-  if (attempt.name_lock && IsIncompleteDirectory(attempt.location)) {
+  if (!attempt.location.metadata) co_return co_await creator_.CreateFile(attempt);
+  if (attempt.name_lock.IsHeld() && IsIncompleteDirectory(attempt.location)) {
     const Status completion_status =
         co_await directory_completer_.CompleteInterruptedDirectory(attempt);
     if (completion_status != Status::kSuccess) co_return Fail(completion_status);

@@ -1,9 +1,11 @@
 #pragma once
 
-#include "base/function.h"
+#include <set>
+
 #include "base/task.h"
 #include "effects/environment.h"
 #include "files/handles/handle.h"
+#include "namespace/transactions/name_transaction.h"
 
 namespace godwit::files {
 
@@ -11,6 +13,7 @@ class DescriptorBudget;
 class DescriptorCache;
 class DirectoryCompleter;
 class ExistingFileOpener;
+class FileCreator;
 class HandleCloser;
 class HandleTable;
 class NestedVolumes;
@@ -20,20 +23,17 @@ class RenameBarriers;
 struct RetryConditions;
 struct OpenAttempt;
 
-// Requires: the entry is absent. If the disposition can create it, its name is locked exclusively.
-using CreateFunction = Function<Task<Result<OpenResult>>(OpenAttempt&)>;
-
 // Opens or creates a file or directory: finds the entry, and repeats attempts that lose a race.
 class FileOpener {
  public:
-  FileOpener(Environment environment, records::LockService& locks, RecoveryGate& gate,
-             DescriptorBudget& budget, HandleTable& handles, PathResolver& resolver,
-             NestedVolumes& volumes, DescriptorCache& descriptors, RenameBarriers& barriers,
-             const RetryConditions& retries, HandleCloser& handle_closer,
+  FileOpener(Environment environment, const NameTransaction::Services& transactions,
+             RecoveryGate& gate, DescriptorBudget& budget, HandleTable& handles,
+             PathResolver& resolver, NestedVolumes& volumes, DescriptorCache& descriptors,
+             RenameBarriers& barriers, const RetryConditions& retries, HandleCloser& handle_closer,
              DirectoryCompleter& directory_completer, ExistingFileOpener& existing_files,
-             CreateFunction create_file)
+             FileCreator& creator)
       : environment_(environment),
-        locks_(locks),
+        transactions_(transactions),
         gate_(gate),
         budget_(budget),
         handles_(handles),
@@ -45,7 +45,7 @@ class FileOpener {
         handle_closer_(handle_closer),
         directory_completer_(directory_completer),
         existing_files_(existing_files),
-        create_file_(std::move(create_file)) {}
+        creator_(creator) {}
 
   // See FileService::Open. Ignores the stream and the version that `options` name.
   Task<Result<OpenResult>> Open(const Tree& tree, std::string_view path, OpenOptions options);
@@ -57,7 +57,7 @@ class FileOpener {
                                       AccessMask access_limit);
 
   Environment environment_;
-  records::LockService& locks_;
+  const NameTransaction::Services& transactions_;
   RecoveryGate& gate_;
   DescriptorBudget& budget_;
   HandleTable& handles_;
@@ -69,7 +69,8 @@ class FileOpener {
   HandleCloser& handle_closer_;
   DirectoryCompleter& directory_completer_;
   ExistingFileOpener& existing_files_;
-  CreateFunction create_file_;
+  FileCreator& creator_;
+  std::multiset<records::RecordKey> created_names_;  // Those whose creation awaits its lock.
 };
 
 }  // namespace godwit::files

@@ -48,8 +48,13 @@ Task<> OpenAttempt::CloseHandle(Handle& handle) {
   // This handle can be the last of a deleted link, whose removal needs both.
   location.CloseDescriptors();
   permit.AllowRevocation();
-  name_lock.reset();
+  UnlockName();
   std::ignore = co_await services.closer.Close(handle);
+}
+
+void OpenAttempt::UnlockName() {
+  creation.reset();
+  name_lock = {};
 }
 
 }  // namespace godwit::files

@@ -4,13 +4,13 @@
 #include "file_store/location.h"
 #include "files/handles/handle.h"
 #include "namespace/transactions/attempt_sequence.h"
+#include "namespace/transactions/name_transaction.h"
 
 namespace godwit::files {
 
 class DescriptorCache;
 class HandleCloser;
 class HandleTable;
-class PathResolver;
 
 // What the steps of one attempt of FileOpener::Open share. An attempt fails with kRetry if it
 // loses a race for the name.
@@ -48,6 +48,7 @@ struct OpenAttempt {
   // Gives the handle the descriptor of `location`, if that has one.
   void CompleteHandle(Handle& handle, CreateAction action);
   Task<> CloseHandle(Handle& handle);
+  void UnlockName();
 
   Services services;
   AttemptSequence& attempts;
@@ -56,7 +57,8 @@ struct OpenAttempt {
   Time start_time;
   Location location;
   DescriptorBudget::Permit permit;
-  std::optional<records::ScopedLock> name_lock;
+  std::optional<NameTransaction> creation;  // If the entry is absent, and this open can create it.
+  EntryLock name_lock;                      // That of an existing entry, if it needs one.
 };
 
 }  // namespace godwit::files

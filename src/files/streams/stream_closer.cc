@@ -12,8 +12,7 @@
 #include "files/io/lost_writes.h"
 #include "files/streams/stream_data.h"
 #include "namespace/resolution/entry_claims.h"
-#include "namespace/transactions/deletion.h"
-#include "namespace/transactions/link_deleter.h"
+#include "namespace/transactions/stream_deleter.h"
 #include "records/lock_service.h"
 
 namespace godwit::files {

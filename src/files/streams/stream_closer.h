@@ -14,16 +14,16 @@ class DescriptorCache;
 class EntryClaims;
 class HandleSyncer;
 class HandleTable;
-class LinkDeleter;
 class LinkLocator;
 class LostWrites;
+class StreamDeleter;
 
 // Closes and deletes named streams.
 class StreamCloser {
  public:
   StreamCloser(Storage& storage, records::LockService& locks, EntryClaims& claims,
                DescriptorBudget& budget, HandleTable& handles, LinkLocator& locator,
-               LostWrites& lost_writes, DescriptorCache& descriptors, LinkDeleter& deleter,
+               LostWrites& lost_writes, DescriptorCache& descriptors, StreamDeleter& deleter,
                ChangeReporter& reporter, HandleSyncer& syncer, AttributeJobs& attribute_jobs)
       : storage_(storage),
         locks_(locks),
@@ -57,7 +57,7 @@ class StreamCloser {
   LinkLocator& locator_;
   LostWrites& lost_writes_;
   DescriptorCache& descriptors_;
-  LinkDeleter& deleter_;
+  StreamDeleter& deleter_;
   ChangeReporter& reporter_;
   HandleSyncer& syncer_;
   AttributeJobs& attribute_jobs_;

@@ -12,7 +12,7 @@
 #include "files/open/open_rules.h"
 #include "files/streams/stream_data.h"
 #include "namespace/transactions/attempt_sequence.h"
-#include "namespace/transactions/link_deleter.h"
+#include "namespace/transactions/link_remover.h"
 #include "records/lock_service.h"
 
 namespace godwit::files {
@@ -97,7 +97,7 @@ class StreamOpener::Attempt {
       lock = records::ScopedLock();  // The last close of a deleted stream needs it.
       std::ignore = co_await owner_.locks_.Close(
           *grant->claim,
-          std::bind_front(&LinkDeleter::TryRemoveOrphanedLink, &owner_.deleter_, key));
+          std::bind_front(&LinkRemover::TryRemoveOrphanedLink, &owner_.remover_, key));
       co_return Fail(status);
     }
     handle_.stream = std::make_unique<StreamState>(

@@ -12,14 +12,14 @@ class DescriptorCache;
 class FileOpener;
 class HandleCloser;
 class HandleTable;
-class LinkDeleter;
+class LinkRemover;
 struct RetryConditions;
 
 // Opens a named stream, after its file.
 class StreamOpener {
  public:
   StreamOpener(records::LockService& locks, HandleTable& handles, AbandonedHandles& abandoned,
-               DescriptorCache& descriptors, const RetryConditions& retries, LinkDeleter& deleter,
+               DescriptorCache& descriptors, const RetryConditions& retries, LinkRemover& remover,
                ChangeReporter& reporter, AttributeJobs& attribute_jobs, HandleCloser& handle_closer,
                FileOpener& opener)
       : locks_(locks),
@@ -27,7 +27,7 @@ class StreamOpener {
         abandoned_(abandoned),
         descriptors_(descriptors),
         retries_(retries),
-        deleter_(deleter),
+        remover_(remover),
         reporter_(reporter),
         attribute_jobs_(attribute_jobs),
         handle_closer_(handle_closer),
@@ -46,7 +46,7 @@ class StreamOpener {
   AbandonedHandles& abandoned_;
   DescriptorCache& descriptors_;
   const RetryConditions& retries_;
-  LinkDeleter& deleter_;
+  LinkRemover& remover_;
   ChangeReporter& reporter_;
   AttributeJobs& attribute_jobs_;
   HandleCloser& handle_closer_;

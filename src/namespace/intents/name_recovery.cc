@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "files/context.h"
-#include "namespace/intents/rename_recovery.h"
-#include "namespace/transactions/deletion_request.h"
+#include "namespace/intents/intent_replayer.h"
+#include "namespace/intents/recovery_gate.h"
+#include "volumes/member_poll.h"
 
 namespace godwit::files {
 namespace {
@@ -53,15 +53,15 @@ UnfinishedIntent DecodeIntent(const intent_log::Intent& intent, std::optional<No
 
 }  // namespace
 
-void NameRecovery::HandleView(FileService& service) {
-  MemberPoll& poll = context_.poll;
-  if (!poll.GetView().HasMember(context_.environment.self)) return;
+void NameRecovery::HandleView() {
+  MemberPoll& poll = services_.poll;
+  if (!poll.GetView().HasMember(services_.environment.self)) return;
   const auto is_live = [&poll](Member member) { return poll.IsLive(member); };
-  if (live_members_.empty() || !std::ranges::all_of(live_members_, is_live)) StartPass(service);
+  if (live_members_.empty() || !std::ranges::all_of(live_members_, is_live)) StartPass();
   // A new member serves no path before this node has answered its join; see RenameBarriers.
   for (const auto& [key, rename] : interrupted_renames_) {
     for (const Member member : poll.GetView().members) {
-      if (rename.writer == context_.environment.self.id &&
+      if (rename.writer == services_.environment.self.id &&
           std::ranges::count(live_members_, member) == 0) {
         poll.SendMessage(member.id, MakePassRequest(&rename));
       }
@@ -70,47 +70,46 @@ void NameRecovery::HandleView(FileService& service) {
   live_members_ = poll.GetLiveMembers();
 }
 
-void NameRecovery::HandleRequest(FileService& service, NodeId sender,
-                                 const proto::FilesMessage& request) {
+void NameRecovery::HandleRequest(NodeId sender, const proto::FilesMessage& request) {
   const proto::FilesMessage::RecoverNames& body = request.recover_names();
   if (body.has_rename()) {
     interrupted_renames_[body.rename_key()] = {
         {intent_log::IntentKind::kRename, body.rename_key()}, body.rename(), sender};
   }
-  StartPass(service);
-  context_.poll.SendResponse(sender, request.request_id(), {});
+  StartPass();
+  services_.poll.SendResponse(sender, request.request_id(), {});
 }
 
 Task<> NameRecovery::RequestPass(const intent_log::Intent* rename) {
   const UnfinishedIntent* decoded = nullptr;
   if (rename != nullptr) {
     decoded = &(interrupted_renames_[rename->id.key] =
-                    DecodeIntent(*rename, context_.environment.self.id));
+                    DecodeIntent(*rename, services_.environment.self.id));
   }
-  co_await context_.poll.AskMembers(MakePassRequest(decoded));
+  co_await services_.poll.AskMembers(MakePassRequest(decoded));
 }
 
-void NameRecovery::StartPass(FileService& service) {
+void NameRecovery::StartPass() {
   tasks_.Spawn(ReplayIntents(++last_pass_id_));
-  for (AmbiguousLink& link : ListAmbiguousLinks(context_))
-    tasks_.Spawn(ResolveLink(service, std::move(link)));
+  for (AmbiguousLink& link : services_.link_names.ListAmbiguousLinks())
+    tasks_.Spawn(ResolveLink(std::move(link)));
 }
 
 // A later pass takes over whatever an earlier one has failed to do.
 Task<> NameRecovery::ReplayIntents(std::uint64_t pass_id) {
   RecoveryGate::Step step;
-  const records::ScopedLock block = context_.gate.BlockAllPaths(step);
-  for (const Backoff backoff(context_.environment.scheduler);;) {
-    const Time start_time = context_.environment.scheduler.GetTime();
-    const SystemResult<> read = co_await context_.intent_log.ReadOrphans();
+  const records::ScopedLock block = services_.gate.BlockAllPaths(step);
+  for (const Backoff backoff(services_.environment.scheduler);;) {
+    const Time start_time = services_.environment.scheduler.GetTime();
+    const SystemResult<> read = co_await services_.intent_log.ReadOrphans();
     if (pass_id != last_pass_id_) co_return;
     if (read) break;
     if (!step.refusal_time && !backoff.ShouldBlockRequests()) {
-      context_.environment.logger.error("cannot read the intents in cluster_directory={:?}: {}",
-                                        context_.options.cluster_directory,
-                                        std::make_error_code(read.error()).message());
+      services_.environment.logger.error("cannot read the intents in cluster_directory={:?}: {}",
+                                         services_.cluster_directory,
+                                         std::make_error_code(read.error()).message());
     }
-    if (!backoff.ShouldBlockRequests()) context_.gate.RefuseWaiters(step, start_time);
+    if (!backoff.ShouldBlockRequests()) services_.gate.RefuseWaiters(step, start_time);
     co_await backoff.WaitForNextAttempt();
   }
   for (UnfinishedIntent& intent : ListUnfinishedIntents())
@@ -123,7 +122,7 @@ std::vector<UnfinishedIntent> NameRecovery::ListUnfinishedIntents() {
   intents.reserve(interrupted_renames_.size());
   for (const auto& [key, rename] : interrupted_renames_) intents.push_back(rename);
   for (const auto kind : {kRename, kDeletion}) {
-    for (const intent_log::Intent& orphan : context_.intent_log.ListOrphans(kind))
+    for (const intent_log::Intent& orphan : services_.intent_log.ListOrphans(kind))
       intents.push_back(DecodeIntent(orphan, std::nullopt));
   }
   return intents;
@@ -132,10 +131,10 @@ std::vector<UnfinishedIntent> NameRecovery::ListUnfinishedIntents() {
 Task<> NameRecovery::ReplayIntent(std::uint64_t pass_id, UnfinishedIntent intent) {
   const proto::Intent& content = intent.content;
   if (!content.is_complete()) {
-    std::ignore = co_await context_.intent_log.EndIntent(intent.id);
+    std::ignore = co_await services_.intent_log.EndIntent(intent.id);
     co_return;
   }
-  RecoveryGate& gate = context_.gate;
+  RecoveryGate& gate = services_.gate;
   RecoveryGate::Step step;
   std::vector<records::ScopedLock> blocks;
   if (content.has_rename()) {
@@ -149,14 +148,15 @@ Task<> NameRecovery::ReplayIntent(std::uint64_t pass_id, UnfinishedIntent intent
   if (const std::uint64_t inode = content.rename().replaced_inode(); inode != 0)
     blocks.push_back(gate.BlockFile(step, records::MakeFileKey(content.file_system_id(), inode)));
 
+  IntentReplayer& replayer = services_.replayer;
   bool has_failed = false;
-  for (const Backoff backoff(context_.environment.scheduler); pass_id == last_pass_id_;) {
-    const Time start_time = context_.environment.scheduler.GetTime();
+  for (const Backoff backoff(services_.environment.scheduler); pass_id == last_pass_id_;) {
+    const Time start_time = services_.environment.scheduler.GetTime();
     const bool is_late = backoff.GetElapsedTime() >= kCompletionTimeout;
     const Status status =
-        co_await (content.has_rename() ? RecoverRename(context_, intent, has_failed && is_late)
-                  : is_late || IsFirstRestorer(intent) ? RestoreDeletion(context_, intent)
-                                                       : CheckDeletionIsRestored(context_, intent));
+        co_await (content.has_rename() ? replayer.RecoverRename(intent, has_failed && is_late)
+                  : is_late || IsFirstRestorer(intent) ? replayer.RestoreDeletion(intent)
+                                                       : replayer.CheckDeletionIsRestored(intent));
     if (status == Status::kSuccess) {
       interrupted_renames_.erase(intent.id.key);
       break;
@@ -165,9 +165,9 @@ Task<> NameRecovery::ReplayIntent(std::uint64_t pass_id, UnfinishedIntent intent
     if (status != Status::kRetry) has_failed = true;
     const bool should_refuse = status != Status::kRetry && !backoff.ShouldBlockRequests();
     if (!step.refusal_time && should_refuse) {
-      context_.environment.logger.error("cannot complete intent={} of path={:?} yet: {}",
-                                        intent.id.key, content.file().opened_path(),
-                                        GetStatusName(status));
+      services_.environment.logger.error("cannot complete intent={} of path={:?} yet: {}",
+                                         intent.id.key, content.file().opened_path(),
+                                         GetStatusName(status));
     }
     if (should_refuse) gate.RefuseWaiters(step, start_time);
     co_await backoff.WaitForNextAttempt();
@@ -176,15 +176,15 @@ Task<> NameRecovery::ReplayIntent(std::uint64_t pass_id, UnfinishedIntent intent
 
 // Every node could restore a deletion, but each restorer would be told of the others' updates.
 bool NameRecovery::IsFirstRestorer(const UnfinishedIntent& intent) const {
-  const std::vector<Member>& members = context_.poll.GetView().members;
+  const std::vector<Member>& members = services_.poll.GetView().members;
   return members[hash_value(GetFileKey(intent.content)) % members.size()] ==
-         context_.environment.self;
+         services_.environment.self;
 }
 
-Task<> NameRecovery::ResolveLink(FileService& service, AmbiguousLink link) {
+Task<> NameRecovery::ResolveLink(AmbiguousLink link) {
   const std::uint64_t pass_id = last_pass_id_;
-  for (const Backoff backoff(context_.environment.scheduler); pass_id == last_pass_id_;) {
-    if (co_await ResolveLinkNames(service, context_, link) == Status::kSuccess) break;
+  for (const Backoff backoff(services_.environment.scheduler); pass_id == last_pass_id_;) {
+    if (co_await services_.link_names.ResolveLinkNames(link) == Status::kSuccess) break;
     co_await backoff.WaitForNextAttempt();
   }
 }

@@ -61,6 +61,10 @@ void EntryLock::SetAbsent() {
 
 void EntryLock::SetUnchanged() { SetOutcome(GetSpellings(), GetPreviousValue()); }
 
+void EntryLock::SetValueSource(const EntryLock& source) {
+  claim_.claim_.SetValueSource(source.claim_.claim_);
+}
+
 EntryClaim EntryLock::ConvertToClaim() && {
   claim_.claim_.DiscardValue();
   lock_ = {};

@@ -56,6 +56,9 @@ class [[nodiscard]] EntryLock {
   void SetPresent(const std::string& stored_name, const std::optional<EntryValue>& value);
   void SetAbsent();
   void SetUnchanged();
+  // The value is that of a renamed file, whose handles can have changed it under the old name.
+  // Requires: this lock is released before `source`.
+  void SetValueSource(const EntryLock& source);
 
   // Returns the value of the lookup under this lock, or else that of the grant.
   std::optional<EntryValue> GetPreviousValue() const;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "effects/interruption.h"
 #include "file_store/entry_jobs.h"
 #include "volumes/mount_session.h"
 
@@ -48,7 +47,7 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
                                                  const std::string& name, LookupOptions options) {
   names::Query query{GetRecordId(directory.GetId(), name), FoldName(name), options.max_age};
   names::Stamp absence_stamp;
-  records::ScopedLock name_lock;
+  EntryLock name_lock;
   EntryLock* const lock = options.lock;
   for (int attempt_count = 0; attempt_count < kMaxLookupRaceCount; ++attempt_count) {
     names::Answer answer;
@@ -97,8 +96,7 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
       const MountInfo& mount = tree.root->mount.info;
       if ((HidesOtherLinksOfReplacedFiles(mount) || IsNfs(mount)) &&
           std::exchange(options.can_lock_name, false)) {
-        auto shared_lock = co_await AwaitInterruptibly(
-            locks_.LockName(directory.GetNameKey(name), locking::RangeMode::kShared));
+        auto shared_lock = co_await locks_.LockEntry(tree, {directory, name, LockMode::kShared});
         if (!shared_lock) co_return Fail(shared_lock.error());
         name_lock = *std::move(shared_lock);
         continue;

@@ -6,7 +6,6 @@
 #include "namespace/resolution/entry_locks.h"
 #include "namespace/resolution/entry_reader.h"
 #include "namespace/resolution/record_filler.h"
-#include "records/lock_service.h"
 
 namespace godwit::files {
 
@@ -17,7 +16,7 @@ struct LookupOptions {
   Duration max_age{};
   bool bypasses_cache = false;    // The storage is read, and the record corrected.
   bool requests_hold = false;     // See names::NameService::LookUpName.
-  bool can_lock_name = false;     // Requires: the caller holds no name lock.
+  bool can_lock_name = false;     // Requires: the caller holds no entry lock.
   bool keeps_descriptor = false;  // See EntryReader::ReadEntry.
   EntryLock* lock = nullptr;      // If it covers the name, its grant is the master's first answer.
 };
@@ -35,9 +34,9 @@ struct LookupResult {
 // record lacks it. What it reads there, it stores in the record.
 class NameLookup {
  public:
-  NameLookup(Scheduler& scheduler, Storage& storage, records::LockService& locks,
-             names::NameService& names, EntryClaims& claims, EntryDecoder& decoder,
-             DirectoryDescriptors& descriptors, EntryReader& reader, RecordFiller& filler)
+  NameLookup(Scheduler& scheduler, Storage& storage, EntryLocks& locks, names::NameService& names,
+             EntryClaims& claims, EntryDecoder& decoder, DirectoryDescriptors& descriptors,
+             EntryReader& reader, RecordFiller& filler)
       : scheduler_(scheduler),
         storage_(storage),
         locks_(locks),
@@ -62,7 +61,7 @@ class NameLookup {
 
   Scheduler& scheduler_;
   Storage& storage_;
-  records::LockService& locks_;
+  EntryLocks& locks_;
   names::NameService& names_;
   EntryClaims& claims_;
   EntryDecoder& decoder_;

@@ -219,17 +219,16 @@ class PathResolver::Walk {
     return std::min(path_.find('/', start), path_.size());
   }
 
-  Task<Result<records::ScopedLock>> LockName(std::string_view name) const {
-    return AwaitInterruptibly(
-        resolver_.locks_.LockName(directory_.GetNameKey(name), locking::RangeMode::kShared));
+  Task<Result<EntryLock>> LockName(std::string name) const {
+    return resolver_.locks_.LockEntry(tree_, {directory_, std::move(name), LockMode::kShared});
   }
 
-  // `entry` is in `directory_`. Its creator holds its name lock until it has its permissions.
+  // `entry` is in `directory_`. Its creator holds its entry's lock until it has its permissions.
   Task<Status> HandleRefusal(const PathEntry& entry) {
     if (!IsIncomplete(entry.value.metadata) || !std::exchange(options_.can_lock_names, false)) {
       co_return Status::kAccessDenied;
     }
-    if (!co_await LockName(entry.name)) co_return Status::kWithdrawn;
+    if (const auto lock = co_await LockName(entry.name); !lock) co_return lock.error();
     is_restart_planned_ = true;
     co_return Status::kRetry;
   }
@@ -248,7 +247,7 @@ class PathResolver::Walk {
     const bool is_root = path_.empty();
     const std::string name(is_root ? kOwnEntryName : GetLastName(path_));
     // Renames that keep changing the name's case would otherwise defeat every attempt.
-    Result<records::ScopedLock> name_lock;
+    Result<EntryLock> name_lock;
     const bool is_locking =
         race_count_ >= kMaxUnlockedRaceCount && options_.can_lock_names && !is_root;
     if (is_locking) name_lock = co_await LockName(name);
@@ -260,12 +259,13 @@ class PathResolver::Walk {
           {.max_age = tree_.options.max_cache_age,
            .bypasses_cache = options_.bypasses_cache || is_path_suspect_,
            .can_lock_name = options_.can_lock_names && !is_locking,
-           .keeps_descriptor = options_.keeps_descriptor});
+           .keeps_descriptor = options_.keeps_descriptor,
+           .lock = options_.lock});
     }
     if (!found) co_return found.error();
     if (const std::string path = JoinPath(directory_.path, name);
         options_.can_lock_names && resolver_.gate_.IsBlocked(path)) {
-      name_lock = records::ScopedLock();
+      name_lock = EntryLock();
       found = {};
       if (const Status status = (co_await AwaitInterruptibly(resolver_.gate_.WaitForPath(path)))
                                     .value_or(Status::kWithdrawn);

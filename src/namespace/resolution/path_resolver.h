@@ -7,7 +7,6 @@
 #include "file_store/tree.h"
 #include "namespace/intents/recovery_gate.h"
 #include "namespace/resolution/path_cache.h"
-#include "records/lock_service.h"
 
 namespace godwit::files {
 
@@ -20,15 +19,16 @@ struct ResolveOptions {
   bool follows_last_link = true;
   // The last name is read from the storage, because the caller has seen a sign of a direct change.
   bool bypasses_cache = false;
-  // The lookup waits for the name lock of a directory that is being created, instead of being
+  // The lookup waits for the entry lock of a directory that is being created, instead of being
   // refused by its temporary permissions, and for that of a name whose races it keeps losing. It
-  // also waits at the RecoveryGate. Requires: the caller holds no name lock.
+  // also waits at the RecoveryGate. Requires: the caller holds no entry lock.
   bool can_lock_names = false;
   // If the lookup opens a regular file with OpenMode::kPath, the result keeps that descriptor, so
   // that the file's open needs no second lookup. The caller accounts for it in the budget.
   bool keeps_descriptor = false;
   // The last name is not looked up, and the result states that it is absent.
   bool skips_last_name = false;
+  EntryLock* lock = nullptr;  // See LookupOptions.
 };
 
 // The directory at which a path enters another volume.
@@ -46,7 +46,7 @@ bool IsUnreachable(const Result<Location>& location);
 // round trip and no storage call, at any depth.
 class PathResolver {
  public:
-  PathResolver(Storage& storage, records::LockService& locks, names::NameService& names,
+  PathResolver(Storage& storage, EntryLocks& locks, names::NameService& names,
                DirectoryDescriptors& descriptors, NameLookup& lookup, PathCache& paths,
                RecoveryGate& gate)
       : storage_(storage),
@@ -96,7 +96,7 @@ class PathResolver {
   Task<> RefreshPath(const Tree& tree, const Directory& directory);
 
   Storage& storage_;
-  records::LockService& locks_;
+  EntryLocks& locks_;
   names::NameService& names_;
   DirectoryDescriptors& descriptors_;
   NameLookup& lookup_;

@@ -1,47 +1,50 @@
 #include "namespace/transactions/hidden_link_sweeper.h"
 
 #include "file_store/hidden_links.h"
-#include "files/context.h"
+#include "files/handles/handle_closer.h"
+#include "files/handles/handle_table.h"
+#include "namespace/intents/recovery_gate.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 
-void HiddenLinkSweeper::StartSweep(FileService& service, const Tree& tree) {
-  if (swept_root_paths_.insert(tree.root->path).second) tasks_.Spawn(SweepShare(service, &tree));
+void HiddenLinkSweeper::StartSweep(const Tree& tree) {
+  if (swept_root_paths_.insert(tree.root->path).second) tasks_.Spawn(SweepShare(&tree));
 }
 
-Task<> HiddenLinkSweeper::SweepShare(FileService& service, TreePointer tree) {
+Task<> HiddenLinkSweeper::SweepShare(TreePointer tree) {
   const auto report_failure = [&](std::errc error) {
-    context_.environment.logger.warn("cannot remove the hidden links of root_path={:?}: {}",
-                                     tree->root->path, std::make_error_code(error).message());
+    services_.environment.logger.warn("cannot remove the hidden links of root_path={:?}: {}",
+                                      tree->root->path, std::make_error_code(error).message());
   };
-  const auto links = co_await context_.storage.Run(
+  const auto links = co_await services_.storage.Run(
       MakeVolumeJobKey(tree->options.file_system_id),
       [&](FileSystem& file_system) { return ListHiddenLinks(file_system, *tree); });
   if (!links) co_return report_failure(links.error());
 
   for (const Location& link : *links) {
     std::ignore =
-        co_await context_.gate.WaitForPath(tree->root->path, RecoveryGate::Scope::kSubtree);
+        co_await services_.gate.WaitForPath(tree->root->path, RecoveryGate::Scope::kSubtree);
     if (const auto stream_key = FindStreamKey(link)) {
-      if (co_await context_.locks.ProbeOpen(*stream_key, {}) != Status::kSuccess) continue;
+      if (co_await services_.locks.ProbeOpen(*stream_key, {}) != Status::kSuccess) continue;
     }
     // This open excludes a replacement of the file, which could start to use the link. It finds a
     // link state if a handle has a hidden name.
-    const auto grant = co_await context_.locks.Open(
+    const auto grant = co_await services_.locks.Open(
         link.GetFileKey(), {.name = locking::kHiddenNameHash, .is_replacing = true});
     if (!grant) continue;
-    Handle& handle = context_.handles.AddHandle(*tree, link, *grant->claim);
+    Handle& handle = services_.handles.AddHandle(*tree, link, *grant->claim);
     // The replay of an intent can need the link, also that of another mount.
-    if (context_.locks.FindLinkState(*grant->claim) == nullptr &&
-        !context_.gate.IsFileBlocked(link.GetFileKey())) {
-      context_.environment.counters.Increment("files.orphaned_links");
+    if (services_.locks.FindLinkState(*grant->claim) == nullptr &&
+        !services_.gate.IsFileBlocked(link.GetFileKey())) {
+      services_.environment.counters.Increment("files.orphaned_links");
       const auto removed =
-          co_await context_.storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+          co_await services_.storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {
             return RemoveHiddenLink(file_system, link.path, handle.identity);
           });
       if (!removed) report_failure(removed.error());
     }
-    std::ignore = co_await service.Close(handle);
+    std::ignore = co_await services_.handle_closer.Close(handle);
   }
 }
 

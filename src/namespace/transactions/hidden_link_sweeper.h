@@ -4,29 +4,42 @@
 #include <string>
 
 #include "base/task.h"
+#include "effects/environment.h"
+#include "effects/storage.h"
 #include "file_store/tree.h"
+#include "records/lock_service.h"
 
 namespace godwit::files {
 
-struct Context;
-class FileService;
+class HandleCloser;
+class HandleTable;
+class RecoveryGate;
 
 // Removes the hidden links that no handle uses: those whose handles all died with their nodes, and
 // those of an interrupted hard link. It reads one small directory, never the share.
 class HiddenLinkSweeper {
  public:
-  explicit HiddenLinkSweeper(Context& context) : context_(context) {}
+  struct Services {
+    Environment environment;
+    Storage& storage;
+    records::LockService& locks;
+    RecoveryGate& gate;
+    HandleTable& handles;
+    HandleCloser& handle_closer;
+  };
+
+  explicit HiddenLinkSweeper(Services services) : services_(services) {}
 
   // A node may have died, so every share is due again.
   void HandleView() { swept_root_paths_.clear(); }
 
   // Sweeps the tree's share in the background, unless that was done in this view.
-  void StartSweep(FileService& service, const Tree& tree);
+  void StartSweep(const Tree& tree);
 
  private:
-  Task<> SweepShare(FileService& service, TreePointer tree);
+  Task<> SweepShare(TreePointer tree);
 
-  Context& context_;
+  Services services_;
   std::set<std::string> swept_root_paths_;
   TaskScope tasks_;
 };

@@ -1,12 +1,22 @@
 #include "namespace/transactions/link_deleter.h"
 
 #include "effects/interruption.h"
+#include "effects/operation_tracker.h"
+#include "file_store/descriptor_budget.h"
+#include "file_store/directory_syncer.h"
 #include "file_store/entry_jobs.h"
-#include "files/context.h"
-#include "namespace/transactions/addition_locks.h"
-#include "namespace/transactions/attempt_sequence.h"
-#include "namespace/transactions/deletion.h"
+#include "files/attributes/file_attributes.h"
+#include "files/descriptors/descriptor_cache.h"
+#include "files/directories/change_reporter.h"
+#include "files/handles/handle_table.h"
+#include "files/handles/link_locator.h"
+#include "files/io/handle_syncer.h"
+#include "files/io/modification_claims.h"
+#include "files/streams/stream_closer.h"
+#include "namespace/transactions/link_names.h"
 #include "namespace/transactions/removed_names.h"
+#include "namespace/transactions/tunnel_cache.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 namespace {
@@ -26,13 +36,46 @@ SystemResult<bool> IsEmpty(FileSystem& file_system, const MountInfo& mount, Desc
       });
 }
 
-Task<Status> CheckEmptiness(Context& context, Handle& directory) {
-  const auto pin = co_await context.descriptors.AcquireDescriptor(directory);
+// A deletion is acknowledged only if RecordDeletedName, which returned `record_status`, succeeded.
+Status GetDeletionStatus(Status request_status, Status record_status) {
+  const bool is_unrecorded =
+      request_status == Status::kSuccess && record_status != Status::kSuccess;
+  return is_unrecorded ? Status::kUnexpectedIoError : request_status;
+}
+
+bool IsShareRoot(const records::LockService& locks, const Handle& handle) {
+  if (!handle.is_directory) return false;
+  const auto paths = GetCandidatePaths(handle, locks.FindLinkState(*handle.claim));
+  return std::ranges::any_of(
+      paths, [&](const std::string& path) { return handle.tree->root->IsShareRoot(path); });
+}
+
+// Keeps the entries of the users who have deleted the link before.
+proto::RemovalTarget DescribeDeletion(records::LockService& locks, const Handle& handle,
+                                      proto::RemovedEntry removed_entry) {
+  proto::RemovalTarget target = DescribeRemovalTarget(handle);
+  const locking::LinkState* link = locks.FindLinkState(*handle.claim);
+  if (link != nullptr && link->is_delete_pending) {
+    const proto::RemovalTarget previous = DecodeRemovalTarget(*link);
+    for (const proto::RemovedEntry& entry : previous.removed_entries()) {
+      if (!removed_entry.has_directory() || entry.uid() != removed_entry.uid())
+        *target.add_removed_entries() = entry;
+    }
+  }
+  if (!removed_entry.permissions().empty())
+    *target.add_removed_entries() = std::move(removed_entry);
+  return target;
+}
+
+}  // namespace
+
+Task<Status> LinkDeleter::CheckEmptiness(Handle& directory) {
+  const auto pin = co_await services_.descriptors.AcquireDescriptor(directory);
   if (!pin) co_return pin.error();
-  for (AttemptSequence attempts(context.retries, kTemporaryNameTimeout);;
+  for (AttemptSequence attempts(services_.retries, kTemporaryNameTimeout);;
        co_await attempts.WaitForNextAttempt()) {
     const auto is_empty =
-        co_await context.storage.Run(GetJobKey(directory), [&](FileSystem& file_system) {
+        co_await services_.storage.Run(GetJobKey(directory), [&](FileSystem& file_system) {
           return IsEmpty(file_system, directory.tree->root->mount.info, *(*pin)->descriptor);
         });
     if (is_empty != Fail(std::errc::device_or_resource_busy))
@@ -41,178 +84,244 @@ Task<Status> CheckEmptiness(Context& context, Handle& directory) {
   }
 }
 
+// Locks a directory against additions, and the name to which the handle is bound. Fails with
+// kObjectNameNotFound if a rename has given its link another name.
+Task<Result<std::vector<EntryLock>>> LinkDeleter::LockDeletedLink(const Handle& handle) {
+  const std::uint32_t file_system_id = GetFileKey(handle).file_system_id;
+  const Location opened =
+      MakeEntryAddress(file_system_id, GetCandidateNames(handle, nullptr).front());
+  const Directory directory{.file_system_id = file_system_id,
+                            .metadata = {.inode = handle.identity.inode}};
+  std::vector<EntryRequest> requests;
+  if (handle.is_bound_to_name)
+    requests.push_back({opened.parent, opened.GetName(), LockMode::kShared});
+  if (handle.is_directory) {
+    for (const char* name : {kNewNameLock, kNewFileLock}) requests.push_back({directory, name});
+  }
+  auto locks = co_await services_.entry_locks.LockEntries(*handle.tree, std::move(requests));
+  if (!locks || !handle.is_bound_to_name) co_return locks;
+  const auto names = GetCandidateNames(handle, services_.locks.FindLinkState(*handle.claim));
+  if (std::ranges::all_of(names, [&](const locking::LinkName& name) {
+        return name.IsHidden() ||
+               MakeEntryAddress(file_system_id, name).GetNameKey() == opened.GetNameKey();
+      })) {
+    co_return locks;
+  }
+  const auto location = co_await services_.locator.ReadLink(handle, /*uses_cache=*/false);
+  if (!location) co_return Fail(location.error());
+  if (location->GetNameKey() != opened.GetNameKey()) co_return Fail(Status::kObjectNameNotFound);
+  co_return locks;
+}
+
 // Returns locks that keep the directory empty. It waits for the requests that are adding an
 // entry, and delays later ones until they can see the deletion.
-Task<Result<DeletionLocks>> LockEmptyDirectory(Context& context, Handle& handle) {
-  Status status = co_await CheckEmptiness(context, handle);
+Task<Result<std::vector<EntryLock>>> LinkDeleter::LockEmptyDirectory(Handle& handle) {
+  Status status = co_await CheckEmptiness(handle);
   if (status != Status::kSuccess) co_return Fail(status);
-  DeletionLocks locks;
-  if (handle.is_bound_to_name) {
-    auto name_lock = co_await LockOpenedName(context, handle);
-    if (!name_lock) co_return Fail(name_lock.error());
-    locks.name_lock = *std::move(name_lock);
-  }
-  auto addition_lock =
-      co_await AwaitInterruptibly(ExcludeAdditions(context.locks, GetFileKey(handle)));
-  if (!addition_lock) co_return Fail(addition_lock.error());
-  locks.addition_lock = *std::move(addition_lock);
-  status = co_await CheckEmptiness(context, handle);
+  auto locks = co_await LockDeletedLink(handle);
+  if (locks) status = co_await CheckEmptiness(handle);
   if (status != Status::kSuccess) co_return Fail(status);
   co_return locks;
 }
 
-Task<Status> FindLink(Context& context, const Handle& handle) {
-  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount, GetJobKey(handle));
+// An interrupted rename can have left two names, of which the close would remove only one.
+// Requires: the link is delete-pending, so no further rename starts.
+Task<Status> LinkDeleter::WaitForFinalName(const Handle& handle) {
+  const locking::LinkState& link = *services_.locks.FindLinkState(*handle.claim);
+  if (link.names.size() <= 1) co_return Status::kSuccess;
+  // A rename in progress holds the lock of the old name.
+  const Location entry = MakeEntryAddress(GetFileKey(handle).file_system_id, link.names.front());
+  const auto lock = co_await services_.entry_locks
+                        .LockEntry(*handle.tree, {entry.parent, entry.GetName(), LockMode::kShared})
+                        .WithInterruption(nullptr);
+  co_return lock ? Status::kSuccess : lock.error();
+}
+
+Task<Status> LinkDeleter::FindLink(const Handle& handle) {
+  DescriptorBudget::Permit permit(services_.budget, Location::kDescriptorCount, GetJobKey(handle));
   co_await permit.Acquire();
-  const auto location = co_await context.locator.FindLink(handle, std::nullopt);
+  const auto location = co_await services_.locator.FindLink(handle, std::nullopt);
   co_return location ? Status::kSuccess : location.error();
 }
 
 // Precedes the deletion of the handle's link. Without `creation_time`, the name's next file keeps
 // its own. After kDiskFull the deletion proceeds, because it can free the volume.
-Task<Status> RecordDeletedName(Context& context, const Handle& handle,
-                               std::optional<FileTime> creation_time,
-                               proto::RemovedEntry& removed_entry) {
-  const auto location = co_await context.locator.ReadLink(handle, /*uses_cache=*/true);
+Task<Status> LinkDeleter::RecordDeletedName(const Handle& handle,
+                                            std::optional<FileTime> creation_time,
+                                            proto::RemovedEntry& removed_entry) {
+  const auto location = co_await services_.locator.ReadLink(handle, /*uses_cache=*/true);
   if (!location) {
-    const bool is_removed = co_await FindLink(context, handle) == Status::kObjectNameNotFound;
+    const bool is_removed = co_await FindLink(handle) == Status::kObjectNameNotFound;
     co_return is_removed ? Status::kSuccess : location.error();
   }
   // A replaced file has lost its name already.
   if (IsInternalName(GetLastName(location->parent.path))) co_return Status::kSuccess;
   if (creation_time && !handle.is_special_file && !handle.is_directory)
-    context.tunnels.AddName(location->parent, location->GetName(), *creation_time);
-  co_return co_await RecordRemovedName(context, *handle.tree, *location, &removed_entry);
-}
-
-// A deletion is acknowledged only if RecordDeletedName, which returned `record_status`, succeeded.
-Status GetDeletionStatus(Status request_status, Status record_status) {
-  const bool is_unrecorded =
-      request_status == Status::kSuccess && record_status != Status::kSuccess;
-  return is_unrecorded ? Status::kUnexpectedIoError : request_status;
-}
-
-// A file that was removed directly keeps its inode number only while it has a descriptor. The
-// handle's link can then be that of a new file.
-Task<Status> VerifyFile(Context& context, const Handle& handle) {
-  if (handle.cached_descriptor) co_return Status::kSuccess;
-  co_return co_await FindLink(context, handle);
+    services_.tunnels.AddName(location->parent, location->GetName(), *creation_time);
+  co_return co_await RecordRemovedName(services_.removed_entries, services_.resolver, *handle.tree,
+                                       *location, &removed_entry);
 }
 
 // Syncs what the handles that closed during a deletion have written; see IsBeingDeleted.
-Task<Status> SyncUndeletedFile(Context& context, Handle& handle) {
-  DescriptorBudget::Permit permit(context.budget, Location::kDescriptorCount, GetJobKey(handle));
+Task<Status> LinkDeleter::SyncUndeletedFile(Handle& handle) {
+  DescriptorBudget::Permit permit(services_.budget, Location::kDescriptorCount, GetJobKey(handle));
   co_await permit.Acquire();
-  auto location = co_await context.locator.LocateLink(handle, OpenMode::kRead);
+  auto location = co_await services_.locator.LocateLink(handle, OpenMode::kRead);
   if (!location) co_return location.error();
   const Status status =
-      co_await context.syncer.SyncAllWrites(handle, std::move(location->descriptor));
+      co_await services_.syncer.SyncAllWrites(handle, std::move(location->descriptor));
   if (status != Status::kSuccess) co_return status;
-  co_return ToStatus(co_await context.directory_syncer.SyncNames(location->parent));
+  co_return ToStatus(co_await services_.directory_syncer.SyncNames(location->parent));
 }
-
-bool IsShareRoot(Context& context, const Handle& handle) {
-  if (!handle.is_directory) return false;
-  const auto paths = GetCandidatePaths(handle, context.locks.FindLinkState(*handle.claim));
-  return std::ranges::any_of(
-      paths, [&](const std::string& path) { return handle.tree->root->IsShareRoot(path); });
-}
-
-}  // namespace
 
 Task<Status> LinkDeleter::DeleteLink(Handle& handle, DeletionAcknowledgement acknowledgement) {
-  if (!CanRemoveName(handle) || IsShareRoot(context_, handle)) co_return Status::kAccessDenied;
-  const HandleTable::Call call(context_.handles, handle);
-  const auto info = co_await context_.attributes.QueryInfo(handle);
+  if (!CanRemoveName(handle) || IsShareRoot(services_.locks, handle))
+    co_return Status::kAccessDenied;
+  const HandleTable::Call call(services_.handles, handle);
+  const auto info = co_await services_.attributes.QueryInfo(handle);
   if (!info) co_return info.error();
   if (info->is_read_only) co_return Status::kCannotDelete;
-  Result<DeletionLocks> locks;
-  if (handle.is_directory) locks = co_await LockEmptyDirectory(context_, handle);
+  Result<std::vector<EntryLock>> locks;
+  if (handle.is_directory) locks = co_await LockEmptyDirectory(handle);
   if (!locks) co_return locks.error();
   proto::RemovedEntry removed_entry;
   const Status record_status =
-      co_await RecordDeletedName(context_, handle, info->creation_time, removed_entry);
+      co_await RecordDeletedName(handle, info->creation_time, removed_entry);
   if (record_status != Status::kSuccess && record_status != Status::kDiskFull)
     co_return record_status;
   const bool had_set_delete_pending = handle.has_set_delete_pending;
   if (!handle.is_closing) handle.has_set_delete_pending = true;
-  const Status status = co_await RequestDeletion(context_, handle, acknowledgement,
-                                                 *std::move(locks), std::move(removed_entry));
+  const Status status = co_await RequestDeletion(handle, acknowledgement, *std::move(locks),
+                                                 std::move(removed_entry));
   if (status == Status::kWithdrawn) handle.has_set_delete_pending = had_set_delete_pending;
   if (status == Status::kObjectNameNotFound || status == Status::kWithdrawn) co_return status;
-  context_.reporter.ReportDeletePending(handle);
+  services_.reporter.ReportDeletePending(handle);
   // A handle that another client only caches would keep the name after this one's close.
-  if (!handle.is_directory) std::ignore = co_await context_.locks.BreakHandleLeases(*handle.claim);
+  if (!handle.is_directory) std::ignore = co_await services_.locks.BreakHandleLeases(*handle.claim);
   co_return GetDeletionStatus(status, record_status);
 }
 
 Task<Status> LinkDeleter::DeleteOnClose(Handle& handle) {
   if (handle.is_directory)
     co_return co_await DeleteLink(handle, DeletionAcknowledgement::kAfterClose);
-  if (co_await VerifyFile(context_, handle) == Status::kObjectNameNotFound)
+  // A file that was removed directly keeps its inode number only while it has a descriptor. The
+  // handle's link can then be that of a new file.
+  if (!handle.cached_descriptor && co_await FindLink(handle) == Status::kObjectNameNotFound)
     co_return Status::kObjectNameNotFound;
   std::optional<FileTime> creation_time;
   if (!handle.is_abandoned) {
-    const auto info = co_await context_.attributes.QueryInfo(handle);
+    const auto info = co_await services_.attributes.QueryInfo(handle);
     if (info && !handle.is_modified) creation_time = info->creation_time;
   }
   // A file that ends with the handle that created it has never been a document.
   Status record_status = Status::kSuccess;
   proto::RemovedEntry removed_entry;
   if (!handle.has_created_file)
-    record_status = co_await RecordDeletedName(context_, handle, creation_time, removed_entry);
+    record_status = co_await RecordDeletedName(handle, creation_time, removed_entry);
   if (record_status != Status::kSuccess && record_status != Status::kDiskFull)
     co_return record_status;
-  const Status status =
-      co_await RequestDeletion(context_, handle, DeletionAcknowledgement::kAfterClose,
-                               DeletionLocks(), std::move(removed_entry));
+  const Status status = co_await RequestDeletion(handle, DeletionAcknowledgement::kAfterClose, {},
+                                                 std::move(removed_entry));
   co_return GetDeletionStatus(status, record_status);
 }
 
 Task<Status> LinkDeleter::SetDeletePending(Handle& handle, bool is_delete_pending) {
   if (is_delete_pending) {
-    Task<Status> deletion = handle.stream ? context_.stream_closer.SetStreamDeletePending(
+    Task<Status> deletion = handle.stream ? services_.stream_closer.SetStreamDeletePending(
                                                 handle, /*is_delete_pending=*/true)
                                           : DeleteLink(handle, DeletionAcknowledgement::kImmediate);
     co_return co_await AwaitDeletionStep(handle, std::move(deletion));
   }
   if (handle.stream)
-    co_return co_await context_.stream_closer.SetStreamDeletePending(handle,
-                                                                     /*is_delete_pending=*/false);
+    co_return co_await services_.stream_closer.SetStreamDeletePending(handle,
+                                                                      /*is_delete_pending=*/false);
   if (!CanRemoveName(handle)) co_return Status::kAccessDenied;
-  const HandleTable::Call call(context_.handles, handle);
+  const HandleTable::Call call(services_.handles, handle);
   const bool had_set_delete_pending = handle.has_set_delete_pending;
   handle.has_set_delete_pending = false;
-  const Status status = co_await CancelDeletion(context_, handle);
+  // A withdrawable update would wait for the fence of a silent node that has the file open.
+  const Status status = co_await UpdateDeletion(handle, {.is_delete_pending = false});
   if (status == Status::kWithdrawn) handle.has_set_delete_pending = had_set_delete_pending;
   if (status != Status::kSuccess || handle.is_directory || handle.is_special_file) co_return status;
-  co_return co_await SyncUndeletedFile(context_, handle);
+  co_return co_await SyncUndeletedFile(handle);
+}
+
+Task<Status> LinkDeleter::UpdateDeletion(Handle& handle, locking::LinkUpdate update) {
+  return services_.modifications.RunModification(
+      handle, Modification::kAttributes,
+      services_.locks.UpdateLink(*handle.claim, std::move(update)));
+}
+
+// The close repeats the deletion, whatever its outcome here.
+Task<> LinkDeleter::RequestEarlyDeletion(Handle& handle, OperationTracker& deletions) {
+  const OperationTracker::Scope deletion(deletions);
+  const HandleTable::Call call(services_.handles, handle);
+  const locking::LinkState* link = services_.locks.FindLinkState(GetDataClaim(handle));
+  if (link != nullptr && link->is_delete_pending) co_return;
+  using enum DeletionAcknowledgement;
+  if (handle.stream) {
+    // With kImmediate, it would first read the file's name on the storage.
+    std::ignore = co_await services_.stream_deleter.RequestStreamDeletion(handle, kAfterClose);
+  } else {
+    std::ignore = co_await RequestDeletion(handle, kImmediate);
+  }
+}
+
+Task<Status> LinkDeleter::AwaitStepWithTimer(Handle& handle, Task<Status> step) {
+  constexpr Duration kMaxStepDuration = 500ms;
+  OperationTracker deletions(services_.scheduler);
+  TaskScope tasks;
+  Timer timer(services_.scheduler);
+  Callback start_timer = [&] {
+    timer.Start(kMaxStepDuration, [&] {
+      if (!IsSessionEnding(services_.locks, handle)) return start_timer();
+      tasks.Spawn(RequestEarlyDeletion(handle, deletions));
+    });
+  };
+  start_timer();
+  const Status status = co_await step;
+  timer.Cancel();
+  co_await deletions.WaitForEarlierOperations();
+  co_return status;
+}
+
+Task<Status> LinkDeleter::RequestDeletion(Handle& handle, DeletionAcknowledgement acknowledgement,
+                                          std::vector<EntryLock> directory_locks,
+                                          proto::RemovedEntry removed_entry) {
+  // The client takes the file for its temporary one, but it may have replaced a document.
+  if (handle.has_unconfirmed_rename) co_return Status::kUnexpectedIoError;
+  locking::LinkUpdate deletion =
+      MakeDeletion(DescribeDeletion(services_.locks, handle, std::move(removed_entry)));
+  deletion.is_withdrawable = true;
+  if (acknowledgement == DeletionAcknowledgement::kAfterClose) {
+    Result<std::vector<EntryLock>> name_lock;
+    // That of a directory is among `directory_locks`.
+    if (handle.is_bound_to_name && !handle.is_directory)
+      name_lock = co_await LockDeletedLink(handle);
+    if (!name_lock) co_return name_lock.error();
+    if (IsDeletionAbandoned(services_.locks, handle)) co_return Status::kCancelled;
+    const locking::LinkState* link = services_.locks.FindLinkState(*handle.claim);
+    const bool was_pending = link != nullptr && link->is_delete_pending;
+    bool is_only_open = false;
+    const Status status = co_await services_.modifications.RunModification(
+        handle, Modification::kAttributes,
+        services_.locks.UpdateLinkBeforeClose(*handle.claim, deletion, &is_only_open));
+    handle.is_only_deleter = is_only_open && !was_pending;
+    if (status != Status::kSuccess || handle.is_only_deleter) co_return status;
+  } else {
+    if (IsDeletionAbandoned(services_.locks, handle)) co_return Status::kCancelled;
+    const Status status = co_await UpdateDeletion(handle, std::move(deletion));
+    if (status != Status::kSuccess) co_return status;
+  }
+  // Additions and renames now fail.
+  directory_locks.clear();
+  co_return co_await WaitForFinalName(handle);
 }
 
 Task<Status> LinkDeleter::AwaitDeletionStep(Handle& handle, Task<Status> step) {
-  return files::AwaitDeletionStep(context_, handle, std::move(step));
-}
-
-Task<Status> LinkDeleter::RemoveNames(const Handle& handle, const locking::LinkState& link) {
-  return files::RemoveNames(context_, handle, link);
-}
-
-Task<Status> LinkDeleter::TryRemoveOrphanedLink(records::RecordKey key,
-                                                const locking::LinkState& link) {
-  return files::TryRemoveOrphanedLink(context_, key, link);
-}
-
-Task<Status> LinkDeleter::RequestStreamDeletion(Handle& handle,
-                                                DeletionAcknowledgement acknowledgement) {
-  return files::RequestStreamDeletion(context_, handle, acknowledgement);
-}
-
-Task<Status> LinkDeleter::CancelStreamDeletion(Handle& handle) {
-  return files::CancelStreamDeletion(context_, handle);
-}
-
-Task<> LinkDeleter::RemoveStreamLink(records::RecordKey stream_key, proto::RemovalTarget target) {
-  return files::RemoveStreamLink(context_, stream_key, std::move(target));
+  const bool is_deleting = handle.stream ? handle.stream->is_delete_on_close
+                                         : handle.is_delete_on_close && !handle.is_directory;
+  return is_deleting ? AwaitStepWithTimer(handle, std::move(step)) : std::move(step);
 }
 
 }  // namespace godwit::files

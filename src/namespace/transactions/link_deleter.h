@@ -1,13 +1,56 @@
 #pragma once
 
-#include "namespace/transactions/deletion_request.h"
+// The LockService stores each deletion, and its end, as an intent; see DeletionIntents. A link that
+// has one and is not delete-pending has lost its state with the nodes that had it open.
+
+#include "namespace/resolution/entry_locks.h"
+#include "namespace/transactions/attempt_sequence.h"
+#include "namespace/transactions/stream_deleter.h"
+
+namespace godwit {
+class OperationTracker;
+}  // namespace godwit
 
 namespace godwit::files {
 
-// The deletions that handles request, and the removal of names at a last close.
+class ChangeReporter;
+class DescriptorCache;
+class DirectorySyncer;
+class FileAttributes;
+class HandleSyncer;
+class HandleTable;
+class ModificationClaims;
+class PathResolver;
+class RemovedEntries;
+class StreamCloser;
+class TunnelCache;
+
+// Sets and clears delete-pending. LinkRemover removes the name at the link's last close.
 class LinkDeleter {
  public:
-  explicit LinkDeleter(Context& context) : context_(context) {}
+  struct Services {
+    Scheduler& scheduler;
+    Storage& storage;
+    records::LockService& locks;
+    EntryLocks& entry_locks;
+    const RetryConditions& retries;
+    DescriptorBudget& budget;
+    HandleTable& handles;
+    PathResolver& resolver;
+    LinkLocator& locator;
+    DescriptorCache& descriptors;
+    ModificationClaims& modifications;
+    TunnelCache& tunnels;
+    RemovedEntries& removed_entries;
+    DirectorySyncer& directory_syncer;
+    ChangeReporter& reporter;
+    HandleSyncer& syncer;
+    FileAttributes& attributes;
+    StreamDeleter& stream_deleter;
+    StreamCloser& stream_closer;
+  };
+
+  explicit LinkDeleter(Services services) : services_(services) {}
 
   // See FileService::SetDeletePending.
   Task<Status> SetDeletePending(Handle& handle, bool is_delete_pending);
@@ -15,16 +58,35 @@ class LinkDeleter {
   Task<Status> DeleteLink(Handle& handle, DeletionAcknowledgement acknowledgement);
   Task<Status> DeleteOnClose(Handle& handle);
 
-  // See deletion.h and deletion_request.h.
+  // The caller has checked that the handle may delete its file. After kUnexpectedIoError, the link
+  // can be delete-pending. `directory_locks` keep a directory empty. `removed_entry` is the one
+  // that RecordRemovedName has published, if any.
+  Task<Status> RequestDeletion(Handle& handle, DeletionAcknowledgement acknowledgement,
+                               std::vector<EntryLock> directory_locks = {},
+                               proto::RemovedEntry removed_entry = {});
+
+  // Returns the status of `step`, which precedes or makes the deletion on close of `handle`. The
+  // storage can block that step for any time, and the deletion must not follow a save by the
+  // client's next session. So if the handle's session has ended and `step` takes over 0.5 s, the
+  // file or stream becomes delete-pending meanwhile, without a check on the storage.
+  //
+  // It only awaits `step` if the handle has no delete-on-close, or is that of a directory.
   Task<Status> AwaitDeletionStep(Handle& handle, Task<Status> step);
-  Task<Status> RemoveNames(const Handle& handle, const locking::LinkState& link);
-  Task<Status> TryRemoveOrphanedLink(records::RecordKey key, const locking::LinkState& link);
-  Task<Status> RequestStreamDeletion(Handle& handle, DeletionAcknowledgement acknowledgement);
-  Task<Status> CancelStreamDeletion(Handle& handle);
-  Task<> RemoveStreamLink(records::RecordKey stream_key, proto::RemovalTarget target);
 
  private:
-  Context& context_;
+  Task<Status> CheckEmptiness(Handle& directory);
+  Task<Result<std::vector<EntryLock>>> LockDeletedLink(const Handle& handle);
+  Task<Result<std::vector<EntryLock>>> LockEmptyDirectory(Handle& handle);
+  Task<Status> FindLink(const Handle& handle);
+  Task<Status> RecordDeletedName(const Handle& handle, std::optional<FileTime> creation_time,
+                                 proto::RemovedEntry& removed_entry);
+  Task<Status> UpdateDeletion(Handle& handle, locking::LinkUpdate update);
+  Task<Status> WaitForFinalName(const Handle& handle);
+  Task<Status> SyncUndeletedFile(Handle& handle);
+  Task<> RequestEarlyDeletion(Handle& handle, OperationTracker& deletions);
+  Task<Status> AwaitStepWithTimer(Handle& handle, Task<Status> step);
+
+  Services services_;
 };
 
 }  // namespace godwit::files

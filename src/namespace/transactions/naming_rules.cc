@@ -2,7 +2,7 @@
 
 #include "file_store/access_rules.h"
 #include "file_store/save_permissions.h"
-#include "files/context.h"
+#include "namespace/resolution/path_resolver.h"
 #include "volumes/share_roots.h"
 
 namespace godwit::files {
@@ -27,7 +27,7 @@ Result<void> AuthorizeNaming(const Tree& tree, const Location& source, const Loc
   return {};
 }
 
-Task<std::optional<FilePermissions>> PlanSavePermissions(Context& context, const Tree& tree,
+Task<std::optional<FilePermissions>> PlanSavePermissions(PathResolver& resolver, const Tree& tree,
                                                          const Location& source,
                                                          const Location& target,
                                                          const std::string& target_path) {
@@ -37,7 +37,7 @@ Task<std::optional<FilePermissions>> PlanSavePermissions(Context& context, const
   }
   Result<Location> link_target = Fail(Status::kObjectNameNotFound);
   if (target.metadata.value().type == FileType::kSymbolicLink) {
-    link_target = co_await context.resolver.ResolvePath(tree, target_path, {});
+    link_target = co_await resolver.ResolvePath(tree, target_path, {});
   }
   const Location& document = link_target ? *link_target : target;
   if (!document.metadata || document.metadata->type != FileType::kRegular) co_return std::nullopt;

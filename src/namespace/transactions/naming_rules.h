@@ -8,7 +8,7 @@
 
 namespace godwit::files {
 
-struct Context;
+class PathResolver;
 
 // Checks that the tree's user may give `source` the name of `target`. A rename's right to remove
 // the old name is its handle's.
@@ -17,7 +17,7 @@ Result<void> AuthorizeNaming(const Tree& tree, const Location& source, const Loc
 
 // Returns the permissions that `source` must get before a rename replaces `target`, if any; see
 // PlanReplacement. `target_path` is relative to the tree.
-Task<std::optional<FilePermissions>> PlanSavePermissions(Context& context, const Tree& tree,
+Task<std::optional<FilePermissions>> PlanSavePermissions(PathResolver& resolver, const Tree& tree,
                                                          const Location& source,
                                                          const Location& target,
                                                          const std::string& target_path);

@@ -2,6 +2,7 @@
 
 #include "file_store/access_rules.h"
 #include "file_store/save_permissions.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 namespace {
@@ -41,12 +42,13 @@ bool IsPrivateName(const Tree& tree, const Location& file, const FilePermissions
 
 }  // namespace
 
-Task<Status> RecordRemovedName(Context& context, const Tree& tree, const Location& file,
+Task<Status> RecordRemovedName(RemovedEntries& removed_entries, PathResolver& resolver,
+                               const Tree& tree, const Location& file,
                                proto::RemovedEntry* published) {
-  const auto permissions = co_await ResolvePermissions(context.resolver, tree, file);
+  const auto permissions = co_await ResolvePermissions(resolver, tree, file);
   if (!permissions) co_return Status::kSuccess;
   const bool is_private = IsPrivateName(tree, file, *permissions);
-  co_return co_await context.removed_entries.RecordRemoval(
+  co_return co_await removed_entries.RecordRemoval(
       MakeKey(tree, file.parent, file.GetName(), permissions->posix.is_directory),
       file.GetFileKey(), is_private ? &*permissions : nullptr, published);
 }

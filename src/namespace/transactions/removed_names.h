@@ -3,14 +3,16 @@
 // Keeps a document private through a save that removes its name first. RemovedEntries has the
 // state, and ComputeRestrictedPermissions the rule.
 
-#include "files/context.h"
+#include "namespace/resolution/path_resolver.h"
+#include "namespace/transactions/removed_entries.h"
 
 namespace godwit::files {
 
 // Precedes the removal of the name `file`, which must not be acknowledged after a failure. After
 // kDiskFull, every member has the entry, but this node has no intent log. Sets `published` as
 // RemovedEntries::RecordRemoval does.
-Task<Status> RecordRemovedName(Context& context, const Tree& tree, const Location& file,
+Task<Status> RecordRemovedName(RemovedEntries& removed_entries, PathResolver& resolver,
+                               const Tree& tree, const Location& file,
                                proto::RemovedEntry* published = nullptr);
 
 // Returns the result of PlanNewPermissions for the entry at `location`, restricted if the user has

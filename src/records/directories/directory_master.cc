@@ -6,6 +6,19 @@
 #include "base/check.h"
 
 namespace godwit::names {
+namespace {
+
+bool IsSourceSole(const DirectoryRecord& record, NodeId sender,
+                  const wire::Request::ReleaseClaim& release) {
+  if (release.source_claim_id() == 0) return true;
+  const auto users = record.users.find(release.source_key());
+  return users != record.users.end() &&
+         std::ranges::any_of(users->second.claims, [&](const ClaimState& claim) {
+           return claim.origin == sender && claim.id == release.source_claim_id() && claim.is_sole;
+         });
+}
+
+}  // namespace
 
 DirectoryMaster::DirectoryMaster(Environment environment, Storage& storage,
                                  records::RecordManager& records,
@@ -162,7 +175,8 @@ bool DirectoryMaster::ReleaseClaim(DirectoryRecord& record, NodeId sender, const
     for (const std::string& other : record.entries.FindCandidate(key)->spellings) {
       if (std::ranges::count(claim.spellings, other) == 0) AddSpelling(spellings, other);
     }
-    const bool has_value = outcome.has_value() && spellings.size() == 1;
+    const bool has_value =
+        outcome.has_value() && spellings.size() == 1 && IsSourceSole(record, sender, release);
     record.entries.SetSpellings(key, std::move(spellings), sender);
     if (has_value) {
       record.entries.SetValue(key, outcome.value(), stamp - std::min(stamp, outcome.value().age()),

@@ -40,6 +40,12 @@ void Claim::DiscardValue() {
   if (std::optional<Entry>& outcome = service_->claims_.at(id_).outcome) outcome->value.reset();
 }
 
+void Claim::SetValueSource(const Claim& source) {
+  NameService::GrantedClaim& claim = service_->claims_.at(id_);
+  if (claim.directory.key != service_->claims_.at(source.id_).directory.key) return DiscardValue();
+  claim.source_claim_id = source.id_;
+}
+
 NameService::NameService(Environment environment, Storage& storage, records::RecordManager& records,
                          recovery::Recovery& recovery, membership::NodeLease& lease,
                          PeerSender<wire::NamesMessage> sender, PatternMatcher match_pattern,
@@ -220,6 +226,10 @@ void NameService::ReleaseClaim(std::uint64_t id) {
       *outbox_.AddRequest(claim.directory, claim.key).mutable_release_claim();
   release.set_claim_id(id);
   if (!claim.outcome) return;
+  if (claim.source_claim_id != 0) {
+    release.set_source_key(claims_.at(claim.source_claim_id).key);
+    release.set_source_claim_id(claim.source_claim_id);
+  }
   EncodeEntry(*std::move(claim.outcome), environment_.scheduler.GetTime(),
               *release.mutable_outcome());
 }

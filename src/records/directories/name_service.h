@@ -47,6 +47,9 @@ class [[nodiscard]] Claim {
   // Any other spelling that was claimed, or granted with a lock, is absent. It discards the value.
   void SetSpellings(Spellings spellings);
   void DiscardValue();
+  // The value was read under `source`, which must outlast this claim. It counts only if no other
+  // claim has overlapped that one either.
+  void SetValueSource(const Claim& source);
 
  private:
   friend class NameService;
@@ -132,6 +135,7 @@ class NameService final : recovery::TakeoverListener {
     wire::Request::Claim request;
     records::Epoch epoch{};  // In which its master was told of it.
     std::optional<Entry> outcome;
+    std::uint64_t source_claim_id = 0;  // See Claim::SetValueSource.
   };
 
   void HandleBucketChange(std::span<const NodeId> dead_nodes) override;

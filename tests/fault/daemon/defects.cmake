@@ -82,12 +82,12 @@ insert_defect(persistent/submitter.cc
   "GODWIT_CHECK(entry,"
   [[if (HasDefect("early-acknowledgement") && !entry) continue;]])
 
-insert_defect(namespace/transactions/rename.cc
+insert_defect(namespace/transactions/link_renamer.cc
   "const records::OpenRequest request{"
   [[if (HasDefect("open-target-replaced")) co_return co_await AssignName();]])
 
-insert_defect(namespace/transactions/deletion.cc
-  "context.environment.counters.Increment(\"files.deletions\");"
+insert_defect(namespace/transactions/link_remover.cc
+  "services_.environment.counters.Increment(\"files.deletions\");"
   [[if (HasDefect("skipped-deletion")) co_return true;]])
 
 insert_defect(files/io/modification_claims.cc

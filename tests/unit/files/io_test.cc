@@ -137,8 +137,8 @@ class DescriptorCacheTest : public FileClusterTest {
  protected:
   DescriptorCacheTest() : FileClusterTest({.max_idle_descriptor_count = 2}) {}
 
-  void EvictDescriptors() {
-    for (int index = 0; index < 4; ++index) first.Open("directory", "r");
+  void EvictDescriptors(std::string_view path = "directory") {
+    for (int index = 0; index < 4; ++index) first.Open(path, "r");
     RunUntilIdle();
   }
 };
@@ -189,7 +189,8 @@ TEST_F(DescriptorCacheTest, CloseSyncsATruncationThatHasFailedAfterItsEffect) {
 TEST_F(DescriptorCacheTest, CloseWaitsForEvictionThatStartsDuringIt) {
   OpenOptions options = MakeOptions("wd");
   options.is_delete_on_close = true;
-  first.Open("directory", "r");
+  // Its record migrates, so that its opens do not involve the paused node.
+  first.Open("other", MakeOptions("r", "rwd", Disposition::kCreate));
   second.Open("file", "r");
   OpenFile file = first.Open("file", options);
   ASSERT_EQ(file.Write("new"), kSuccess);
@@ -197,7 +198,7 @@ TEST_F(DescriptorCacheTest, CloseWaitsForEvictionThatStartsDuringIt) {
   const auto stall = StallCalls(0, FileOperation::kSync);
   first.service.AbandonHandle(file.handle);
   Future close(first.service.Close(file.handle));
-  EvictDescriptors();
+  EvictDescriptors("other");
   second.process.Resume();
   RunUntilIdle();
   ASSERT_FALSE(close.IsReady());

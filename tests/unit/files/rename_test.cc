@@ -455,7 +455,7 @@ TEST_F(OvertakenOpenTest, GrantAfterTheRenameRefusesNoReplacement) {
             kSuccess);
 }
 
-// The overwrite of "report" verifies its lookup only after the file has got a third name.
+// The overwrite of "report" is granted between the link and the unlink of a rename that is undone.
 TEST_F(FileClusterTest, OpenOfAnUndoneNameDoesNotFollowALaterRename) {
   volume.DisableNoReplaceRename();
   volume.SetFaultInjector([](const FileCall& call) {
@@ -467,9 +467,10 @@ TEST_F(FileClusterTest, OpenOfAnUndoneNameDoesNotFollowALaterRename) {
   RunUntilIdle();
   Future open(second.StartOpen("report", MakeOptions("w", "rwd", Disposition::kOverwriteIf)));
   RunUntilIdle();
+  ASSERT_FALSE(open.IsReady());
   const auto open_stall = simulation.StallStorage([](const FileCall& call) {
-    return ToInteger(call.caller.id) == 1 && call.operation == FileOperation::kOpen &&
-           call.path == "/share/report";
+    return ToInteger(call.caller.id) == 1 && call.path == "/share/report" &&
+           (call.operation == FileOperation::kOpen || call.operation == FileOperation::kCreate);
   });
   simulation.EndStall(unlink_stall);
   simulation.RunFor(4s);

@@ -1,27 +1,34 @@
-#include "namespace/transactions/rename.h"
-
-#include <set>
+#include "namespace/transactions/link_renamer.h"
 
 #include <fmt/format.h>
 
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
+#include "file_store/directory_syncer.h"
 #include "file_store/hidden_links.h"
-#include "files/context.h"
-#include "namespace/transactions/addition_locks.h"
-#include "namespace/transactions/attempt_sequence.h"
-#include "namespace/transactions/deletion_request.h"
+#include "files/attributes/attribute_jobs.h"
+#include "files/attributes/file_attributes.h"
+#include "files/handles/handle_closer.h"
+#include "files/handles/handle_table.h"
+#include "files/handles/link_locator.h"
+#include "files/io/handle_syncer.h"
+#include "files/io/lost_writes.h"
+#include "namespace/intents/name_recovery.h"
+#include "namespace/resolution/nested_volumes.h"
 #include "namespace/transactions/evicted_opens.h"
+#include "namespace/transactions/hidden_link_sweeper.h"
+#include "namespace/transactions/link_deleter.h"
 #include "namespace/transactions/link_names.h"
-#include "namespace/transactions/naming_change.h"
+#include "namespace/transactions/naming_job_runner.h"
 #include "namespace/transactions/naming_rules.h"
+#include "namespace/transactions/rename_barriers.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
-namespace {
 
 using locking::Access;
 
-struct NamingRequest {
+struct LinkRenamer::Request {
   const Tree& tree;
   std::string path;
   bool can_replace = false;
@@ -31,12 +38,11 @@ struct NamingRequest {
 
 // One attempt to give an open file a new name. It fails with kRetry if it loses a race for either
 // name.
-class NamingAttempt {
+class LinkRenamer::Attempt {
  public:
-  NamingAttempt(FileService& service, Context& context, AttemptSequence& attempts, Handle& handle,
-                const NamingRequest& request)
-      : service_(service),
-        context_(context),
+  Attempt(const Services& services, AttemptSequence& attempts, Handle& handle,
+          const Request& request)
+      : services_(services),
         attempts_(attempts),
         handle_(handle),
         tree_(request.tree),
@@ -45,7 +51,8 @@ class NamingAttempt {
   Task<Status> Run() {
     Status status = co_await SyncSource();
     if (status == Status::kSuccess) status = co_await ChangeNames();
-    if (new_link_handle_ != nullptr) std::ignore = co_await service_.Close(*new_link_handle_);
+    if (new_link_handle_ != nullptr)
+      std::ignore = co_await services_.handle_closer.Close(*new_link_handle_);
     // Without a hidden link, the target's inode number is free, and a new file may be waiting for
     // its record.
     if (target_handle_ != nullptr && !hidden_name_) co_await CloseTarget();
@@ -58,35 +65,25 @@ class NamingAttempt {
     }
     if (may_have_moved_) handle_.has_unconfirmed_rename = status != Status::kSuccess;
     if (status == Status::kSuccess) co_await MarkForArchiving();
-    if (is_recovery_awaited_) status = co_await WaitForRecovery();
     co_return status;
   }
 
  private:
-  Task<Status> WaitForRecovery() {
-    Status status =
-        (co_await AwaitInterruptibly(context_.gate.WaitForPath(source_.path, GetSourceScope())))
-            .value_or(Status::kWithdrawn);
-    if (status == Status::kSuccess)
-      status = (co_await AwaitInterruptibly(context_.gate.WaitForPath(target_.path)))
-                   .value_or(Status::kWithdrawn);
-    co_return status == Status::kSuccess ? Status::kRetry : status;
-  }
-
   // An incremental backup does not have the new path. An error would deny that the names changed.
   Task<> MarkForArchiving() {
     if (!IsArchived(ToFileInfo(*source_.metadata, source_.attributes.value()))) co_return;
-    std::ignore = co_await context_.modifications.RunModification(
+    std::ignore = co_await services_.modifications.RunModification(
         handle_, Modification::kAttributes,
-        context_.attribute_jobs.RunAttributeJob(handle_, SetArchiveAttribute));
-    co_await context_.reporter.ReportModification(handle_, notification::Filter::kAttributes);
+        services_.attribute_jobs.RunAttributeJob(handle_, SetArchiveAttribute));
+    co_await services_.transactions.reporter.ReportModification(handle_,
+                                                                notification::Filter::kAttributes);
   }
 
   Task<Status> SyncNames() {
     // The new name comes first, so that a power loss leaves at least one.
-    SystemResult<> synced = co_await context_.directory_syncer.SyncNames(target_.parent);
+    SystemResult<> synced = co_await services_.directory_syncer.SyncNames(target_.parent);
     if (synced && !request_.is_hard_link && !HasOneParent()) {
-      synced = co_await context_.directory_syncer.SyncNames(source_.parent);
+      synced = co_await services_.directory_syncer.SyncNames(source_.parent);
       // The old directory may have been deleted since, and its entry is then no longer needed.
       if (!synced && IsRemovalError(synced.error())) synced = {};
     }
@@ -104,39 +101,38 @@ class NamingAttempt {
     // A sync covers the whole file, so the handle's own makes another one needless.
     const bool is_dirty = handle_.cached_descriptor && handle_.cached_descriptor->IsDirty() &&
                           !handle_.cached_descriptor->is_syncing;
-    const Status status = co_await context_.descriptors.SyncWrites(handle_);
+    const Status status = co_await services_.descriptors.SyncWrites(handle_);
     if (status != Status::kSuccess) co_return status;
     bool needs_sync = !is_dirty && !handle_.is_special_file;
-    const auto names = GetCandidateNames(handle_, context_.locks.FindLinkState(*handle_.claim));
-    // RefreshLocations reads the entry. Until then only its path and its name's key matter.
-    source_ = {.path = names.front().path,
-               .parent = {.file_system_id = tree_.options.file_system_id,
-                          .metadata = {.inode = names.front().parent_inode}}};
+    const auto names =
+        GetCandidateNames(handle_, services_.transactions.locks.FindLinkState(*handle_.claim));
+    source_ = MakeEntryAddress(tree_.options.file_system_id, names.front());
     if (!needs_sync && names.size() == 1 && attempts_.IsFirstAttempt()) {
       if (!IsSourceReachable()) co_return GetUnreachableStatus();
-      co_return context_.lost_writes.GetStatus(GetFileKey(handle_));
+      co_return services_.lost_writes.GetStatus(GetFileKey(handle_));
     }
-    DescriptorBudget::Permit permit(context_.budget, Location::kDescriptorCount,
+    DescriptorBudget::Permit permit(services_.budget, Location::kDescriptorCount,
                                     GetJobKey(handle_));
     co_await permit.Acquire();
-    auto source = co_await context_.locator.LocateLink(
+    auto source = co_await services_.transactions.locator.LocateLink(
         handle_, needs_sync ? std::optional(OpenMode::kRead) : std::nullopt);
     // A daemon that does not run as root can rename files that it can neither read nor write.
     if (needs_sync && !handle_.is_directory && !source && source.error() == Status::kAccessDenied) {
-      source = co_await context_.locator.LocateLink(handle_, OpenMode::kWrite);
+      source = co_await services_.transactions.locator.LocateLink(handle_, OpenMode::kWrite);
       needs_sync = source || source.error() != Status::kAccessDenied;
-      if (!needs_sync) source = co_await context_.locator.LocateLink(handle_, std::nullopt);
+      if (!needs_sync)
+        source = co_await services_.transactions.locator.LocateLink(handle_, std::nullopt);
     }
     if (!source) co_return source.error();
     // A replacement that has removed the name can still restore it, until it releases its lock.
     if (!IsInternalName(GetLastName(source->parent.path)))
       source_ = {.path = source->path, .parent = source->parent.CopyAddress()};
     if (!IsSourceReachable()) co_return GetUnreachableStatus();
-    if (!needs_sync) co_return context_.lost_writes.GetStatus(GetFileKey(handle_));
-    co_return co_await context_.syncer.SyncAllWrites(handle_, std::move(source->descriptor));
+    if (!needs_sync) co_return services_.lost_writes.GetStatus(GetFileKey(handle_));
+    co_return co_await services_.syncer.SyncAllWrites(handle_, std::move(source->descriptor));
   }
 
-  // Acquires the barrier, the operation and the name locks in the only order that cannot deadlock.
+  // Acquires the barrier, the operation and the entry locks in the only order that cannot deadlock.
   Task<Status> ChangeNames() {
     Result<records::ScopedLock> barrier;
     if (handle_.is_directory) barrier = co_await RaiseBarrier();
@@ -144,12 +140,12 @@ class NamingAttempt {
     const std::string delayed_path = handle_.is_directory ? GetNewPath() : "";
     if (handle_.is_directory) {
       new_path_barrier_ =
-          co_await context_.barriers.RaiseBarrier(delayed_path, /*checks_use=*/false);
+          co_await services_.retries.barriers.RaiseBarrier(delayed_path, /*checks_use=*/false);
       if (!new_path_barrier_) co_return new_path_barrier_.error();
     }
 
-    RenameBarriers::Operation operation(context_.barriers);
-    Status status = co_await ResolveTarget();
+    RenameBarriers::Operation operation(services_.retries.barriers);
+    Status status = co_await ResolveTarget(/*skips_last_name=*/true);
     if (status != Status::kSuccess) co_return status;
     if (IsBelow(target_.path, source_.path)) co_return Status::kAccessDenied;
     if (operation.IsBlocked(target_.path)) {
@@ -160,106 +156,92 @@ class NamingAttempt {
     }
 
     operation.ReservePath(target_.path);
-    const std::set<records::RecordKey> name_keys{source_.GetNameKey(), target_.GetNameKey()};
-    std::vector<records::ScopedLock> name_locks;
-    name_locks.reserve(name_keys.size());
-    for (const records::RecordKey key : name_keys) {
-      auto lock = co_await AwaitInterruptibly(context_.locks.LockName(key));
-      if (!lock) co_return lock.error();
-      name_locks.push_back(*std::move(lock));
-    }
-    is_recovery_awaited_ = context_.gate.IsBlocked(source_.path, GetSourceScope()) ||
-                           context_.gate.IsBlocked(target_.path);
-    if (is_recovery_awaited_) co_return attempts_.HandleRecordStatus(Status::kRetry);
-    status = co_await RefreshLocations();
+    services_.modifications.ReleaseClaims(handle_);  // It would overlap that of the source's lock.
+    NameTransaction transaction(services_.transactions, tree_,
+                                {&source_, &target_, handle_.is_directory});
+    transaction_ = &transaction;
+    status = co_await transaction.Acquire();
+    if (status == Status::kSuccess) status = co_await ReadEntries();
     if (status != Status::kSuccess) co_return status;
     if (handle_.is_directory && GetNewPath() != delayed_path) co_return Status::kRetry;
     if (handle_.is_bound_to_name && !request_.is_hard_link &&
-        source_.GetNameKey() != GetNameKey(handle_, GetCandidateNames(handle_, nullptr).front())) {
+        source_.GetNameKey() != MakeEntryAddress(tree_.options.file_system_id,
+                                                 GetCandidateNames(handle_, nullptr).front())
+                                    .GetNameKey()) {
       co_return Status::kObjectNameNotFound;
     }
-    const auto addition_lock =
-        co_await AwaitInterruptibly(LockForNewName(context_.locks, target_.parent));
-    if (!addition_lock) co_return addition_lock.error();
-    status = co_await CheckTarget();
+    status = CheckTarget();
+    if (status == Status::kSuccess) status = co_await transaction.CheckTargetDirectory(attempts_);
     if (status == Status::kSuccess)
-      status = attempts_.HandleRecordStatus(co_await CheckNoStreamIsDeleted(context_, handle_));
+      status = attempts_.HandleRecordStatus(
+          co_await services_.stream_deleter.CheckNoStreamIsDeleted(handle_));
     if (status == Status::kSuccess) {
-      status = attempts_.CheckRecovery({GetFileKey(handle_), target_.parent.GetKey(),
-                                        (target_.metadata ? target_ : source_).GetFileKey()});
-    }
-    if (status == Status::kSuccess) {
-      status = co_await SyncNameOfEmptyParent(context_.storage, tree_, target_);
+      status = attempts_.CheckRecovery(
+          {GetFileKey(handle_), (target_.metadata ? target_ : source_).GetFileKey()});
     }
     if (status != Status::kSuccess) co_return status;
-    if (IsOwnName() && GetNewPath() == source_.path)
-      co_return co_await context_.resolver.OpenDirectory(tree_, target_.parent);
+    if (IsOwnName() && GetNewPath() == source_.path) co_return co_await transaction.Prepare();
     co_return co_await (IsReplacing() ? ReplaceTarget() : AssignName());
   }
 
   // A barrier delays opens, so the refusals that need none come first.
   Task<Result<records::ScopedLock>> RaiseBarrier() {
-    Status status = co_await ResolveTarget();
-    // Without the name locks, another handle may just have given the directory the new name.
+    Status status = co_await ResolveTarget(/*skips_last_name=*/false);
+    // Without the entry locks, another handle may just have given the directory the new name.
     if (status == Status::kSuccess && !IsTargetSameFile()) {
       const bool is_cycle = IsBelow(target_.path, source_.path);
-      status = is_cycle ? Status::kAccessDenied : co_await CheckTarget();
+      status = is_cycle ? Status::kAccessDenied : CheckTarget();
+      if (status == Status::kSuccess)
+        status = attempts_.HandleRecordStatus(
+            co_await ProbeNewName(services_.transactions.locks, target_.parent));
     }
     if (status != Status::kSuccess) co_return Fail(status);
     const Directory directory{.file_system_id = tree_.options.file_system_id,
                               .metadata = {.inode = handle_.identity.inode},
                               .path = source_.path};
-    co_return co_await RaiseRenameBarrier(context_, directory,
-                                          records::LockService::GetSession(*handle_.claim));
+    co_return co_await RaiseRenameBarrier(
+        {services_.transactions.storage, services_.transactions.locks, services_.poll,
+         services_.retries.barriers},
+        directory, records::LockService::GetSession(*handle_.claim));
   }
 
-  Task<Status> ResolveTarget() {
-    auto target =
-        co_await context_.resolver.ResolvePath(tree_, request_.path, {.follows_last_link = false});
+  Task<Status> ResolveTarget(bool skips_last_name) {
+    auto target = co_await services_.transactions.resolver.ResolvePath(
+        tree_, request_.path, {.follows_last_link = false, .skips_last_name = skips_last_name});
     if (!target) co_return target.error();
     target_ = std::move(*target);
     co_return Status::kSuccess;
   }
 
-  // Reads both entries again, now that their names are locked, and checks their permissions.
-  Task<Status> RefreshLocations() {
-    const auto get_locked_names = [this] {
-      return std::tuple(source_.path, source_.GetNameKey(),
-                        std::string(GetParentPath(target_.path)), target_.GetNameKey());
-    };
-    const auto locked_names = get_locked_names();
-    auto source = co_await context_.locator.ReadLink(handle_, attempts_.IsFirstAttempt());
-    if (!source) co_return source.error();
-    source_ = std::move(*source);
+  // Reads both locked entries, and checks their permissions.
+  Task<Status> ReadEntries() {
+    Status status =
+        co_await transaction_->ReadSource(handle_, /*uses_cache=*/attempts_.IsFirstAttempt());
     if (!IsSourceReachable()) co_return GetUnreachableStatus();
-    Status status = co_await ResolveTarget();
+    if (status == Status::kSuccess)
+      status = co_await transaction_->ReadTarget(request_.path, {.follows_last_link = false});
     if (status != Status::kSuccess) co_return status;
-    if (get_locked_names() != locked_names) co_return Status::kRetry;
-    status = co_await context_.resolver.CheckStorageWriteAccess(tree_, target_.parent);
+    status =
+        co_await services_.transactions.resolver.CheckStorageWriteAccess(tree_, target_.parent);
     if (status != Status::kSuccess) co_return status;
     const bool replaces = IsReplacing() && request_.can_replace;
     const auto authorized =
         AuthorizeNaming(tree_, source_, target_, request_.is_hard_link, replaces);
     if (!authorized) co_return authorized.error();
     if (replaces && !request_.is_hard_link) {
-      source_permissions_ =
-          co_await PlanSavePermissions(context_, tree_, source_, target_, request_.path);
+      source_permissions_ = co_await PlanSavePermissions(services_.transactions.resolver, tree_,
+                                                         source_, target_, request_.path);
     }
     co_return Status::kSuccess;
   }
 
-  Task<Status> CheckTarget() {
-    if (IsDeletePending()) co_return Status::kAccessDenied;
-    if (IsReplacing()) {
-      if (!request_.can_replace) co_return Status::kObjectNameCollision;
-      if (IsDirectory(*target_.metadata) || target_.IsReadOnly() || IsTargetSameFile()) {
-        co_return Status::kAccessDenied;
-      }
-    }
-    // Windows opens the destination directory in this mode.
-    co_return attempts_.HandleRecordStatus(co_await context_.locks.ProbeOpen(
-        target_.parent.GetKey(),
-        {.mode = {Access::kWrite, Access::kRead | Access::kWrite}, .name = kDirectoryLinkHash}));
+  Status CheckTarget() const {
+    if (IsDeletePending()) return Status::kAccessDenied;
+    if (!IsReplacing()) return Status::kSuccess;
+    if (!request_.can_replace) return Status::kObjectNameCollision;
+    const bool is_protected =
+        IsDirectory(*target_.metadata) || target_.IsReadOnly() || IsTargetSameFile();
+    return is_protected ? Status::kAccessDenied : Status::kSuccess;
   }
 
   // The target's handles, which all share delete access, keep its content through a hidden link.
@@ -270,7 +252,7 @@ class NamingAttempt {
         .name = target_.GetNameHash(),
         .is_replacing = true,
         .lease = {.intent = records::OpenIntent::kReplacement, .wait = attempts_.GetBreakWait()}};
-    const auto grant = co_await context_.locks.Open(target_.GetFileKey(), request);
+    const auto grant = co_await services_.transactions.locks.Open(target_.GetFileKey(), request);
     if (!grant && grant.error() == Status::kAccessDenied && !request_.can_replace_open_file) {
       co_return Status::kSharingViolation;
     }
@@ -279,8 +261,8 @@ class NamingAttempt {
     }
     if (!grant) co_return attempts_.HandleRecordStatus(grant.error());
     records::HandleClaim& claim = *grant->claim;
-    target_handle_ = &context_.handles.AddHandle(tree_, target_, claim);
-    const locking::LinkState* link = context_.locks.FindLinkState(claim);
+    target_handle_ = &services_.handles.AddHandle(tree_, target_, claim);
+    const locking::LinkState* link = services_.transactions.locks.FindLinkState(claim);
     if (link == nullptr) co_return co_await AssignName();
 
     const std::string tag = fmt::format("{:x}", ToInteger(link->id));
@@ -290,12 +272,13 @@ class NamingAttempt {
                                            GetHiddenLinkPath(tree_, target_handle_->identity, tag)};
     locking::LinkUpdate update{.names = {GetLinkName(target_), *hidden_name_},
                                .is_withdrawable = true};
-    if (co_await context_.locks.UpdateLink(claim, std::move(update)) == Status::kWithdrawn)
+    if (co_await services_.transactions.locks.UpdateLink(claim, std::move(update)) ==
+        Status::kWithdrawn)
       co_return Status::kWithdrawn;
-    context_.environment.counters.Increment("files.open_targets");
-    context_.sweeper.StartSweep(service_, tree_);
+    services_.environment.counters.Increment("files.open_targets");
+    services_.sweeper.StartSweep(tree_);
     const Status status = co_await AssignName();
-    if (status == Status::kUnexpectedIoError) co_await context_.name_recovery.RequestPass();
+    if (status == Status::kUnexpectedIoError) co_await services_.name_recovery.RequestPass();
     if (status != Status::kSuccess) co_return status;
     co_await SetNames(claim, *hidden_name_);
     co_return status;
@@ -303,7 +286,7 @@ class NamingAttempt {
 
   // Its status concerns only the file that has been replaced, or a deletion by another client.
   Task<> CloseTarget() {
-    std::ignore = co_await service_.Close(*std::exchange(target_handle_, nullptr));
+    std::ignore = co_await services_.handle_closer.Close(*std::exchange(target_handle_, nullptr));
   }
 
   Task<Status> AssignName() { return request_.is_hard_link ? AddLink() : MoveLink(); }
@@ -311,15 +294,17 @@ class NamingAttempt {
   Task<Status> AddLink() {
     // After a rename whose node died, a link of the file may still claim the name of the new one.
     const locking::NameHash name = target_.GetNameHash();
-    const auto grant = co_await context_.locks.Open(GetFileKey(handle_), {.name = name});
+    const auto grant =
+        co_await services_.transactions.locks.Open(GetFileKey(handle_), {.name = name});
     if (!grant && grant.error() == Status::kDeletePending) co_return Status::kRetry;
     if (!grant) co_return attempts_.HandleRecordStatus(grant.error());
-    new_link_handle_ = &context_.handles.AddHandle(tree_, source_, *grant->claim);
+    new_link_handle_ = &services_.handles.AddHandle(tree_, source_, *grant->claim);
     new_link_handle_->is_opening = true;
-    if (const locking::LinkState* link = context_.locks.FindLinkState(*grant->claim)) {
+    if (const locking::LinkState* link =
+            services_.transactions.locks.FindLinkState(*grant->claim)) {
       locking::LinkUpdate update{.names = link->names, .is_withdrawable = true};
       std::erase_if(update.names, [name](const auto& other) { return other.hash == name; });
-      if (!update.names.empty() && co_await context_.locks.UpdateLink(
+      if (!update.names.empty() && co_await services_.transactions.locks.UpdateLink(
                                        *grant->claim, std::move(update)) == Status::kWithdrawn) {
         co_return Status::kWithdrawn;
       }
@@ -336,26 +321,28 @@ class NamingAttempt {
         .names = {GetLinkName(source_), {new_name.hash, GetInitialPath(), new_name.parent_inode}}};
     if (update.names.back() != new_name) update.names.push_back(new_name);
     update.is_withdrawable = true;
-    Status status = co_await context_.locks.UpdateLink(*handle_.claim, std::move(update));
+    Status status =
+        co_await services_.transactions.locks.UpdateLink(*handle_.claim, std::move(update));
     if (status == Status::kDeletePending) co_return Status::kAccessDenied;
     if (status == Status::kOtherLinkConflict)
       co_return attempts_.HandleClaimedName(GetFileKey(handle_));
     if (status != Status::kSuccess) co_return attempts_.HandleRecordStatus(status);
 
-    context_.environment.counters.Increment("files.renames_announced");
+    services_.environment.counters.Increment("files.renames_announced");
     status = IsDeletePending() ? Status::kAccessDenied : co_await ChangeEntries();
     may_have_moved_ = status == Status::kSuccess || status == Status::kUnexpectedIoError;
     if (status == Status::kSuccess) {
-      context_.environment.counters.Increment("files.renames");
+      services_.environment.counters.Increment("files.renames");
       co_await SetNames(*handle_.claim, new_name);
       co_return status;
     }
     // NameRecovery then completes the rename, and keeps the resulting name.
     if (has_intent_) co_return status;
     // A call that failed may have taken effect.
-    const auto actual = co_await context_.locator.ReadLink(handle_, /*uses_cache=*/false);
+    const auto actual =
+        co_await services_.transactions.locator.ReadLink(handle_, /*uses_cache=*/false);
     if (!actual) {
-      co_await context_.name_recovery.RequestPass();
+      co_await services_.name_recovery.RequestPass();
       co_return status;
     }
     if (actual->path == source_.path) may_have_moved_ = false;
@@ -366,7 +353,7 @@ class NamingAttempt {
   // Discards the link's other candidate names. It adds none, so it cannot fail.
   Task<> SetNames(records::HandleClaim& claim, locking::LinkName name) {
     locking::LinkUpdate update{.names = {std::move(name)}};
-    std::ignore = co_await context_.locks.UpdateLink(claim, std::move(update));
+    std::ignore = co_await services_.transactions.locks.UpdateLink(claim, std::move(update));
   }
 
   Task<Status> ChangeEntries() {
@@ -379,7 +366,7 @@ class NamingAttempt {
                   .can_replace = request_.can_replace && !handle_.is_directory,
                   .source_permissions = source_permissions_};
     if (hidden_name_) job.hidden_path = hidden_name_->path;
-    const Status status = co_await ApplyNamingJob(context_, handle_, job);
+    const Status status = co_await services_.jobs.ApplyJob(*transaction_, handle_, job);
     has_intent_ = job.has_intent;
     co_return status;
   }
@@ -397,10 +384,6 @@ class NamingAttempt {
 
   // A target is replaced under its stored name, so that the directory never has both spellings.
   std::string GetInitialPath() const { return IsReplacing() ? target_.path : GetNewPath(); }
-
-  RecoveryGate::Scope GetSourceScope() const {
-    return handle_.is_directory ? RecoveryGate::Scope::kSubtree : RecoveryGate::Scope::kEntry;
-  }
 
   bool HasOneParent() const { return source_.parent.GetKey() == target_.parent.GetKey(); }
   bool IsOwnName() const { return !request_.is_hard_link && target_.path == source_.path; }
@@ -421,40 +404,37 @@ class NamingAttempt {
   }
 
   bool IsDeletePending() const {
-    const locking::LinkState* link = context_.locks.FindLinkState(*handle_.claim);
+    const locking::LinkState* link = services_.transactions.locks.FindLinkState(*handle_.claim);
     return link != nullptr && link->is_delete_pending;
   }
 
-  FileService& service_;
-  Context& context_;
+  const Services& services_;
   AttemptSequence& attempts_;
   Handle& handle_;
   const Tree& tree_;
-  const NamingRequest& request_;
+  const Request& request_;
   Location source_;
   Location target_;
-  Handle* target_handle_ = nullptr;    // Delays the opens of a target that is being replaced.
-  Handle* new_link_handle_ = nullptr;  // Open under the name that a hard link adds.
+  NameTransaction* transaction_ = nullptr;  // During ChangeNames.
+  Handle* target_handle_ = nullptr;         // Delays the opens of a target that is being replaced.
+  Handle* new_link_handle_ = nullptr;       // Open under the name that a hard link adds.
   // Until a directory's rename is durable, a power loss would take the paths of the files below it.
   Result<records::ScopedLock> new_path_barrier_;
-  bool is_recovery_awaited_ = false;
   bool may_have_moved_ = false;  // The source can have the new name, whatever the status.
   bool has_intent_ = false;      // See NamingJob.
   std::optional<locking::LinkName> hidden_name_;
   std::optional<FilePermissions> source_permissions_;
 };
 
-Task<Status> AddName(FileService& service, Context& context, Handle& handle,
-                     NamingRequest request) {
+Task<Status> LinkRenamer::AddName(Handle& handle, Request request) {
   if (handle.stream) co_return Status::kNotSupported;
   if (request.tree.options.path_in_share != handle.tree->options.path_in_share) {
     if (!request.is_hard_link && !CanRemoveName(handle)) co_return Status::kAccessDenied;
-    const auto nested = co_await context.volumes.EnterVolume(request.tree, request.path);
+    const auto nested = co_await services_.volumes.EnterVolume(request.tree, request.path);
     if (!nested) co_return nested.error();
     if (nested->path.empty()) co_return Status::kAccessDenied;
-    co_return co_await AddName(service, context, handle,
-                               {*nested->tree, nested->path, request.can_replace,
-                                request.is_hard_link, request.can_replace_open_file});
+    co_return co_await AddName(handle, {*nested->tree, nested->path, request.can_replace,
+                                        request.is_hard_link, request.can_replace_open_file});
   }
   auto path = NormalizePath(request.path);
   if (!path) co_return path.error();
@@ -466,33 +446,31 @@ Task<Status> AddName(FileService& service, Context& context, Handle& handle,
     co_return Status::kAccessDenied;
   }
 
-  const HandleTable::Call call(context.handles, handle);
+  const HandleTable::Call call(services_.handles, handle);
   // The daemon creates the link, and could enlarge its directory into the reserve for root.
   if (request.is_hard_link && HasRootReserve(handle.tree->root->mount.info)) {
-    const auto usage = co_await service.GetSpaceUsage(*handle.tree);
+    const auto usage = co_await services_.attributes.GetSpaceUsage(*handle.tree);
     if (usage && usage->available_bytes == 0) co_return Status::kDiskFull;
   }
   if (!request.is_hard_link && !handle.is_directory) {
-    const Status status = co_await context.locks.BreakHandleLeases(*handle.claim);
+    const Status status = co_await services_.transactions.locks.BreakHandleLeases(*handle.claim);
     if (status != Status::kSuccess) co_return status;
   }
   records::BreakWait break_wait(records::LockService::GetSession(*handle.claim));
-  AttemptSequence attempts(context.retries, &break_wait);
+  AttemptSequence attempts(services_.retries, &break_wait);
   while (true) {
-    const Status status = co_await NamingAttempt(service, context, attempts, handle, request).Run();
+    const Status status = co_await Attempt(services_, attempts, handle, request).Run();
     // The storage frees a replaced file's space when its last descriptor is closed.
     if (status == Status::kSuccess && request.can_replace)
-      co_await context.closer.WaitForEarlierCloses();
+      co_await services_.closer.WaitForEarlierCloses();
     if (status == Status::kSuccess || !attempts.ShouldRepeat(status)) co_return status;
     if (!co_await attempts.WaitForNextAttempt()) co_return Status::kWithdrawn;
   }
 }
 
-}  // namespace
-
 Task<Status> LinkRenamer::Rename(Handle& handle, std::string_view new_path, bool can_replace,
                                  const Tree* caller) {
-  return AddName(context_.service, context_, handle,
+  return AddName(handle,
                  {.tree = SelectTree(caller != nullptr ? *caller : *handle.tree, handle.access),
                   .path = std::string(new_path),
                   .can_replace = can_replace});
@@ -500,19 +478,18 @@ Task<Status> LinkRenamer::Rename(Handle& handle, std::string_view new_path, bool
 
 Task<Status> LinkRenamer::PublishFile(Handle& handle, std::string_view new_path, bool can_replace,
                                       const Tree* caller) {
-  const HandleTable::Call call(context_.handles, handle);
+  const HandleTable::Call call(services_.handles, handle);
   // After the success of this one, the failure of the other would delete the file.
   if (handle.is_publishing) co_return Status::kInvalidParameter;
   handle.is_publishing = true;
-  bool needs_deletion = context_.attributes.GetHandleInfo(handle).is_delete_pending;
-  Status status = co_await context_.deleter.SetDeletePending(handle, false);
+  bool needs_deletion = services_.attributes.GetHandleInfo(handle).is_delete_pending;
+  Status status = co_await services_.deleter.SetDeletePending(handle, false);
   if (status == Status::kWithdrawn) needs_deletion = false;  // It is still delete-pending.
   if (status == Status::kSuccess) {
-    status = co_await AddName(context_.service, context_, handle,
-                              {.tree = *caller,
-                               .path = std::string(new_path),
-                               .can_replace = can_replace,
-                               .can_replace_open_file = false});
+    status = co_await AddName(handle, {.tree = *caller,
+                                       .path = std::string(new_path),
+                                       .can_replace = can_replace,
+                                       .can_replace_open_file = false});
     if (status == Status::kSuccess || status == Status::kUnexpectedIoError) needs_deletion = false;
   }
   const bool is_file = !handle.is_directory && !handle.stream;
@@ -520,7 +497,7 @@ Task<Status> LinkRenamer::PublishFile(Handle& handle, std::string_view new_path,
   // withdrawal, its lease breaks could wait for a fence.
   if (needs_deletion && !(is_file && status == Status::kWithdrawn)) {
     const Status restored =
-        co_await context_.deleter.SetDeletePending(handle, true).WithInterruption(nullptr);
+        co_await services_.deleter.SetDeletePending(handle, true).WithInterruption(nullptr);
     // An ended session starts no deletion, except that of its closes.
     if (restored == Status::kCancelled) handle.is_delete_on_close = true;
     needs_deletion = is_file && restored == Status::kCannotDelete;
@@ -528,7 +505,7 @@ Task<Status> LinkRenamer::PublishFile(Handle& handle, std::string_view new_path,
   if (needs_deletion) {
     handle.has_set_delete_pending = true;
     std::ignore =
-        co_await RequestDeletion(context_, handle, DeletionAcknowledgement::kImmediate, {})
+        co_await services_.deleter.RequestDeletion(handle, DeletionAcknowledgement::kImmediate)
             .WithInterruption(nullptr);
   }
   handle.is_publishing = false;
@@ -537,7 +514,7 @@ Task<Status> LinkRenamer::PublishFile(Handle& handle, std::string_view new_path,
 
 Task<Status> LinkRenamer::CreateHardLink(Handle& handle, std::string_view new_path,
                                          bool can_replace, const Tree* caller) {
-  return AddName(context_.service, context_, handle,
+  return AddName(handle,
                  {.tree = SelectTree(caller != nullptr ? *caller : *handle.tree, handle.access),
                   .path = std::string(new_path),
                   .can_replace = can_replace,

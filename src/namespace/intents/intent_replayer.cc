@@ -1,9 +1,10 @@
-#include "namespace/intents/rename_recovery.h"
-
-#include <set>
+#include "namespace/intents/intent_replayer.h"
 
 #include "file_store/hidden_links.h"
-#include "files/context.h"
+#include "files/directories/change_reporter.h"
+#include "namespace/resolution/entry_locks.h"
+#include "namespace/transactions/link_names.h"
+#include "namespace/transactions/link_remover.h"
 #include "namespace/transactions/naming_job.h"
 
 namespace godwit::files {
@@ -133,6 +134,13 @@ class RecoveryJob {
   const FileIdentity file_;
 };
 
+std::pair<records::RecordKey, records::OpenRequest> MakeOpenRequest(const proto::Intent& intent) {
+  records::RecordKey key = GetFileKey(intent);
+  if (!intent.is_stream()) return {key, {.name = locking::NameHash{intent.name_hash()}}};
+  key.name_hash = static_cast<std::uint32_t>(intent.name_hash());
+  return {key, {}};
+}
+
 }  // namespace
 
 proto::Intent MakeRenameIntent(const NamingJob& job) {
@@ -156,40 +164,69 @@ proto::Intent MakeRenameIntent(const NamingJob& job) {
   return intent;
 }
 
-Task<Status> RecoverRename(Context& context, const UnfinishedIntent& unfinished, bool can_undo) {
+Task<Status> IntentReplayer::RecoverRename(const UnfinishedIntent& unfinished, bool can_undo) {
   const proto::Intent& intent = unfinished.content;
   const proto::Intent::Rename& rename = intent.rename();
   const std::string& source_path = intent.file().opened_path();
-  const auto make_location = [&](const std::string& path, std::uint64_t parent_inode) {
-    return Location{
-        .path = path,
-        .parent = {.file_system_id = intent.file_system_id(), .metadata = {.inode = parent_inode}}};
-  };
-  const Location source = make_location(source_path, rename.source_parent_inode());
-  const Location target = make_location(rename.target_path(), rename.target_parent_inode());
-  std::vector<records::ScopedLock> name_locks;
-  for (const records::RecordKey key : std::set{source.GetNameKey(), target.GetNameKey()})
-    name_locks.push_back(co_await context.locks.LockName(key));
-  if (const Status status = co_await ConfirmIntent(context.intent_log, unfinished);
+  const Location source = MakeEntryAddress(
+      intent.file_system_id(), {.path = source_path, .parent_inode = rename.source_parent_inode()});
+  const Location target = MakeEntryAddress(
+      intent.file_system_id(),
+      {.path = rename.target_path(), .parent_inode = rename.target_parent_inode()});
+  std::vector<EntryRequest> requests{{source.parent, source.GetName()},
+                                     {target.parent, target.GetName()},
+                                     {target.parent, rename.new_name()}};
+  const std::vector<EntryLock> locks =
+      co_await services_.entry_locks.LockEntriesInDoubt(std::move(requests));
+  if (const Status status = co_await ConfirmIntent(services_.intent_log, unfinished);
       status != Status::kSuccess) {
     co_return status == Status::kObjectNameNotFound ? Status::kSuccess : status;
   }
 
-  const auto tree = co_await ConnectRemovalTree(context, intent.file_system_id(), intent.file());
+  const auto tree =
+      co_await services_.remover.ConnectRemovalTree(intent.file_system_id(), intent.file());
   if (!tree) co_return tree.error();
-  const std::array claims{
-      co_await context.claims.ClaimEntry(source.parent.GetKey(), source.GetName()),
-      co_await context.claims.ClaimEntry(target.parent.GetKey(), target.GetName()),
-      co_await context.claims.ClaimEntry(target.parent.GetKey(), rename.new_name())};
   const JobKey key = MakeFileJobKey(intent.file_system_id(), intent.inode());
-  SystemResult<> recovered = co_await context.storage.Run(key, [&](FileSystem& file_system) {
+  SystemResult<> recovered = co_await services_.storage.Run(key, [&](FileSystem& file_system) {
     return RecoveryJob(file_system, intent, can_undo).Run();
   });
-  if (recovered) recovered = co_await context.intent_log.EndIntent(unfinished.id);
-  context.environment.counters.Increment("files.recovered_renames");
-  co_await context.reporter.ReportNameChange(**tree, {source_path, rename.target_path()},
-                                             Status::kUnexpectedIoError);
+  if (recovered) recovered = co_await services_.intent_log.EndIntent(unfinished.id);
+  services_.environment.counters.Increment("files.recovered_renames");
+  co_await services_.reporter.ReportNameChange(**tree, {source_path, rename.target_path()},
+                                               Status::kUnexpectedIoError);
   co_return ToStatus(recovered);
+}
+
+// The open keeps the link's state, so a cancellation after the confirmation voids the update.
+Task<Status> IntentReplayer::RestoreDeletion(const UnfinishedIntent& intent) {
+  const auto link = MakeOpenRequest(intent.content);
+  const auto grant = co_await services_.locks.Open(link.first, link.second);
+  if (!grant) co_return grant.error() == Status::kDeletePending ? Status::kSuccess : grant.error();
+  Status status = co_await ConfirmIntent(services_.intent_log, intent);
+  if (status == Status::kSuccess) {
+    services_.environment.counters.Increment("files.restored_deletions");
+    locking::LinkUpdate update{.is_delete_pending = true,
+                               .removal_target = intent.content.file().SerializeAsString(),
+                               .is_restoration = true};
+    status = co_await services_.locks.UpdateLink(*grant->claim, std::move(update));
+    if (!services_.locks.FindLinkState(*grant->claim)->is_delete_pending &&
+        !co_await services_.intent_log.EndIntent(intent.id)) {
+      status = Status::kUnexpectedIoError;
+    }
+  }
+  std::ignore = co_await services_.locks.Close(*grant->claim, [&](const locking::LinkState& state) {
+    return services_.remover.TryRemoveOrphanedLink(link.first, state);
+  });
+  co_return status == Status::kObjectNameNotFound ? Status::kSuccess : status;
+}
+
+Task<Status> IntentReplayer::CheckDeletionIsRestored(const UnfinishedIntent& intent) {
+  const auto link = MakeOpenRequest(intent.content);
+  Status status = co_await services_.locks.ProbeOpen(link.first, link.second);
+  if (status == Status::kSuccess) status = co_await ConfirmIntent(services_.intent_log, intent);
+  if (status == Status::kDeletePending || status == Status::kObjectNameNotFound)
+    co_return Status::kSuccess;
+  co_return status == Status::kSuccess ? Status::kRetry : status;
 }
 
 }  // namespace godwit::files

@@ -1,0 +1,266 @@
+#include "namespace/transactions/link_remover.h"
+
+#include "effects/interruption.h"
+#include "file_store/directory_syncer.h"
+#include "file_store/entry_jobs.h"
+#include "file_store/hidden_links.h"
+#include "files/handles/handle_table.h"
+#include "files/handles/link_locator.h"
+#include "files/streams/stream_closer.h"
+#include "namespace/transactions/removed_entries.h"
+#include "namespace/transactions/rename_barriers.h"
+#include "namespace/transactions/stream_deleter.h"
+#include "volumes/share_roots.h"
+
+namespace godwit::files {
+namespace {
+
+constexpr Duration kUnlinkTimeout = 1s;
+constexpr Duration kOrphanRetryInterval = 1s;
+
+Task<> CheckReuse(records::LockService& locks, records::RecordKey key,
+                  std::shared_ptr<bool> is_reused) {
+  if (!co_await locks.TryLockName(key)) *is_reused = true;
+}
+
+// Describes the file of `target` to the functions that need no claim.
+void SetRemovedFile(Handle& handle, TreePointer tree, std::uint64_t inode,
+                    const proto::RemovalTarget& target) {
+  handle.tree = std::move(tree);
+  handle.identity = {inode, WallTime(Duration(target.birth_time()))};
+  handle.is_directory = target.is_directory();
+}
+
+std::string GetRemovedPath(const locking::LinkState& link) {
+  return link.names.empty() ? DecodeRemovalTarget(link).opened_path() : link.names.front().path;
+}
+
+}  // namespace
+
+// Fails with kObjectNameNotFound if the name has a new file.
+//
+// A restored deletion can run after its origin has unlinked the name. A creator can then give that
+// name a file with the same inode number. It holds the entry's lock and waits for the file's
+// record, which refuses it until this deletion ends. So this function checks for such a creator
+// while it waits.
+Task<Status> LinkRemover::AcquireUnlessReused(NameTransaction& transaction,
+                                              const Location& location) {
+  records::LockService& locks = services_.transactions.locks;
+  const auto is_reused = std::make_shared<bool>(false);
+  Interruption reuse{.scheduler = services_.environment.scheduler,
+                     .abandoned_tasks = locks.GetBackgroundTasks(),
+                     .is_requested = [&, key = GetInodeReuseLockKey(location)] {
+                       if (!*is_reused)
+                         locks.GetBackgroundTasks().Spawn(CheckReuse(locks, key, is_reused));
+                       return *is_reused;
+                     }};
+  const Status status = co_await transaction.Acquire().WithInterruption(&reuse);
+  co_return status == Status::kWithdrawn ? Status::kObjectNameNotFound : status;
+}
+
+// Returns false if the entry at `location` is not the handle's file. It opens no descriptor of the
+// file, for which NFS would keep a name.
+Task<Result<bool>> LinkRemover::UnlinkEntry(const Handle& handle, Location& location) {
+  location.CloseDescriptors();
+  NameTransaction transaction(services_.transactions, *handle.tree,
+                              {.source = &location, .is_source_directory = handle.is_directory});
+  Status status = co_await AcquireUnlessReused(transaction, location);
+  if (status == Status::kSuccess) status = co_await transaction.Prepare();
+  if (status == Status::kRetry) co_return false;
+  if (status != Status::kSuccess) co_return Fail(status);
+  services_.environment.counters.Increment("files.deletions");
+  const NameChange change{
+      .old_path = location.path,
+      .is_directory = handle.is_directory,
+      .descriptor = co_await services_.transactions.reporter.ReadWatchedDescriptor(*handle.tree,
+                                                                                   location.path)};
+  // Runs as the daemon: the permission is that of the handle that requested the deletion.
+  SystemResult<bool> removed;
+  const auto remove_entry = [&](FileSystem& file_system) {
+    removed =
+        RemoveEntry(file_system, GetEntryName(location), handle.identity, handle.is_directory);
+    return removed.and_then(
+        [](bool is_removed) { return is_removed ? SystemResult<>() : Fail(kStaleFileError); });
+  };
+  status = co_await transaction.Apply(
+      services_.transactions.storage.Run(GetJobKey(handle), JobLength::kShort, remove_entry),
+      {&change, 1});
+  if (status == Status::kSuccess) transaction.SetSourceRemoved();
+  if (removed) co_return *removed;
+  services_.transactions.directory_descriptors.DiscardDescriptor(location.parent.path);
+  // Storage becomes read-only after an error of its own.
+  if (removed == Fail(std::errc::read_only_file_system) && !handle.is_only_deleter)
+    co_return Fail(Status::kUnexpectedIoError);
+  co_return Fail(ToStatus(removed));
+}
+
+Task<Result<Location>> LinkRemover::FindEntry(const Handle& handle,
+                                              std::vector<std::string> paths) {
+  DescriptorBudget::Permit permit(services_.budget, Location::kDescriptorCount, GetJobKey(handle));
+  co_await permit.Acquire();
+  co_return co_await services_.transactions.locator.SearchPaths(handle, std::move(paths),
+                                                                std::nullopt);
+}
+
+// Removes the handle's link, if one of `paths` still refers to its file. Only a search on the
+// storage shows that none does. Sets `parent` to the directory that has or had the link.
+Task<Status> LinkRemover::RemoveLink(const Handle& handle, std::vector<std::string> paths,
+                                     std::optional<Directory>& parent) {
+  Result<bool> is_removed = false;
+  parent = co_await services_.transactions.locator.OpenCachedParent(*handle.tree, paths.front());
+  if (parent && paths.size() == 1) {
+    Location location{.path = paths.front(),
+                      .parent = parent->CopyAddress(),
+                      .metadata = FileMetadata{.inode = handle.identity.inode}};
+    is_removed = co_await UnlinkEntry(handle, location);
+  }
+  if (is_removed == false) {
+    auto location = co_await FindEntry(handle, std::move(paths));
+    if (!location) co_return location.error();
+    is_removed = co_await UnlinkEntry(handle, *location);
+    if (is_removed == true) parent = std::move(location->parent);
+  }
+  if (!is_removed) co_return is_removed.error();
+  co_return *is_removed ? Status::kSuccess : Status::kUnexpectedIoError;
+}
+
+// A name that is already absent may have been unlinked by an earlier attempt, or by a dead node.
+// Sets `has_sync_failed` after such a failure.
+Task<Status> LinkRemover::RemoveLinkDurably(const Handle& handle, std::vector<std::string> paths,
+                                            bool& has_sync_failed) {
+  std::optional<Directory> parent;
+  const Status status = co_await RemoveLink(handle, std::move(paths), parent);
+  if (!parent || (status != Status::kSuccess && status != Status::kObjectNameNotFound))
+    co_return status;
+  const SystemResult<> synced = co_await services_.directory_syncer.SyncNames(*parent);
+  if (synced || IsRemovalError(synced.error())) co_return status;
+  services_.transactions.directory_descriptors.DiscardDescriptor(parent->path);
+  has_sync_failed = true;
+  co_return Status::kUnexpectedIoError;
+}
+
+// Ends a deletion of `handle`'s file, with or without its removal, or returns kRetry.
+Task<Status> LinkRemover::CompleteDeletion(const Handle& handle, std::vector<std::string> paths) {
+  AttemptSequence attempts(services_.retries, kUnlinkTimeout);
+  for (bool has_sync_failed = false;;) {
+    const Status status = co_await RemoveLinkDurably(handle, paths, has_sync_failed);
+    const bool is_last_attempt = !attempts.ShouldRepeat(status);
+    // Any other client that has been told of the deletion cannot learn of a failure.
+    const bool is_final =
+        !IsTransientFailure(status) || (is_last_attempt && handle.is_only_deleter);
+    if (is_final) {
+      if (status != Status::kSuccess && status != Status::kObjectNameNotFound) {
+        services_.environment.logger.error("cannot remove the deleted path={:?}: {}", paths.front(),
+                                           GetStatusName(status));
+      }
+      // A repeated sync can succeed without storing the removal.
+      co_return has_sync_failed ? Status::kUnexpectedIoError : status;
+    }
+    if (is_last_attempt) co_return Status::kRetry;
+    co_await attempts.WaitForNextAttempt();
+  }
+}
+
+records::RecordKey GetInodeReuseLockKey(const Location& location) {
+  // No entry has this name.
+  const locking::NameHash hash{HashName("/reuse", ToInteger(location.GetNameHash()))};
+  return records::MakeNameKey(location.parent.file_system_id, location.metadata->inode, hash);
+}
+
+Task<Result<TreePointer>> LinkRemover::ConnectRemovalTree(std::uint32_t file_system_id,
+                                                          const proto::RemovalTarget& target) {
+  DescriptorBudget::Permit permit(services_.budget, 1,
+                                  MakePathJobKey(file_system_id, target.root_path()));
+  co_await permit.Acquire();
+  ShareAddress address{
+      target.root_path(), file_system_id, {target.volume_id(), target.colocated_path()}};
+  auto root = co_await services_.roots.OpenRoot(std::move(address));
+  if (!root) co_return Fail(Status::kRetry);
+  const boost::intrusive_ptr<Tree> tree(new Tree());
+  tree->options.file_system_id = file_system_id;
+  tree->root = std::move(*root);
+  co_return tree;
+}
+
+Task<Status> LinkRemover::RemoveNames(const Handle& handle, const locking::LinkState& link) {
+  if (RenamesOpenFiles(handle.tree->root->mount.info))
+    co_await services_.closer.WaitForEarlierCloses();
+  std::vector<std::string> paths = GetCandidatePaths(handle, &link);
+  if (link.FindHiddenName() != nullptr) {
+    const SystemResult<> removed = co_await services_.transactions.storage.Run(
+        GetJobKey(handle), [&](FileSystem& file_system) {
+          return RemoveHiddenLink(file_system, paths.back(), handle.identity);
+        });
+    // No client knows this name, and the HiddenLinkSweeper tries again.
+    if (!removed) {
+      services_.environment.logger.warn("cannot remove the hidden link path={:?}: {}", paths.back(),
+                                        std::make_error_code(removed.error()).message());
+    }
+    paths.pop_back();
+  }
+  if (!link.is_delete_pending) co_return Status::kSuccess;
+
+  // The last handle need not have the deleted file: its open can have failed on an outdated name,
+  // and its file's inode number can have been reused.
+  const proto::RemovalTarget target = DecodeRemovalTarget(link);
+  Handle deleted;
+  SetRemovedFile(deleted, handle.tree, handle.identity.inode, target);
+  deleted.is_only_deleter = handle.is_only_deleter;
+  if (link.names.empty()) paths = {target.opened_path()};
+  if (paths.empty()) co_return Status::kSuccess;
+  // The replay of an interrupted replacement can give the file its name back.
+  if (co_await services_.retries.gate.WaitForPath(paths.front()) != Status::kSuccess)
+    co_return Status::kRetry;
+  const records::ScopedLock retention =
+      services_.removed_entries.RetainEntries(GetFileKey(deleted));
+  for (const proto::RemovedEntry& entry : target.removed_entries()) {
+    const Status status = co_await services_.removed_entries.RenewEntry(entry, GetFileKey(deleted));
+    if (status == Status::kUnexpectedIoError) co_return Status::kRetry;
+  }
+  co_return co_await CompleteDeletion(deleted, std::move(paths));
+}
+
+records::ScopedLock LinkRemover::PinOrphanedLink(const locking::LinkState& link) {
+  return services_.retries.barriers.PinPath(GetRemovedPath(link), PathUse::kClosing);
+}
+
+Task<Status> LinkRemover::TryRemoveOrphanedLink(records::RecordKey key,
+                                                const locking::LinkState& link) {
+  // The HiddenLinkSweeper removes a hidden name.
+  if (!link.is_delete_pending) co_return Status::kSuccess;
+  RenameBarriers::Operation operation(services_.retries.barriers);
+  operation.ReservePath(GetRemovedPath(link));
+  const proto::RemovalTarget target = DecodeRemovalTarget(link);
+  const auto tree = co_await ConnectRemovalTree(key.file_system_id, target);
+  if (!tree) co_return tree.error();
+  Handle handle;
+  SetRemovedFile(handle, *tree, key.inode, target);
+  if (!target.stream_name().empty()) {
+    const Status status = co_await services_.stream_closer.RemoveOrphanedStream(handle, target);
+    if (IsTransientFailure(status)) co_return Status::kRetry;
+    co_await services_.stream_deleter.RemoveStreamLink(key, target);
+    co_return status;
+  }
+  locking::LinkState named_link = link;
+  if (link.names.empty()) named_link.names = {{link.original_name, target.opened_path()}};
+  const Status status = co_await RemoveNames(handle, named_link);
+  if (status != Status::kRetry)
+    services_.environment.counters.Increment("files.orphaned_deletions");
+  co_return status;
+}
+
+Task<Status> LinkRemover::RemoveOrphanedLink(records::RecordKey key,
+                                             const locking::LinkState& link) {
+  Status status = co_await TryRemoveOrphanedLink(key, link);
+  if (status != Status::kRetry) co_return status;
+  const std::string path = GetRemovedPath(link);
+  services_.environment.logger.error("cannot remove the deleted path={:?} yet; retrying", path);
+  const records::ScopedLock use = services_.retries.barriers.PinPath(path, PathUse::kOpen);
+  while (status == Status::kRetry) {
+    co_await SleepFor(services_.environment.scheduler, kOrphanRetryInterval);
+    status = co_await TryRemoveOrphanedLink(key, link);
+  }
+  co_return status;
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "namespace/transactions/attempt_sequence.h"
+#include "namespace/transactions/name_transaction.h"
+#include "volumes/member_poll.h"
+
+namespace godwit::files {
+
+class AttributeJobs;
+class DescriptorCache;
+class DirectorySyncer;
+class FileAttributes;
+class HandleCloser;
+class HandleSyncer;
+class HandleTable;
+class HiddenLinkSweeper;
+class LinkDeleter;
+class LostWrites;
+class ModificationClaims;
+class NameRecovery;
+class NamingJobRunner;
+class NestedVolumes;
+class StreamDeleter;
+
+// Gives an open file a new name. FileService documents the methods of the same names.
+class LinkRenamer {
+ public:
+  struct Services {
+    Environment environment;
+    const NameTransaction::Services& transactions;
+    const RetryConditions& retries;
+    MemberPoll& poll;
+    DescriptorBudget& budget;
+    DescriptorCloser& closer;
+    HandleTable& handles;
+    NestedVolumes& volumes;
+    LostWrites& lost_writes;
+    DescriptorCache& descriptors;
+    ModificationClaims& modifications;
+    DirectorySyncer& directory_syncer;
+    HandleSyncer& syncer;
+    AttributeJobs& attribute_jobs;
+    FileAttributes& attributes;
+    StreamDeleter& stream_deleter;
+    LinkDeleter& deleter;
+    HandleCloser& handle_closer;
+    NamingJobRunner& jobs;
+    HiddenLinkSweeper& sweeper;
+    NameRecovery& name_recovery;
+  };
+
+  explicit LinkRenamer(Services services) : services_(services) {}
+
+  Task<Status> Rename(Handle& handle, std::string_view new_path, bool can_replace,
+                      const Tree* caller);
+  Task<Status> PublishFile(Handle& handle, std::string_view new_path, bool can_replace,
+                           const Tree* caller);
+  Task<Status> CreateHardLink(Handle& handle, std::string_view new_path, bool can_replace,
+                              const Tree* caller);
+
+ private:
+  struct Request;
+  class Attempt;
+
+  Task<Status> AddName(Handle& handle, Request request);
+
+  Services services_;
+};
+
+}  // namespace godwit::files

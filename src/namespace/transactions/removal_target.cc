@@ -1,0 +1,36 @@
+#include "namespace/transactions/removal_target.h"
+
+#include "base/check.h"
+#include "files/handles/handle_table.h"
+#include "volumes/share_roots.h"
+
+namespace godwit::files {
+
+proto::RemovalTarget DescribeRemovalTarget(const Tree& tree, std::string path, FileIdentity file) {
+  proto::RemovalTarget target;
+  target.set_opened_path(std::move(path));
+  target.set_root_path(tree.root->path);
+  target.set_volume_id(tree.options.volume.id);
+  target.set_colocated_path(tree.options.volume.colocated_path);
+  target.set_birth_time(file.birth_time.time_since_epoch().count());
+  return target;
+}
+
+proto::RemovalTarget DescribeRemovalTarget(const Handle& handle) {
+  proto::RemovalTarget target = DescribeRemovalTarget(
+      *handle.tree, std::move(GetCandidatePaths(handle, nullptr).front()), handle.identity);
+  target.set_is_directory(handle.is_directory);
+  return target;
+}
+
+proto::RemovalTarget DecodeRemovalTarget(const locking::LinkState& link) {
+  proto::RemovalTarget target;
+  GODWIT_CHECK(target.ParseFromString(link.removal_target), "a removal target is malformed");
+  return target;
+}
+
+locking::LinkUpdate MakeDeletion(const proto::RemovalTarget& target) {
+  return {.is_delete_pending = true, .removal_target = target.SerializeAsString()};
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,23 @@
+#pragma once
+
+// A *removal target* is what a node without a handle needs to remove a delete-pending link.
+
+#include "files/handles/handle.h"
+#include "godwit/proto/files.pb.h"
+
+namespace godwit::files {
+
+proto::RemovalTarget DescribeRemovalTarget(const Tree& tree, std::string path, FileIdentity file);
+proto::RemovalTarget DescribeRemovalTarget(const Handle& handle);
+proto::RemovalTarget DecodeRemovalTarget(const locking::LinkState& link);
+
+// Returns the update that makes a link delete-pending.
+locking::LinkUpdate MakeDeletion(const proto::RemovalTarget& target);
+
+// Returns true if a later attempt can succeed without an administrator's change of the file.
+constexpr bool IsTransientFailure(Status status) {
+  return status == Status::kUnexpectedIoError || status == Status::kInsufficientResources ||
+         status == Status::kDiskFull;
+}
+
+}  // namespace godwit::files

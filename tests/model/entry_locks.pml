@@ -7,8 +7,8 @@
  * dead, or the bucket moves. Each node learns of an epoch at its own time. An absent node may have
  * crashed, or continue until its fence. Messages between two nodes are in order.
  *
- * No node inherits a dead node's lock. Each master reads that node's log as its last report, and
- * marks the entry of an unfinished intent as in doubt. The next exclusive holder replays it.
+ * A dead node's locks end at its death. Every node then reads its log, and marks the entry of an
+ * unfinished intent as in doubt. A holder uses no grant before that, nor while it has the mark.
  *
  * Checked:
  * - No two holders conflict, and no request uses an entry between the two calls of a change.
@@ -22,14 +22,14 @@
 
 #define CALL_BEFORE_INTENT 1
 #define RELEASE_BEFORE_INTENT_END 2
-#define LOCK_ENDS_AT_DEATH 3
-#define TAKEOVER_OMITS_DEAD_NODE 4
+#define LOCK_ENDS_AT_ABSENCE 3
+#define GRANT_USED_BEFORE_LOG_READ 4
 #define LOG_READ_BEFORE_FENCE 5
 #define REPLAY_UNDER_SHARED_LOCK 6
 #define REPLAY_WITHOUT_SECOND_READ 7
 #define REPLAY_LEAVES_INTENT 8
-#define DOUBT_ENDS_AT_GRANT 9
-#define DOUBT_ENDS_AT_TAKEOVER 10
+#define GRANT_HANDLED_IN_OLD_EPOCH 9
+#define DOUBT_ENDS_AT_RELEASE 10
 #define VALUE_KEPT_UNDER_EXCLUSIVE_LOCK 11
 #define VALUE_SURVIVES_MOVE 12
 #define CLAIM_NOT_REPORTED 13
@@ -69,10 +69,9 @@
 #define EXCLUSIVE 2
 #define CONFLICT(left, right) ((left) != 0 && (right) != 0 && (left) + (right) > 2 * SHARED)
 #define UNKNOWN 0
-#define IN_DOUBT 255
 
-mtype = { IDLE, REGISTERING, WAITING, GRANTED, REPLAYING, ENDING_REPLAY, READY, LOGGED, PARTIAL,
-          APPLIED, RELEASED };
+mtype = { IDLE, REGISTERING, WAITING, GRANTED, REPLAYING, ENDING_REPLAY, LOGGED, PARTIAL, APPLIED,
+          RELEASED };
 mtype = { REGISTER, REGISTERED, UNREGISTER, LOCK, GRANT, RELEASE, MARKER };
 
 chan links[NODE_COUNT * NODE_COUNT] = [6] of { mtype, byte, byte };
@@ -91,12 +90,12 @@ bool is_fence_failing, may_block;
 /* Each node as an origin. `claim` is the mode that it holds. */
 mtype state[NODE_COUNT] = IDLE;
 byte epoch[NODE_COUNT], requested_mode[NODE_COUNT], claim[NODE_COUNT], known_value[NODE_COUNT];
-bool needs_repair[NODE_COUNT];
+byte read_logs[NODE_COUNT];
+bool is_in_doubt[NODE_COUNT], needs_repair[NODE_COUNT];
 
 /* Each node as a master. `locks` and `waiters` have a mode for each origin. */
 byte locks[NODE_COUNT * NODE_COUNT], waiters[NODE_COUNT * NODE_COUNT];
-byte value[NODE_COUNT], reported_nodes[NODE_COUNT], read_logs[NODE_COUNT];
-bool is_in_doubt[NODE_COUNT];
+byte value[NODE_COUNT], reported_nodes[NODE_COUNT];
 
 /* What each node knows of another's lock: as a former master, as its witness, and as stated when
  * that one became absent. */
@@ -110,8 +109,9 @@ byte contribution[NODE_COUNT * NODE_COUNT];
 #define WITNESS (IS_ABSENT(self, NEXT(self, 1)) -> NEXT(self, 2) : NEXT(self, 1))
 #define NEEDS_REGISTRATION \
   (MASTER == self && !IS_ABSENT(self, WITNESS) && MUTATION != NO_REGISTRATION)
-#define ACCOUNTED_NODES (reported_nodes[self] | read_logs[self] | \
-  (MUTATION == TAKEOVER_OMITS_DEAD_NODE -> dead_nodes[epoch[self]] : 0))
+#define ACCOUNTED_NODES (reported_nodes[self] | dead_nodes[epoch[self]])
+#define HAS_READ_LOGS \
+  ((dead_nodes[epoch[self]] & ~read_logs[self]) == 0 || MUTATION == GRANT_USED_BEFORE_LOG_READ)
 
 inline request_lock() {
   if
@@ -141,8 +141,10 @@ inline apply_epoch() {
       contribution[PAIR(self, peer)] =
         MAX(locks[PAIR(self, peer)], MAX(retained[PAIR(self, peer)], registered[PAIR(self, peer)]));
       waiters[PAIR(self, peer)] = 0
-    :: IS_DEAD(peer) && !(dead_nodes[epoch[self] - 1] & BIT(peer)) &&
-       (locks[PAIR(self, peer)] == SHARED || MUTATION == LOCK_ENDS_AT_DEATH) ->
+    :: else
+    fi;
+    if
+    :: IS_DEAD(peer) || IS_ABSENT(self, peer) && MUTATION == LOCK_ENDS_AT_ABSENCE ->
       locks[PAIR(self, peer)] = 0
     :: else
     fi
@@ -156,7 +158,6 @@ inline apply_epoch() {
     }
     reported_nodes[self] = 0;
     value[self] = (MUTATION == VALUE_SURVIVES_MOVE -> value[self] : UNKNOWN);
-    is_in_doubt[self] = is_in_doubt[self] && MUTATION != DOUBT_ENDS_AT_TAKEOVER;
     SEND(MASTER, MARKER, (MUTATION == CLAIM_NOT_REPORTED -> 0 : claim[self]));
     if
     :: (state[self] == REGISTERING || state[self] == WAITING) && !IS_ABSENT(self, self) ->
@@ -175,7 +176,8 @@ inline apply_epoch() {
 
 inline handle_message() {
   do
-  :: epoch[self] < sender_epoch -> apply_epoch()
+  :: epoch[self] < sender_epoch && !(kind == GRANT && MUTATION == GRANT_HANDLED_IN_OLD_EPOCH) ->
+    apply_epoch()
   :: else -> break
   od;
   if
@@ -196,11 +198,7 @@ inline handle_message() {
         reported_nodes[self] = reported_nodes[self] | BIT(sender)
       :: kind == LOCK && IS_CURRENT -> waiters[PAIR(self, sender)] = argument
       :: kind == RELEASE && (IS_CURRENT || MUTATION == OUTDATED_RELEASE_ACCEPTED) ->
-        locks[PAIR(self, sender)] = 0;
-        if
-        :: argument != IN_DOUBT -> value[self] = argument; is_in_doubt[self] = false
-        :: else
-        fi
+        locks[PAIR(self, sender)] = 0; value[self] = argument
       :: else
       fi
     fi
@@ -212,12 +210,11 @@ inline handle_message() {
   !CONFLICT(waiters[PAIR(self, node)], locks[PAIR(self, NEXT(node, 2))]))
 
 inline grant_lock(node) {
-  SEND(node, GRANT, (is_in_doubt[self] -> IN_DOUBT : value[self]));
+  SEND(node, GRANT, value[self]);
   locks[PAIR(self, node)] = waiters[PAIR(self, node)]; waiters[PAIR(self, node)] = 0;
   if
   :: locks[PAIR(self, node)] == EXCLUSIVE ->
-    value[self] = (MUTATION == VALUE_KEPT_UNDER_EXCLUSIVE_LOCK -> value[self] : UNKNOWN);
-    is_in_doubt[self] = is_in_doubt[self] && MUTATION != DOUBT_ENDS_AT_GRANT
+    value[self] = (MUTATION == VALUE_KEPT_UNDER_EXCLUSIVE_LOCK -> value[self] : UNKNOWN)
   :: else
   fi
 }
@@ -239,8 +236,7 @@ inline apply_bound(node) {
 
 inline read_log(node) {
   read_logs[self] = read_logs[self] | BIT(node);
-  is_in_doubt[self] = is_in_doubt[self] || (open_intents & BIT(node)) != 0;
-  locks[PAIR(self, node)] = 0
+  is_in_doubt[self] = is_in_doubt[self] || (open_intents & BIT(node)) != 0
 }
 
 #define DEAD_INTENTS (open_intents & dead_nodes[latest_epoch])
@@ -273,13 +269,14 @@ end:
       fi;
       request_lock() }
 
-  /* A grant in doubt makes its holder read the intent again, because it can have been replayed. */
-  :: STEP(state[self] == GRANTED && known_value[self] == IN_DOUBT)
+  /* A holder with the mark reads the intent again, because another node can have replayed it. */
+  :: STEP(state[self] == GRANTED && HAS_READ_LOGS && is_in_doubt[self])
       if
       :: claim[self] == SHARED && MUTATION != REPLAY_UNDER_SHARED_LOCK ->
-        release_lock(IN_DOUBT); requested_mode[self] = EXCLUSIVE; request_lock()
+        is_in_doubt[self] = MUTATION != DOUBT_ENDS_AT_RELEASE;
+        release_lock(UNKNOWN); requested_mode[self] = EXCLUSIVE; request_lock()
       :: else ->
-        known_value[self] = UNKNOWN;
+        known_value[self] = UNKNOWN; is_in_doubt[self] = false;
         if
         :: DEAD_INTENTS || MUTATION == REPLAY_WITHOUT_SECOND_READ ->
           needs_repair[self] = is_partial; state[self] = REPLAYING
@@ -295,7 +292,7 @@ end:
       open_intents = (MUTATION == REPLAY_LEAVES_INTENT -> open_intents : open_intents & ~DEAD_INTENTS);
       state[self] = GRANTED }
 
-  :: STEP(state[self] == GRANTED && known_value[self] != IN_DOUBT)
+  :: STEP(state[self] == GRANTED && HAS_READ_LOGS && !is_in_doubt[self])
       assert(!CONFLICTS_WITH(NEXT(self, 1)) && !CONFLICTS_WITH(NEXT(self, 2)));
       assert(!is_partial && (claim[self] == SHARED || open_intents == 0));
       assert(known_value[self] == UNKNOWN || known_value[self] == stored);

@@ -1,5 +1,6 @@
 #include "namespace/transactions/link_deleter.h"
 
+#include "effects/concurrent_tasks.h"
 #include "effects/interruption.h"
 #include "effects/operation_tracker.h"
 #include "file_store/descriptor_budget.h"
@@ -22,6 +23,8 @@ namespace godwit::files {
 namespace {
 
 constexpr Duration kTemporaryNameTimeout = 5s;
+
+Task<Status> ReturnSuccess() { co_return Status::kSuccess; }
 
 // Fails with device_or_resource_busy if the directory has only names that are about to disappear.
 SystemResult<bool> IsEmpty(FileSystem& file_system, const MountInfo& mount, Descriptor directory) {
@@ -144,20 +147,39 @@ Task<Status> LinkDeleter::FindLink(const Handle& handle) {
   co_return location ? Status::kSuccess : location.error();
 }
 
-// Precedes the deletion of the handle's link. Without `creation_time`, the name's next file keeps
-// its own. After kDiskFull the deletion proceeds, because it can free the volume.
-Task<Status> LinkDeleter::RecordDeletedName(const Handle& handle,
-                                            std::optional<FileTime> creation_time,
+// The claim that a file's deletion needs travels with the lookup.
+Task<Result<Location>> LinkDeleter::ReadDeletedLink(const Handle& handle) {
+  Result<Location> location;
+  const auto read_link = [&]() -> Task<Status> {
+    location = co_await services_.locator.ReadLink(handle, /*uses_cache=*/true);
+    co_return Status::kSuccess;
+  };
+  std::vector<Task<Status>> steps;
+  steps.push_back(read_link());
+  if (!handle.is_directory)
+    steps.push_back(services_.modifications.RunModification(handle, Modification::kAttributes,
+                                                            ReturnSuccess()));
+  co_await RunConcurrently(services_.scheduler, std::move(steps));
+  co_return location;
+}
+
+// Precedes the deletion of the handle's link at `location`. Unless it `keeps_creation_time`, the
+// name's next file has its own. After kDiskFull the deletion proceeds, because it can free the
+// volume.
+Task<Status> LinkDeleter::RecordDeletedName(const Handle& handle, const Result<Location>& location,
+                                            bool keeps_creation_time,
                                             proto::RemovedEntry& removed_entry) {
-  const auto location = co_await services_.locator.ReadLink(handle, /*uses_cache=*/true);
   if (!location) {
     const bool is_removed = co_await FindLink(handle) == Status::kObjectNameNotFound;
     co_return is_removed ? Status::kSuccess : location.error();
   }
   // A replaced file has lost its name already.
   if (IsInternalName(GetLastName(location->parent.path))) co_return Status::kSuccess;
-  if (creation_time && !handle.is_special_file && !handle.is_directory)
-    services_.tunnels.AddName(location->parent, location->GetName(), *creation_time);
+  if (keeps_creation_time && !handle.is_special_file && !handle.is_directory) {
+    services_.tunnels.AddName(
+        location->parent, location->GetName(),
+        ToFileInfo(*location->metadata, location->attributes.value()).creation_time);
+  }
   co_return co_await RecordRemovedName(services_.removed_entries, services_.resolver, *handle.tree,
                                        *location, &removed_entry);
 }
@@ -178,7 +200,11 @@ Task<Status> LinkDeleter::DeleteLink(Handle& handle, DeletionAcknowledgement ack
   if (!CanRemoveName(handle) || IsShareRoot(services_.locks, handle))
     co_return Status::kAccessDenied;
   const HandleTable::Call call(services_.handles, handle);
-  const auto info = co_await services_.attributes.QueryInfo(handle);
+  const Result<Location> location = co_await ReadDeletedLink(handle);
+  // A file that was removed directly can still have a descriptor.
+  const Result<FileInfo> info = location
+                                    ? ToFileInfo(*location->metadata, location->attributes.value())
+                                    : co_await services_.attributes.QueryInfo(handle);
   if (!info) co_return info.error();
   if (info->is_read_only) co_return Status::kCannotDelete;
   Result<std::vector<EntryLock>> locks;
@@ -186,7 +212,7 @@ Task<Status> LinkDeleter::DeleteLink(Handle& handle, DeletionAcknowledgement ack
   if (!locks) co_return locks.error();
   proto::RemovedEntry removed_entry;
   const Status record_status =
-      co_await RecordDeletedName(handle, info->creation_time, removed_entry);
+      co_await RecordDeletedName(handle, location, /*keeps_creation_time=*/true, removed_entry);
   if (record_status != Status::kSuccess && record_status != Status::kDiskFull)
     co_return record_status;
   const bool had_set_delete_pending = handle.has_set_delete_pending;
@@ -208,16 +234,14 @@ Task<Status> LinkDeleter::DeleteOnClose(Handle& handle) {
   // handle's link can then be that of a new file.
   if (!handle.cached_descriptor && co_await FindLink(handle) == Status::kObjectNameNotFound)
     co_return Status::kObjectNameNotFound;
-  std::optional<FileTime> creation_time;
-  if (!handle.is_abandoned) {
-    const auto info = co_await services_.attributes.QueryInfo(handle);
-    if (info && !handle.is_modified) creation_time = info->creation_time;
-  }
   // A file that ends with the handle that created it has never been a document.
   Status record_status = Status::kSuccess;
   proto::RemovedEntry removed_entry;
-  if (!handle.has_created_file)
-    record_status = co_await RecordDeletedName(handle, creation_time, removed_entry);
+  if (!handle.has_created_file) {
+    const Result<Location> location = co_await ReadDeletedLink(handle);
+    record_status = co_await RecordDeletedName(
+        handle, location, !handle.is_abandoned && !handle.is_modified, removed_entry);
+  }
   if (record_status != Status::kSuccess && record_status != Status::kDiskFull)
     co_return record_status;
   const Status status = co_await RequestDeletion(handle, DeletionAcknowledgement::kAfterClose, {},

@@ -78,8 +78,9 @@ class LinkDeleter {
   Task<Result<std::vector<EntryLock>>> LockDeletedLink(const Handle& handle);
   Task<Result<std::vector<EntryLock>>> LockEmptyDirectory(Handle& handle);
   Task<Status> FindLink(const Handle& handle);
-  Task<Status> RecordDeletedName(const Handle& handle, std::optional<FileTime> creation_time,
-                                 proto::RemovedEntry& removed_entry);
+  Task<Result<Location>> ReadDeletedLink(const Handle& handle);
+  Task<Status> RecordDeletedName(const Handle& handle, const Result<Location>& location,
+                                 bool keeps_creation_time, proto::RemovedEntry& removed_entry);
   Task<Status> UpdateDeletion(Handle& handle, locking::LinkUpdate update);
   Task<Status> WaitForFinalName(const Handle& handle);
   Task<Status> SyncUndeletedFile(Handle& handle);

@@ -1,22 +1,63 @@
 #include "file_store/extended_attributes.h"
 
 #include <algorithm>
+#include <array>
 
+#include "file_store/explicit_time.h"
 #include "file_store/metadata.h"
 
 namespace godwit::files {
+namespace {
+
+// The keys of a KeySet.
+constexpr std::array kLookupKeys = {kNtaclKey,       kUnprivilegedNtaclKey, kAccessAclKey,
+                                    kDefaultAclKey,  kDosAttributeKey,      kArchivedTimeKey,
+                                    kExplicitTimeKey};
+
+}  // namespace
 
 SystemResult<ExtendedAttributes> ExtendedAttributes::List(FileSystem& file_system,
                                                           Descriptor directory, std::string name,
                                                           const FileMetadata& metadata) {
   ExtendedAttributes attributes(file_system, directory, std::move(name), metadata);
   if (!IsDirectory(metadata) && metadata.type != FileType::kRegular) return attributes;
-  auto keys = file_system.ListExtendedAttributes(directory, attributes.name_);
-  if (keys == Fail(std::errc::operation_not_supported)) {
-    return attributes.ProbeKeys().map([&] { return std::move(attributes); });
-  }
-  if (!keys) return Fail(keys.error());
-  attributes.keys_ = *std::move(keys);
+  return attributes.SetKeys(file_system.ListExtendedAttributes(directory, attributes.name_))
+      .map([&] { return std::move(attributes); });
+}
+
+SystemResult<ExtendedAttributes> ExtendedAttributes::Prefetch(FileSystem& file_system,
+                                                              Descriptor file,
+                                                              KeySet expected_keys) {
+  const auto earlier = file_system.GetMetadata(file, Coherence::kSkipped);
+  if (!earlier) return Fail(earlier.error());
+  if (!IsDirectory(*earlier) && earlier->type != FileType::kRegular) return List(file_system, file);
+
+  ExtendedAttributes attributes(file_system, file, "", {});
+  attributes.AddUnreadValues(expected_keys);
+  SystemResult<FileMetadata> metadata;
+  SystemResult<std::vector<std::string>> keys;
+  file_system.RunConcurrently(2 + attributes.values_.size(),
+                              [&](FileSystem& own, std::size_t index) {
+                                if (index == 0) {
+                                  metadata = own.GetMetadata(file);
+                                } else if (index == 1) {
+                                  keys = own.ListExtendedAttributes(file, "");
+                                } else {
+                                  attributes.FetchValue(own, attributes.values_[index - 2]);
+                                }
+                              });
+  if (!metadata) return Fail(metadata.error());
+  // An open relies on the change time, so no value may be older than that.
+  if (metadata->change_time != earlier->change_time) return List(file_system, file, "", *metadata);
+  attributes.metadata_ = *metadata;
+  if (const auto set = attributes.SetKeys(std::move(keys)); !set) return Fail(set.error());
+
+  const std::size_t read_count = attributes.values_.size();
+  attributes.AddUnreadValues(attributes.GetKeySet() & ~expected_keys);
+  file_system.RunConcurrently(attributes.values_.size() - read_count,
+                              [&](FileSystem& own, std::size_t index) {
+                                attributes.FetchValue(own, attributes.values_[read_count + index]);
+                              });
   return attributes;
 }
 
@@ -46,6 +87,28 @@ SystemResult<ScopedDescriptor> ExtendedAttributes::OpenFile() const {
   });
 }
 
+SystemResult<> ExtendedAttributes::SetKeys(SystemResult<std::vector<std::string>> keys) {
+  if (keys == Fail(std::errc::operation_not_supported)) return ProbeKeys();
+  return keys.map([this](std::vector<std::string>& listed) { keys_ = std::move(listed); });
+}
+
+KeySet ExtendedAttributes::GetKeySet() const {
+  unsigned keys = 0;
+  for (std::size_t index = 0; index < kLookupKeys.size(); ++index)
+    keys |= HasKey(kLookupKeys[index]) ? 1U << index : 0;
+  return static_cast<KeySet>(keys);
+}
+
+void ExtendedAttributes::AddUnreadValues(KeySet keys) {
+  for (std::size_t index = 0; index < kLookupKeys.size(); ++index) {
+    if ((keys >> index & 1U) != 0) values_.push_back({kLookupKeys[index]});
+  }
+}
+
+void ExtendedAttributes::FetchValue(FileSystem& file_system, Value& value) const {
+  value.data = file_system.ReadExtendedAttribute(directory_, name_, value.key);
+}
+
 // Storage can have attributes that it cannot list.
 SystemResult<> ExtendedAttributes::ProbeKeys() {
   can_list_keys_ = false;
@@ -69,7 +132,11 @@ bool ExtendedAttributes::HasKey(std::string_view key) const {
 
 SystemResult<std::optional<std::string>> ExtendedAttributes::ReadValue(const char* key) const {
   if (!HasKey(key)) return std::nullopt;
-  auto value = file_system_->ReadExtendedAttribute(directory_, name_, key);
+  const auto fetched = std::ranges::find(values_, std::string_view(key), &Value::key);
+  // A key that was added during Prefetch can have been listed after its value was missed.
+  auto value = fetched != values_.end() && fetched->data
+                   ? fetched->data
+                   : file_system_->ReadExtendedAttribute(directory_, name_, key);
   if (value == Fail(std::errc::no_message_available)) return std::nullopt;
   return value;
 }

@@ -22,6 +22,9 @@ inline constexpr char kFirstFormatKey[] = "user.godwit.attributes";
 
 inline constexpr std::size_t kMaxExtendedAttributeKeySize = 255;
 
+// A subset of the keys whose values describe a file to a lookup, with one bit for each.
+using KeySet = std::uint16_t;
+
 // The extended attributes of one file, inside a Storage job. One call lists their keys, so an
 // absent attribute costs none. Symbolic links and special files have none.
 class ExtendedAttributes {
@@ -32,6 +35,12 @@ class ExtendedAttributes {
 
   // Lists the attributes of `file`, after reading its metadata.
   static SystemResult<ExtendedAttributes> List(FileSystem& file_system, Descriptor file);
+
+  // The same with as few serial calls as possible, for a caller that reads the permissions and the
+  // stored attributes: it reads the metadata, the keys and the values of `expected_keys` at once,
+  // and then the remaining values. Requires: `file` has just been looked up, or its metadata read.
+  static SystemResult<ExtendedAttributes> Prefetch(FileSystem& file_system, Descriptor file,
+                                                   KeySet expected_keys);
 
   // For a file that the caller has created, and so knows to have no other keys that matter.
   static ExtendedAttributes AssumeKeys(FileSystem& file_system, Descriptor file,
@@ -51,6 +60,7 @@ class ExtendedAttributes {
   // If false, GetKeys has only those of the constants above that exist.
   bool CanListKeys() const { return can_list_keys_; }
   bool HasKey(std::string_view key) const;
+  KeySet GetKeySet() const;
   bool HasDescriptor() const { return HasKey(kNtaclKey) || HasKey(kUnprivilegedNtaclKey); }
 
   SystemResult<std::optional<std::string>> ReadValue(const char* key) const;
@@ -71,7 +81,15 @@ class ExtendedAttributes {
         name_(std::move(name)),
         metadata_(metadata) {}
 
+  struct Value {
+    const char* key;
+    SystemResult<std::string> data;
+  };
+
+  SystemResult<> SetKeys(SystemResult<std::vector<std::string>> keys);
   SystemResult<> ProbeKeys();
+  void AddUnreadValues(KeySet keys);
+  void FetchValue(FileSystem& file_system, Value& value) const;
   SystemResult<> RunWithWritePermission(const auto& change) const;
 
   FileSystem* file_system_;
@@ -79,6 +97,7 @@ class ExtendedAttributes {
   std::string name_;
   FileMetadata metadata_;
   std::vector<std::string> keys_;
+  std::vector<Value> values_;  // Those that Prefetch has read.
   bool can_list_keys_ = true;
 };
 

@@ -15,7 +15,6 @@ godwit_add_library(namespace
     resolution/path_cache.cc
     resolution/path_resolver.cc
     resolution/record_filler.cc
-    resolution/write_access.cc
     transactions/attempt_sequence.cc
     transactions/evicted_links.cc
     transactions/evicted_opens.cc

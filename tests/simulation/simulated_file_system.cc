@@ -145,8 +145,9 @@ SystemResult<> SimulatedFileSystem::ReplaceDescriptor(Descriptor file, Descripto
   return {};
 }
 
-SystemResult<FileMetadata> SimulatedFileSystem::GetMetadata(Descriptor file,
-                                                            Coherence /*coherence*/) {
+SystemResult<FileMetadata> SimulatedFileSystem::GetMetadata(Descriptor file, Coherence coherence) {
+  // The kernel answers that without a request to the storage.
+  if (coherence == Coherence::kSkipped) return ReadMetadata(*descriptors_.GetFile(file).inode);
   return RunCall(
       FileOperation::kGetMetadata, file, "",
       [&](File& target) -> SystemResult<FileMetadata> { return ReadMetadata(*target.inode); });

@@ -38,6 +38,37 @@ OwnedDescriptor BorrowRoot(const Tree& tree, const Directory& directory) {
 
 }  // namespace
 
+// The names of a path between two directories that are open, or up to its end.
+struct DirectoryDescriptors::PathSegment {
+  // Runs inside a Storage job. A lookup always reaches the storage, and returns the identity.
+  void Verify(FileSystem& file_system, const ShareRoot& root) {
+    const auto is_directory = [&](const SystemResult<FileMetadata>& entry) {
+      return entry && IsDirectory(*entry) && root.HasDevice(entry->device);
+    };
+    Descriptor parent = *base;
+    for (const std::string_view path : std::span(paths).first(paths.size() - 1)) {
+      const auto child =
+          file_system.OpenFile(parent, std::string(GetLastName(path)), OpenMode::kPath);
+      if (!child) return;
+      const auto metadata = file_system.GetMetadata(*child, Coherence::kSkipped);
+      opened.emplace_back(parent = *child, metadata.map(GetIdentity).value_or(FileIdentity()));
+      if (!is_directory(metadata)) return;
+    }
+    const auto last = file_system.GetMetadataAt(parent, std::string(GetLastName(paths.back())),
+                                                Coherence::kSkipped);
+    // The answer to a lookup can lack the birth time.
+    is_verified = is_directory(last) && last->inode == expected.inode &&
+                  (last->birth_time == expected.birth_time || last->birth_time == WallTime() ||
+                   expected.birth_time == WallTime());
+  }
+
+  OwnedDescriptor base;
+  std::vector<std::string_view> paths;  // Of the directories below `base`, in order.
+  FileIdentity expected;                // Of the last of them.
+  std::vector<std::pair<Descriptor, FileIdentity>> opened;  // The others.
+  bool is_verified = false;
+};
+
 Task<Result<OwnedDescriptor>> DirectoryDescriptors::AcquireDescriptor(const Tree& tree,
                                                                       const Directory& directory) {
   if (directory.path == tree.root->path) co_return tree.root->descriptor.Borrow();
@@ -73,6 +104,59 @@ Task<Result<OwnedDescriptor>> DirectoryDescriptors::OpenBelowAncestor(const Tree
 
 Task<Status> DirectoryDescriptors::VerifyPath(const Tree& tree, const Directory& directory) {
   if (directory.path == tree.root->path) co_return Status::kSuccess;
+  if (tree.root->mount.info.is_local || !IsBelow(directory.path, tree.root->path))
+    co_return co_await WalkPath(tree, directory);
+  co_return co_await verifications_.Run({tree.root.get(), directory.path, directory.metadata.inode},
+                                        [&] { return VerifyAllNames(tree, directory); });
+}
+
+Task<Status> DirectoryDescriptors::VerifyAllNames(const Tree& tree, const Directory& directory) {
+  while (closer_.IsCongested()) co_await closer_.WaitForBatch();
+  const std::uint64_t device = tree.root->device;
+  std::vector<PathSegment> segments = SplitPath(tree, directory.path);
+  // The directory's own descriptor can be that of an earlier one with its path.
+  segments.back().expected = GetIdentity(directory.metadata);
+  co_await storage_.Run(MakePathJobKey(directory.file_system_id, directory.path), JobLength::kShort,
+                        [&](FileSystem& file_system) {
+                          file_system.RunConcurrently(segments.size(),
+                                                      [&](FileSystem& own, std::size_t index) {
+                                                        segments[index].Verify(own, *tree.root);
+                                                      });
+                        });
+
+  const bool is_verified = std::ranges::all_of(segments, &PathSegment::is_verified);
+  for (PathSegment& segment : segments) {
+    for (std::size_t index = 0; index < segment.opened.size(); ++index) {
+      const auto [descriptor, identity] = segment.opened[index];
+      if (is_verified) {
+        AddEntry(tree, std::string(segment.paths[index]), descriptor, identity, device);
+      } else {
+        closer_.CloseLater(descriptor);
+      }
+    }
+    if (!is_verified) DiscardDescriptor(std::string(segment.paths.back()));
+  }
+  // A failure can also come from a descriptor that the cluster's renames have outdated.
+  co_return is_verified ? Status::kSuccess : co_await WalkPath(tree, directory);
+}
+
+std::vector<DirectoryDescriptors::PathSegment> DirectoryDescriptors::SplitPath(
+    const Tree& tree, const std::string& path) {
+  std::vector<PathSegment> segments;
+  OwnedDescriptor base = tree.root->descriptor.Borrow();
+  for (std::size_t end = tree.root->path.size(); end < path.size();) {
+    end = std::min(path.find('/', end + 1), path.size());
+    if (base.IsOpen()) segments.push_back({.base = std::exchange(base, {})});
+    segments.back().paths.push_back(std::string_view(path).substr(0, end));
+    if (Entry* entry = FindEntry(tree, path.substr(0, end))) {
+      segments.back().expected = entry->identity;
+      base = MarkUsed(*entry);
+    }
+  }
+  return segments;
+}
+
+Task<Status> DirectoryDescriptors::WalkPath(const Tree& tree, const Directory& directory) {
   const OwnedDescriptor root = BorrowRoot(tree, directory);
   co_return co_await storage_.Run(MakePathJobKey(directory.file_system_id, directory.path),
                                   JobLength::kShort, [&](FileSystem& file_system) {
@@ -109,19 +193,24 @@ Task<Result<OwnedDescriptor>> DirectoryDescriptors::OpenAndCache(const Tree& tre
             .map([](ScopedDescriptor descriptor) { return descriptor.Release(); });
       });
   if (!opened) co_return Fail(opened.error());
+  co_return AddEntry(tree, directory.path, *opened, GetIdentity(directory.metadata), device);
+}
 
-  auto& [path, entry] = *entries_.try_emplace(directory.path).first;
-  entry.path = &path;
-  entry.descriptor = std::make_shared<OwnedDescriptor>(closer_, *opened);
-  entry.identity = GetIdentity(directory.metadata);
+OwnedDescriptor DirectoryDescriptors::AddEntry(const Tree& tree, const std::string& path,
+                                               Descriptor descriptor, FileIdentity identity,
+                                               std::uint64_t device) {
+  auto& [key, entry] = *entries_.try_emplace(path).first;
+  entry.path = &key;
+  entry.descriptor = std::make_shared<OwnedDescriptor>(closer_, descriptor);
+  entry.identity = identity;
   entry.device = device;
   entry.root = tree.root;
-  OwnedDescriptor descriptor = MarkUsed(entry);
+  OwnedDescriptor alias = MarkUsed(entry);
   if (entries_.size() > capacity_) entries_.erase(entries_.find(*use_order_.front().path));
   if (!sweep_timer_.IsPending()) {
     sweep_timer_.Start(kSweepInterval, [this] { DiscardUnusedDescriptors(); });
   }
-  co_return descriptor;
+  return alias;
 }
 
 void DirectoryDescriptors::SetCapacity(std::size_t capacity) {

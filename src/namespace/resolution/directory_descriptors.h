@@ -3,10 +3,13 @@
 #include <memory>
 #include <set>
 #include <string>
+#include <tuple>
+#include <vector>
 
 #include <boost/intrusive/list.hpp>
 #include <boost/unordered/unordered_map.hpp>
 
+#include "effects/call_groups.h"
 #include "file_store/location.h"
 #include "file_store/tree.h"
 
@@ -24,12 +27,14 @@ class DirectoryDescriptors {
         closer_(closer),
         capacity_(capacity),
         open_completion_(scheduler),
+        verifications_(scheduler),
         sweep_timer_(scheduler) {}
 
   // Fails with kRetry if the directory no longer has its path.
   Task<Result<OwnedDescriptor>> AcquireDescriptor(const Tree& tree, const Directory& directory);
 
-  // Returns kRetry in that case too, whatever is cached.
+  // Returns kRetry in that case too, whatever is cached. On network storage it looks up all names
+  // of the path at once, each in the open directory above it, and concurrent calls share that.
   Task<Status> VerifyPath(const Tree& tree, const Directory& directory);
 
   void SetCapacity(std::size_t capacity);
@@ -47,11 +52,18 @@ class DirectoryDescriptors {
     Time use_time;
   };
 
+  struct PathSegment;
+
+  Task<Status> VerifyAllNames(const Tree& tree, const Directory& directory);
+  std::vector<PathSegment> SplitPath(const Tree& tree, const std::string& path);
+  Task<Status> WalkPath(const Tree& tree, const Directory& directory);
   Task<Result<OwnedDescriptor>> OpenBelowAncestor(const Tree& tree, const Directory& directory);
   Entry* FindEntry(const Tree& tree, const std::string& path);
   OwnedDescriptor MarkUsed(Entry& entry);
   Task<Result<OwnedDescriptor>> OpenAndCache(const Tree& tree, const Directory& directory,
                                              OwnedDescriptor base, std::size_t base_path_size);
+  OwnedDescriptor AddEntry(const Tree& tree, const std::string& path, Descriptor descriptor,
+                           FileIdentity identity, std::uint64_t device);
   void DiscardUnusedDescriptors();
 
   Scheduler& scheduler_;
@@ -62,6 +74,8 @@ class DirectoryDescriptors {
   boost::intrusive::list<Entry, boost::intrusive::constant_time_size<false>> use_order_;
   std::set<std::string> opening_paths_;
   WaitQueue open_completion_;
+  // By the tree's root, and the directory's path and inode number.
+  CallGroups<std::tuple<const ShareRoot*, std::string, std::uint64_t>, Status> verifications_;
   Timer sweep_timer_;
 };
 

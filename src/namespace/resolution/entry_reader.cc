@@ -63,17 +63,19 @@ struct ReadJob {
       if (!file) return Fail(file.error());
       opened.emplace(file_system, *file);
     }
-    const Descriptor base = opened ? **opened : directory;
-    const std::string base_name = opened || is_own_entry ? "" : name;
-    const auto metadata = base_name.empty() ? file_system.GetMetadata(base)
-                                            : file_system.GetMetadataAt(base, base_name);
-    if (!metadata && !base_name.empty()) return Fail(metadata.error());
-    auto value = metadata.and_then([&](const FileMetadata& file) {
-      return ExtendedAttributes::List(file_system, base, base_name, file)
-          .and_then([&](const ExtendedAttributes& attributes) {
-            return CompleteValue(attributes, name);
-          });
-    });
+    SystemResult<ExtendedAttributes> attributes = Fail(kStaleFileError);
+    if (opened && !is_listing) {
+      attributes = ExtendedAttributes::Prefetch(file_system, **opened, *keys);
+      if (attributes) *keys = attributes->GetKeySet();
+    } else if (opened || is_own_entry) {
+      attributes = ExtendedAttributes::List(file_system, opened ? **opened : directory);
+    } else {
+      const auto metadata = file_system.GetMetadataAt(directory, name);
+      if (!metadata) return Fail(metadata.error());
+      attributes = ExtendedAttributes::List(file_system, directory, name, *metadata);
+    }
+    auto value = attributes.and_then(
+        [&](const ExtendedAttributes& file) { return CompleteValue(file, name); });
     if (value && opened && kept_file != nullptr && value->metadata.type == FileType::kRegular)
       *kept_file = opened->Release();
     return !value && IsRemovalError(value.error()) ? Fail(kStaleFileError) : value;
@@ -111,6 +113,8 @@ struct ReadJob {
   Time time;
   bool is_listing = false;  // One file's unreadable permissions do not make it fail.
   std::optional<Descriptor>* kept_file = nullptr;  // Requires: one spelling.
+  // Unless `is_listing`: those that the entry is expected to have, and then those that it has.
+  KeySet* keys = nullptr;
 };
 
 JobKey GetJobKey(const Directory& directory) {
@@ -145,12 +149,15 @@ Task<Result<std::vector<StoredEntry>>> EntryReader::ReadEntry(const Tree& tree,
   const auto descriptor = co_await descriptors_.AcquireDescriptor(tree, directory);
   if (!descriptor) co_return Fail(descriptor.error());
   ReadJob job{*tree.root, **descriptor, /*needs_permissions=*/true, scheduler_.GetTime()};
+  KeySet keys = GetExpectedKeys();
+  job.keys = &keys;
   std::optional<Descriptor> kept_file;
   if (file != nullptr && spellings.size() == 1) job.kept_file = &kept_file;
   auto entries = co_await storage_.Run(
       MakePathJobKey(directory.file_system_id, JoinPath(directory.path, spellings.front())),
       JobLength::kShort,
       [&](FileSystem& file_system) { return job.ReadSpellings(file_system, spellings); });
+  previous_keys_ = std::exchange(latest_keys_, keys);
   if (kept_file) *file = OwnedDescriptor(closer_, *kept_file);
   if (!entries) co_return Fail(ToDirectoryStatus(directory, entries.error()));
   MarkMissingMounts(directory, *entries);

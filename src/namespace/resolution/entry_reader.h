@@ -45,6 +45,9 @@ class EntryReader {
                                                               const Directory& directory,
                                                               int scan_count);
 
+  // Returns the keys that the two latest entries had in common; see ExtendedAttributes::Prefetch.
+  KeySet GetExpectedKeys() const { return latest_keys_ & previous_keys_; }
+
  private:
   void MarkMissingMounts(const Directory& directory, std::vector<StoredEntry>& entries) const;
   Status ToDirectoryStatus(const Directory& directory, std::errc error);
@@ -54,6 +57,8 @@ class EntryReader {
   DescriptorCloser& closer_;
   DirectoryDescriptors& descriptors_;
   const VolumeCallbacks& volumes_;
+  KeySet latest_keys_ = 0;
+  KeySet previous_keys_ = 0;
 };
 
 }  // namespace godwit::files

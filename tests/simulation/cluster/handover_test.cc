@@ -531,7 +531,7 @@ TEST_F(HandoverBesideSilentMasterTest, NoSessionIsQuiescedWhileItsAdoptionWouldW
   ExpectGrantsInOrder(true);
 }
 
-// An expected failure; see the README's known issues.
+// An expected failure; see docs/known-issues.md.
 TEST_F(HandoverBesideSilentMasterTest, HangAfterTheProbePausesNoSession) {
   StartDrain();
   ASSERT_TRUE(RunUntilQuiesced());

@@ -3,7 +3,6 @@ godwit_add_library(directory_records
     directory_master.cc
     directory_store.cc
     entry_table.cc
-    generation_confirmer.cc
     lock_client.cc
     lock_server.cc
     name_service.cc

@@ -32,7 +32,9 @@ DirectoryMaster::DirectoryMaster(Environment environment, Storage& storage,
       store_(environment, storage, max_byte_count),
       queries_(environment, store_, outbox, match_pattern),
       locks_(environment.counters, buckets_, records.GetBounds(), recovery,
-             {[this](const records::RecordKey& key) { return CountOutdatedNodes(key) <= 1; },
+             {[this](const records::RecordKey& key) {
+                return CanAddClaim(key, /*recalls_holds=*/false);
+              },
               std::bind_front(&DirectoryMaster::GrantLock, this)}) {}
 
 void DirectoryMaster::HandleRequest(NodeId sender, const wire::Request& request) {
@@ -45,7 +47,8 @@ void DirectoryMaster::HandleRequest(NodeId sender, const wire::Request& request)
   }
   if (request.has_lock()) return locks_.AddRequest(directory.key, sender, request);
   if (request.has_unlock()) return ReleaseLock(directory, sender, request);
-  if (request.has_claim() && !CanAddClaim(directory.key, request.claim())) {
+  if (request.has_claim() && !request.claim().is_restored() &&
+      !CanAddClaim(directory.key, request.claim().recalls_holds())) {
     environment_.counters.Increment("names.deferred_claims");
     deferred_claims_.emplace_back(sender, request);
     return;
@@ -114,18 +117,16 @@ const recovery::Takeover* DirectoryMaster::FindTakeover(const records::RecordKey
   return recovery_.FindTakeover(std::max(buckets_.GetMoveEpoch(key), peer_loss_epoch_));
 }
 
-std::size_t DirectoryMaster::CountOutdatedNodes(const records::RecordKey& key) const {
+// A stale path needs only its holder. A stale answer needs two outdated nodes: the previous master,
+// and one that asks it or is its witness. A witness needs no lease, but has contributed to the
+// bounds of a takeover that is served.
+bool DirectoryMaster::CanAddClaim(const records::RecordKey& key, bool recalls_holds) const {
   const recovery::Takeover* takeover = FindTakeover(key);
-  if (takeover == nullptr) return 0;
-  return static_cast<std::size_t>(std::ranges::count_if(
-      takeover->awaited_nodes, [this](NodeId node) { return !buckets_.HasLeaseEnded(node); }));
-}
-
-// A stale answer needs two outdated nodes: the previous master, and one that asks it or confirms
-// its epoch. A stale path needs only its holder.
-bool DirectoryMaster::CanAddClaim(const records::RecordKey& key,
-                                  const wire::Request::Claim& claim) const {
-  return claim.is_restored() || CountOutdatedNodes(key) <= (claim.recalls_holds() ? 0 : 1);
+  if (takeover == nullptr) return true;
+  const auto lease_count = std::ranges::count_if(
+      takeover->awaited_nodes, [this](NodeId node) { return !buckets_.HasLeaseEnded(node); });
+  return lease_count == 0 || (lease_count == 1 && !recalls_holds &&
+                              (takeover->awaited_nodes.size() == 1 || takeover->IsServed()));
 }
 
 void DirectoryMaster::AddClaim(DirectoryRecord& record, NodeId sender,
@@ -257,10 +258,9 @@ void DirectoryMaster::HandleBucketChange(std::span<const NodeId> dead_nodes) {
                               std::ranges::none_of(buckets_.GetMasters(), [this](NodeId node) {
                                 return node != environment_.self.id && buckets_.IsActive(node);
                               });
-  if (has_lost_peers) {
-    ++peer_loss_count_;
-    peer_loss_epoch_ = buckets_.GetLastMoveEpoch();
-  }
+  // The removed nodes can have taken this node's buckets over before, and no member is left to tell
+  // it. So all of them count as moved.
+  if (has_lost_peers) peer_loss_epoch_ = buckets_.GetLastMoveEpoch();
   for (const NodeId node : dead_nodes) {
     queries_.DistrustValues(node);
     outbox_.DiscardMessage(node);

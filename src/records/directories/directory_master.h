@@ -21,9 +21,6 @@ class DirectoryMaster {
   // Continues those that have waited for a takeover, or for another node.
   void ResumeRequests();
 
-  // Counts the views that removed this node's last active peer. The removed nodes can have taken
-  // its buckets over before, and no member is left to tell it. So all of them count as moved.
-  std::uint64_t GetPeerLossCount() const { return peer_loss_count_; }
   void DiscardVolume(std::uint32_t file_system_id);
   std::size_t GetByteCount() const { return store_.GetByteCount(); }
 
@@ -31,9 +28,8 @@ class DirectoryMaster {
   DirectoryRecord& PrepareRecord(const DirectoryId& directory);
   // Returns null unless a node may have a claim that this one does not know.
   const recovery::Takeover* FindTakeover(const records::RecordKey& key) const;
-  // Returns how many nodes may still answer clients by an earlier map of the key's bucket.
-  std::size_t CountOutdatedNodes(const records::RecordKey& key) const;
-  bool CanAddClaim(const records::RecordKey& key, const wire::Request::Claim& claim) const;
+  // Returns false while a client can still get an answer by an earlier map of the key's bucket.
+  bool CanAddClaim(const records::RecordKey& key, bool recalls_holds) const;
   void AddClaim(DirectoryRecord& record, NodeId sender, const wire::Request& request);
   // Returns false if the record does not have the claim.
   bool ReleaseClaim(DirectoryRecord& record, NodeId sender, const std::string& key,
@@ -56,7 +52,6 @@ class DirectoryMaster {
   LockServer locks_;
   std::vector<DeferredRequest> deferred_claims_;  // They wait for markers.
   std::vector<Member> members_;
-  std::uint64_t peer_loss_count_ = 0;
   records::Epoch peer_loss_epoch_{};  // Of the takeover that awaits the last lost peers.
 };
 

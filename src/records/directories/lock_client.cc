@@ -21,7 +21,6 @@ Task<Result<LockClient::GrantedLocks>> LockClient::AcquireLocks(
   const records::Epoch epoch = buckets_.GetEpoch();
   const bool is_master = buckets_.GetMaster(directory.key) == environment_.self.id;
   PendingRequest pending(environment_.scheduler);
-  pending.is_confirmed = !is_master;
   GrantedLocks granted(requests.size());  // Until the grant, its destruction cancels the request.
   wire::Request& message = outbox_.AddRequest(directory, "");
   message.set_id(first_id);
@@ -38,6 +37,7 @@ Task<Result<LockClient::GrantedLocks>> LockClient::AcquireLocks(
     LockState& state = locks_[lock.id_] = {directory, key, item.is_exclusive(), epoch, &pending};
     SetRegistered(state, is_master);
   }
+  if (is_master) StartConfirmation(first_id);
 
   Interruption* const interruption = co_await GetInterruption();
   bool is_interrupted = false;
@@ -46,9 +46,9 @@ Task<Result<LockClient::GrantedLocks>> LockClient::AcquireLocks(
     pending.progress.NotifyAll();
   });
   while (true) {
-    if (!buckets_.IsCurrent(directory.key, epoch)) co_return Fail(Status::kRetry);
-    if (!pending.is_confirmed && !pending.is_confirming) StartConfirmation(first_id);
-    if (pending.is_confirmed && pending.answers.size() == requests.size()) break;
+    if (!buckets_.IsCurrent(directory.key, epoch) || pending.confirmation == false)
+      co_return Fail(Status::kRetry);
+    if (pending.confirmation && pending.answers.size() == requests.size()) break;
     if (std::exchange(is_interrupted, false) && interruption->IsRequested())
       co_return Fail(Status::kWithdrawn);
     co_await pending.progress.Wait();
@@ -90,14 +90,12 @@ void LockClient::HandleBucketChange(Outbox::Report& report) {
 
 // The confirmation also shows that the value in the grant was current after the request began.
 void LockClient::StartConfirmation(std::uint64_t id) {
-  locks_.at(id).request->is_confirming = true;
+  locks_.at(id).request->confirmation.reset();
   registrations_.ConfirmMastership([this, id](bool is_confirmed) {
     const auto lock = locks_.find(id);
     if (lock == locks_.end()) return;
-    PendingRequest& pending = *lock->second.request;
-    pending.is_confirming = false;
-    pending.is_confirmed = is_confirmed;
-    pending.progress.NotifyAll();
+    lock->second.request->confirmation = is_confirmed;
+    lock->second.request->progress.NotifyAll();
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <utility>
@@ -52,8 +53,8 @@ class LockClient {
         registrations_(registrations),
         outbox_(outbox) {}
 
-  // The locks get consecutive IDs. Fails with kRetry if the bucket moves before the grant, and with
-  // kWithdrawn at an interruption.
+  // The locks get consecutive IDs. Fails with kRetry if the bucket may have moved before the grant,
+  // and with kWithdrawn at an interruption.
   Task<Result<GrantedLocks>> AcquireLocks(const DirectoryId& directory, std::uint64_t first_id,
                                           std::span<const LockRequest> requests, Duration max_age);
 
@@ -68,8 +69,7 @@ class LockClient {
     explicit PendingRequest(Scheduler& scheduler) : progress(scheduler) {}
 
     std::vector<Answer> answers;
-    bool is_confirmed = true;  // By the witness, if that is needed.
-    bool is_confirming = false;
+    std::optional<bool> confirmation = true;  // By the witness, if this node is the master.
     WaitQueue progress;
   };
 

@@ -52,11 +52,11 @@ NameService::NameService(Environment environment, Storage& storage, records::Rec
                          const Options& options)
     : environment_(environment),
       buckets_(records.GetBuckets()),
+      registrations_(records.GetRegistrations()),
       outbox_(environment.scheduler, buckets_, lease, std::move(sender)),
-      confirmer_(environment, buckets_, outbox_),
       master_(environment, storage, records, recovery, outbox_, options.max_cache_byte_count,
               match_pattern),
-      locks_(environment, buckets_, records.GetRegistrations(), outbox_),
+      locks_(environment, buckets_, registrations_, outbox_),
       bucket_change_(environment.scheduler) {
   recovery.SetListener(*this);
 }
@@ -69,12 +69,10 @@ void NameService::HandleMessage(NodeId sender, const wire::NamesMessage& message
     if (handle_recall_) handle_recall_(directory.key, recall.key());
     ReleaseHold(directory, recall.key());
   }
-  confirmer_.HandleMessage(sender, message);
 }
 
 void NameService::HandleBucketChange(std::span<const NodeId> dead_nodes) {
   master_.HandleBucketChange(dead_nodes);
-  confirmer_.HandleBucketChange();
   Outbox::Report report;
   locks_.HandleBucketChange(report);
   for (auto& [id, claim] : claims_) {
@@ -245,29 +243,30 @@ Task<Answer> NameService::SendRequest(const DirectoryId& directory, std::string_
     wire::Request& request = outbox_.AddRequest(directory, key);
     request.set_id(++last_request_id_);
     set_body(request);
-    const bool is_claim = request.has_claim();
-    const std::uint64_t peer_loss_count = master_.GetPeerLossCount();
-    auto answer = co_await AwaitAnswer(directory.key, last_request_id_);
-    if (answer && master_.GetPeerLossCount() == peer_loss_count) co_return *std::move(answer);
-    // No peer has confirmed the answer. A claim stands even so, but its value may be outdated.
-    if (answer && is_claim) co_return Answer{.stamp = answer->stamp};
+    auto answer = co_await AwaitAnswer(directory.key, request.id(), request.has_claim());
+    if (answer) co_return *std::move(answer);
     environment_.counters.Increment("names.repeated_requests");
   }
 }
 
 // Returns nullopt once the bucket has moved: its previous master has then discarded the request,
-// and the new one may already have allowed a change that the answer lacks.
+// and the new one may already have allowed a change that the answer lacks. The same can be true of
+// an answer that the witness has not confirmed. A claim stands even so, but without its value.
 Task<std::optional<Answer>> NameService::AwaitAnswer(const records::RecordKey& directory,
-                                                     std::uint64_t id) {
+                                                     std::uint64_t id, bool is_claim) {
   const records::Epoch epoch = buckets_.GetEpoch();
   PendingRequest pending(environment_.scheduler);
   pending_requests_.emplace_hint(pending_requests_.end(), id, &pending);
   const absl::Cleanup cleanup = [this, id] { pending_requests_.erase(id); };
-  if (buckets_.GetMaster(directory) == environment_.self.id) {
-    co_await confirmer_.ConfirmGeneration();
-  }
-  while (buckets_.IsCurrent(directory, epoch)) {
-    if (pending.answer) {
+  StartConfirmation(directory, id);
+  for (bool may_be_outdated = false; buckets_.IsCurrent(directory, epoch);) {
+    if (pending.confirmation == false) {
+      if (!is_claim) break;
+      may_be_outdated = true;
+      StartConfirmation(directory, id);
+    }
+    if (pending.answer && pending.confirmation == true) {
+      if (may_be_outdated) pending.answer->entries.clear();
       pending.answer->stamp.epoch = epoch;
       pending.answer->first_stamp.epoch = epoch;
       co_return std::move(pending.answer);
@@ -275,6 +274,21 @@ Task<std::optional<Answer>> NameService::AwaitAnswer(const records::RecordKey& d
     co_await pending.completion.Wait();
   }
   co_return std::nullopt;
+}
+
+// A master's buckets may have moved while it was paused. But the new master allows no change while
+// the witness can still confirm them. A sole master's records are provisional until that is over.
+void NameService::StartConfirmation(const records::RecordKey& directory, std::uint64_t id) {
+  std::optional<bool>& confirmation = pending_requests_.at(id)->confirmation = true;
+  if (buckets_.GetMaster(directory) != environment_.self.id || buckets_.GetMasters().size() == 1)
+    return;
+  confirmation.reset();
+  registrations_.ConfirmMastership([this, id](bool is_confirmed) {
+    const auto entry = pending_requests_.find(id);
+    if (entry == pending_requests_.end()) return;
+    entry->second->confirmation = is_confirmed;
+    entry->second->completion.NotifyAll();
+  });
 }
 
 void NameService::HandleReply(const wire::Reply& reply) {

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "records/directories/directory_master.h"
-#include "records/directories/generation_confirmer.h"
 #include "records/directories/lock_client.h"
 
 namespace godwit::names {
@@ -126,6 +125,7 @@ class NameService final : recovery::TakeoverListener {
     explicit PendingRequest(Scheduler& scheduler) : completion(scheduler) {}
 
     std::optional<Answer> answer;
+    std::optional<bool> confirmation;  // By the witness, if this node is the master.
     WaitQueue completion;
   };
 
@@ -144,7 +144,9 @@ class NameService final : recovery::TakeoverListener {
   // `set_body` completes the request. It is called again after each move of the bucket.
   Task<Answer> SendRequest(const DirectoryId& directory, std::string_view key,
                            absl::FunctionRef<void(wire::Request&)> set_body);
-  Task<std::optional<Answer>> AwaitAnswer(const records::RecordKey& directory, std::uint64_t id);
+  Task<std::optional<Answer>> AwaitAnswer(const records::RecordKey& directory, std::uint64_t id,
+                                          bool is_claim = false);
+  void StartConfirmation(const records::RecordKey& directory, std::uint64_t id);
   std::uint64_t GetCurrentTime(const DirectoryId& directory, Stamp stamp) const {
     return IsCurrent(directory.key, stamp) ? stamp.time : 0;
   }
@@ -153,8 +155,8 @@ class NameService final : recovery::TakeoverListener {
 
   Environment environment_;
   const records::BucketMap& buckets_;
+  records::Registrations& registrations_;
   Outbox outbox_;
-  GenerationConfirmer confirmer_;
   DirectoryMaster master_;
   std::uint64_t last_request_id_ = 0;
   LockClient locks_;

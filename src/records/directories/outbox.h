@@ -14,7 +14,7 @@ namespace godwit::names {
 // has run the callbacks that are already due.
 //
 // It sends only under a valid lease. A new master stops waiting for a node whose lease has ended,
-// so that node must no longer answer from its records, nor confirm another node's generation.
+// so that node must no longer answer from its records.
 class Outbox {
  public:
   // This node's claims and locks in the buckets that have just moved, by their new masters.

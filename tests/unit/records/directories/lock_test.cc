@@ -214,6 +214,20 @@ TEST_F(LockTest, GrantsNothingToAnOutdatedMasterOrAnAbsentNode) {
   EXPECT_TRUE(IsGranted(outdated));
 }
 
+TEST_F(LockTest, RepeatsTheRequestOfAMasterThatEvictsAllWhoSuspectedIt) {
+  CacheNames(1, {});
+  SilenceNode(0);
+  LockEntry(1, "a").claim.SetValue(MakeValue(1, "created"));
+  Future outdated(StartLock(0, {"a"}));
+  RunUntilIdle();
+  view.evicted.assign(view.members.begin() + 1, view.members.end());
+  view.members.resize(1);
+  PublishView();
+  for (int node = 1; node < kNodeCount; ++node) DeclareNodeDead(node);
+  ASSERT_TRUE(IsGranted(outdated));
+  EXPECT_EQ(DescribeAnswer(outdated.GetResult()->front().answer), "unknown");
+}
+
 TEST_F(LockTest, GrantsNothingWhileTwoFailedNodesHaveNoBounds) {
   IsolateNode(0);
   IsolateNode(1);

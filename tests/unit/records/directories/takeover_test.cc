@@ -65,10 +65,35 @@ TEST_F(TakeoverTest, DiscardsItsValuesWhenItEvictsAllWhoSuspectedIt) {
   EXPECT_EQ(GetState(0, "a"), "new");
 }
 
-TEST_F(TakeoverTest, AsksOtherPeersIfTheWitnessIsSilent) {
+TEST_F(TakeoverTest, AsksAnotherPeerOnceTheWitnessIsSuspected) {
   CacheValue(1, "a", "old");
   IsolateNode(1);
-  EXPECT_EQ(GetState(0, "a"), "old");
+  Future lookup(StartLookUp(0, "a"));
+  RunUntilIdle();
+  SuspectNode(1);
+  ASSERT_TRUE(lookup.IsReady());
+  EXPECT_EQ(DescribeAnswer(lookup.GetResult()), "old");
+}
+
+TEST_F(TakeoverTest, AllowsNoChangeWhileAWitnessWithoutALeaseCanConfirmTheOldMap) {
+  for (const int node : {2, 3}) {
+    for (const int peer : {0, 1}) {
+      simulation.GetNetwork().HoldLink(static_cast<NodeId>(node), static_cast<NodeId>(peer));
+    }
+  }
+  nodes[2].recovery.HandleSuspicion({nodes[0].process.GetMember()});
+  std::erase(view.members, nodes[1].process.GetMember());
+  view.evicted.push_back(nodes[1].process.GetMember());
+  view.have_evicted_leases_ended = true;
+  view.generation = Generation{ToInteger(view.generation) + 1};
+  for (const int node : {2, 3}) {
+    nodes[node].recovery.HandleView(view);
+    nodes[node].recovery.ReportClaims();
+  }
+  Future claim(StartClaim(2, "a"));
+  simulation.RunFor(1s);
+  EXPECT_EQ(GetState(0, "a"), "unknown");
+  EXPECT_FALSE(claim.IsReady());
 }
 
 TEST_F(TakeoverTest, AllowsNoChangeWhileTwoNodesCanAgreeOnTheOldMap) {

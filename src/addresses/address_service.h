@@ -29,6 +29,9 @@ class AddressService {
     holder_.PublishConnection(address, connection);
   }
 
+  // The steps of an address that moves with its connections.
+  Holder& GetHolder() { return holder_; }
+
   // Returns the addresses assigned to `node`, as far as this node knows.
   std::vector<std::string> ListAddresses(NodeId node) const;
   const std::map<std::string, NodeId>& GetHomeNodes() const { return options_.home_nodes; }

@@ -105,7 +105,9 @@ Task<> Assigner::AdvanceMoves() {
     if (const std::optional<Member> holder = FindHolder(address)) {
       assignment[address] = *holder;
       if (placement.holder == holder->id) continue;
-      requests[holder->id].mutable_release_request()->add_addresses(address);
+      proto::AddressReleaseRequest& request = *requests[holder->id].mutable_release_request();
+      request.add_addresses(address);
+      request.add_destination_ids(ToInteger(*placement.holder));
     } else if (placement.holder) {
       assignment[address] = *std::ranges::find(view_.members, *placement.holder, &Member::id);
     }
@@ -162,6 +164,8 @@ Placements Assigner::PlanMoves() const {
       const bool is_pinned =
           report == nullptr || std::ranges::count(report->used_addresses(), address) > 0;
       placements[address] = {home, holder->id, is_pinned};
+    } else if (const std::optional<NodeId> successor = FindSuccessor(address)) {
+      placements[address] = {home, successor, /*is_pinned=*/true};
     } else if (!awaited_nodes_.contains(home) && !added_nodes_.contains(home)) {
       placements[address] = {home};
     }
@@ -181,6 +185,19 @@ std::optional<Member> Assigner::FindHolder(const std::string& address) const {
     return std::nullopt;
   }
   return holder;
+}
+
+std::optional<NodeId> Assigner::FindSuccessor(const std::string& address) const {
+  const auto entry = state_.addresses.find(address);
+  const proto::AddressReport* report =
+      entry == state_.addresses.end() ? nullptr : FindCurrentReport(entry->second.id);
+  if (report == nullptr) return std::nullopt;
+  for (const auto& successor : report->successors()) {
+    const Member member{static_cast<NodeId>(successor.node_id()),
+                        Incarnation{successor.incarnation()}};
+    if (successor.address() == address && view_.HasMember(member)) return member.id;
+  }
+  return std::nullopt;
 }
 
 const proto::AddressReport* Assigner::FindCurrentReport(NodeId node) const {

@@ -40,6 +40,8 @@ class Assigner {
   Placements PlanMoves() const;
   // Returns nullopt if no incarnation can be holding `address`.
   std::optional<Member> FindHolder(const std::string& address) const;
+  // Returns the member to which the holder of `address` has moved its connections.
+  std::optional<NodeId> FindSuccessor(const std::string& address) const;
   // Returns null unless `node` has reported on the current state.
   const proto::AddressReport* FindCurrentReport(NodeId node) const;
   bool HasUnansweredRequest() const;

@@ -21,6 +21,13 @@ struct TcpConnection {
 
 using TcpConnections = std::set<TcpConnection>;
 
+// Which segments a held address answers. The senders of the others repeat them.
+enum class Admission : std::uint8_t {
+  kAll,
+  kNoNewHandshake,
+  kOnlyConnected,  // Not even with a reset, so a connection can be absent for a moment.
+};
+
 // Makes public addresses reachable on this node. Called on the record loop, one task at a time.
 // Each `address` is a configured one.
 class Backend {
@@ -30,6 +37,12 @@ class Backend {
   // Accepts clients at `address`, or continues to. Unless this is called again, the host stops
   // answering for it at about `expiry` or when the process exits.
   virtual Task<Result<void, std::string>> HoldAddress(const std::string& address, Time expiry) = 0;
+
+  // For an address whose connections arrive before its assignment. New clients are not refused from
+  // now on, and are accepted with HoldAddress. ReleaseAddress undoes it.
+  virtual void PrepareAddress(const std::string& /*address*/) {}
+  // With kOnlyConnected, it first accepts the clients whose handshake is complete.
+  virtual void SetAdmission(const std::string& /*address*/, Admission /*admission*/) {}
 
   // Keeps the host answering for the held `address` until about `deadline`, although the lease ends
   // earlier. Otherwise the keepalive probes of a suspended node would end its clients' sessions.

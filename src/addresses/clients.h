@@ -2,6 +2,8 @@
 
 #include <string>
 
+#include "base/ids.h"
+
 namespace godwit::addresses {
 
 // This node's sessions, as far as they restrict the move of a public address.
@@ -13,8 +15,9 @@ class Clients {
   // still handing over.
   virtual bool IsPinned(const std::string& address) const = 0;
 
-  // Returns true if `address` has no session. Otherwise it starts to hand them over, if all can be.
-  virtual bool DrainAddress(const std::string& address) = 0;
+  // Returns true if `address` can be released now. Otherwise it starts to hand its sessions over,
+  // if all can be. That can end with Holder::HandOverAddress, preferably to `destination`.
+  virtual bool DrainAddress(const std::string& address, NodeId destination) = 0;
 };
 
 }  // namespace godwit::addresses

@@ -31,6 +31,7 @@ Holder::Holder(Environment environment, const Options& options, const membership
 void Holder::HandleView(const cluster_log::View& view) {
   if (!std::ranges::includes(view_.members, view.members)) lists_.ForgetSentLists();
   view_ = view;
+  std::erase_if(successors_, [&](const auto& entry) { return !view.HasMember(entry.second); });
 }
 
 void Holder::HandleAssignment(const proto::AddressAssignment& message) {
@@ -47,6 +48,8 @@ void Holder::HandleAssignment(const proto::AddressAssignment& message) {
       RecordFailure(fmt::format("{} is not in this node's configuration", entry.address()));
     }
   }
+  std::erase_if(successors_, [this](const auto& entry) { return !IsAssignedHere(entry.first); });
+  for (const auto& [address, successor] : successors_) requested_addresses_[address] = successor.id;
   if (tasks_.IsEmpty()) tasks_.Spawn(MaintainAddresses());
   poll_timer_.Expire();
 }
@@ -54,8 +57,43 @@ void Holder::HandleAssignment(const proto::AddressAssignment& message) {
 void Holder::HandleReleaseRequest(const proto::AddressReleaseRequest& request) {
   if (request.state_index() != state_index_) return;
   has_release_request_ = true;
-  requested_addresses_.insert(request.addresses().begin(), request.addresses().end());
+  for (int index = 0; index < request.addresses_size(); ++index) {
+    requested_addresses_[request.addresses(index)] =
+        static_cast<NodeId>(request.destination_ids(index));
+  }
   poll_timer_.Expire();
+}
+
+void Holder::SetAdmission(const std::string& address, Admission admission) {
+  const auto held = held_addresses_.find(address);
+  if (held == held_addresses_.end()) return;
+  backend_->SetAdmission(address, admission);
+  // If the move fails, the next holder must reset the connections that are about to leave.
+  if (admission == Admission::kOnlyConnected) SendConnectionList(address);
+  held->second.admission = admission;
+}
+
+void Holder::HandOverAddress(const std::string& address, Member successor) {
+  if (!IsAssignedHere(address)) return;
+  successors_[address] = successor;
+  requested_addresses_[address] = successor.id;
+  poll_timer_.Expire();
+}
+
+void Holder::ExpectAddress(const std::string& address) {
+  prepared_addresses_[address] = true;
+  backend_->PrepareAddress(address);
+}
+
+void Holder::StopExpectingAddress(const std::string& address) {
+  prepared_addresses_[address] = false;
+  poll_timer_.Expire();
+}
+
+bool Holder::IsServed(const std::string& address) const {
+  const auto held = held_addresses_.find(address);
+  return held != held_addresses_.end() && held->second.announcement_count > 0 &&
+         ShouldHold(address);
 }
 
 bool Holder::IsIdle() const {
@@ -77,13 +115,18 @@ Task<> Holder::MaintainAddresses() {
     }
     co_await ReleaseRequestedAddresses();
     for (const auto& [address, home] : options_.home_nodes) {
+      const auto prepared = prepared_addresses_.find(address);
+      const bool is_abandoned = prepared != prepared_addresses_.end() && !prepared->second;
+      if (is_abandoned) prepared_addresses_.erase(prepared);
       if (ShouldHold(address)) {
         if (lease_.HasTimeLeft()) co_await HoldAddress(address);
         if (retention_deadline_ > lease_.GetExpiry() && held_addresses_.contains(address)) {
           co_await backend_->RetainAddress(address, retention_deadline_);
         }
-      } else if (held_addresses_.erase(address) > 0) {
-        co_await backend_->ReleaseAddress(address);  // The master's configuration lacks it.
+      } else if (successors_.contains(address)) {
+        continue;  // ReleaseRequestedAddresses follows.
+      } else if (held_addresses_.erase(address) > 0 || is_abandoned) {
+        co_await backend_->ReleaseAddress(address);  // The master's configuration can lack it.
       }
     }
     SendReportIfChanged();
@@ -94,9 +137,10 @@ Task<> Holder::MaintainAddresses() {
 
 Task<> Holder::ReleaseRequestedAddresses() {
   while (!requested_addresses_.empty()) {
-    const std::string address = requested_addresses_.extract(requested_addresses_.begin()).value();
-    if (held_addresses_.contains(address) && !clients_.DrainAddress(address) &&
-        !HasLinkBeenDownFor(kForcedReleaseDelay)) {
+    const auto [address, destination] = *requested_addresses_.begin();
+    requested_addresses_.erase(address);
+    if (held_addresses_.contains(address) && !successors_.contains(address) &&
+        !clients_.DrainAddress(address, destination) && !HasLinkBeenDownFor(kForcedReleaseDelay)) {
       environment_.counters.Increment("addresses.release_refused");
       continue;
     }
@@ -131,15 +175,24 @@ Task<> Holder::HoldAddress(const std::string& address) {
   }
   // The previous holder's last update can arrive after the assignment.
   held.old_connections.merge(lists_.TakeReceivedList(address));
+  // The connections that have moved here need no reset. They start after the first announcement.
+  for (const TcpConnection& connection : backend_->ListConnections(address))
+    held.old_connections.erase(connection);
+  const TcpConnections no_connections;
+  const bool awaits_start = held.announcement_count == 0 && prepared_addresses_.contains(address);
   held.next_announcement_time = now + kFirstAnnouncementInterval * (1 << held.announcement_count);
-  co_await backend_->AnnounceAddress(address, held.old_connections);
+  co_await backend_->AnnounceAddress(address, awaits_start ? no_connections : held.old_connections);
   if (++held.announcement_count == kAnnouncementCount) held.old_connections.clear();
 }
 
-bool Holder::ShouldHold(const std::string& address) const {
+bool Holder::IsAssignedHere(const std::string& address) const {
   const auto entry = assignment_.find(address);
-  return entry != assignment_.end() && entry->second == environment_.self &&
-         !released_addresses_.contains(address);
+  return entry != assignment_.end() && entry->second == environment_.self;
+}
+
+bool Holder::ShouldHold(const std::string& address) const {
+  return IsAssignedHere(address) && !released_addresses_.contains(address) &&
+         !successors_.contains(address);
 }
 
 void Holder::UpdateLinkState() {
@@ -172,6 +225,12 @@ void Holder::SendReportIfChanged() {
   report.set_is_eligible(environment_.scheduler.GetTime() >= eligibility_time_ && HasLink());
   report.set_has_handled_release_request(has_release_request_ && requested_addresses_.empty());
   for (const std::string& address : released_addresses_) report.add_released_addresses(address);
+  for (const auto& [address, member] : successors_) {
+    proto::AddressReport::Successor& successor = *report.add_successors();
+    successor.set_address(address);
+    successor.set_node_id(ToInteger(member.id));
+    successor.set_incarnation(ToInteger(member.incarnation));
+  }
   for (const auto& [address, held] : held_addresses_) {
     if (clients_.IsPinned(address) && !HasLinkBeenDownFor(kForcedReleaseDelay)) {
       report.add_used_addresses(address);
@@ -191,6 +250,7 @@ void Holder::SendConnectionLists() {
 }
 
 void Holder::SendConnectionList(const std::string& address) {
+  if (held_addresses_.at(address).admission == Admission::kOnlyConnected) return;
   TcpConnections connections = backend_->ListConnections(address);
   // The address can move again before the previous holder's clients have answered a tickle ACK.
   const TcpConnections& old_connections = held_addresses_.at(address).old_connections;

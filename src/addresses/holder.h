@@ -20,7 +20,8 @@ namespace godwit::addresses {
 // Every member's part: holds the addresses that are assigned to it, and releases them on request.
 //
 // A release refers to one state of the log, and the master can append the move only directly after
-// that state. A later assignment therefore settles it: the address moved, or is held again.
+// that state. A later assignment therefore settles it: the address moved, or is held again. But an
+// address whose connections have moved stays released while their new node is a member.
 class Holder {
  public:
   Holder(Environment environment, const Options& options, const membership::NodeLease& lease,
@@ -35,6 +36,15 @@ class Holder {
   void HandleConnections(const proto::AddressConnections& update) { lists_.ApplyUpdate(update); }
   // Tells the peers of a connection before the next periodic list does.
   void PublishConnection(const std::string& address, const TcpConnection& connection);
+
+  // At the source of a move with connections. The second releases the address for `successor`.
+  void SetAdmission(const std::string& address, Admission admission);
+  void HandOverAddress(const std::string& address, Member successor);
+  // At its destination, from the arrival of the connections until IsServed or their end.
+  void ExpectAddress(const std::string& address);
+  void StopExpectingAddress(const std::string& address);
+  // Returns true if this node holds `address`, and has announced it.
+  bool IsServed(const std::string& address) const;
 
   const cluster_log::AddressAssignment& GetAssignment() const { return assignment_; }
   // Returns true once this node holds what an assignment of the current view gives it.
@@ -52,11 +62,13 @@ class Holder {
     int announcement_count = 0;
     Time next_announcement_time;
     int consecutive_failure_count = 0;
+    Admission admission = Admission::kAll;
   };
 
   Task<> MaintainAddresses();
   Task<> ReleaseRequestedAddresses();
   Task<> HoldAddress(const std::string& address);
+  bool IsAssignedHere(const std::string& address) const;
   bool ShouldHold(const std::string& address) const;
   void UpdateLinkState();
   bool HasLinkBeenDownFor(Duration duration) const;
@@ -78,9 +90,13 @@ class Holder {
   cluster_log::LogIndex state_index_ = 0;
   cluster_log::AddressAssignment assignment_;
   bool has_release_request_ = false;
-  std::set<std::string> requested_addresses_;  // Not yet released or refused.
+  // Not yet released or refused, each with the master's destination.
+  std::map<std::string, NodeId> requested_addresses_;
   std::set<std::string> released_addresses_;
 
+  std::map<std::string, Member> successors_;
+  // The addresses that the backend has prepared. Each is true while it is expected.
+  std::map<std::string, bool> prepared_addresses_;
   std::map<std::string, HeldAddress> held_addresses_;
   ConnectionLists lists_;
   std::string sent_report_;

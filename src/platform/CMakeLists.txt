@@ -65,6 +65,10 @@ godwit_add_library(public_addresses
     network/public_addresses.cc
   DEPENDS godwit::addresses godwit::network PkgConfig::mnl)
 
+godwit_add_library(tcp_repair
+  SOURCES network/tcp_repair.cc
+  DEPENDS godwit::network godwit::tcp_socket_proto)
+
 godwit_add_library(sqlite_replica
   SOURCES storage/sqlite_replica.cc
   DEPENDS godwit::persistent SQLite::SQLite3)

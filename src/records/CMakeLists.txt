@@ -7,7 +7,9 @@ godwit_add_library(records
     leases/file_lease.cc
     leases/lease_adopter.cc
     leases/lease_breaker.cc
+    leases/lease_codec.cc
     leases/lease_durability.cc
+    leases/lease_moves.cc
     leases/lease_table.cc
     link_updates.cc
     lock_service.cc

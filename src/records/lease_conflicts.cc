@@ -114,13 +114,14 @@ void LockService::StartHandleBreak(const HandleClaim& handle, const wire::Operat
 void LockService::ExcludeCachingAfterMove(const HandleClaim& handle) {
   const RecordKey key = handle.file->key;
   leases_.WithholdCaching(key);
-  // Its writes take no reservation, so they would break no lease of this node.
+  // The writes of a sole writer, or under a lock, take no reservation, so they would break no lease
+  // of this node. A waiter has so far broken only those of other nodes.
   const locking::ShareMode mode = handle.open.mode;
   const Revocation revocation{.revoked = kAll, .cause = kRead};
-  if (HasAny(mode.access, locking::Access::kWrite) && !HasAny(mode.share, locking::kDataAccess) &&
-      leases_.HasConflict(key, revocation)) {
+  const bool is_sole_writer =
+      HasAny(mode.access, locking::Access::kWrite) && !HasAny(mode.share, locking::kDataAccess);
+  if ((is_sole_writer || handle.HasLocks()) && leases_.HasConflict(key, revocation))
     breaker_.StartBreak(key, revocation, {}, nullptr);
-  }
 }
 
 Task<Status> LockService::BreakHandleLeases(HandleClaim& handle, bool is_closing) {

@@ -7,11 +7,16 @@ godwit_add_library(sessions
     continuity/durable_service.cc
     continuity/durable_table.cc
     continuity/handle_mover.cc
+    continuity/handover/address_mover.cc
+    continuity/handover/connection_export.cc
+    continuity/handover/connection_import.cc
     continuity/handover/destination.cc
     continuity/handover/handover_service.cc
     continuity/handover/placement.cc
     continuity/handover/root_checker.cc
+    continuity/handover/session_locator.cc
     continuity/handover/source.cc
+    continuity/lease_transfer.cc
     continuity/session_drainer.cc
     continuity/session_transfer.cc
     continuity/tree_options_codec.cc

@@ -27,13 +27,12 @@ Task<Result<Version>> LockRequests::ChangeLocks(HandleId handle_id,
                                                 std::span<const files::LockElement> elements,
                                                 std::optional<WaitOptions> wait_options,
                                                 LockSequence sequence) {
-  if (wait_options && HasImportedRequest(wait_options->request_id)) {
-    return TakeOutcome(wait_options->request_id);
-  }
+  const bool is_imported = wait_options && HasImportedRequest(wait_options->request_id);
   const bool is_unlock =
       !elements.empty() && (elements[0].flags & files::LockElement::kUnlock) != 0;
-  Task<Result<Version>> change =
-      is_unlock ? Unlock(handle_id, elements) : Lock(handle_id, elements, std::move(wait_options));
+  Task<Result<Version>> change = is_imported ? TakeOutcome(wait_options->request_id)
+                                 : is_unlock ? Unlock(handle_id, elements)
+                                             : Lock(handle_id, elements, std::move(wait_options));
   auto* const entry = handles_.FindEntry(handle_id);
   if (entry == nullptr || !entry->durable) return change;
   return ChangeDurableLocks(entry->durable, std::move(change), elements, sequence);
@@ -185,6 +184,11 @@ bool LockRequests::HasUndecidedRequest() const {
          std::ranges::any_of(waiters_, [](const auto& entry) {
            return !entry.second.is_queued && !entry.second.outcome;
          });
+}
+
+bool LockRequests::IsQueued(RequestId request_id) const {
+  const auto entry = waiters_.find(request_id);
+  return entry != waiters_.end() && entry->second.is_queued && !session_.has_ended;
 }
 
 std::vector<RequestId> LockRequests::GetQueuedRequests() const {

@@ -51,6 +51,7 @@ class LockRequests {
   void Cancel(RequestId request_id);
   // Returns the lock requests in progress whose `on_queued` has run.
   std::vector<RequestId> GetQueuedRequests() const;
+  bool IsQueued(RequestId request_id) const;
   // Returns true while a node is absent and a blocking lock request has no queue position.
   bool HasUndecidedRequest() const;
   // Returns true for a lock request that another node started. The client repeats it, and the front

@@ -175,6 +175,12 @@ Result<SessionPointer> SessionManager::CreateSession(User user, Attachment attac
   return session;
 }
 
+SessionPointer SessionManager::CreateEndedSession(SessionId id) {
+  SessionPointer session(new Session(context_, id, {}, /*resume_token=*/"", /*last_handle_id=*/0));
+  session->state_.has_ended = true;
+  return session;
+}
+
 SessionPointer SessionManager::AddSession(SessionId id, User user) {
   proto::ResumeToken token;
   token.set_session_id(ToInteger(id));

@@ -12,6 +12,7 @@
 
 #include "cluster_log/view.h"
 #include "records/leases/lease_table.h"
+#include "sessions/continuity/movable_connections.h"
 #include "sessions/continuity/redirect_resolver.h"
 #include "sessions/continuity/session_drainer.h"
 #include "sessions/session.h"
@@ -46,6 +47,12 @@ class SessionManager {
   // clients awaits it before it takes effect, so this node's backlog ends no session.
   void SetInputBarrier(Function<Task<>()> barrier) { input_barrier_ = std::move(barrier); }
   Task<> AwaitClientInput() { return input_barrier_(); }
+
+  // Without it, the sessions that are not transferable stay on this node.
+  void SetMovableConnections(MovableConnections& connections) {
+    movable_connections_ = &connections;
+  }
+  MovableConnections* GetMovableConnections() const { return movable_connections_; }
 
   const Environment& GetEnvironment() const { return context_.environment; }
   AccessPolicy& GetPolicy() const { return context_.policy; }
@@ -82,6 +89,8 @@ class SessionManager {
   Result<SessionPointer> CreateSession(User user, Attachment attachment,
                                        std::optional<SessionId> id = std::nullopt);
   SessionId GenerateSessionId();
+  // Stands for a session that has ended on the previous node of its connection.
+  SessionPointer CreateEndedSession(SessionId id);
 
   // Returns the session of `resume_token`, under a valid lease. Fails with kRetry if it may exist
   // on another node, and otherwise with kSessionLost. A session that cannot repeat the responses
@@ -189,6 +198,7 @@ class SessionManager {
   std::multimap<Duration, SessionId> expiry_queue_;
   Timer serving_clock_timer_;
   ClientProbe client_probe_;
+  MovableConnections* movable_connections_ = nullptr;
   Function<Task<>()> input_barrier_ = []() -> Task<> { co_return; };
   std::set<SessionMessenger::MovedClient> probed_clients_;
   WaitQueue thaw_{context_.environment.scheduler};

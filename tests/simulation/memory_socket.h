@@ -27,6 +27,7 @@ class MemoryConnection final : public platform::Connection {
   void ResumeReading() override {}
   void SetMaxFrameSize(std::size_t /*max_frame_size*/) override {}
   void Abort() override {}
+  platform::DetachedSocket Detach() override { return {}; }
   const platform::Endpoint& GetLocalEndpoint() const override { return endpoint_; }
   const platform::Endpoint& GetRemoteEndpoint() const override { return endpoint_; }
   std::optional<NodeId> GetPeerNodeId() const override { return std::nullopt; }
@@ -54,6 +55,9 @@ class MemorySocket final : public platform::ClientSocket {
   }
   const platform::Endpoint& GetRemoteEndpoint() const override {
     return connection_.GetRemoteEndpoint();
+  }
+  void Detach(Function<void(platform::DetachedSocket)> completion) override {
+    completion(connection_.Detach());
   }
 
  private:

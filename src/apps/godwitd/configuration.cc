@@ -194,6 +194,9 @@ void ReadSmb(const Setting& table, Configuration& configuration) {
   if (const Setting leases = table["leases"]; leases.IsPresent()) {
     configuration.smb.has_leases = leases.GetBoolean();
   }
+  if (const Setting moves = table["connection_moves"]; moves.IsPresent()) {
+    configuration.smb.has_connection_moves = moves.GetBoolean();
+  }
 }
 
 void ReadHooks(const Setting& table, HookSettings& hooks) {

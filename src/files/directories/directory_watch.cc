@@ -67,6 +67,7 @@ Task<Result<notification::Events>> DirectoryWatch::RunRequest(Request& request) 
       if (!path || !token) co_return Fail(path ? token.error() : path.error());
       // Nothing says which of the pending events preceded the change of the user's groups.
       if (is_token_new) watch_->ForceOverflow();
+      if (watch_->IsActive() && std::exchange(has_missed_changes_, false)) watch_->ForceOverflow();
       token_ = *std::move(token);
       watch_->SetPath(*std::move(path));
       notification::Events events = watch_->TakeEvents(request.max_event_count_, get_access);

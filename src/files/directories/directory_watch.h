@@ -80,6 +80,9 @@ class DirectoryWatch {
   bool IsActive() const { return watch_ && watch_->IsActive(); }
   // Makes the next result an overflow.
   void ForceOverflow();
+  // The same as soon as the watch is active on all nodes, so that a listing after it misses
+  // nothing.
+  void OverflowOnceActive() { has_missed_changes_ = true; }
   // Must precede the handle's close.
   void Stop();
 
@@ -93,6 +96,7 @@ class DirectoryWatch {
   Handle& directory_;
   access::TokenPointer token_;                  // As of the latest check for events.
   std::unique_ptr<notification::Watch> watch_;  // Null after Stop.
+  bool has_missed_changes_ = false;
   boost::intrusive::list<Request, boost::intrusive::constant_time_size<false>> requests_;
 };
 

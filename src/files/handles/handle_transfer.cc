@@ -19,8 +19,7 @@ bool HandleTransfer::PrepareExport(Handle& handle) {
   if (handle.call_count == 0 && handle.cached_descriptor && handle.cached_descriptor->IsDirty()) {
     descriptors_.StartEviction(handle);
   }
-  // The export has no stream state. Clients keep a stream open only briefly.
-  return handle.call_count == 0 && !handle.stream;
+  return handle.call_count == 0 && !(handle.stream && handle.stream->IsDirty());
 }
 
 const TreeOptions& HandleTransfer::GetTreeOptions(const Handle& handle) {
@@ -30,6 +29,7 @@ const TreeOptions& HandleTransfer::GetTreeOptions(const Handle& handle) {
 std::size_t HandleTransfer::EstimateExportSize(const Handle& handle) const {
   constexpr std::size_t kMaxFixedSize = 208;  // Of a handle, and of a link state.
   std::size_t size = kMaxFixedSize + std::strlen(handle.opened_path.get());
+  if (handle.stream) size += 2 * kMaxFixedSize + handle.stream->name.size();
   if (const locking::LinkState* link = locks_.FindLinkState(*handle.claim)) {
     size += kMaxFixedSize;
     for (const locking::LinkName& name : link->names) size += name.path.size();
@@ -38,7 +38,7 @@ std::size_t HandleTransfer::EstimateExportSize(const Handle& handle) const {
 }
 
 void HandleTransfer::ExportHandle(const Handle& handle, wire::HandleState& state) const {
-  ExportClaim(handle, *state.mutable_claim());
+  locks_.ExportClaim(*handle.claim, *state.mutable_claim());
   state.set_birth_time(handle.identity.birth_time.time_since_epoch().count());
   state.set_opened_path(handle.opened_path.get());
   state.set_parent_inode(handle.group->inode);
@@ -59,14 +59,24 @@ void HandleTransfer::ExportHandle(const Handle& handle, wire::HandleState& state
     state.set_fixed_modification_time(time.nanoseconds);
     state.set_fixed_modification_time_extra_seconds(time.extra_seconds);
   }
+  if (!handle.stream) return;
+  wire::HandleState::Stream& stream = *state.mutable_stream();
+  locks_.ExportClaim(*handle.stream->claim, *stream.mutable_claim());
+  stream.set_name(handle.stream->name);
+  stream.set_access(ToInteger(handle.stream->access));
+  stream.set_share(ToInteger(handle.stream->share));
+  stream.set_is_delete_on_close(handle.stream->is_delete_on_close);
 }
 
 bool HandleTransfer::HasLinkState(const Handle& handle) const {
-  return locks_.FindLinkState(*handle.claim) != nullptr;
+  return locks_.FindLinkState(*handle.claim) != nullptr ||
+         locks_.FindLinkState(GetDataClaim(handle)) != nullptr;
 }
 
-void HandleTransfer::ExportClaim(const Handle& handle, wire::Claim& state) const {
-  locks_.ExportClaim(*handle.claim, state);
+void HandleTransfer::ExportClaims(const Handle& handle,
+                                  wire::SessionUpdate::HandleClaim& state) const {
+  locks_.ExportClaim(*handle.claim, *state.mutable_claim());
+  if (handle.stream) locks_.ExportClaim(*handle.stream->claim, *state.mutable_stream_claim());
 }
 
 bool HandleTransfer::CanImportHandle(const Tree& tree, const wire::HandleState& state) const {
@@ -99,6 +109,13 @@ Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::HandleState& 
   handle.has_unflushed_changes = state.has_unflushed_changes();
   handle.is_name_durable = state.is_name_durable();
   ImportFixedTime(state, handle);
+  if (state.has_stream()) {
+    const wire::HandleState::Stream& stream = state.stream();
+    handle.stream = std::make_unique<StreamState>(
+        StreamState{&locks_.ImportClaim(stream.claim()), stream.name(),
+                    static_cast<AccessMask>(stream.access()),
+                    static_cast<locking::Access>(stream.share()), stream.is_delete_on_close()});
+  }
   return handle;
 }
 
@@ -110,24 +127,32 @@ void HandleTransfer::ImportFixedTime(const wire::HandleState& state, Handle& han
 
 Task<Result<Version>> HandleTransfer::ImportWaiter(Handle& handle, const wire::QueuedLock& state,
                                                    records::LockWait& wait) {
-  return locks_.ImportWaiter(*handle.claim, state, wait);
+  return locks_.ImportWaiter(GetDataClaim(handle), state, wait);
 }
 
 void HandleTransfer::YieldHandle(Handle& handle, NodeId destination) {
   records::LockService::YieldClaim(*handle.claim, destination);
+  if (handle.stream) records::LockService::YieldClaim(*handle.stream->claim, destination);
 }
 
-Task<Status> HandleTransfer::AdoptHandle(Handle& handle) { return locks_.Adopt(*handle.claim); }
+Task<Status> HandleTransfer::AdoptHandle(Handle& handle) {
+  const Status status = co_await locks_.Adopt(*handle.claim);
+  if (status != Status::kSuccess || !handle.stream) co_return status;
+  co_return co_await locks_.Adopt(*handle.stream->claim);
+}
 
 void HandleTransfer::CompleteAdoption(Handle& handle) {
   records::LockService::CompleteAdoption(*handle.claim);
+  if (handle.stream) records::LockService::CompleteAdoption(*handle.stream->claim);
 }
 
 void HandleTransfer::DiscardHandle(Handle& handle) {
   descriptors_.RemoveDescriptor(handle);
+  descriptors_.RemoveStream(handle);
   lost_writes_.RemoveHandle(handle);
   modifications_.ReleaseClaims(handle);
   const std::unique_ptr<Handle> owner = handles_.ExtractHandle(handle);
+  if (handle.stream) locks_.DiscardClaim(*handle.stream->claim);
   locks_.DiscardClaim(*handle.claim);
 }
 

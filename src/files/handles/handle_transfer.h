@@ -41,7 +41,7 @@ class HandleTransfer {
 
   // The claim of an idle handle changes only through its link state or the grant of a waiter.
   bool HasLinkState(const Handle& handle) const;
-  void ExportClaim(const Handle& handle, proto::handover::Claim& state) const;
+  void ExportClaims(const Handle& handle, proto::handover::SessionUpdate::HandleClaim& state) const;
 
   // Returns false while a directory above the handle is being renamed, because this node may have
   // confirmed that it has no handle there.

@@ -6,6 +6,7 @@
 #include "base/ids.h"
 #include "base/wire_structure.h"
 #include "file_store/names.h"
+#include "godwit/proto/smb_connection.pb.h"
 
 namespace godwit::frontend::rpc {
 namespace {
@@ -153,6 +154,26 @@ std::optional<Pipe::Message> Pipe::ReadMessage(std::size_t max_size) {
 
 std::size_t Pipe::GetBufferedByteCount() const {
   return input_.capacity() + arguments_.capacity() + output_.size() * max_fragment_size_;
+}
+
+void Pipe::ExportState(proto::smb::Pipe& state) const {
+  state.set_service(ToInteger(service_));
+  state.set_input(input_);
+  state.set_arguments(arguments_);
+  state.mutable_output()->Assign(output_.begin(), output_.end());
+  for (const auto& [id, service] : bindings_) (*state.mutable_bindings())[id] = ToInteger(service);
+  state.set_max_fragment_size(static_cast<std::uint32_t>(max_fragment_size_));
+  state.set_is_broken(is_broken_);
+}
+
+void Pipe::ImportState(const proto::smb::Pipe& state) {
+  input_ = state.input();
+  arguments_ = state.arguments();
+  output_.assign(state.output().begin(), state.output().end());
+  for (const auto& [id, service] : state.bindings())
+    bindings_.emplace(id, static_cast<Service>(service));
+  max_fragment_size_ = state.max_fragment_size();
+  is_broken_ = state.is_broken();
 }
 
 bool Pipe::HandlePdu(const PduHeader& header, std::string_view body) {

@@ -11,6 +11,10 @@
 
 #include "frontend/rpc/fault.h"
 
+namespace godwit::proto::smb {
+class Pipe;
+}  // namespace godwit::proto::smb
+
 namespace godwit::frontend::rpc {
 
 enum class Service : std::uint8_t { kSrvsvc, kLsarpc, kDssetup, kWkssvc };
@@ -46,6 +50,10 @@ class Pipe {
   std::optional<Message> ReadMessage(std::size_t max_size);
 
   std::size_t GetBufferedByteCount() const;
+
+  // For a move of the connection. Requires: no call is in progress.
+  void ExportState(proto::smb::Pipe& state) const;
+  void ImportState(const proto::smb::Pipe& state);
 
  private:
   struct PduHeader;

@@ -22,6 +22,9 @@ godwit_add_library(smb_frontend
     commands/set_info_command.cc
     commands/tree_commands.cc
     compound.cc
+    connection_mover.cc
+    connection_state.cc
+    frame_gate.cc
     leases.cc
     linux_client/linux_opens.cc
     response_writer.cc
@@ -33,4 +36,4 @@ godwit_add_library(smb_frontend
     wire/frame_codec.cc
     wire/message_protection.cc
     wire/transport.cc
-  DEPENDS godwit::network godwit::rpc godwit::sessions)
+  DEPENDS godwit::network godwit::rpc godwit::sessions godwit::tcp_repair)

@@ -9,6 +9,8 @@ namespace godwit::frontend::smb {
 // requests of a failed connection, so that a delayed original cannot replace newer data.
 class ChannelSequence {
  public:
+  std::uint16_t GetValue() const { return value_; }
+
   // For a CREATE, whose `value` can be any. Its replay can find changes in progress.
   void SetValue(std::uint16_t value) {
     if (std::exchange(value_, value) != value)

@@ -4,6 +4,7 @@
 
 #include "frontend/smb/compound.h"
 #include "frontend/smb/leases.h"
+#include "godwit/proto/smb_connection.pb.h"
 #include "sessions/continuity/durable_service.h"
 
 namespace godwit::frontend::smb {
@@ -18,23 +19,34 @@ constexpr Duration kCloseTimeout = 1s;
 }  // namespace
 
 ClientConnection::ClientConnection(ServerContext& server, ConnectionId id,
-                                   SocketFactory create_socket)
+                                   SocketFactory create_socket,
+                                   std::unique_ptr<FrameCodec> imported_keys)
     : server_(server),
       id_(id),
-      transport_(std::make_unique<Transport>(std::move(create_socket),
-                                             static_cast<Transport::Handler&>(*this))),
+      move_count_(imported_keys ? 1 : 0),
+      transport_(std::make_unique<Transport>(
+          std::move(create_socket),
+          imported_keys ? std::move(imported_keys) : std::make_unique<FrameCodec>(),
+          static_cast<Transport::Handler&>(*this))),
       attachment_{.link = this,
                   .client_address = transport_->GetSocket().GetRemoteEndpoint().ToString(),
                   .server_address = transport_->GetSocket().GetLocalEndpoint().ToString(),
                   .is_transferable = false},
+      frame_gate_(server.environment.scheduler,
+                  std::bind_front(&ClientConnection::StartFrame, this),
+                  [this] { UpdateFlowControl(); }),
       reset_timer_(server.environment.scheduler),
       reconnection_state_(server.environment.scheduler),
       negotiation_(server.options, server.sessions.GetMaxTicketSize() > 0),
       request_window_(server.sessions.GetSlowRequestMonitor(),
                       server.sessions.GetLimits().max_request_count, kMaxRequestBytes) {
+  if (move_count_ == 0) LimitUnauthenticatedFrames();
+  AwaitAuthentication();
+}
+
+void ClientConnection::LimitUnauthenticatedFrames() {
   transport_->GetSocket().SetMaxFrameSize(server_.options.max_unauthenticated_frame_size +
                                           server_.sessions.GetMaxTicketSize());
-  AwaitAuthentication();
 }
 
 SmbSessionPointer ClientConnection::AddSession() {
@@ -66,9 +78,11 @@ Task<Status> ClientConnection::EndSession(SmbSessionPointer session) {
   co_return Status::kSuccess;
 }
 
-void ClientConnection::AddKeys(SmbSession& session, SessionKeys keys) {
-  session.has_keys = true;
-  if (transport_) transport_->AddKeys(session.id, std::move(keys));
+void ClientConnection::AddKeys(SmbSession& session, KeyMaterial material) {
+  if (transport_)
+    transport_->AddKeys(session.id,
+                        negotiation_.DeriveSessionKeys(session.id, material, move_count_));
+  session.key_material = std::move(material);
 }
 
 void ClientConnection::MarkAuthenticated(const sessions::User& user) {
@@ -88,6 +102,11 @@ void ClientConnection::CancelRequest(std::uint64_t message_id) {
   for (const auto& [id, session] : sessions_) {
     if (session->core) session->core->GetLocks().Cancel(sessions::RequestId{message_id});
   }
+}
+
+void ClientConnection::InterruptRequest(std::uint64_t message_id) {
+  const auto callback = cancel_callbacks_.find(message_id);
+  if (callback != cancel_callbacks_.end()) callback->second();
 }
 
 bool ClientConnection::IsCancelled(std::uint64_t message_id) const {
@@ -135,7 +154,7 @@ void ClientConnection::UpdateFlowControl() {
                 unsent_count > request_window_.GetMaxUnsentBytes(server_.options.max_unsent_bytes)
           : request_window_.HasRequests() ||
                 unsent_count > server_.options.max_unauthenticated_frame_size;
-  if (is_congested || has_overflowed_) {
+  if (is_congested || has_overflowed_ || frame_gate_.HasHeldFrames()) {
     socket.PauseReading();
   } else {
     socket.ResumeReading();
@@ -148,6 +167,7 @@ void ClientConnection::Reset() {
   std::exchange(transport_, nullptr)->GetSocket().Abort();
   std::ignore = request_window_.SetBufferedBytes(0);
   reset_timer_.Cancel();
+  frame_gate_.Close();
   server_.unauthenticated_ids.erase(id_);
   server_.connections.erase(id_);
   for (const auto& [id, session] : std::exchange(sessions_, {})) {
@@ -171,6 +191,16 @@ void ClientConnection::HandleDrained(Callback on_closed) {
   reset_timer_.Start(kCloseTimeout, [this] { Reset(); });
 }
 
+void ClientConnection::Detach(Function<void(platform::DetachedSocket)> on_detached,
+                              Callback on_closed) {
+  on_closed_ = std::move(on_closed);
+  transport_->GetSocket().Detach(
+      [this, on_detached = std::move(on_detached)](platform::DetachedSocket socket) mutable {
+        on_detached(std::move(socket));
+        Reset();
+      });
+}
+
 void ClientConnection::ResetAfterProtocolError(std::string_view cause) {
   server_.environment.counters.Increment("smb.protocol_errors");
   server_.environment.logger.debug("reset the SMB connection of client={}: {}",
@@ -179,11 +209,17 @@ void ClientConnection::ResetAfterProtocolError(std::string_view cause) {
 }
 
 void ClientConnection::HandleRequests(std::unique_ptr<RequestFrame> frame) {
+  frame_gate_.AddFrame(std::move(frame));
+}
+
+void ClientConnection::StartFrame(std::unique_ptr<RequestFrame> frame,
+                                  std::unique_ptr<FrameProgress> progress) {
   if (!IsOpen() || server_.sessions.GetDurableService().IsExiting()) return;
+  if (frame->requests.empty()) return HandleSmb1Message(GetBytes(frame->bytes));
   if (frame->encrypting_session_id != 0 && !sessions_.contains(frame->encrypting_session_id)) {
     return ResetAfterProtocolError("a frame is encrypted for a session that has been removed");
   }
-  server_.requests.Spawn(ServeFrame(this, std::move(frame)));
+  server_.requests.Spawn(ServeFrame(this, std::move(frame), std::move(progress)));
 }
 
 void ClientConnection::HandleSmb1Message(std::string_view message) {

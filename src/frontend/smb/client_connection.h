@@ -7,6 +7,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "frontend/smb/frame_gate.h"
 #include "frontend/smb/linux_client/cached_writes.h"
 #include "frontend/smb/linux_client/reconnection_state.h"
 #include "frontend/smb/smb_session.h"
@@ -60,13 +61,17 @@ class ClientConnection final
     Callback send_responses_;
   };
 
-  ClientConnection(ServerContext& server, ConnectionId id, SocketFactory create_socket);
+  // With `imported_keys`, ConnectionState::Import follows.
+  ClientConnection(ServerContext& server, ConnectionId id, SocketFactory create_socket,
+                   std::unique_ptr<FrameCodec> imported_keys = nullptr);
 
   ServerContext& GetServer() const { return server_; }
   Negotiation& GetNegotiation() { return negotiation_; }
   CreditWindow& GetCreditWindow() { return credit_window_; }
   sessions::RequestWindow& GetRequestWindow() { return request_window_; }
   const sessions::Attachment& GetAttachment() const { return attachment_; }
+  const std::string& GetLocalAddress() const { return local_address_; }
+  FrameGate& GetFrameGate() { return frame_gate_; }
   bool HasAuthenticated() const { return has_authenticated_; }
   bool IsOpen() const { return transport_ != nullptr && !on_closed_; }
 
@@ -75,13 +80,15 @@ class ClientConnection final
   SmbSessionPointer FindSession(std::uint64_t session_id) const;
   // Returns the first error of closing a handle.
   Task<Status> EndSession(SmbSessionPointer session);
-  void AddKeys(SmbSession& session, SessionKeys keys);
+  void AddKeys(SmbSession& session, KeyMaterial material);
   // Removes the limits of an unauthenticated connection. Its buffers count against its first user.
   void MarkAuthenticated(const sessions::User& user);
   // An AsyncId is the MessageId XOR a random value of this connection, so that a CANCEL for a
   // request of a lost connection matches no request. This function converts in both directions.
   std::uint64_t ConvertAsyncId(std::uint64_t id) const { return id ^ async_id_mask_; }
   void CancelRequest(std::uint64_t message_id);
+  // Runs the request's CancelScope, if it has one, without making it IsCancelled.
+  void InterruptRequest(std::uint64_t message_id);
   // From the arrival of a request that can wait to its response, a CANCEL for it is remembered.
   void AddCancellableRequest(std::uint64_t message_id) { cancel_flags_.emplace(message_id, false); }
   void RemoveCancellableRequest(std::uint64_t message_id) { cancel_flags_.erase(message_id); }
@@ -97,13 +104,18 @@ class ClientConnection final
                       const records::LeaseBreak& notification) override;
   void UpdateFlowControl() override;
 
+  // Sends nothing more, and gives its socket to `on_detached` unless that fails first. The frames
+  // that were received are held by then. `on_closed` runs last, in both cases.
+  void Detach(Function<void(platform::DetachedSocket)> on_detached, Callback on_closed);
+
   // Both may destroy this object.
   void Reset();
   void ResetAfterProtocolError(std::string_view cause);
 
  private:
+  friend class ConnectionState;
+
   void HandleRequests(std::unique_ptr<RequestFrame> frame) override;
-  void HandleSmb1Message(std::string_view message) override;
   void HandleBufferChange() override { UpdateFlowControl(); }
   void HandleClosed(std::string_view protocol_error) override;
   void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
@@ -111,22 +123,28 @@ class ClientConnection final
   void HandleDrained(Callback on_closed) override;
   void HandleEnded() override;
 
+  void StartFrame(std::unique_ptr<RequestFrame> frame, std::unique_ptr<FrameProgress> progress);
+  void HandleSmb1Message(std::string_view message);
+  void LimitUnauthenticatedFrames();
   void AwaitAuthentication();
   Task<> HandleAuthenticationTimeout();
   void RemoveEndedSessions();
 
   ServerContext& server_;
   ConnectionId id_;
+  std::uint32_t move_count_;
   std::unique_ptr<Transport> transport_;  // Null after Reset.
-  Callback on_closed_;                    // Set from HandleDrained to Reset.
+  Callback on_closed_;                    // Set from HandleDrained or Detach to Reset.
   sessions::Attachment attachment_;
+  const std::string local_address_ = sessions::GetHost(attachment_.server_address);
+  FrameGate frame_gate_;
   bool has_authenticated_ = false;
   Timer reset_timer_;  // Pending without an authenticated session, or after an overflow or a drain.
   bool has_overflowed_ = false;
   ReconnectionState reconnection_state_;
   Negotiation negotiation_;
   CreditWindow credit_window_;
-  const std::uint64_t async_id_mask_ = platform::GenerateRandomInteger();
+  std::uint64_t async_id_mask_ = platform::GenerateRandomInteger();
   sessions::RequestWindow request_window_;
   boost::unordered_flat_map<std::uint64_t, SmbSessionPointer> sessions_;
   boost::unordered_flat_map<std::uint64_t, Callback> cancel_callbacks_;  // By MessageId.

@@ -5,6 +5,7 @@
 #include "frontend/smb/commands/commands.h"
 #include "frontend/smb/response_writer.h"
 #include "frontend/smb/wire/information_classes.h"
+#include "godwit/proto/smb_connection.pb.h"
 
 namespace godwit::frontend::smb {
 namespace {
@@ -118,7 +119,7 @@ void RecordLatency(ServerContext& server, Command command, Time start_time) {
 }
 
 // The requests of one frame, and their responses.
-class Compound {
+class Compound final : public FrameGate::StartedFrame {
  public:
   Compound(ClientConnection& connection, const RequestFrame& frame)
       : connection_(connection),
@@ -137,22 +138,65 @@ class Compound {
                                   : header.message_id.value());
   }
 
+  const RequestFrame& GetFrame() const override { return frame_; }
+
+  bool Suspend() override {
+    if (is_suspended_) return true;
+    const Header& header = frame_.requests[index_].header;
+    if (header.GetCommand() == Command::kLock && chain_.session && chain_.session->core)
+      return chain_.session->core->GetLocks().IsQueued(
+          sessions::RequestId{header.message_id.value()});
+    is_interrupted_ = true;
+    if (header.GetCommand() == Command::kChangeNotify)
+      connection_.InterruptRequest(header.message_id);
+    return false;
+  }
+
+  void ExportProgress(FrameProgress& progress) override {
+    writer_.SendFinishedResponses();
+    progress.set_request_index(static_cast<std::uint32_t>(index_));
+    for (std::uint32_t index = 0; index < frame_.requests.size(); ++index) {
+      if (async_requests_[index]) progress.add_async_request_indexes(index);
+      if (connection_.IsCancelled(frame_.requests[index].header.message_id))
+        progress.add_cancelled_request_indexes(index);
+    }
+    if (chain_.session) progress.set_session_id(chain_.session->id);
+    progress.set_tree_id(ToInteger(chain_.tree_id));
+    progress.set_handle_id(ToInteger(chain_.handle_id.value_or(sessions::HandleId{})));
+    if (!chain_.handle_id) progress.set_handle_status(ToInteger(chain_.handle_id.error()));
+  }
+
+  void ImportProgress(const FrameProgress& progress) {
+    index_ = imported_index_.emplace(progress.request_index());
+    for (const std::uint32_t index : progress.async_request_indexes())
+      async_requests_[index] = true;
+    for (const std::uint32_t index : progress.cancelled_request_indexes()) {
+      connection_.AddCancellableRequest(frame_.requests.at(index).header.message_id);
+      connection_.CancelRequest(frame_.requests.at(index).header.message_id);
+    }
+    chain_ = {connection_.FindSession(progress.session_id()), sessions::TreeId{progress.tree_id()},
+              sessions::HandleId{progress.handle_id()}};
+    if (const Status status{progress.handle_status()}; status != Status::kSuccess)
+      chain_.handle_id = Fail(status);
+  }
+
   Task<> ExecuteRequests() {
     ServerContext& server = connection_.GetServer();
     const sessions::RequestCost cost = EstimateCost(frame_);
-    const bool is_admitted = connection_.GetRequestWindow().CheckAdmission(cost);
+    const bool is_admitted = imported_index_ || connection_.GetRequestWindow().CheckAdmission(cost);
     sessions::RequestWindow::Request entry(
         connection_.GetRequestWindow(),
         is_admitted ? cost : sessions::RequestCost{frame_.bytes.size()}, [this] { HandleSlow(); });
     connection_.UpdateFlowControl();
-    for (const Request& request : frame_.requests) {
-      if (IsCancellable(frame_, request))
-        connection_.AddCancellableRequest(request.header.message_id);
+    connection_.GetFrameGate().AddStartedFrame(*this);
+    for (std::size_t index = index_; index < frame_.requests.size(); ++index) {
+      if (IsCancellable(frame_, frame_.requests[index]))
+        connection_.AddCancellableRequest(frame_.requests[index].header.message_id);
     }
-    for (; index_ < frame_.requests.size() && connection_.IsOpen(); ++index_) {
+    while (index_ < frame_.requests.size() && connection_.IsOpen()) {
       const Request& request = frame_.requests[index_];
       Status status = AuthorizeRequest(request);
-      const bool has_expired = HasSessionExpired(request);
+      const bool has_expired = index_ != imported_index_ && HasSessionExpired(request);
       if (status == Status::kSuccess && (has_expired || !is_admitted) &&
           !IsAlwaysAdmitted(frame_, request)) {
         status = has_expired ? kSessionExpired : Status::kInsufficientResources;
@@ -178,15 +222,30 @@ class Compound {
           index_ == 0 ? entry.GetStartTime() : server.environment.scheduler.GetTime();
       if (status == Status::kSuccess) status = co_await ExecuteRequest(exchange);
       exchange.EndRequest();
+      if (std::exchange(is_interrupted_, false) && MustRepeat(request, status)) {
+        is_suspended_ = true;
+        co_await connection_.GetFrameGate().WaitUntilResumed();
+        is_suspended_ = false;
+        continue;
+      }
       if (!has_waited) RecordLatency(server, request.header.GetCommand(), start_time);
       if (IsCancellable(frame_, request))
         connection_.RemoveCancellableRequest(request.header.message_id);
       FinishResponse(exchange, status);
+      ++index_;
     }
     writer_.SendLastResponses();
   }
 
  private:
+  // Returns true if a move may have ended the request's wait, and the request has had no effect.
+  bool MustRepeat(const Request& request, Status status) const {
+    if (request.header.GetCommand() == Command::kChangeNotify)
+      return status == Status::kCancelled && !connection_.IsCancelled(request.header.message_id);
+    return status == Status::kRetry &&
+           (request.header.GetCommand() == Command::kCreate || IsRename(frame_, request));
+  }
+
   // The client then authenticates again, and keeps its handles (MS-SMB2 3.3.5.2.9).
   bool HasSessionExpired(const Request& request) const {
     return chain_.session && chain_.session->IsEstablished() &&
@@ -209,7 +268,7 @@ class Compound {
     const bool is_signed = header.HasFlag(Header::kSigned);
     if (!chain_.session) return is_signed ? Status::kSessionLost : Status::kSuccess;
     const SmbSession& session = *chain_.session;
-    if (!session.has_keys) return Status::kSuccess;
+    if (!session.key_material) return Status::kSuccess;
     const bool is_authentic = is_signed ? request.signing_session_id == session.id
                                         : !session.requires_signing && !session.requires_encryption;
     // Neither these requests nor their responses have names or data of files.
@@ -248,7 +307,7 @@ class Compound {
     Header header = CreateResponseHeader(
         index_, status, session != nullptr ? session->id : request.session_id.value());
     const bool is_signing_required =
-        session != nullptr && session->has_keys &&
+        session != nullptr && session->key_material &&
         (session->requires_signing ||
          (request.GetCommand() == Command::kSessionSetup && !session->core->GetUser().IsGuest()));
     if (!encrypting_session_ && (is_signing_required || request.HasFlag(Header::kSigned))) {
@@ -299,22 +358,28 @@ class Compound {
   ChainState chain_;
   std::size_t index_ = 0;                                         // Of the request in progress.
   std::bitset<RequestFrame::kMaxCompoundCharge> async_requests_;  // They had an interim response.
+  std::optional<std::size_t> imported_index_;  // Of the request that another node has admitted.
+  bool is_interrupted_ = false;                // A move has waited for the request in progress.
+  bool is_suspended_ = false;
   Timer interim_timer_;
   std::optional<ClientConnection::UnsentGrant> unsent_grant_;
 };
 
 }  // namespace
 
-Task<> ServeFrame(ClientConnectionPointer connection, std::unique_ptr<RequestFrame> frame) {
+Task<> ServeFrame(ClientConnectionPointer connection, std::unique_ptr<RequestFrame> frame,
+                  std::unique_ptr<FrameProgress> progress) {
   Compound compound(*connection, *frame);
-  if (frame->requests.front().header.GetCommand() == Command::kCancel) {
+  const auto consume_ids = [&](const Request& request) {
+    return connection->GetCreditWindow().ConsumeIds(request.header.message_id,
+                                                    request.header.GetCreditCharge());
+  };
+  if (progress) {
+    compound.ImportProgress(*progress);
+  } else if (frame->requests.front().header.GetCommand() == Command::kCancel) {
     co_return compound.ExecuteCancel();
-  }
-  for (const Request& request : frame->requests) {
-    if (!connection->GetCreditWindow().ConsumeIds(request.header.message_id,
-                                                  request.header.GetCreditCharge())) {
-      co_return connection->ResetAfterProtocolError("a MessageId is outside the credit window");
-    }
+  } else if (!std::ranges::all_of(frame->requests, consume_ids)) {
+    co_return connection->ResetAfterProtocolError("a MessageId is outside the credit window");
   }
   co_await compound.ExecuteRequests();
   connection->UpdateFlowControl();

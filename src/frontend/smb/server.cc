@@ -1,5 +1,7 @@
 #include "frontend/smb/server.h"
 
+#include "platform/network/tcp_repair.h"
+
 namespace godwit::frontend::smb {
 namespace {
 
@@ -10,7 +12,10 @@ constexpr std::uint32_t kNetBiosKeepalive = 0x85000000;  // RFC 1002, section 4.
 Server::Server(platform::EventLoop& loop, platform::IoThreadPool& io_threads,
                sessions::SessionManager& sessions, platform::ConnectionRegistry& registry,
                const Options& options)
-    : loop_(loop), io_threads_(io_threads), registry_(registry), context_{sessions, options} {}
+    : loop_(loop), io_threads_(io_threads), registry_(registry), context_{sessions, options} {
+  if (options.has_connection_moves && platform::CanRepairSockets())
+    sessions.SetMovableConnections(mover_);
+}
 
 Result<void, std::string> Server::Listen(const platform::Endpoint& endpoint) {
   return platform::Listener::Listen(loop_, endpoint,
@@ -29,6 +34,11 @@ void Server::AcceptConnection(platform::UniqueDescriptor socket) {
     if (context_.unauthenticated_ids.empty()) return;
     context_.connections.at(*context_.unauthenticated_ids.begin())->Reset();
   }
+  AddConnection({std::move(socket)}, nullptr);
+}
+
+ClientConnectionPointer Server::AddConnection(platform::DetachedSocket socket,
+                                              std::unique_ptr<FrameCodec> imported_keys) {
   const auto create_socket = [&](platform::ClientSocket::Decoder decoder,
                                  platform::ClientSocket::Handler& handler) {
     return platform::ClientSocket::Accept(
@@ -37,7 +47,11 @@ void Server::AcceptConnection(platform::UniqueDescriptor socket) {
         std::move(decoder), handler);
   };
   const ConnectionId id{++last_connection_id_};
-  context_.connections.emplace(id, new ClientConnection(context_, id, create_socket));
+  ClientConnectionPointer connection(
+      new ClientConnection(context_, id, create_socket, std::move(imported_keys)));
+  context_.connections.emplace(id, connection);
+  mover_.ApplyPhase(*connection);
+  return connection;
 }
 
 }  // namespace godwit::frontend::smb

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "frontend/smb/client_connection.h"
+#include "frontend/smb/connection_mover.h"
 #include "platform/network/connection_registry.h"
 #include "platform/network/listener.h"
 #include "platform/runtime/io_thread_pool.h"
@@ -33,10 +34,14 @@ class Server {
   }
 
  private:
+  ClientConnectionPointer AddConnection(platform::DetachedSocket socket,
+                                        std::unique_ptr<FrameCodec> imported_keys);
+
   platform::EventLoop& loop_;
   platform::IoThreadPool& io_threads_;
   platform::ConnectionRegistry& registry_;
   ServerContext context_;
+  ConnectionMover mover_{context_, std::bind_front(&Server::AddConnection, this)};
   std::uint64_t last_connection_id_ = 0;
   std::vector<std::unique_ptr<platform::Listener>> listeners_;
 };

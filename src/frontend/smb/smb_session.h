@@ -9,6 +9,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "effects/semaphore.h"
+#include "files/directories/directory_watch.h"
 #include "frontend/rpc/pipe.h"
 #include "frontend/smb/authentication/authenticator.h"
 #include "frontend/smb/authentication/negotiation.h"
@@ -42,6 +43,8 @@ struct OpenState final : sessions::HandleExtension {
   std::unique_ptr<Enumeration> enumeration;
   // Keeps pipelined requests from returning the same entries.
   std::shared_ptr<Semaphore> enumeration_mutex;
+  // Those of the first CHANGE_NOTIFY, which apply to the later ones too, also after a move.
+  std::optional<files::WatchOptions> watch_options;
   std::shared_ptr<WatchState> watch;  // The only reference.
   // Has the server-side copies that use the handle, and the requests in WaitForCopies, which own
   // it.
@@ -93,8 +96,8 @@ struct SmbSession : boost::intrusive_ref_counter<SmbSession, boost::thread_unsaf
   sessions::SessionPointer core;                 // Null until the logon is complete.
   std::unique_ptr<Authenticator> authenticator;  // Between two steps of a logon.
   PreauthHash preauth_hash;
-  bool has_keys = false;         // The Transport has them. A guest can have none.
-  bool has_predecessor = false;  // Its logon has named a previous session.
+  std::optional<KeyMaterial> key_material;  // Of the Transport's keys. A guest can have none.
+  bool has_predecessor = false;             // Its logon has named a previous session.
   bool requires_signing = false;
   bool requires_encryption = false;
   // Random, because a client can send a lost session's TreeId with the new SessionId.

@@ -19,12 +19,12 @@ constexpr std::size_t kCacheLineSize = 64;
 // the I/O loop and back, which is the last one in both queues.
 class SplitSocket final : public ClientSocket {
  public:
-  SplitSocket(IoLoop& loop, UniqueDescriptor socket, const ConnectionOptions& options,
+  SplitSocket(IoLoop& loop, DetachedSocket socket, const ConnectionOptions& options,
               ConnectionRegistry& registry, Decoder decoder, Handler& handler)
       : loop_(loop),
         handler_(&handler),
-        local_endpoint_(Endpoint::GetLocalEndpoint(*socket)),
-        remote_endpoint_(Endpoint::GetRemoteEndpoint(*socket)),
+        local_endpoint_(Endpoint::GetLocalEndpoint(*socket.descriptor)),
+        remote_endpoint_(Endpoint::GetRemoteEndpoint(*socket.descriptor)),
         usage_(registry.GetUsage(local_endpoint_.GetAddress())),
         io_(*this, std::move(decoder)) {
     usage_.connections.insert(this);
@@ -69,6 +69,16 @@ class SplitSocket final : public ClientSocket {
   const Endpoint& GetLocalEndpoint() const override { return local_endpoint_; }
   const Endpoint& GetRemoteEndpoint() const override { return remote_endpoint_; }
 
+  void Detach(Function<void(DetachedSocket)> completion) override {
+    loop_.Post([this, completion = std::move(completion)]() mutable {
+      loop_.PostToOwner(
+          [this, socket = io_.Detach(), completion = std::move(completion)]() mutable {
+            while (!queue_.empty()) DeliverQueuedEvent();
+            if (DetachHandler() != nullptr) completion(std::move(socket));
+          });
+    });
+  }
+
  private:
   // A frame, or a close that follows the frames.
   struct Event {
@@ -83,7 +93,7 @@ class SplitSocket final : public ClientSocket {
     IoHalf(SplitSocket& owner, Decoder decoder)
         : owner_(owner), loop_(owner.loop_), decoder_(std::move(decoder)) {}
 
-    void Accept(UniqueDescriptor socket, const ConnectionOptions& options) {
+    void Accept(DetachedSocket socket, const ConnectionOptions& options) {
       connection_ = Connection::Accept(loop_.GetEventLoop(), std::move(socket), options, *this);
       SetMaxFrameSize(options.max_frame_size);
     }
@@ -104,6 +114,7 @@ class SplitSocket final : public ClientSocket {
     }
 
     void Abort() { connection_->Abort(); }
+    DetachedSocket Detach() { return connection_->Detach(); }
 
     void Close() {
       connection_ = nullptr;
@@ -187,12 +198,14 @@ class SplitSocket final : public ClientSocket {
 
   void DeliverQueuedEvents() {
     is_delivery_scheduled_ = false;
-    while (!is_paused_ && !queue_.empty()) {
-      Event event = std::move(queue_.front());
-      queue_.pop_front();
-      queued_byte_count_ -= event.byte_count;
-      DeliverEvent(std::move(event));
-    }
+    while (!is_paused_ && !queue_.empty()) DeliverQueuedEvent();
+  }
+
+  void DeliverQueuedEvent() {
+    Event event = std::move(queue_.front());
+    queue_.pop_front();
+    queued_byte_count_ -= event.byte_count;
+    DeliverEvent(std::move(event));
   }
 
   void DeliverEvent(Event event) {
@@ -240,6 +253,14 @@ class SplitSocket final : public ClientSocket {
 }  // namespace
 
 ClientSocket::Pointer ClientSocket::Accept(IoLoop& loop, UniqueDescriptor socket,
+                                           const ConnectionOptions& options,
+                                           ConnectionRegistry& registry, Decoder decoder,
+                                           Handler& handler) {
+  return Accept(loop, DetachedSocket{std::move(socket)}, options, registry, std::move(decoder),
+                handler);
+}
+
+ClientSocket::Pointer ClientSocket::Accept(IoLoop& loop, DetachedSocket socket,
                                            const ConnectionOptions& options,
                                            ConnectionRegistry& registry, Decoder decoder,
                                            Handler& handler) {

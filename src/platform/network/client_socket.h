@@ -57,6 +57,8 @@ class ClientSocket {
   // `registry` outlives the pointer.
   static Pointer Accept(IoLoop& loop, UniqueDescriptor socket, const ConnectionOptions& options,
                         ConnectionRegistry& registry, Decoder decoder, Handler& handler);
+  static Pointer Accept(IoLoop& loop, DetachedSocket socket, const ConnectionOptions& options,
+                        ConnectionRegistry& registry, Decoder decoder, Handler& handler);
   virtual ~ClientSocket() = default;
 
   // `writer` queues about `byte_count` bytes of frames.
@@ -71,6 +73,11 @@ class ClientSocket {
   virtual void Abort() = 0;
   virtual const Endpoint& GetLocalEndpoint() const = 0;
   virtual const Endpoint& GetRemoteEndpoint() const = 0;
+
+  // Runs the earlier writers, delivers every frame that is decoded, even during a pause, and then
+  // passes the result of Connection::Detach to `completion`. That is the last call, and may destroy
+  // this object. It is omitted if Handler::HandleClosed or the destruction comes first.
+  virtual void Detach(Function<void(DetachedSocket)> completion) = 0;
 
  private:
   virtual void CloseAndDelete() = 0;

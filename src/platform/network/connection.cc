@@ -51,8 +51,10 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     CloseSocket();
   }
 
-  void StartAccepted(UniqueDescriptor socket, const ConnectionOptions& options) {
-    socket_ = std::move(socket);
+  void StartAccepted(DetachedSocket socket, const ConnectionOptions& options) {
+    socket_ = std::move(socket.descriptor);
+    input_.AppendBytes(socket.input);
+    wire_output_.AppendBytes(socket.output);
     if (options.can_peer_pause) {
       output_monitor_.emplace(loop_, *socket_, options.user_timeout,
                               [this] { ReportSocketError(ETIMEDOUT); });
@@ -131,6 +133,12 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   void Abort() override {
     SetResetAtExit(true);
     CloseSocket();
+  }
+
+  DetachedSocket Detach() override {
+    DetachedSocket socket{{}, std::string(input_.GetBytes()), std::string(wire_output_.GetBytes())};
+    socket.descriptor = ReleaseSocket();
+    return socket;
   }
 
   const Endpoint& GetLocalEndpoint() const override { return local_endpoint_; }
@@ -366,12 +374,14 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     return error == 0 ? ECONNRESET : error;
   }
 
-  void CloseSocket() {
+  UniqueDescriptor ReleaseSocket() {
     if (output_monitor_) output_monitor_->Stop();
     loop_.UnwatchDescriptor(*socket_);
-    socket_ = {};
     state_ = State::kClosed;
+    return std::move(socket_);
   }
+
+  void CloseSocket() { ReleaseSocket(); }
 
   // The handler may destroy the connection, so the caller returns without touching it.
   void ReportClose(Kind kind, std::string message) {
@@ -417,6 +427,11 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
 }  // namespace
 
 std::unique_ptr<Connection> Connection::Accept(EventLoop& loop, UniqueDescriptor socket,
+                                               const ConnectionOptions& options, Handler& handler) {
+  return Accept(loop, DetachedSocket{std::move(socket)}, options, handler);
+}
+
+std::unique_ptr<Connection> Connection::Accept(EventLoop& loop, DetachedSocket socket,
                                                const ConnectionOptions& options, Handler& handler) {
   auto connection =
       std::make_unique<TcpConnection>(loop, options, TlsSession::Role::kServer, handler);

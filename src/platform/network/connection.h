@@ -27,6 +27,13 @@ struct CloseReason {
   std::string message;
 };
 
+// A connected socket without TLS, and the bytes of its streams that are outside the kernel.
+struct DetachedSocket {
+  UniqueDescriptor descriptor;
+  std::string input;   // Starts at a frame, and precedes what the kernel has received.
+  std::string output;  // Follows what the kernel has accepted.
+};
+
 struct ConnectionOptions {
   const TlsContext* tls = nullptr;                    // Null selects plain TCP.
   std::size_t max_frame_size = std::size_t{2} << 20;  // Of a received payload.
@@ -67,8 +74,10 @@ class Connection {
     virtual void HandleClosed(const CloseReason& reason) = 0;
   };
 
-  // Both report failures through handler.HandleClosed.
+  // These report failures through handler.HandleClosed.
   static std::unique_ptr<Connection> Accept(EventLoop& loop, UniqueDescriptor socket,
+                                            const ConnectionOptions& options, Handler& handler);
+  static std::unique_ptr<Connection> Accept(EventLoop& loop, DetachedSocket socket,
                                             const ConnectionOptions& options, Handler& handler);
   static std::unique_ptr<Connection> Connect(EventLoop& loop, const Endpoint& destination,
                                              const ConnectionOptions& options, Handler& handler);
@@ -103,6 +112,9 @@ class Connection {
   virtual void SetResetAtExit(bool should_reset) = 0;
   // Resets the connection and discards its unsent output. The handler gets no further call.
   virtual void Abort() = 0;
+  // Ends this object's use of the socket, which stays open unless it was closed before. The handler
+  // gets no further call. Requires: the connection has no TLS.
+  virtual DetachedSocket Detach() = 0;
 
   virtual const Endpoint& GetLocalEndpoint() const = 0;
   virtual const Endpoint& GetRemoteEndpoint() const = 0;

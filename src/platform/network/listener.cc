@@ -5,7 +5,6 @@
 #include <fmt/format.h>
 #include <linux/filter.h>
 
-#include "platform/network/socket.h"
 #include "platform/runtime/system_error.h"
 
 namespace godwit::platform {
@@ -31,6 +30,7 @@ Result<std::unique_ptr<Listener>, std::string> Listener::Listen(EventLoop& loop,
   if (socket.IsOpen()) {
     SetSocketOption(*socket, SOL_SOCKET, SO_REUSEADDR, 1);
     SetSocketOption(*socket, SOL_SOCKET, SO_REUSEPORT, int{binding == Binding::kTakeover});
+    SetSocketOption(*socket, IPPROTO_IP, IP_FREEBIND, int{binding == Binding::kTakeover});
   }
   if (!socket.IsOpen() ||
       bind(*socket, endpoint.GetSocketAddress(), endpoint.GetSocketAddressSize()) != 0 ||
@@ -39,13 +39,13 @@ Result<std::unique_ptr<Listener>, std::string> Listener::Listen(EventLoop& loop,
     return Fail(fmt::format("cannot listen on {}: {}", endpoint.ToString(), cause));
   }
   if (binding == Binding::kTakeover) EnableTakeover(*socket);
-  return std::unique_ptr<Listener>(new Listener(loop, std::move(socket), std::move(handler)));
+  std::unique_ptr<Listener> listener(new Listener(loop, std::move(socket), std::move(handler)));
+  if (binding == Binding::kExclusive) listener->StartAccepting();
+  return listener;
 }
 
 Listener::Listener(EventLoop& loop, UniqueDescriptor socket, AcceptHandler handler)
-    : loop_(loop), socket_(std::move(socket)), handler_(std::move(handler)), retry_timer_(loop) {
-  StartAccepting();
-}
+    : loop_(loop), socket_(std::move(socket)), handler_(std::move(handler)), retry_timer_(loop) {}
 
 Listener::~Listener() { loop_.UnwatchDescriptor(*socket_); }
 
@@ -53,20 +53,27 @@ Endpoint Listener::GetLocalEndpoint() const { return Endpoint::GetLocalEndpoint(
 
 void Listener::StartAccepting() { loop_.WatchDescriptor(*socket_, EPOLLIN, *this); }
 
+void Listener::SetFilter(SegmentFilter filter) {
+  SetSegmentFilter(*socket_, filter);
+  while (filter == SegmentFilter::kDropAll && AcceptConnection()) continue;
+}
+
 void Listener::HandleEvents(std::uint32_t /*events*/) {
-  for (int count = 0; count < kMaxAcceptCountPerIteration; ++count) {
-    UniqueDescriptor socket(accept4(*socket_, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-    if (socket.IsOpen()) {
-      handler_(std::move(socket));
-      continue;
-    }
-    if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
-      // The connection stays in the backlog, so epoll would report it again at once.
-      loop_.UnwatchDescriptor(*socket_);
-      retry_timer_.Start(kRetryDelay, [this] { StartAccepting(); });
-    }
-    return;
+  for (int count = 0; count < kMaxAcceptCountPerIteration && AcceptConnection(); ++count) continue;
+}
+
+bool Listener::AcceptConnection() {
+  UniqueDescriptor socket(accept4(*socket_, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (socket.IsOpen()) {
+    handler_(std::move(socket));
+    return true;
   }
+  if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
+    // The connection stays in the backlog, so epoll would report it again at once.
+    loop_.UnwatchDescriptor(*socket_);
+    retry_timer_.Start(kRetryDelay, [this] { StartAccepting(); });
+  }
+  return false;
 }
 
 }  // namespace godwit::platform

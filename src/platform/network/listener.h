@@ -6,6 +6,7 @@
 #include "base/function.h"
 #include "base/status.h"
 #include "platform/network/endpoint.h"
+#include "platform/network/socket.h"
 #include "platform/runtime/event_loop.h"
 #include "platform/runtime/unique_descriptor.h"
 
@@ -21,6 +22,7 @@ class Listener final : private EventLoop::Watcher {
   enum class Binding : std::uint8_t {
     kExclusive,
     // Gets all new connections, even if a paused process still has such a listener on the endpoint.
+    // The host need not have the address yet. Connections wait in the backlog until StartAccepting.
     kTakeover,
   };
 
@@ -31,11 +33,15 @@ class Listener final : private EventLoop::Watcher {
   ~Listener() override;
 
   Endpoint GetLocalEndpoint() const;
+  void StartAccepting();
+  // With kDropAll, it also accepts the connections that are in the backlog.
+  void SetFilter(SegmentFilter filter);
 
  private:
   Listener(EventLoop& loop, UniqueDescriptor socket, AcceptHandler handler);
 
-  void StartAccepting();
+  // Returns false if there is none.
+  bool AcceptConnection();
   void HandleEvents(std::uint32_t events) override;
 
   EventLoop& loop_;

@@ -16,23 +16,39 @@ void ListeningBackend::AddPort(std::uint16_t port, Listener::AcceptHandler handl
   handlers_.emplace(port, std::move(handler));
 }
 
-Task<Result<void, std::string>> ListeningBackend::HoldAddress(const std::string& address,
-                                                              Time /*expiry*/) {
-  if (listeners_.contains(address)) co_return {};
+Result<void, std::string> ListeningBackend::Listen(const std::string& address) {
+  if (listeners_.contains(address)) return {};
   std::vector<std::unique_ptr<Listener>> listeners;
   for (auto& [port, handler] : handlers_) {
     auto listener = Listener::Listen(loop_, *Endpoint::Parse(address, port), std::ref(handler),
                                      Listener::Binding::kTakeover);
-    if (!listener) co_return Fail(std::move(listener.error()));
+    if (!listener) return Fail(std::move(listener.error()));
     listeners.push_back(std::move(*listener));
   }
   listeners_.emplace(address, std::move(listeners));
+  return {};
+}
+
+Task<Result<void, std::string>> ListeningBackend::HoldAddress(const std::string& address,
+                                                              Time /*expiry*/) {
+  const auto result = Listen(address);
+  if (!result || !accepting_addresses_.insert(address).second) co_return result;
+  for (const auto& listener : listeners_.at(address)) listener->StartAccepting();
   observer_(address, true);
   co_return {};
 }
 
+void ListeningBackend::SetAdmission(const std::string& address, addresses::Admission admission) {
+  constexpr std::array kFilters = {SegmentFilter::kNone, SegmentFilter::kDropSyn,
+                                   SegmentFilter::kDropAll};
+  if (!accepting_addresses_.contains(address)) return;
+  for (const auto& listener : listeners_.at(address))
+    listener->SetFilter(kFilters.at(ToInteger(admission)));
+}
+
 Task<> ListeningBackend::ReleaseAddress(const std::string& address) {
-  if (listeners_.erase(address) > 0) observer_(address, false);
+  listeners_.erase(address);
+  if (accepting_addresses_.erase(address) > 0) observer_(address, false);
   co_return;
 }
 
@@ -90,11 +106,13 @@ Task<Result<bool, std::string>> InterfaceBackend::AddAddressUntil(const std::str
 }
 
 Task<> InterfaceBackend::ReleaseAddress(const std::string& address) {
-  co_await ListeningBackend::ReleaseAddress(address);
+  // Without its listeners, the host would reset the connections that have moved.
+  SetAdmission(address, addresses::Admission::kOnlyConnected);
   const InterfaceAddress& configured = addresses_.at(address);
   const auto removed =
       co_await storage_.Run([&](FileSystem&) { return RemoveInterfaceAddress(configured); });
   if (!removed) logger_.warn("{}; it remains until its lifetime ends", removed.error());
+  co_await ListeningBackend::ReleaseAddress(address);
 }
 
 Task<> InterfaceBackend::AnnounceAddress(const std::string& address,

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -33,12 +34,16 @@ class ListeningBackend : public addresses::Backend {
   void SetObserver(Observer observer) { observer_ = std::move(observer); }
 
   Task<Result<void, std::string>> HoldAddress(const std::string& address, Time expiry) override;
+  void PrepareAddress(const std::string& address) override { std::ignore = Listen(address); }
+  void SetAdmission(const std::string& address, addresses::Admission admission) override;
   Task<> ReleaseAddress(const std::string& address) override;
   Task<> AnnounceAddress(const std::string& address,
                          const addresses::TcpConnections& old_connections) override;
   addresses::TcpConnections ListConnections(const std::string& address) const override;
 
  protected:
+  // Does nothing if the address has listeners.
+  Result<void, std::string> Listen(const std::string& address);
   EventLoop& GetLoop() const { return loop_; }
   ConnectionRegistry& GetRegistry() const { return registry_; }
 
@@ -48,6 +53,7 @@ class ListeningBackend : public addresses::Backend {
   std::map<std::uint16_t, Listener::AcceptHandler> handlers_;
   Observer observer_ = [](const std::string&, bool) {};
   std::map<std::string, std::vector<std::unique_ptr<Listener>>> listeners_;
+  std::set<std::string> accepting_addresses_;
 };
 
 // Also adds the address to a network interface, and announces it.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include <linux/filter.h>
 #include <linux/sockios.h>
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
@@ -74,6 +75,18 @@ OutputState GetOutputState(int socket, std::chrono::seconds timeout) {
 int GetUnansweredSegmentCount(int socket) {
   const tcp_info info = ReadTcpInfo(socket);
   return std::max(info.tcpi_probes, info.tcpi_retransmits);
+}
+
+void SetSegmentFilter(int socket, SegmentFilter filter) {
+  if (filter == SegmentFilter::kNone)
+    return SetSocketOption(socket, SOL_SOCKET, SO_DETACH_FILTER, 0);
+  constexpr std::uint32_t kFlagsOffset = 13;  // A filter's input starts with the TCP header.
+  // It returns the number of bytes to keep.
+  sock_filter program[] = {
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kFlagsOffset),
+      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, TH_SYN, 0, 1), BPF_STMT(BPF_RET | BPF_K, 0),
+      BPF_STMT(BPF_RET | BPF_K, filter == SegmentFilter::kDropAll ? 0 : UINT32_MAX)};
+  SetSocketOption(socket, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{std::size(program), program});
 }
 
 bool IsLocalAddress(const Endpoint& endpoint) {

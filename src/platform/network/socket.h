@@ -39,6 +39,12 @@ OutputState GetOutputState(int socket, std::chrono::seconds timeout);
 // answered.
 int GetUnansweredSegmentCount(int socket);
 
+enum class SegmentFilter : std::uint8_t { kNone, kDropSyn, kDropAll };
+
+// Has the kernel discard the selected segments for `socket` without an answer, as a lossy link
+// would. A listener also gets the segments for its port that belong to no connection.
+void SetSegmentFilter(int socket, SegmentFilter filter);
+
 // Returns true if an interface of this host has the address of `endpoint`.
 bool IsLocalAddress(const Endpoint& endpoint);
 

@@ -6,29 +6,32 @@
 namespace godwit::records {
 
 void CachingClaim::Request(Caching caching, ResultHandler handler) {
-  SubmitRequest(caching, std::nullopt, std::move(handler));
+  SubmitRequest(caching, nullptr, std::move(handler));
 }
 
-void CachingClaim::RequestAdoption(Caching caching, AdoptedHandles handles, ResultHandler handler) {
-  SubmitRequest(caching, handles, std::move(handler));
+void CachingClaim::RequestAdoption(Caching caching, const AdoptedHandles& handles,
+                                   ResultHandler handler) {
+  SubmitRequest(caching, &handles, std::move(handler));
 }
 
-void CachingClaim::SubmitRequest(Caching caching, std::optional<AdoptedHandles> adopted,
+void CachingClaim::SubmitRequest(Caching caching, const AdoptedHandles* adopted,
                                  ResultHandler handler) {
   if (claim_ == nullptr) {
     claim_ = &claims_.AddHandle(key_);
     claim_->open.link = locking::kCachingLink;
   }
   is_request_pending_ = true;
-  acceptable_ = adopted ? Caching::kNone : caching;
+  acceptable_ = adopted != nullptr ? Caching::kNone : caching;
   wire::Operation operation;
   wire::Operation::Caching& request = *operation.mutable_acquire_caching();
   request.set_id(ToInteger(claim_->open.id));
   request.set_caching(ToInteger(caching));
-  if (adopted) {
+  if (adopted != nullptr) {
     request.set_is_adoption(true);
     request.set_has_data_open(adopted->has_data_open);
     EncodeShareMode(adopted->placeholder_mode, request);
+    for (const locking::EntryId id : adopted->live_open_ids)
+      request.add_live_open_ids(ToInteger(id));
   }
   router_.Submit(key_, std::move(operation),
                  [this, handler = std::move(handler)](const wire::OperationResult& result) mutable {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "records/leases/lease_types.h"
 #include "records/origin/claim_table.h"
 #include "records/protocol/pending_operation.h"
@@ -16,6 +18,7 @@ class CachingClaim {
   struct AdoptedHandles {
     locking::ShareMode placeholder_mode;
     bool has_data_open = false;
+    std::vector<locking::EntryId> live_open_ids;
   };
 
   CachingClaim(ClaimTable& claims, Router& router, const RecordKey& key)
@@ -31,7 +34,7 @@ class CachingClaim {
   // object. Requires: no request is pending.
   void Request(Caching caching, ResultHandler handler);
   // Does the same for another node's lease, and makes nothing available to others.
-  void RequestAdoption(Caching caching, AdoptedHandles handles, ResultHandler handler);
+  void RequestAdoption(Caching caching, const AdoptedHandles& handles, ResultHandler handler);
 
   // Makes `revoked` unavailable. This includes the result of a pending request, because a break
   // comes from another node than the grant, and so can overtake it.
@@ -42,7 +45,7 @@ class CachingClaim {
   void Retain(Caching retained);
 
  private:
-  void SubmitRequest(Caching caching, std::optional<AdoptedHandles> adopted, ResultHandler handler);
+  void SubmitRequest(Caching caching, const AdoptedHandles* adopted, ResultHandler handler);
   void RemoveUnusedClaim();
 
   ClaimTable& claims_;

@@ -6,6 +6,10 @@
 #include "base/status.h"
 #include "records/leases/lease_types.h"
 
+namespace godwit::proto::handover {
+class LiveLease;
+}  // namespace godwit::proto::handover
+
 namespace godwit::records {
 
 // The state of one client's lease, as the client sees it (MS-SMB2 3.3.1.4, 3.3.4.7).
@@ -14,6 +18,10 @@ class FileLease {
   // A new lease continues the epoch of `request`.
   FileLease(const LeaseRequest& request, Caching allowed);
   explicit FileLease(const LeaseState& state) : state_(state) {}
+  // These two are in lease_codec.cc. The message's break time stands for `is_breaking`, and the
+  // caller of the second sets it.
+  explicit FileLease(const proto::handover::LiveLease& message);
+  void ExportState(proto::handover::LiveLease& message) const;
 
   const LeaseState& GetState() const { return state_; }
   bool IsOplock() const { return !state_.key; }

@@ -190,9 +190,14 @@ Caching LeaseTable::GetAllowedCaching(LeasedFile& file, const HandleClaim& handl
 }
 
 Result<Caching> LeaseTable::Acknowledge(const LeaseKey& key, Caching retained) {
-  const auto entry = leases_by_key_.find(key);
-  if (entry == leases_by_key_.end()) return Fail(Status::kObjectNameNotFound);
-  return AcknowledgeEntry(*entry->second, retained);
+  LeaseEntry* selected = nullptr;
+  for (auto [entry, end] = leases_by_key_.equal_range(key); entry != end; ++entry) {
+    if (entry->second->is_arriving) continue;
+    if (selected == nullptr || entry->second->lease.GetState().is_breaking)
+      selected = entry->second;
+  }
+  if (selected == nullptr) return Fail(Status::kObjectNameNotFound);
+  return AcknowledgeEntry(*selected, retained);
 }
 
 Result<Caching> LeaseTable::Acknowledge(const HandleClaim& handle, Caching retained) {
@@ -251,7 +256,11 @@ void LeaseTable::RemoveHandle(HandleClaim& handle) {
     entry->handles.erase(member);
     if (entry->handles.empty()) {
       file.CountLease(entry->lease, -1);
-      if (const auto& key = entry->lease.GetState().key) leases_by_key_.erase(*key);
+      if (const auto& key = entry->lease.GetState().key) {
+        const auto is_entry = [entry](const auto& other) { return other.second == entry; };
+        leases_by_key_.erase(
+            std::find_if(leases_by_key_.lower_bound(*key), leases_by_key_.end(), is_entry));
+      }
       file.leases.erase(entry->position);
     } else if (std::ranges::none_of(entry->handles, &LeaseHandle::CanWrite)) {
       ChangeLease(*entry, [](FileLease& lease) {
@@ -303,7 +312,10 @@ Task<> LeaseTable::Revoke(RecordKey key, Revocation revocation, bool is_remote) 
     LeasedFile& file = *FindFile(key);
     bool is_deferred = false;
     for (LeaseEntry& entry : file.leases) {
-      if (!entry.lease.GetState().is_breaking || !MustRevoke(entry, revocation)) continue;
+      if (!entry.lease.GetState().is_breaking || !MustRevoke(entry, revocation) ||
+          entry.is_arriving) {
+        continue;
+      }
       is_deferred = true;
       ScheduleReadBreak(entry);
     }
@@ -318,11 +330,8 @@ Task<> LeaseTable::Revoke(RecordKey key, Revocation revocation, bool is_remote) 
 void LeaseTable::ScheduleReadBreak(LeaseEntry& entry) {
   if (entry.read_break_timer || !entry.lease.CanSupersedeBreak()) return;
   entry.read_break_timer = std::make_unique<Timer>(environment_.scheduler);
-  entry.read_break_timer->Start(kMaxReadBreakDelay, [this, &entry] {
-    environment_.counters.Increment("leases.superseded_breaks");
-    ChangeLease(entry, &FileLease::SupersedeBreak);
-    UpdateFile(entry.file);
-  });
+  entry.read_break_timer->Start(
+      kMaxReadBreakDelay, [this, &entry] { SendDeferredBreak(*entry.handles.front().claim); });
 }
 
 Task<> LeaseTable::StartBreaks(RecordKey key, Revocation revocation, bool is_remote) {
@@ -338,7 +347,10 @@ Task<> LeaseTable::StartBreaks(RecordKey key, Revocation revocation, bool is_rem
       co_await SleepFor(environment_.scheduler, kReconnectionPollInterval);
       continue;
     }
-    if (!WithdrawBackups(key, revocation)) break;
+    const bool awaits_arrival = std::ranges::any_of(file->leases, [&](const LeaseEntry& entry) {
+      return entry.is_arriving && MustRevoke(entry, revocation);
+    });
+    if (!awaits_arrival && !WithdrawBackups(key, revocation)) break;
     co_await file->change.Wait();
   }
   if (file == nullptr) co_return;
@@ -393,13 +405,18 @@ void LeaseTable::ChangeLease(LeaseEntry& entry,
   if (!entry.lease.GetState().is_breaking) {
     entry.timeout.reset();
   } else if (!entry.timeout) {
-    entry.timeout = std::make_unique<Timer>(environment_.scheduler);
-    entry.timeout->Start(options_.lease_break_timeout, [this, &entry] { ExpireLease(entry); });
+    StartBreakTimeout(entry, options_.lease_break_timeout);
   }
   if (!notification) return;
   entry.last_break = std::make_unique<LeaseBreak>(*notification);
   environment_.counters.Increment("leases.breaks");
   handlers_.send_break({entry.handles.data(), entry.handles.size()}, *notification);
+}
+
+void LeaseTable::StartBreakTimeout(LeaseEntry& entry, Duration timeout) {
+  entry.break_deadline = environment_.scheduler.GetTime() + timeout;
+  entry.timeout = std::make_unique<Timer>(environment_.scheduler);
+  entry.timeout->Start(timeout, [this, &entry] { ExpireLease(entry); });
 }
 
 void LeaseTable::ExpireLease(LeaseEntry& entry) {

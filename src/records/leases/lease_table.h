@@ -37,10 +37,12 @@ struct LeaseEntry {
   FileLease lease;
   boost::container::small_vector<LeaseHandle, 1> handles;
   std::unique_ptr<Timer> timeout;           // Exists during a break.
+  Time break_deadline;                      // Of `timeout`.
   std::unique_ptr<Timer> read_break_timer;  // Exists while a change waits for that break.
   std::list<LeaseEntry>::iterator position;
   std::unique_ptr<LeaseBreak> last_break;  // Null once the client has acknowledged it.
   bool is_provisional = false;             // It is moving between nodes, so no open may share it.
+  bool is_arriving = false;  // Its previous node still has its connection, so a break waits.
 };
 
 // This node's leases of one file.
@@ -162,6 +164,28 @@ class LeaseTable {
   // Returns true if Grant could add write caching to an existing lease, once it has no backup.
   bool MayGainWriteCaching(const HandleClaim& handle, const LeaseRequest& request) const;
 
+  // The methods for a lease that moves with its connection, in their order, in lease_moves.cc.
+  // tests/model/live_lease.pml has the rules.
+  //
+  // The source goes on breaking the lease for as long as it has the connection, and then passes its
+  // state on. The destination has added it to its caching entry by then, so each later conflict
+  // waits there. Both nodes keep the handles open and unused meanwhile.
+
+  // At the source, after SetProvisional, and again as its last step.
+  void ExportLease(const HandleClaim& handle, proto::handover::LiveLease& message) const;
+  // At the destination. `handles` are imported, and have no lease.
+  void ImportLiveLease(std::span<const LeaseHandle> handles,
+                       const proto::handover::LiveLease& message);
+  // At the destination, before the adoption of the handles. Returns true if an earlier change of
+  // the file may still need a break, which would reach only the source.
+  Task<bool> AdoptLiveLease(const HandleClaim& handle);
+  // At the source, for such a lease.
+  Task<> BreakContendedLease(const HandleClaim& handle);
+  // At the source: sends a break of read caching that waits for the end of another break.
+  void SendDeferredBreak(const HandleClaim& handle);
+  // At the destination, once that has the connection.
+  void CompleteLiveLease(const HandleClaim& handle, const proto::handover::LiveLease& message);
+
   // The methods for the LockService.
 
   // Precedes the open's operation, so that the request for the claim shares its batch.
@@ -210,6 +234,7 @@ class LeaseTable {
   void ChangeLease(LeaseEntry& entry,
                    absl::FunctionRef<std::optional<LeaseBreak>(FileLease&)> change);
   Result<Caching> AcknowledgeEntry(LeaseEntry& entry, Caching retained);
+  void StartBreakTimeout(LeaseEntry& entry, Duration timeout);
   void ExpireLease(LeaseEntry& entry);
   // Reduces the claim to what is still needed. May destroy `file`.
   void UpdateFile(LeasedFile& file);
@@ -226,7 +251,8 @@ class LeaseTable {
   };
   BreakHistory history_;
   boost::unordered_flat_map<RecordKey, std::unique_ptr<LeasedFile>> files_;
-  absl::btree_map<LeaseKey, LeaseEntry*> leases_by_key_;
+  // A key has several leases only if moves have united connections of one client.
+  absl::btree_multimap<LeaseKey, LeaseEntry*> leases_by_key_;
   std::deque<std::pair<Time, RecordKey>> retentions_;  // In time order.
   Timer retention_timer_{environment_.scheduler};
 };

@@ -53,6 +53,24 @@ bool ConflictsWithReadCaching(Record& record, const wire::Operation::Caching& re
          HasWritableRange(record, node);
 }
 
+// Returns true if another handle than those of the moving lease may be changing or locking the
+// file. That lease still has read caching, so its break is then on its way.
+bool MayHaveReadBreak(Record& record, const wire::Operation::Caching& request) {
+  const auto caching = static_cast<Caching>(request.caching());
+  if (!HasAny(caching, Caching::kRead) || HasAny(caching, Caching::kWrite)) return false;
+  if (!request.has_data_open() && MayHaveSoleWriter(record)) return true;
+  if (record.table.GetSize() == record.table.GetOpens().GetSize()) return false;
+  const auto is_foreign_change = [&](const locking::RangeEntry& range) {
+    return BreaksReadCaching(range.lock.mode) &&
+           std::ranges::count(request.live_open_ids(), ToInteger(range.owner)) == 0;
+  };
+  const locking::RangeTable& ranges = record.table.GetRanges();
+  return std::ranges::any_of(ranges.GetGranted(), is_foreign_change) ||
+         std::ranges::any_of(ranges.GetWaiters(), [&](const locking::RangeRequest& waiter) {
+           return is_foreign_change(waiter.GetEntry(0));
+         });
+}
+
 // Attribute-only and closing opens do not count, unless there are too many to examine.
 bool HasOtherDataUser(const Record& record, NodeId node) {
   constexpr std::size_t kMaxExaminedCount = 32;
@@ -121,6 +139,10 @@ Caching AcquireCaching(Record& record, const wire::Operation::Caching& request) 
   const locking::EntryId id{request.id()};
   auto granted = static_cast<Caching>(request.caching());
   const NodeId node = GetOrigin(id);
+  if (!request.live_open_ids().empty()) {
+    record.table.GetOpens().AddCaching(id, granted);
+    return granted;
+  }
   const bool is_lease = HasAny(granted, Caching::kAll);
   if (is_lease && (ConflictsWithReadCaching(record, request) ||
                    MayHaveConflictingOpen(record, DecodeShareMode(request)))) {
@@ -159,7 +181,7 @@ bool HasLeaseConflict(const Record& record, const wire::Operation::Open& open) {
                          static_cast<Caching>(open.conflicting_caching()));
 }
 
-void DescribeCachingConflicts(const Record& record, const wire::Operation& operation,
+void DescribeCachingConflicts(Record& record, const wire::Operation& operation,
                               wire::OperationResult& result) {
   if (record.table.GetOpens().GetCachingEntries().empty()) return;
   const Status status{result.status()};
@@ -171,6 +193,8 @@ void DescribeCachingConflicts(const Record& record, const wire::Operation& opera
   } else if (operation.has_open()) {
     add_other_nodes(operation.open().id(), GetConflictingCaching(operation.open(), status));
     if (status == Status::kSuccess) DescribePlaceholders(record, operation.open(), result);
+  } else if (!operation.acquire_caching().live_open_ids().empty()) {
+    result.set_may_have_read_break(MayHaveReadBreak(record, operation.acquire_caching()));
   } else if (operation.has_probe()) {
     add_other_nodes(operation.probe().id(),
                     static_cast<Caching>(operation.probe().conflicting_caching()));

@@ -22,7 +22,7 @@ bool ConflictsWithOrphanedLease(Record& record, NodeId adopter, locking::Caching
 bool HasLeaseConflict(const Record& record, const wire::Operation::Open& open);
 
 // Adds the nodes whose leases `operation` must break to its otherwise complete `result`.
-void DescribeCachingConflicts(const Record& record, const wire::Operation& operation,
+void DescribeCachingConflicts(Record& record, const wire::Operation& operation,
                               wire::OperationResult& result);
 
 // Returns the other nodes' delegations that keep `request` from getting read caching, or an

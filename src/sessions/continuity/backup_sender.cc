@@ -59,7 +59,7 @@ bool BackupSender::CanStore(const DurableHandle& handle) const {
   using enum DurableHandle::Phase;
   return handle.claim != nullptr && (handle.phase == kAttached || handle.phase == kDisconnected) &&
          handle.withdrawal_count == 0 && handle.unsequenced_request_count == 0 &&
-         !handle.has_volatile_writes && handle.IsRestorable() &&
+         !handle.is_moving && !handle.has_volatile_writes && handle.IsRestorable() &&
          (!handle.claim->ranges || handle.claim->ranges->GetSize() <= kMaxLockCount);
 }
 

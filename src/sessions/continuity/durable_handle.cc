@@ -1,6 +1,5 @@
 #include "sessions/continuity/durable_handle.h"
 
-#include "base/wire_structure.h"
 #include "files/handles/handle_transfer.h"
 #include "records/codec.h"
 #include "sessions/continuity/durable_request.h"
@@ -109,17 +108,7 @@ bool DurableHandle::IsExportOutdated(const files::FileService& files) const {
 }
 
 void EncodeLease(const records::HandleClaim& handle, proto::handover::Lease& message) {
-  const records::LeaseState lease = *records::LeaseTable::GetState(handle);
-  if (lease.key) message.set_key(std::string(GetBytes(*lease.key)));
-  message.set_caching(ToInteger(lease.caching));
-  if (lease.epoch) message.set_epoch(*lease.epoch);
-}
-
-records::LeaseState DecodeLease(const proto::handover::Lease& message) {
-  records::LeaseState lease{ReadStructure<records::LeaseKey>(message.key()),
-                            static_cast<Caching>(message.caching())};
-  if (message.has_epoch()) lease.epoch = static_cast<std::uint16_t>(message.epoch());
-  return lease;
+  records::EncodeLease(*records::LeaseTable::GetState(handle), message);
 }
 
 Status CheckCachingCanEnd(const HandleSet& set) {

@@ -8,6 +8,7 @@
 #include "files/file_service.h"
 #include "files/handles/handle.h"
 #include "godwit/proto/durable.pb.h"
+#include "records/leases/lease_codec.h"
 #include "records/leases/lease_table.h"
 #include "sessions/handle_extension.h"
 #include "sessions/ids.h"
@@ -18,6 +19,7 @@ namespace godwit::sessions {
 using proto::durable::HandleSet;
 using proto::handover::Durability;
 using proto::handover::HandleState;
+using records::DecodeLease;
 
 // A handle that outlives its connection, or whose create can be replayed.
 //
@@ -72,6 +74,7 @@ struct DurableHandle {
   std::optional<FileTime> exported_fixed_time;  // See files::Handle::fixed_modification_time.
   Phase phase = Phase::kAttached;
   bool is_discarded = false;  // The server is closing it.
+  bool is_moving = false;     // With its connection. A backup would restore it on the wrong node.
   // This host's cache may have acknowledged writes, so no backup may restore the handle.
   bool has_volatile_writes = false;
   // The handle cannot reconnect until these have stored their sequence numbers, or are undone.
@@ -105,7 +108,6 @@ using HandleFilter = absl::FunctionRef<bool(const Durability&)>;
 
 // Requires: `handle` has a lease.
 void EncodeLease(const records::HandleClaim& handle, proto::handover::Lease& message);
-records::LeaseState DecodeLease(const proto::handover::Lease& message);
 
 // For a lease that cannot continue on another node. Returns kSuccess if the handles can move
 // without its caching, kPending if its write caching must await the end of a conflict, and

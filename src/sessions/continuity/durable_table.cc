@@ -82,6 +82,24 @@ DurableHandlePointer DurableTable::AddHandle(HandleId id, Durability durability,
   return durable;
 }
 
+DurableHandlePointer DurableTable::ImportLiveHandle(HandleId id, Durability durability,
+                                                    files::Handle& handle) {
+  DurableHandlePointer durable = Insert(id, std::move(durability), *handle.claim);
+  durable->handle = &handle;
+  durable->is_moving = true;
+  return durable;
+}
+
+bool DurableTable::BeginMove(const DurableHandlePointer& handle) {
+  handle->is_moving = true;
+  if (!handle->backup_nodes.empty()) StartWithdrawal(handle->id);
+  return handle->backup_nodes.empty() && handle->withdrawal_count == 0;
+}
+
+void DurableTable::EndMove(DurableHandle& handle) {
+  if (std::exchange(handle.is_moving, false)) backups_.Store(handle);
+}
+
 void DurableTable::StoreBackups(const records::HandleClaim& claim) {
   for (const records::LeaseHandle& member : LeaseTable::GetHandles(claim)) {
     const DurableHandlePointer handle = Find(HandleId{member.id});

@@ -39,6 +39,11 @@ class DurableTable {
   // The methods for a handle that has a connection.
 
   DurableHandlePointer AddHandle(HandleId id, Durability durability, files::Handle& handle);
+  // For a handle that arrives with its connection. It has no backup before EndMove.
+  DurableHandlePointer ImportLiveHandle(HandleId id, Durability durability, files::Handle& handle);
+  // For one that leaves with it. Returns true once it has no backup, and withdraws that otherwise.
+  bool BeginMove(const DurableHandlePointer& handle);
+  void EndMove(DurableHandle& handle);
   // Stores the backups of the lease's handles, after a change of the lease.
   void StoreBackups(const records::HandleClaim& claim);
   // The same, but completes when they have arrived.

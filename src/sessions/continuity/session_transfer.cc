@@ -6,6 +6,7 @@
 
 #include "base/progress.h"
 #include "records/codec.h"
+#include "sessions/continuity/durable_service.h"
 #include "sessions/continuity/tree_options_codec.h"
 
 namespace godwit::sessions {
@@ -71,6 +72,19 @@ std::map<RootKey, wire::TreeOptions> SessionTransfer::ExportRoots(const Session&
   return roots;
 }
 
+std::vector<HandleId> SessionTransfer::StartSyncs(Session& session) {
+  std::vector<HandleId> ids;
+  for (const auto& [id, entry] : session.handles_.GetEntries()) {
+    if (!handles_.PrepareExport(*entry.handle) && IsSyncing(session, id)) ids.push_back(id);
+  }
+  return ids;
+}
+
+bool SessionTransfer::IsSyncing(const Session& session, HandleId handle_id) {
+  const files::Handle* handle = session.handles_.Find(handle_id);
+  return handle != nullptr && handle->cached_descriptor && handle->cached_descriptor->is_syncing;
+}
+
 void SessionTransfer::SetQuiesced(Session& session, bool is_quiesced) {
   manager_.SetQuiesced(session, is_quiesced);
 }
@@ -88,6 +102,8 @@ bool SessionTransfer::PrepareExport(Session& session) {
   bool is_prepared = true;
   for (const auto& [id, entry] : session.handles_.GetEntries()) {
     is_prepared &= handles_.PrepareExport(*entry.handle);
+    if (entry.durable)
+      is_prepared &= GetDurableTable().BeginMove(entry.durable) && !entry.durable->is_discarded;
   }
   session.is_export_prepared_ = is_prepared;
   return is_prepared;
@@ -125,19 +141,24 @@ std::vector<wire::Session> SessionTransfer::ExportSession(const Session& session
     handle.set_options_index(
         get_options_index(files::HandleTransfer::GetTreeOptions(*entry.handle)));
     handles_.ExportHandle(*entry.handle, handle);
+    if (entry.durable) *handle.mutable_durability() = entry.durable->durability;
   }
   for (const auto& [id, entry] : session.trees_.GetEntries()) {
     wire::Session::Tree& tree = *state.add_trees();
     tree.set_id(ToInteger(id));
     tree.set_share(entry.share);
   }
-  for (const std::string& token : session.previous_resume_tokens_) state.add_resume_tokens(token);
-  state.add_resume_tokens(session.resume_token_);
+  if (session.state_.attachment.is_transferable) {
+    for (const std::string& token : session.previous_resume_tokens_) state.add_resume_tokens(token);
+    state.add_resume_tokens(session.resume_token_);
+    const membership::ClientLeaseMarker* marker = manager_.context_.client_lease_marker;
+    state.set_may_rely_on_lease(marker != nullptr && marker->IsPublished());
+  } else {
+    state.set_server_address(session.state_.attachment.server_address);
+  }
   EncodeUser(session.state_.user, state);
   state.set_client_address(session.state_.attachment.client_address);
   state.set_forced_close_status(ToInteger(session.closer_.GetForcedCloseStatus()));
-  const membership::ClientLeaseMarker* marker = manager_.context_.client_lease_marker;
-  state.set_may_rely_on_lease(marker != nullptr && marker->IsPublished());
   state.set_probe_port(session.state_.attachment.probe_port);
   state.set_is_probe_port_reachable(session.state_.attachment.is_probe_port_reachable);
   state.set_resume_timeout(manager_.GetResumeTimeoutAfterMove(session).count());
@@ -172,7 +193,7 @@ void SessionTransfer::ExportUpdate(const Session& session, wire::SessionUpdate& 
     if (!waiting_handle_ids.contains(id) && !handles_.HasLinkState(*entry.handle)) continue;
     wire::SessionUpdate::HandleClaim& claim = *update.add_claims();
     claim.set_handle_id(ToInteger(id));
-    handles_.ExportClaim(*entry.handle, *claim.mutable_claim());
+    handles_.ExportClaims(*entry.handle, claim);
   }
 }
 
@@ -183,6 +204,10 @@ void SessionTransfer::YieldSession(Session& session, NodeId destination) {
 }
 
 void SessionTransfer::DiscardSession(Session& session, const std::string& new_server_address) {
+  for (const auto& [id, entry] : session.handles_.GetEntries()) {
+    if (entry.durable) GetDurableTable().Remove(*entry.durable);
+    GetLeases().RemoveMovedHandle(*entry.handle->claim);
+  }
   for (const HandleId id : session.GetHandles().ListIds()) {
     CountBulkStep();
     handles_.DiscardHandle(session.handles_.Remove(id));
@@ -222,11 +247,13 @@ Task<std::optional<SessionCopy>> SessionTransfer::PrepareImport(wire::Session st
 }
 
 bool SessionTransfer::ApplyUpdate(SessionCopy& copy, const wire::SessionUpdate& update) const {
-  boost::unordered_flat_map<std::uint64_t, const wire::Claim*> claims;
-  for (const auto& entry : update.claims()) claims.emplace(entry.handle_id(), &entry.claim());
+  boost::unordered_flat_map<std::uint64_t, const wire::SessionUpdate::HandleClaim*> claims;
+  for (const auto& entry : update.claims()) claims.emplace(entry.handle_id(), &entry);
   for (wire::HandleState& handle : *copy.state.mutable_handles()) {
     if (const auto claim = claims.find(handle.id()); claim != claims.end()) {
-      *handle.mutable_claim() = *claim->second;
+      *handle.mutable_claim() = claim->second->claim();
+      if (handle.has_stream())
+        *handle.mutable_stream()->mutable_claim() = claim->second->stream_claim();
     }
     if (!handles_.CanImportHandle(*copy.trees.at(handle.options_index()), handle)) return false;
   }
@@ -242,6 +269,8 @@ SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
   if (state.may_rely_on_lease()) session->GetLeaseConfirmer().RecordUse();
   session->previous_resume_tokens_ = {state.resume_tokens().begin(), state.resume_tokens().end()};
   session->state_.attachment.client_address = state.client_address();
+  session->state_.attachment.server_address = state.server_address();
+  session->state_.attachment.is_transferable = state.server_address().empty();
   session->closer_.SetForcedCloseStatus(Status{state.forced_close_status()});
   session->state_.attachment.probe_port = static_cast<std::uint16_t>(state.probe_port());
   session->state_.attachment.is_probe_port_reachable = state.is_probe_port_reachable();
@@ -256,7 +285,11 @@ SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
     const HandleId id{handle.id()};
     session->handles_.Add(id, handles_.ImportHandle(*copy.trees.at(handle.options_index()), handle),
                           TreeId{handle.tree_id()}, handle.opened_path().size());
-    session->handles_.AdjustLockCount(id, handle.claim().ranges_size());
+    session->handles_.AdjustLockCount(
+        id, handle.claim().ranges_size() + handle.stream().claim().ranges_size());
+    if (!handle.has_durability()) continue;
+    HandleTable::Entry& entry = session->handles_.GetEntry(id);
+    entry.durable = GetDurableTable().ImportLiveHandle(id, handle.durability(), *entry.handle);
   }
   for (const wire::Waiter& waiter : update.waiters()) {
     manager_.tasks_.Spawn(ContinueWaiter(session, waiter));
@@ -288,8 +321,29 @@ Task<bool> SessionTransfer::AdoptSession(SessionPointer session) {
 void SessionTransfer::StartSession(Session& session) {
   for (const auto& [id, entry] : session.handles_.GetEntries()) {
     files::HandleTransfer::CompleteAdoption(*entry.handle);
+    if (entry.lock_count > 0) GetLeases().NoteLockRequest(entry.handle->claim->file->key);
   }
   SetQuiesced(session, false);
+}
+
+void SessionTransfer::DisconnectSession(Session& session) {
+  if (session.HasEnded()) return;
+  session.state_.drain_time = manager_.GetEnvironment().scheduler.GetTime();
+  manager_.AbandonSession(session);
+}
+
+void SessionTransfer::StoreBackups(Session& session) {
+  for (const auto& [id, entry] : session.handles_.GetEntries()) {
+    if (entry.durable) GetDurableTable().EndMove(*entry.durable);
+  }
+}
+
+DurableTable& SessionTransfer::GetDurableTable() const {
+  return manager_.GetDurableService().GetTable();
+}
+
+records::LeaseTable& SessionTransfer::GetLeases() const {
+  return manager_.context_.files.GetLockService().GetLeases();
 }
 
 Task<> SessionTransfer::ContinueWaiter(SessionPointer session, const wire::Waiter& state) {

@@ -34,10 +34,13 @@ class SessionTransfer {
 
   // Returns the roots of the session's handles, which a destination must be able to open.
   static std::map<RootKey, proto::handover::TreeOptions> ExportRoots(const Session& session);
+  // Starts to sync the files that it has written, and returns their handles.
+  std::vector<HandleId> StartSyncs(Session& session);
+  static bool IsSyncing(const Session& session, HandleId handle_id);
   // A quiesced session starts no request, answers no lock request that waited, and does not end.
   void SetQuiesced(Session& session, bool is_quiesced);
   // Returns true once the quiesced session's requests have ended or are queued for a lock, and its
-  // writes are durable.
+  // writes are durable. Its durable handles then have no backup until StoreBackups.
   bool PrepareExport(Session& session);
   // Returns an upper bound on the bytes that its handles, locks and responses take in the results
   // of ExportSession or ExportUpdate.
@@ -65,8 +68,15 @@ class SessionTransfer {
   Task<bool> AdoptSession(SessionPointer session);
   // Requires: the source has discarded it, or is dead.
   void StartSession(Session& session);
+  // For a started session that has lost its connection in the move. It ends as in a forced drain.
+  void DisconnectSession(Session& session);
+
+  // Ends a move on the node that keeps the session.
+  void StoreBackups(Session& session);
 
  private:
+  DurableTable& GetDurableTable() const;
+  records::LeaseTable& GetLeases() const;
   // Uses `state` until its first suspension.
   Task<> ContinueWaiter(SessionPointer session, const proto::handover::Waiter& state);
 

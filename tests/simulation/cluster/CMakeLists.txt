@@ -16,6 +16,7 @@ godwit_add_library(cluster_simulation
     fault_history.cc
     lock_history.cc
     lock_workload.cc
+    movable_sockets.cc
     name_workload.cc
     overwrite_workload.cc
     part_workload.cc

@@ -23,9 +23,19 @@ bool AddressBackend::IsHolding(const std::string& address) const {
   return entry != expiries_.end() && process_.GetEventLoop().GetTime() < entry->second;
 }
 
+std::vector<std::string> AddressBackend::ListAcceptingAddresses() const {
+  std::vector<std::string> accepting_addresses;
+  for (const auto& [address, admission] : admissions_) {
+    if (admission == addresses::Admission::kAll && IsHolding(address))
+      accepting_addresses.push_back(address);
+  }
+  return accepting_addresses;
+}
+
 Task<Result<void, std::string>> AddressBackend::HoldAddress(const std::string& address,
                                                             Time expiry) {
   expiries_[address] = expiry;
+  admissions_.try_emplace(address);
   if (CountHolders(cluster_, address) > 1) {
     cluster_.ReportViolation("two nodes hold one public address: address=" + address);
   }
@@ -34,6 +44,7 @@ Task<Result<void, std::string>> AddressBackend::HoldAddress(const std::string& a
 }
 
 Task<> AddressBackend::ReleaseAddress(const std::string& address) {
+  admissions_.erase(address);
   co_await SleepForCallLatency();
   expiries_.erase(address);
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "addresses/backend.h"
 #include "simulation/process.h"
@@ -17,6 +18,11 @@ class AddressBackend final : public addresses::Backend {
 
   bool IsHolding(const std::string& address) const;
 
+  std::vector<std::string> ListAcceptingAddresses() const;
+
+  void SetAdmission(const std::string& address, addresses::Admission admission) override {
+    admissions_[address] = admission;
+  }
   Task<Result<void, std::string>> HoldAddress(const std::string& address, Time expiry) override;
   Task<> ReleaseAddress(const std::string& address) override;
   Task<> AnnounceAddress(const std::string& address,
@@ -31,6 +37,7 @@ class AddressBackend final : public addresses::Backend {
   Cluster& cluster_;
   Process& process_;
   std::map<std::string, Time> expiries_;
+  std::map<std::string, addresses::Admission> admissions_;
 };
 
 // Reports each public address that no process holds. Requires: the cluster is healthy.

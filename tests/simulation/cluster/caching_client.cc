@@ -11,6 +11,7 @@ using records::Caching;
 
 constexpr sessions::TreeId kTreeId{1};
 constexpr Duration kLossPollInterval = 100ms;
+constexpr Duration kImportTimeout = 30s;
 constexpr std::size_t kValueSize = 8;
 constexpr std::uint64_t kLockSpacing = 1024;
 constexpr std::uint32_t kLock =
@@ -67,7 +68,49 @@ void CachingClient::HandleDetached() {
   LoseConnection();
 }
 
+void CachingClient::HandleExport() {
+  export_time_ = simulation_.GetTime();
+  has_moving_handle_ = std::exchange(cache_.daemon, nullptr) != nullptr;
+  if (!has_moving_handle_) return;
+  previous_daemon_ = daemon_;
+  loss_time_ = export_time_;
+}
+
+void CachingClient::HandleImport(Daemon& daemon) {
+  cluster_.RecordEvent("client.moved_connection", daemon.GetId());
+  daemon_ = &daemon;
+  if (!session_) return;
+  sessions::SessionManager& manager = daemon.GetNode().GetSessionManager();
+  session_ = manager.FindSession(session_->GetId());
+  GODWIT_CHECK(session_, "a connection has moved without its session: client={}", index_);
+  manager.AttachSession(*session_, CreateAttachment());
+  if (!has_moving_handle_) return;
+  cache_.daemon = &daemon;
+  if (cache_.break_time == kNever && cache_.IsProtected(simulation_.GetTime()))
+    model_.CheckRestoredCache(cache_, export_time_);
+}
+
+void CachingClient::HandleReset() {
+  sessions::SessionManager& manager = daemon_->GetNode().GetSessionManager();
+  LoseConnection();
+  if (session_) manager.AbandonSession(*session_);
+}
+
+Task<> CachingClient::WaitForMove() {
+  while (IsConnected() && (!transfer_id.empty() || daemon_->GetSockets().IsHeld(*this))) {
+    if (transfer_id.empty() ? !daemon_->GetProcess().IsRunning()
+                            : simulation_.GetTime() >= export_time_ + kImportTimeout) {
+      co_return LoseConnection();
+    }
+    Timer timer(scheduler_);
+    timer.Start(kLossPollInterval, [this] { change_.NotifyAll(); });
+    co_await change_.Wait();
+  }
+}
+
 void CachingClient::LoseConnection() {
+  unlink();
+  transfer_id.clear();
   daemon_ = nullptr;
   Daemon* const host = std::exchange(cache_.daemon, nullptr);
   if (host == nullptr) return;
@@ -89,7 +132,9 @@ void CachingClient::SendLeaseBreak(SessionId /*session_id*/, sessions::HandleId 
 }
 
 Task<Status> CachingClient::CallOnNode(Call call) {
+  co_await WaitForMove();
   if (!IsConnected()) co_return Status::kSessionLost;
+  has_request_ = true;
   Process& process = daemon_->GetProcess();
   const auto status = std::make_shared<std::optional<Status>>();
   const auto run = [](Call body, auto result, WaitQueue& completion) -> Task<> {
@@ -104,6 +149,7 @@ Task<Status> CachingClient::CallOnNode(Call call) {
     timer.Start(kLossPollInterval, [this] { change_.NotifyAll(); });
     co_await change_.Wait();
   }
+  has_request_ = false;
   if (!process.IsRunning()) LoseConnection();
   co_return status->value_or(Status::kSessionLost);
 }
@@ -113,11 +159,16 @@ Task<Status> CachingClient::Connect() {
   if (daemons.empty()) co_return Status::kRetry;
   daemon_ = random_.DrawElement(daemons);
   session_ = nullptr;
-  sessions::SessionManager& manager = daemon_->GetNode().GetSessionManager();
-  co_return co_await CallOnNode([this, &manager]() -> Task<Status> {
+  unlink();
+  const std::vector<std::string> addresses = daemon_->GetAddressBackend().ListAcceptingAddresses();
+  address = !addresses.empty() && random_.DrawBool(0.8) ? random_.DrawElement(addresses) : "fixed";
+  daemon_->GetSockets().AddSocket(*this);
+  co_return co_await CallOnNode([this]() -> Task<Status> {
+    if (!IsConnected()) co_return Status::kSessionLost;
+    sessions::SessionManager& manager = daemon_->GetNode().GetSessionManager();
     const auto user = co_await manager.Authenticate({kUserName}, kPassword);
     if (!user) co_return user.error();
-    const auto session = manager.CreateSession(*user, {.link = this, .is_transferable = false});
+    const auto session = manager.CreateSession(*user, CreateAttachment());
     if (!session) co_return session.error();
     session_ = *session;
     co_return co_await session_->GetTrees().Connect(kTreeId, kShareName);

@@ -7,8 +7,8 @@ namespace godwit::simulation {
 
 // A client that opens one file with a lease or an oplock, and caches what that allows. It keeps its
 // cache and its lock if it can reconnect a durable handle. It replaces the SMB front end, so it has
-// sessions of its own.
-class CachingClient final : sessions::ClientLink {
+// sessions of its own. A connection at a public address moves with that.
+class CachingClient final : sessions::ClientLink, MovableSocket {
  public:
   CachingClient(Cluster& cluster, Scheduler& scheduler, CacheModel& model, std::size_t index);
 
@@ -21,6 +21,16 @@ class CachingClient final : sessions::ClientLink {
   void SendLeaseBreak(SessionId session_id, sessions::HandleId handle_id,
                       const records::LeaseBreak& notification) override;
   void HandleDetached() override;
+
+  bool HasRequest() const override { return has_request_; }
+  void HandleExport() override;
+  void HandleImport(Daemon& daemon) override;
+  void HandleResumption() override { change_.NotifyAll(); }
+  void HandleReset() override;
+  Task<> WaitForMove();
+  sessions::Attachment CreateAttachment() {
+    return {.link = this, .server_address = address + ":445", .is_transferable = false};
+  }
 
   bool IsConnected() const { return daemon_ != nullptr; }
   void LoseConnection();
@@ -60,6 +70,10 @@ class CachingClient final : sessions::ClientLink {
   bool is_durable_ = false;
   bool is_resilient_ = false;
   bool is_drained_ = false;  // From a forced drain until the reconnection.
+  bool has_request_ = false;
+  bool has_moving_handle_ =
+      false;  // Its cache counts as unprotected from the export to the import.
+  Duration export_time_{};
   Daemon* daemon_ = nullptr;
   Daemon* previous_daemon_ = nullptr;
   Duration loss_time_{};  // Of the handle's connection.

@@ -32,6 +32,7 @@ Daemon::Daemon(Cluster& cluster, NodeId id, membership::ProcessIdentity identity
            .address_backend = &address_backend_},
           cluster.GetScenario().node_options) {
   record_storage_.SetLeaseExpiry(Time::min());
+  node_.GetSessionManager().SetMovableConnections(sockets_);
 }
 
 // A posted task can hold the last reference to a session, whose destructor uses `node_`.

@@ -6,6 +6,7 @@
 #include "node/node.h"
 #include "simulation/cluster/address_backend.h"
 #include "simulation/cluster/lock_history.h"
+#include "simulation/cluster/movable_sockets.h"
 #include "simulation/fake_cryptography.h"
 #include "simulation/process.h"
 
@@ -39,6 +40,7 @@ class Daemon final : membership::Host {
   Process& GetProcess() { return process_; }
   node::Node& GetNode() { return node_; }
   const AddressBackend& GetAddressBackend() const { return address_backend_; }
+  MovableSockets& GetSockets() { return sockets_; }
   DaemonHistory& GetHistory() { return history_; }
 
   // SIGKILL. The peers see their connections close.
@@ -91,6 +93,7 @@ class Daemon final : membership::Host {
   FiberStorage& record_storage_ = process_.GetStorage();
   FakeCryptography cryptography_;
   AddressBackend address_backend_{cluster_, process_};
+  MovableSockets sockets_{cluster_, *this};
   node::Node node_;
 };
 

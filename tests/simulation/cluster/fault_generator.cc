@@ -26,9 +26,16 @@ constexpr std::array kRequestTriggers = {
     "persistent.group_prepared", "persistent.group_appended",
     "persistent.batch_applied",  "persistent.group_applied"};
 
-constexpr std::array kHandoverTriggers = {
-    "handover.quiesced", "handover.copied",  "handover.prepared", "handover.committed",
-    "handover.imported", "handover.yielded", "handover.adopted",  "handover.completed"};
+constexpr std::array kHandoverTriggers = {"handover.quiesced",
+                                          "handover.copied",
+                                          "handover.prepared",
+                                          "handover.committed",
+                                          "handover.imported",
+                                          "handover.yielded",
+                                          "handover.adopted",
+                                          "handover.completed",
+                                          "handover.connections_exported",
+                                          "handover.connections_restored"};
 
 // Returns the links of a symmetric, one-way or partial partition.
 std::vector<Link> DrawPartition(Random& random, std::span<const NodeId> nodes, NodeId target) {
@@ -84,6 +91,10 @@ FaultGenerator::FaultGenerator(Cluster& cluster)
   }
   injectors_.resize(random_.DrawBetween(1, 6));
   for (Injector& injector : injectors_) injector = random_.DrawElement(injectors);
+  if (cluster_.GetScenario().is_about_moves) {
+    injectors_.insert(injectors_.end(), 6, &FaultGenerator::DrainNode);
+    injectors_.insert(injectors_.end(), 3, &FaultGenerator::ArmHandoverTrigger);
+  }
 }
 
 void FaultGenerator::Start(Duration duration) {

@@ -15,12 +15,28 @@ constexpr Duration kQuiescenceTime = 5s;
 constexpr Duration kAdministratorDelay = 30s;
 constexpr std::uint64_t kMaxEventCount = 20'000'000;
 
+Scenario DrawMoveScenario(Random& random) {
+  Scenario scenario = DrawScenario(random);
+  scenario.is_about_moves = true;
+  scenario.max_fault_interval = std::min<Duration>(scenario.max_fault_interval, 3s);
+  node::Options& options = scenario.node_options;
+  for (const NodeId id : options.membership.node_ids) {
+    for (const char* subnet : {"192.0.2", "198.51.100"})
+      options.addresses.home_nodes[fmt::format("{}.{}", subnet, id)] = id;
+  }
+  return scenario;
+}
+
 class Run {
  public:
-  explicit Run(Simulation& simulation)
+  Run(Simulation& simulation, bool is_about_moves)
       : simulation_(simulation),
         random_(simulation.GetRandom()),
-        cluster_(simulation, DrawScenario(random_)) {
+        cluster_(simulation, is_about_moves ? DrawMoveScenario(random_) : DrawScenario(random_)) {
+    if (is_about_moves) {
+      workloads_.push_back(CreateCacheWorkload(cluster_));
+      return;
+    }
     if (random_.DrawBool(0.1)) {
       workloads_.push_back(CreateQueueWorkload(cluster_));  // Alone, so that the queue is long.
       return;
@@ -156,7 +172,7 @@ class Run {
 RunResult RunSeed(std::uint64_t seed, bool is_verbose) {
   Simulation simulation(seed);
   if (is_verbose) simulation.EnableLogging();
-  return Run(simulation).Execute();
+  return Run(simulation, seed >= kFirstMoveSeed).Execute();
 }
 
 }  // namespace godwit::simulation

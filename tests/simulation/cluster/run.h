@@ -10,6 +10,9 @@
 
 namespace godwit::simulation {
 
+// The seeds from this one on have Scenario::is_about_moves.
+inline constexpr std::uint64_t kFirstMoveSeed = 1'000'000'000'000;
+
 struct RunResult {
   std::vector<std::string> violations;
   std::map<std::string_view, std::uint64_t> counts;

@@ -22,5 +22,18 @@ TEST(RunTest, SeedDeterminesTheWholeTrace) {
   }
 }
 
+TEST(RunTest, ConnectionsMoveWithTheirLeasesAndLocksUnderFaults) {
+  std::map<std::string_view, std::uint64_t> counts;
+  for (std::uint64_t seed = kFirstMoveSeed; seed < kFirstMoveSeed + 60; ++seed) {
+    const RunResult result = RunSeed(seed);
+    EXPECT_EQ(result.violations, std::vector<std::string>()) << "seed=" << seed;
+    for (const auto& [name, count] : result.counts) counts[name] += count;
+  }
+  for (const char* name :
+       {"client.moved_connection", "handover.aborted", "handover.destination_lost"}) {
+    EXPECT_GT(counts[name], 0) << name;
+  }
+}
+
 }  // namespace
 }  // namespace godwit::simulation

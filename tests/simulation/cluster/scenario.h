@@ -22,6 +22,8 @@ inline std::string GetStoragePath(std::string_view share_path) {
 // paths that a large cluster reaches under load.
 struct Scenario {
   node::Options node_options;
+  // Caching clients at public addresses, frequent drains, and faults at the steps of those.
+  bool is_about_moves = false;
   bool has_kill_timer = true;
   // The agent reports success and leaves the node running, which then must grant nothing and
   // start no write. No fault then delays a write that has passed its lease check.

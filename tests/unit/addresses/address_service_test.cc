@@ -59,7 +59,9 @@ struct TestNode final : Backend, Clients {
     co_return;
   }
   bool IsPinned(const std::string& address) const override { return connections.contains(address); }
-  bool DrainAddress(const std::string& address) override { return !IsPinned(address); }
+  bool DrainAddress(const std::string& address, NodeId /*destination*/) override {
+    return !IsPinned(address);
+  }
   TcpConnections ListConnections(const std::string& address) const override {
     if (logon_connections.contains(address)) return logon_connections.at(address);
     return IsPinned(address) ? connections.at(address) : TcpConnections{};

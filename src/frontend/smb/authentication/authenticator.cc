@@ -1,6 +1,8 @@
 #include "frontend/smb/authentication/authenticator.h"
 
+#include "base/ids.h"
 #include "frontend/smb/wire/encoding.h"
+#include "godwit/proto/smb_connection.pb.h"
 #include "identity/constant_time.h"
 #include "identity/names.h"
 #include "platform/tls/random.h"
@@ -45,6 +47,23 @@ Task<Result<AuthenticationStep>> Authenticator::AcceptToken(std::string_view tok
   if (mechanism_ != Mechanism::kNtlm) co_return co_await VerifyTicket(std::move(request->token));
   if (!challenge_) co_return CreateChallenge(request->token, now);
   co_return co_await VerifyResponse(*request);
+}
+
+void Authenticator::ExportState(proto::smb::Authenticator& state) const {
+  state.set_mechanism_list(mechanism_list_);
+  state.set_mechanism(ToInteger(mechanism_));
+  state.set_has_responded(has_responded_);
+  if (!challenge_) return;
+  state.set_ntlm_negotiate_message(challenge_->negotiate_message);
+  state.set_ntlm_challenge_message(challenge_->challenge_message);
+}
+
+void Authenticator::ImportState(const proto::smb::Authenticator& state) {
+  mechanism_list_ = state.mechanism_list();
+  mechanism_ = static_cast<Mechanism>(state.mechanism());
+  has_responded_ = state.has_responded();
+  if (!state.ntlm_challenge_message().empty())
+    challenge_ = {state.ntlm_negotiate_message(), state.ntlm_challenge_message()};
 }
 
 Task<Result<AuthenticationStep>> Authenticator::VerifyTicket(std::string token) {

@@ -10,6 +10,10 @@
 #include "frontend/smb/authentication/spnego.h"
 #include "identity/logon_service.h"
 
+namespace godwit::proto::smb {
+class Authenticator;
+}  // namespace godwit::proto::smb
+
 namespace godwit::frontend::smb {
 
 struct AuthenticationStep {
@@ -28,6 +32,10 @@ class Authenticator {
 
   // Fails with kInvalidParameter or kLogonFailure. No call follows a failure or the last step.
   Task<Result<AuthenticationStep>> AcceptToken(std::string_view token, WallTime now);
+
+  // For a move of the connection between two steps.
+  void ExportState(proto::smb::Authenticator& state) const;
+  void ImportState(const proto::smb::Authenticator& state);
 
   // The user name that the client has sent, for the log.
   const std::string& GetClaimedName() const { return claimed_name_; }

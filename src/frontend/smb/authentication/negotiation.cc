@@ -5,6 +5,7 @@
 #include "frontend/smb/authentication/hashes.h"
 #include "frontend/smb/authentication/spnego.h"
 #include "frontend/smb/wire/status_codes.h"
+#include "godwit/proto/smb_connection.pb.h"
 #include "platform/tls/random.h"
 
 namespace godwit::frontend::smb {
@@ -94,7 +95,33 @@ void PreauthHash::AddMessage(std::string_view message) {
 Negotiation::Negotiation(const Options& options, bool offers_kerberos)
     : offers_kerberos_(offers_kerberos),
       security_mode_(kSigningEnabled | (options.requires_signing ? kSigningRequired : 0)),
-      has_leases_(options.has_leases) {}
+      has_leases_(options.has_leases),
+      server_guid_(GetServerGuid()) {}
+
+Negotiation::Negotiation(const proto::smb::Negotiation& state)
+    : offers_kerberos_(state.offers_kerberos()),
+      security_mode_(static_cast<std::uint16_t>(state.security_mode())),
+      has_leases_(state.has_leases()),
+      server_guid_(ReadStructure<Guid>(state.server_guid()).value()),
+      is_linux_client_(state.is_linux_client()),
+      dialect_(static_cast<Dialect>(state.dialect())),
+      signing_algorithm_(static_cast<SigningAlgorithm>(state.signing_algorithm())),
+      cipher_algorithm_(static_cast<CipherAlgorithm>(state.cipher_algorithm())),
+      request_(ReadStructure<NegotiateRequest>(state.request())),
+      preauth_hash_(state.preauth_hash()) {}
+
+void Negotiation::ExportState(proto::smb::Negotiation& state) const {
+  state.set_offers_kerberos(offers_kerberos_);
+  state.set_security_mode(security_mode_);
+  state.set_has_leases(has_leases_);
+  state.set_server_guid(std::string(GetBytes(server_guid_)));
+  state.set_is_linux_client(is_linux_client_);
+  state.set_dialect(ToInteger(dialect_));
+  state.set_signing_algorithm(ToInteger(signing_algorithm_));
+  state.set_cipher_algorithm(ToInteger(cipher_algorithm_));
+  if (request_) state.set_request(std::string(GetBytes(*request_)));
+  state.set_preauth_hash(preauth_hash_.GetValue());
+}
 
 Result<std::string> Negotiation::AcceptMultiProtocolRequest(std::string_view message,
                                                             WallTime now) {
@@ -193,7 +220,7 @@ std::string Negotiation::EncodeResponse(const ContextList& contexts, WallTime no
       .security_mode = security_mode_,
       .dialect = ToInteger(dialect_),
       .context_count = contexts.count,
-      .server_guid = GetServerGuid(),
+      .server_guid = server_guid_,
       .capabilities = GetCapabilities(),
       .max_transact_size = GetMaxPayloadSize(),
       .max_read_size = GetMaxPayloadSize(),
@@ -218,11 +245,12 @@ std::optional<std::string> Negotiation::ValidateRequest(std::string_view input) 
     return std::nullopt;
   }
   return std::string(GetBytes(
-      ValidationInfo{GetCapabilities(), GetServerGuid(), security_mode_, ToInteger(dialect_)}));
+      ValidationInfo{GetCapabilities(), server_guid_, security_mode_, ToInteger(dialect_)}));
 }
 
-SessionKeys Negotiation::DeriveSessionKeys(std::uint64_t session_id, const std::string& session_key,
-                                           const PreauthHash& preauth_hash) const {
+SessionKeys Negotiation::DeriveSessionKeys(std::uint64_t session_id, const KeyMaterial& material,
+                                           std::uint32_t move_count) const {
+  const std::string& session_key = material.session_key;
   constexpr std::size_t kShortKeySize = 16;
   // Kerberos can give a longer key, all of which only a cipher of 256 bits uses.
   const std::string short_key = session_key.substr(0, kShortKeySize);
@@ -232,17 +260,17 @@ SessionKeys Negotiation::DeriveSessionKeys(std::uint64_t session_id, const std::
                               std::string_view context_300, std::size_t size) {
     const std::string& key = size > kShortKeySize ? session_key : short_key;
     return dialect_ == Dialect::kSmb311
-               ? DeriveKey(key, AddTerminator(label_311), preauth_hash.GetValue(), size)
+               ? DeriveKey(key, AddTerminator(label_311), material.preauth_hash.GetValue(), size)
                : DeriveKey(key, AddTerminator(label_300), AddTerminator(context_300), size);
   };
   SessionKeys keys{MessageSigner(
       signing_algorithm_, derive_key("SMBSigningKey", "SMB2AESCMAC", "SmbSign", kShortKeySize))};
-  if (!CanEncrypt()) return keys;
+  if (!CanEncrypt() || !material.can_encrypt) return keys;
   const std::size_t size =
       cipher_algorithm_ >= CipherAlgorithm::kAes256Ccm ? 2 * kShortKeySize : kShortKeySize;
   keys.cipher.emplace(session_id, derive_key("SMBS2CCipherKey", "SMB2AESCCM", "ServerOut", size),
                       derive_key("SMBC2SCipherKey", "SMB2AESCCM", "ServerIn ", size),
-                      cipher_algorithm_);
+                      cipher_algorithm_, move_count);
   return keys;
 }
 

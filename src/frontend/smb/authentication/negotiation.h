@@ -9,11 +9,18 @@
 #include "frontend/smb/options.h"
 #include "frontend/smb/wire/message_protection.h"
 
+namespace godwit::proto::smb {
+class Negotiation;
+}  // namespace godwit::proto::smb
+
 namespace godwit::frontend::smb {
 
 // The running hash of the messages from which SMB 3.1.1 derives a session's keys.
 class PreauthHash {
  public:
+  PreauthHash() = default;
+  explicit PreauthHash(std::string value) : value_(std::move(value)) {}
+
   void AddMessage(std::string_view message);
   const std::string& GetValue() const { return value_; }
 
@@ -21,10 +28,20 @@ class PreauthHash {
   std::string value_ = std::string(64, '\0');
 };
 
+// What a session's keys are derived from.
+struct KeyMaterial {
+  std::string session_key;
+  PreauthHash preauth_hash;
+  bool can_encrypt = true;  // If the connection has a cipher.
+};
+
 // The dialect and algorithms of one connection (MS-SMB2 3.3.5.3 and 3.3.5.4).
 class Negotiation {
  public:
   explicit Negotiation(const Options& options, bool offers_kerberos = false);
+  // These two are for a move of the connection.
+  explicit Negotiation(const proto::smb::Negotiation& state);
+  void ExportState(proto::smb::Negotiation& state) const;
 
   bool IsComplete() const { return dialect_ != Dialect::kNone && dialect_ != Dialect::kWildcard; }
   Dialect GetDialect() const { return dialect_; }
@@ -51,9 +68,9 @@ class Negotiation {
   // request was altered in transit.
   std::optional<std::string> ValidateRequest(std::string_view input) const;
 
-  // MS-SMB2 3.3.5.5.3. `preauth_hash` is the session's.
-  SessionKeys DeriveSessionKeys(std::uint64_t session_id, const std::string& session_key,
-                                const PreauthHash& preauth_hash) const;
+  // MS-SMB2 3.3.5.5.3. Each `move_count` of the connection has its own nonces.
+  SessionKeys DeriveSessionKeys(std::uint64_t session_id, const KeyMaterial& material,
+                                std::uint32_t move_count) const;
 
  private:
   struct ContextList;
@@ -65,6 +82,7 @@ class Negotiation {
   bool offers_kerberos_;
   std::uint16_t security_mode_;
   bool has_leases_;
+  Guid server_guid_;
   bool is_linux_client_ = false;
   Dialect dialect_ = Dialect::kNone;
   SigningAlgorithm signing_algorithm_ = SigningAlgorithm::kHmacSha256;

@@ -85,8 +85,12 @@ Task<Status> ExecuteLock(Exchange& exchange, LockRequest request) {
   // An unlock follows the handle's earlier changes, and a later lock must not overtake it.
   co_await WaitForCopies(exchange, locking::MakeUnboundedRange(0));
   ServerContext& server = exchange.connection.GetServer();
-  while (server.sessions.GetDrainer().ShouldDelayLock(exchange.GetCoreSession(),
-                                                      *exchange.chain.handle_id)) {
+  const sessions::RequestId request_id{exchange.header.message_id.value()};
+  // Such a request has its queue position, and any cancellation, from another node.
+  const bool is_imported = exchange.GetCoreSession().GetLocks().HasImportedRequest(request_id);
+  if (is_imported) exchange.send_interim_response();
+  while (!is_imported && server.sessions.GetDrainer().ShouldDelayLock(exchange.GetCoreSession(),
+                                                                      *exchange.chain.handle_id)) {
     co_await SleepFor(server.environment.scheduler, kDrainPollInterval);
   }
   constexpr std::uint32_t kNonBlockingFlags =
@@ -95,12 +99,11 @@ Task<Status> ExecuteLock(Exchange& exchange, LockRequest request) {
   const bool is_blocking =
       elements.size() == 1 && (elements.front().flags & kNonBlockingFlags) == 0;
   const bool is_cancelled =
-      is_blocking && exchange.connection.IsCancelled(exchange.header.message_id);
+      is_blocking && !is_imported && exchange.connection.IsCancelled(exchange.header.message_id);
   if (is_cancelled) {
     elements.front().flags |= files::LockElement::kFailImmediately;
   } else if (is_blocking) {
-    wait_options = {.request_id = sessions::RequestId{exchange.header.message_id.value()},
-                    .on_queued = exchange.send_interim_response};
+    wait_options = {.request_id = request_id, .on_queued = exchange.send_interim_response};
   }
   const auto version = co_await exchange.GetCoreSession().GetLocks().ChangeLocks(
       *exchange.chain.handle_id, {elements.data(), elements.size()}, std::move(wait_options),

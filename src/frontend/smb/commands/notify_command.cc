@@ -7,7 +7,7 @@
 
 namespace godwit::frontend::smb {
 
-// What a handle keeps from its first CHANGE_NOTIFY, whose filter applies to the later ones too.
+// What a handle keeps from its first CHANGE_NOTIFY on this node.
 struct WatchState {
   WatchState(std::shared_ptr<files::DirectoryWatch> directory_watch, const Exchange& exchange)
       : watch(std::move(directory_watch)),
@@ -56,13 +56,15 @@ Task<Result<std::shared_ptr<files::DirectoryWatch>>> AcquireWatch(Exchange& exch
   if (known == nullptr) co_return Fail(Status::kInvalidParameter);  // The handle is a pipe.
   if (known->watch) co_return known->watch->watch;
 
-  const files::WatchOptions options{notification::ToFilter(request.filter),
-                                    (request.flags & kWatchTree) != 0};
+  const files::WatchOptions options = known->watch_options.value_or(files::WatchOptions{
+      notification::ToFilter(request.filter), (request.flags & kWatchTree) != 0});
   auto watch = co_await exchange.CallOnHandle(&files::FileService::WatchDirectory, options);
   if (!watch) co_return watch;
   OpenState* const open = exchange.FindOpen();
   if (open == nullptr) co_return Fail(Status::kFileClosed);
   if (!open->watch) {
+    // The handle's previous node can have missed changes.
+    if (std::exchange(open->watch_options, options)) (*watch)->OverflowOnceActive();
     open->watch = std::make_shared<WatchState>(*std::move(watch), exchange);
     open->watch->charge.Adjust(sessions::Resource::kMemoryBytes, kWatchBytes);
   }

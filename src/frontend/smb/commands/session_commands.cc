@@ -63,11 +63,9 @@ Task<Status> EstablishSession(Exchange& exchange, const SessionSetupRequest& req
   // A guest's key is no secret. But if the server requires signing, Linux verifies it for a guest
   // too.
   if (!step.session_key.empty()) {
-    SessionKeys keys =
-        negotiation.DeriveSessionKeys(session.id, step.session_key, session.preauth_hash);
     // As on Windows, a connection needs a user before a guest can encrypt on it.
-    if (is_guest && !connection.HasAuthenticated()) keys.cipher.reset();
-    connection.AddKeys(session, std::move(keys));
+    connection.AddKeys(session, {step.session_key, session.preauth_hash,
+                                 /*can_encrypt=*/!is_guest || connection.HasAuthenticated()});
   }
   if (!is_guest) {
     session.requires_encryption =

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bitset>
 #include <cstdint>
+#include <vector>
 
 namespace godwit::frontend::smb {
 
@@ -11,6 +12,22 @@ namespace godwit::frontend::smb {
 class CreditWindow {
  public:
   static constexpr std::uint64_t kMaxSize = 8192;
+
+  CreditWindow() = default;
+  CreditWindow(std::uint64_t first_unused_id, std::uint64_t end_id)
+      : begin_(first_unused_id), end_(end_id) {}
+
+  std::uint64_t GetFirstUnusedId() const { return begin_; }
+  std::uint64_t GetEndId() const { return end_; }
+  // Returns those after the first unused ID.
+  std::vector<std::uint64_t> ListUsedIds() const {
+    std::vector<std::uint64_t> ids;
+    const std::size_t count = used_ids_.count();
+    for (std::uint64_t id = begin_; ids.size() < count; ++id) {
+      if (used_ids_[id % kMaxSize]) ids.push_back(id);
+    }
+    return ids;
+  }
 
   // Returns false, and changes nothing, unless all `count` IDs are granted and unused.
   bool ConsumeIds(std::uint64_t first_id, std::uint64_t count) {

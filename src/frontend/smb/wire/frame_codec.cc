@@ -3,13 +3,11 @@
 #include <utility>
 
 namespace godwit::frontend::smb {
-namespace {
 
-// Fills `frame.requests`. The error is the cause of a reset.
-Result<void, std::string_view> SplitRequests(RequestFrame& frame) {
+Result<void, std::string_view> RequestFrame::SplitRequests() {
   std::size_t credit_charge = 0;
   for (std::size_t offset = 0;;) {
-    const std::string_view remainder = GetBytes(frame.bytes).substr(offset);
+    const std::string_view remainder = GetBytes(bytes).substr(offset);
     const auto header = ReadStructure<Header>(remainder);
     if (!header || header->protocol_id != Header::kProtocolId ||
         header->structure_size != sizeof(Header) || header->HasFlag(Header::kResponse)) {
@@ -20,19 +18,17 @@ Result<void, std::string_view> SplitRequests(RequestFrame& frame) {
     if (!is_last && (size < sizeof(Header) || size > remainder.size() || size % 8 != 0)) {
       return Fail("NextCommand is unaligned or out of range");
     }
-    frame.requests.push_back({*header, offset, size});
+    requests.push_back({*header, offset, size});
     credit_charge += header->GetCreditCharge();
     if (header->GetCommand() == Command::kCancel) {
-      if (size != frame.bytes.size()) return Fail("CANCEL is part of a compound");
-    } else if (credit_charge > RequestFrame::kMaxCompoundCharge) {
+      if (size != bytes.size()) return Fail("CANCEL is part of a compound");
+    } else if (credit_charge > kMaxCompoundCharge) {
       return Fail("the frame's CreditCharge exceeds 128");
     }
     if (is_last) return {};
     offset += size;
   }
 }
-
-}  // namespace
 
 void FrameCodec::AddKeys(std::uint64_t session_id, SessionKeys keys) {
   keys_.emplace(session_id, std::move(keys));
@@ -65,7 +61,7 @@ Result<void, std::string_view> FrameCodec::DecodeRequests(std::string_view paylo
   } else if (!DecryptFrame(payload, frame)) {
     return Fail("an encrypted frame is not authentic");
   }
-  if (const auto split = SplitRequests(frame); !split) return split;
+  if (const auto split = frame.SplitRequests(); !split) return split;
   if (frame.encrypting_session_id == 0) VerifySignatures(frame);
   return {};
 }

@@ -31,8 +31,11 @@ struct RequestFrame {
     return GetBytes(bytes).substr(request.offset, request.size);
   }
 
+  // Fills `requests`. The error is the cause of a reset.
+  Result<void, std::string_view> SplitRequests();
+
   Buffer bytes;
-  boost::container::small_vector<Request, 1> requests;  // At least one.
+  boost::container::small_vector<Request, 1> requests;  // Empty for an SMB1 message.
   std::uint64_t encrypting_session_id = 0;              // Zero if the frame was not encrypted.
 };
 

@@ -80,13 +80,15 @@ Signature MessageSigner::ComputeSignature(std::string_view message) {
 }
 
 MessageCipher::MessageCipher(std::uint64_t session_id, std::string_view encryption_key,
-                             std::string_view decryption_key, CipherAlgorithm algorithm)
+                             std::string_view decryption_key, CipherAlgorithm algorithm,
+                             std::uint32_t nonce_prefix)
     : session_id_(session_id),
+      nonce_prefix_(nonce_prefix),
       encryption_(CreateAead(algorithm, encryption_key)),
       decryption_(CreateAead(algorithm, decryption_key)) {}
 
 void MessageCipher::EncryptFrame(std::string_view plaintext, char* frame) {
-  TransformHeader header{.nonce = {++last_nonce_, 0},
+  TransformHeader header{.nonce = {++last_nonce_, nonce_prefix_},
                          .message_size = ToLe32(plaintext.size()),
                          .session_id = session_id_};
   encryption_->Encrypt(GetNonce(header), GetAssociatedData(header), plaintext,

@@ -42,9 +42,11 @@ class MessageSigner {
 // A `frame` is a TransformHeader and the ciphertext.
 class MessageCipher {
  public:
+  // Ciphers with one key need different values of `nonce_prefix`, below 2^24.
   MessageCipher(std::uint64_t session_id, std::string_view encryption_key,
                 std::string_view decryption_key,
-                CipherAlgorithm algorithm = CipherAlgorithm::kAes128Gcm);
+                CipherAlgorithm algorithm = CipherAlgorithm::kAes128Gcm,
+                std::uint32_t nonce_prefix = 0);
 
   // Writes sizeof(TransformHeader) + plaintext.size() bytes.
   void EncryptFrame(std::string_view plaintext, char* frame);
@@ -53,6 +55,7 @@ class MessageCipher {
 
  private:
   std::uint64_t session_id_;
+  std::uint32_t nonce_prefix_;
   std::uint64_t last_nonce_ = 0;
   std::unique_ptr<platform::Aead> encryption_;
   std::unique_ptr<platform::Aead> decryption_;

@@ -1,6 +1,5 @@
 #include "frontend/smb/wire/transport.h"
 
-#include <string>
 #include <utility>
 
 namespace godwit::frontend::smb {
@@ -8,11 +7,10 @@ namespace {
 
 // Runs on the I/O loop. Only the returned callback uses `handler`.
 Callback DecodeFrame(FrameCodec& codec, std::string_view payload, Transport::Handler& handler) {
-  if (payload.starts_with("\xFFSMB")) {
-    return [&handler, message = std::string(payload)] { handler.HandleSmb1Message(message); };
-  }
   auto frame = std::make_unique_for_overwrite<RequestFrame>();
-  if (const auto decoded = codec.DecodeRequests(payload, *frame); !decoded) {
+  if (payload.starts_with("\xFFSMB")) {
+    frame->bytes.append(payload);
+  } else if (const auto decoded = codec.DecodeRequests(payload, *frame); !decoded) {
     return [&handler, cause = decoded.error()] { handler.HandleClosed(cause); };
   }
   return
@@ -21,9 +19,9 @@ Callback DecodeFrame(FrameCodec& codec, std::string_view payload, Transport::Han
 
 }  // namespace
 
-Transport::Transport(SocketFactory create_socket, Handler& handler) : handler_(handler) {
-  auto codec = std::make_unique<FrameCodec>();
-  codec_ = codec.get();
+Transport::Transport(SocketFactory create_socket, std::unique_ptr<FrameCodec> codec,
+                     Handler& handler)
+    : handler_(handler), codec_(codec.get()) {
   socket_ =
       create_socket([codec = std::move(codec), &handler](
                         std::string_view payload) { return DecodeFrame(*codec, payload, handler); },

@@ -23,7 +23,6 @@ class Transport final : private platform::ClientSocket::Handler {
 
     // The frame may have been decoded with keys that RemoveKeys has removed since.
     virtual void HandleRequests(std::unique_ptr<RequestFrame> frame) = 0;
-    virtual void HandleSmb1Message(std::string_view message) = 0;
     // The socket's buffers have grown or drained.
     virtual void HandleBufferChange() = 0;
     // Must destroy the transport. `protocol_error` is empty unless the client has violated the
@@ -31,7 +30,7 @@ class Transport final : private platform::ClientSocket::Handler {
     virtual void HandleClosed(std::string_view protocol_error) = 0;
   };
 
-  Transport(SocketFactory create_socket, Handler& handler);
+  Transport(SocketFactory create_socket, std::unique_ptr<FrameCodec> codec, Handler& handler);
 
   // For addresses and flow control; frames are sent with SendResponses.
   platform::ClientSocket& GetSocket() { return *socket_; }

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cluster_log/view.h"
 #include "effects/environment.h"
@@ -15,6 +16,7 @@
 namespace godwit::handover {
 
 using Message = proto::handover::HandoverMessage;
+using SessionList = std::vector<sessions::SessionPointer>;
 
 // Each node's fixed host:port for native clients. A node's announcement replaces the configured
 // one.

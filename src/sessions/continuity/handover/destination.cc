@@ -16,21 +16,31 @@ void Destination::HandleView() {
 
 void Destination::HandleMessage(NodeId sender, const Message& message) {
   if (message.has_session()) {
-    std::shared_ptr<Transfer>& transfer = transfers_[sender];
-    if (!transfer) transfer = std::make_shared<Transfer>(Transfer{.id = message.transfer_id()});
-    transfer->received_sessions[message.session().id()].MergeFrom(message.session());
+    Transfer& transfer = FindOrCreateTransfer(sender, message.transfer_id());
+    transfer.received_sessions[message.session().id()].MergeFrom(message.session());
   } else if (message.has_prepare()) {
+    FindOrCreateTransfer(sender, message.transfer_id());  // An address can have no session.
     tasks_.Spawn(PrepareTransfer(sender));
   } else if (message.has_commit()) {
     const std::shared_ptr<Transfer> transfer = transfers_.at(sender);
     tasks_.Spawn(AnswerCommit(sender, transfer, ImportSessions(*transfer, message.commit())));
   } else if (message.has_adopt()) {
-    AdoptSessions(sender);
+    tasks_.Spawn(AdoptSessions(sender));
+  } else if (message.has_connection()) {
+    transfers_.at(sender)->connections->AddConnection(message.connection());
+  } else if (message.release().has_leases()) {
+    tasks_.Spawn(ReceiveConnections(sender, message.release()));
   } else if (message.has_removed_names()) {
     context_.transfer.GetTunnelCache().ImportNames(message.removed_names());
   } else if (message.has_release() || message.has_abort()) {
     EndTransfer(sender);
   }
+}
+
+Destination::Transfer& Destination::FindOrCreateTransfer(NodeId source, std::uint64_t id) {
+  std::shared_ptr<Transfer>& transfer = transfers_[source];
+  if (!transfer) transfer = std::make_shared<Transfer>(Transfer{.id = id});
+  return *transfer;
 }
 
 Task<> Destination::PrepareTransfer(NodeId source) {
@@ -68,6 +78,10 @@ bool Destination::ImportSessions(Transfer& transfer, const Message::Commit& comm
     transfer.imported_sessions.push_back(
         context_.transfer.ImportSession(transfer.prepared_sessions.at(update.id()), update));
   }
+  if (!commit.address().empty()) {
+    transfer.connections = std::make_unique<ConnectionImport>(
+        sessions_, context_.records.GetLockService().GetLeases(), holder_, commit);
+  }
   transfer.prepared_sessions.clear();
   context_.counters.Increment("handover.imported");
   return true;
@@ -83,47 +97,62 @@ Task<> Destination::AnswerCommit(NodeId source, std::shared_ptr<Transfer> transf
   context_.SendMessage(source, transfer->id, std::move(response));
 }
 
-void Destination::AdoptSessions(NodeId source) {
+Task<> Destination::AdoptSessions(NodeId source) {
   const std::shared_ptr<Transfer> transfer = transfers_.at(source);
-  const std::vector<sessions::SessionPointer> sessions = transfer->imported_sessions;
-  transfer->adopting_count = sessions.size();
-  Message announcement;
-  for (const sessions::SessionPointer& session : sessions) {
-    announcement.mutable_moved_sessions()->add_ids(ToInteger(session->GetId()));
+  transfer->phase = Phase::kAdopting;
+  const SessionList sessions = transfer->imported_sessions;
+  if (transfer->connections) {
+    co_await transfer->connections->AdoptLeases();
+  } else {
+    Message announcement;
+    for (const sessions::SessionPointer& session : sessions)
+      announcement.mutable_moved_sessions()->add_ids(ToInteger(session->GetId()));
+    context_.BroadcastMessage(announcement);
   }
-  context_.BroadcastMessage(announcement);
-  for (const sessions::SessionPointer& session : sessions) {
-    tasks_.Spawn(AdoptSession(source, transfer, session));
-  }
-}
-
-Task<> Destination::AdoptSession(NodeId source, std::shared_ptr<Transfer> transfer,
-                                 sessions::SessionPointer session) {
-  if (!co_await context_.transfer.AdoptSession(session)) {
+  std::vector<Task<bool>> adoptions;
+  for (const sessions::SessionPointer& session : sessions)
+    adoptions.push_back(context_.transfer.AdoptSession(session));
+  const auto results = co_await RunConcurrently(context_.scheduler, std::move(adoptions));
+  for (std::size_t index = 0; index < sessions.size(); ++index) {
+    if (results[index]) continue;
     context_.counters.Increment("handover.adoption_failed");
-    context_.transfer.DiscardSession(*session, /*new_server_address=*/"");
-    std::erase(transfer->imported_sessions, session);
+    context_.transfer.DiscardSession(*sessions[index], /*new_server_address=*/"");
+    std::erase(transfer->imported_sessions, sessions[index]);
+    transfer->has_lost_session = true;
   }
-  if (--*transfer->adopting_count == 0) FinishAdoption(source, *transfer);
+  transfer->phase = Phase::kAdopted;
+  if (transfer->is_released) co_return SettleSessions(*transfer);
+  Message response;
+  Message::Adopted& adopted = *response.mutable_adopted();
+  if (transfer->connections) transfer->connections->DescribeAdoption(adopted);
+  context_.SendMessage(source, transfer->id, std::move(response));
+  context_.counters.Increment("handover.adopted");
 }
 
-void Destination::FinishAdoption(NodeId source, Transfer& transfer) {
-  if (transfer.is_released) {
-    for (const sessions::SessionPointer& session : transfer.imported_sessions) {
-      context_.transfer.StartSession(*session);
-    }
-    return;
-  }
+Task<> Destination::ReceiveConnections(NodeId source, const Message::Release& release) {
+  const std::shared_ptr<Transfer> transfer = std::move(transfers_.extract(source).mapped());
+  ConnectionImport& connections = *transfer->connections;
+  if (!transfer->has_lost_session) connections.RestoreConnections(release);
   Message response;
-  response.mutable_adopted();
-  context_.SendMessage(source, transfer.id, std::move(response));
-  context_.counters.Increment("handover.adopted");
+  response.mutable_connected();
+  context_.SendMessage(source, transfer->id, std::move(response));
+  if (transfer->has_lost_session) co_return SettleSessions(*transfer);
+  const auto position = awaited_addresses_.insert(connections.GetAddress());
+  co_await connections.StartSessions(transfer->imported_sessions);
+  awaited_addresses_.erase(position);
+}
+
+bool Destination::IsImporting(const std::string& address) const {
+  return awaited_addresses_.contains(address) ||
+         std::ranges::any_of(transfers_, [&](const auto& entry) {
+           return entry.second->connections && entry.second->connections->GetAddress() == address;
+         });
 }
 
 std::set<sessions::SessionId> Destination::ListUnyieldedSessions() const {
   std::set<sessions::SessionId> ids;
   for (const auto& [source, transfer] : transfers_) {
-    if (transfer->adopting_count) continue;
+    if (transfer->phase != Phase::kImporting) continue;
     for (const auto& session : transfer->imported_sessions) ids.insert(session->GetId());
   }
   return ids;
@@ -132,10 +161,17 @@ std::set<sessions::SessionId> Destination::ListUnyieldedSessions() const {
 void Destination::EndTransfer(NodeId source) {
   const std::shared_ptr<Transfer> transfer = std::move(transfers_.extract(source).mapped());
   transfer->is_released = true;
-  if (transfer->adopting_count == 0U) return FinishAdoption(source, *transfer);
-  if (transfer->adopting_count) return;
-  for (const sessions::SessionPointer& session : transfer->imported_sessions) {
-    context_.transfer.DiscardSession(*session, /*new_server_address=*/"");
+  if (transfer->phase != Phase::kAdopting) SettleSessions(*transfer);
+}
+
+// Without their connections, sessions lack the last breaks of their leases. They end as in a crash.
+void Destination::SettleSessions(const Transfer& transfer) {
+  for (const sessions::SessionPointer& session : transfer.imported_sessions) {
+    if (transfer.phase == Phase::kAdopted && !transfer.connections) {
+      context_.transfer.StartSession(*session);
+    } else {
+      context_.transfer.DiscardSession(*session, /*new_server_address=*/"");
+    }
   }
 }
 

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "sessions/continuity/handover/connection_import.h"
 #include "sessions/continuity/handover/context.h"
 
 namespace godwit::handover {
@@ -13,38 +14,52 @@ namespace godwit::handover {
 // The receiving side of transfers; see Source.
 class Destination {
  public:
-  explicit Destination(Context& context) : context_(context) {}
+  Destination(Context& context, sessions::SessionManager& sessions, addresses::Holder& holder)
+      : context_(context), sessions_(sessions), holder_(holder) {}
 
   void HandleView();
   void HandleMessage(NodeId sender, const Message& message);
   // For a node that will exit once it has no session.
   void RefuseImports() { is_refusing_ = true; }
+  bool AcceptsConnections() const {
+    return !is_refusing_ && sessions_.GetMovableConnections() != nullptr;
+  }
+  // Returns true from the import of the address's sessions to their start.
+  bool IsImporting(const std::string& address) const;
 
   // Returns the imported sessions that their source may still continue.
   std::set<sessions::SessionId> ListUnyieldedSessions() const;
 
  private:
+  // The source's yield ends the first.
+  enum class Phase : std::uint8_t { kImporting, kAdopting, kAdopted };
+
   struct Transfer {
     std::uint64_t id = 0;
     std::map<std::uint64_t, proto::handover::Session> received_sessions;
     std::map<std::uint64_t, sessions::SessionCopy> prepared_sessions;
     std::vector<sessions::SessionPointer> imported_sessions;
-    std::optional<std::size_t> adopting_count;  // Of sessions. Absent until the source yields them.
-    bool is_released = false;                   // The source has discarded them, or is dead.
+    std::unique_ptr<ConnectionImport> connections;  // If the sessions move with those.
+    Phase phase = Phase::kImporting;
+    bool has_lost_session = false;  // The source has been declared dead before its adoption.
+    bool is_released = false;       // The source has discarded them, or is dead.
   };
 
+  Transfer& FindOrCreateTransfer(NodeId source, std::uint64_t id);
   Task<> PrepareTransfer(NodeId source);
   // Imports all sessions or none.
   bool ImportSessions(Transfer& transfer, const Message::Commit& commit);
   Task<> AnswerCommit(NodeId source, std::shared_ptr<Transfer> transfer, bool is_imported);
-  void AdoptSessions(NodeId source);
-  Task<> AdoptSession(NodeId source, std::shared_ptr<Transfer> transfer,
-                      sessions::SessionPointer session);
-  void FinishAdoption(NodeId source, Transfer& transfer);
-  // Starts the sessions if the source has yielded them, and discards them otherwise.
+  Task<> AdoptSessions(NodeId source);
+  Task<> ReceiveConnections(NodeId source, const Message::Release& release);
   void EndTransfer(NodeId source);
+  // Starts the sessions if the source has yielded them, and discards them otherwise.
+  void SettleSessions(const Transfer& transfer);
 
   Context& context_;
+  sessions::SessionManager& sessions_;
+  addresses::Holder& holder_;
+  std::multiset<std::string> awaited_addresses_;  // Of the restored connections.
   bool is_refusing_ = false;
   std::map<NodeId, std::shared_ptr<Transfer>> transfers_;  // By source.
   TaskScope tasks_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "cluster_log/stop_mode.h"
-#include "files/descriptors/cached_descriptor.h"
 #include "files/handles/handle.h"
 
 namespace godwit::handover {
@@ -54,8 +53,7 @@ std::uint64_t GetLatestTransferId(const Refusals* refusals) {
 bool IsBusy(Session& session) {
   return session.GetRequestWindow().HasSlowRequests() || session.GetLocks().HasUndecidedRequest() ||
          std::ranges::any_of(session.GetHandles().ListIds(), [&](sessions::HandleId id) {
-           const auto& descriptor = session.GetHandles().Find(id)->cached_descriptor;
-           return descriptor && descriptor->is_syncing;
+           return sessions::SessionTransfer::IsSyncing(session, id);
          });
 }
 
@@ -88,25 +86,16 @@ HandoverService::HandoverService(Dependencies dependencies, ClientAddresses clie
                std::ref(dependencies_.renew_lease)},
       placement_(context_, dependencies_.addresses),
       source_(context_),
-      destination_(context_),
+      destination_(context_, dependencies_.sessions, dependencies_.addresses.GetHolder()),
       root_checker_(context_),
+      locator_(context_, dependencies_.sessions, source_, destination_),
+      address_mover_(dependencies_.sessions, dependencies_.records.GetLockService().GetLeases(),
+                     dependencies_.addresses.GetHolder(), placement_, source_, destination_),
       poll_timer_(context_.scheduler) {}
 
 void HandoverService::HandleView(const cluster_log::View& view) {
   if (!std::ranges::includes(context_.view.members, view.members)) {
     join_start_time_ = context_.scheduler.GetTime();
-  }
-  bool has_death = false;
-  for (const auto* nodes : {&context_.view.members, &context_.view.evicted}) {
-    for (const Member node : *nodes) {
-      if (!view.HasMember(node) && std::ranges::count(view.evicted, node) == 0) {
-        has_death = true;
-        EraseMovedSessions(node.id);
-        announced_nodes_.erase(node.id);
-        std::erase_if(yielded_sessions_,
-                      [&](const auto& entry) { return entry.second == node.id; });
-      }
-    }
   }
   const cluster_log::View previous_view = std::exchange(context_.view, view);
   is_cluster_stop_ |= is_stopping_ && std::ranges::all_of(view.members, [&view](Member member) {
@@ -116,9 +105,7 @@ void HandoverService::HandleView(const cluster_log::View& view) {
   placement_.HandleView();
   destination_.HandleView();
   source_.HandleView();
-  AnnounceMovedSessions(has_death);
-  RelayAnnouncements();
-  AnnounceClientAddress(previous_view);
+  locator_.HandleView(previous_view);
   // The SMB clients of a node that has restarted return to it.
   for (const Member member : view.members) {
     if (member != context_.self && !previous_view.HasMember(member))
@@ -141,91 +128,16 @@ void HandoverService::HandleThaw() {
 }
 
 void HandoverService::HandleMessage(NodeId sender, const Message& message) {
-  if (message.has_moved_sessions()) {
-    // A node repeats its announcements in each view. A resume can precede the repetition, so only
-    // that replaces the earlier ones.
-    const Generation generation{message.generation()};
-    if (std::exchange(announcement_generations_[sender], generation) != generation) {
-      EraseMovedSessions(sender);
-    }
-    for (const std::uint64_t id : message.moved_sessions().ids()) {
-      moved_sessions_[sessions::SessionId{id}] = sender;
-      yielded_sessions_.erase(sessions::SessionId{id});
-    }
-  } else if (message.has_yielded_sessions()) {
-    const auto destination = static_cast<NodeId>(message.yielded_sessions().destination_id());
-    if (!context_.IsLive(destination)) return;
-    if (message.yielded_sessions().is_complete() &&
-        (!context_.buckets.IsEvicted(destination) || !announced_nodes_.insert(destination).second))
-      return;
-    for (const std::uint64_t id : message.yielded_sessions().ids()) {
-      yielded_sessions_[sessions::SessionId{id}] = destination;
-    }
+  if (message.has_moved_sessions() || message.has_yielded_sessions() ||
+      message.has_client_address()) {
+    locator_.HandleMessage(sender, message);
   } else if (message.has_probe()) {
-    root_checker_.HandleProbe(sender, message);
-  } else if (message.has_client_address()) {
-    context_.client_addresses[sender] = message.client_address();
-    announced_nodes_.insert(sender);
+    root_checker_.HandleProbe(sender, message, destination_.AcceptsConnections());
   } else if (message.has_probe_answer() || message.has_prepared() || message.has_is_imported() ||
-             message.has_adopted()) {
+             message.has_adopted() || message.has_connected()) {
     source_.HandleMessage(sender, message);
   } else {
     destination_.HandleMessage(sender, message);
-  }
-}
-
-// A node that has not restarted since can have an earlier address of this one.
-void HandoverService::AnnounceClientAddress(const cluster_log::View& previous_view) {
-  Message message;
-  message.set_client_address(context_.GetClientAddress(context_.self.id));
-  for (const Member member : context_.view.members) {
-    const bool is_new = !previous_view.HasMember(member) || !previous_view.HasMember(context_.self);
-    if (member != context_.self && is_new) {
-      context_.SendMessage(member.id, /*transfer_id=*/0, message);
-    }
-  }
-}
-
-// The announcement precedes this node's report, so every member has it before its recovery ends.
-void HandoverService::AnnounceMovedSessions(bool has_death) {
-  // A moving session is its source's until the yield, and then its destination's. An announcement
-  // by the other node could arrive last, and would send the client to a node without the session.
-  std::set<sessions::SessionId> foreign_ids = destination_.ListUnyieldedSessions();
-  for (auto& [destination, ids] : source_.ListYieldedSessions()) {
-    Message yield;
-    yield.mutable_yielded_sessions()->set_destination_id(ToInteger(destination));
-    for (const sessions::SessionId id : ids)
-      yield.mutable_yielded_sessions()->add_ids(ToInteger(id));
-    context_.BroadcastMessage(yield);
-    foreign_ids.merge(ids);
-  }
-  Message message;
-  dependencies_.sessions.VisitSessions([&](const Session& session) {
-    if (!session.IsMoveUnconfirmed() || foreign_ids.contains(session.GetId())) return;
-    message.mutable_moved_sessions()->add_ids(ToInteger(session.GetId()));
-  });
-  // An empty announcement withdraws the earlier ones. A member that lacks the dead node's would
-  // otherwise keep redirecting to this node for a session that has moved on to that one.
-  if (has_death) message.mutable_moved_sessions();
-  if (message.has_moved_sessions()) context_.BroadcastMessage(message);
-}
-
-// A member that has joined beside an evicted node cannot get that node's announcement from it.
-void HandoverService::RelayAnnouncements() {
-  for (const Member node : context_.view.evicted) {
-    if (!announced_nodes_.contains(node.id)) continue;
-    Message message;
-    Message::YieldedSessions& relay = *message.mutable_yielded_sessions();
-    relay.set_destination_id(ToInteger(node.id));
-    relay.set_is_complete(true);
-    const auto add_ids = [&](const auto& hosts) {
-      for (const auto& [id, host] : hosts) {
-        if (host == node.id) relay.add_ids(ToInteger(id));
-      }
-    };
-    add_ids(moved_sessions_);
-    add_ids(yielded_sessions_);
-    context_.BroadcastMessage(message);
   }
 }
 
@@ -266,11 +178,13 @@ Task<> HandoverService::EnforceStopTimeout() {
 
 bool HandoverService::IsPinned(const std::string& address) const {
   const bool is_leaving = placement_.IsLeaving(address);
-  bool is_pinned = (!IsForced() && dependencies_.sessions.HasPendingLogoff(address)) ||
+  const bool can_move = address_mover_.CanMove(address);
+  bool is_pinned = address_mover_.IsMoving(address) ||
+                   (!can_move && !IsForced() && dependencies_.sessions.HasPendingLogoff(address)) ||
                    dependencies_.sessions.GetDrainer().HasClosingConnection(address);
   dependencies_.sessions.VisitSessions([&](const Session& session) {
     const sessions::Attachment& attachment = session.GetAttachment();
-    is_pinned = is_pinned || ((is_leaving || !attachment.is_transferable) &&
+    is_pinned = is_pinned || ((is_leaving || (!attachment.is_transferable && !can_move)) &&
                               sessions::GetHost(attachment.server_address) == address &&
                               !MustYieldAddress(session));
   });
@@ -279,6 +193,7 @@ bool HandoverService::IsPinned(const std::string& address) const {
 
 bool HandoverService::IsPinnedBySmb(const std::string& host) const {
   if (!dependencies_.addresses.GetHomeNodes().contains(host)) return false;
+  if (address_mover_.CanMove(host)) return true;
   bool is_pinned = false;
   dependencies_.sessions.VisitSessions([&](const Session& session) {
     const sessions::Attachment& attachment = session.GetAttachment();
@@ -291,15 +206,16 @@ bool HandoverService::IsPinnedBySmb(const std::string& host) const {
 // The disconnected SMB clients need their address within their handles' grace period.
 bool HandoverService::MustYieldAddress(const Session& session) const {
   const sessions::Attachment& attachment = session.GetAttachment();
-  return IsForced() &&
+  return IsForced() && (attachment.is_transferable || attachment.link == nullptr) &&
          disconnected_addresses_.contains(sessions::GetHost(attachment.server_address)) &&
          (attachment.link == nullptr || source_.HasEvictedDestination(session) ||
           source_.GetFailureCount(session) > kMaxPinningFailureCount);
 }
 
-bool HandoverService::DrainAddress(const std::string& address) {
+bool HandoverService::DrainAddress(const std::string& address, NodeId destination) {
   if (IsPinned(address)) return false;
   placement_.MarkLeaving(address);
+  address_mover_.SetDestination(address, destination);
   poll_timer_.Expire();
   if (IsPinned(address)) return false;
   placement_.ClearLeaving(address);
@@ -323,23 +239,6 @@ std::optional<NodeId> HandoverService::FindRedirectTarget(std::string_view serve
   if (target || !dependencies_.addresses.IsElsewhere(sessions::GetHost(server_address)))
     return target;
   return placement_.SelectServingPeer(hash);
-}
-
-void HandoverService::EraseMovedSessions(NodeId host) {
-  erase_if(moved_sessions_, [host](const auto& entry) { return entry.second == host; });
-}
-
-std::optional<NodeId> HandoverService::FindMovedSession(sessions::SessionId id) const {
-  const auto entry = moved_sessions_.find(id);
-  if (entry != moved_sessions_.end()) return entry->second;
-  if (yielded_sessions_.contains(id)) return yielded_sessions_.at(id);
-  // A node that joined beside a silent one lacks its announcement, so any session may be there.
-  for (const auto* nodes : {&context_.view.members, &context_.view.evicted}) {
-    for (const Member node : *nodes) {
-      if (node != context_.self && !announced_nodes_.contains(node.id)) return node.id;
-    }
-  }
-  return std::nullopt;
 }
 
 std::string HandoverService::GetClientAddress(NodeId node) const {
@@ -366,8 +265,10 @@ Task<> HandoverService::RunMoves() {
     if (context_.buckets.IsFenceLate()) ScheduleFailback();  // No thaw precedes the fence.
     RequestOwnMode();
     // The failures of a refused failback would put its session behind every busy one.
-    if (std::exchange(was_serving, placement_.IsServing()) != placement_.IsServing())
+    if (std::exchange(was_serving, placement_.IsServing()) != placement_.IsServing()) {
       source_.ClearFailures();
+      address_mover_.ClearFailures();
+    }
     sessions::SessionDrainer& drainer = dependencies_.sessions.GetDrainer();
     // A stopping node that serves has no successor, so its exit ends all of its handles.
     const bool is_last_stop = placement_.IsServing() && IsStopInView();
@@ -388,7 +289,12 @@ Task<> HandoverService::RunMoves() {
     } else {
       force_start_time_ = force_start_time_.value_or(context_.scheduler.GetTime());
     }
-    const bool is_preparing = IsForced() && !drainer.PrepareDisconnections(CanReleaseLocks());
+    // Only the sessions that cannot move with their connections are disconnected.
+    const std::vector<std::string> awaited_addresses =
+        IsForced() ? address_mover_.AwaitMoves() : std::vector<std::string>();
+    disconnected_addresses_.insert(awaited_addresses.begin(), awaited_addresses.end());
+    const bool is_preparing = IsForced() && (!awaited_addresses.empty() ||
+                                             !drainer.PrepareDisconnections(CanReleaseLocks()));
     if (IsForced() && !is_preparing) {
       for (const SessionPointer& session : drainer.DisconnectSessions()) {
         disconnected_addresses_.insert(sessions::GetHost(session->GetAttachment().server_address));
@@ -406,9 +312,16 @@ Task<> HandoverService::RunMoves() {
     }
     auto [moves, has_busy_session] = PlanMoves();
     is_idle = ReportProgress(!moves.empty() || has_busy_session);
+    const bool is_early = placement_.IsServing() &&
+                          (join_start_time_ || context_.scheduler.GetTime() < failback_time_);
+    if (const auto address = is_early ? std::nullopt : FindDueAddress()) {
+      co_await address_mover_.MoveAddress(*address, placement_.IsServing());
+      is_idle = false;
+      poll_timer_.Expire();
+      continue;
+    }
     if (moves.empty() && has_busy_session) continue;
-    const bool is_early = join_start_time_ || context_.scheduler.GetTime() < failback_time_;
-    if (moves.empty() || (placement_.IsServing() && is_early)) {
+    if (moves.empty() || is_early) {
       planned_counts_.clear();
       source_.ClearFailures();
       continue;
@@ -503,6 +416,21 @@ Task<bool> HandoverService::ExecuteMoves(Moves moves) {
   co_return std::ranges::all_of(moves, [](const auto& entry) {
     return std::ranges::all_of(entry.second, &Session::HasEnded);
   });
+}
+
+// The native sessions of an address move first, because their clients leave it.
+std::optional<std::string> HandoverService::FindDueAddress() {
+  for (const std::string& address : address_mover_.ListDueAddresses()) {
+    bool has_native_session = false;
+    dependencies_.sessions.VisitSessions([&](const Session& session) {
+      const sessions::Attachment& attachment = session.GetAttachment();
+      has_native_session |= attachment.is_transferable &&
+                            sessions::GetHost(attachment.server_address) == address &&
+                            !MustYieldAddress(session);
+    });
+    if (!has_native_session) return address;
+  }
+  return std::nullopt;
 }
 
 bool HandoverService::IsForced() const {

@@ -4,12 +4,12 @@
 #include <set>
 #include <string>
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "membership/cluster_status.h"
+#include "sessions/continuity/handover/address_mover.h"
 #include "sessions/continuity/handover/destination.h"
 #include "sessions/continuity/handover/placement.h"
 #include "sessions/continuity/handover/root_checker.h"
+#include "sessions/continuity/handover/session_locator.h"
 #include "sessions/continuity/handover/source.h"
 
 namespace godwit::handover {
@@ -21,7 +21,7 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   struct Dependencies {
     Environment environment;
     sessions::SessionManager& sessions;
-    const addresses::AddressService& addresses;
+    addresses::AddressService& addresses;
     records::RecordManager& records;
     PeerSender<Message> send;
     // These two call the methods of Membership.
@@ -52,12 +52,14 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   void PrepareToStop(Callback completion);
 
   bool IsPinned(const std::string& address) const override;
-  bool DrainAddress(const std::string& address) override;
+  bool DrainAddress(const std::string& address, NodeId destination) override;
 
   NodeId GetHomeNode(std::string_view server_address) const override;
   std::optional<NodeId> FindRedirectTarget(std::string_view server_address,
                                            bool is_transferable) const override;
-  std::optional<NodeId> FindMovedSession(sessions::SessionId id) const override;
+  std::optional<NodeId> FindMovedSession(sessions::SessionId id) const override {
+    return locator_.FindMovedSession(id);
+  }
   std::string GetClientAddress(NodeId node) const override;
 
  private:
@@ -75,6 +77,8 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   NodeId AvoidRefusingNodes(const sessions::Session& session, NodeId preferred);
   // Returns true if every session has moved.
   Task<bool> ExecuteMoves(Moves moves);
+  // Returns a public address whose connections can move now.
+  std::optional<std::string> FindDueAddress();
   bool IsForced() const;
   bool CanReleaseLocks() const;
   // Returns true if a forced drain or a stop may close handles of a session that cannot move.
@@ -96,10 +100,6 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   void RequestOwnMode();
   // Returns true if nothing remains to be done in this generation.
   bool ReportProgress(bool has_sessions_to_move);
-  void AnnounceClientAddress(const cluster_log::View& previous_view);
-  void AnnounceMovedSessions(bool has_death);
-  void RelayAnnouncements();
-  void EraseMovedSessions(NodeId host);
 
   Dependencies dependencies_;
   Context context_;
@@ -107,17 +107,13 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   Source source_;
   Destination destination_;
   RootChecker root_checker_;
+  SessionLocator locator_;
+  AddressMover address_mover_;
   std::map<NodeId, std::size_t> planned_counts_;  // Of sessions, since this node was last idle.
-  boost::unordered_flat_map<sessions::SessionId, NodeId> moved_sessions_;  // As announced.
-  // As announced by their sources, for a destination that is silent before its own announcement.
-  std::map<sessions::SessionId, NodeId> yielded_sessions_;
-  std::map<NodeId, Generation> announcement_generations_;
-  // Their first announcements, which end with their client address, have arrived or been relayed.
-  std::set<NodeId> announced_nodes_;
-  std::optional<Time> join_start_time_;  // Until the thaw.
+  std::optional<Time> join_start_time_;           // Until the thaw.
   Time failback_time_ = Time::min();
   std::optional<Time> force_start_time_;          // While IsForced.
-  std::set<std::string> disconnected_addresses_;  // Of the SMB sessions closed since then.
+  std::set<std::string> disconnected_addresses_;  // Of the SMB sessions that must leave since.
   bool is_healthy_ = true;
   bool is_stopping_ = false;
   bool is_cluster_stop_ = false;   // All members were stopping at once, which ends every lock.

@@ -4,11 +4,12 @@
 
 namespace godwit::handover {
 
-Task<> RootChecker::AnswerProbe(NodeId source, Message request) {
+Task<> RootChecker::AnswerProbe(NodeId source, Message request, bool accepts_connections) {
   std::vector<std::shared_ptr<const Check>> checks;
   for (const auto& root : request.probe().roots()) checks.push_back(StartCheck(root));
   Message answer;
   Message::ProbeAnswer& result = *answer.mutable_probe_answer();
+  result.set_accepts_connections(accepts_connections);
   Timer timer(context_.scheduler);
   for (std::uint32_t index = 0; index < checks.size(); ++index) {
     const Check& check = *checks[index];

@@ -14,8 +14,8 @@ class RootChecker {
  public:
   explicit RootChecker(Context& context) : context_(context), change_(context.scheduler) {}
 
-  void HandleProbe(NodeId source, const Message& message) {
-    tasks_.Spawn(AnswerProbe(source, message));
+  void HandleProbe(NodeId source, const Message& message, bool accepts_connections) {
+    tasks_.Spawn(AnswerProbe(source, message, accepts_connections));
   }
 
  private:
@@ -24,7 +24,7 @@ class RootChecker {
     std::optional<bool> is_available;  // Absent while the check runs.
   };
 
-  Task<> AnswerProbe(NodeId source, Message request);
+  Task<> AnswerProbe(NodeId source, Message request, bool accepts_connections);
   // Joins a running check of the root, so that a volume that blocks occupies one storage job.
   std::shared_ptr<const Check> StartCheck(const proto::handover::TreeOptions& root);
   Task<> RunCheck(proto::handover::TreeOptions root, std::shared_ptr<Check> check);

@@ -81,6 +81,74 @@ Task<SessionList> Source::MoveSessions(Moves moves, bool is_forced) {
   co_return std::exchange(oversized_sessions_, {});
 }
 
+Task<ConnectionOutcome> Source::MoveConnections(ConnectionExport& connections, NodeId destination,
+                                                Duration freeze_timeout) {
+  using enum ConnectionOutcome;
+  ++transfer_id_;
+  // A session can still be yielded to an evicted node.
+  if (transfers_.contains(destination) || HasDelayedClaim()) co_return kFailed;
+  Moves moves{{destination, connections.ListSessions()}};
+  if (!co_await ProbeDestinations(moves) || HasDelayedClaim()) co_return kFailed;
+  const Probe& probe = probes_.at(destination);
+  if (!probe.accepts_connections || !probe.unavailable_roots->empty()) co_return kRefused;
+
+  std::optional<SessionList> sessions = co_await connections.Freeze(freeze_timeout);
+  if (!sessions) co_return kBusy;
+  std::size_t size = 0;
+  for (const SessionPointer& session : *sessions)
+    size += context_.transfer.EstimateExportSize(*session);
+  const bool is_too_large = size > context_.transfer.GetMaxTransferSize();
+  if (is_too_large || HasDelayedClaim() || !context_.view.GetServingNodes().contains(destination)) {
+    ContinueSessions(*sessions);
+    connections.Resume();
+    co_return is_too_large ? kRefused : kFailed;
+  }
+  CopySessions(destination, *std::move(sessions));
+  transfers_.at(destination).connections = &connections;
+  co_await WaitForDecisions();
+  const auto transfer = transfers_.find(destination);
+  if (transfer == transfers_.end()) co_return kFailed;
+  if (transfer->second.state == State::kAdopted)
+    co_return co_await SendConnections(destination, connections) ? kMoved : kFailed;
+  // The destination is evicted. Its clients need not wait for its death to connect again.
+  std::exchange(transfer->second.connections, nullptr)->Reset();
+  co_return kFailed;
+}
+
+Task<bool> Source::SendConnections(NodeId destination, ConnectionExport& connections) {
+  co_await connections.BreakContendedLeases(transfers_.at(destination).adoption);
+  const auto find_destination = [&]() -> std::optional<Member> {
+    const auto member = std::ranges::find(context_.view.members, destination, &Member::id);
+    return member == context_.view.members.end() ? std::nullopt : std::optional(*member);
+  };
+  // A later incarnation has not adopted the sessions.
+  const Member successor = transfers_.at(destination).destination;
+  Message release;
+  const std::vector<std::string> states = co_await connections.Export(
+      *release.mutable_release(), [&] { DiscardSessions(destination); });
+  context_.counters.Increment("handover.connections_exported");
+  has_connected_ = false;
+  if (find_destination() == successor) {
+    for (const std::string& state : states) {
+      Message message;
+      message.set_connection(state);
+      context_.SendMessage(destination, transfer_id_, std::move(message));
+    }
+    context_.logger.info("handed SMB connections over: destination={} connection_count={}",
+                         destination, states.size());
+  } else {
+    release.mutable_release()->clear_leases();
+  }
+  if (context_.view.HasMember(successor) ||
+      std::ranges::count(context_.view.evicted, successor) > 0)
+    context_.SendMessage(destination, transfer_id_, std::move(release));
+  while (!has_connected_ && find_destination() == successor)
+    co_await poll_timer_.WaitFor(kCommitTimeout);
+  const bool has_moved = find_destination() == successor;
+  connections.HandOverAddress(has_moved ? std::optional(successor) : std::nullopt);
+  co_return has_moved;
+}
+
 Task<bool> Source::ProbeDestinations(Moves& moves) {
   const Duration root_timeout =
       kFirstRootTimeout * (1 << std::min(GetMinFailureCount(moves), kMaxRootDoublingCount));
@@ -221,7 +289,9 @@ void Source::CopySessions(NodeId destination, SessionList sessions) {
   }
   message.mutable_prepare();
   context_.SendMessage(destination, transfer_id_, std::move(message));
-  transfers_[destination].sessions = std::move(sessions);
+  transfers_[destination] = {
+      .destination = *std::ranges::find(context_.view.members, destination, &Member::id),
+      .sessions = std::move(sessions)};
   context_.counters.Increment("handover.copied");
 }
 
@@ -245,12 +315,14 @@ bool Source::HasEvictedDestination(const sessions::Session& session) const {
 
 Task<> Source::WaitForDecisions() {
   const Time deadline = context_.scheduler.GetTime() + kCommitTimeout;
-  const auto is_awaited = [this](const auto& entry) { return context_.view.HasNode(entry.first); };
+  const auto is_awaited = [this](const auto& entry) {
+    return entry.second.state != State::kAdopted && context_.view.HasNode(entry.first);
+  };
   while (std::ranges::any_of(transfers_, is_awaited)) {
     co_await poll_timer_.WaitFor(kCommitTimeout);
     if (context_.scheduler.GetTime() < deadline) continue;
     for (const NodeId destination : ListDestinations()) {
-      if (transfers_.at(destination).state != State::kYielded) AbortTransfer(destination);
+      if (transfers_.at(destination).state < State::kYielded) AbortTransfer(destination);
     }
   }
 }
@@ -259,9 +331,10 @@ void Source::HandleView() {
   std::erase_if(sent_name_counts_,
                 [this](const auto& entry) { return !context_.view.HasMember(entry.first); });
   for (const NodeId destination : ListDestinations()) {
-    if (transfers_.at(destination).state != State::kYielded) {
+    const State state = transfers_.at(destination).state;
+    if (state < State::kYielded) {
       if (!context_.view.GetServingNodes().contains(destination)) AbortTransfer(destination);
-    } else if (!context_.IsLive(destination)) {
+    } else if (state == State::kYielded && !context_.IsLive(destination)) {
       context_.counters.Increment("handover.destination_lost");
       CompleteTransfer(destination);
     }
@@ -273,15 +346,24 @@ void Source::HandleMessage(NodeId sender, const Message& message) {
   if (message.has_probe_answer()) {
     if (message.transfer_id() != transfer_id_) return;
     Probe& probe = probes_.at(sender);
+    probe.accepts_connections = message.probe_answer().accepts_connections();
     probe.unavailable_roots.emplace();
     for (const std::uint32_t index : message.probe_answer().unavailable_root_indexes()) {
       probe.unavailable_roots->insert(probe.roots.at(index));
     }
     return poll_timer_.Expire();
   }
-  if (message.transfer_id() != transfer_id_ || !transfers_.contains(sender)) return;
-  if (message.has_prepared()) {
+  if (message.transfer_id() != transfer_id_) return;
+  if (message.has_connected()) {
+    has_connected_ = true;
+  } else if (!transfers_.contains(sender)) {
+    return;
+  } else if (message.has_prepared()) {
     HandlePrepared(sender, message.prepared());
+  } else if (Transfer& transfer = transfers_.at(sender);
+             message.has_adopted() && transfer.connections != nullptr) {
+    transfer.state = State::kAdopted;
+    transfer.adoption = message.adopted();
   } else if (message.has_adopted()) {
     CompleteTransfer(sender);
   } else if (message.is_imported()) {
@@ -294,6 +376,10 @@ void Source::HandleMessage(NodeId sender, const Message& message) {
 
 void Source::HandlePrepared(NodeId destination, const Message::SessionIds& accepted) {
   Transfer& transfer = transfers_.at(destination);
+  if (transfer.connections != nullptr) {
+    const bool is_complete = std::cmp_equal(accepted.ids_size(), transfer.sessions.size());
+    return is_complete ? CommitTransfer(destination, transfer) : AbortTransfer(destination);
+  }
   const boost::unordered_flat_set<std::uint64_t> ids(accepted.ids().begin(), accepted.ids().end());
   std::erase_if(transfer.sessions, [&](const SessionPointer& session) {
     if (ids.contains(ToInteger(session->GetId()))) return false;
@@ -310,6 +396,7 @@ void Source::CommitTransfer(NodeId destination, Transfer& transfer) {
   for (const SessionPointer& session : transfer.sessions) {
     context_.transfer.ExportUpdate(*session, *message.mutable_commit()->add_sessions());
   }
+  if (transfer.connections != nullptr) transfer.connections->AddToCommit(*message.mutable_commit());
   // Since the copy, other sessions can have renamed the files to longer paths.
   if (message.ByteSizeLong() > context_.transfer.GetMaxTransferSize())
     return AbortTransfer(destination);
@@ -330,6 +417,15 @@ void Source::YieldSessions(NodeId destination) {
 }
 
 void Source::CompleteTransfer(NodeId destination) {
+  if (ConnectionExport* connections = transfers_.at(destination).connections) connections->Reset();
+  DiscardSessions(destination);
+  Message message;
+  message.mutable_release();
+  context_.SendMessage(destination, transfer_id_, std::move(message));
+  context_.counters.Increment("handover.completed");
+}
+
+void Source::DiscardSessions(NodeId destination) {
   const SessionList sessions = std::move(transfers_.extract(destination).mapped().sessions);
   const std::string address = context_.GetClientAddress(destination);
   for (const SessionPointer& session : sessions) {
@@ -337,19 +433,19 @@ void Source::CompleteTransfer(NodeId destination) {
     refusals_.erase(session->GetId());
     context_.transfer.DiscardSession(*session, address);
   }
-  Message message;
-  message.mutable_release();
-  context_.SendMessage(destination, transfer_id_, std::move(message));
-  context_.logger.info("handed sessions over: destination={} session_count={}", destination,
-                       sessions.size());
-  context_.counters.Increment("handover.completed");
+  if (!sessions.empty()) {
+    context_.logger.info("handed sessions over: destination={} session_count={}", destination,
+                         sessions.size());
+  }
 }
 
 void Source::AbortTransfer(NodeId destination) {
   Message message;
   message.mutable_abort();
   context_.SendMessage(destination, transfer_id_, std::move(message));
-  ContinueSessions(transfers_.extract(destination).mapped().sessions);
+  const Transfer transfer = std::move(transfers_.extract(destination).mapped());
+  ContinueSessions(transfer.sessions);
+  if (transfer.connections != nullptr) transfer.connections->Resume();
   context_.counters.Increment("handover.aborted");
 }
 
@@ -361,8 +457,9 @@ std::map<NodeId, std::set<sessions::SessionId>> Source::ListYieldedSessions() co
   std::map<NodeId, std::set<sessions::SessionId>> ids;
   for (const auto& [destination, transfer] : transfers_) {
     if (transfer.state != State::kYielded) continue;
-    for (const SessionPointer& session : transfer.sessions)
-      ids[destination].insert(session->GetId());
+    for (const SessionPointer& session : transfer.sessions) {
+      if (session->GetAttachment().is_transferable) ids[destination].insert(session->GetId());
+    }
   }
   return ids;
 }

@@ -6,11 +6,11 @@
 #include <vector>
 
 #include "effects/poll_timer.h"
+#include "sessions/continuity/handover/connection_export.h"
 #include "sessions/continuity/handover/context.h"
 
 namespace godwit::handover {
 
-using SessionList = std::vector<sessions::SessionPointer>;
 using Moves = std::map<NodeId, SessionList>;  // By destination.
 
 // A destination's latest refusal of a session.
@@ -19,6 +19,13 @@ struct Refusal {
   std::set<sessions::RootKey> roots;  // Those that it could not open.
 };
 using Refusals = std::map<NodeId, Refusal>;
+
+enum class ConnectionOutcome : std::uint8_t {
+  kMoved,
+  kRefused,  // The destination cannot take them.
+  kBusy,     // Their requests have not ended in time.
+  kFailed,   // Another attempt can succeed.
+};
 
 // The sending side of transfers.
 //
@@ -34,6 +41,11 @@ class Source {
   // refused or whose transfer failed. Requires: no other call is in progress.
   // With `is_forced`, their requests that wait for an unfenced node can get kRetry.
   Task<SessionList> MoveSessions(Moves moves, bool is_forced);
+
+  // The same for the sessions of a public address, which move all or none. Their connections follow
+  // with the last message, so their clients get lease breaks from this node until then.
+  Task<ConnectionOutcome> MoveConnections(ConnectionExport& connections, NodeId destination,
+                                          Duration freeze_timeout);
 
   // Sends the names that `node` needs to continue the saves of this node's clients.
   void SendRemovedNames(NodeId node);
@@ -58,16 +70,20 @@ class Source {
   }
 
  private:
-  enum class State : std::uint8_t { kCopied, kCommitted, kYielded };
+  enum class State : std::uint8_t { kCopied, kCommitted, kYielded, kAdopted };
 
   struct Transfer {
+    Member destination;
     State state = State::kCopied;
     SessionList sessions;
+    ConnectionExport* connections = nullptr;  // While they are frozen.
+    Message::Adopted adoption;                // Only a transfer with connections has kAdopted.
   };
 
   struct Probe {
     std::vector<sessions::RootKey> roots;
     std::optional<std::set<sessions::RootKey>> unavailable_roots;  // Absent until the answer.
+    bool accepts_connections = false;
   };
 
   // Returns true if every destination answers. Removes the sessions that it refuses from `moves`.
@@ -83,11 +99,13 @@ class Source {
   Task<> TransferSessions(Moves moves);
   void LimitTransferSize(SessionList& sessions);
   void CopySessions(NodeId destination, SessionList sessions);
+  Task<bool> SendConnections(NodeId destination, ConnectionExport& connections);
   Task<> WaitForDecisions();
   void HandlePrepared(NodeId destination, const Message::SessionIds& accepted);
   void CommitTransfer(NodeId destination, Transfer& transfer);
   void YieldSessions(NodeId destination);
   void CompleteTransfer(NodeId destination);
+  void DiscardSessions(NodeId destination);
   void AbortTransfer(NodeId destination);
   void ContinueSessions(const SessionList& sessions);
   std::vector<NodeId> ListDestinations() const;
@@ -98,6 +116,7 @@ class Source {
   std::map<NodeId, Probe> probes_;
   std::map<Member, std::uint64_t> sent_name_counts_;
   SessionList oversized_sessions_;
+  bool has_connected_ = false;  // The latest transfer's destination has restored its connections.
   std::map<sessions::SessionId, Refusals> refusals_;
   std::map<sessions::SessionId, int> failure_counts_;
   PollTimer poll_timer_;

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "sessions/continuity/handover/destination.h"
+#include "sessions/continuity/handover/placement.h"
+#include "sessions/continuity/handover/source.h"
+
+namespace godwit::handover {
+
+// Decides when a public address moves with its connections, and when its attempts end.
+//
+// An address that cannot move in this way stays while it has such sessions, and a forced drain
+// disconnects them.
+class AddressMover {
+ public:
+  AddressMover(sessions::SessionManager& sessions, records::LeaseTable& leases,
+               addresses::Holder& holder, Placement& placement, Source& source,
+               const Destination& destination)
+      : sessions_(sessions),
+        leases_(leases),
+        holder_(holder),
+        placement_(placement),
+        source_(source),
+        destination_(destination) {}
+
+  bool CanMove(const std::string& address) const;
+  // Returns true if the address must stay, because its connections are about to leave or arrive.
+  bool IsMoving(const std::string& address) const;
+  // For an address that the placement has marked as leaving.
+  void SetDestination(const std::string& address, NodeId node) { destinations_[address] = node; }
+
+  // For a forced drain. Returns the addresses whose sessions it should not disconnect yet.
+  std::vector<std::string> AwaitMoves();
+  // Returns the leaving addresses whose next attempt is due.
+  std::vector<std::string> ListDueAddresses();
+  Task<> MoveAddress(std::string address, bool is_serving);
+  void ClearFailures() { attempts_.clear(); }
+
+ private:
+  struct Attempts {
+    Time deadline;  // From then on, the address cannot move for some time.
+    Time next_time = Time::min();
+    int busy_count = 0;
+  };
+
+  Time GetTime() const { return sessions_.GetEnvironment().scheduler.GetTime(); }
+  Attempts& StartAttempts(const std::string& address);
+
+  sessions::SessionManager& sessions_;
+  records::LeaseTable& leases_;
+  addresses::Holder& holder_;
+  Placement& placement_;
+  Source& source_;
+  const Destination& destination_;
+  std::map<std::string, NodeId> destinations_;
+  std::map<std::string, Attempts> attempts_;
+  std::optional<std::string> exported_address_;  // During MoveAddress.
+};
+
+}  // namespace godwit::handover

@@ -1,0 +1,136 @@
+#include "sessions/continuity/handover/connection_export.h"
+
+#include <algorithm>
+
+namespace godwit::handover {
+namespace {
+
+using addresses::Admission;
+using sessions::SessionPointer;
+
+constexpr Duration kPollInterval = 1ms;
+constexpr Duration kSyncTimeout = 2s;
+// Most breaks end by then. A deletion cannot be repeated, so it no longer waits for a later end.
+constexpr Duration kBreakInterruptionDelay = 100ms;
+
+}  // namespace
+
+SessionList ListConnectedSessions(const sessions::SessionManager& manager,
+                                  const std::string& address) {
+  SessionList sessions = manager.ListSessions();
+  std::erase_if(sessions, [&](const SessionPointer& session) {
+    const sessions::Attachment& attachment = session->GetAttachment();
+    return attachment.is_transferable || attachment.link == nullptr ||
+           sessions::GetHost(attachment.server_address) != address;
+  });
+  return sessions;
+}
+
+ConnectionExport::ConnectionExport(sessions::SessionManager& manager, records::LeaseTable& leases,
+                                   addresses::Holder& holder, std::string address)
+    : manager_(manager),
+      lease_transfer_(manager, leases),
+      holder_(holder),
+      address_(std::move(address)) {}
+
+Task<std::optional<SessionList>> ConnectionExport::Freeze(Duration timeout) {
+  co_await SyncFiles();
+  const Time deadline = scheduler_.GetTime() + timeout;
+  if (!co_await QuiesceRequests(deadline)) {
+    Resume();
+    co_return std::nullopt;
+  }
+  connections_.Freeze(address_);
+  sessions_ = ListSessions();
+  for (const SessionPointer& session : sessions_) transfer_.SetQuiesced(*session, true);
+  while (true) {
+    bool is_prepared = true;
+    for (const SessionPointer& session : sessions_)
+      is_prepared &= transfer_.PrepareExport(*session);
+    if (is_prepared) break;
+    if (scheduler_.GetTime() >= deadline) {
+      for (const SessionPointer& session : sessions_) transfer_.SetQuiesced(*session, false);
+      Resume();
+      co_return std::nullopt;
+    }
+    co_await SleepFor(scheduler_, kPollInterval);
+  }
+  // A handshake cannot move, so those in progress get the time of the transfer to complete.
+  holder_.SetAdmission(address_, Admission::kNoNewHandshake);
+  co_return sessions_;
+}
+
+Task<> ConnectionExport::SyncFiles() {
+  std::vector<std::pair<SessionPointer, sessions::HandleId>> handles;
+  for (const SessionPointer& session : ListSessions()) {
+    for (const sessions::HandleId id : transfer_.StartSyncs(*session))
+      handles.emplace_back(session, id);
+  }
+  const Time deadline = scheduler_.GetTime() + kSyncTimeout;
+  while (!handles.empty() && scheduler_.GetTime() < deadline) {
+    co_await SleepFor(scheduler_, kPollInterval);
+    std::erase_if(handles, [](const auto& entry) {
+      return !sessions::SessionTransfer::IsSyncing(*entry.first, entry.second);
+    });
+  }
+}
+
+Task<bool> ConnectionExport::QuiesceRequests(Time deadline) {
+  const Time interruption_time = scheduler_.GetTime() + kBreakInterruptionDelay;
+  while (!connections_.Quiesce(address_)) {
+    if (scheduler_.GetTime() >= deadline) co_return false;
+    if (scheduler_.GetTime() >= interruption_time) {
+      for (const SessionPointer& session : ListSessions())
+        session->GetOpener().InterruptBreakWaits();
+    }
+    co_await SleepFor(scheduler_, kPollInterval);
+  }
+  co_return true;
+}
+
+void ConnectionExport::AddToCommit(Message::Commit& commit) {
+  leases_ = lease_transfer_.BeginExport(sessions_);
+  commit.set_address(address_);
+  *commit.mutable_leases() = leases_;
+}
+
+void ConnectionExport::Resume() {
+  lease_transfer_.CancelExport(leases_);
+  for (const SessionPointer& session : sessions_) transfer_.StoreBackups(*session);
+  connections_.Resume(address_);
+  holder_.SetAdmission(address_, Admission::kAll);
+}
+
+void ConnectionExport::Reset() {
+  lease_transfer_.CancelExport(leases_);
+  connections_.Reset(address_);
+  holder_.SetAdmission(address_, Admission::kAll);
+}
+
+Task<> ConnectionExport::BreakContendedLeases(const Message::Adopted& adopted) {
+  const auto& indexes = adopted.contended_lease_indexes();
+  return lease_transfer_.BreakContendedLeases(leases_, {indexes.begin(), indexes.end()});
+}
+
+Task<std::vector<std::string>> ConnectionExport::Export(Message::Release& release,
+                                                        Callback discard_sessions) {
+  holder_.SetAdmission(address_, Admission::kOnlyConnected);
+  lease_transfer_.FinishExport(leases_);
+  *release.mutable_leases() = std::move(leases_);
+  std::optional<std::vector<std::string>> states;
+  WaitQueue completion(scheduler_);
+  connections_.Export(address_, [&](std::vector<std::string> result) {
+    states = std::move(result);
+    completion.NotifyAll();
+  });
+  discard_sessions();
+  while (!states) co_await completion.Wait();
+  co_return *std::move(states);
+}
+
+void ConnectionExport::HandOverAddress(std::optional<Member> successor) {
+  if (successor) return holder_.HandOverAddress(address_, *successor);
+  holder_.SetAdmission(address_, Admission::kAll);
+}
+
+}  // namespace godwit::handover

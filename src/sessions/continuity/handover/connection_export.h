@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "addresses/holder.h"
+#include "sessions/continuity/handover/context.h"
+#include "sessions/continuity/lease_transfer.h"
+
+namespace godwit::handover {
+
+// Returns the sessions at the public `address` that can move only with their connections.
+SessionList ListConnectedSessions(const sessions::SessionManager& manager,
+                                  const std::string& address);
+
+// What the source adds to a transfer that moves a public address with its connections. The methods
+// are in the order of their use.
+class ConnectionExport {
+ public:
+  ConnectionExport(sessions::SessionManager& manager, records::LeaseTable& leases,
+                   addresses::Holder& holder, std::string address);
+
+  SessionList ListSessions() const { return ListConnectedSessions(manager_, address_); }
+
+  // Syncs the written files while their sessions are served. Then it stops the requests, and
+  // returns the sessions, prepared for their export. If that takes longer than `timeout`, they
+  // continue.
+  Task<std::optional<SessionList>> Freeze(Duration timeout);
+  void AddToCommit(Message::Commit& commit);
+  // Ends a frozen export until the sessions are yielded. They must continue first.
+  void Resume();
+  // Ends it afterwards, if the destination has failed.
+  void Reset();
+
+  Task<> BreakContendedLeases(const Message::Adopted& adopted);
+  // Returns the connections' states, and fills `release`.
+  Task<std::vector<std::string>> Export(Message::Release& release, Callback discard_sessions);
+  // Without a `successor`, the address stays here.
+  void HandOverAddress(std::optional<Member> successor);
+
+ private:
+  Task<> SyncFiles();
+  Task<bool> QuiesceRequests(Time deadline);
+
+  sessions::SessionManager& manager_;
+  Scheduler& scheduler_ = manager_.GetEnvironment().scheduler;
+  sessions::MovableConnections& connections_ = *manager_.GetMovableConnections();
+  sessions::SessionTransfer transfer_{manager_};
+  sessions::LeaseTransfer lease_transfer_;
+  addresses::Holder& holder_;
+  const std::string address_;
+  SessionList sessions_;  // Since the freeze.
+  proto::handover::Leases leases_;
+};
+
+}  // namespace godwit::handover

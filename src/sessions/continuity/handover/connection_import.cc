@@ -1,0 +1,78 @@
+#include "sessions/continuity/handover/connection_import.h"
+
+namespace godwit::handover {
+namespace {
+
+constexpr Duration kPollInterval = 1ms;
+// Enough for a new recovery master to assign the address. Clients give up after 35 s or more.
+constexpr Duration kAddressTimeout = 15s;
+
+}  // namespace
+
+ConnectionImport::ConnectionImport(sessions::SessionManager& manager, records::LeaseTable& leases,
+                                   addresses::Holder& holder, const Message::Commit& commit)
+    : manager_(manager),
+      lease_transfer_(manager, leases),
+      holder_(holder),
+      address_(commit.address()),
+      leases_(commit.leases()) {
+  lease_transfer_.Import(leases_);
+}
+
+Task<> ConnectionImport::AdoptLeases() {
+  contended_lease_indexes_ = co_await lease_transfer_.Adopt(leases_);
+}
+
+void ConnectionImport::DescribeAdoption(Message::Adopted& adopted) const {
+  adopted.mutable_contended_lease_indexes()->Assign(contended_lease_indexes_.begin(),
+                                                    contended_lease_indexes_.end());
+}
+
+void ConnectionImport::RestoreConnections(const Message::Release& release) {
+  leases_ = release.leases();
+  arrival_ = manager_.GetMovableConnections()->Import(address_, std::move(states_));
+  // On the source's host, these listeners would reset a connection that is not restored yet.
+  holder_.ExpectAddress(address_);
+  manager_.GetEnvironment().counters.Increment("handover.connections_restored");
+}
+
+Task<> ConnectionImport::StartSessions(SessionList sessions) {
+  const Environment& environment = manager_.GetEnvironment();
+  if (co_await WaitForAddress()) {
+    arrival_->Attach();
+    environment.counters.Increment("handover.address_arrivals");
+  } else {
+    environment.logger.warn("dropping the connections of public address {}, which has not followed",
+                            address_);
+  }
+  arrival_.reset();
+  holder_.StopExpectingAddress(address_);
+  lease_transfer_.CompleteImport(leases_);
+  sessions::SessionTransfer transfer(manager_);
+  for (const sessions::SessionPointer& session : sessions) transfer.StartSession(*session);
+  // A backup must not precede the lock requests that continue.
+  manager_.GetMovableConnections()->Resume(address_);
+  for (const sessions::SessionPointer& session : sessions) {
+    transfer.StoreBackups(*session);
+    if (session->GetAttachment().link == nullptr) transfer.DisconnectSession(*session);
+  }
+}
+
+Task<bool> ConnectionImport::WaitForAddress() {
+  const Environment& environment = manager_.GetEnvironment();
+  const Time deadline = environment.scheduler.GetTime() + kAddressTimeout;
+  const auto find_holder = [this]() -> std::optional<Member> {
+    const auto entry = holder_.GetAssignment().find(address_);
+    return entry == holder_.GetAssignment().end() ? std::nullopt : std::optional(entry->second);
+  };
+  const std::optional<Member> source = find_holder();
+  while (!holder_.IsServed(address_)) {
+    const std::optional<Member> holder = find_holder();
+    const bool is_elsewhere = holder && holder != source && holder != environment.self;
+    if (is_elsewhere || environment.scheduler.GetTime() >= deadline) co_return false;
+    co_await SleepFor(environment.scheduler, kPollInterval);
+  }
+  co_return true;
+}
+
+}  // namespace godwit::handover

@@ -1,0 +1,92 @@
+#include "sessions/continuity/lease_transfer.h"
+
+#include "base/progress.h"
+#include "effects/concurrent_tasks.h"
+#include "files/handles/handle.h"
+
+namespace godwit::sessions {
+
+using records::LeaseTable;
+
+LeaseTransfer::Leases LeaseTransfer::BeginExport(std::span<const SessionPointer> sessions) {
+  Leases leases;
+  boost::unordered_flat_map<const records::LeaseEntry*, Leases::Entry*> entries;
+  for (const SessionPointer& session : sessions) {
+    for (const auto& [id, open] : session->GetHandles().GetEntries()) {
+      CountBulkStep();
+      const records::HandleClaim& claim = *open.handle->claim;
+      if (claim.lease == nullptr) continue;
+      Leases::Entry*& entry = entries[claim.lease];
+      if (entry == nullptr) {
+        entry = leases.add_entries();
+        LeaseTable::SetProvisional(claim, true);
+        table_.ExportLease(claim, *entry->mutable_state());
+      }
+      Leases::Handle& handle = *entry->add_handles();
+      handle.set_session_id(ToInteger(session->GetId()));
+      handle.set_handle_id(ToInteger(id));
+    }
+  }
+  return leases;
+}
+
+void LeaseTransfer::CancelExport(const Leases& leases) {
+  for (const Leases::Entry& entry : leases.entries())
+    LeaseTable::SetProvisional(GetClaim(entry.handles(0)), false);
+}
+
+Task<> LeaseTransfer::BreakContendedLeases(const Leases& leases,
+                                           std::vector<std::uint32_t> indexes) {
+  for (const std::uint32_t index : indexes) {
+    sessions_.GetEnvironment().counters.Increment("handover.contended_leases");
+    co_await table_.BreakContendedLease(
+        GetClaim(leases.entries(static_cast<int>(index)).handles(0)));
+  }
+}
+
+void LeaseTransfer::FinishExport(Leases& leases) {
+  CancelExport(leases);
+  for (Leases::Entry& entry : *leases.mutable_entries()) {
+    CountBulkStep();
+    const records::HandleClaim& claim = GetClaim(entry.handles(0));
+    table_.SendDeferredBreak(claim);
+    entry.clear_state();
+    table_.ExportLease(claim, *entry.mutable_state());
+    for (const Leases::Handle& handle : entry.handles()) table_.RemoveMovedHandle(GetClaim(handle));
+  }
+}
+
+void LeaseTransfer::Import(const Leases& leases) {
+  for (const Leases::Entry& entry : leases.entries()) {
+    CountBulkStep();
+    std::vector<records::LeaseHandle> handles;
+    for (const Leases::Handle& handle : entry.handles())
+      handles.push_back({&GetClaim(handle), handle.handle_id()});
+    table_.ImportLiveLease(handles, entry.state());
+  }
+}
+
+Task<std::vector<std::uint32_t>> LeaseTransfer::Adopt(const Leases& leases) {
+  std::vector<Task<bool>> adoptions;
+  for (const Leases::Entry& entry : leases.entries())
+    adoptions.push_back(table_.AdoptLiveLease(GetClaim(entry.handles(0))));
+  const std::vector<bool> contention_flags =
+      co_await RunConcurrently(sessions_.GetEnvironment().scheduler, std::move(adoptions));
+  std::vector<std::uint32_t> indexes;
+  for (std::uint32_t index = 0; index < contention_flags.size(); ++index) {
+    if (contention_flags[index]) indexes.push_back(index);
+  }
+  co_return indexes;
+}
+
+void LeaseTransfer::CompleteImport(const Leases& leases) {
+  for (const Leases::Entry& entry : leases.entries())
+    table_.CompleteLiveLease(GetClaim(entry.handles(0)), entry.state());
+}
+
+records::HandleClaim& LeaseTransfer::GetClaim(const Leases::Handle& handle) const {
+  Session& session = *sessions_.FindSession(SessionId{handle.session_id()});
+  return *session.GetHandles().GetEntry(HandleId{handle.handle_id()}).handle->claim;
+}
+
+}  // namespace godwit::sessions

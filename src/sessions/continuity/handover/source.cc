@@ -105,6 +105,7 @@ Task<ConnectionOutcome> Source::MoveConnections(ConnectionExport& connections, N
   }
   CopySessions(destination, *std::move(sessions));
   transfers_.at(destination).connections = &connections;
+  context_.counters.Increment("handover.connections_frozen");
   co_await WaitForDecisions();
   const auto transfer = transfers_.find(destination);
   if (transfer == transfers_.end()) co_return kFailed;
@@ -257,6 +258,7 @@ Task<> Source::TransferSessions(Moves moves) {
       ContinueSessions(sessions);
     } else if (!sessions.empty()) {
       CopySessions(destination, std::move(sessions));
+      context_.counters.Increment("handover.copied");
     }
   }
   co_await WaitForDecisions();
@@ -292,7 +294,6 @@ void Source::CopySessions(NodeId destination, SessionList sessions) {
   transfers_[destination] = {
       .destination = *std::ranges::find(context_.view.members, destination, &Member::id),
       .sessions = std::move(sessions)};
-  context_.counters.Increment("handover.copied");
 }
 
 void Source::SendRemovedNames(NodeId node) {

@@ -20,6 +20,7 @@ godwit_add_library(file_store
     stored_attributes.cc
     stored_permissions.cc
     stream_format.cc
+    validation_jobs.cc
   DEPENDS godwit::access godwit::directory_records godwit::effects godwit::entries_proto
           godwit::files_proto godwit::intent_log
           godwit::volumes absl::time OpenSSL::Crypto PkgConfig::utf8proc PkgConfig::xxhash)

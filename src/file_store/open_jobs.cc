@@ -7,89 +7,8 @@
 #include "volumes/share_roots.h"
 
 namespace godwit::files {
-namespace {
 
 using std::errc;
-
-std::string GetNameInParent(const Location& location) {
-  return location.is_root ? "." : location.GetName();
-}
-
-// The lookup found a file of another type, or none, or the file has been removed since.
-Status ToLookupStatus(errc error) {
-  const bool is_race = IsRemovalError(error) || error == errc::is_a_directory ||
-                       error == errc::too_many_symbolic_link_levels;
-  return is_race ? Status::kRetry : ToStatus(error);
-}
-
-bool IsSameKind(const FileMetadata& current, const FileMetadata& earlier) {
-  return IsSameFile(current, earlier) && current.type == earlier.type;
-}
-
-// Each change of the permissions or attributes advances the change time, except on storage whose
-// hosts set that time by their own clocks. HasSameDescriptor covers that for the access check.
-bool HasSameAttributes(const FileMetadata& current, const FileMetadata& earlier) {
-  return current.change_time == earlier.change_time && current.mode == earlier.mode &&
-         current.uid == earlier.uid && current.gid == earlier.gid;
-}
-
-}  // namespace
-
-// The kernel applies the user's quota and the storage's own ACLs. Its POSIX permissions can be
-// narrower than a stored descriptor, and it does not know who owns root's files.
-SystemResult<Descriptor> OpenAsUser(FileSystem& file_system, const Tree& tree, OpenMode mode,
-                                    const Location& location, Descriptor base,
-                                    const std::string& name) {
-  const auto open_entry = [&] {
-    return file_system.OpenFile(base, name, mode, tree.root->io_mode);
-  };
-  const bool is_stored = location.permissions.value().is_stored;
-  if (mode == OpenMode::kPath || (mode == OpenMode::kRead && is_stored)) return open_entry();
-  file_system.SetCredentials(tree.options.credentials);
-  const auto opened = open_entry();
-  file_system.SetCredentials(std::nullopt);
-  const bool may_have_other_right =
-      is_stored || location.parent.permissions.value().is_stored || CanOverridePosix(tree);
-  return opened == Fail(errc::permission_denied) && may_have_other_right ? open_entry() : opened;
-}
-
-Status VerifyName(FileSystem& file_system, const Location& location) {
-  const auto current =
-      file_system.GetMetadataAt(*location.parent.descriptor, GetNameInParent(location));
-  if (!current) return ToLookupStatus(current.error());
-  return IsSameKind(*current, *location.metadata) ? Status::kSuccess : Status::kRetry;
-}
-
-Result<bool> RefreshLocation(FileSystem& file_system, DescriptorCloser& closer, const Tree& tree,
-                             OpenMode mode, bool rereads_descriptor, Location& location) {
-  if (!location.descriptor.IsOpen()) {
-    const auto opened = OpenAsUser(file_system, tree, mode, location, *location.parent.descriptor,
-                                   GetNameInParent(location));
-    // A refusal can concern a file that has taken the name.
-    if (!opened && VerifyName(file_system, location) == Status::kRetry) return Fail(Status::kRetry);
-    if (!opened) return Fail(ToLookupStatus(opened.error()));
-    location.descriptor = OwnedDescriptor(closer, *opened);
-  }
-  const Descriptor file = *location.descriptor;
-  const auto metadata = file_system.GetMetadata(file);
-  if (!metadata) return Fail(ToLookupStatus(metadata.error()));
-  if (!IsSameKind(*metadata, *location.metadata)) return Fail(Status::kRetry);
-  const bool is_unchanged =
-      HasSameAttributes(*metadata, *location.metadata) &&
-      (!rereads_descriptor ||
-       HasSameDescriptor(file_system, file, *metadata, location.permissions.value()));
-  location.metadata = *metadata;
-  if (is_unchanged) return false;
-
-  const auto keys = ExtendedAttributes::List(file_system, file, "", *metadata);
-  auto permissions = keys.and_then(ReadPermissions);
-  if (!permissions) return Fail(ToLookupStatus(permissions.error()));
-  const auto attributes = ReadStoredAttributes(*keys);
-  if (!attributes) return Fail(ToLookupStatus(attributes.error()));
-  location.permissions = *std::move(permissions);
-  location.attributes = *attributes;
-  return true;
-}
 
 Status PrepareOverwrite(FileSystem& file_system, const Tree& tree, const OpenOptions& options,
                         Location& location) {

@@ -82,6 +82,10 @@ class OwnedDescriptor {
     return alias;
   }
 
+  bool IsAlias() const { return shared_ != nullptr; }
+  // Requires: IsAlias.
+  OwnedDescriptor CopyAlias() const { return OwnedDescriptor(shared_); }
+
   // Transfers ownership to the caller.
   [[nodiscard]] Descriptor Release() {
     closer_ = nullptr;

@@ -3,7 +3,7 @@ godwit_add_library(files
     attributes/file_attributes.cc
     attributes/security_descriptors.cc
     descriptors/descriptor_cache.cc
-    descriptors/page_cache_policy.cc
+    descriptors/shared_descriptors.cc
     directories/alias_notifier.cc
     directories/change_reporter.cc
     directories/directory_listings.cc
@@ -18,6 +18,7 @@ godwit_add_library(files
     handles/link_locator.cc
     handles/range_locker.cc
     io/cache_owners.cc
+    io/data_cache.cc
     io/data_jobs.cc
     io/file_reader.cc
     io/file_writer.cc
@@ -31,6 +32,7 @@ godwit_add_library(files
     open/existing_file_opener.cc
     open/file_creator.cc
     open/file_opener.cc
+    open/file_validator.cc
     open/open_attempt.cc
     open/open_rules.cc
     open/path_snapshots.cc

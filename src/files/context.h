@@ -23,6 +23,7 @@
 #include "files/handles/link_locator.h"
 #include "files/handles/range_locker.h"
 #include "files/io/cache_owners.h"
+#include "files/io/data_cache.h"
 #include "files/io/data_jobs.h"
 #include "files/io/file_reader.h"
 #include "files/io/file_writer.h"
@@ -35,6 +36,7 @@
 #include "files/open/existing_file_opener.h"
 #include "files/open/file_creator.h"
 #include "files/open/file_opener.h"
+#include "files/open/file_validator.h"
 #include "files/open/path_snapshots.h"
 #include "files/streams/stream_closer.h"
 #include "files/streams/stream_data.h"
@@ -111,6 +113,7 @@ struct Context {
                           options.max_idle_descriptor_count + options.operation_descriptor_count,
                           options.operation_descriptor_count};
   DescriptorCloser closer{environment.scheduler, storage, budget};
+  SharedDescriptors shared_descriptors{environment.scheduler, budget};
   ShareRoots roots{environment,         storage,        closer, poll, handles, locks.GetLeases(),
                    options.admit_mount, options.volumes};
   HandleTable handles{environment.scheduler, locks};
@@ -139,6 +142,7 @@ struct Context {
                               locator,
                               budget,
                               lost_writes,
+                              shared_descriptors,
                               options.max_idle_descriptor_count};
   DescriptorLoan loan{environment.scheduler, options, budget, descriptors, directory_descriptors};
   ModificationClaims modifications{environment, storage, locks, claims};
@@ -157,15 +161,17 @@ struct Context {
   DirectoryListings listings{locks, handles, resolver, volumes, lister};
   PreviousVersions versions{storage, closer, options.snapshot_directory};
   ReplacedFiles replaced_files{storage, locks, budget, roots, handles, locator};
+  DataCache data_cache{environment, storage, locks, names, options.data_cache};
   DataJobs data_jobs{storage, lost_writes, descriptors, modifications};
   HandleSyncer syncer{environment, storage,     locks,       budget,           handles,
                       locator,     lost_writes, descriptors, directory_syncer, replaced_files};
   AttributeJobs attribute_jobs{storage, locks, descriptors, modifications};
   StreamData streams{locks, handles, descriptors, modifications, reporter, syncer, attribute_jobs};
-  FileAttributes attributes{storage,     locks,         handles,  resolver,       volumes, locator,
-                            descriptors, modifications, reporter, attribute_jobs, streams};
-  FileReader file_reader{storage,     locks,     profiler, handles,   transfers,
-                         descriptors, data_jobs, streams,  attributes};
+  FileAttributes attributes{storage,  locks,          handles,     resolver,
+                            volumes,  locator,        descriptors, modifications,
+                            reporter, attribute_jobs, streams,     data_cache};
+  FileReader file_reader{storage,     locks,      profiler,  handles, transfers,
+                         descriptors, data_cache, data_jobs, streams, attributes};
   FileWriter file_writer{locks,          profiler,    handles,      write_order,
                          transfers,      descriptors, cache_owners, reporter,
                          replaced_files, data_jobs,   syncer,       streams};
@@ -190,10 +196,12 @@ struct Context {
   FileCreator creator{{environment, transactions, retries, profiler, closer, modifications, tunnels,
                        removed_entries, directory_syncer}};
   DirectoryCompleter directory_completer{storage, locks, claims};
+  FileValidator validator{environment, storage, closer, reader, shared_descriptors};
   ExistingFileOpener existing_files{environment,   storage,           locks,    gate,
                                     claims,        entry_locks,       profiler, closer,
                                     abandoned,     delayed_deletions, resolver, locator,
-                                    modifications, removed_entries,   reporter};
+                                    modifications, removed_entries,   reporter, validator,
+                                    data_cache};
   FileOpener opener{environment,    transactions, gate,          budget,
                     handles,        resolver,     volumes,       descriptors,
                     barriers,       retries,      handle_closer, directory_completer,

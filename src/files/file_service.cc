@@ -348,6 +348,7 @@ void FileService::DiscardCachedEntries(std::uint32_t file_system_id) {
   context_->names.DiscardVolume(file_system_id);
   context_->paths.DiscardVolume(file_system_id);
   context_->directory_descriptors.DiscardAllDescriptors();
+  context_->data_cache.DiscardAllFiles();
   context_->notifier.OverflowLocalWatches();
 }
 

@@ -15,6 +15,7 @@
 #include "effects/transport.h"
 #include "file_store/tree.h"
 #include "file_store/types.h"
+#include "files/io/data_cache_options.h"
 #include "files/open/path_snapshots.h"
 #include "godwit/proto/files.pb.h"
 #include "records/lock_service.h"
@@ -52,6 +53,7 @@ struct FileServiceOptions {
   // be empty.
   std::function<std::size_t()> get_spare_descriptor_count;
   std::size_t max_cached_directory_count = 65536;  // See PathCache.
+  DataCacheOptions data_cache;
   // Below each share's root, except on CephFS, which has its own. Empty if there is none.
   std::string snapshot_directory;
   std::function<bool()> has_lease = [] { return true; };  // See RemovedEntries::kWindow.

@@ -66,6 +66,7 @@ Task<Result<Version>> LockService::ImportWaiter(HandleClaim& handle,
 }
 
 void LockService::YieldClaim(HandleClaim& handle, NodeId destination) {
+  handle.EndGuard();
   handle.transfer = std::make_unique<ClaimTransfer>(ClaimTransfer{.destination = destination});
 }
 
@@ -105,6 +106,7 @@ void LockService::CompleteAdoption(HandleClaim& handle) { handle.transfer.reset(
 
 // After an adoption the record has none of the entries, and ignores these operations.
 void LockService::DiscardClaim(HandleClaim& handle) {
+  handle.EndGuard();
   ExcludeCachingAfterMove(handle);
   const auto transfer = std::move(handle.transfer);
   const bool is_adopted =

@@ -164,6 +164,7 @@ Task<Result<ScopedLock>> LockService::ReserveWrite(HandleClaim& handle,
   if (!reserved) co_return reserved;
   FileClaims& file = *handle.file;
   ++file.change_count;
+  file.stable_period = {};
   ScopedLock change([this, &file, id = handle.open.id, reserved = *std::move(reserved)] {
     --file.change_count;
     leases_.NoteCompletedChange(file, id);

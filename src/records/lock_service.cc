@@ -214,6 +214,7 @@ Task<Status> LockService::Close(HandleClaim& handle,
                                 Function<Task<Status>(const locking::LinkState&)> unlink) {
   const RecordKey key = handle.file->key;
   const auto id = ToInteger(handle.open.id);
+  handle.EndGuard();
   if (RangeRequests::HasManyRanges(handle)) co_await ranges_.ReleaseInPortions(handle);
   if (ranges_.ReleaseAll(handle) && delegate_.HasGrant(handle.open.id)) {
     wire::Operation probe;  // Its answer follows those of the releases.
@@ -308,6 +309,23 @@ Task<Result<ScopedLock>> LockService::AcquireReservation(HandleClaim& handle,
       router_.Submit(handle.file->key, *std::move(release));
     }
   });
+}
+
+StablePeriod LockService::GetStablePeriod(HandleClaim& handle) {
+  FileClaims& file = *handle.file;
+  if (file.change_count > 0 || handle.transfer) return {};
+  HandleClaim* guard = &handle;
+  if (HasAny(handle.open.mode.share, Access::kWrite)) guard = leases_.FindReadCachingClaim(handle);
+  if (guard == nullptr) return {};
+  if (!std::exchange(guard->is_guard, true)) ++file.guard_count;
+  if (file.stable_period == StablePeriod())
+    file.stable_period = StablePeriod{ToInteger(claims_.AllocateIds(1))};
+  return file.stable_period;
+}
+
+bool LockService::IsStable(RecordKey key, StablePeriod period) const {
+  const FileClaims* file = claims_.Find(key);
+  return file != nullptr && period != StablePeriod() && file->stable_period == period;
 }
 
 Task<ScopedLock> LockService::LockName(RecordKey key, locking::RangeMode mode,

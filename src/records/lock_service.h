@@ -34,6 +34,9 @@ struct HandleClaim;
 
 enum class Epoch : std::uint64_t;
 
+// Identifies an interval in which no client of the cluster changes a file's data. Zero is none.
+enum class StablePeriod : std::uint64_t {};
+
 class ClaimTable;
 class Delegate;
 class DeletionLogger;
@@ -154,6 +157,11 @@ class LockService {
   // if HasOutdatedWrites. It needs no message under the handle's own lock, or if that shares
   // nothing. Requires: a valid range, and kRead, kWrite or kResize.
   Task<Result<ScopedLock>> ReserveRange(HandleClaim& handle, locking::RangeLock reservation);
+  // Returns the file's current period, if the handle denies writing or its client may cache reads.
+  // The period lasts while this node has one of the handles that asked for it and deny writing, or
+  // has read caching, and until this node reserves a write.
+  StablePeriod GetStablePeriod(HandleClaim& handle);
+  bool IsStable(RecordKey key, StablePeriod period) const;
   // See FileLease::HasOutdatedWrites. A client caches changes of the size too.
   static bool HasOutdatedWrites(const HandleClaim& handle);
 

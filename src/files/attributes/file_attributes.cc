@@ -9,6 +9,7 @@
 #include "files/directories/change_reporter.h"
 #include "files/handles/handle_table.h"
 #include "files/handles/link_locator.h"
+#include "files/io/data_cache.h"
 #include "files/io/modification_claims.h"
 #include "files/streams/stream_data.h"
 #include "namespace/resolution/nested_volumes.h"
@@ -93,11 +94,16 @@ Task<Result<FileInfo>> FileAttributes::QueryInfo(Handle& handle) {
   const auto pin = co_await descriptors_.AcquireDescriptor(handle);
   if (!pin) co_return Fail(pin.error());
   const Descriptor file = *(*pin)->descriptor;
+  FileMetadata metadata;
   const auto info =
       co_await storage_.Run(GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
-        return ExtendedAttributes::List(file_system, file).and_then(ReadFileInfo);
+        return ExtendedAttributes::List(file_system, file).and_then([&](const auto& attributes) {
+          metadata = attributes.GetMetadata();
+          return ReadFileInfo(attributes);
+        });
       });
   if (!info) co_return Fail(ToStatus(info));
+  data_cache_.RecordMetadata(handle, metadata);
   co_return *info;
 }
 

@@ -10,6 +10,7 @@ namespace godwit::files {
 
 class AttributeJobs;
 class ChangeReporter;
+class DataCache;
 class DescriptorCache;
 class HandleTable;
 class LinkLocator;
@@ -25,7 +26,8 @@ class FileAttributes {
   FileAttributes(Storage& storage, records::LockService& locks, HandleTable& handles,
                  PathResolver& resolver, NestedVolumes& volumes, LinkLocator& locator,
                  DescriptorCache& descriptors, ModificationClaims& modifications,
-                 ChangeReporter& reporter, AttributeJobs& attribute_jobs, StreamData& streams)
+                 ChangeReporter& reporter, AttributeJobs& attribute_jobs, StreamData& streams,
+                 DataCache& data_cache)
       : storage_(storage),
         locks_(locks),
         handles_(handles),
@@ -36,7 +38,8 @@ class FileAttributes {
         modifications_(modifications),
         reporter_(reporter),
         attribute_jobs_(attribute_jobs),
-        streams_(streams) {}
+        streams_(streams),
+        data_cache_(data_cache) {}
 
   HandleInfo GetHandleInfo(const Handle& handle) const;
   Task<Result<FileInfo>> QueryInfo(Handle& handle);
@@ -64,6 +67,7 @@ class FileAttributes {
   ChangeReporter& reporter_;
   AttributeJobs& attribute_jobs_;
   StreamData& streams_;
+  DataCache& data_cache_;
 };
 
 }  // namespace godwit::files

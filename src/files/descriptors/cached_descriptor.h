@@ -15,14 +15,6 @@ namespace godwit::files {
 
 struct Handle;
 
-// Whether a descriptor on network storage uses this host's page cache.
-enum class CacheUse : std::uint8_t {
-  kForbidden,  // Its handle can write, or lets another one write.
-  kPermitted,  // It is still direct; see PageCachePolicy.
-  kStarting,
-  kActive,
-};
-
 // A handle's entry in the DescriptorCache. It is linked while it is not pinned.
 struct CachedDescriptor
     : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {
@@ -33,7 +25,7 @@ struct CachedDescriptor
   bool IsDirty() const { return synced_write_count < write_count; }
 
   Handle& handle;
-  OwnedDescriptor descriptor;
+  OwnedDescriptor descriptor;  // An alias if the handle only reads; see SharedDescriptors.
   std::uint64_t device;
   records::RecordKey file;
   boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>
@@ -42,12 +34,12 @@ struct CachedDescriptor
   std::uint64_t synced_write_count = 0;
   // On network storage, if the handle denies writing, so that only it can change those ranges.
   std::unique_ptr<WriteChecksums> unsynced_writes;
+  std::uint64_t next_read_offset = 0;  // These two are for DataCache::ReadAhead.
+  std::uint64_t read_ahead_offset = 0;
   std::uint32_t pin_count = 0;
   std::uint32_t running_write_count = 0;  // Storage jobs, on network storage only.
   // Received by one write, while others were running whose loss it can be. They fail too.
   std::optional<std::errc> concurrent_write_error;
-  CacheUse cache_use = CacheUse::kForbidden;
-  bool has_transferred = false;
   bool is_syncing = false;
   bool has_set_id_bit = false;  // When the descriptor was opened; see HasSetIdBit.
 };

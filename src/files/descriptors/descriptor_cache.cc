@@ -27,10 +27,9 @@ DescriptorCache::Pin DescriptorCache::AddDescriptor(Handle& handle, Location& lo
     handle.cached_descriptor = std::make_unique<CachedDescriptor>(
         handle, std::move(location.descriptor), location.metadata->device, GetFileKey(handle));
     if (!handle.tree->root->mount.info.is_local) entries_by_file_.insert(*handle.cached_descriptor);
-    page_cache_.AddDescriptor(*handle.cached_descriptor);
     handle.cached_descriptor->has_set_id_bit = HasSetIdBit(*location.metadata);
     idle_entries_.push_back(*handle.cached_descriptor);
-    budget_.AddUsage(1);
+    if (!handle.cached_descriptor->descriptor.IsAlias()) budget_.AddUsage(1);
   }
   Pin pin = PinDescriptor(*handle.cached_descriptor);
   EvictIdleDescriptors();
@@ -41,13 +40,33 @@ void DescriptorCache::RemoveDescriptor(Handle& handle) {
   if (!handle.cached_descriptor) return;
   idle_entries_.erase(idle_entries_.iterator_to(*handle.cached_descriptor));
   const std::unique_ptr<CachedDescriptor> entry = std::move(handle.cached_descriptor);
-  page_cache_.RemoveDescriptor(*entry);
   entry->index_hook.unlink();
+  if (entry->descriptor.IsAlias()) {
+    entry->descriptor = {};
+    return CloseUnusedDescriptors();
+  }
   // Any other handle's descriptor has OpenMode::kPath.
   if (HasAccess(handle, locking::kDataAccess) || entry->write_count > 0)
     CloseLater(handle, std::move(entry->descriptor));
   entry->descriptor = {};
   budget_.RemoveUsage(1);
+}
+
+void DescriptorCache::CloseRetainedDescriptor(records::RecordKey file) {
+  shared_.DiscardDescriptor(file);
+  CloseUnusedDescriptors();
+}
+
+// Those that no handle uses take only the room that the handles leave.
+void DescriptorCache::CloseUnusedDescriptors() {
+  const std::size_t max_count =
+      budget_.IsOperationShareReduced()
+          ? 0
+          : max_idle_count_ - std::min(max_idle_count_, idle_entries_.size());
+  while (auto unused = shared_.TakeUnusedDescriptor(max_count)) {
+    if (!unused->is_local)
+      tasks_.Spawn(CloseAndReportLoss(unused->file, std::move(unused->descriptor)));
+  }
 }
 
 void DescriptorCache::CloseLater(const Handle& handle, OwnedDescriptor descriptor) {
@@ -108,9 +127,11 @@ Task<Result<DescriptorCache::Pin>> DescriptorCache::AcquireDescriptor(Handle& ha
   environment_.counters.Increment("files.descriptor_reopens");
   DescriptorBudget::Permit permit(budget_, Location::kDescriptorCount, GetJobKey(handle));
   if (!has_permit) co_await permit.Acquire();
-  auto location =
-      co_await locator_.LocateLink(handle, GetOpenMode(GetAccessClasses(handle.access)));
+  const OpenMode mode = GetOpenMode(GetAccessClasses(handle.access));
+  auto location = co_await locator_.LocateLink(handle, mode);
   if (!location) co_return Fail(location.error());
+  if (mode == OpenMode::kRead && !handle.is_directory)
+    shared_.AddDescriptor(*handle.tree, *location);
   co_return AddDescriptor(handle, *location);
 }
 
@@ -219,6 +240,7 @@ void DescriptorCache::EvictIdleDescriptors() {
       RemoveDescriptor(entry.handle);
     }
   }
+  CloseUnusedDescriptors();
 }
 
 Task<> DescriptorCache::SyncAndEvict(Handle& handle) {

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "effects/environment.h"
-#include "files/descriptors/page_cache_policy.h"
+#include "files/descriptors/shared_descriptors.h"
 #include "files/handles/handle_table.h"
 #include "files/handles/link_locator.h"
 #include "files/io/lost_writes.h"
@@ -14,8 +14,9 @@ namespace godwit::files {
 
 // Keeps descriptors open for the most recently used handles, and reopens the others on demand.
 //
-// Handles do not share descriptors, and a written one is synced before it is evicted. The kernel
-// therefore reports a failed writeback to every handle whose data it may have lost.
+// Handles that can write do not share descriptors, and a written one is synced before it is
+// evicted. The kernel therefore reports a failed writeback to every handle whose data it may have
+// lost.
 class DescriptorCache {
  public:
   struct Unpinner {
@@ -29,18 +30,20 @@ class DescriptorCache {
 
   DescriptorCache(Environment environment, Storage& storage, HandleTable& handles,
                   LinkLocator& locator, DescriptorBudget& budget, LostWrites& lost_writes,
-                  std::size_t max_idle_count)
+                  SharedDescriptors& shared, std::size_t max_idle_count)
       : environment_(environment),
         storage_(storage),
         handles_(handles),
         locator_(locator),
         budget_(budget),
         lost_writes_(lost_writes),
+        shared_(shared),
         max_idle_count_(max_idle_count),
-        page_cache_(environment, storage),
         sync_completion_(environment.scheduler),
         resumption_(environment.scheduler),
-        eviction_timer_(environment.scheduler) {}
+        eviction_timer_(environment.scheduler) {
+    shared_.SetExpiryHandler([this] { CloseUnusedDescriptors(); });
+  }
 
   void SetMaxIdleCount(std::size_t max_idle_count) {
     max_idle_count_ = max_idle_count;
@@ -55,6 +58,8 @@ class DescriptorCache {
   // a handle that shares nothing, and waits for the close of a written descriptor, whose error
   // fails the handle.
   Task<> CloseDescriptor(Handle& handle);
+  // Closes the descriptor that the readers of `file` have left open, since it is being removed.
+  void CloseRetainedDescriptor(records::RecordKey file);
   // Closes a descriptor of the handle's file in the background. On network storage, the close can
   // receive the only report of another handle's lost writes, and then fails that handle.
   void CloseLater(const Handle& handle, OwnedDescriptor descriptor);
@@ -75,11 +80,6 @@ class DescriptorCache {
   // Returns a descriptor with the handle's access. `has_permit` states that the caller holds a
   // permit for Location::kDescriptorCount descriptors.
   Task<Result<Pin>> AcquireDescriptor(Handle& handle, bool has_permit = false);
-
-  // See PageCachePolicy.
-  Task<> PrepareTransfer(CachedDescriptor& entry, std::uint64_t length) {
-    return page_cache_.PrepareTransfer(entry, length);
-  }
 
   // On network storage these enclose a write's job. A write can receive the only report of a loss,
   // so it does not overlap a sync, which would succeed and be answered first.
@@ -113,6 +113,7 @@ class DescriptorCache {
 
   Pin PinDescriptor(CachedDescriptor& entry);
   void EvictIdleDescriptors();
+  void CloseUnusedDescriptors();
   Task<> SyncAndEvict(Handle& handle);
   Task<> DiscardLostData(Handle& handle);
   Task<> EvictDirtyDescriptor(Handle& handle);
@@ -124,8 +125,8 @@ class DescriptorCache {
   LinkLocator& locator_;
   DescriptorBudget& budget_;
   LostWrites& lost_writes_;
+  SharedDescriptors& shared_;
   std::size_t max_idle_count_;
-  PageCachePolicy page_cache_;
   // The entries that have been written, and all on network storage.
   boost::intrusive::multiset<
       CachedDescriptor,

@@ -148,6 +148,8 @@ Task<Status> HandleCloser::Close(Handle& handle, Interruption* interruption, boo
   const bool has_set_delete_pending = handle.has_set_delete_pending;
   const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
   const bool needs_unlink = link != nullptr && link->NeedsUnlink();
+  if (link != nullptr || !HasAccess(handle, locking::kDataAccess))
+    descriptors_.CloseRetainedDescriptor(GetFileKey(handle));
   // No client knows a hidden name, so its removal need not precede the answer.
   const Status pending_status =
       needs_unlink && link->is_delete_pending ? Status::kUnexpectedIoError : Status::kSuccess;

@@ -19,8 +19,7 @@ struct DataAccess {
       : file(*entry.descriptor),
         tree(*entry.handle.tree),
         is_local(tree.root->mount.info.is_local),
-        needs_user(entry.has_set_id_bit || (is_write && HasRootReserve(tree.root->mount.info))),
-        is_cache_valid(is_local || entry.cache_use == CacheUse::kActive) {}
+        needs_user(entry.has_set_id_bit || (is_write && HasRootReserve(tree.root->mount.info))) {}
 
   void SelectCredentials(FileSystem& file_system) const {
     if (needs_user) file_system.SetCredentials(tree.options.credentials);
@@ -30,7 +29,6 @@ struct DataAccess {
   const Tree& tree;
   bool is_local;
   bool needs_user;
-  bool is_cache_valid;
 };
 
 JobLength GetJobLength(std::size_t size) {
@@ -46,7 +44,7 @@ bool NeedsTimeCleared(const Handle& handle) {
 Task<SystemResult<std::size_t>> DataJobs::RunReadJob(CachedDescriptor& entry, std::uint64_t offset,
                                                      std::span<char> buffer) {
   const DataAccess access(entry, false);
-  const Coherence coherence = access.is_cache_valid ? Coherence::kSkipped : Coherence::kEnforced;
+  const Coherence coherence = access.is_local ? Coherence::kSkipped : Coherence::kEnforced;
   return storage_.Run(GetJobKey(entry.handle), GetJobLength(buffer.size()),
                       [=](FileSystem& file_system) {
                         access.SelectCredentials(file_system);
@@ -238,8 +236,6 @@ Task<SystemResult<>> DataJobs::RunTruncationJob(EffectToken token, CachedDescrip
 template <typename Write>
 Task<Status> DataJobs::ChangeRange(CachedDescriptor& entry, locking::ByteRange range,
                                    std::string_view data, Write write) {
-  if (entry.cache_use != CacheUse::kForbidden)
-    co_await descriptors_.PrepareTransfer(entry, range.length);
   const auto change = [&](EffectToken token) -> Task<Status> {
     SystemResult<> result = co_await RunWriteJob(token, entry, range, data, write);
     if (!result && co_await TryDisableDirectIo(entry, result.error()))
@@ -259,8 +255,6 @@ Task<Result<std::uint64_t>> DataJobs::ReadSize(const CachedDescriptor& entry) {
 
 Task<Result<std::size_t>> DataJobs::ReadData(CachedDescriptor& entry, std::uint64_t offset,
                                              std::span<char> buffer) {
-  if (entry.cache_use != CacheUse::kForbidden)
-    co_await descriptors_.PrepareTransfer(entry, buffer.size());
   SystemResult<std::size_t> byte_count = co_await RunReadJob(entry, offset, buffer);
   if (!byte_count && co_await TryDisableDirectIo(entry, byte_count.error()))
     byte_count = co_await RunReadJob(entry, offset, buffer);

@@ -6,6 +6,7 @@
 #include "files/descriptors/descriptor_cache.h"
 #include "files/handles/activity_profiler.h"
 #include "files/handles/handle_table.h"
+#include "files/io/data_cache.h"
 #include "files/io/data_jobs.h"
 #include "files/io/transfer_monitor.h"
 #include "files/streams/stream_data.h"
@@ -65,7 +66,10 @@ Task<Result<std::size_t>> FileReader::ReadRange(Handle& handle, std::uint64_t of
     if (!pin) co_return Fail(pin.error());
     const TransferMonitor::Transfer monitored(transfers_, file,
                                               is_first_attempt ? &*reserved : nullptr);
-    const Result<std::size_t> byte_count = co_await data_jobs_.ReadData(**pin, offset, buffer);
+    const std::optional<std::size_t> cached_count =
+        co_await data_cache_.Read(**pin, offset, buffer);
+    const Result<std::size_t> byte_count =
+        cached_count ? *cached_count : co_await data_jobs_.ReadData(**pin, offset, buffer);
     if (monitored.IsReservationRevoked()) continue;
     if (byte_count == std::size_t{0}) co_return Fail(Status::kEndOfFile);
     co_return byte_count;

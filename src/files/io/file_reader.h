@@ -9,6 +9,7 @@
 namespace godwit::files {
 
 class ActivityProfiler;
+class DataCache;
 class DataJobs;
 class DescriptorCache;
 class FileAttributes;
@@ -21,13 +22,15 @@ class FileReader {
  public:
   FileReader(Storage& storage, records::LockService& locks, ActivityProfiler& profiler,
              HandleTable& handles, TransferMonitor& transfers, DescriptorCache& descriptors,
-             DataJobs& data_jobs, StreamData& streams, FileAttributes& attributes)
+             DataCache& data_cache, DataJobs& data_jobs, StreamData& streams,
+             FileAttributes& attributes)
       : storage_(storage),
         locks_(locks),
         profiler_(profiler),
         handles_(handles),
         transfers_(transfers),
         descriptors_(descriptors),
+        data_cache_(data_cache),
         data_jobs_(data_jobs),
         streams_(streams),
         attributes_(attributes) {}
@@ -46,6 +49,7 @@ class FileReader {
   HandleTable& handles_;
   TransferMonitor& transfers_;
   DescriptorCache& descriptors_;
+  DataCache& data_cache_;
   DataJobs& data_jobs_;
   StreamData& streams_;
   FileAttributes& attributes_;

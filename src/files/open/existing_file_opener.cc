@@ -12,8 +12,10 @@
 #include "files/handles/delayed_deletions.h"
 #include "files/handles/link_locator.h"
 #include "files/io/cache_owners.h"
+#include "files/io/data_cache.h"
 #include "files/io/modification_claims.h"
 #include "files/io/write_order.h"
+#include "files/open/file_validator.h"
 #include "files/open/open_attempt.h"
 #include "files/open/open_rules.h"
 #include "files/streams/stream_data.h"
@@ -23,6 +25,7 @@
 #include "namespace/transactions/removed_entries.h"
 #include "namespace/transactions/removed_names.h"
 #include "records/lock_service.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 namespace {
@@ -341,24 +344,32 @@ class ExistingFileOpener::Open {
                               : GetOpenMode(GetInitialAccess(attempt_.options));
     if (mode == OpenMode::kPath && co_await owner_.resolver_.IsUnchanged(location_))
       co_return Status::kSuccess;
-    if (co_await TryOpenLookupDescriptor(mode)) co_return Status::kSuccess;
 
     const FileMetadata expected = *location_.metadata;
+    const Checks checks{.name = true, .descriptor = CanChangeTimeHideChange()};
     bool has_read_permissions = false;
-    const auto read_file = [&, rereads = CanChangeTimeHideChange()](FileSystem& file_system) {
-      return RefreshLocation(file_system, owner_.closer_, tree_, mode, rereads, location_)
-          .map([&](bool has_read) { has_read_permissions = has_read; });
+    const auto validate = [&]() -> Task<Status> {
+      DataCache::Observation observation;
+      if (mode == OpenMode::kRead) observation = owner_.data_cache_.BeginObservation(handle);
+      const auto result = co_await owner_.validator_.ValidateFile(tree_, mode, checks, location_);
+      if (!result) co_return result.error();
+      has_read_permissions |= *result;
+      if (mode == OpenMode::kRead) owner_.data_cache_.RecordOpen(handle, location_, observation);
+      co_return Status::kSuccess;
     };
     Status status = co_await attempt_.OpenParent();
-    if (status == Status::kSuccess)
-      status = GetStatus(co_await owner_.storage_.Run(GetJobKey(), JobLength::kShort, read_file));
+    if (status == Status::kSuccess) status = co_await validate();
+    // Some FUSE servers bind a lookup to its path, so a rename can separate the open from its
+    // check.
+    if (status == Status::kSuccess && tree_.root->is_on_fuse && WasRenamed(handle))
+      status = co_await validate();
     if (status != Status::kSuccess || has_read_permissions ||
         location_.metadata->size != expected.size ||
         location_.metadata->modification_time != expected.modification_time) {
       co_await DiscardCachedValue();
     }
     if (status == Status::kRetry && co_await FollowRename(handle, mode))
-      status = GetStatus(co_await owner_.storage_.Run(GetJobKey(), JobLength::kShort, read_file));
+      status = co_await validate();
     if (status != Status::kSuccess || !has_read_permissions) co_return status;
     co_return CheckAccess() == attempt_.options.access ? Status::kSuccess : Status::kRetry;
   }
@@ -372,20 +383,9 @@ class ExistingFileOpener::Open {
     return location_.metadata->change_time > read_time - kMaxClockDifference;
   }
 
-  // The lookup has read the storage during this request, so only the cluster can have outdated it.
-  Task<bool> TryOpenLookupDescriptor(OpenMode mode) {
-    const bool is_current =
-        location_.lookup_descriptor.IsOpen() && co_await owner_.resolver_.IsUnchanged(location_);
-    if (is_current) co_await attempt_.permit.Acquire();
-    // The permit may have been revoked meanwhile.
-    const OwnedDescriptor file = std::exchange(location_.lookup_descriptor, {});
-    if (!is_current || !file.IsOpen()) co_return false;
-    const auto opened =
-        co_await owner_.storage_.Run(GetJobKey(), JobLength::kShort, [&](FileSystem& file_system) {
-          return OpenAsUser(file_system, tree_, mode, location_, *file, "");
-        });
-    if (opened) location_.descriptor = OwnedDescriptor(owner_.closer_, *opened);
-    co_return opened.has_value();
+  bool WasRenamed(const Handle& handle) const {
+    const locking::LinkState* link = owner_.locks_.FindLinkState(*handle.claim);
+    return link != nullptr && !link->names.empty();
   }
 
   // The storage contradicts the lookup. Unless a claim explains that, the change was a direct one.
@@ -399,8 +399,7 @@ class ExistingFileOpener::Open {
   // have caused a refusal. So does one that was granted before a replacement. Returns false if its
   // link has no other name, or no longer exists.
   Task<bool> FollowRename(const Handle& handle, OpenMode mode) {
-    const locking::LinkState* link = owner_.locks_.FindLinkState(*handle.claim);
-    if (link == nullptr || link->names.empty() || was_name_tentative_) co_return false;
+    if (!WasRenamed(handle) || was_name_tentative_) co_return false;
     location_.CloseDescriptors();  // The permit covers one location.
     auto location = co_await owner_.locator_.FindLink(handle, mode);
     if (location) location_.descriptor = std::move(location->descriptor);

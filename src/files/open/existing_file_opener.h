@@ -12,7 +12,9 @@ class ActivityProfiler;
 class ChangeReporter;
 class DelayedDeletions;
 class DescriptorCloser;
+class DataCache;
 class EntryClaims;
+class FileValidator;
 class EntryLocks;
 class LinkLocator;
 class ModificationClaims;
@@ -34,7 +36,7 @@ class ExistingFileOpener {
                      AbandonedHandles& abandoned, DelayedDeletions& delayed_deletions,
                      PathResolver& resolver, LinkLocator& locator,
                      ModificationClaims& modifications, RemovedEntries& removed_entries,
-                     ChangeReporter& reporter)
+                     ChangeReporter& reporter, FileValidator& validator, DataCache& data_cache)
       : environment_(environment),
         storage_(storage),
         locks_(locks),
@@ -49,7 +51,9 @@ class ExistingFileOpener {
         locator_(locator),
         modifications_(modifications),
         removed_entries_(removed_entries),
-        reporter_(reporter) {}
+        reporter_(reporter),
+        validator_(validator),
+        data_cache_(data_cache) {}
 
   // The handle gets no right outside `access_limit`. Requires: the entry exists.
   Task<Result<OpenResult>> OpenExistingFile(OpenAttempt& attempt, AccessMask access_limit);
@@ -72,6 +76,8 @@ class ExistingFileOpener {
   ModificationClaims& modifications_;
   RemovedEntries& removed_entries_;
   ChangeReporter& reporter_;
+  FileValidator& validator_;
+  DataCache& data_cache_;
 };
 
 }  // namespace godwit::files

@@ -1,7 +1,7 @@
 #include "files/open/path_snapshots.h"
 
 #include "file_store/access_rules.h"
-#include "file_store/open_jobs.h"
+#include "file_store/validation_jobs.h"
 #include "files/handles/activity_profiler.h"
 #include "files/open/open_rules.h"
 #include "namespace/intents/recovery_gate.h"

@@ -46,11 +46,13 @@ void CachingClaim::SubmitRequest(Caching caching, const AdoptedHandles* adopted,
 }
 
 void CachingClaim::Withhold(Caching revoked) {
+  if (HasAny(revoked, Caching::kRead) && claim_ != nullptr) claim_->EndGuard();
   available_ = available_ - revoked;
   acceptable_ = acceptable_ - revoked;
 }
 
 void CachingClaim::Retain(Caching retained) {
+  if (!HasAny(retained, Caching::kRead) && claim_ != nullptr) claim_->EndGuard();
   available_ = available_ & retained;
   // A reduction that followed the request would also remove what that is about to add.
   if (is_request_pending_ || claim_ == nullptr || HasAll(retained, claim_->open.caching)) return;

@@ -28,6 +28,10 @@ class CachingClaim {
 
   // Returns what the node may grant now. That is less than the entry has during a break.
   Caching GetAvailable() const { return available_; }
+  // Returns null unless read caching is available.
+  HandleClaim* FindReadClaim() const {
+    return HasAny(available_, Caching::kRead) ? claim_ : nullptr;
+  }
   bool IsRequestPending() const { return is_request_pending_; }
 
   // Asks the data master for `caching`. `handler` can run inside this call, and may destroy this

@@ -79,6 +79,14 @@ void LeaseTable::PrepareGrant(HandleClaim& handle, const LeaseRequest& request, 
   });
 }
 
+HandleClaim* LeaseTable::FindReadCachingClaim(const HandleClaim& handle) const {
+  const bool may_cache = handle.lease != nullptr
+                             ? HasAny(handle.lease->lease.GetState().caching, kRead)
+                             : handle.awaits_lease;
+  const LeasedFile* file = may_cache ? FindFile(handle.file->key) : nullptr;
+  return file != nullptr ? file->claim.FindReadClaim() : nullptr;
+}
+
 Task<> LeaseTable::WaitForClaim(RecordKey key) {
   for (LeasedFile* file = FindFile(key); file != nullptr && file->claim.IsRequestPending();
        file = FindFile(key)) {

@@ -191,6 +191,9 @@ class LeaseTable {
   // Precedes the open's operation, so that the request for the claim shares its batch.
   void PrepareGrant(HandleClaim& handle, const LeaseRequest& request, bool is_delegated);
   Task<> WaitForClaim(RecordKey key);
+  // Returns this node's caching entry if that excludes other nodes' writes, and if the handle's
+  // client may cache reads or has just asked to.
+  HandleClaim* FindReadCachingClaim(const HandleClaim& handle) const;
   // Returns the key that the handle's open requests, while that is in progress and truncates.
   std::optional<LeaseKey> FindTruncationKey(const HandleClaim& handle) const;
   // Ends the handle's request or its share in a lease. Does nothing if it has neither.

@@ -27,6 +27,10 @@ void HandleClaim::SetOpenGranted(bool is_granted) {
   if (count == 0) file->granted_counts->erase(open.link);
 }
 
+void HandleClaim::EndGuard() {
+  if (std::exchange(is_guard, false) && --file->guard_count == 0) file->stable_period = {};
+}
+
 void HandleClaim::AddRange(const locking::RangeEntry& entry) {
   CountBulkStep();  // An adoption adds all of a handle's ranges at once.
   if (!ranges) ranges = std::make_unique<locking::RangeSet>();
@@ -115,6 +119,7 @@ HandleClaim& ClaimTable::AddHandle(const RecordKey& key) {
 
 void ClaimTable::RemoveHandle(HandleClaim& handle) {
   FileClaims& file = *handle.file;
+  handle.EndGuard();
   handle.SetOpenGranted(false);
   --file.ungranted_count;
   file.handles.erase_and_dispose(file.handles.iterator_to(handle),

@@ -16,6 +16,7 @@ namespace godwit::records {
 
 struct FileClaims;
 struct LeaseEntry;
+enum class StablePeriod : std::uint64_t;
 
 // The state of a handle that moves between nodes. See YieldedClaims.
 struct ClaimTransfer {
@@ -39,6 +40,7 @@ struct HandleClaim : boost::intrusive::list_base_hook<> {
   bool has_missed_change = false;  // Another handle completed one during that time.
   bool is_open_granted = false;    // False for a pending open and for a name lock.
   bool needs_versions = false;     // See OpenRequest.
+  bool is_guard = false;  // It keeps other nodes from writing during the file's stable period.
 
   // Also true while a request is pending, even if that is for a reservation.
   bool HasLocks() const { return pending_request_count > 0 || (ranges && ranges->HasLocks()); }
@@ -47,6 +49,8 @@ struct HandleClaim : boost::intrusive::list_base_hook<> {
   // The only way to change `is_open_granted`. `open.link` must not change while the open is
   // granted.
   void SetOpenGranted(bool is_granted);
+  // Precedes whatever lets another node write. The period ends with its last guard.
+  void EndGuard();
   void AddRange(const locking::RangeEntry& entry);
   void RemoveRange(const locking::RangeEntry& entry);
 };
@@ -96,6 +100,8 @@ struct FileClaims {
   // Owns its elements.
   boost::intrusive::list<HandleClaim, boost::intrusive::constant_time_size<false>> handles;
   std::forward_list<LinkClaim> links;
+  StablePeriod stable_period{};  // See LockService::GetStablePeriod.
+  std::uint32_t guard_count = 0;
   std::uint32_t change_count = 0;     // Of the writes and size changes in progress.
   std::uint32_t ungranted_count = 0;  // Of the handles without `is_open_granted`.
   using GrantedCounts = boost::unordered_flat_map<locking::LinkId, std::uint32_t>;

@@ -50,6 +50,9 @@ node::Options DrawNodeOptions(Random& random) {
   options.files.operation_descriptor_count = options.files.max_idle_descriptor_count + 6;
   shrink_limit(options.files.max_directory_descriptor_count);
   shrink_limit(options.files.max_cached_directory_count);
+  shrink_limit(options.files.data_cache.max_file_count);
+  shrink_limit(options.files.data_cache.block_size);
+  if (random.DrawBool(0.3)) options.files.data_cache.max_byte_count = random.DrawBelow(32);
   return options;
 }
 

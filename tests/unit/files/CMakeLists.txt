@@ -3,6 +3,7 @@ godwit_add_test(files
     append_test.cc
     cached_entries_test.cc
     concurrency_test.cc
+    data_cache_test.cc
     delete_test.cc
     descriptor_budget_test.cc
     direct_change_test.cc
@@ -23,6 +24,7 @@ godwit_add_test(files
     rename_test.cc
     repeated_deletion_test.cc
     replacement_test.cc
+    shared_descriptors_test.cc
     stream_test.cc
     times_test.cc
     tunnel_test.cc

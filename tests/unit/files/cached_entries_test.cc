@@ -175,6 +175,7 @@ TEST_F(CachedEntriesTest, OpenOfAnOldFileDoesNotReadItsDescriptorAgain) {
   count_open_calls();
   const int call_count_of_new_file = count_open_calls();
   ExpireCaches();
+  count_open_calls();
   EXPECT_EQ(count_open_calls(), call_count_of_new_file - 1);
 }
 

@@ -72,35 +72,6 @@ TEST_F(NetworkStorageTest, FailedWriteDoesNotLandOverALaterSave) {
   EXPECT_EQ(volume.ReadFile("/share/file").value().substr(1), "BC");
 }
 
-TEST_F(NetworkStorageTest, OnlyAShareModePermitsCaching) {
-  Client client = Connect(0);
-  for (const auto& [access, share, expected_count] :
-       {std::tuple("r", "rw", 0), {"rw", "r", 0}, {"rw", "w", 0}, {"r", "r", 1}, {"rw", "d", 0}}) {
-    const std::uint64_t initial_count = client.GetCount("files.buffered_reopens");
-    OpenFile file = client.Open("file", access, share);
-    for (int index = 0; index < 3; ++index) EXPECT_EQ(file.Read(), "old");
-    EXPECT_EQ(client.GetCount("files.buffered_reopens") - initial_count, expected_count)
-        << access << "/" << share;
-    ASSERT_EQ(file.Close(), kSuccess);
-  }
-}
-
-TEST_F(NetworkStorageTest, OnCephFuseOnlySeveralReadersReadTheCache) {
-  volume.SetMountInfo({.type = "fuse.ceph-fuse"});
-  Client client = Connect(0);
-  const auto count_reopens = [&](std::string_view path, const OpenOptions& options) {
-    const std::uint64_t initial_count = client.GetCount("files.buffered_reopens");
-    OpenFile file = client.Open(path, options);
-    for (int index = 0; index < 3; ++index) std::ignore = file.Read();
-    return client.GetCount("files.buffered_reopens") - initial_count;
-  };
-  volume.WriteFile("/share/other", "old");
-  EXPECT_EQ(count_reopens("other", MakeOptions("rw", "")), 0);
-  EXPECT_EQ(count_reopens("new", MakeOptions("rw", "", Disposition::kCreate)), 0);
-  EXPECT_EQ(count_reopens("file", MakeOptions("r", "r")), 0);
-  EXPECT_EQ(count_reopens("file", MakeOptions("r", "r")), 1);
-}
-
 TEST_F(NetworkStorageTest, CachingReaderDiscardsWhatAnEarlierOneCached) {
   Client reader = Connect(0);
   Client writer = Connect(1);

@@ -1,0 +1,68 @@
+#include "files/open/file_validator.h"
+
+#include "files/descriptors/shared_descriptors.h"
+#include "namespace/resolution/entry_reader.h"
+
+namespace godwit::files {
+namespace {
+
+JobKey GetJobKey(const Location& location) {
+  return MakeFileJobKey(location.parent.file_system_id, location.metadata->inode);
+}
+
+}  // namespace
+
+Task<Result<bool>> FileValidator::ValidateFile(const Tree& tree, OpenMode mode, Checks checks,
+                                               Location& location) {
+  const bool is_open = location.descriptor.IsOpen();
+  if (mode == OpenMode::kRead && !is_open && co_await TryShareDescriptor(tree, checks, location))
+    co_return false;
+
+  const KeySet expected_keys = reader_.GetExpectedKeys();
+  const auto validate = [&](FileSystem& file_system) -> Result<bool> {
+    const auto result = is_open
+                            ? CheckFile(file_system, location, *location.descriptor,
+                                        {.descriptor = checks.descriptor})
+                            : OpenAndCheckFile(file_system, closer_, tree, mode, checks, location);
+    if (!result) return Fail(result.error());
+    const bool is_confirmed = ConfirmsAttributes(*result, location);
+    location.metadata = result->metadata;
+    if (is_confirmed) return false;
+    const Status status = RereadFile(file_system, expected_keys, location);
+    return status == Status::kSuccess ? Result<bool>(true) : Fail(status);
+  };
+  const bool was_stored = location.permissions.value().is_stored;
+  const Result<bool> result =
+      co_await storage_.Run(GetJobKey(location), JobLength::kShort, validate);
+  location.lookup_descriptor = {};
+  // The daemon can have opened it as itself, for permissions that the file no longer has.
+  if (result && mode == OpenMode::kRead && !is_open &&
+      was_stored == location.permissions->is_stored)
+    shared_descriptors_.AddDescriptor(tree, location);
+  co_return result;
+}
+
+// Fails after any change of the attributes, which can also change whom the storage admits.
+Task<bool> FileValidator::TryShareDescriptor(const Tree& tree, Checks checks, Location& location) {
+  OwnedDescriptor file = shared_descriptors_.FindDescriptor(tree, location);
+  if (!file.IsOpen()) co_return false;
+  const CheckKey key{*file, checks.name ? location.GetNameHash() : locking::NameHash(),
+                     checks.descriptor ? location.permissions->descriptor.get() : nullptr};
+  const Result<CheckResult> result = co_await shared_checks_.Run(key, [&] {
+    return storage_.Run(GetJobKey(location), JobLength::kShort, [&](FileSystem& file_system) {
+      return CheckFile(file_system, location, *file, checks);
+    });
+  });
+  // A removed file can have left its inode number to the entry's.
+  if (!result || result->metadata.link_count == 0 || !ConfirmsAttributes(*result, location)) {
+    shared_descriptors_.DiscardDescriptor(location.GetFileKey());
+    co_return false;
+  }
+  environment_.counters.Increment("files.shared_descriptors");
+  location.metadata = result->metadata;
+  location.descriptor = std::move(file);
+  location.lookup_descriptor = {};
+  co_return true;
+}
+
+}  // namespace godwit::files

@@ -6,6 +6,7 @@ godwit_add_library(membership
     coherence_proof.cc
     death_history.cc
     death_monitor.cc
+    degradation_detector.cc
     election.cc
     eviction_plan.cc
     failure_detector.cc

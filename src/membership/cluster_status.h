@@ -19,7 +19,7 @@ enum class NodeState : std::uint8_t {
   kDown,
   kDraining,  // A member that is handing its sessions and addresses over.
   kDrained,
-  kUnhealthy,  // A member that drains itself because its health check or its link fails.
+  kUnhealthy,  // A member that drains itself because a check fails, or it is degraded.
   kBanned,
 };
 
@@ -38,6 +38,7 @@ struct NodeStatus {
   std::uint32_t process_id = 0;    // Zero if unknown.
   std::string fencing_error;       // The fence agent's latest failure, in state kFencing.
   bool has_pending_moves = false;  // Of sessions or addresses.
+  std::string degradation_cause;
 };
 
 // The cluster as one node sees it.

@@ -401,6 +401,7 @@ proto::MembershipMessage Membership::BuildHeartbeat() const {
   heartbeat.set_lease_counter(lease_renewer_.GetCounter());
   heartbeat.set_has_pending_moves(move_progress_.idle_generation != context_.GetView().generation);
   heartbeat.set_is_vacant(move_progress_.is_vacant);
+  heartbeat.set_degradation_cause(degradation_cause_);
   const MemberHealth health = detector_.GetOwnHealth();
   for (const NodeId id : health.late_ids) heartbeat.add_late_node_ids(ToInteger(id));
   for (const NodeId id : health.lossy_ids) heartbeat.add_lossy_node_ids(ToInteger(id));

@@ -80,7 +80,8 @@ class Membership {
   void RequestRenewal() { lease_renewer_.RequestRenewal(); }
   void ConfirmLease(Callback completion) { lease_renewer_.ConfirmLease(std::move(completion)); }
 
-  // Heartbeats carry it to the peers, for their GetStatus.
+  // Heartbeats carry these to the peers, for their GetStatus.
+  void SetDegradationCause(std::string cause) { degradation_cause_ = std::move(cause); }
   void SetMoveProgress(MoveProgress progress) { move_progress_ = progress; }
 
   // An administrator's statement that the evicted node `id` can no longer write. Completes when
@@ -150,6 +151,7 @@ class Membership {
   Timer restart_timer_;
   Time next_heartbeat_time_;
   MoveProgress move_progress_;
+  std::string degradation_cause_;
   // This node's latest announcements, by the generation that precedes each.
   std::map<Generation, std::string> announcements_;
   bool is_any_member_overloaded_ = false;

@@ -21,6 +21,7 @@ NodeState GetPeerState(const FailureDetector& detector, const FailureDetector::P
 void AddMoveState(const cluster_log::View& view, Generation generation,
                   const proto::Heartbeat& heartbeat, NodeStatus& node) {
   node.has_pending_moves = generation != view.generation || heartbeat.has_pending_moves();
+  node.degradation_cause = heartbeat.degradation_cause();
   if (node.state != NodeState::kActive || !view.modes.contains(node.id)) return;
   if (view.GetMode(node.id) == cluster_log::NodeMode::kUnhealthy) {
     node.state = NodeState::kUnhealthy;

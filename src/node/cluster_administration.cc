@@ -107,6 +107,7 @@ Task<sessions::AdminResult> ClusterAdministration::GetClusterStatus() {
     if (member != status.view.members.end()) entry.set_incarnation(ToInteger(member->incarnation));
     entry.set_state(std::string(GetNodeStateName(node.state)));
     entry.set_fencing_error(node.fencing_error);
+    entry.set_degradation_cause(node.degradation_cause);
     entry.set_storage_error(files_.GetStorageError(node.id));
     entry.set_has_pending_moves(node.has_pending_moves);
     for (const std::string& address : addresses_.ListAddresses(node.id)) {

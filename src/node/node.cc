@@ -4,6 +4,8 @@
 #include <functional>
 
 #include "file_store/names.h"
+#include "godwit/proto/membership.pb.h"
+#include "membership/timing.h"
 #include "namespace/transactions/evicted_links.h"
 
 namespace godwit::node {
@@ -71,6 +73,11 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
                 dispatcher_.ConnectModule<recovery::wire::RecoveryMessage>(PeerEnvelope::RECOVERY,
                                                                            &recovery_),
                 CreateRecoveryHandlers(), options.recovery),
+      degradation_(
+          environment_,
+          dispatcher_.ConnectModule<proto::LatencyProbe>(PeerEnvelope::LATENCY, &degradation_),
+          {.can_degrade = [this] { return records_.GetBuckets().CanDegradeNode(); },
+           .handle_change = std::bind_front(&Node::SetDegradation, this)}),
       addresses_(
           environment_, options.addresses, record_loop.storage, lease_, record_loop.address_backend,
           handover_,
@@ -172,6 +179,19 @@ void Node::AddNode(NodeId id, const Options& options) {
   if (options.smb.port) administration_.SetSmbAddress(id, options.smb.fixed_addresses.at(id));
 }
 
+void Node::SetHealthy(bool is_healthy) {
+  is_healthy_ = is_healthy;
+  handover_.SetHealthy(is_healthy_ && degradation_cause_.empty());
+}
+
+void Node::SetDegradation(const std::string& cause) {
+  degradation_cause_ = cause;
+  recovery_.SetDegraded(!cause.empty());
+  SetHealthy(is_healthy_);
+  control_loop_.environment.scheduler.Post(
+      [this, cause] { membership_.SetDegradationCause(cause); });
+}
+
 // The destinations of its sessions have taken over what this node has confirmed of its lease.
 void Node::PrepareToStop(Callback completion) {
   const auto complete_stop = [](Node& node, Callback callback) -> Task<> {
@@ -186,6 +206,7 @@ void Node::PrepareToStop(Callback completion) {
 void Node::HandleView(const cluster_log::View& view) {
   dispatcher_.SetView(view);
   recovery_.HandleView(view);
+  degradation_.HandleView(view);
   addresses_.HandleView(view);
   databases_.HandleView(view);
   files_.HandleView(view);
@@ -205,7 +226,10 @@ membership::Listener Node::CreateMembershipListener(ReliableTransport& transport
   };
   listener.handle_lease = [this](Time expiry, WallTime wall_expiry) {
     control_loop_.extend_storage_lease(expiry);
-    environment_.scheduler.Post([this, expiry, wall_expiry] {
+    const Duration renewal_time =
+        control_loop_.environment.scheduler.GetTime() - (expiry - membership::kLeaseDuration);
+    environment_.scheduler.Post([this, expiry, wall_expiry, renewal_time] {
+      degradation_.HandleRenewal(renewal_time);
       lease_.ExtendTo(expiry, wall_expiry);
       addresses_.HandleLeaseRenewal();
     });

@@ -6,6 +6,7 @@
 #include "addresses/address_service.h"
 #include "files/file_service.h"
 #include "inspection/inspector.h"
+#include "membership/degradation_detector.h"
 #include "membership/membership.h"
 #include "membership/node_lease.h"
 #include "node/access_control.h"
@@ -84,13 +85,17 @@ class Node {
   void AddNode(NodeId id, const Options& options);
 
   // See HandoverService.
-  void SetHealthy(bool is_healthy) { handover_.SetHealthy(is_healthy); }
+  void SetHealthy(bool is_healthy);
   void PrepareToStop(Callback completion);
 
   // Membership calls this. It is public so that the simulator can add false suspicions.
   void HandleSuspicion(std::vector<Member> suspects) {
     recovery_.HandleSuspicion(std::move(suspects));
   }
+
+  // DegradationDetector calls this, with an empty cause at the end. It is public likewise.
+  void SetDegradation(const std::string& cause);
+  const std::string& GetDegradationCause() const { return degradation_cause_; }
 
   // Returns true if a request would be served without waiting for admission, a recovery or the
   // lease.
@@ -123,12 +128,15 @@ class Node {
   std::function<void()> handle_recovery_;
   DaemonControl* daemon_;
   Generation thawed_generation_{};
+  bool is_healthy_ = true;
+  std::string degradation_cause_;
   membership::Membership membership_;
   membership::NodeLease lease_;
   membership::ClientLeaseMarker client_lease_marker_;
   PeerDispatcher dispatcher_;
   records::RecordManager records_;
   recovery::Recovery recovery_;
+  membership::DegradationDetector degradation_;
   addresses::AddressService addresses_;
   StorageProxy control_storage_{environment_.scheduler, control_loop_.environment.scheduler,
                                 control_loop_.storage};

@@ -69,15 +69,20 @@ void RecordManager::HandleView(const cluster_log::View& view) {
 
 bool RecordManager::HandleAnnouncement(NodeId sender, Epoch epoch, const Presence& presence) {
   outbox_.Flush();
-  const std::optional<BucketMap::Change> change =
-      buckets_.ApplyAnnouncement(sender, epoch, presence);
-  if (change) HandleChange(*change);
-  return change.has_value();
+  return HandleOptionalChange(buckets_.ApplyAnnouncement(sender, epoch, presence));
 }
 
 bool RecordManager::HandleSuspicion(Member suspect) {
   outbox_.Flush();
-  const std::optional<BucketMap::Change> change = buckets_.ApplySuspicion(suspect);
+  return HandleOptionalChange(buckets_.ApplySuspicion(suspect));
+}
+
+bool RecordManager::SetDegraded(bool is_degraded) {
+  outbox_.Flush();
+  return HandleOptionalChange(buckets_.ApplyDegradation(is_degraded));
+}
+
+bool RecordManager::HandleOptionalChange(const std::optional<BucketMap::Change>& change) {
   if (change) HandleChange(*change);
   return change.has_value();
 }

@@ -34,10 +34,11 @@ class RecordManager {
 
   // These change the BucketMap. They release the entries of dead nodes, discard what this node has
   // of the buckets that move, and freeze this node, so that it can report its claims on those. That
-  // must follow at once. The last two return false, and do nothing, without a change.
+  // must follow at once. The last three return false, and do nothing, without a change.
   void HandleView(const cluster_log::View& view);
   bool HandleAnnouncement(NodeId sender, Epoch epoch, const Presence& presence);
   bool HandleSuspicion(Member suspect);
+  bool SetDegraded(bool is_degraded);
   // Sends the unanswered operations, so that they precede any later message.
   void Thaw();
   // Follows LocationMaster::ServeTakeover of `epoch`, whose presence that is, and resumes all work.
@@ -55,6 +56,7 @@ class RecordManager {
   RecordStore& GetStore() { return data_master_.GetStore(); }
 
  private:
+  bool HandleOptionalChange(const std::optional<BucketMap::Change>& change);
   void HandleChange(const BucketMap::Change& change);
   void RepeatPropagations(std::span<const std::pair<RecordKey, locking::LinkState>> deletions);
   void SendMessage(NodeId recipient, wire::RecordMessage message);

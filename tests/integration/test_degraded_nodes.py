@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import json
 import os
 import signal
 import subprocess
@@ -230,7 +231,6 @@ def test_a_peer_connection_that_delivers_nothing_is_replaced(fresh_cluster, peer
     assert fresh_cluster.get_status()["generation"] == generation
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a silent link evicts a node")
 def test_node_with_slow_peer_links_delays_no_other_nodes_request_beyond_15_s(
         fresh_cluster, peer_proxies, connect, exit_stack):
     """Each message waits 1 s, as for two retransmissions. Node 2 masters a third of the path."""
@@ -244,6 +244,25 @@ def test_node_with_slow_peer_links_delays_no_other_nodes_request_beyond_15_s(
     request = executor.submit(session.stat, "data", path)
     wait_until(request.done, LOCK_RELEASE_TIMEOUT, "the stat")
     request.result()
+
+
+def test_a_slow_node_hands_its_sessions_over_and_status_says_why(
+        fresh_cluster, peer_proxies, connect, exit_stack):
+    (fresh_cluster.share_directory / "file").touch()
+    file = connect(fresh_cluster, 2).open("data", "file", "rw", "")
+    for relay in (relay for proxy in peer_proxies for relay in proxy.relays):
+        relay.delay = 0.1
+        exit_stack.callback(setattr, relay, "delay", 0)
+    wait_until(lambda: "Node 2 is degraded: its messages" in fresh_cluster.run_cli("status").stdout,
+               15, "the degradation")
+
+    def has_moved():
+        report = json.loads(fresh_cluster.run_cli("--node", 0, "who", "data/file", "--json").stdout)
+        return [handle["node"] for handle in report["handles"]] in ([0], [1])
+
+    wait_until(has_moved, 15, "the move")
+    file.write(0, b"still open")
+    assert fresh_cluster.get_active_node_ids() == {0, 1}
 
 
 def test_a_node_without_peer_links_is_evicted_and_stays_out(fresh_cluster, peer_proxies, connect):

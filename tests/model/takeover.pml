@@ -7,6 +7,9 @@
  * and contributions together, and skips the peer's earlier states. Grants and acknowledgements
  * travel separately.
  *
+ * With DEGRADATION, a node can also raise its own counter by 2. While that is 2 modulo 4, the node
+ * is degraded: it is the master only if all present nodes are degraded.
+ *
  * Checked: one holder; no report that conflicts with a grant; and that each of two holders knows the
  * other's lock, on which it would rely after evicting that node. Not modelled: progress; views,
  * migration and waiters, which records.pml has; scopes of several strengths; and the timing of
@@ -21,8 +24,12 @@
 #define OUTDATED_GRANT_ACCEPTED 7
 #define COMMIT_WITHOUT_RECOVERY 8
 #define OTHER_CONTRIBUTION_REPLACES_EVICTION 9
+#define DEGRADED_NODE_COUNTS_AS_MASTER 10
 #ifndef MUTATION
 #define MUTATION 0
+#endif
+#ifndef DEGRADATION
+#define DEGRADATION 0
 #endif
 #ifndef SUSPICION_COUNT
 #define SUSPICION_COUNT 2
@@ -39,8 +46,17 @@
 
 /* A node's presence counters have four bits each. Here an even counter means present. */
 #define COUNTER(node, other) (counters[node] >> 4 * (other) & 15)
+#if DEGRADATION
+#define DEGRADED(node) (counters[node] >> 1 & 1 | counters[node] >> 4 & 2 | counters[node] >> 7 & 4)
+#define PREFERRED(node) (present[node] & ~DEGRADED(node))
+#define MASTER(node) FIRST((PREFERRED(node) -> PREFERRED(node) : present[node]))
+#define LOWEST_MOVER(node) (MUTATION == DEGRADED_NODE_COUNTS_AS_MASTER -> FIRST(present[node]) : \
+                            (PREFERRED(node) -> MASTER(node) : NODE_COUNT - 1))
+#else
 #define MASTER(node) FIRST(present[node])
-#define BUCKET_MASK(node) ((16 << 4 * MASTER(node)) - 1)
+#define LOWEST_MOVER(node) MASTER(node)
+#endif
+#define BUCKET_MASK(node) ((16 << 4 * LOWEST_MOVER(node)) - 1)
 #define HAS_SAME_BUCKET(node, peer) (((counters[node] ^ counters[peer]) & BUCKET_MASK(node)) == 0)
 
 mtype = { WAITING, HOLDING };
@@ -239,6 +255,9 @@ proctype Node(byte self) {
   :: d_step { committed_counters == counters[self] ->
        bounds[self] = bounds[self] & ~present[self]; holders[self] = present[self];
        needs_eviction[self] = COUNT(present[self]) <= 2 }
+  :: d_step { DEGRADATION && suspicion_count < SUSPICION_COUNT ->
+       suspicion_count++; merged = counters[self] + (2 << 4 * self); ChangeCounters();
+       ServeTakeovers() }
   PEER_STEPS(0)
   PEER_STEPS(1)
   PEER_STEPS(2)

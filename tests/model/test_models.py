@@ -24,7 +24,7 @@ MUTATIONS = {
         "NO_REGISTRATION", "OUTDATED_MASTER_ACKNOWLEDGED", "RECORD_NOT_RETAINED",
         "REGISTRATION_NOT_RETAINED", "INCOMPLETE_BOUNDS_USED", "BOUND_IGNORED",
         "OUTDATED_GRANT_ACCEPTED", "COMMIT_WITHOUT_RECOVERY",
-        "OTHER_CONTRIBUTION_REPLACES_EVICTION"],
+        "OTHER_CONTRIBUTION_REPLACES_EVICTION", "DEGRADED_NODE_COUNTS_AS_MASTER DEGRADATION=1"],
     "unbounded": [
         "SERVED_AT_EVICTION", "MISSING_BOUND_IS_EMPTY", "COMMIT_WITHOUT_BOUNDS",
         "NOT_SERVED_BEFORE_FENCE", "SOLE_MEMBER_ACTIVATED REPLACED=1",
@@ -119,6 +119,7 @@ def run_verifier(directory, model, definitions):
     ("records", ["LOCK_COUNT=2", "EVICTION_COUNT=2"]),
     ("records", ["LOCK_COUNT=2", "WITHDRAWAL_COUNT=2"]),
     ("takeover", []),
+    ("takeover", ["DEGRADATION=1"]),
     ("unbounded", []),
     ("unbounded", ["REPLACED=1"]),
     ("withdrawal", []),

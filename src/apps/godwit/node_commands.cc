@@ -19,6 +19,7 @@ void PrintStatusJson(const proto::ClusterStatusResponse& status) {
         {"public_addresses", boost::json::array(addresses.begin(), addresses.end())},
         {"smb_address", node.smb_address()}};
     if (!node.fencing_error().empty()) entry["fencing_error"] = node.fencing_error();
+    if (!node.degradation_cause().empty()) entry["degradation_cause"] = node.degradation_cause();
     if (!node.storage_error().empty()) entry["storage_error"] = node.storage_error();
     if (node.has_absence()) {
       entry["blocked"] = {{"record_count", node.absence().record_count()},
@@ -56,6 +57,8 @@ void PrintStatusTable(const proto::ClusterStatusResponse& status) {
     if (!node.storage_error().empty())
       fmt::print("\nNode {} {}\n", node.id(), EscapeText(node.storage_error()));
     if (node.has_absence()) PrintAbsence(node.id(), node.absence());
+    if (!node.degradation_cause().empty())
+      fmt::print("\nNode {} is degraded: {}.\n", node.id(), EscapeText(node.degradation_cause()));
     if (node.fencing_error().empty()) continue;
     fmt::print(
         "\nNode {0} keeps its locks because fencing failed: {1}\n"

@@ -97,6 +97,12 @@ Task<std::vector<Finding>> Monitoring::FindConditions() {
                                               "it is unhealthy: " + *error,
                                               "repair what hooks.monitor reports")});
   }
+  if (const std::string& cause = sources_.node.GetDegradationCause(); !cause.empty()) {
+    findings.push_back(
+        {"degraded", inspection::MakeProblem(inspection::Problem::NODES, sources_.record.self.id,
+                                             "it is degraded: " + cause,
+                                             "it returns to service by itself once it is fast")});
+  }
   CheckPublicInterface(sources_.configuration, findings);
   CheckVolumes(configuration_, volumes, findings);
   CheckRequests(configuration_, sources_.node.GetSessionManager().GetShareStatistics(),
@@ -159,6 +165,12 @@ void Monitoring::AddGauges(MetricSet& metrics) const {
   metrics.AddGauge("serving", "1 if the node has joined and has a lease.",
                    sources_.node.IsServing());
   metrics.AddGauge("healthy", "0 while the monitor hook fails.", !hooks_.GetMonitorError());
+  metrics.AddGauge("degraded", "1 while the node is much slower than its peers.",
+                   !sources_.node.GetDegradationCause().empty());
+  const Duration backlog_age =
+      sources_.node.GetSessionManager().GetBudget()->GetScheduler().GetBacklogAge();
+  metrics.AddGauge("request_backlog_seconds", "The age of the oldest request that has not started.",
+                   ToMilliseconds(backlog_age) / 1000);
   metrics.AddGauge("generation", "The generation of the latest view.", ToInteger(view.generation));
   metrics.AddGauge("members", "Nodes in the latest view.", view.members.size());
   metrics.AddGauge("unfenced_nodes", "Evicted nodes whose locks are still in force.",

@@ -17,6 +17,8 @@ constexpr std::uint64_t kMaxSuspicionCounterSum = std::uint64_t{1} << (63 - kCou
 
 // With two, each could hold the other absent and know its bounds.
 constexpr std::size_t kMinSuspectingMasterCount = 3;
+// A third of the smallest cluster can be degraded, and this part of a large one.
+constexpr std::size_t kMembersPerDegradedNode = 6;
 
 using Rank = std::pair<std::uint64_t, NodeId>;
 
@@ -45,10 +47,10 @@ BucketMap::Change BucketMap::ApplyView(const cluster_log::View& view) {
   Presence presence = presence_;
   for (const auto& [node, participant] : participants_) {
     const Member member{node, participant.incarnation};
-    if (is_rebuild) presence.RaiseCounter(node, presence.GetCounter(node) + 2);
+    if (is_rebuild) presence.RaiseCounter(node, presence.GetCounter(node) + Presence::kCycleLength);
     if (view.HasMember(member) || std::ranges::count(view.evicted, member) != 0) continue;
     change.dead_nodes.push_back(node);
-    presence.SetPresent(node, false);
+    presence.SetAbsent(node);
   }
   for (const NodeId node : change.dead_nodes) participants_.erase(node);
 
@@ -56,7 +58,7 @@ BucketMap::Change BucketMap::ApplyView(const cluster_log::View& view) {
   for (const auto* members : {&view.members, &view.evicted}) {
     for (const auto& [node, incarnation] : *members) {
       if (participants_.try_emplace(node, Participant{incarnation, first_generation}).second) {
-        presence.SetPresent(node, true);
+        presence.SetPresent(node);
       }
     }
   }
@@ -82,14 +84,29 @@ std::optional<BucketMap::Change> BucketMap::ApplyAnnouncement(NodeId sender, Epo
   return Change{ApplyPresence(std::move(merged))};
 }
 
+// A degraded node has no bucket to lose, and each of its returns would stop some for its marker.
 std::optional<BucketMap::Change> BucketMap::ApplySuspicion(Member suspect) {
-  if (!view_.HasMember(suspect) || !IsPresent(suspect.id) || suspect.id == self_ ||
-      masters_.size() < kMinSuspectingMasterCount || counter_sum_ >= kMaxSuspicionCounterSum) {
+  if (!view_.HasMember(suspect) || !IsPresent(suspect.id) || presence_.IsDegraded(suspect.id) ||
+      suspect.id == self_ || masters_.size() < kMinSuspectingMasterCount ||
+      counter_sum_ >= kMaxSuspicionCounterSum) {
     return std::nullopt;
   }
   Presence presence = presence_;
-  presence.SetPresent(suspect.id, false);
+  presence.SetAbsent(suspect.id);
   return Change{ApplyPresence(std::move(presence))};
+}
+
+std::optional<BucketMap::Change> BucketMap::ApplyDegradation(bool is_degraded) {
+  if (std::exchange(is_degraded_, is_degraded) == is_degraded || !IsInitialized())
+    return std::nullopt;
+  return Change{ApplyPresence(presence_)};
+}
+
+bool BucketMap::CanDegradeNode() const {
+  const auto is_degraded = [this](NodeId node) { return presence_.IsDegraded(node); };
+  return static_cast<std::size_t>(std::ranges::count_if(masters_, is_degraded)) <
+             std::max<std::size_t>(view_.members.size() / kMembersPerDegradedNode, 1) &&
+         counter_sum_ < kMaxSuspicionCounterSum;
 }
 
 const Presence& BucketMap::GetAnnouncedPresence(NodeId node) const {
@@ -131,8 +148,9 @@ std::optional<NodeId> BucketMap::FindWitness(NodeId node) const {
   std::ranges::rotate_copy(masters_, std::ranges::upper_bound(masters_, node), others.begin());
   std::erase(others, node);
   if (others.empty()) return std::nullopt;
-  const auto active = std::ranges::find_if(others, [this](NodeId peer) { return IsActive(peer); });
-  return active != others.end() ? *active : others.front();
+  return std::ranges::min(others, {}, [this](NodeId peer) {
+    return std::pair(!IsActive(peer), presence_.IsDegraded(peer));
+  });
 }
 
 std::vector<NodeId> BucketMap::ListSuccessors(const RecordKey& key, NodeId excluded_node,
@@ -141,8 +159,9 @@ std::vector<NodeId> BucketMap::ListSuccessors(const RecordKey& key, NodeId exclu
   std::vector<NodeId> nodes = masters_;
   std::erase(nodes, excluded_node);
   const auto end = nodes.begin() + std::ssize(nodes | std::views::take(max_count));
-  std::ranges::partial_sort(nodes, end, std::greater(),
-                            [index](NodeId node) { return GetRank(index, node); });
+  std::ranges::partial_sort(nodes, end, std::greater(), [&](NodeId node) {
+    return std::pair(!presence_.IsDegraded(node), GetRank(index, node));
+  });
   nodes.erase(end, nodes.end());
   return nodes;
 }
@@ -157,17 +176,19 @@ std::vector<NodeId> BucketMap::ListChangedNodes(NodeId sender, Epoch epoch) cons
 }
 
 bool BucketMap::IsMovedBy(std::size_t index, std::span<const NodeId> changed_nodes) const {
-  const Rank master_rank = GetRank(index, buckets_[index].master);
+  const NodeId master = buckets_[index].master;
+  // Any node that stops being degraded takes a degraded master's buckets.
+  const Rank master_rank = presence_.IsDegraded(master) ? Rank() : GetRank(index, master);
   return std::ranges::any_of(changed_nodes,
                              [&](NodeId node) { return GetRank(index, node) >= master_rank; });
 }
 
 std::vector<NodeId> BucketMap::ApplyPresence(Presence presence) {
-  presence.SetPresent(self_, true);
+  presence.SetPresent(self_, is_degraded_);
   masters_.clear();
   for (std::size_t index = 0; index < presence.GetCounters().size(); ++index) {
     const auto node = static_cast<NodeId>(index);
-    if (!IsMember(node)) presence.SetPresent(node, false);
+    if (!IsMember(node)) presence.SetAbsent(node);
     if (presence.IsPresent(node)) masters_.push_back(node);
   }
   std::vector<NodeId> changed_nodes = presence.ListAdvancedNodes(presence_);
@@ -177,11 +198,14 @@ std::vector<NodeId> BucketMap::ApplyPresence(Presence presence) {
   change_count_ = counter_sum_ - std::ranges::count_if(presence_.GetCounters(), std::identity());
   last_move_epoch_ = GetEpoch();
 
+  std::vector<NodeId> candidates = masters_;
+  std::erase_if(candidates, [this](NodeId node) { return presence_.IsDegraded(node); });
+  if (candidates.empty()) candidates = masters_;
   const bool is_first_map = !IsInitialized();
   buckets_.resize(kBucketCount);
   for (std::size_t index = 0; index < kBucketCount; ++index) {
     if (!is_first_map && !IsMovedBy(index, changed_nodes)) continue;
-    buckets_[index] = {GetEpoch(), SelectMaster(index, masters_), buckets_[index].master};
+    buckets_[index] = {GetEpoch(), SelectMaster(index, candidates), buckets_[index].master};
   }
   return changed_nodes;
 }

@@ -25,6 +25,8 @@ enum class Epoch : std::uint64_t {};
 // Presence to all members before it sends them anything else, and they merge it. A bucket has
 // *moved* if the counter has changed of its master, or of a node that ranks higher for it. A view
 // that repeats its predecessor raises all counters, and so rebuilds every bucket where it is.
+//
+// A member can make itself degraded, and then has buckets only if all present members are degraded.
 class BucketMap {
  public:
   // What one call has changed.
@@ -43,6 +45,7 @@ class BucketMap {
   // These return nullopt if nothing has changed. Requires: `sender` is a member.
   std::optional<Change> ApplyAnnouncement(NodeId sender, Epoch epoch, const Presence& presence);
   std::optional<Change> ApplySuspicion(Member suspect);
+  std::optional<Change> ApplyDegradation(bool is_degraded);
 
   Generation GetGeneration() const { return view_.generation; }
   Epoch GetEpoch() const { return Epoch{ToInteger(view_.generation) + counter_sum_}; }
@@ -85,6 +88,8 @@ class BucketMap {
   std::span<const Member> GetMembers() const { return view_.members; }
   bool IsMember(NodeId node) const { return view_.HasNode(node); }
   bool IsPresent(NodeId node) const { return presence_.IsPresent(node); }
+  // Returns true if one more degraded member leaves enough others.
+  bool CanDegradeNode() const;
   bool HasAbsentNode() const { return masters_.size() < participants_.size(); }
   bool HasEvictedNode() const { return !view_.evicted.empty(); }
   bool IsEvicted(NodeId node) const { return IsParticipant(node) && !IsMember(node); }
@@ -109,7 +114,8 @@ class BucketMap {
     active_presence_ = presence;
   }
 
-  // Returns another master, an active one if there is one. The choice spreads over the masters.
+  // Returns another master, preferably an active one, and then one that is not degraded. The choice
+  // spreads over the masters.
   std::optional<NodeId> FindWitness(NodeId node) const;
   // Returns the key's master, and then those that would take its bucket over, in that order.
   std::vector<NodeId> ListSuccessors(const RecordKey& key, NodeId excluded_node,
@@ -141,6 +147,7 @@ class BucketMap {
   std::vector<NodeId> ApplyPresence(Presence presence);
 
   NodeId self_;
+  bool is_degraded_ = false;
   cluster_log::View view_;
   absl::btree_map<NodeId, Participant> participants_;
   Presence presence_;

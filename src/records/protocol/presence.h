@@ -12,8 +12,11 @@ namespace godwit::records {
 
 // Has a counter for each node ID, which is odd while that node is *present* and even while it is
 // *absent*. Counters only increase, so nodes agree by taking the maximum of each, in any order.
+// A present node is *degraded* while its counter is 3 modulo kCycleLength.
 class Presence {
  public:
+  static constexpr std::uint32_t kCycleLength = 4;
+
   Presence() = default;
   explicit Presence(std::span<const std::uint32_t> counters)
       : counters_(counters.begin(), counters.end()) {}
@@ -24,9 +27,14 @@ class Presence {
   }
   std::uint64_t GetSum() const { return std::reduce(counters_.begin(), counters_.end(), 0UL); }
   bool IsPresent(NodeId node) const { return GetCounter(node) % 2 == 1; }
+  bool IsDegraded(NodeId node) const { return GetCounter(node) % kCycleLength == 3; }
 
-  void SetPresent(NodeId node, bool is_present) {
-    if (IsPresent(node) != is_present) RaiseCounter(node, GetCounter(node) + 1);
+  void SetAbsent(NodeId node) {
+    if (IsPresent(node)) RaiseCounter(node, GetCounter(node) + 1);
+  }
+  void SetPresent(NodeId node, bool is_degraded = false) {
+    while (!IsPresent(node) || IsDegraded(node) != is_degraded)
+      RaiseCounter(node, GetCounter(node) + 1);
   }
   void RaiseCounter(NodeId node, std::uint32_t counter) {
     if (counter <= GetCounter(node)) return;

@@ -86,6 +86,10 @@ void Recovery::HandleSuspicion(std::vector<Member> suspects) {
   suspects_ = std::move(suspects);
 }
 
+void Recovery::SetDegraded(bool is_degraded) {
+  if (records_.SetDegraded(is_degraded)) HandlePresenceChange();
+}
+
 void Recovery::HandleMessage(NodeId sender, const wire::RecoveryMessage& message) {
   const records::BucketMap& buckets = records_.GetBuckets();
   if (!buckets.IsFromMember(sender, Generation{message.generation()})) return;

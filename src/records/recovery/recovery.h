@@ -92,6 +92,8 @@ class Recovery {
 
   // Moves the buckets of the nodes that have become suspects since the last call.
   void HandleSuspicion(std::vector<Member> suspects);
+  // Gives this node's buckets away, or takes them back.
+  void SetDegraded(bool is_degraded);
 
   // Requires: HandleView was called for the sender's view or a later one.
   void HandleMessage(NodeId sender, const wire::RecoveryMessage& message);

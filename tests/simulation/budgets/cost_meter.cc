@@ -33,6 +33,8 @@ CostMeter::CostMeter(Cluster& cluster, Resource resource) : cluster_(cluster), r
       [this](const FileCall& call) { return simulation_.GetTime() < call_end_times_[&call]; });
   cluster.SetFaultHooks({.handle_counter = [this](Daemon& /*daemon*/, std::string_view name) {
     cost_.message_count += name == "node.message_sent" ? 1 : 0;
+    // Like heartbeats, these are sent at a fixed rate.
+    cost_.message_count -= name == "membership.latency_message" ? 1 : 0;
   }});
   for (Daemon* daemon : cluster.GetRunningDaemons()) {
     FiberStorage& storage = daemon->GetProcess().GetStorage(Loop::kRecord);

@@ -53,6 +53,7 @@ bool Cluster::IsHealthy() {
   return std::ranges::all_of(hosts_, [this](const auto& entry) {
     Daemon& daemon = *entry.second.daemon;
     return daemon.GetProcess().IsRunning() && daemon.GetNode().IsServing() &&
+           daemon.GetNode().GetDegradationCause().empty() &&
            daemon.GetNode().GetThawedGeneration() == view_.generation;
   });
 }

@@ -1,6 +1,7 @@
 godwit_add_test(membership
   SOURCES
     admission_test.cc
+    degradation_detector_test.cc
     delayed_eviction_test.cc
     election_test.cc
     fencing_test.cc

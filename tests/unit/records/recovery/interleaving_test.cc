@@ -14,7 +14,8 @@ using locking::RangeMode;
 // conflict, every request must end, and no entry may remain.
 class RandomRun : public RecordCluster {
  public:
-  explicit RandomRun(std::uint64_t seed) : random_(seed) {
+  explicit RandomRun(std::uint64_t seed, bool has_degradations = false)
+      : random_(seed), has_degradations_(has_degradations) {
     for (auto& clients : clients_) clients = std::vector<Client>(kClientCount);
   }
 
@@ -64,6 +65,8 @@ class RandomRun : public RecordCluster {
       held_links_.emplace_back(node, DrawNode());
       return HoldLink(node, held_links_.back().second);
     }
+    if (has_degradations_ && IsRunning(node) && random_.DrawBool(0.3))
+      return GetRecovery(node).SetDegraded(random_.DrawBool(0.6));
     if (random_.DrawBool(0.1)) return IsolateNode(node);
     if (random_.DrawBool(suspicion_probability_)) {
       if (IsRunning(node)) SuspectNode(node, DrawNode());
@@ -191,6 +194,7 @@ class RandomRun : public RecordCluster {
   static constexpr std::size_t kClientCount = 2;
 
   simulation::Random random_;
+  const bool has_degradations_;
   std::vector<std::pair<int, int>> held_links_;
   double same_lock_probability_ = random_.DrawOneOf({0.1, 0.6, 0.95});
   double fault_probability_ = random_.DrawOneOf({0.01, 0.05, 0.2});
@@ -204,6 +208,13 @@ TEST(InterleavingTest, ClaimsNeverConflictAndEveryRequestEnds) {
   for (std::uint64_t seed = 1; seed <= 100 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     RandomRun(seed).TestBody();
+  }
+}
+
+TEST(InterleavingTest, SameHoldsWhileNodesBecomeDegraded) {
+  for (std::uint64_t seed = 1; seed <= 50 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomRun(seed, /*has_degradations=*/true).TestBody();
   }
 }
 

@@ -196,6 +196,47 @@ TEST_F(SuspicionTest, MasterReplacesItsSilentWitness) {
   EXPECT_TRUE(open.GetResult());
 }
 
+TEST_F(SuspicionTest, DegradedNodeKeepsItsLocksAndDelaysNobody) {
+  const Handle holder = Open(0);
+  ASSERT_TRUE(TryLock(holder));
+  Waiter& waiter = StartWaiter(Open(2));
+  GetRecovery(0).SetDegraded(true);
+  RunUntilIdle();
+  for (int node = 0; node < kNodeCount; ++node) {
+    const records::BucketMap& buckets = GetRecords(node).GetBuckets();
+    EXPECT_NE(buckets.GetMaster(key), NodeId{0});
+    EXPECT_EQ(buckets.ListSuccessors(key, NodeId{kNodeCount}, kNodeCount).back(), NodeId{0});
+    EXPECT_NE(buckets.FindWitness(static_cast<NodeId>(node)), NodeId{0});
+    EXPECT_FALSE(buckets.CanDegradeNode());
+  }
+
+  for (int node = 1; node < kNodeCount; ++node) HoldLink(0, node);
+  SuspectNode(1, 0);
+  for (int node = 1; node < kNodeCount; ++node) Close(Open(node));
+  EXPECT_FALSE(GetRecords(1).GetBuckets().HasAbsentNode());
+  EXPECT_EQ(waiter.GetStatus(), Status::kPending);
+  for (int node = 1; node < kNodeCount; ++node) ReleaseLink(0, node);
+
+  GetRecovery(0).SetDegraded(false);
+  RunUntilIdle();
+  EXPECT_EQ(GetLocationMaster(2), 0);
+  EXPECT_EQ(waiter.GetStatus(), Status::kPending);
+  Unlock(holder);
+  RunUntilIdle();
+  EXPECT_EQ(waiter.GetStatus(), Status::kSuccess);
+}
+
+TEST_F(SuspicionTest, DegradedNodesHaveBucketsOnlyWithoutAnyOther) {
+  ASSERT_TRUE(TryLock(Open(2)));
+  for (int node = 0; node < kNodeCount; ++node) GetRecovery(node).SetDegraded(true);
+  RunUntilIdle();
+  EXPECT_EQ(GetLocationMaster(1), 0);
+  GetRecovery(3).SetDegraded(false);
+  RunUntilIdle();
+  for (int node = 0; node < kNodeCount; ++node) EXPECT_EQ(GetLocationMaster(node), 3);
+  EXPECT_FALSE(TryLock(Open(4)));
+}
+
 // Each node stops before its predecessor is declared dead, and takes the bucket's new master along.
 TEST_F(SuspicionTest, EachDeadNodesLockIsReleasedAtItsOwnDeath) {
   const std::vector<NodeId> masters =

@@ -25,6 +25,8 @@ constexpr bool AccessesData(std::optional<OpenMode> mode) {
   return mode.value_or(OpenMode::kPath) != OpenMode::kPath;
 }
 
+using locking::Ancestors;
+
 // A directory on a request's path. Its times can be older than the request.
 struct Directory {
   records::RecordKey GetKey() const { return records::MakeFileKey(file_system_id, metadata.inode); }
@@ -37,7 +39,10 @@ struct Directory {
 
   // Returns the parts that say which directory this is.
   Directory CopyAddress() const {
-    return {.file_system_id = file_system_id, .metadata = metadata, .path = path};
+    return {.file_system_id = file_system_id,
+            .metadata = metadata,
+            .path = path,
+            .ancestors = ancestors};
   }
 
   std::uint32_t file_system_id = 0;
@@ -48,7 +53,8 @@ struct Directory {
   bool is_write_refused = false;
   // The most that the user gets to its entries; see GetDescendantLimit.
   AccessMask descendant_limit = AccessMask::kFileAll;
-  std::string path;  // Absolute and as stored.
+  std::string path;     // Absolute and as stored.
+  Ancestors ancestors;  // From the share's root, and including this directory.
 };
 
 // A directory has one link. A constant hash lets a node address it without knowing its parent.

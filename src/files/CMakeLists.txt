@@ -35,6 +35,7 @@ godwit_add_library(files
     open/file_validator.cc
     open/open_attempt.cc
     open/open_rules.cc
+    open/open_tracker.cc
     open/path_snapshots.cc
     streams/stream_closer.cc
     streams/stream_data.cc

@@ -37,6 +37,7 @@
 #include "files/open/file_creator.h"
 #include "files/open/file_opener.h"
 #include "files/open/file_validator.h"
+#include "files/open/open_tracker.h"
 #include "files/open/path_snapshots.h"
 #include "files/streams/stream_closer.h"
 #include "files/streams/stream_data.h"
@@ -51,14 +52,15 @@
 #include "namespace/resolution/nested_volumes.h"
 #include "namespace/resolution/path_resolver.h"
 #include "namespace/transactions/attempt_sequence.h"
+#include "namespace/transactions/directory_rename_locks.h"
 #include "namespace/transactions/hidden_link_sweeper.h"
 #include "namespace/transactions/link_deleter.h"
+#include "namespace/transactions/link_path_locks.h"
 #include "namespace/transactions/link_remover.h"
 #include "namespace/transactions/link_renamer.h"
 #include "namespace/transactions/move_counter.h"
 #include "namespace/transactions/naming_job_runner.h"
 #include "namespace/transactions/removed_entries.h"
-#include "namespace/transactions/rename_barriers.h"
 #include "namespace/transactions/tunnel_cache.h"
 #include "notification/notifier.h"
 #include "volumes/member_poll.h"
@@ -79,6 +81,7 @@ struct Context {
         options(std::move(service_options)),
         poll(environment.scheduler, std::move(send)) {
     locks.SetDeletionStore(deletion_intents);
+    locks.SetPathObserver(link_paths);
     locks.SetOrphanRemover(std::bind_front(&LinkRemover::RemoveOrphanedLink, &remover),
                            orphan_removals,
                            std::bind_front(&LinkRemover::PinOrphanedLink, &remover));
@@ -130,6 +133,9 @@ struct Context {
                     directory_descriptors, reader,  filler};
   PathCache paths{environment, names, lookup, options.max_cached_directory_count};
   PathResolver resolver{storage, entry_locks, names, directory_descriptors, lookup, paths, gate};
+  UsedDirectories used_directories{environment, names, handles, gate};
+  PathPinner pinner{environment.scheduler, storage, resolver, used_directories};
+  LinkPathLocks link_paths{locks, used_directories};
   NestedVolumes volumes{resolver, roots, options.volumes,
                         std::bind_front(&FileService::ConnectTree, &service)};
   LinkLocator locator{environment, storage, closer, locks, resolver, budget};
@@ -153,8 +159,10 @@ struct Context {
   RemovedEntries removed_entries{environment, poll, intent_log, options.has_lease};
   MoveCounter moves{poll};
   DirectorySyncer directory_syncer{environment, storage};
-  RenameBarriers barriers{environment, poll, roots, handles, locks, gate};
-  RetryConditions retries{environment, locks, gate, abandoned, barriers};
+  DirectoryRenameLocks directory_locks{
+      {environment, locks, names, poll, options.volumes, gate, handles, used_directories, pinner}};
+  OpenTracker opens{environment, poll};
+  RetryConditions retries{environment, locks, gate, abandoned, opens, used_directories};
   DirectoryWatch::Services watch_services{environment, locks, notifier, handles, locator, budget};
   ChangeReporter reporter{notifier, alias_notifier, handles, lookup, resolver};
   DirectoryLister lister{names, gate, reader, filler, lookup, resolver};
@@ -189,10 +197,10 @@ struct Context {
                        stream_closer}};
   LinkRemover remover{{environment, transactions, retries, budget, closer, roots, directory_syncer,
                        removed_entries, stream_closer, stream_deleter}};
-  HandleCloser handle_closer{environment,   storage,        locks,       closer,
-                             handles,       abandoned,      lost_writes, descriptors,
-                             modifications, barriers,       deleter,     remover,
-                             reporter,      replaced_files, syncer,      stream_closer};
+  HandleCloser handle_closer{environment,   storage,          locks,       closer,
+                             handles,       abandoned,        lost_writes, descriptors,
+                             modifications, used_directories, deleter,     remover,
+                             reporter,      replaced_files,   syncer,      stream_closer};
   FileCreator creator{{environment, transactions, retries, profiler, closer, modifications, tunnels,
                        removed_entries, directory_syncer}};
   DirectoryCompleter directory_completer{storage, locks, claims};
@@ -204,15 +212,15 @@ struct Context {
                                     data_cache};
   FileOpener opener{environment,    transactions, gate,          budget,
                     handles,        resolver,     volumes,       descriptors,
-                    barriers,       retries,      handle_closer, directory_completer,
+                    pinner,         retries,      handle_closer, directory_completer,
                     existing_files, creator};
   StreamOpener stream_opener{locks,   handles,  abandoned,      descriptors,   retries,
                              remover, reporter, attribute_jobs, handle_closer, opener};
-  PathSnapshots snapshots{environment, storage, locks, gate, profiler, filler, resolver, barriers};
+  PathSnapshots snapshots{environment, storage, locks, gate, profiler, filler, resolver};
   SecurityDescriptors permissions{storage, locks,    handles,       entry_locks, resolver,
                                   volumes, locator,  lost_writes,   descriptors, modifications,
                                   moves,   reporter, handle_closer, opener};
-  HandleTransfer transfer{locks,       handles,       barriers, descriptors,
+  HandleTransfer transfer{locks,       handles,       used_directories, descriptors,
                           lost_writes, modifications, tunnels};
   HiddenLinkSweeper sweeper{{environment, storage, locks, gate, handles, handle_closer}};
   IntentReplayer replayer{
@@ -223,11 +231,11 @@ struct Context {
       {environment, options.cluster_directory, poll, intent_log, gate, replayer, link_names}};
   NamingJobRunner naming_jobs{{storage, locks, intent_log, closer, resolver, lost_writes,
                                descriptors, tunnels, removed_entries, moves, name_recovery}};
-  LinkRenamer renamer{{environment,    transactions,     retries,       poll,           budget,
-                       closer,         handles,          volumes,       lost_writes,    descriptors,
-                       modifications,  directory_syncer, syncer,        attribute_jobs, attributes,
-                       stream_deleter, deleter,          handle_closer, naming_jobs,    sweeper,
-                       name_recovery}};
+  LinkRenamer renamer{
+      {environment,      transactions, retries,        pinner,       directory_locks, budget,
+       closer,           handles,      volumes,        lost_writes,  descriptors,     modifications,
+       directory_syncer, syncer,       attribute_jobs, attributes,   stream_deleter,  deleter,
+       handle_closer,    naming_jobs,  sweeper,        name_recovery}};
   TaskScope orphan_removals;
 };
 

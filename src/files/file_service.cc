@@ -65,7 +65,7 @@ void FileService::HandleView(const cluster_log::View& view) {
   context_->intent_log.HandleView(view);
   context_->removed_entries.HandleView();
   context_->notifier.HandleView(view);
-  context_->barriers.HandleView();
+  context_->link_paths.HandleView();
   context_->roots.HandleView();
   context_->lost_writes.HandleView();
   context_->delayed_deletions.HandleView();
@@ -76,7 +76,7 @@ void FileService::HandleView(const cluster_log::View& view) {
 void FileService::HandleMessage(NodeId sender, const proto::FilesMessage& message) {
   if (message.has_response()) {
     context_->poll.HandleResponse(sender, message);
-  } else if (message.has_recover_names()) {
+  } else if (message.has_recover_names() || message.has_join()) {
     context_->name_recovery.HandleRequest(sender, message);
   } else if (message.has_intent_log()) {
     context_->intent_log.HandleMessage(sender, message.intent_log());
@@ -93,20 +93,16 @@ void FileService::HandleMessage(NodeId sender, const proto::FilesMessage& messag
   } else if (message.has_check_volume_use() || message.has_probe_turn() ||
              message.has_storage_error() || message.has_find_volume_use()) {
     context_->roots.HandleMessage(sender, message);
-  } else {
-    context_->barriers.HandleRequest(sender, message);
+  } else if (message.has_drain()) {
+    context_->opens.HandleRequest(sender, message);
+  } else if (message.has_recall_directory()) {
+    context_->directory_locks.HandleRecall(sender, message);
   }
 }
 
 Task<Result<TreePointer>> FileService::ConnectTree(TreeOptions options) {
   if (!options.root_path.starts_with('/')) co_return Fail(Status::kBadNetworkName);
   const std::string root_path = NormalizeRootPath(options.root_path);
-  const std::string content_path = JoinPath(root_path, "");
-  std::optional<RenameBarriers::Operation> operation;
-  while (operation.emplace(context_->barriers).IsBlocked(content_path)) {
-    co_await operation->YieldToBarrier(content_path);
-  }
-  operation->ReservePath(content_path);
 
   // Connections to a blocked volume would otherwise take every permit.
   const std::uint64_t limit_key = MakePathJobKey(options.file_system_id, root_path).file;
@@ -122,6 +118,9 @@ Task<Result<TreePointer>> FileService::ConnectTree(TreeOptions options) {
   tree->options = std::move(options);
   tree->root = std::move(*root);
   TreePointer connected(tree.release());
+  if (const Status status = co_await context_->pinner.PinRoot(*connected);
+      status != Status::kSuccess)
+    co_return Fail(status);
   context_->sweeper.StartSweep(*connected);
   co_return connected;
 }
@@ -280,10 +279,6 @@ Task<Result<ListPage>> FileService::ListPath(const Tree& tree, std::string_view 
 Task<Result<PathSnapshot>> FileService::TakeSnapshot(const Tree& tree, std::string_view path,
                                                      const OpenOptions& options) {
   return context_->snapshots.TakeSnapshot(tree, path, options);
-}
-
-void FileService::SetEvictedLinkFinder(RenameBarriers::EvictedLinkFinder finder) {
-  context_->barriers.SetEvictedLinkFinder(std::move(finder));
 }
 
 Task<Status> FileService::Rename(Handle& handle, std::string_view new_path, bool can_replace,

@@ -73,8 +73,6 @@ class FileService {
               FileServiceOptions options = {});
   ~FileService();
 
-  // Precedes the first view. See HasEvictedLinkBelow.
-  void SetEvictedLinkFinder(Function<bool(std::string_view, std::span<const Member>)> finder);
   void HandleView(const cluster_log::View& view);
   void HandleMessage(NodeId sender, const proto::FilesMessage& message);
 

@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include <boost/container/small_vector.hpp>
+
 #include "base/ids.h"
 
 namespace godwit::locking {
@@ -20,13 +22,18 @@ enum class LinkId : std::uint64_t {};
 // it. It stays in the link's state, and the last handle removes it.
 inline constexpr NameHash kHiddenNameHash{~std::uint64_t{0}};
 
+// The inode numbers of the last directories on a path, from the highest down. They begin at or
+// above a share's root, and are empty where no lookup has given them.
+using Ancestors = boost::container::small_vector<std::uint64_t, 10>;
+
 struct LinkName {
   bool IsHidden() const { return hash == kHiddenNameHash; }
 
   NameHash hash{};
-  // These two are opaque to the lock table.
+  // These are opaque to the lock table.
   std::string path;
   std::uint64_t parent_inode = 0;
+  Ancestors ancestors;  // They end with the parent.
 
   friend bool operator==(const LinkName&, const LinkName&) = default;
 };

@@ -118,6 +118,10 @@ Status OpenTable::UpdateLink(EntryId id, LinkUpdate update, Version version) {
     state.removal_target = std::move(update.removal_target);
     if (state.is_delete_pending) state.deletion_version = version;
   }
+  for (LinkName& name : update.names) {
+    const auto known = std::ranges::find(state.names, name.path, &LinkName::path);
+    if (name.ancestors.empty() && known != state.names.end()) name.ancestors = known->ancestors;
+  }
   if (!update.names.empty()) {
     const LinkName* hidden_name = state.FindHiddenName();
     if (hidden_name != nullptr && !update.names.back().IsHidden()) {

@@ -13,13 +13,15 @@ godwit_add_library(namespace
     resolution/name_lookup.cc
     resolution/nested_volumes.cc
     resolution/path_cache.cc
+    resolution/path_pinner.cc
     resolution/path_resolver.cc
     resolution/record_filler.cc
+    resolution/used_directories.cc
     transactions/attempt_sequence.cc
-    transactions/evicted_links.cc
-    transactions/evicted_opens.cc
+    transactions/directory_rename_locks.cc
     transactions/hidden_link_sweeper.cc
     transactions/link_deleter.cc
+    transactions/link_path_locks.cc
     transactions/link_remover.cc
     transactions/link_renamer.cc
     transactions/move_counter.cc
@@ -30,7 +32,6 @@ godwit_add_library(namespace
     transactions/removal_target.cc
     transactions/removed_entries.cc
     transactions/removed_names.cc
-    transactions/rename_barriers.cc
     transactions/stream_deleter.cc
     transactions/tunnel_cache.cc
   DEPENDS godwit::files godwit::notification godwit::volumes)

@@ -6,7 +6,6 @@
 #include "file_store/names.h"
 #include "godwit/proto/membership.pb.h"
 #include "membership/timing.h"
-#include "namespace/transactions/evicted_links.h"
 
 namespace godwit::node {
 
@@ -147,7 +146,6 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
     return sessions::UserLimit{limit.bytes_per_second(), limit.requests_per_second(),
                                limit.concurrent_request_count()};
   });
-  files_.SetEvictedLinkFinder(std::bind_front(files::HasEvictedLinkBelow, std::ref(records_)));
   if (options.membership.needs_lease_confirmations) {
     lease_.RequireConfirmations([this](Callback completion) {
       control_loop_.environment.scheduler.Post([this, done = std::move(completion)]() mutable {

@@ -44,6 +44,7 @@ HandleClaim& LockService::ImportClaim(const proto::handover::Claim& state) {
   handle.transfer = std::make_unique<ClaimTransfer>();
   handle.transfer->previous_id = std::exchange(open.id, handle.open.id);
   handle.open = open;
+  if (state.has_link()) handle.transfer->previous_link = Decode(state.link());
   if (open.mode.access != locking::Access::kNone) handle.intent = OpenIntent::kData;
   handle.needs_versions = state.needs_versions();
   handle.session = SessionId{state.session()};
@@ -72,6 +73,8 @@ void LockService::YieldClaim(HandleClaim& handle, NodeId destination) {
 
 Task<Status> LockService::Adopt(HandleClaim& handle) {
   const RecordKey key = handle.file->key;
+  if (handle.transfer->previous_link)
+    co_await deletions_.LockPaths(key, *handle.transfer->previous_link);
   std::vector<locking::RangeEntry> ranges = std::exchange(handle.transfer->previous_ranges, {});
   const std::uint64_t first_range_id = ToInteger(claims_.AllocateIds(ranges.size()));
   wire::Operation operation;

@@ -55,10 +55,14 @@ void Encode(const locking::LinkName& name, wire::LinkName& message) {
   message.set_hash(ToInteger(name.hash));
   message.set_path(name.path);
   message.set_parent_inode(name.parent_inode);
+  message.mutable_ancestors()->Assign(name.ancestors.begin(), name.ancestors.end());
 }
 
 locking::LinkName Decode(const wire::LinkName& message) {
-  return {locking::NameHash{message.hash()}, message.path(), message.parent_inode()};
+  return {locking::NameHash{message.hash()},
+          message.path(),
+          message.parent_inode(),
+          {message.ancestors().begin(), message.ancestors().end()}};
 }
 
 void Encode(const locking::LinkState& link, wire::LinkState& message) {

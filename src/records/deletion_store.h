@@ -24,4 +24,16 @@ class DeletionStore {
                                       Version deletion_version) = 0;
 };
 
+// Keeps the paths in the state of a link valid, by keeping their directories from being renamed.
+class LinkPathObserver {
+ public:
+  virtual ~LinkPathObserver() = default;
+
+  // This node has the link open. It acknowledges `link` only after this call.
+  virtual Task<> LockPaths(RecordKey key, locking::LinkState link) = 0;
+  // An evicted node that has the link open is not told of `link`, so this node keeps its paths
+  // until that one is dead.
+  virtual void RetainPaths(const locking::LinkState& link) = 0;
+};
+
 }  // namespace godwit::records

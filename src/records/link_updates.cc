@@ -58,6 +58,10 @@ void LockService::VisitRenamedLinks(absl::FunctionRef<bool(const locking::LinkSt
 
 void LockService::SetDeletionStore(DeletionStore& store) { deletions_.SetStore(store); }
 
+void LockService::SetPathObserver(LinkPathObserver& observer) {
+  deletions_.SetPathObserver(observer);
+}
+
 locking::EntryId LockService::RepeatPropagation(RecordKey key, const locking::LinkState& link) {
   const locking::EntryId request_id = claims_.AllocateIds(1);
   if (link.IsReplaced()) return {};

@@ -44,6 +44,7 @@ class DeletionStore;
 class LeaseAdopter;
 class LeaseBreaker;
 class LeaseTable;
+class LinkPathObserver;
 class LinkPropagator;
 class RangeRequests;
 class RefusalVerifier;
@@ -203,8 +204,9 @@ class LockService {
   Task<Status> UpdateLinkBeforeClose(HandleClaim& handle, locking::LinkUpdate update,
                                      bool* is_only_open = nullptr);
 
-  // Precedes the first deletion. `store` outlives the tasks of SetOrphanRemover.
+  // These precede the first update of a link. The objects outlive the tasks of SetOrphanRemover.
   void SetDeletionStore(DeletionStore& store);
+  void SetPathObserver(LinkPathObserver& observer);
   // `remover` removes a delete-pending link whose last claim belongs to no client. Its calls run in
   // `tasks`, so that they are destroyed before the state that they use.
   using OrphanRemover = Function<Task<Status>(RecordKey, const locking::LinkState&)>;

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from administration.helpers import make_set_arguments
+from local_cluster import wait_until
 from name_helpers import get_status
 
 
@@ -30,6 +31,8 @@ def test_directories_are_renamed_once_the_nodes_lease_has_ended(cluster, connect
         try:
             executor.submit(rename_directories).result(timeout=20)
             assert session.listdir("data") == ["Plans", "renamed"]
+            wait_until(lambda: cluster.get_node_status(2)["state"] == "fencing")
+            executor.submit(session.rename, "data", "renamed", "old").result(timeout=20)
             assert cluster.get_node_status(2)["state"] == "fencing"
         finally:
             cluster.resume_node(2)

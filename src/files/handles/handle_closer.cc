@@ -12,9 +12,9 @@
 #include "files/io/modification_claims.h"
 #include "files/io/replaced_files.h"
 #include "files/streams/stream_closer.h"
+#include "namespace/resolution/used_directories.h"
 #include "namespace/transactions/link_deleter.h"
 #include "namespace/transactions/link_remover.h"
-#include "namespace/transactions/rename_barriers.h"
 #include "records/lock_service.h"
 #include "records/origin/claim_table.h"
 
@@ -88,8 +88,8 @@ Task<Status> HandleCloser::SyncBeforeClose(Handle& handle) {
 // Closes the handle in its record, and removes the link's names if it is the last. With
 // `is_deleted`, that can wait for the death of a node that may have the file open.
 Task<Status> HandleCloser::CloseClaim(std::unique_ptr<Handle> handle, bool is_deleted) {
-  RenameBarriers::Operation operation(barriers_);
-  operation.ReservePath(GetCandidatePaths(*handle, nullptr).front());
+  const records::ScopedLock pin =
+      used_directories_.PinPath(GetCandidatePaths(*handle, nullptr).front());
   const Status status = co_await locks_.Close(*handle->claim, [&](const locking::LinkState& link) {
     is_deleted = true;
     return remover_.RemoveNames(*handle, link);

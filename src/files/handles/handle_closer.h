@@ -17,7 +17,7 @@ class LinkDeleter;
 class LinkRemover;
 class LostWrites;
 class ModificationClaims;
-class RenameBarriers;
+class UsedDirectories;
 class ReplacedFiles;
 class StreamCloser;
 
@@ -27,9 +27,9 @@ class HandleCloser {
   HandleCloser(Environment environment, Storage& storage, records::LockService& locks,
                DescriptorCloser& closer, HandleTable& handles, AbandonedHandles& abandoned,
                LostWrites& lost_writes, DescriptorCache& descriptors,
-               ModificationClaims& modifications, RenameBarriers& barriers, LinkDeleter& deleter,
-               LinkRemover& remover, ChangeReporter& reporter, ReplacedFiles& replaced_files,
-               HandleSyncer& syncer, StreamCloser& stream_closer)
+               ModificationClaims& modifications, UsedDirectories& used_directories,
+               LinkDeleter& deleter, LinkRemover& remover, ChangeReporter& reporter,
+               ReplacedFiles& replaced_files, HandleSyncer& syncer, StreamCloser& stream_closer)
       : environment_(environment),
         storage_(storage),
         locks_(locks),
@@ -39,7 +39,7 @@ class HandleCloser {
         lost_writes_(lost_writes),
         descriptors_(descriptors),
         modifications_(modifications),
-        barriers_(barriers),
+        used_directories_(used_directories),
         deleter_(deleter),
         remover_(remover),
         reporter_(reporter),
@@ -69,7 +69,7 @@ class HandleCloser {
   LostWrites& lost_writes_;
   DescriptorCache& descriptors_;
   ModificationClaims& modifications_;
-  RenameBarriers& barriers_;
+  UsedDirectories& used_directories_;
   LinkDeleter& deleter_;
   LinkRemover& remover_;
   ChangeReporter& reporter_;

@@ -7,6 +7,16 @@
 #include "volumes/share_roots.h"
 
 namespace godwit::files {
+namespace {
+
+// Returns false if the parent of `path` was below an earlier directory at the path `directory`.
+bool HasAncestor(std::string_view path, const Ancestors& ancestors, std::string_view directory,
+                 std::uint64_t inode) {
+  const auto depth = std::ranges::count(path.substr(directory.size()), '/');
+  return depth > std::ssize(ancestors) || *(ancestors.end() - depth) == inode;
+}
+
+}  // namespace
 
 HandleTable::Call::Call(HandleTable& table, Handle& handle, Kind kind)
     : table_(table), handle_(handle), kind_(kind) {
@@ -30,7 +40,8 @@ HandleTable::~HandleTable() {
 Handle& HandleTable::AddHandle(const Tree& tree, const Location& location,
                                records::HandleClaim& claim) {
   const std::string_view path = std::string_view(location.path).substr(tree.root->path.size());
-  Handle& handle = AddHandle(tree, path, location.parent.metadata.inode, claim);
+  Handle& handle =
+      AddHandle(tree, path, location.parent.metadata.inode, location.parent.ancestors, claim);
   handle.identity = GetIdentity(*location.metadata);
   handle.is_directory = IsDirectory(*location.metadata);
   handle.is_special_file = !handle.is_directory && location.metadata->type != FileType::kRegular;
@@ -38,7 +49,7 @@ Handle& HandleTable::AddHandle(const Tree& tree, const Location& location,
 }
 
 Handle& HandleTable::AddHandle(const Tree& tree, std::string_view path, std::uint64_t parent_inode,
-                               records::HandleClaim& claim) {
+                               const Ancestors& ancestors, records::HandleClaim& claim) {
   // The handle of a share's root joins the group of its entries, since a rename of that directory
   // is refused anyway.
   std::string group_path = tree.root->path;
@@ -48,6 +59,12 @@ Handle& HandleTable::AddHandle(const Tree& tree, std::string_view path, std::uin
   if (entry == groups_.end() || entry->first != key) {
     auto group = std::make_unique<HandleGroup>(std::move(group_path), parent_inode);
     entry = groups_.emplace_hint(entry, group->GetKey(), std::move(group));
+  }
+  // A share that encloses another has more ancestors.
+  Ancestors& known = entry->second->ancestors;
+  if (std::mismatch(ancestors.rbegin(), ancestors.rend(), known.rbegin(), known.rend()).first !=
+      ancestors.rend()) {
+    known = ancestors;
   }
 
   auto handle = std::make_unique<Handle>();
@@ -79,19 +96,19 @@ std::string HandleTable::GetStoredPath(const Handle& handle) const {
   return std::move(GetCandidatePaths(handle, locks_.FindLinkState(*handle.claim)).front());
 }
 
-PathUse HandleTable::FindUseBelow(std::string_view directory) const {
+PathUse HandleTable::FindUseBelow(std::string_view directory, std::uint64_t inode) const {
   PathUse result = PathUse::kNone;
-  VisitUsesBelow(directory, [&result](const records::HandleClaim& /*claim*/, PathUse use) {
+  VisitUsesBelow(directory, inode, [&result](const records::HandleClaim& /*claim*/, PathUse use) {
     result = std::max(result, use);
     return result != PathUse::kOpen;
   });
   return result;
 }
 
-Task<> HandleTable::BreakLeasesBelow(std::string_view directory) {
+Task<> HandleTable::BreakLeasesBelow(std::string_view directory, std::uint64_t inode) {
   std::set<records::RecordKey> files;
   bool are_all_cached = true;
-  VisitUsesBelow(directory, [&](const records::HandleClaim& claim, PathUse use) {
+  VisitUsesBelow(directory, inode, [&](const records::HandleClaim& claim, PathUse use) {
     if (use != PathUse::kOpen) return true;
     const std::optional<records::LeaseState> lease = records::LeaseTable::GetState(claim);
     // A client does not cache a handle that has locks.
@@ -104,11 +121,12 @@ Task<> HandleTable::BreakLeasesBelow(std::string_view directory) {
 }
 
 void HandleTable::VisitUsesBelow(
-    std::string_view directory,
+    std::string_view directory, std::uint64_t inode,
     absl::FunctionRef<bool(const records::HandleClaim&, PathUse)> visitor) const {
   const std::string prefix = JoinPath(directory, "");
   for (auto entry = groups_.lower_bound({prefix, 0});
        entry != groups_.end() && entry->first.first.starts_with(prefix); ++entry) {
+    if (!HasAncestor(entry->second->path, entry->second->ancestors, directory, inode)) continue;
     for (const Handle& handle : entry->second->handles) {
       const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
       const bool has_opened_path = !handle.is_opening && (link == nullptr || link->names.empty());
@@ -116,7 +134,8 @@ void HandleTable::VisitUsesBelow(
     }
   }
   const auto is_below = [&](const locking::LinkName& name) {
-    return IsBelow(name.path, directory);
+    return IsBelow(name.path, directory) &&
+           HasAncestor(name.path, name.ancestors, directory, inode);
   };
   locks_.VisitRenamedLinks(
       [&](const locking::LinkState& link) { return std::ranges::any_of(link.names, is_below); },
@@ -129,7 +148,8 @@ std::vector<locking::LinkName> GetCandidateNames(const Handle& handle,
                                                  const locking::LinkState* link) {
   if (link != nullptr && !link->names.empty()) return link->names;
   return {{.path = handle.tree->root->path + handle.opened_path.get(),
-           .parent_inode = handle.group->inode}};
+           .parent_inode = handle.group->inode,
+           .ancestors = handle.group->ancestors}};
 }
 
 std::vector<std::string> GetCandidatePaths(const Handle& handle, const locking::LinkState* link) {

@@ -20,13 +20,14 @@ struct HandleGroup {
 
   std::string path;  // Absolute, with a trailing '/'.
   std::uint64_t inode = 0;
+  Ancestors ancestors;
   boost::intrusive::list<Handle, boost::intrusive::constant_time_size<false>> handles;
 };
 
 // How this node's handles use the paths below a directory.
 enum class PathUse : std::uint8_t {
   kNone,
-  kClosing,  // Only a close in progress, which may still unlink such a path.
+  kClosing,  // Only a request or a close in progress, which may still access such a path.
   kOpen,
 };
 
@@ -57,7 +58,7 @@ class HandleTable {
   Handle& AddHandle(const Tree& tree, const Location& location, records::HandleClaim& claim);
   // `path` is as Handle::opened_path describes. The caller sets the file's identity and type.
   Handle& AddHandle(const Tree& tree, std::string_view path, std::uint64_t parent_inode,
-                    records::HandleClaim& claim);
+                    const Ancestors& ancestors, records::HandleClaim& claim);
   std::unique_ptr<Handle> ExtractHandle(Handle& handle);
   void VisitHandles(absl::FunctionRef<void(const Handle&)> visitor) const;
 
@@ -68,9 +69,9 @@ class HandleTable {
 
   // Visits only the handles below `directory`, and those whose file was renamed while it was open.
   // Ignores handles whose open is in progress, and may still fail.
-  PathUse FindUseBelow(std::string_view directory) const;
+  PathUse FindUseBelow(std::string_view directory, std::uint64_t inode) const;
   // Lets clients close the handles below `directory`, if they may only be caching all of them.
-  Task<> BreakLeasesBelow(std::string_view directory);
+  Task<> BreakLeasesBelow(std::string_view directory, std::uint64_t inode);
 
   // Resumes when a call ends that a close or an unlock waits for, or after NotifyProgress. All
   // handles share the queue, since few calls overlap with one of those.
@@ -81,7 +82,7 @@ class HandleTable {
 
  private:
   // `visitor` returns false to stop. See FindUseBelow.
-  void VisitUsesBelow(std::string_view directory,
+  void VisitUsesBelow(std::string_view directory, std::uint64_t inode,
                       absl::FunctionRef<bool(const records::HandleClaim&, PathUse)> visitor) const;
 
   records::LockService& locks_;

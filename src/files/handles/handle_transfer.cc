@@ -8,7 +8,7 @@
 #include "files/handles/handle_table.h"
 #include "files/io/lost_writes.h"
 #include "files/io/modification_claims.h"
-#include "namespace/transactions/rename_barriers.h"
+#include "namespace/resolution/used_directories.h"
 #include "volumes/share_roots.h"
 
 namespace godwit::files {
@@ -42,6 +42,7 @@ void HandleTransfer::ExportHandle(const Handle& handle, wire::HandleState& state
   state.set_birth_time(handle.identity.birth_time.time_since_epoch().count());
   state.set_opened_path(handle.opened_path.get());
   state.set_parent_inode(handle.group->inode);
+  state.mutable_ancestors()->Assign(handle.group->ancestors.begin(), handle.group->ancestors.end());
   state.set_access(ToInteger(handle.access));
   state.set_share(ToInteger(handle.share));
   state.set_sync_status(ToInteger(handle.sync_status));
@@ -79,20 +80,15 @@ void HandleTransfer::ExportClaims(const Handle& handle,
   if (handle.stream) locks_.ExportClaim(*handle.stream->claim, *state.mutable_stream_claim());
 }
 
-bool HandleTransfer::CanImportHandle(const Tree& tree, const wire::HandleState& state) const {
-  const RenameBarriers::Operation operation(barriers_);
-  const auto& names = state.claim().link().names();
-  if (names.empty()) return !operation.IsBlocked(tree.root->path + state.opened_path());
-  return std::ranges::none_of(names,
-                              [&](const auto& name) { return operation.IsBlocked(name.path()); });
-}
-
 void HandleTransfer::ExportWaiter(const records::LockWait& wait, wire::QueuedLock& state) const {
   locks_.ExportWaiter(wait, state);
 }
 
 Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::HandleState& state) {
-  Handle& handle = handles_.AddHandle(tree, state.opened_path(), state.parent_inode(),
+  Ancestors ancestors;  // The opened path of a renamed link is no longer in use.
+  if (state.claim().link().names().empty())
+    ancestors.assign(state.ancestors().begin(), state.ancestors().end());
+  Handle& handle = handles_.AddHandle(tree, state.opened_path(), state.parent_inode(), ancestors,
                                       locks_.ImportClaim(state.claim()));
   handle.identity = {state.claim().key().inode(), WallTime(Duration(state.birth_time()))};
   handle.access = static_cast<AccessMask>(state.access());
@@ -135,7 +131,10 @@ void HandleTransfer::YieldHandle(Handle& handle, NodeId destination) {
   if (handle.stream) records::LockService::YieldClaim(*handle.stream->claim, destination);
 }
 
+// The source keeps the directories in use until it has discarded the handle, or is dead.
 Task<Status> HandleTransfer::AdoptHandle(Handle& handle) {
+  const locking::LinkName name = GetCandidateNames(handle, nullptr).front();
+  co_await used_directories_.LockParents(GetFileKey(handle).file_system_id, name);
   const Status status = co_await locks_.Adopt(*handle.claim);
   if (status != Status::kSuccess || !handle.stream) co_return status;
   co_return co_await locks_.Adopt(*handle.stream->claim);

@@ -10,17 +10,17 @@ class DescriptorCache;
 class HandleTable;
 class LostWrites;
 class ModificationClaims;
-class RenameBarriers;
+class UsedDirectories;
 
 // Moves handles, with their claims and waiters, from one node's FileService to another's.
 class HandleTransfer {
  public:
-  HandleTransfer(records::LockService& locks, HandleTable& handles, RenameBarriers& barriers,
-                 DescriptorCache& descriptors, LostWrites& lost_writes,
-                 ModificationClaims& modifications, TunnelCache& tunnels)
+  HandleTransfer(records::LockService& locks, HandleTable& handles,
+                 UsedDirectories& used_directories, DescriptorCache& descriptors,
+                 LostWrites& lost_writes, ModificationClaims& modifications, TunnelCache& tunnels)
       : locks_(locks),
         handles_(handles),
-        barriers_(barriers),
+        used_directories_(used_directories),
         descriptors_(descriptors),
         lost_writes_(lost_writes),
         modifications_(modifications),
@@ -43,10 +43,6 @@ class HandleTransfer {
   bool HasLinkState(const Handle& handle) const;
   void ExportClaims(const Handle& handle, proto::handover::SessionUpdate::HandleClaim& state) const;
 
-  // Returns false while a directory above the handle is being renamed, because this node may have
-  // confirmed that it has no handle there.
-  bool CanImportHandle(const Tree& tree, const proto::handover::HandleState& state) const;
-
   // These have the requirements of the corresponding methods of LockService.
   void ExportWaiter(const records::LockWait& wait, proto::handover::QueuedLock& state) const;
   Handle& ImportHandle(const Tree& tree, const proto::handover::HandleState& state);
@@ -63,7 +59,7 @@ class HandleTransfer {
  private:
   records::LockService& locks_;
   HandleTable& handles_;
-  RenameBarriers& barriers_;
+  UsedDirectories& used_directories_;
   DescriptorCache& descriptors_;
   LostWrites& lost_writes_;
   ModificationClaims& modifications_;

@@ -240,7 +240,8 @@ class FileCreator::Creation {
     // A deleted file whose close is in progress keeps its last path in the record.
     if (grant && services_.transactions.locks.FindLinkState(*grant->claim) != nullptr) {
       locking::LinkUpdate update{
-          .names = {{request.name, location_.path, location_.parent.metadata.inode}}};
+          .names = {{request.name, location_.path, location_.parent.metadata.inode,
+                     location_.parent.ancestors}}};
       std::ignore =
           co_await services_.transactions.locks.UpdateLink(*grant->claim, std::move(update));
     }

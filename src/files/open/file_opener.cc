@@ -14,11 +14,12 @@
 #include "files/open/file_creator.h"
 #include "files/open/open_attempt.h"
 #include "files/open/open_rules.h"
+#include "files/open/open_tracker.h"
 #include "namespace/intents/recovery_gate.h"
 #include "namespace/resolution/nested_volumes.h"
+#include "namespace/resolution/path_pinner.h"
 #include "namespace/resolution/path_resolver.h"
 #include "namespace/transactions/attempt_sequence.h"
-#include "namespace/transactions/rename_barriers.h"
 
 namespace godwit::files {
 namespace {
@@ -55,6 +56,7 @@ class FileOpener::NameStep {
     options.mode = GetMode();
     options.follows_last_link = !OpensLinkItself(attempt_.options);
     options.can_lock_names = !is_locked;
+    if (!is_locked) options.used_directories = &owner_.retries_.used_directories;
     options.keeps_descriptor = AccessesData(options.mode);
     Location& location = attempt_.location;
     if (attempt_.creation) {
@@ -131,30 +133,38 @@ class FileOpener::NameStep {
   const std::string& path_;
 };
 
+// A directory's rename can wait for a request that waits for this attempt's locks.
+Task<Result<records::ScopedLock>> FileOpener::PinParent(OpenAttempt& attempt) {
+  const Directory& parent = attempt.location.parent;
+  const bool is_locked = attempt.creation || attempt.name_lock.IsHeld();
+  auto pin = co_await pinner_.PinDirectory(attempt.tree, parent, /*can_wait=*/!is_locked);
+  if (pin || pin.error() != Status::kPending) co_return pin;
+  attempt.UnlockName();
+  pin = co_await pinner_.PinDirectory(attempt.tree, parent);
+  co_return Fail(attempt.attempts.HandleRecordStatus(pin ? Status::kRetry : pin.error()));
+}
+
 Task<Result<OpenResult>> FileOpener::RunAttempt(OpenAttempt& attempt, const std::string& path,
                                                 AccessMask access_limit) {
-  RenameBarriers::Operation operation(barriers_);
   const Status status = co_await NameStep(*this, attempt, path).Run();
   if (status != Status::kSuccess) co_return Fail(status);
-  if (operation.IsBlocked(attempt.location.path)) {
-    attempt.UnlockName();
-    const bool is_lowered = co_await operation.YieldToBarrier(attempt.location.path);
-    co_return Fail(is_lowered ? Status::kRetry : Status::kWithdrawn);
-  }
+  Result<records::ScopedLock> pin;
+  if (attempt.location.metadata || CanCreate(attempt.options.disposition))
+    pin = co_await PinParent(attempt);
+  if (!pin) co_return Fail(pin.error());
   // The lookup has not waited if it held the entry's lock.
   if (gate_.IsBlocked(attempt.location.path)) co_return Fail(Status::kRetry);
   if (attempt.location.metadata) {
     const Status recovery_status = attempt.attempts.CheckRecovery({attempt.location.GetFileKey()});
     if (recovery_status != Status::kSuccess) co_return Fail(recovery_status);
   }
-  operation.ReservePath(attempt.location.path);
   if (!attempt.location.metadata) co_return co_await creator_.CreateFile(attempt);
   if (attempt.name_lock.IsHeld() && IsIncompleteDirectory(attempt.location)) {
     const Status completion_status =
         co_await directory_completer_.CompleteInterruptedDirectory(attempt);
     if (completion_status != Status::kSuccess) co_return Fail(completion_status);
   }
-  operation.BeginOpen(attempt.location.GetFileKey());
+  const OpenTracker::Open open(retries_.opens, attempt.location.GetFileKey());
   co_return co_await existing_files_.OpenExistingFile(attempt, access_limit);
 }
 

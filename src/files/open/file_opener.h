@@ -17,9 +17,9 @@ class FileCreator;
 class HandleCloser;
 class HandleTable;
 class NestedVolumes;
+class PathPinner;
 class PathResolver;
 class RecoveryGate;
-class RenameBarriers;
 struct RetryConditions;
 struct OpenAttempt;
 
@@ -29,7 +29,7 @@ class FileOpener {
   FileOpener(Environment environment, const NameTransaction::Services& transactions,
              RecoveryGate& gate, DescriptorBudget& budget, HandleTable& handles,
              PathResolver& resolver, NestedVolumes& volumes, DescriptorCache& descriptors,
-             RenameBarriers& barriers, const RetryConditions& retries, HandleCloser& handle_closer,
+             PathPinner& pinner, const RetryConditions& retries, HandleCloser& handle_closer,
              DirectoryCompleter& directory_completer, ExistingFileOpener& existing_files,
              FileCreator& creator)
       : environment_(environment),
@@ -40,7 +40,7 @@ class FileOpener {
         resolver_(resolver),
         volumes_(volumes),
         descriptors_(descriptors),
-        barriers_(barriers),
+        pinner_(pinner),
         retries_(retries),
         handle_closer_(handle_closer),
         directory_completer_(directory_completer),
@@ -53,6 +53,7 @@ class FileOpener {
  private:
   class NameStep;
 
+  Task<Result<records::ScopedLock>> PinParent(OpenAttempt& attempt);
   Task<Result<OpenResult>> RunAttempt(OpenAttempt& attempt, const std::string& path,
                                       AccessMask access_limit);
 
@@ -64,7 +65,7 @@ class FileOpener {
   PathResolver& resolver_;
   NestedVolumes& volumes_;
   DescriptorCache& descriptors_;
-  RenameBarriers& barriers_;
+  PathPinner& pinner_;
   const RetryConditions& retries_;
   HandleCloser& handle_closer_;
   DirectoryCompleter& directory_completer_;

@@ -7,7 +7,6 @@
 #include "namespace/intents/recovery_gate.h"
 #include "namespace/resolution/path_resolver.h"
 #include "namespace/resolution/record_filler.h"
-#include "namespace/transactions/rename_barriers.h"
 #include "records/lock_service.h"
 #include "volumes/share_roots.h"
 
@@ -58,13 +57,11 @@ Task<Result<PathSnapshot>> PathSnapshots::TakeSnapshot(const Tree& tree, std::st
     co_return co_await TakeSnapshot(selected, path, options);
   const auto normalized_path = NormalizePath(path);
   if (!normalized_path || !IsWithoutEffect(tree, options)) co_return Fail(Status::kRetry);
-  const RenameBarriers::Operation operation(barriers_);
   const Time start_time = environment_.scheduler.GetTime();
   auto resolved = co_await resolver_.ResolvePath(tree, *normalized_path, {.can_lock_names = true});
   if (!resolved)
     co_return Fail(resolved.error() == Status::kNotSameDevice ? Status::kRetry : resolved.error());
   Location& location = *resolved;
-  if (operation.IsBlocked(location.path)) co_return Fail(Status::kRetry);
   if (!location.metadata) co_return Fail(Status::kObjectNameNotFound);
   const FileMetadata& file = *location.metadata;
   if (IsIncomplete(file) || (!IsDirectory(file) && file.type != FileType::kRegular)) {

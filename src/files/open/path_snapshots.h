@@ -12,7 +12,6 @@ class ActivityProfiler;
 class PathResolver;
 class RecordFiller;
 class RecoveryGate;
-class RenameBarriers;
 
 // What an open without data access, queries of its handle and its close would have returned.
 struct PathSnapshot {
@@ -26,15 +25,14 @@ class PathSnapshots {
  public:
   PathSnapshots(Environment environment, Storage& storage, records::LockService& locks,
                 RecoveryGate& gate, ActivityProfiler& profiler, RecordFiller& filler,
-                PathResolver& resolver, RenameBarriers& barriers)
+                PathResolver& resolver)
       : environment_(environment),
         storage_(storage),
         locks_(locks),
         gate_(gate),
         profiler_(profiler),
         filler_(filler),
-        resolver_(resolver),
-        barriers_(barriers) {}
+        resolver_(resolver) {}
 
   // See FileService::TakeSnapshot.
   Task<Result<PathSnapshot>> TakeSnapshot(const Tree& tree, std::string_view path,
@@ -50,7 +48,6 @@ class PathSnapshots {
   ActivityProfiler& profiler_;
   RecordFiller& filler_;
   PathResolver& resolver_;
-  RenameBarriers& barriers_;
 };
 
 }  // namespace godwit::files

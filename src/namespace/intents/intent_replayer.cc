@@ -149,11 +149,13 @@ proto::Intent MakeRenameIntent(const NamingJob& job) {
   intent.set_inode(job.source.metadata->inode);
   intent.set_is_complete(true);
   *intent.mutable_file() =
-      DescribeRemovalTarget(job.tree, job.source.path, GetIdentity(*job.source.metadata));
+      DescribeRemovalTarget(job.tree, GetLinkName(job.source), GetIdentity(*job.source.metadata));
   proto::Intent::Rename& rename = *intent.mutable_rename();
   rename.set_source_parent_inode(job.source.parent.metadata.inode);
   rename.set_target_parent_inode(job.target.parent.metadata.inode);
   rename.set_target_path(job.target.path);
+  const Ancestors& ancestors = job.target.parent.ancestors;
+  rename.mutable_target_ancestors()->Assign(ancestors.begin(), ancestors.end());
   rename.set_new_name(job.new_name);
   rename.set_is_replacing(job.is_replacing);
   if (job.CanRemoveTargetFirst()) {

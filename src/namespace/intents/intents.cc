@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "namespace/transactions/removal_target.h"
 
 namespace godwit::files {
 namespace {
@@ -43,7 +44,7 @@ Task<Status> DeletionIntents::StoreDeletion(records::RecordKey key,
     proto::Intent intent = DescribeLink(key, name.hash);
     GODWIT_CHECK(intent.mutable_file()->ParseFromString(link.removal_target),
                  "a removal target is malformed");
-    if (!name.path.empty()) intent.mutable_file()->set_opened_path(name.path);
+    if (!name.path.empty()) SetRemovedName(*intent.mutable_file(), name);
     intent.set_is_complete(true);
     intent_log::Intent entry{MakeDeletionId(intent, link.deletion_version),
                              intent.SerializeAsString()};

@@ -72,8 +72,8 @@ Task<Status> LinkNameResolver::ResolveLinkNames(AmbiguousLink& link) {
       records::MakeFileKey(link.tree->options.file_system_id, link.identity.inode),
       {.name = name.hash, .is_replacing = true});
   if (!grant) co_return grant.error();
-  Handle& handle =
-      services_.handles.AddHandle(*link.tree, link.opened_path, name.parent_inode, *grant->claim);
+  Handle& handle = services_.handles.AddHandle(*link.tree, link.opened_path, name.parent_inode,
+                                               Ancestors(), *grant->claim);
   handle.identity = link.identity;
   handle.is_directory = link.is_directory;
   handle.is_opening = true;

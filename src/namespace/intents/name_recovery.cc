@@ -4,6 +4,7 @@
 
 #include "namespace/intents/intent_replayer.h"
 #include "namespace/intents/recovery_gate.h"
+#include "namespace/transactions/directory_rename_locks.h"
 #include "volumes/member_poll.h"
 
 namespace godwit::files {
@@ -57,8 +58,9 @@ void NameRecovery::HandleView() {
   MemberPoll& poll = services_.poll;
   if (!poll.GetView().HasMember(services_.environment.self)) return;
   const auto is_live = [&poll](Member member) { return poll.IsLive(member); };
+  if (live_members_.empty()) tasks_.Spawn(JoinCluster());
   if (live_members_.empty() || !std::ranges::all_of(live_members_, is_live)) StartPass();
-  // A new member serves no path before this node has answered its join; see RenameBarriers.
+  // A new member serves no path before this node has answered its join.
   for (const auto& [key, rename] : interrupted_renames_) {
     for (const Member member : poll.GetView().members) {
       if (rename.writer == services_.environment.self.id &&
@@ -71,6 +73,7 @@ void NameRecovery::HandleView() {
 }
 
 void NameRecovery::HandleRequest(NodeId sender, const proto::FilesMessage& request) {
+  if (request.has_join()) return services_.poll.SendResponse(sender, request.request_id(), {});
   const proto::FilesMessage::RecoverNames& body = request.recover_names();
   if (body.has_rename()) {
     interrupted_renames_[body.rename_key()] = {
@@ -87,6 +90,17 @@ Task<> NameRecovery::RequestPass(const intent_log::Intent* rename) {
                     DecodeIntent(*rename, services_.environment.self.id));
   }
   co_await services_.poll.AskMembers(MakePassRequest(decoded));
+}
+
+// Each member answers after it has handled the view that admits this node, and so has sent its
+// interrupted renames, lost writes and delayed deletions.
+Task<> NameRecovery::JoinCluster() {
+  const RecoveryGate::Step step;
+  const records::ScopedLock block = services_.gate.BlockAllPaths(step);
+  proto::FilesMessage request;
+  request.set_join(true);
+  std::ignore = co_await services_.poll.AskMembers([&request](NodeId) { return request; },
+                                                   std::nullopt, /*needs_lease=*/true);
 }
 
 void NameRecovery::StartPass() {
@@ -142,6 +156,11 @@ Task<> NameRecovery::ReplayIntent(std::uint64_t pass_id, UnfinishedIntent intent
     blocks.push_back(gate.BlockPath(step, content.rename().target_path()));
   } else {
     blocks.push_back(gate.BlockAncestors(step, content.file().opened_path()));
+  }
+  for (const auto* ancestors :
+       {&content.file().ancestors(), &content.rename().target_ancestors()}) {
+    for (const std::uint64_t inode : *ancestors)
+      blocks.push_back(gate.BlockFile(step, MakeUseKey(content.file_system_id(), inode)));
   }
   // Another mount has other paths, and a save through it must not precede the removal of a name.
   if (!content.rename().is_replacing()) blocks.push_back(gate.BlockFile(step, GetFileKey(content)));

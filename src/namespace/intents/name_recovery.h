@@ -39,6 +39,7 @@ class NameRecovery {
   Task<> RequestPass(const intent_log::Intent* rename = nullptr);
 
  private:
+  Task<> JoinCluster();
   void StartPass();
   Task<> ReplayIntents(std::uint64_t pass_id);
   std::vector<UnfinishedIntent> ListUnfinishedIntents();

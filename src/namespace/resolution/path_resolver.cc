@@ -4,6 +4,7 @@
 #include "access/posix_mapping.h"
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
+#include "namespace/resolution/used_directories.h"
 #include "volumes/share_roots.h"
 
 namespace godwit::files {
@@ -165,6 +166,9 @@ class PathResolver::Walk {
                               (entry_ && entry_->value.permissions == value.permissions);
       if (!is_checked && !CheckTraversal(*entry)) co_return co_await HandleRefusal(*entry);
       directory_.metadata = value.metadata;
+      // A snapshot's directories cannot be renamed, and can have the inode numbers of live ones.
+      if (tree_.root->protected_paths != nullptr)
+        directory_.ancestors.push_back(value.metadata.inode);
       if (!is_root) directory_.path.append("/").append(entry->name);
       // Nobody can correct the permissions in a snapshot, and its path does not tell its time.
       if (is_bypassing_ && tree_.root->IsInSnapshots(directory_.path))
@@ -244,6 +248,7 @@ class PathResolver::Walk {
   }
 
   Task<Status> LookUpLastName() {
+    if (options_.used_directories != nullptr) options_.used_directories->StartLocking(directory_);
     const bool is_root = path_.empty();
     const std::string name(is_root ? kOwnEntryName : GetLastName(path_));
     // Renames that keep changing the name's case would otherwise defeat every attempt.

@@ -10,6 +10,8 @@
 
 namespace godwit::files {
 
+class UsedDirectories;
+
 struct ResolveOptions {
   // How the caller is going to open the entry. A mode that accesses data refuses symbolic links
   // and special files.
@@ -29,6 +31,8 @@ struct ResolveOptions {
   // The last name is not looked up, and the result states that it is absent.
   bool skips_last_name = false;
   EntryLock* lock = nullptr;  // See LookupOptions.
+  // The caller is going to pin the entry's directory, whose locks are requested with the last name.
+  UsedDirectories* used_directories = nullptr;
 };
 
 // The directory at which a path enters another volume.

@@ -4,8 +4,8 @@
 
 #include "effects/interruption.h"
 #include "files/handles/abandoned_handles.h"
+#include "files/open/open_tracker.h"
 #include "namespace/intents/recovery_gate.h"
-#include "namespace/transactions/rename_barriers.h"
 #include "records/protocol/entry_origin.h"
 
 namespace godwit::files {
@@ -37,8 +37,7 @@ Task<bool> AttemptSequence::WaitForNextAttempt() {
   }
   Result<void> waited;
   if (const auto drain = std::exchange(drain_, std::nullopt)) {
-    waited =
-        co_await AwaitInterruptibly(conditions_.barriers.DrainOpens(drain->first, drain->second));
+    waited = co_await AwaitInterruptibly(conditions_.opens.DrainOpens(drain->first, drain->second));
   } else if (const auto key = std::exchange(abandoned_file_, std::nullopt)) {
     waited = co_await AwaitInterruptibly(WaitForAbandonedHandles(conditions_, *key));
   } else if (const auto file = std::exchange(recovered_file_, std::nullopt)) {

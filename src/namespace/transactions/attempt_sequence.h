@@ -9,8 +9,9 @@
 namespace godwit::files {
 
 class AbandonedHandles;
+class OpenTracker;
 class RecoveryGate;
-class RenameBarriers;
+class UsedDirectories;
 
 // What the next attempt of an AttemptSequence can wait for.
 struct RetryConditions {
@@ -18,7 +19,8 @@ struct RetryConditions {
   records::LockService& locks;
   RecoveryGate& gate;
   AbandonedHandles& abandoned;
-  RenameBarriers& barriers;
+  OpenTracker& opens;
+  UsedDirectories& used_directories;
 };
 
 // The attempts of one open or rename. An attempt that loses a race fails with kRetry, and the
@@ -37,7 +39,7 @@ class AttemptSequence {
   bool ShouldRepeat(Status failure) const;
 
   // Requires: if one of the methods below has returned kRetry, the caller holds no
-  // RenameBarriers::Operation and no name lock.
+  // OpenTracker::Open and no entry lock.
   // Returns false at an interruption.
   Task<bool> WaitForNextAttempt();
 

@@ -10,7 +10,8 @@ namespace godwit::files {
 
 // Requires: the entry exists.
 inline locking::LinkName GetLinkName(const Location& location) {
-  return {location.GetLinkHash(*location.metadata), location.path, location.parent.metadata.inode};
+  return {location.GetLinkHash(*location.metadata), location.path, location.parent.metadata.inode,
+          location.parent.ancestors};
 }
 
 // Returns as much of the location as its entry's lock requires.
@@ -18,7 +19,8 @@ inline Location MakeEntryAddress(std::uint32_t file_system_id, const locking::Li
   return {.path = name.path,
           .parent = {.file_system_id = file_system_id,
                      .metadata = {.inode = name.parent_inode},
-                     .path = std::string(GetParentPath(name.path))}};
+                     .path = std::string(GetParentPath(name.path)),
+                     .ancestors = name.ancestors}};
 }
 
 }  // namespace godwit::files

@@ -7,8 +7,8 @@
 #include "files/handles/handle_table.h"
 #include "files/handles/link_locator.h"
 #include "files/streams/stream_closer.h"
+#include "namespace/resolution/used_directories.h"
 #include "namespace/transactions/removed_entries.h"
-#include "namespace/transactions/rename_barriers.h"
 #include "namespace/transactions/stream_deleter.h"
 #include "volumes/share_roots.h"
 
@@ -221,15 +221,14 @@ Task<Status> LinkRemover::RemoveNames(const Handle& handle, const locking::LinkS
 }
 
 records::ScopedLock LinkRemover::PinOrphanedLink(const locking::LinkState& link) {
-  return services_.retries.barriers.PinPath(GetRemovedPath(link), PathUse::kClosing);
+  return services_.retries.used_directories.PinPath(GetRemovedPath(link));
 }
 
 Task<Status> LinkRemover::TryRemoveOrphanedLink(records::RecordKey key,
                                                 const locking::LinkState& link) {
   // The HiddenLinkSweeper removes a hidden name.
   if (!link.is_delete_pending) co_return Status::kSuccess;
-  RenameBarriers::Operation operation(services_.retries.barriers);
-  operation.ReservePath(GetRemovedPath(link));
+  const records::ScopedLock pin = PinOrphanedLink(link);
   const proto::RemovalTarget target = DecodeRemovalTarget(link);
   const auto tree = co_await ConnectRemovalTree(key.file_system_id, target);
   if (!tree) co_return tree.error();
@@ -255,7 +254,7 @@ Task<Status> LinkRemover::RemoveOrphanedLink(records::RecordKey key,
   if (status != Status::kRetry) co_return status;
   const std::string path = GetRemovedPath(link);
   services_.environment.logger.error("cannot remove the deleted path={:?} yet; retrying", path);
-  const records::ScopedLock use = services_.retries.barriers.PinPath(path, PathUse::kOpen);
+  const records::ScopedLock use = services_.retries.used_directories.PinPath(path, PathUse::kOpen);
   while (status == Status::kRetry) {
     co_await SleepFor(services_.environment.scheduler, kOrphanRetryInterval);
     status = co_await TryRemoveOrphanedLink(key, link);

@@ -15,13 +15,12 @@
 #include "files/io/lost_writes.h"
 #include "namespace/intents/name_recovery.h"
 #include "namespace/resolution/nested_volumes.h"
-#include "namespace/transactions/evicted_opens.h"
+#include "namespace/transactions/directory_rename_locks.h"
 #include "namespace/transactions/hidden_link_sweeper.h"
 #include "namespace/transactions/link_deleter.h"
 #include "namespace/transactions/link_names.h"
 #include "namespace/transactions/naming_job_runner.h"
 #include "namespace/transactions/naming_rules.h"
-#include "namespace/transactions/rename_barriers.h"
 #include "volumes/share_roots.h"
 
 namespace godwit::files {
@@ -34,14 +33,14 @@ struct LinkRenamer::Request {
   bool can_replace = false;
   bool is_hard_link = false;
   bool can_replace_open_file = true;
+  int recall_count = 0;  // See DirectoryRenameLocks::WaitUntilUnused.
 };
 
 // One attempt to give an open file a new name. It fails with kRetry if it loses a race for either
 // name.
 class LinkRenamer::Attempt {
  public:
-  Attempt(const Services& services, AttemptSequence& attempts, Handle& handle,
-          const Request& request)
+  Attempt(const Services& services, AttemptSequence& attempts, Handle& handle, Request& request)
       : services_(services),
         attempts_(attempts),
         handle_(handle),
@@ -57,7 +56,7 @@ class LinkRenamer::Attempt {
     // its record.
     if (target_handle_ != nullptr && !hidden_name_) co_await CloseTarget();
     if (status == Status::kSuccess) status = co_await SyncNames();
-    new_path_barrier_ = records::ScopedLock();
+    use_lock_ = {};
     if (target_handle_ != nullptr) co_await CloseTarget();
     if (status == Status::kSuccess && handle_.call_count == 1 &&
         !(handle_.cached_descriptor && handle_.cached_descriptor->IsDirty())) {
@@ -132,30 +131,14 @@ class LinkRenamer::Attempt {
     co_return co_await services_.syncer.SyncAllWrites(handle_, std::move(source->descriptor));
   }
 
-  // Acquires the barrier, the operation and the entry locks in the only order that cannot deadlock.
   Task<Status> ChangeNames() {
-    Result<records::ScopedLock> barrier;
-    if (handle_.is_directory) barrier = co_await RaiseBarrier();
-    if (!barrier) co_return barrier.error();
-    const std::string delayed_path = handle_.is_directory ? GetNewPath() : "";
-    if (handle_.is_directory) {
-      new_path_barrier_ =
-          co_await services_.retries.barriers.RaiseBarrier(delayed_path, /*checks_use=*/false);
-      if (!new_path_barrier_) co_return new_path_barrier_.error();
-    }
-
-    RenameBarriers::Operation operation(services_.retries.barriers);
-    Status status = co_await ResolveTarget(/*skips_last_name=*/true);
+    Status status = handle_.is_directory ? co_await WaitUntilUnused() : Status::kSuccess;
+    if (status == Status::kSuccess) status = co_await ResolveTarget(/*skips_last_name=*/true);
     if (status != Status::kSuccess) co_return status;
-    if (IsBelow(target_.path, source_.path)) co_return Status::kAccessDenied;
-    if (operation.IsBlocked(target_.path)) {
-      barrier = records::ScopedLock();  // The other barrier's owner may be waiting for this one.
-      new_path_barrier_ = records::ScopedLock();
-      const bool is_lowered = co_await operation.YieldToBarrier(target_.path);
-      co_return is_lowered ? Status::kRetry : Status::kWithdrawn;
-    }
-
-    operation.ReservePath(target_.path);
+    if (IsCycle()) co_return Status::kAccessDenied;
+    // From the announcement on, the link's state keeps the new directory in use.
+    const auto pin = co_await services_.pinner.PinDirectory(tree_, target_.parent);
+    if (!pin) co_return pin.error();
     services_.modifications.ReleaseClaims(handle_);  // It would overlap that of the source's lock.
     NameTransaction transaction(services_.transactions, tree_,
                                 {&source_, &target_, handle_.is_directory});
@@ -163,7 +146,6 @@ class LinkRenamer::Attempt {
     status = co_await transaction.Acquire();
     if (status == Status::kSuccess) status = co_await ReadEntries();
     if (status != Status::kSuccess) co_return status;
-    if (handle_.is_directory && GetNewPath() != delayed_path) co_return Status::kRetry;
     if (handle_.is_bound_to_name && !request_.is_hard_link &&
         source_.GetNameKey() != MakeEntryAddress(tree_.options.file_system_id,
                                                  GetCandidateNames(handle_, nullptr).front())
@@ -180,29 +162,41 @@ class LinkRenamer::Attempt {
           {GetFileKey(handle_), (target_.metadata ? target_ : source_).GetFileKey()});
     }
     if (status != Status::kSuccess) co_return status;
+    if (handle_.is_directory) {
+      auto lock = co_await services_.directory_locks.TryLockDirectory(GetSourceDirectory());
+      if (!lock) co_return attempts_.HandleRecordStatus(lock.error());
+      use_lock_ = *std::move(lock);
+    }
     if (IsOwnName() && GetNewPath() == source_.path) co_return co_await transaction.Prepare();
     co_return co_await (IsReplacing() ? ReplaceTarget() : AssignName());
   }
 
-  // A barrier delays opens, so the refusals that need none come first.
-  Task<Result<records::ScopedLock>> RaiseBarrier() {
+  // That breaks leases, so the refusals that need no lock come first.
+  Task<Status> WaitUntilUnused() {
     Status status = co_await ResolveTarget(/*skips_last_name=*/false);
     // Without the entry locks, another handle may just have given the directory the new name.
     if (status == Status::kSuccess && !IsTargetSameFile()) {
-      const bool is_cycle = IsBelow(target_.path, source_.path);
-      status = is_cycle ? Status::kAccessDenied : CheckTarget();
+      status = IsCycle() ? Status::kAccessDenied : CheckTarget();
       if (status == Status::kSuccess)
         status = attempts_.HandleRecordStatus(
             co_await ProbeNewName(services_.transactions.locks, target_.parent));
     }
-    if (status != Status::kSuccess) co_return Fail(status);
-    const Directory directory{.file_system_id = tree_.options.file_system_id,
-                              .metadata = {.inode = handle_.identity.inode},
-                              .path = source_.path};
-    co_return co_await RaiseRenameBarrier(
-        {services_.transactions.storage, services_.transactions.locks, services_.poll,
-         services_.retries.barriers},
-        directory, records::LockService::GetSession(*handle_.claim));
+    if (status != Status::kSuccess) co_return status;
+    co_return co_await services_.directory_locks.WaitUntilUnused(
+        tree_, GetSourceDirectory(), records::LockService::GetSession(*handle_.claim),
+        request_.recall_count);
+  }
+
+  Directory GetSourceDirectory() const {
+    return {.file_system_id = tree_.options.file_system_id,
+            .metadata = {.inode = handle_.identity.inode},
+            .path = source_.path};
+  }
+
+  bool IsCycle() const {
+    return IsBelow(target_.path, source_.path) ||
+           (handle_.is_directory &&
+            std::ranges::count(target_.parent.ancestors, handle_.identity.inode) != 0);
   }
 
   Task<Status> ResolveTarget(bool skips_last_name) {
@@ -316,9 +310,10 @@ class LinkRenamer::Attempt {
   // and so finds the file whenever this node dies.
   Task<Status> MoveLink() {
     const locking::LinkName new_name{target_.GetLinkHash(*source_.metadata), GetNewPath(),
-                                     target_.parent.metadata.inode};
+                                     target_.parent.metadata.inode, target_.parent.ancestors};
     locking::LinkUpdate update{
-        .names = {GetLinkName(source_), {new_name.hash, GetInitialPath(), new_name.parent_inode}}};
+        .names = {GetLinkName(source_),
+                  {new_name.hash, GetInitialPath(), new_name.parent_inode, new_name.ancestors}}};
     if (update.names.back() != new_name) update.names.push_back(new_name);
     update.is_withdrawable = true;
     Status status =
@@ -412,14 +407,14 @@ class LinkRenamer::Attempt {
   AttemptSequence& attempts_;
   Handle& handle_;
   const Tree& tree_;
-  const Request& request_;
+  Request& request_;
   Location source_;
   Location target_;
   NameTransaction* transaction_ = nullptr;  // During ChangeNames.
   Handle* target_handle_ = nullptr;         // Delays the opens of a target that is being replaced.
   Handle* new_link_handle_ = nullptr;       // Open under the name that a hard link adds.
   // Until a directory's rename is durable, a power loss would take the paths of the files below it.
-  Result<records::ScopedLock> new_path_barrier_;
+  names::Lock use_lock_;
   bool may_have_moved_ = false;  // The source can have the new name, whatever the status.
   bool has_intent_ = false;      // See NamingJob.
   std::optional<locking::LinkName> hidden_name_;

@@ -2,12 +2,12 @@
 
 #include "namespace/transactions/attempt_sequence.h"
 #include "namespace/transactions/name_transaction.h"
-#include "volumes/member_poll.h"
 
 namespace godwit::files {
 
 class AttributeJobs;
 class DescriptorCache;
+class DirectoryRenameLocks;
 class DirectorySyncer;
 class FileAttributes;
 class HandleCloser;
@@ -20,6 +20,7 @@ class ModificationClaims;
 class NameRecovery;
 class NamingJobRunner;
 class NestedVolumes;
+class PathPinner;
 class StreamDeleter;
 
 // Gives an open file a new name. FileService documents the methods of the same names.
@@ -29,7 +30,8 @@ class LinkRenamer {
     Environment environment;
     const NameTransaction::Services& transactions;
     const RetryConditions& retries;
-    MemberPoll& poll;
+    PathPinner& pinner;
+    DirectoryRenameLocks& directory_locks;
     DescriptorBudget& budget;
     DescriptorCloser& closer;
     HandleTable& handles;

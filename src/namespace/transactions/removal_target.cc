@@ -6,9 +6,15 @@
 
 namespace godwit::files {
 
-proto::RemovalTarget DescribeRemovalTarget(const Tree& tree, std::string path, FileIdentity file) {
+void SetRemovedName(proto::RemovalTarget& target, const locking::LinkName& name) {
+  target.set_opened_path(name.path);
+  target.mutable_ancestors()->Assign(name.ancestors.begin(), name.ancestors.end());
+}
+
+proto::RemovalTarget DescribeRemovalTarget(const Tree& tree, const locking::LinkName& name,
+                                           FileIdentity file) {
   proto::RemovalTarget target;
-  target.set_opened_path(std::move(path));
+  SetRemovedName(target, name);
   target.set_root_path(tree.root->path);
   target.set_volume_id(tree.options.volume.id);
   target.set_colocated_path(tree.options.volume.colocated_path);
@@ -18,7 +24,7 @@ proto::RemovalTarget DescribeRemovalTarget(const Tree& tree, std::string path, F
 
 proto::RemovalTarget DescribeRemovalTarget(const Handle& handle) {
   proto::RemovalTarget target = DescribeRemovalTarget(
-      *handle.tree, std::move(GetCandidatePaths(handle, nullptr).front()), handle.identity);
+      *handle.tree, GetCandidateNames(handle, nullptr).front(), handle.identity);
   target.set_is_directory(handle.is_directory);
   return target;
 }

@@ -7,8 +7,10 @@
 
 namespace godwit::files {
 
-proto::RemovalTarget DescribeRemovalTarget(const Tree& tree, std::string path, FileIdentity file);
+proto::RemovalTarget DescribeRemovalTarget(const Tree& tree, const locking::LinkName& name,
+                                           FileIdentity file);
 proto::RemovalTarget DescribeRemovalTarget(const Handle& handle);
+void SetRemovedName(proto::RemovalTarget& target, const locking::LinkName& name);
 proto::RemovalTarget DecodeRemovalTarget(const locking::LinkState& link);
 
 // Returns the update that makes a link delete-pending.

@@ -15,9 +15,9 @@
 namespace godwit::files {
 namespace {
 
-proto::RemovalTarget DescribeStream(const Handle& handle, std::string path) {
+proto::RemovalTarget DescribeStream(const Handle& handle, const locking::LinkName& name) {
   proto::RemovalTarget target = DescribeRemovalTarget(handle);
-  target.set_opened_path(std::move(path));
+  SetRemovedName(target, name);
   target.set_stream_name(handle.stream->name);
   return target;
 }
@@ -71,7 +71,7 @@ Task<Status> StreamDeleter::StoreStreamDeletion(Handle& handle, const Location& 
       link != nullptr && link->is_delete_pending && link->deletion_version != own_deletion;
   // This precedes the link, which the HiddenLinkSweeper would otherwise take for an orphan.
   Status status = co_await services_.locks.UpdateLink(
-      claim, MakeDeletion(DescribeStream(handle, location.path)));
+      claim, MakeDeletion(DescribeStream(handle, GetLinkName(location))));
   if (status == Status::kSuccess && !handle.is_directory && location.metadata->link_count > 1)
     status = co_await CreateStreamLink(handle);
   if (status != Status::kDiskFull) co_return status;
@@ -94,7 +94,7 @@ Task<Status> StreamDeleter::RequestStreamDeletion(Handle& handle,
                                  !handle.is_abandoned && !IsSessionEnding(services_.locks, handle);
     bool is_only_open = false;
     const Status status = co_await services_.locks.UpdateLinkBeforeClose(
-        *handle.stream->claim, MakeDeletion(DescribeStream(handle, name.path)), &is_only_open);
+        *handle.stream->claim, MakeDeletion(DescribeStream(handle, name)), &is_only_open);
     if (status != Status::kSuccess || is_only_open) co_return status;
     if (is_set_by_close)
       own_deletion = services_.locks.FindLinkState(*handle.stream->claim)->deletion_version;

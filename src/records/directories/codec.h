@@ -50,7 +50,10 @@ inline Answer DecodeAnswer(const wire::Reply& reply, Time now) {
                 .is_unchanged = reply.is_unchanged(),
                 .may_be_empty = reply.may_be_empty(),
                 .has_all_spellings = reply.has_all_spellings(),
-                .may_be_deleted = reply.may_be_deleted()};
+                .may_be_deleted = reply.may_be_deleted(),
+                .is_refused = reply.is_refused()};
+  for (const std::uint32_t node : reply.holders())
+    answer.holders.push_back(static_cast<NodeId>(node));
   if (reply.has_next_key()) answer.next_key = reply.next_key();
   answer.entries.reserve(static_cast<std::size_t>(reply.entries_size()));
   for (const wire::Entry& entry : reply.entries())

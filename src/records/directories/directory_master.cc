@@ -31,7 +31,7 @@ DirectoryMaster::DirectoryMaster(Environment environment, Storage& storage,
       outbox_(outbox),
       store_(environment, storage, max_byte_count),
       queries_(environment, store_, outbox, match_pattern),
-      locks_(environment.counters, buckets_, records.GetBounds(), recovery,
+      locks_(environment.counters, buckets_, records.GetBounds(), recovery, outbox,
              {[this](const records::RecordKey& key) {
                 return CanAddClaim(key, /*recalls_holds=*/false);
               },

@@ -26,7 +26,8 @@ Task<Result<LockClient::GrantedLocks>> LockClient::AcquireLocks(
   message.set_id(first_id);
   message.mutable_lock()->set_max_age(static_cast<std::uint64_t>(max_age.count()));
   for (std::size_t index = 0; index < requests.size(); ++index) {
-    const auto& [key, spellings, mode] = requests[index];
+    const auto& [key, spellings, mode, is_nonblocking] = requests[index];
+    message.mutable_lock()->set_is_nonblocking(is_nonblocking);
     wire::Request::Lock::Item& item = *message.mutable_lock()->add_items();
     item.set_key(key);
     item.mutable_spellings()->Add(spellings.begin(), spellings.end());

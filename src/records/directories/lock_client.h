@@ -18,6 +18,7 @@ struct LockRequest {
   std::string key;
   Spellings spellings;  // None for a lock that has no entry.
   LockMode mode = LockMode::kExclusive;
+  bool is_nonblocking = false;
 };
 
 class LockClient;

@@ -15,10 +15,16 @@ void LockServer::AddRequest(const records::RecordKey& key, NodeId origin,
                             const wire::Request& request) {
   Directory& directory = directories_[key];
   if (request.lock().is_restored()) return AddHolders(directory, origin, request);
-  if (directory.waiters.empty() &&
-      FindObstacle(key, directory, origin, request.lock()) == Obstacle::kNone) {
+  const bool is_nonblocking = request.lock().is_nonblocking();
+  const Obstacle obstacle = FindObstacle(key, directory, origin, request.lock());
+  if (obstacle == Obstacle::kNone && (directory.waiters.empty() || is_nonblocking)) {
     AddHolders(directory, origin, request);
     return handlers_.send_grant(origin, request);
+  }
+  if (is_nonblocking) {
+    RefuseRequest(directory, origin, request, obstacle);
+    if (directory.IsEmpty()) directories_.erase(key);
+    return;
   }
   counters_.Increment("names.queued_locks");
   directory.waiters.emplace_back(origin, request);
@@ -98,6 +104,18 @@ bool LockServer::HasBoundConflict(const records::RecordKey& key, const recovery:
     const locking::Scope* bound = bounds_.FindScope(node, MakeScopeKey(key, item.key()));
     return bound != nullptr && bound->HasRangeConflict(MakeScopeRange(item.is_exclusive()));
   });
+}
+
+void LockServer::RefuseRequest(const Directory& directory, NodeId origin,
+                               const wire::Request& request, Obstacle obstacle) {
+  wire::Reply& reply = *outbox_.GetMessage(origin).add_replies();
+  reply.set_id(request.id());
+  reply.set_is_refused(true);
+  if (obstacle == Obstacle::kStall) return;
+  for (const auto& [node, id] : directory.holders.at(request.lock().items(0).key()).ids) {
+    if (reply.holders().empty() || *reply.holders().rbegin() != ToInteger(node))
+      reply.add_holders(ToInteger(node));
+  }
 }
 
 void LockServer::AddHolders(Directory& directory, NodeId origin, const wire::Request& request) {

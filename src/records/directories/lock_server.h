@@ -7,13 +7,13 @@
 
 #include <absl/container/btree_set.h>
 
-#include "records/directories/codec.h"
+#include "records/directories/outbox.h"
 #include "records/recovery/recovery.h"
 
 namespace godwit::names {
 
 // The entry locks of this node's buckets. A request gets all of its entries at once, after the
-// earlier requests that conflict with it.
+// earlier requests that conflict with it. A nonblocking one passes those.
 //
 // A request is *stalled* while it waits for an absent node or a takeover, or its own node is not
 // active. It then delays no other, so a silent node delays only the entries that it may hold.
@@ -29,11 +29,12 @@ class LockServer {
   };
 
   LockServer(Counters& counters, const records::BucketMap& buckets, records::BoundTable& bounds,
-             const recovery::Recovery& recovery, Handlers handlers)
+             const recovery::Recovery& recovery, Outbox& outbox, Handlers handlers)
       : counters_(counters),
         buckets_(buckets),
         bounds_(bounds),
         recovery_(recovery),
+        outbox_(outbox),
         handlers_(std::move(handlers)) {}
 
   void AddRequest(const records::RecordKey& key, NodeId origin, const wire::Request& request);
@@ -69,6 +70,8 @@ class LockServer {
                         const wire::Request::Lock& lock) const;
   bool HasBoundConflict(const records::RecordKey& key, const recovery::Takeover& takeover,
                         const wire::Request::Lock::Item& item) const;
+  void RefuseRequest(const Directory& directory, NodeId origin, const wire::Request& request,
+                     Obstacle obstacle);
   static void AddHolders(Directory& directory, NodeId origin, const wire::Request& request);
   void GrantWaiters(const records::RecordKey& key, Directory& directory);
 
@@ -76,6 +79,7 @@ class LockServer {
   const records::BucketMap& buckets_;
   records::BoundTable& bounds_;
   const recovery::Recovery& recovery_;
+  Outbox& outbox_;
   Handlers handlers_;
   std::map<records::RecordKey, Directory> directories_;  // None is empty.
 };

@@ -218,6 +218,14 @@ Task<Result<std::vector<Grant>>> NameService::LockEntries(DirectoryId directory,
   }
 }
 
+Task<Result<Grant>> NameService::TryLock(DirectoryId directory, LockRequest request) {
+  request.is_nonblocking = true;
+  auto grants = co_await LockEntries(directory, std::vector(1, request), Duration());
+  if (!grants) co_return Fail(grants.error());
+  if (grants->front().answer.is_refused) grants->front().lock = {};
+  co_return std::move(grants->front());
+}
+
 void NameService::ReleaseClaim(std::uint64_t id) {
   GrantedClaim claim = std::move(claims_.extract(id).mapped());
   wire::Request::ReleaseClaim& release =

@@ -107,6 +107,10 @@ class NameService final : recovery::TakeoverListener {
   Task<Result<std::vector<Grant>>> LockEntries(DirectoryId directory,
                                                std::vector<LockRequest> requests, Duration max_age);
 
+  // The same for one lock without an entry, but the result has none if it would have to wait. The
+  // answer then names the holders, unless it would wait for an absent node or a takeover.
+  Task<Result<Grant>> TryLock(DirectoryId directory, LockRequest request);
+
   void SetRecallHandler(RecallHandler handler) { handle_recall_ = std::move(handler); }
   void ReleaseHold(const DirectoryId& directory, std::string_view key);
   // Returns false if the directory's bucket has moved since `stamp`.

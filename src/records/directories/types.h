@@ -68,6 +68,8 @@ struct Answer {
   // In a lock's grant: no spelling exists beside those of the entry.
   bool has_all_spellings = false;
   bool may_be_deleted = false;  // In the grant of a lock without an entry: the directory.
+  bool is_refused = false;
+  std::vector<NodeId> holders;  // See NameService::TryLock.
 };
 
 enum class LockMode : std::uint8_t { kShared, kExclusive };

@@ -24,6 +24,7 @@ struct ClaimTransfer {
   // At the destination: the source's entries. The ranges are here until the adoption starts.
   locking::EntryId previous_id{};
   std::vector<locking::RangeEntry> previous_ranges;
+  std::optional<locking::LinkState> previous_link;
 };
 
 // What one handle, name lock or caching entry of this node holds.

@@ -4,6 +4,15 @@
 
 namespace godwit::records {
 
+Task<> DeletionLogger::LockPaths(RecordKey key, const locking::LinkState& link) {
+  if (path_observer_ != nullptr) co_await path_observer_->LockPaths(key, link);
+}
+
+Task<Status> DeletionLogger::LogLink(RecordKey key, locking::LinkId id) {
+  if (const LinkClaim* link = FindOpenLink(key, id)) co_await LockPaths(key, link->state);
+  co_return co_await LogState(key, id, /*ends_deletion=*/false);
+}
+
 Task<Status> DeletionLogger::LogState(RecordKey key, locking::LinkId id, bool ends_deletion) {
   LinkClaim* link = FindOpenLink(key, id);
   if (link == nullptr || link->state.deletion_version == Version()) co_return Status::kSuccess;

@@ -21,10 +21,16 @@ class DeletionLogger {
       : scheduler_(scheduler), claims_(claims) {}
 
   void SetStore(DeletionStore& store) { store_ = &store; }
+  void SetPathObserver(LinkPathObserver& observer) { path_observer_ = &observer; }
+  Task<> LockPaths(RecordKey key, const locking::LinkState& link);
+  void RetainPaths(const locking::LinkState& link) {
+    if (path_observer_ != nullptr) path_observer_->RetainPaths(link);
+  }
 
   // These two succeed at once if there is nothing to store, and otherwise can fail with
-  // kUnexpectedIoError. The second stores the end of a deletion that the link still has.
-  Task<Status> LogLink(RecordKey key, locking::LinkId id) { return LogState(key, id, false); }
+  // kUnexpectedIoError. The first also locks the link's paths. The second stores the end of a
+  // deletion that the link still has.
+  Task<Status> LogLink(RecordKey key, locking::LinkId id);
   Task<Status> LogEnd(RecordKey key, locking::LinkId id) { return LogState(key, id, true); }
   // The handle's claim can be removed if this succeeds and its caller does not suspend first.
   Task<Status> PrepareRemoval(const HandleClaim& handle);
@@ -47,6 +53,7 @@ class DeletionLogger {
   Scheduler& scheduler_;
   ClaimTable& claims_;
   DeletionStore* store_ = nullptr;
+  LinkPathObserver* path_observer_ = nullptr;
   std::multimap<locking::EntryId, locking::EntryId> unshared_requests_;
   std::uint64_t last_attempt_id_ = 0;
 };

@@ -17,6 +17,7 @@ void LinkPropagator::StartPropagation(const HandleClaim& handle,
     if (node == environment_.self.id || !buckets_.IsParticipant(node)) continue;
     if (!awaits_fence && buckets_.HasLeaseEnded(node)) {
       environment_.counters.Increment("records.link_notices_omitted");
+      deletions_.RetainPaths(state);
       continue;
     }
     wire::LinkNotice& notice = *outbox_.GetMessage(node).add_link_notices();

@@ -231,9 +231,7 @@ Result<std::vector<DurableHandlePointer>> DurableTable::ImportHandles(
   files::HandleTransfer transfer(files_);
   const auto can_import = [&](const HandleState& state) {
     // A concurrent reconnection of another handle of the lease can be importing all of them.
-    return !handles_.contains(HandleId{state.id()}) &&
-           (state.is_placeholder() ||
-            transfer.CanImportHandle(*trees[state.options_index()], state));
+    return !handles_.contains(HandleId{state.id()});
   };
   if (!std::ranges::all_of(set.handles(), can_import)) return Fail(Status::kPending);
   const records::RecordKey key = GetFileKey(set);

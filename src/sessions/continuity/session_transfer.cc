@@ -246,7 +246,7 @@ Task<std::optional<SessionCopy>> SessionTransfer::PrepareImport(wire::Session st
   co_return copy;
 }
 
-bool SessionTransfer::ApplyUpdate(SessionCopy& copy, const wire::SessionUpdate& update) const {
+void SessionTransfer::ApplyUpdate(SessionCopy& copy, const wire::SessionUpdate& update) {
   boost::unordered_flat_map<std::uint64_t, const wire::SessionUpdate::HandleClaim*> claims;
   for (const auto& entry : update.claims()) claims.emplace(entry.handle_id(), &entry);
   for (wire::HandleState& handle : *copy.state.mutable_handles()) {
@@ -255,9 +255,7 @@ bool SessionTransfer::ApplyUpdate(SessionCopy& copy, const wire::SessionUpdate& 
       if (handle.has_stream())
         *handle.mutable_stream()->mutable_claim() = claim->second->stream_claim();
     }
-    if (!handles_.CanImportHandle(*copy.trees.at(handle.options_index()), handle)) return false;
   }
-  return true;
 }
 
 SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,

@@ -59,8 +59,7 @@ class SessionTransfer {
   Task<bool> CanOpenRoot(const proto::handover::TreeOptions& root);
   // Returns nullopt if this node cannot open the root of one of the session's handles.
   Task<std::optional<SessionCopy>> PrepareImport(proto::handover::Session state);
-  // Returns false if the session cannot be imported now.
-  bool ApplyUpdate(SessionCopy& copy, const proto::handover::SessionUpdate& update) const;
+  static void ApplyUpdate(SessionCopy& copy, const proto::handover::SessionUpdate& update);
   // Returns the session, quiesced. It holds nothing yet.
   SessionPointer ImportSession(const SessionCopy& copy,
                                const proto::handover::SessionUpdate& update);

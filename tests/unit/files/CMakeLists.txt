@@ -8,6 +8,7 @@ godwit_add_test(files
     descriptor_budget_test.cc
     direct_change_test.cc
     directory_test.cc
+    directory_use_test.cc
     durability_test.cc
     file_cluster.cc
     io_test.cc

@@ -1,7 +1,6 @@
 #include "unit/files/file_cluster.h"
 
 #include "file_store/names.h"
-#include "namespace/transactions/evicted_links.h"
 
 namespace godwit::files {
 
@@ -68,7 +67,6 @@ FileCluster::Node::Node(FileCluster& cluster, NodeId id)
   lease.ExtendTo(Time::max());
   cluster.names_bus_.Attach(process, names);
   cluster.files_bus_.Attach(process, files);
-  files.SetEvictedLinkFinder(std::bind_front(HasEvictedLinkBelow, std::ref(records)));
 }
 
 FileCluster::FileCluster(FileServiceOptions options, std::uint64_t seed,

@@ -186,7 +186,7 @@ TEST_F(FileClusterTest, DirectoryRenameDelaysOpensOfMembersAndJoiners) {
   EXPECT_EQ(GetStatus(joiner_open.GetResult()), kObjectPathNotFound);
 }
 
-TEST_F(FileClusterTest, JoinerLearnsAnEvictedNodesBarrierFromTheMembers) {
+TEST_F(FileClusterTest, JoinerWaitsForAnEvictedNodesDirectoryRename) {
   volume.WriteFile("/share/directory/file", "");
   CrashNode(2);
   PublishView();
@@ -201,7 +201,7 @@ TEST_F(FileClusterTest, JoinerLearnsAnEvictedNodesBarrierFromTheMembers) {
   Future open(joiner.StartOpen("directory/file", {}));
   simulation.RunFor(5s);
   EXPECT_FALSE(open.IsReady());
-  EXPECT_GT(joiner.GetCount("files.barrier_waits"), 0);
+  EXPECT_GT(joiner.GetCount("files.use_lock_waits"), 0);
   CrashNode(1);
   simulation.EndStall(stall);
   PublishView();
@@ -214,7 +214,6 @@ TEST_F(FileClusterTest, RefusedDirectoryRenameDelaysNoOpen) {
   volume.WriteFile("/share/other/file", "");
   first.Open("directory/file", "r");
   Client third = Connect(2);
-  // A barrier would last until this unrelated creation has completed.
   const auto stall = StallCalls(1, FileOperation::kCreate);
   const Future creation(second.StartOpen("new", {.disposition = Disposition::kCreate}));
   RunUntilIdle();
@@ -231,7 +230,7 @@ TEST_F(FileClusterTest, RefusedDirectoryRenameDelaysNoOpen) {
   EXPECT_EQ(in_use.GetResult(), kAccessDenied);
   EXPECT_EQ(collision.GetResult(), kObjectNameCollision);
   EXPECT_EQ(cycle.GetResult(), kAccessDenied);
-  EXPECT_EQ(first.GetCount("files.barriers_raised"), 0);
+  EXPECT_EQ(first.GetCount("files.directory_rename_locks"), 0);
 }
 
 TEST_F(FileClusterTest, DirectoryRenameWaitsOnlyForOperationsBelowIt) {
@@ -284,7 +283,7 @@ TEST_F(FileClusterTest, DirectoryRenameFindsOneOfManyHandlesWhileOthersClose) {
   EXPECT_EQ(first.Rename("directory", "moved"), kSuccess);
 }
 
-TEST_F(FileClusterTest, BarrierLastsUntilItsOwnerIsDeclaredDead) {
+TEST_F(FileClusterTest, DirectoryRenameDelaysOpensUntilItsNodeIsDeclaredDead) {
   volume.WriteFile("/share/directory/file", "");
   StallCalls(0, FileOperation::kRename);
   const Future rename(first.StartRename("directory", "moved"));

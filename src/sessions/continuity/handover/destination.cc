@@ -69,12 +69,7 @@ Task<> Destination::PrepareTransfer(NodeId source) {
 bool Destination::ImportSessions(Transfer& transfer, const Message::Commit& commit) {
   if (is_refusing_) return false;
   for (const auto& update : commit.sessions()) {
-    if (!context_.transfer.ApplyUpdate(transfer.prepared_sessions.at(update.id()), update)) {
-      context_.counters.Increment("handover.import_refused");
-      return false;
-    }
-  }
-  for (const auto& update : commit.sessions()) {
+    sessions::SessionTransfer::ApplyUpdate(transfer.prepared_sessions.at(update.id()), update);
     transfer.imported_sessions.push_back(
         context_.transfer.ImportSession(transfer.prepared_sessions.at(update.id()), update));
   }

@@ -49,7 +49,8 @@ def test_open_file_keeps_its_directory_from_being_renamed(cluster, connect):
         try:
             rename = executor.submit(get_status, session.rename, "data", "used", "moved")
             executor.submit(session.rename, "data", "unused", "renamed").result(timeout=20)
-            wait([rename], timeout=2)
+            wait_until(lambda: cluster.get_node_status(2)["state"] == "fencing")
+            wait([rename], timeout=10)  # Its lease ends meanwhile.
             assert not rename.done() and session.listdir("data") == ["renamed", "used"]
         finally:
             cluster.resume_node(2)

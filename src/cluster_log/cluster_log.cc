@@ -131,7 +131,9 @@ LogResult<> ClusterLog::CreateCluster(std::uint64_t cluster_id, NodeModes modes)
   if (!entries) return Fail(entries.error());
   const auto file = StagedFile::Create(
       file_system_, cluster_directory_,
-      EncodeState({}, {.cluster_id = cluster_id, .view = {.modes = std::move(modes)}}));
+      EncodeState({}, {.cluster_id = cluster_id,
+                       .view = {.modes = std::move(modes),
+                                .cluster_version = GetSupportedVersions().max}}));
   if (!file) return Fail(file.error());
   auto published = file->PublishAs(*entries, "0");
   if (!published && published.error().code == LogErrorCode::kConflict) return {};

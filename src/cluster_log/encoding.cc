@@ -49,6 +49,7 @@ ClusterState DecodeState(LogIndex index, const proto::LogState& message) {
   const proto::LogView& view = message.view();
   state.view.generation = Generation{view.has_generation() ? view.generation() : index};
   state.view.have_evicted_leases_ended = view.have_evicted_leases_ended();
+  state.view.cluster_version = ClusterVersion{view.cluster_version()};
   state.view.recovery_master = DecodeNodeId(view.recovery_master());
   const auto decode_with_mounts = [&](const proto::LogMember& encoded) {
     const Member member = DecodeMember(encoded);
@@ -118,6 +119,7 @@ std::string EncodeState(StateReference previous_state, const ClusterState& state
   proto::LogView& view = *message.mutable_view();
   if (state.view.generation != Generation{}) view.set_generation(ToInteger(state.view.generation));
   view.set_have_evicted_leases_ended(state.view.have_evicted_leases_ended);
+  view.set_cluster_version(ToInteger(state.view.cluster_version));
   view.set_recovery_master(ToInteger(state.view.recovery_master));
   const auto encode_with_mounts = [&](Member member, proto::LogMember* encoded) {
     EncodeMember(member, encoded);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "cluster_log/cluster_version.h"
 
 namespace godwit::cluster_log {
 
@@ -47,6 +48,7 @@ struct View {
   std::set<NodeId> unlinked_ids;
   std::map<Member, MountNames> mounts;     // Of members and evicted nodes; omits empty sets.
   bool have_evicted_leases_ended = false;  // Those of all of `evicted`.
+  ClusterVersion cluster_version{};        // Every member implements it.
 
   bool HasMember(Member member) const { return std::ranges::binary_search(members, member); }
   bool HasNode(NodeId id) const { return std::ranges::binary_search(members, id, {}, &Member::id); }

@@ -22,4 +22,5 @@ godwit_add_library(membership
     record_loop_monitor.cc
     silence_monitor.cc
     status_report.cc
+    upgrade_plan.cc
   DEPENDS godwit::cluster_log godwit::membership_proto)

@@ -39,6 +39,7 @@ struct NodeStatus {
   std::string fencing_error;       // The fence agent's latest failure, in state kFencing.
   bool has_pending_moves = false;  // Of sessions or addresses.
   std::string degradation_cause;
+  cluster_log::ClusterVersion max_version{};  // That its program implements; zero if unknown.
 };
 
 // The cluster as one node sees it.

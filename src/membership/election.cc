@@ -117,6 +117,12 @@ std::optional<View> Election::PlanSuccessor() {
   if (!context_.IsMaster()) return PlanOverdueDeclaration();
 
   const View& current_view = context_.GetView();
+  // It admits no node, because a joiner has accepted only the current version.
+  if (CanRaiseVersion()) {
+    View view = BuildView({}, {});
+    view.cluster_version = round_.version;
+    return view;
+  }
   const Joiners joiners = SelectJoiners();
   if (current_view.AreEvictedNodesFenced()) {
     if (joiners.empty() && !round_.is_new_view_requested) return std::nullopt;
@@ -145,6 +151,16 @@ std::optional<View> Election::PlanOverdueDeclaration() {
       kMasterTimeout + std::min(rank * kDeclarationRankDelay, kMaxDeclarationRankDelay);
   if (now - *round_.declaration_wait_start < delay) return std::nullopt;
   return BuildView({}, {});
+}
+
+bool Election::CanRaiseVersion() const {
+  const View& view = context_.GetView();
+  return round_.version > view.cluster_version && round_.version <= context_.options.versions.max &&
+         view.AreEvictedNodesFenced() &&
+         std::ranges::all_of(detector_.GetPeers(), [this](const auto& peer) {
+           return peer.second.message.heartbeat().max_cluster_version() >=
+                  ToInteger(round_.version);
+         });
 }
 
 Joiners Election::SelectJoiners() const {
@@ -286,6 +302,9 @@ View Election::BuildView(const std::vector<NodeId>& evicted_ids, const Joiners& 
             .modes = context_.GetView().modes,
             .unlinked_ids = context_.GetView().unlinked_ids,
             .mounts = context_.GetView().mounts};
+  // Only a takeover can find an earlier version than this program implements.
+  view.cluster_version =
+      std::max(context_.GetView().cluster_version, context_.options.versions.min);
   for (const auto& [member, mounts] : joiners) {
     view.members.push_back(member);
     if (!mounts.empty()) view.mounts[member] = mounts;

@@ -38,6 +38,7 @@ class Election {
   void RequestEviction(NodeId id) { round_.failed_ids.insert(id); }
   // One view changes one mode, because each requester has checked its change against this view.
   void RequestNewView(std::optional<ModeChange> change);
+  void RequestVersion(cluster_log::ClusterVersion version) { round_.version = version; }
 
   void ProposeIfDue();
 
@@ -54,6 +55,7 @@ class Election {
     bool is_recovered = false;
     bool is_new_view_requested = false;
     std::optional<ModeChange> mode_change;
+    cluster_log::ClusterVersion version{};
     std::set<NodeId> failed_ids;
     bool is_eviction_master_task = false;  // See EvictionPlan.
     // These are on the running clock.
@@ -68,6 +70,7 @@ class Election {
   std::optional<cluster_log::View> PlanSuccessor();
   // For a member other than the master, which has not declared a node dead in time.
   std::optional<cluster_log::View> PlanOverdueDeclaration();
+  bool CanRaiseVersion() const;
   Joiners SelectJoiners() const;
   std::vector<MemberHealth> ListMemberHealth() const;
   // Returns nullopt while the delay of a planned eviction runs, or an append is in progress.

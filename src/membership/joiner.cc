@@ -25,6 +25,14 @@ void Joiner::RequestAdmission(bool is_ready) {
         "of its own",
         *id));
   }
+  const cluster_log::ClusterVersion version = context_.GetView().cluster_version;
+  if (version < context_.options.versions.min) {
+    if (context_.running_clock.GetElapsed() <= 2 * kTakeoverTimeout) return;
+    return warning_.Log(
+        context_, fmt::format("cannot join: the cluster has cluster_version={}, and this program "
+                              "needs {}; finalize its previous upgrade, or stop all nodes",
+                              ToInteger(version), ToInteger(context_.options.versions.min)));
+  }
   // Admitting a node that some member cannot reach would evict one of the two.
   const std::optional<NodeId> unreachable_id = FindUnreachableMember();
   if (unreachable_id && context_.running_clock.GetElapsed() > 2 * kTakeoverTimeout) {

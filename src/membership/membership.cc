@@ -114,6 +114,18 @@ void Membership::RequestNewView(Generation generation, std::optional<ModeChange>
                           context_.EncodeMessage(std::move(message)));
 }
 
+void Membership::RequestVersion(Generation generation, cluster_log::ClusterVersion version) {
+  if (!IsCurrent(generation)) return;
+  if (context_.IsMaster()) {
+    election_.RequestVersion(version);
+    return election_.ProposeIfDue();
+  }
+  proto::MembershipMessage message;
+  message.mutable_view_request()->set_cluster_version(ToInteger(version));
+  context_.transport.Send(context_.GetView().recovery_master,
+                          context_.EncodeMessage(std::move(message)));
+}
+
 void Membership::ConfirmDeath(NodeId id, Function<void(Result<void, std::string>)> completion) {
   tasks_.Spawn(CompleteWith(fencer_.ConfirmDeath(id), std::move(completion)));
 }
@@ -197,6 +209,7 @@ Task<> Membership::RegisterAndJoin() {
   tasks_.Spawn(death_history_.RepublishDeaths());
   mounts_.Start(*registration_, std::move(*fenced_devices));
   HandleState(std::move(state));
+  if (context_.is_stopped) co_return;
   leases_.Start();
   deaths_.Start(*registration_);
   log_follower_.Start();
@@ -252,6 +265,12 @@ void Membership::UpdateOverload() {
 
 void Membership::HandleState(ClusterState state) {
   if (context_.is_stopped || state.index < context_.state.index) return;
+  if (const auto version = state.view.cluster_version; version > context_.options.versions.max) {
+    return RefuseToServe(
+        fmt::format("the cluster has cluster_version={}, but this program implements at most {}; "
+                    "expected a later release",
+                    ToInteger(version), ToInteger(context_.options.versions.max)));
+  }
   const ClusterState previous_state = std::exchange(context_.state, std::move(state));
   const View& previous_view = previous_state.view;
   const View& view = context_.GetView();
@@ -386,6 +405,8 @@ void Membership::HandleHeartbeat(Member sender, const proto::MembershipMessage& 
 }
 
 void Membership::HandleViewRequest(Generation generation, const proto::ViewRequest& request) {
+  if (request.cluster_version() != 0)
+    return RequestVersion(generation, cluster_log::ClusterVersion{request.cluster_version()});
   if (!request.has_node_id()) return RequestNewView(generation);
   ModeChange change{static_cast<NodeId>(request.node_id()),
                     static_cast<cluster_log::NodeMode>(request.mode())};
@@ -397,6 +418,7 @@ proto::MembershipMessage Membership::BuildHeartbeat() const {
   proto::MembershipMessage message;
   proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_is_overloaded(record_loop_.IsOverloaded());
+  heartbeat.set_max_cluster_version(ToInteger(context_.options.versions.max));
   heartbeat.set_has_lease(context_.HasLease());
   heartbeat.set_lease_counter(lease_renewer_.GetCounter());
   heartbeat.set_has_pending_moves(move_progress_.idle_generation != context_.GetView().generation);

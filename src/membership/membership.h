@@ -76,6 +76,8 @@ class Membership {
   void RequestEviction(Generation generation, NodeId member);
   // On another member than the master, the request can be lost, so the caller repeats it.
   void RequestNewView(Generation generation, std::optional<ModeChange> change = std::nullopt);
+  // The same for a higher cluster version. The master ignores it unless every member implements it.
+  void RequestVersion(Generation generation, cluster_log::ClusterVersion version);
 
   void RequestRenewal() { lease_renewer_.RequestRenewal(); }
   void ConfirmLease(Callback completion) { lease_renewer_.ConfirmLease(std::move(completion)); }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "cluster_log/cluster_version.h"
 
 namespace godwit::membership {
 
@@ -30,6 +31,7 @@ struct Options {
   bool needs_lease_confirmations = false;      // See NodeLease.
   std::vector<std::string> cephfs_mounts;      // For kCephFs, besides that of `cluster_directory`.
   std::optional<std::string> state_directory;  // On the local disk, for DeathHistory.
+  cluster_log::ClusterVersionRange versions = cluster_log::GetSupportedVersions();
 };
 
 }  // namespace godwit::membership

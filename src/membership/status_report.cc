@@ -20,6 +20,7 @@ NodeState GetPeerState(const FailureDetector& detector, const FailureDetector::P
 // `generation` is that in which the node sent `heartbeat`.
 void AddMoveState(const cluster_log::View& view, Generation generation,
                   const proto::Heartbeat& heartbeat, NodeStatus& node) {
+  node.max_version = cluster_log::ClusterVersion{heartbeat.max_cluster_version()};
   node.has_pending_moves = generation != view.generation || heartbeat.has_pending_moves();
   node.degradation_cause = heartbeat.degradation_cause();
   if (node.state != NodeState::kActive || !view.modes.contains(node.id)) return;

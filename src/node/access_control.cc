@@ -53,6 +53,8 @@ Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user
     if (response) settings_.RecordModeChange();
     co_return response;
   }
+  if (request.has_finalize_upgrade())
+    co_return co_await cluster_.FinalizeUpgrade(request.finalize_upgrade().is_forced());
   if (identity::IsIdentityRequest(request)) co_return co_await identities_.ExecuteRequest(request);
   if (request.has_node_action())
     co_return co_await inspector_->RunNodeAction(request.node_action());

@@ -1,9 +1,12 @@
 #include "node/cluster_administration.h"
 
 #include "effects/wait_queue.h"
+#include "membership/upgrade_plan.h"
 
 namespace godwit::node {
 namespace {
+
+constexpr Duration kPollInterval = 10ms;
 
 // Prefers a public address, which remains reachable if the node fails.
 std::string FormatSmbAddress(const SmbEndpoints& smb,
@@ -98,6 +101,7 @@ Task<sessions::AdminResult> ClusterAdministration::GetClusterStatus() {
   proto::AdminResponse response;
   proto::ClusterStatusResponse& body = *response.mutable_cluster_status();
   body.set_generation(ToInteger(status.view.generation));
+  body.set_cluster_version(ToInteger(status.view.cluster_version));
   body.set_recovery_master(ToInteger(status.view.recovery_master));
   for (const membership::NodeStatus& node : status.nodes) {
     proto::ClusterStatusResponse::Node& entry = *body.add_nodes();
@@ -109,6 +113,7 @@ Task<sessions::AdminResult> ClusterAdministration::GetClusterStatus() {
     entry.set_fencing_error(node.fencing_error);
     entry.set_degradation_cause(node.degradation_cause);
     entry.set_storage_error(files_.GetStorageError(node.id));
+    entry.set_max_cluster_version(ToInteger(node.max_version));
     entry.set_has_pending_moves(node.has_pending_moves);
     for (const std::string& address : addresses_.ListAddresses(node.id)) {
       entry.add_public_addresses(address);
@@ -134,7 +139,6 @@ Task<sessions::AdminResult> ClusterAdministration::ConfirmDeath(std::uint32_t no
 
 Task<sessions::AdminResult> ClusterAdministration::SetNodeMode(
     const proto::NodeModeRequest& request) {
-  constexpr Duration kPollInterval = 10ms;
   while (true) {
     const membership::ClusterStatus status = co_await GetMembershipStatus();
     const auto change = PlanModeChange(status, request);
@@ -142,6 +146,20 @@ Task<sessions::AdminResult> ClusterAdministration::SetNodeMode(
     if (status.view.GetMode(change->id) == change->mode) co_return proto::AdminResponse();
     control_scheduler_.Post([this, change, generation = status.view.generation] {
       membership_.RequestNewView(generation, *change);
+    });
+    co_await SleepFor(record_scheduler_, kPollInterval);
+  }
+}
+
+Task<sessions::AdminResult> ClusterAdministration::FinalizeUpgrade(bool is_forced) {
+  while (true) {
+    const membership::ClusterStatus status = co_await GetMembershipStatus();
+    const auto version = membership::PlanFinalization(status, is_forced);
+    if (!version)
+      co_return persistent::FailRequest(Status::kInvalidParameter, "{}", version.error());
+    if (*version == status.view.cluster_version) co_return co_await GetClusterStatus();
+    control_scheduler_.Post([this, version, generation = status.view.generation] {
+      membership_.RequestVersion(generation, *version);
     });
     co_await SleepFor(record_scheduler_, kPollInterval);
   }

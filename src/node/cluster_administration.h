@@ -34,6 +34,8 @@ class ClusterAdministration {
   Task<sessions::AdminResult> ConfirmDeath(std::uint32_t node_id);
   // Completes when a view has the mode; the moves follow.
   Task<sessions::AdminResult> SetNodeMode(const proto::NodeModeRequest& request);
+  // Completes when a view has the new version, and returns the status.
+  Task<sessions::AdminResult> FinalizeUpgrade(bool is_forced);
 
   // These call Membership from the record loop.
   Task<persistent::RequestResult<>> TestFenceAgent(NodeId id);

@@ -230,6 +230,10 @@ Result<std::string, std::string> RecoverFromRollback(
   modes.erase(self);
   for (const auto& [id, mode] : loaded->last_view.modes) modes[id] = std::max(modes[id], mode);
 
+  // The lost entries can have raised the version, and the shares then have its formats.
+  cluster_log::ClusterVersion& version = comparison->state.view.cluster_version;
+  version = std::max(version, cluster_log::GetSupportedVersions().max);
+
   const Store& store = uses_replica ? loaded->store : *log_store;
   Batch snapshot = store.ExportSnapshot();
   snapshot.mutable_position()->set_index(view_index + 1);

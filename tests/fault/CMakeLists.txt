@@ -64,7 +64,28 @@ function(godwit_add_test_daemon name)
   endforeach()
 endfunction()
 
-foreach(file
+# Sets `variable` to copies of the further arguments, files in src, with the code of `patch`.cmake.
+function(godwit_patch_sources variable patch)
+  set(script ${CMAKE_CURRENT_SOURCE_DIR}/daemon/patch_source.cmake)
+  foreach(file IN LISTS ARGN)
+    set(source ${PROJECT_SOURCE_DIR}/src/${file})
+    set(output ${CMAKE_CURRENT_BINARY_DIR}/${patch}/${file})
+    add_custom_command(
+      OUTPUT ${output}
+      COMMAND ${CMAKE_COMMAND} -D SOURCE=${source} -D OUTPUT=${output} -D PATCH=${patch} -P ${script}
+      DEPENDS ${source} ${script} daemon/${patch}.cmake)
+    list(APPEND outputs ${output})
+  endforeach()
+  set(${variable} ${outputs} PARENT_SCOPE)
+endfunction()
+
+godwit_patch_sources(next_release_sources next_release
+    cluster_log/cluster_version.cc
+    node/node.cc
+    node/peer_dispatcher.cc
+    persistent/batch.cc
+    persistent/batch_builder.cc)
+godwit_patch_sources(defective_sources defects
     files/io/modification_claims.cc
     inspection/force_close.cc
     locking/range_set.cc
@@ -80,17 +101,9 @@ foreach(file
     records/origin/hand_offs.cc
     records/recovery/report.cc
     sessions/continuity/backup_sender.cc)
-  set(source ${PROJECT_SOURCE_DIR}/src/${file})
-  set(output ${CMAKE_CURRENT_BINARY_DIR}/defective/${file})
-  set(script ${CMAKE_CURRENT_SOURCE_DIR}/daemon/defects.cmake)
-  add_custom_command(
-    OUTPUT ${output}
-    COMMAND ${CMAKE_COMMAND} -D SOURCE=${source} -D OUTPUT=${output} -P ${script}
-    DEPENDS ${source} ${script})
-  list(APPEND defective_sources ${output})
-endforeach()
 
 godwit_add_test_daemon(godwitd-instrumented)
+godwit_add_test_daemon(godwitd-next-release ${next_release_sources})
 godwit_add_test_daemon(godwitd-defective ${defective_sources})
 
 godwit_add_executable(godwit-sim-defective
@@ -101,4 +114,4 @@ target_include_directories(godwit-sim-defective PRIVATE ${PROJECT_SOURCE_DIR}/te
 add_custom_target(fault_tools)
 add_dependencies(fault_tools
   godwit godwit-check-history godwit-record-history godwit-slow-storage godwitd-instrumented
-  godwitd-defective godwit-sim-defective)
+  godwitd-next-release godwitd-defective godwit-sim-defective)

@@ -393,11 +393,18 @@ def prepare_locking_close(session, silent, path):
     return close
 
 
-def prepare_close_after_save(session, silent, path):
-    open_file(silent, path).close()  # Node 2 may still hold the lock of the name.
-    handle = open_file(session, path, "rd", "rwd")
-    handle.set_info(is_delete_pending=True)
-    return handle.close
+def test_deletion_does_not_wait_for_a_silent_node_that_has_created_the_file(
+        unfenceable_cluster, connect, executor, silence_node):
+    silent, session = connect(unfenceable_cluster, 2), connect(unfenceable_cluster, 1)
+    handles = []
+    for index in range(FILE_COUNT):
+        open_file(silent, f"deleted{index}").close()
+        handles.append(open_file(session, f"deleted{index}", "rd", "rwd"))
+        handles[-1].set_info(is_delete_pending=True)
+    silence_node()
+    closes = [executor.submit(handle.close) for handle in handles]
+    assert [close.result(10) for close in closes] == [None] * FILE_COUNT
+    assert not any(unfenceable_cluster.share_directory.glob("deleted*"))
 
 
 def prepare_disconnection(session, silent, path):
@@ -413,8 +420,8 @@ def prepare_update_of_two_fields(session, silent, path):
 
 
 @pytest.mark.parametrize("prepare_request", [
-    prepare_close_beside_reader, prepare_locking_close, prepare_close_after_save,
-    prepare_disconnection, prepare_update_of_two_fields])
+    prepare_close_beside_reader, prepare_locking_close, prepare_disconnection,
+    prepare_update_of_two_fields])
 def test_stop_fails_a_request_that_cannot_be_withdrawn_and_moves_its_session(
         unfenceable_cluster, connect, executor, silence_node, tmp_path, prepare_request):
     (tmp_path / "other").mkdir()

@@ -57,6 +57,7 @@ godwit_add_executable(godwit
     top_command.cc
     transfer_commands.cc
     tree_transfer.cc
+    upgrade_commands.cc
     user_commands.cc
   DEPENDS godwit::allocator godwit::client godwit::domain godwit::files godwit::identity godwit::platform
           Boost::json CLI11::CLI11 csv)

@@ -173,6 +173,7 @@ void AddClusterCommands(Command root) {
   start_node.AddRequired("ID", SetClusterAction(start_node, StartNode).node_id, "The node");
   AddCreateCommand(cluster);
   AddExtendCommand(cluster);
+  AddUpgradeCommand(cluster);
 }
 
 }  // namespace godwit::cli

@@ -17,6 +17,7 @@ void AddReloadCommands(Command node);
 void AddConfigurationCommands(Command root);
 void AddCertificateCommands(Command root);
 void AddClusterCommands(Command root);
+void AddUpgradeCommand(Command cluster);
 void AddUserCommands(Command root);
 void AddLimitCommands(Command root);
 void AddUserImportCommand(Command user);

@@ -18,6 +18,7 @@ void PrintStatusJson(const proto::ClusterStatusResponse& status) {
         {"state", node.state()},
         {"public_addresses", boost::json::array(addresses.begin(), addresses.end())},
         {"smb_address", node.smb_address()}};
+    if (node.max_cluster_version() != 0) entry["max_cluster_version"] = node.max_cluster_version();
     if (!node.fencing_error().empty()) entry["fencing_error"] = node.fencing_error();
     if (!node.degradation_cause().empty()) entry["degradation_cause"] = node.degradation_cause();
     if (!node.storage_error().empty()) entry["storage_error"] = node.storage_error();
@@ -29,6 +30,7 @@ void PrintStatusJson(const proto::ClusterStatusResponse& status) {
   }
   PrintJson({{"generation", status.generation()},
              {"recovery_master", status.recovery_master()},
+             {"cluster_version", status.cluster_version()},
              {"nodes", std::move(nodes)}});
 }
 
@@ -43,6 +45,17 @@ void PrintAbsence(std::uint32_t node_id, const proto::ClusterStatusResponse::Abs
       "too.\n");
 }
 
+void PrintUpgradeProgress(const proto::ClusterStatusResponse& status) {
+  std::vector<std::uint32_t> upgraded_ids;
+  for (const auto& node : status.nodes()) {
+    if (node.max_cluster_version() > status.cluster_version()) upgraded_ids.push_back(node.id());
+  }
+  if (upgraded_ids.empty()) return;
+  fmt::print(
+      "\nNodes [{}] have a later release. Once all do, run: godwit cluster finalize-upgrade\n",
+      fmt::join(upgraded_ids, ","));
+}
+
 void PrintStatusTable(const proto::ClusterStatusResponse& status) {
   fmt::print("Generation {}, recovery master {}\n\n", status.generation(),
              status.recovery_master());
@@ -53,6 +66,7 @@ void PrintStatusTable(const proto::ClusterStatusResponse& status) {
                      fmt::to_string(fmt::join(node.public_addresses(), ",")), node.smb_address()});
   }
   PrintTable(std::move(table));
+  PrintUpgradeProgress(status);
   for (const auto& node : status.nodes()) {
     if (!node.storage_error().empty())
       fmt::print("\nNode {} {}\n", node.id(), EscapeText(node.storage_error()));

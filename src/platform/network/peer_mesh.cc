@@ -159,8 +159,8 @@ PeerMesh::PeerMesh(Environment environment, EventLoop& loop, PeerMeshOptions opt
           .user_timeout = kUserTimeout,
           .has_handshake_priority = true},
       handler_(handler) {
-  hello_.set_min_protocol_version(options_.min_protocol_version);
-  hello_.set_max_protocol_version(options_.max_protocol_version);
+  hello_.set_min_protocol_version(ToInteger(options_.versions.min));
+  hello_.set_max_protocol_version(ToInteger(options_.versions.max));
   hello_.set_cluster_name(options_.cluster_name);
   hello_.set_channel(channel);
   hello_.set_incarnation(ToInteger(environment.self.incarnation));

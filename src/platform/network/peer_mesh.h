@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "cluster_log/cluster_version.h"
 #include "effects/environment.h"
 #include "godwit/proto/transport.pb.h"
 #include "platform/network/connection.h"
@@ -17,10 +18,8 @@ struct PeerMeshOptions {
   std::string cluster_name;
   TlsContext tls;                        // From TlsContext::CreateForPeer.
   std::map<NodeId, Endpoint> endpoints;  // Of every node, including this one.
-  // Nodes connect if their ranges overlap. For a rolling upgrade, a release that raises the maximum
-  // must also implement the previous release's.
-  std::uint32_t min_protocol_version = 4;
-  std::uint32_t max_protocol_version = 4;
+  // Nodes connect if their ranges overlap.
+  cluster_log::ClusterVersionRange versions = cluster_log::GetSupportedVersions();
 };
 
 // Keeps one mutually authenticated connection to every other node, and identifies the incarnation

@@ -1,25 +1,9 @@
-# Usage: cmake -D SOURCE=PATH -D OUTPUT=PATH -P defects.cmake
-# Copies a source file of the server and inserts the defects that the checker must detect.
-file(READ ${SOURCE} text)
-
-# Inserts `defect` before `anchor`, if SOURCE is `file`.
-function(insert_defect file anchor defect)
-  if(NOT SOURCE MATCHES "/${file}$")
-    return()
-  endif()
-  string(FIND "${text}" "${anchor}" position)
-  if(position EQUAL -1)
-    message(FATAL_ERROR "${file} no longer contains `${anchor}`; update the defect")
-  endif()
-  string(REPLACE "${anchor}" "${defect} ${anchor}" text "${text}")
-  set(text "${text}" PARENT_SCOPE)
-endfunction()
-
-insert_defect(membership/fencer.cc
+# Included by patch_source.cmake. Inserts the defects that the checker must detect.
+insert_code(membership/fencer.cc
   "if (deaths_.IsProvenDead(member)) return true;"
   [[if (HasDefect("no-fencing-wait")) return true;]])
 
-insert_defect(records/recovery/report.cc
+insert_code(records/recovery/report.cc
   "records_.GetClaims().VisitFiles("
   [[static bool has_dropped_claim = false;
     if (HasDefect("dropped-claim") && self_ == NodeId{0} && !has_dropped_claim) {
@@ -43,11 +27,11 @@ insert_defect(records/recovery/report.cc
       if (has_dropped_claim) holder->RemoveRange(oldest);
     }]])
 
-insert_defect(records/master/takeover.cc
+insert_code(records/master/takeover.cc
   "for (RestoredWaiter& waiter : waiters) {"
   [[if (HasDefect("reordered-waiters")) std::ranges::reverse(waiters);]])
 
-insert_defect(records/origin/delegate.cc
+insert_code(records/origin/delegate.cc
   "Encode(grants,"
   [[if (HasDefect("incomplete-return")) {
       std::erase_if(grants.ranges, [](const locking::RangeEntry& entry) {
@@ -55,7 +39,7 @@ insert_defect(records/origin/delegate.cc
       });
     }]])
 
-insert_defect(locking/range_set.cc
+insert_code(locking/range_set.cc
   "switch (requested) {"
   [[static const bool are_writes_unordered = HasDefect("unordered-writes");
     static const bool are_locked_writes_unordered = HasDefect("unordered-locked-writes");
@@ -64,13 +48,13 @@ insert_defect(locking/range_set.cc
       return false;
     }]])
 
-insert_defect(records/origin/hand_offs.cc
+insert_code(records/origin/hand_offs.cc
   "EncodeSuccessors("
   [[if (HasDefect("skipped-successor") && successors.size() > 1) {
       std::swap(entry->second.successors.at(0), entry->second.successors.at(1));
     }]])
 
-insert_defect(persistent/coordinator.cc
+insert_code(persistent/coordinator.cc
   "Message prepare;"
   [[if (HasDefect("early-acknowledgement")) {
       for (auto& [origin, message] : std::exchange(group.acknowledgements, {})) {
@@ -78,36 +62,34 @@ insert_defect(persistent/coordinator.cc
       }
     }]])
 
-insert_defect(persistent/submitter.cc
+insert_code(persistent/submitter.cc
   "GODWIT_CHECK(entry,"
   [[if (HasDefect("early-acknowledgement") && !entry) continue;]])
 
-insert_defect(namespace/transactions/link_renamer.cc
+insert_code(namespace/transactions/link_renamer.cc
   "const records::OpenRequest request{"
   [[if (HasDefect("open-target-replaced")) co_return co_await AssignName();]])
 
-insert_defect(namespace/transactions/link_remover.cc
+insert_code(namespace/transactions/link_remover.cc
   "services_.environment.counters.Increment(\"files.deletions\");"
   [[if (HasDefect("skipped-deletion")) co_return true;]])
 
-insert_defect(files/io/modification_claims.cc
+insert_code(files/io/modification_claims.cc
   "requests.push_back(claims_.ClaimEntry("
   [[if (HasDefect("unclaimed-write")) continue;]])
 
-insert_defect(inspection/force_close.cc
+insert_code(inspection/force_close.cc
   "const sessions::HandleId handle_id{"
   [[if (HasDefect("skipped-forced-close")) co_return Status::kSuccess;]])
 
-insert_defect(records/master/caching_rules.cc
+insert_code(records/master/caching_rules.cc
   "return open.has_own_lease_conflict() ||"
   [[if (HasDefect("unbroken-write-lease")) return open.has_own_lease_conflict();]])
 
-insert_defect(records/leases/lease_breaker.cc
+insert_code(records/leases/lease_breaker.cc
   "if (result.caching_nodes().empty()) return;"
   [[if (HasDefect("unbroken-read-lease")) return;]])
 
-insert_defect(sessions/continuity/backup_sender.cc
+insert_code(sessions/continuity/backup_sender.cc
   "Store(*handle);"
   [[if (HasDefect("outdated-backup")) co_return;]])
-
-file(WRITE ${OUTPUT} "#include \"fault/daemon/defects.h\"\n#line 1 \"${SOURCE}\"\n${text}")

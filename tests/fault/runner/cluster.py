@@ -50,6 +50,10 @@ class Node:
     def create_cluster_directory(self):
         run_command(*self._command, "--create-cluster", env=self._environment)
 
+    def install_program(self, name):
+        """The next process runs that daemon."""
+        self._command[-3] = PROGRAM_DIRECTORY / name
+
     def start(self):
         self._supervisor.start()
 

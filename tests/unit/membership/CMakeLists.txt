@@ -14,4 +14,5 @@ godwit_add_test(membership
     random_fault_test.cc
     suspicion_test.cc
     test_cluster.cc
+    upgrade_test.cc
   DEPENDS godwit::membership godwit::simulation)

@@ -143,7 +143,7 @@ TEST_F(TransportTest, DeliversOnlyToTheAddressedIncarnation) {
 
 TEST_F(TransportTest, AcceptsALaterReleaseWithACommonProtocolVersion) {
   PeerMeshOptions options = GetOptions(kSecond);
-  ++options.max_protocol_version;
+  options.versions.max = cluster_log::ClusterVersion{ToInteger(options.versions.max) + 1};
   ReliablePeer first(loop, kFirst, GetOptions(kFirst));
   ReliablePeer second(loop, kSecond, options);
   second.transport.Send(first.self, "message");
@@ -152,8 +152,7 @@ TEST_F(TransportTest, AcceptsALaterReleaseWithACommonProtocolVersion) {
 
 TEST_F(TransportTest, RejectsAPeerWithoutACommonProtocolVersion) {
   PeerMeshOptions options = GetOptions(kSecond);
-  options.min_protocol_version = 98;
-  options.max_protocol_version = 99;
+  options.versions = {cluster_log::ClusterVersion{98}, cluster_log::ClusterVersion{99}};
   EXPECT_THAT(GetRejectionLog(options), HasSubstr("protocol versions 98 to 99; expected"));
 }
 

@@ -1,0 +1,59 @@
+"""Upgrades to a following release, which daemon/next_release.cmake builds."""
+
+from ..programs import ScenarioFailure, wait_until
+from ..scenario import register_scenario
+from .handover import NATIVE_LOAD, terminate_node
+
+OLD_PROGRAM, NEW_PROGRAM = "godwitd-instrumented", "godwitd-next-release"
+
+
+def install_program(experiment, node, program):
+    node.install_program(program)
+    with experiment.record_fault("SIGTERM", is_move=True):
+        terminate_node(node)
+    experiment.cluster.wait_until_all_active()
+
+
+def check_versions(experiment, cluster_version, max_versions):
+    status = experiment.cluster.get_status(experiment.nodes[0])
+    actual = status["cluster_version"], [node["max_cluster_version"] for node in status["nodes"]]
+    if actual != (cluster_version, max_versions):
+        raise ScenarioFailure(f"versions={actual}; expected {cluster_version, max_versions}")
+
+
+def count_new_messages(experiment, node):
+    return experiment.cluster.get_event_counts(node)["node_next_version_messages"]
+
+
+def finalize_upgrade(experiment, node, check=True):
+    return experiment.cluster.run_cli(node, "cluster", "finalize-upgrade", check=check)
+
+
+@register_scenario("rolling-upgrade", is_quick=True, load_size=NATIVE_LOAD)
+def upgrade_nodes(experiment):
+    """The nodes are upgraded in turn, with crashes and one step back, and the upgrade finalized."""
+    first, second, third = experiment.nodes
+    for node in first, second:
+        install_program(experiment, node, NEW_PROGRAM)
+    check_versions(experiment, 4, [5, 5, 4])
+    refusal = finalize_upgrade(experiment, first, check=False)
+    if "node 2 has max_cluster_version=4" not in refusal.stderr:
+        raise ScenarioFailure(f"finalize-upgrade did not name the old node: {refusal}")
+    for node in third, first:
+        experiment.kill_nodes(node)
+        experiment.wait_until_settled()
+
+    install_program(experiment, third, NEW_PROGRAM)
+    install_program(experiment, second, OLD_PROGRAM)
+    check_versions(experiment, 4, [5, 4, 5])
+    install_program(experiment, second, NEW_PROGRAM)
+    if any(count_new_messages(experiment, node) for node in experiment.nodes):
+        raise ScenarioFailure("a node has used the next version before the finalization")
+
+    with experiment.record_fault("finalization", is_move=True):
+        finalize_upgrade(experiment, third)
+    check_versions(experiment, 5, [5, 5, 5])
+    for node in experiment.nodes:
+        wait_until(lambda: count_new_messages(experiment, node), "a message of the next version")
+    experiment.kill_nodes(second)
+    experiment.wait_until_settled()

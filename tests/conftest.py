@@ -78,6 +78,12 @@ def run_new_cluster(tmp_path_factory, exit_stack):
 
 
 @pytest.fixture
+def without_connection_moves(monkeypatch):
+    """The test's new clusters disconnect SMB clients in a stop, as without CAP_NET_ADMIN."""
+    monkeypatch.setattr(LocalCluster, "common_settings", ["smb.connection_moves=false"])
+
+
+@pytest.fixture
 def start_cluster(run_new_cluster):
     """A function that starts a cluster for this test alone; it takes LocalCluster's options."""
     return lambda node_count=3, **options: run_new_cluster(LocalCluster, node_count, **options)

@@ -51,6 +51,8 @@ def is_process_stopped(pid):
 class LocalCluster:
     """A cluster that `godwit cluster start` runs in `directory`."""
 
+    common_settings = ()  # Values of `--set` for every new cluster.
+
     def __init__(self, directory, node_count=3, restart=False, arguments=()):
         """`restart` restarts nodes that exit. `arguments` are added to `godwit cluster start`."""
         self.directory = directory
@@ -58,6 +60,7 @@ class LocalCluster:
         self.config_path = directory / "client.toml"
         self.share_directory = directory / "storage" / "data"
         self._start_arguments = [*arguments] if restart else [*arguments, "--no-restart"]
+        self._start_arguments += [f"--set={setting}" for setting in self.common_settings]
         self._paused_pids = {}
 
     def start(self):

@@ -140,7 +140,7 @@ class NamespaceCluster(LocalCluster):
             arguments += ["--host", self._subnet.format(10 + node_id).partition("/")[0]]
             arguments += ["--public-address", self._subnet.format(100 + node_id)]
             settings.append(f"{node_id}:testing.host_id=host-{node_id}")
-        arguments += [f"--set={setting}" for setting in settings]
+        arguments += [f"--set={setting}" for setting in (*settings, *self.common_settings)]
         run_program("godwit", "cluster", "create", *arguments)
         self.share_directory.mkdir(parents=True)
         (storage_directory / "cluster").mkdir()

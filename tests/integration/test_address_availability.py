@@ -117,6 +117,7 @@ def test_loss_of_the_link_that_answered_arp_for_the_peer_address_evicts_no_node(
     handle.unlock(0, 1)
 
 
+@pytest.mark.usefixtures("without_connection_moves")
 def test_failback_waits_for_the_answer_to_an_smb_logoff(
         fuse_support, start_hosts, exit_stack, tmp_path):
     storage = exit_stack.enter_context(SlowStorage(tmp_path / "backing", tmp_path / "storage"))

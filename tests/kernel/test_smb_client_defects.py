@@ -215,6 +215,7 @@ def test_mapped_page_of_a_lost_lease_replaces_no_save(
     assert (writer.wait(), path.read_text()) == (0, "saved5678X")
 
 
+@pytest.mark.usefixtures("without_connection_moves")
 def test_request_during_a_new_logon_is_not_denied(start_guests, start_cluster):
     """An unencrypted request would be."""
     [guest] = start_guests(1)

@@ -75,7 +75,7 @@ class HostCluster(LocalCluster):
                         "--dir", self.directory, "--storage", self._storage_path,
                         *(f"--host={address}" for address in self.addresses),
                         *(f"--public-address={address}" for address in self._public_addresses),
-                        *(f"--set={setting}" for setting in self._settings)],
+                        *(f"--set={each}" for each in (*self._settings, *self.common_settings))],
                        check=True, stdout=subprocess.DEVNULL)
         # Users access a share with the group of its directory.
         for command in (["install", "-d", f"{self._storage_path}/cluster"],

@@ -30,7 +30,7 @@ std::string DescribePendingWork(const proto::ClusterStatusResponse& status, std:
   const std::string state = GetNodeState(status, id);
   if (state == "draining" && mode == Request::DRAINED) {
     return fmt::format(
-        "node {} has SMB sessions, which cannot be handed over; it keeps draining, and --force "
+        "node {} has SMB sessions that cannot move; it keeps draining, and --force "
         "closes them",
         id);
   }
@@ -85,7 +85,7 @@ Arguments& DefineCommand(Command command, CommandTask (*run)(Context&, const Arg
 
 void DefineDrainingCommand(Command command, CommandTask (*run)(Context&, const Arguments&)) {
   command.AddFlag("--force", DefineCommand(command, run).is_forced,
-                  "Close the sessions that cannot be handed over, such as those of SMB clients");
+                  "Close the sessions that cannot be handed over, such as SMB at a fixed address");
 }
 
 }  // namespace

@@ -57,6 +57,7 @@ std::map<std::string, std::string> ListFixedSettings(const Configuration& config
       {"records.pipeline_depth", fmt::to_string(node.records.pipeline_depth)},
       {"smb.port", node.smb.port ? fmt::to_string(*node.smb.port) : ""},
       {"smb.additional_port", fmt::to_string(fmt::join(additional_ports, ""))},
+      {"smb.connection_moves", fmt::to_string(configuration.smb.has_connection_moves)},
       {"smb.leases", fmt::to_string(configuration.smb.has_leases)},
       {"smb.snapshot_directory", node.files.snapshot_directory}};
   for (const NodeId id : node.membership.node_ids) {

@@ -23,7 +23,7 @@ struct Options {
   // little.
   bool has_leases = true;
   // A planned move takes a public address's connections along, if the daemon has the privilege.
-  bool has_connection_moves = false;
+  bool has_connection_moves = true;
 
   std::size_t max_connection_count = 12'000;  // Includes the native connections.
   std::size_t max_session_count = 256;        // Of one connection.

@@ -20,6 +20,8 @@ from smb.test_controls import copy_chunks
 from smb.test_ended_sessions import OPEN_IF, OVERWRITE_IF, read_file, save_file
 from test_request_order import create_file_of_master, hosts  # noqa: F401
 
+pytestmark = pytest.mark.usefixtures("without_connection_moves")
+
 END_OF_FILE_CLASS, HIDDEN, BATCH_OPLOCK = 20, 2, 9
 SAVE_TIME = 2  # In seconds. It suffices for a save that does not wait.
 

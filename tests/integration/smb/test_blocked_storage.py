@@ -11,6 +11,8 @@ from smb.raw_client import (
     encode_read, encode_write
 )
 
+pytestmark = pytest.mark.usefixtures("without_connection_moves")
+
 MIB = 1 << 20
 RELATED_FILE_ID = b"\xff" * 16
 

@@ -9,6 +9,8 @@ from smb.drain_helpers import RANGE, drain_node, stop_node
 from smb.leasing_client import LinuxClient
 from smb.raw_client import UNLOCK, Status
 
+pytestmark = pytest.mark.usefixtures("without_connection_moves")
+
 REQUEST_RESILIENCY = 0x1401D4
 GRACE_SECONDS = 14
 

@@ -7,6 +7,8 @@ import pytest
 from smb.leasing_client import BATCH_OPLOCK, LEASE, Break, LeasingClient
 from smb.raw_client import EXCLUSIVE, FAIL_IMMEDIATELY, UNLOCK, Command, Status, encode_read
 
+pytestmark = pytest.mark.usefixtures("without_connection_moves")
+
 REQUEST_RESILIENCY = 0x1401D4
 # With so many files, each node is the location master of some.
 PATHS = [f"file-{index}" for index in range(24)]

@@ -9,6 +9,8 @@ import pytest
 from local_cluster import wait_until
 from smb.raw_client import EMPTY_BODY, UNLOCK, Command, Status, encode_text, encode_write
 
+pytestmark = pytest.mark.usefixtures("without_connection_moves")
+
 BASIC_CLASS, RENAME_CLASS, DISPOSITION_CLASS = 4, 10, 13
 WINDOWS_TIME, UNIX_TIME = 130000000000000000, 1355526400
 # With so many files, each node is the location master of some.

@@ -14,7 +14,8 @@ from smb.raw_client import (EXCLUSIVE, FAIL_IMMEDIATELY, UNLOCK, Command, Status
 DISPOSITION_CLASS = 13
 READ_SIZE = 1 << 19  # More than a socket's receive buffer, and too little to pause the requests.
 
-pytestmark = pytest.mark.parametrize("vacate_node", [stop_node, drain_node])
+pytestmark = [pytest.mark.parametrize("vacate_node", [stop_node, drain_node]),
+              pytest.mark.usefixtures("without_connection_moves")]
 
 
 @pytest.fixture

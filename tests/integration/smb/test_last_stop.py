@@ -13,6 +13,8 @@ from smb.leasing_client import LeasingClient
 from smb.raw_client import Command, Status, encode_write
 from smb.samba_programs import get_credentials, get_smb_address
 
+pytestmark = pytest.mark.usefixtures("without_connection_moves")
+
 DATA = b"cached"
 
 

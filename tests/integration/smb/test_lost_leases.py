@@ -15,6 +15,8 @@ from smb.leasing_client import Break, LeasingClient, LinuxClient
 from smb.raw_client import UNLOCK, Control, SigningClient, Status, encode_text
 from test_stale_names import ext4_directory, is_inode_free  # noqa: F401
 
+pytestmark = pytest.mark.usefixtures("without_connection_moves")
+
 PERSISTENT_FLAG, OPEN, OVERWRITE_IF, BATCH_OPLOCK, RENAME_CLASS = 0x2, 1, 5, 9, 10
 END_OF_FILE_CLASS, OWNERS_KEY = 20, "user.godwit.cache_owners"
 

@@ -1,4 +1,4 @@
-"""SMB sessions cannot be handed over."""
+"""SMB sessions whose connections cannot move."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +9,8 @@ from local_cluster import wait_until
 from protocol.raw_client import get_node_address
 from smb.raw_client import RawClient, Status
 from smb.samba_programs import get_credentials, get_smb_address, run_smbclient
+
+pytestmark = pytest.mark.usefixtures("without_connection_moves")
 
 
 def test_drain_waits_for_a_session_unless_it_is_forced(fresh_cluster, connect_smb):

@@ -20,6 +20,8 @@ from smb.raw_client import (EMPTY_BODY, EXCLUSIVE, UNLOCK, Command, Status, enco
                             encode_read, encode_write)
 from smb.samba_programs import get_credentials, get_smb_address
 
+pytestmark = pytest.mark.usefixtures("without_connection_moves")
+
 
 class MultiSessionClient(LeasingClient):
     """Each logon adds a session to its connection."""
@@ -491,7 +493,7 @@ def test_stop_keeps_lock_of_handle_that_is_not_durable(
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="an SMB connection cannot move, and this handle cannot reconnect")
+                   reason="this handle cannot reconnect")
 def test_stop_keeps_share_mode_of_handle_that_is_not_durable(fresh_cluster, connect_leasing):
     with run_set_up():
         connect_leasing(fresh_cluster, 1).open_file("file", share="r")

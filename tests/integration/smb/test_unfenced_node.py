@@ -6,6 +6,8 @@ from administration.helpers import make_set_arguments, open_file
 from local_cluster import wait_until
 from smb.raw_client import UNLOCK, Command, Status, encode_close
 
+pytestmark = pytest.mark.usefixtures("without_connection_moves")
+
 # With so many files, the silent node is the master of some, and has the backups of some.
 PATHS = [f"file-{index}" for index in range(24)]
 

@@ -1,0 +1,56 @@
+# Moving SMB connections
+
+## The problem
+
+A stop disconnected SMB clients. Of eight common kinds of handle, four did not come back, because they are not
+durable. A drain never finished while a client was logged on, and an enabled node got no clients back.
+
+| Option | Why not |
+|---|---|
+| Persistent handles on a continuously available share | Windows then writes through and caches less, which is wrong for office files |
+| The witness service | It needs such a share too, and only Windows follows it |
+| Proxying from the old node | The old node could never stop |
+| Moving the TCP connection | Chosen: it needs nothing of the client |
+
+A prototype without SMB state moved 1,250 connections in 54-72 ms. It showed that the export needs a socket filter
+(8 connections failed without) and the TCP timestamp (631 failed without).
+
+## Decisions
+
+**One transfer.** The native sessions' copy, commit, yield and adopt already move handles, locks and queue
+positions. Connections add two objects to it, `ConnectionExport` and `ConnectionImport`, and one message.
+
+**The sockets go last.** Three designs for leases were compared on paper:
+
+| Design | Result |
+|---|---|
+| Commit only if no lease has changed, as for a disconnected handle | One break anywhere aborts the whole address. At 100 breaks/s and 50 ms, almost every attempt fails |
+| The source defers breaks, and the destination sends them | A writer that asked only the source proceeds before the destination has notified the client |
+| The source sends breaks until it exports the socket | Chosen. Nothing aborts, and TCP is frozen only for the last message and the log append |
+
+The price is that a source which dies between the yield and that message loses the sessions, durable handles
+included. Keeping them would restore a lease whose last break only the dead node knew
+(`STARTED_WITHOUT_FINAL_STATE` in `live_lease.pml`).
+
+**The record never refuses a live lease.** The adoption of a disconnected lease is refused beside any lock, also the
+lease's own, which would have cost a database client its lease in each move. The request now names the lease's
+opens, and the answer only says whether another handle has a range.
+
+**Waiting opens restart.** The plan was to go on executing break acknowledgements, and the writes before them, until
+all opens had ended. A client may take 35 s for that, so breaks in progress had to move anyway. With those, an open
+can simply be repeated. Only an acknowledgement or a close that is next in its connection still runs.
+
+**The destination listens before it has the address.** Otherwise new clients are refused between the release and the
+assignment. Its sockets start only after the announcement: a restored socket has no round-trip estimate, so a lost
+acknowledgement would cost a second or more.
+
+**Nonces.** The second word of the nonce is the connection's move count, so no counter is read from the I/O thread.
+
+## Found on the way
+
+- A queued lock request breaks other nodes' read leases at once, but those of its own node only at its grant. If it
+  moved in between, the latter were never broken, also for native sessions. The discard of its claim now breaks them
+  (`test_moved_waiter_breaks_lease_on_its_previous_node`).
+- Leaving repair mode clears `SO_REUSEADDR`, so the socket would keep later listeners from binding its port.
+- An address's listeners were closed before the address was removed. In between, the host would reset moved
+  connections.

@@ -45,7 +45,6 @@ files::FileServiceOptions MakeFileOptions(const Options& node_options,
       std::bind_front(VerifyVolume, std::ref(identities)),
       std::bind_front(ResolveNestedVolume, std::ref(identities)),
       std::bind_front(&identity::VolumeRegistry::GetRootPaths, &identities.GetVolumes()),
-      std::bind_front(&identity::VolumeRegistry::FindAliases, &identities.GetVolumes()),
       std::bind_front(&identity::VolumeRegistry::FindRootAliases, &identities.GetVolumes())};
   options.admit_mount = std::bind_front(&ClusterAdministration::AdmitMount, &administration);
   return options;

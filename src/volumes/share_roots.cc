@@ -193,16 +193,6 @@ bool ShareRoots::IsServing(std::uint32_t file_system_id) const {
   });
 }
 
-bool ShareRoots::HasRootAtOrBelow(std::string_view directory) const {
-  // The cluster knows a nested volume by the path of its mount point.
-  const auto& mount_paths = callbacks_.get_root_paths().nested_volumes;
-  const auto mount_path = mount_paths.lower_bound(JoinPath(directory, ""));
-  if (mount_path != mount_paths.end() && IsBelow(*mount_path, directory)) return true;
-  return std::ranges::any_of(entries_, [directory](const auto& entry) {
-    return !entry.second.root.expired() && IsAtOrBelow(entry.first.first, directory);
-  });
-}
-
 std::string ShareRoots::GetStorageError(NodeId node) const {
   const auto entry = std::ranges::find_if(
       storage_errors_, [node](const auto& error) { return error.first.id == node; });

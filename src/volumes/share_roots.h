@@ -87,12 +87,8 @@ class ShareRoots {
   // Returns the inode number of the share's directory, or why this node should not serve it.
   Task<ShareResult<std::uint64_t>> DiagnoseShare(ShareAddress address, bool should_probe);
 
-  bool HasRootAtOrBelow(std::string_view directory) const;
   // Makes each tree of that file system check its path before its next use.
   void ExpireRoots(std::uint32_t file_system_id);
-  Task<SystemResult<std::set<std::string>>> FindAliases(std::string path) const {
-    return callbacks_.find_aliases(std::move(path));
-  }
   ProtectedPaths& GetProtectedPaths() { return protected_paths_; }
   VolumeUsers& GetUsers() { return users_; }
 

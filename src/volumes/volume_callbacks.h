@@ -25,12 +25,6 @@ struct VolumeCallbacks {
     return no_paths;
   };
 
-  // Returns the other paths that a directory has through second mounts of its file system.
-  std::function<Task<SystemResult<std::set<std::string>>>(std::string path)> find_aliases =
-      [](std::string) -> Task<SystemResult<std::set<std::string>>> {
-    co_return std::set<std::string>();
-  };
-
   // Reads the storage, and so can block.
   std::function<Task<SystemResult<RootAliases>>(std::uint32_t file_system_id)> find_root_aliases =
       [](std::uint32_t) -> Task<SystemResult<RootAliases>> { co_return RootAliases(); };

@@ -434,22 +434,6 @@ Task<RequestResult<std::optional<VolumeRoot>>> VolumeRegistry::FindSecondMountWi
                         subject.path, kSecondMountTimeout / 1s);
 }
 
-Task<SystemResult<std::set<std::string>>> VolumeRegistry::FindAliases(std::string path) {
-  const VolumeRoot* nearest = nullptr;
-  for (const VolumeRoot& root : GetRoots()) {
-    if (IsPathAtOrBelow(path, root.path) && (!nearest || root.path.size() > nearest->path.size()))
-      nearest = &root;
-  }
-  std::vector<VolumeRoot> roots;
-  std::ranges::copy_if(GetRoots(), std::back_inserter(roots), [&](const VolumeRoot& root) {
-    return nearest && root.file_system_id == nearest->file_system_id && root.path != nearest->path;
-  });
-  if (roots.empty()) co_return std::set<std::string>();
-  co_return co_await dependencies_.storage.Run(
-      MakeRootJobKey(nearest->path),
-      [&](FileSystem& file_system) { return ListAliases(file_system, path, roots); });
-}
-
 Task<SystemResult<RootAliases>> VolumeRegistry::FindRootAliases(std::uint32_t file_system_id) {
   std::vector<VolumeRoot> roots;
   std::ranges::copy_if(GetRoots(), std::back_inserter(roots), [&](const VolumeRoot& root) {

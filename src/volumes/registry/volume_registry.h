@@ -36,8 +36,6 @@ class VolumeRegistry {
   // need not have a record any more.
   Task<RequestResult<>> VerifyRoot(VolumeRoot root, std::uint64_t device);
 
-  // Returns the other paths under which shares reach the directory at `path`, through other mounts.
-  Task<SystemResult<std::set<std::string>>> FindAliases(std::string path);
   Task<SystemResult<RootAliases>> FindRootAliases(std::uint32_t file_system_id);
 
   // Returns the causes for the mounts inside the shares that it cannot register.

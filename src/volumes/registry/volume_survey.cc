@@ -4,7 +4,6 @@
 #include <map>
 
 #include "identity/shares.h"
-#include "volumes/alias_pattern.h"
 
 namespace godwit::identity {
 namespace {
@@ -161,6 +160,10 @@ RequestResult<std::optional<VolumeRoot>> FindSecondMount(FileSystem& file_system
   return std::nullopt;
 }
 
+namespace {
+
+// Returns the paths that the directory at `path` has in the other mounts of `roots`, which are on
+// its file system.
 SystemResult<std::set<std::string>> ListAliases(FileSystem& file_system, const std::string& path,
                                                 std::span<const VolumeRoot> roots) {
   const auto mounts = file_system.ListMounts();
@@ -168,7 +171,6 @@ SystemResult<std::set<std::string>> ListAliases(FileSystem& file_system, const s
   const MountEntry& own_mount = FindMount(*mounts, path);
   const std::string inner_path = own_mount.root + path.substr(own_mount.path.size());
   std::set<std::string> candidates;
-  std::set<std::string> patterns;
   for (const VolumeRoot& root : roots) {
     const MountEntry& mount = FindMount(*mounts, root.path);
     if (mount.id == own_mount.id) continue;
@@ -180,10 +182,13 @@ SystemResult<std::set<std::string>> ListAliases(FileSystem& file_system, const s
       candidates.insert(mount.path + path.substr(start));
     }
     if (mount.device == own_mount.device || path == own_mount.path) continue;
-    const std::string pattern = MakeAliasPattern(mount.path, path.substr(own_mount.path.size()));
-    patterns.insert(pattern);
-    for (std::string& ancestor : FindMatchingAncestors(pattern, root.path))
-      candidates.insert(std::move(ancestor));
+    // This mount can show a subtree of the other, so any ancestor of that root with its suffix can
+    // be the directory.
+    const std::string_view suffix = std::string_view(path).substr(own_mount.path.size());
+    for (std::string_view ancestor = root.path; ancestor.size() > mount.path.size();
+         ancestor = ancestor.substr(0, ancestor.rfind('/'))) {
+      if (ancestor.substr(mount.path.size()).ends_with(suffix)) candidates.emplace(ancestor);
+    }
   }
   std::set<std::string> aliases;
   if (candidates.empty()) return aliases;
@@ -194,14 +199,10 @@ SystemResult<std::set<std::string>> ListAliases(FileSystem& file_system, const s
     if (!found) return Fail(found.error());
     if (*found && *original && (*found)->inode == (*original)->inode) aliases.insert(candidate);
   }
-  std::erase_if(patterns, [&](const std::string& pattern) {
-    return std::ranges::any_of(aliases, [&](const std::string& alias) {
-      return alias.starts_with(pattern.substr(0, pattern.find("//") + 1));
-    });
-  });
-  aliases.merge(patterns);
   return aliases;
 }
+
+}  // namespace
 
 SystemResult<RootAliases> ListRootAliases(FileSystem& file_system,
                                           std::span<const VolumeRoot> roots) {
@@ -219,7 +220,6 @@ SystemResult<RootAliases> ListRootAliases(FileSystem& file_system,
     const auto aliases = ListAliases(file_system, root.path, representatives);
     if (!aliases) return Fail(aliases.error());
     for (const std::string& alias : *aliases) {
-      if (IsAliasPattern(alias)) continue;
       table.emplace(root.path, alias);
       table.emplace(alias, root.path);
     }

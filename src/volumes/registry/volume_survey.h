@@ -51,9 +51,4 @@ RequestResult<std::optional<VolumeRoot>> FindSecondMount(FileSystem& file_system
 SystemResult<RootAliases> ListRootAliases(FileSystem& file_system,
                                           std::span<const VolumeRoot> roots);
 
-// Returns the paths that the directory at `path` has in the other mounts of `roots`, which are on
-// its file system, and an alias pattern for each network mount in which it finds none.
-SystemResult<std::set<std::string>> ListAliases(FileSystem& file_system, const std::string& path,
-                                                std::span<const VolumeRoot> roots);
-
 }  // namespace godwit::identity

@@ -6,6 +6,16 @@
 #include "platform/network/connection_registry.h"
 
 namespace godwit::frontend::native {
+namespace {
+
+Task<> AwaitInputBacklog(platform::IoThreadPool& io_threads,
+                         sessions::RequestScheduler& scheduler) {
+  constexpr int kSmbLogonFrameCount = 4;
+  co_await io_threads.AwaitInputBacklog();
+  for (int index = 0; index < kSmbLogonFrameCount; ++index) co_await scheduler.AwaitLogonTurn();
+}
+
+}  // namespace
 
 Server::Server(platform::EventLoop& loop, platform::IoThreadPool& io_threads,
                const platform::TlsContext& tls, sessions::SessionManager& sessions,
@@ -17,7 +27,8 @@ Server::Server(platform::EventLoop& loop, platform::IoThreadPool& io_threads,
                .registry = registry,
                .limits = limits} {
   sessions.SetClientProbe(std::bind_front(ProbeClient, std::ref(loop)));
-  sessions.SetInputBarrier([&io_threads] { return io_threads.AwaitInputBacklog(); });
+  sessions.SetInputBarrier(
+      [&] { return AwaitInputBacklog(io_threads, sessions.GetBudget()->GetScheduler()); });
 }
 
 Result<void, std::string> Server::Listen(const platform::Endpoint& endpoint) {

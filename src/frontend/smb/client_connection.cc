@@ -32,6 +32,7 @@ ClientConnection::ClientConnection(ServerContext& server, ConnectionId id,
                   .client_address = transport_->GetSocket().GetRemoteEndpoint().ToString(),
                   .server_address = transport_->GetSocket().GetLocalEndpoint().ToString(),
                   .is_transferable = false},
+      request_gate_(server.sessions.GetBudget()->GetScheduler(), attachment_.client_address),
       frame_gate_(server.environment.scheduler,
                   std::bind_front(&ClientConnection::StartFrame, this),
                   [this] { UpdateFlowControl(); }),
@@ -70,6 +71,12 @@ SmbSessionPointer ClientConnection::AddSession() {
 SmbSessionPointer ClientConnection::FindSession(std::uint64_t session_id) const {
   const auto entry = sessions_.find(session_id);
   return entry == sessions_.end() ? nullptr : entry->second;
+}
+
+const sessions::UserQueuePointer& ClientConnection::FindUserQueue(const RequestFrame& frame) const {
+  const auto entry = sessions_.find(frame.requests.front().header.session_id);
+  const bool has_user = entry != sessions_.end() && entry->second->core;
+  return (has_user ? entry->second->core->GetRequestWindow() : request_window_).GetUserQueue();
 }
 
 Task<Status> ClientConnection::EndSession(SmbSessionPointer session) {
@@ -154,7 +161,7 @@ void ClientConnection::UpdateFlowControl() {
                 unsent_count > request_window_.GetMaxUnsentBytes(server_.options.max_unsent_bytes)
           : request_window_.HasRequests() ||
                 unsent_count > server_.options.max_unauthenticated_frame_size;
-  if (is_congested || has_overflowed_ || frame_gate_.HasHeldFrames()) {
+  if (is_congested || has_overflowed_ || request_gate_.IsHolding() || frame_gate_.HasHeldFrames()) {
     socket.PauseReading();
   } else {
     socket.ResumeReading();
@@ -167,6 +174,7 @@ void ClientConnection::Reset() {
   std::exchange(transport_, nullptr)->GetSocket().Abort();
   std::ignore = request_window_.SetBufferedBytes(0);
   reset_timer_.Cancel();
+  request_gate_.TakeHeldFrame();
   frame_gate_.Close();
   server_.unauthenticated_ids.erase(id_);
   server_.connections.erase(id_);
@@ -193,6 +201,7 @@ void ClientConnection::HandleDrained(Callback on_closed) {
 
 void ClientConnection::Detach(Function<void(platform::DetachedSocket)> on_detached,
                               Callback on_closed) {
+  ReleaseHeldFrame();
   on_closed_ = std::move(on_closed);
   transport_->GetSocket().Detach(
       [this, on_detached = std::move(on_detached)](platform::DetachedSocket socket) mutable {
@@ -209,7 +218,25 @@ void ClientConnection::ResetAfterProtocolError(std::string_view cause) {
 }
 
 void ClientConnection::HandleRequests(std::unique_ptr<RequestFrame> frame) {
-  frame_gate_.AddFrame(std::move(frame));
+  // A connection that moves or closes delivers its frames regardless of a pause.
+  if (!IsOpen() || frame->requests.empty() || frame_gate_.GetPhase() != MovePhase::kNone) {
+    const ClientConnectionPointer self(this);
+    ReleaseHeldFrame();
+    return frame_gate_.AddFrame(std::move(frame));
+  }
+  const sessions::UserQueuePointer& user = FindUserQueue(*frame);
+  const sessions::RequestLoad load = EstimateLoad(*frame);
+  if (request_gate_.TryStart(user, load)) return frame_gate_.AddFrame(std::move(frame));
+  request_gate_.Hold(user, load, [this, held = std::move(frame)]() mutable {
+    const ClientConnectionPointer self(this);
+    frame_gate_.AddFrame(std::move(held));
+    UpdateFlowControl();
+  });
+  UpdateFlowControl();
+}
+
+void ClientConnection::ReleaseHeldFrame() {
+  if (Callback start = request_gate_.TakeHeldFrame()) start();
 }
 
 void ClientConnection::StartFrame(std::unique_ptr<RequestFrame> frame,

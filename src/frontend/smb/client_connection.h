@@ -78,6 +78,8 @@ class ClientConnection final
   // Returns null at the limit.
   SmbSessionPointer AddSession();
   SmbSessionPointer FindSession(std::uint64_t session_id) const;
+  // Returns that of the frame's session, or else of the first user, or else null.
+  const sessions::UserQueuePointer& FindUserQueue(const RequestFrame& frame) const;
   // Returns the first error of closing a handle.
   Task<Status> EndSession(SmbSessionPointer session);
   void AddKeys(SmbSession& session, KeyMaterial material);
@@ -123,6 +125,8 @@ class ClientConnection final
   void HandleDrained(Callback on_closed) override;
   void HandleEnded() override;
 
+  // Passes the frame that awaits its turn, if any, to `frame_gate_`.
+  void ReleaseHeldFrame();
   void StartFrame(std::unique_ptr<RequestFrame> frame, std::unique_ptr<FrameProgress> progress);
   void HandleSmb1Message(std::string_view message);
   void LimitUnauthenticatedFrames();
@@ -137,6 +141,7 @@ class ClientConnection final
   Callback on_closed_;                    // Set from HandleDrained or Detach to Reset.
   sessions::Attachment attachment_;
   const std::string local_address_ = sessions::GetHost(attachment_.server_address);
+  sessions::RequestGate request_gate_;  // Each frame passes it before `frame_gate_`.
   FrameGate frame_gate_;
   bool has_authenticated_ = false;
   Timer reset_timer_;  // Pending without an authenticated session, or after an overflow or a drain.

@@ -4,6 +4,7 @@
 
 #include "frontend/smb/commands/commands.h"
 #include "frontend/smb/response_writer.h"
+#include "frontend/smb/wire/create_contexts.h"
 #include "frontend/smb/wire/information_classes.h"
 #include "godwit/proto/smb_connection.pb.h"
 
@@ -79,6 +80,22 @@ bool IsAlwaysAdmitted(const RequestFrame& frame, const Request& request) {
   return command == kClose || command == kTreeDisconnect || command == kLogoff ||
          command == kEcho || command == kOplockBreak ||
          ReadLockFlags(frame, request) == files::LockElement::kUnlock;
+}
+
+bool IsDurableReconnection(const RequestFrame& frame, const Request& request) {
+  const auto body = ReadBody<CreateRequest>(frame, request).value_or(CreateRequest{});
+  const std::string_view bytes = body.contexts.ReadFrom(frame.GetMessage(request)).value_or("");
+  // The search spares nearly every other open the parser.
+  if (bytes.find("DH2C") == std::string_view::npos) return false;
+  CreateContexts contexts;
+  return ParseCreateContexts(bytes, contexts) == Status::kSuccess &&
+         contexts.durability.reconnect_v2;
+}
+
+bool IsUrgent(const RequestFrame& frame, const Request& request) {
+  const Command command = request.header.GetCommand();
+  if (command == Command::kCreate) return IsDurableReconnection(frame, request);
+  return command == Command::kCancel || IsAlwaysAdmitted(frame, request);
 }
 
 // See Exchange::is_attribute_query.
@@ -187,6 +204,7 @@ class Compound final : public FrameGate::StartedFrame {
     sessions::RequestWindow::Request entry(
         connection_.GetRequestWindow(),
         is_admitted ? cost : sessions::RequestCost{frame_.bytes.size()}, [this] { HandleSlow(); });
+    sessions::RequestSlot slot(connection_.FindUserQueue(frame_));
     connection_.UpdateFlowControl();
     connection_.GetFrameGate().AddStartedFrame(*this);
     for (std::size_t index = index_; index < frame_.requests.size(); ++index) {
@@ -208,6 +226,7 @@ class Compound final : public FrameGate::StartedFrame {
         has_waited = true;
         SendInterimResponses(index_);
         entry.MarkWaiting();
+        slot.Release();
         connection_.UpdateFlowControl();
       };
       Exchange exchange{connection_,
@@ -366,6 +385,24 @@ class Compound final : public FrameGate::StartedFrame {
 };
 
 }  // namespace
+
+sessions::RequestLoad EstimateLoad(const RequestFrame& frame) {
+  sessions::RequestLoad load{.is_urgent = true};
+  for (const Request& request : frame.requests) {
+    const Command command = request.header.GetCommand();
+    load.is_urgent = load.is_urgent && IsUrgent(frame, request);
+    load.has_listing |= command == Command::kQueryDirectory;
+    if (command == Command::kRead) {
+      const std::size_t length =
+          ReadBody<ReadRequest>(frame, request).value_or(ReadRequest{}).length;
+      load.transfer_byte_count += std::min<std::size_t>(length, kMaxPayloadSize);
+    } else if (command == Command::kWrite) {
+      load.transfer_byte_count +=
+          request.size - std::min<std::size_t>(request.size, kPayloadOffset<WriteRequest>);
+    }
+  }
+  return load;
+}
 
 Task<> ServeFrame(ClientConnectionPointer connection, std::unique_ptr<RequestFrame> frame,
                   std::unique_ptr<FrameProgress> progress) {

@@ -11,10 +11,6 @@ namespace {
 // instead of in turns.
 constexpr std::size_t kMaxBatchSize = 32;
 
-// The owner starts about this many of a loop's frames per iteration. In between, it finishes the
-// requests in progress and answers its peers, so a backlog of clients delays neither.
-constexpr std::size_t kMaxInputCountPerIteration = 16;
-
 // Returns true if `batch` is full.
 bool AddCallback(std::vector<Callback>& batch, Callback callback) {
   batch.reserve(kMaxBatchSize);
@@ -68,24 +64,13 @@ void ThreadedIoLoop::SetThreadRunning(bool should_run) {
 
 void ThreadedIoLoop::Input::HandleFlush() {
   if (batch.empty()) return;
-  loop.GetOwnerLoop().Post([&io_loop = loop, callbacks = std::exchange(batch, {})]() mutable {
-    io_loop.input_backlog_.push_back(std::move(callbacks));
-    io_loop.RunInputBacklog();
-  });
+  loop.GetOwnerLoop().Post(
+      [callbacks = std::exchange(batch, {})]() mutable { RunCallbacks(std::move(callbacks)); });
 }
 
 void ThreadedIoLoop::FlushOutput() {
   if (output_.empty()) return;
   loop_.Post([batch = std::exchange(output_, {})]() mutable { RunCallbacks(std::move(batch)); });
-}
-
-void ThreadedIoLoop::RunInputBacklog() {
-  GetOwnerLoop().ScheduleFlush(*this);
-  while (!input_backlog_.empty() && input_count_ < kMaxInputCountPerIteration) {
-    input_count_ += input_backlog_.front().size();
-    RunCallbacks(std::move(input_backlog_.front()));
-    input_backlog_.pop_front();
-  }
 }
 
 void ThreadedIoLoop::HandleEvents(std::uint32_t /*events*/) {
@@ -94,8 +79,6 @@ void ThreadedIoLoop::HandleEvents(std::uint32_t /*events*/) {
 }
 
 void ThreadedIoLoop::HandleFlush() {
-  input_count_ = 0;
-  if (!input_backlog_.empty()) GetOwnerLoop().Post([this] { RunInputBacklog(); });
   FlushOutput();
   if (state_ == State::kNested) RunNestedIteration(/*is_descriptor_readable=*/false);
 }

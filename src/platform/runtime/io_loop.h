@@ -3,7 +3,6 @@
 #include <condition_variable>
 #include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -78,7 +77,6 @@ class ThreadedIoLoop final : public IoLoop, private EventLoop::Watcher {
   };
 
   void FlushOutput();
-  void RunInputBacklog();
   void HandleEvents(std::uint32_t events) override;
   void HandleFlush() override;
   void StartNesting();
@@ -91,8 +89,6 @@ class ThreadedIoLoop final : public IoLoop, private EventLoop::Watcher {
 
   // These belong to the owner loop.
   Batch output_;
-  std::deque<Batch> input_backlog_;
-  std::size_t input_count_ = 0;  // Of the callbacks that have run in this iteration.
   Callback on_nested_input_;
   State state_ = State::kNested;
   bool should_thread_run_ = false;

@@ -96,8 +96,10 @@ TEST_F(IoThreadPoolTest, OwnerRunsOtherWorkDuringABacklogOfInput) {
   int input_count = 0;
   std::optional<int> count_at_timer;
   io_loop.Post([&] {
-    io_loop.PostToOwner(
-        [&] { owner.StartTimer(owner.GetTime(), [&] { count_at_timer = input_count; }); });
+    io_loop.PostToOwner([&] {
+      owner.StartTimer(owner.GetTime(), [&] { count_at_timer = input_count; });
+      std::this_thread::sleep_for(EventLoop::kBacklogTimeLimit);
+    });
     for (int index = 0; index < kInputCount; ++index) io_loop.PostToOwner([&] { ++input_count; });
   });
   ASSERT_TRUE(RunUntil(owner, [&] { return input_count == kInputCount && count_at_timer; }));

@@ -101,6 +101,9 @@ def summarize_report(report: Report) -> str:
     report = dict(report)
     for name, result in CONCURRENT_RESULTS.items():
         report[result] = report.pop(name, report).get(result)
+    neighbor = report.pop("neighbor", {})
+    report |= {f"neighbor_{name}": neighbor.get(name)
+               for name in ("requests_per_second", "written_mib_per_second")}
     report["timeline"] = [{name: period["latency_ms"][name] for name in ("p50", "p99")}
                           for period in report.get("timeline", [])]
     latencies = report.pop("latency_ms")

@@ -6,7 +6,7 @@ healthy node took 15.7 s.
 **Cause.** Only 3 s of unbroken silence evicted a member. The node was suspected and returned eight times in 12 s, and each
 change restarted the recovery's timeout.
 
-**Failed attempts.** This is open. A member was evicted if the network, and no pause, had delayed the heartbeats on most of its links.
+**Failed attempts.** A member was evicted if the network, and no pause, had delayed the heartbeats on most of its links.
 With a threshold of 3 s within 8 s, a request still took 15.1 s, because the busy record link stalls far longer than heartbeats do. With 1 s,
 an independent tester (a model) got healthy nodes evicted by downloads on a slow link, and by equal loss on all links. Lost locks are worse than
 a late answer, so that was undone. A fix has to judge the record link itself.
@@ -21,7 +21,7 @@ Faster retransmission costs no lock, so it was measured on the peer sockets, wit
 
 Only the second option helps. It needs Linux 6.15 and bounds nothing, so it was not adopted.
 
-**Tests.** `test_node_with_slow_peer_links_delays_no_other_nodes_request_beyond_15_s`, an expected failure, replaces the retransmissions by a fixed delay.
+**Tests.** `test_node_with_slow_peer_links_delays_no_other_nodes_request_beyond_15_s`, once an expected failure, replaces the retransmissions by a fixed delay.
 `tests/promises/check_promises.py --episodes heavy_packet_loss` shows it with real loss in some runs.
 
 ## The late answers of seed 91343
@@ -39,7 +39,4 @@ Both socket options are now set after all, since they cost nothing and remove mo
 
 The whole seed then ran once more, with three episodes of 30 to 45% among 169 faults, and violated nothing in 2.3 million operations.
 
-It is still open. Eviction is the wrong remedy, because it costs locks. A degraded member should keep its sessions and lose its buckets, which needs a rank in
-`BucketMap` that a view can lower. Raising its presence counter by 2 in that view, as a rebuild does, is not enough: a peer in the previous view can announce the same
-counter with the old ranks, and its messages would then count as current. `ShouldSuspectAccused` is not the obstacle: any echo resets a member's silence, so only a
-second member that is silent throughout prevents a suspicion.
+Eviction is the wrong remedy, because it costs locks. Such a member now [keeps its sessions and loses its buckets](../degraded-nodes.md).

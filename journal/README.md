@@ -39,6 +39,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [Names in memory](directory-records.md)
 - [Proving that a name is absent](case-insensitive-lookup.md)
 - [Entry locks and a dead node's changes](entry-locks.md)
+- [Directories in use](directories-in-use.md)
 - [One transaction for every change of a name](name-transaction.md)
 - [One intent log per node](intent-log.md)
 - [Replacing a file that is open](replacing-open-files.md)

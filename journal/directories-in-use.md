@@ -45,7 +45,8 @@ four rounds to all members. That had grown a mechanism for each way in which a p
 
 ## Costs
 
-COSTS
+No row of `budget_test` changed: a directory that is in use needs no message, and the lock of a new one shares the message of the lookup, which has the same master.
+Its release is one more message after 5 to 10 s, and so is each ancestor's lock and release. The code is about as long as before.
 
 - A silent node delays the rename of a directory that it has used in the last 5 to 10 s until its death, and no longer only until its lease ends. The two differ only if its fence is late.
 - While two nodes have failed together, the first open below a directory waits if that directory's bucket has moved, as an open of a file in such a bucket does.

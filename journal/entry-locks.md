@@ -58,14 +58,18 @@ These searches are exhaustive and found no violation. *In doubt* starts after a 
 | Requests | Failures | Moves | Start | States, millions |
 |--:|--:|--:|---|--:|
 | 2 | 1 | 0 | Idle | 2.0 |
-| 2 | 0 | 1 | Idle | 0.2 |
-| 2 | 2 | 0 | In doubt | 0.5 |
-| 2 | 1 | 1 | In doubt | 0.2 |
+| 2 | 0 | 2 | Idle | 14.3 |
+| 2 | 2 | 1 | In doubt | 9.2 |
+| 3 | 1 | 2 | In doubt | 8.6 |
 
 With the marks at the master, two failures from an idle start did not complete in 24 GB (109 million states, no violation).
 
 ## Wrong guesses
 
+- A master's own request was first kept while its confirmation was repeated after a change of the bucket map. But a master that is cut off can evict all who
+  suspected it, and then confirms itself. Its grant said "absent" of a name that they had created. The request is now repeated too.
+- The witness of the file records seemed to be a plain replacement for the directories' own pings. But it acknowledges without a lease, so a change in a moved bucket
+  now also needs a served takeover if two markers are missing.
 - A replay under a shared lock passed at first, because the model's replay was one idempotent call. A real one
   can also undo the change after errors, and two that choose differently remove both names. The model now
   forbids overlapping replays.

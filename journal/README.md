@@ -56,6 +56,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [The storage thread pool](storage-thread-pool.md)
 - [Tying a share to its volume](share-volumes.md)
 - [Stored formats](stored-formats.md)
+- [One version for the whole cluster](cluster-version.md)
 - [What the code assumes of Linux, its libraries and the storage](platform-assumptions.md)
 
 ## Sessions and clients

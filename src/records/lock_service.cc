@@ -344,8 +344,8 @@ Task<ScopedLock> LockService::LockInodeName(RecordKey key) {
   });
 }
 
-Task<Result<ScopedLock>> LockService::TryLockName(RecordKey key, locking::ByteRange range) {
-  const locking::RangeLock requested{range, kNameLock.mode};
+Task<Result<ScopedLock>> LockService::TryLockName(RecordKey key, locking::RangeMode mode) {
+  const locking::RangeLock requested{kNameLock.range, mode};
   HandleClaim& handle = claims_.AddHandle(key);
   const auto grant = co_await ranges_.Acquire(handle, {&requested, 1}, nullptr);
   ScopedLock lock = ReleaseOnExit(handle);

@@ -190,8 +190,8 @@ class LockService {
   // LockName for a key that contains a file's inode number. Its release ends this node's
   // registration, for which a later file with that number would wait if this node became silent.
   Task<ScopedLock> LockInodeName(RecordKey key);
-  // Locks exclusively, or fails instead of waiting.
-  Task<Result<ScopedLock>> TryLockName(RecordKey key, locking::ByteRange range = kNameLock.range);
+  // Fails instead of waiting.
+  Task<Result<ScopedLock>> TryLockName(RecordKey key, locking::RangeMode mode);
 
   // Completes when every node that has the file open and a lease knows the update, and has stored
   // a deletion or its end. Fails with kDeletePending if it adds a name to a delete-pending link,

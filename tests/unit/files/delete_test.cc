@@ -225,5 +225,31 @@ TEST_F(FileClusterTest, SurvivorKeepsAnotherFileThatHasTakenTheName) {
   EXPECT_EQ(survivor.Open("file", "r").Read(), "new");
 }
 
+// Each close checks for a reused inode number while it waits, and those checks wait too.
+TEST_F(FileClusterTest, RemovalThatWaitsThroughATakeoverIsCompleted) {
+  Client third = Connect(2);
+  std::deque<OpenFile> directories;
+  for (const std::string name : {"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"}) {
+    OpenOptions options = MakeOptions("d", "rwd", Disposition::kCreate);
+    options.kind = FileKind::kDirectory;
+    ASSERT_EQ(directories.emplace_back(first.Open(name, options)).SetDeletePending(),
+              Status::kSuccess);
+    ASSERT_NE(third.Stat(name + "/absent"), Status::kSuccess);  // The removal recalls this path.
+  }
+  simulation.GetNetwork().HoldLink(NodeId{2}, NodeId{0});
+  simulation.GetNetwork().HoldLink(NodeId{2}, NodeId{1});
+  std::deque<Future<Status>> closes;
+  for (OpenFile& directory : directories)
+    closes.emplace_back(first.service.Close(directory.handle));
+  simulation.RunFor(500ms);
+  SetIsolated(2, true);
+  simulation.RunFor(500ms);
+  CrashNode(2);
+  PublishView();
+  simulation.RunFor(1s);
+  for (Future<Status>& close : closes) EXPECT_EQ(close.GetResult(), Status::kSuccess);
+  EXPECT_THAT(first.ListNames(""), ElementsAre("directory", "file"));
+}
+
 }  // namespace
 }  // namespace godwit::files

@@ -15,6 +15,8 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [Confirming the lease on a virtual machine](lease-confirmation.md)
 - [What no failover can promise](limits-of-failover.md)
 - [A slow node is not a failed node](overload.md)
+- [Who goes first on a busy node](request-scheduling.md)
+- [A member that is slow, but not silent](degraded-nodes.md)
 - [The control loop waited for a starved record thread](priority-inversion.md)
 - [Moving public addresses](public-addresses.md)
 

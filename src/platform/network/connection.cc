@@ -38,7 +38,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
                 Handler& handler)
       : loop_(loop),
         handler_(handler),
-        has_handshake_priority_(options.has_handshake_priority),
+        is_peer_link_(options.is_peer_link),
         keepalive_header_(options.keepalive_header),
         max_frame_size_(options.max_frame_size) {
     if (options.tls != nullptr) tls_.emplace(*options.tls, role, wire_output_);
@@ -61,7 +61,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     } else {
       ConfigureConnectionSocket(*socket_, options.user_timeout);
     }
-    if (options.has_handshake_priority) EnableEarlyRetransmission(*socket_);
+    if (options.is_peer_link) EnableEarlyRetransmission(*socket_);
     local_endpoint_ = Endpoint::GetLocalEndpoint(*socket_);
     remote_endpoint_ = Endpoint::GetRemoteEndpoint(*socket_);
     state_ = State::kHandshaking;
@@ -73,7 +73,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
     remote_endpoint_ = destination;
     socket_ = CreateTcpSocket(destination);
     if (socket_.IsOpen()) ConfigureConnectionSocket(*socket_, options.user_timeout);
-    if (socket_.IsOpen() && options.has_handshake_priority) EnableEarlyRetransmission(*socket_);
+    if (socket_.IsOpen() && options.is_peer_link) EnableEarlyRetransmission(*socket_);
     if (!socket_.IsOpen() || (options.source && !BindSource(*options.source)) ||
         (connect(*socket_, destination.GetSocketAddress(), destination.GetSocketAddressSize()) !=
              0 &&
@@ -209,7 +209,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
 
   void ScheduleHandshakeStep() {
     // An unfinished handshake holds large buffers, so its second step precedes new handshakes.
-    const bool is_urgent = has_handshake_priority_ || handshake_step_count_ == 1;
+    const bool is_urgent = is_peer_link_ || handshake_step_count_ == 1;
     loop_.ScheduleBackgroundWork(*this, is_urgent ? QueueEnd::kFront : QueueEnd::kBack);
   }
 
@@ -399,7 +399,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   Handler& handler_;
   UniqueDescriptor socket_;
   State state_ = State::kConnecting;
-  const bool has_handshake_priority_;
+  const bool is_peer_link_;
   const std::optional<std::uint32_t> keepalive_header_;
   bool is_paused_ = false;
   bool is_input_masked_ = false;

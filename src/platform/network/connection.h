@@ -44,7 +44,8 @@ struct ConnectionOptions {
   bool can_peer_pause = false;
   // Four bytes that the peer may send between frames, as a big-endian number. They are ignored.
   std::optional<std::uint32_t> keepalive_header;
-  bool has_handshake_priority = false;  // Its handshake precedes those that are queued.
+  // Its handshake precedes those that are queued, and it retransmits early.
+  bool is_peer_link = false;
 };
 
 // A TCP connection, plain or TLS 1.3, that carries frames: a 4-byte big-endian length, then the

@@ -157,7 +157,7 @@ PeerMesh::PeerMesh(Environment environment, EventLoop& loop, PeerMeshOptions opt
           // Firewall rules can then identify a node by its address.
           .source = Endpoint::Parse(options_.endpoints.at(environment.self.id).GetAddress(), 0),
           .user_timeout = kUserTimeout,
-          .has_handshake_priority = true},
+          .is_peer_link = true},
       handler_(handler) {
   hello_.set_min_protocol_version(ToInteger(options_.versions.min));
   hello_.set_max_protocol_version(ToInteger(options_.versions.max));

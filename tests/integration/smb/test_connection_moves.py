@@ -131,6 +131,22 @@ def test_handle_keeps_its_data_share_mode_and_lock(moving, client, other, path, 
     assert other.lock_range(reader_id) == Status.SUCCESS
 
 
+def test_write_that_a_rate_limit_holds_moves_with_its_connection(cluster, moving, client, path,
+                                                                 exit_stack):
+    file_id = client.open_file(path)
+    cluster.run_cli("limit", "set", "admin", "--bytes-per-second", 1)
+    exit_stack.callback(cluster.run_cli, "limit", "remove", "admin")
+    assert client.write_data(file_id, 0, bytes(1000)) == Status.SUCCESS
+    with ThreadPoolExecutor(1) as executor:
+        write = executor.submit(client.write_data, file_id, 0, b"held")
+        with pytest.raises(TimeoutError):
+            write.result(timeout=0.2)
+        moving.move()
+        assert write.result() == Status.SUCCESS
+    cluster.run_cli("limit", "remove", "admin")
+    assert read_data(client, file_id, 4) == b"held"
+
+
 def test_lease_keeps_its_caching_and_is_broken_afterwards(moving, client, other, path):
     handle = client.open_durable(path)
     moving.move()

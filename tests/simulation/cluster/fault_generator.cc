@@ -73,7 +73,8 @@ FaultGenerator::FaultGenerator(Cluster& cluster)
       &FaultGenerator::ArmCounterTrigger,  &FaultGenerator::ArmCounterTrigger,
       &FaultGenerator::DrainNode,          &FaultGenerator::StopGracefully,
       &FaultGenerator::ArmHandoverTrigger, &FaultGenerator::ArmHandoverTrigger,
-      &FaultGenerator::SuspectNodes,       &FaultGenerator::SuspectNodes};
+      &FaultGenerator::SuspectNodes,       &FaultGenerator::SuspectNodes,
+      &FaultGenerator::DegradeNode};
   if (!cluster_.GetScenario().is_fence_agent_inert) {
     injectors.insert(injectors.end(),
                      {&FaultGenerator::StallNodeStorage, &FaultGenerator::StallAllStorage,
@@ -204,6 +205,18 @@ void FaultGenerator::SuspectNodes(Daemon& /*target*/) {
       });
     });
   }
+}
+
+// Likewise. Any number of nodes can be degraded, also all of them.
+void FaultGenerator::DegradeNode(Daemon& target) {
+  cluster_.RecordEvent("fault.false_degradation", target.GetId());
+  const auto set_cause = [&target](const char* cause) {
+    target.GetProcess().GetEnvironment().scheduler.Post(
+        [&target, cause] { target.GetNode().SetDegradation(cause); });
+  };
+  set_cause("simulated");
+  simulation_.Schedule(random_.DrawDuration({}, random_.DrawOneOf({10ms, 300ms, 10'000ms})),
+                       [set_cause] { set_cause(""); });
 }
 
 void FaultGenerator::KillAllOthers(Daemon& survivor) {

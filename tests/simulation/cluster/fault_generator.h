@@ -33,6 +33,7 @@ class FaultGenerator {
 
   void KillProcess(Daemon& target);
   void SuspectNodes(Daemon& target);
+  void DegradeNode(Daemon& target);
   void KillAllOthers(Daemon& survivor);
   void PowerOffHost(Daemon& target);
   void PowerOffAll(Daemon& target);

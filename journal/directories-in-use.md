@@ -41,6 +41,9 @@ four rounds to all members. That had grown a mechanism for each way in which a p
   needs that entry. A first request for the lock is therefore nonblocking. For the same reason, the rename takes the use lock last.
 - **A map by path is not enough.** After `rm -r` and a copy, ext4 gives the same inode numbers to other directories. A lock's key is the pair of inode number and
   path, and a handle counts only if its ancestors have that number. Replacing the entry of a path instead let a slow request discard a lock that a handle needed.
+- **Two nodes that fail together may hold anything, and a path has many directories.** At first a use lock in such a bucket waited for their deaths, like any other lock.
+  That seemed to cost only first opens. But with two of five nodes silent, no session could move and no share could be connected, which six tests with real processes showed, and no unit test
+  or seed. A rename now announces its lock to all present nodes before its call, so every bound has it, and the shared locks ignore what else such nodes may hold.
 - **The join had other users.** Interrupted renames, lost writes and delayed deletions all relied on the barrier of a joining node. That wait is now in `NameRecovery`.
 
 ## Costs
@@ -49,7 +52,7 @@ No row of `budget_test` changed: a directory that is in use needs no message, an
 Its release is one more message after 5 to 10 s, and so is each ancestor's lock and release. The code is about as long as before.
 
 - A silent node delays the rename of a directory that it has used in the last 5 to 10 s until its death, and no longer only until its lease ends. The two differ only if its fence is late.
-- While two nodes have failed together, the first open below a directory waits if that directory's bucket has moved, as an open of a file in such a bucket does.
+- A directory's rename still takes one round to all present nodes, for its announcement.
 - A rename still waits for a silent node's lease if that node has the directory in its cached paths, or was the master of its parent.
 
 `MoveCounter` stays. It tells a recursive change of permissions whether a move has overlapped its pass, and a lock could only do that by blocking users for the whole pass.

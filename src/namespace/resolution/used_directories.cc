@@ -123,8 +123,10 @@ UsedDirectories::Use& UsedDirectories::FindOrLock(const Level& level) {
   return entry->second;
 }
 
+// A path has many directories, so two nodes that fail together would otherwise block nearly all.
 Task<> UsedDirectories::AcquireLock(records::RecordKey directory, Use& use) {
-  const names::LockRequest request{.key = kUseLock, .mode = names::LockMode::kShared};
+  const names::LockRequest request{
+      .key = kUseLock, .mode = names::LockMode::kShared, .ignores_unbounded_nodes = true};
   use.lock = (co_await names_.TryLock({directory}, request)).value().lock;
   if (!use.lock.IsHeld()) {
     environment_.counters.Increment("files.use_lock_waits");

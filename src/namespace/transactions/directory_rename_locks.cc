@@ -80,6 +80,7 @@ Task<Result<names::Lock>> DirectoryRenameLocks::TryLockDirectory(const Directory
   auto attempt = co_await services_.names.TryLock(directory.GetId(), MakeLockRequest());
   if (!attempt) co_return Fail(attempt.error());
   if (!attempt->lock.IsHeld() || HasReplayBelow(directory)) co_return Fail(Status::kRetry);
+  co_await services_.names.AnnounceLock(attempt->lock);
   services_.environment.counters.Increment("files.directory_rename_locks");
   co_return std::move(attempt->lock);
 }

@@ -17,6 +17,9 @@ class DirectoryMaster {
                   PatternMatcher match_pattern);
 
   void HandleRequest(NodeId sender, const wire::Request& request);
+  void HandleAnnouncement(NodeId sender, const wire::Announcement& announcement) {
+    locks_.HandleAnnouncement(sender, announcement);
+  }
   void HandleBucketChange(std::span<const NodeId> dead_nodes);
   // Continues those that have waited for a takeover, or for another node.
   void ResumeRequests();

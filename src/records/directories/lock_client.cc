@@ -1,5 +1,7 @@
 #include "records/directories/lock_client.h"
 
+#include <algorithm>
+
 #include "effects/interruption.h"
 #include "records/directories/lock_scope.h"
 
@@ -26,7 +28,8 @@ Task<Result<LockClient::GrantedLocks>> LockClient::AcquireLocks(
   message.set_id(first_id);
   message.mutable_lock()->set_max_age(static_cast<std::uint64_t>(max_age.count()));
   for (std::size_t index = 0; index < requests.size(); ++index) {
-    const auto& [key, spellings, mode, is_nonblocking] = requests[index];
+    const auto& [key, spellings, mode, is_nonblocking, ignores_unbounded_nodes] = requests[index];
+    message.mutable_lock()->set_ignores_unbounded_nodes(ignores_unbounded_nodes);
     message.mutable_lock()->set_is_nonblocking(is_nonblocking);
     wire::Request::Lock::Item& item = *message.mutable_lock()->add_items();
     item.set_key(key);
@@ -63,6 +66,30 @@ Task<Result<LockClient::GrantedLocks>> LockClient::AcquireLocks(
   co_return granted;
 }
 
+Task<> LockClient::AnnounceLock(const Lock& lock) {
+  LockState& state = locks_.at(lock.id_);
+  const std::set<NodeId>& informed_nodes = state.informed_nodes.emplace();
+  for (const NodeId node : buckets_.GetMasters())
+    AddAnnouncement(lock.id_, state, outbox_.GetMessage(node));
+  while (!std::ranges::includes(informed_nodes, buckets_.GetMasters()))
+    co_await acknowledgement_.Wait();
+}
+
+void LockClient::HandleAcknowledgement(NodeId sender, std::uint64_t id) {
+  const auto lock = locks_.find(id);
+  if (lock == locks_.end()) return;
+  lock->second.informed_nodes.value().insert(sender);
+  acknowledgement_.NotifyAll();
+}
+
+void LockClient::AddAnnouncement(std::uint64_t id, const LockState& lock,
+                                 wire::NamesMessage& message) {
+  wire::Announcement& announcement = *message.add_announcements();
+  announcement.set_lock_id(id);
+  EncodeDirectory(lock.directory, *announcement.mutable_directory());
+  announcement.set_key(lock.key);
+}
+
 void LockClient::HandleReply(const wire::Reply& reply) {
   const auto lock = locks_.find(reply.id());
   if (lock == locks_.end() || lock->second.request == nullptr) return;
@@ -71,7 +98,11 @@ void LockClient::HandleReply(const wire::Reply& reply) {
 }
 
 void LockClient::HandleBucketChange(Outbox::Report& report) {
+  acknowledgement_.NotifyAll();
   for (auto& [id, lock] : locks_) {
+    if (lock.informed_nodes) {
+      for (const NodeId node : buckets_.GetMasters()) AddAnnouncement(id, lock, report[node]);
+    }
     if (buckets_.IsCurrent(lock.directory.key, lock.epoch)) continue;
     if (lock.request != nullptr) {
       lock.request->progress.NotifyAll();
@@ -117,6 +148,10 @@ void LockClient::SetRegistered(LockState& lock, bool is_registered) {
 void LockClient::ReleaseLock(std::uint64_t id) {
   LockState lock = std::move(locks_.extract(id).mapped());
   SetRegistered(lock, false);
+  if (lock.informed_nodes) {
+    for (const Member member : buckets_.GetMembers())
+      outbox_.GetMessage(member.id).add_announcements()->set_lock_id(id);
+  }
   if (!buckets_.IsCurrent(lock.directory.key, lock.epoch)) return;
   wire::Request::Unlock& unlock = *outbox_.AddRequest(lock.directory, lock.key).mutable_unlock();
   unlock.set_lock_id(id);

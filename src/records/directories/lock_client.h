@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <utility>
@@ -19,6 +20,7 @@ struct LockRequest {
   Spellings spellings;  // None for a lock that has no entry.
   LockMode mode = LockMode::kExclusive;
   bool is_nonblocking = false;
+  bool ignores_unbounded_nodes = false;  // Requires: every conflicting holder calls AnnounceLock.
 };
 
 class LockClient;
@@ -52,12 +54,18 @@ class LockClient {
       : environment_(environment),
         buckets_(buckets),
         registrations_(registrations),
-        outbox_(outbox) {}
+        outbox_(outbox),
+        acknowledgement_(environment.scheduler) {}
 
   // The locks get consecutive IDs. Fails with kRetry if the bucket may have moved before the grant,
   // and with kWithdrawn at an interruption.
   Task<Result<GrantedLocks>> AcquireLocks(const DirectoryId& directory, std::uint64_t first_id,
                                           std::span<const LockRequest> requests, Duration max_age);
+
+  // Completes when every present node knows the exclusive `lock`. It is then in this node's bounds
+  // even if its master fails at the same time, and those are incomplete.
+  Task<> AnnounceLock(const Lock& lock);
+  void HandleAcknowledgement(NodeId sender, std::uint64_t id);
 
   // Ignores one for a request that has ended.
   void HandleReply(const wire::Reply& reply);
@@ -81,6 +89,7 @@ class LockClient {
     records::Epoch epoch{};             // In which its master was told of it.
     PendingRequest* request = nullptr;  // Null once it is granted.
     bool is_registered = false;
+    std::optional<std::set<NodeId>> informed_nodes;  // Absent unless it is announced.
   };
 
   struct RegisteredCounts {
@@ -88,6 +97,7 @@ class LockClient {
     std::size_t exclusive_count = 0;
   };
 
+  static void AddAnnouncement(std::uint64_t id, const LockState& lock, wire::NamesMessage& message);
   void StartConfirmation(std::uint64_t id);
   void SetRegistered(LockState& lock, bool is_registered);
   void ReleaseLock(std::uint64_t id);
@@ -98,6 +108,7 @@ class LockClient {
   Outbox& outbox_;
   std::map<std::uint64_t, LockState> locks_;
   boost::unordered_flat_map<records::RecordKey, RegisteredCounts> registered_counts_;
+  WaitQueue acknowledgement_;
 };
 
 }  // namespace godwit::names

@@ -50,10 +50,27 @@ void LockServer::RemoveLock(const records::RecordKey& directory_key, const std::
   if (directory.IsEmpty()) directories_.erase(entry);
 }
 
+// An absent sender's bounds are already sent. It repeats the announcement when it returns.
+void LockServer::HandleAnnouncement(NodeId sender, const wire::Announcement& announcement) {
+  const LockId id{sender, announcement.lock_id()};
+  if (!announcement.has_directory()) {
+    announced_locks_.erase(id);
+  } else if (buckets_.IsPresent(sender)) {
+    announced_locks_[id] =
+        MakeScopeKey(DecodeDirectory(announcement.directory()).key, announcement.key());
+    outbox_.GetMessage(sender).add_acknowledged_lock_ids(announcement.lock_id());
+  }
+}
+
 void LockServer::HandleBucketChange(std::span<const NodeId> dead_nodes) {
   const auto is_dead = [dead_nodes](NodeId node) {
     return std::ranges::count(dead_nodes, node) != 0;
   };
+  std::erase_if(announced_locks_, [&](const auto& lock) { return is_dead(lock.first.first); });
+  for (const auto& [id, key] : announced_locks_) {
+    if (!buckets_.IsPresent(id.first))
+      bounds_.AddScope(id.first, key, MakeScope(/*is_exclusive=*/true));
+  }
   for (auto entry = directories_.begin(); entry != directories_.end();) {
     auto& [directory_key, directory] = *entry;
     const bool has_moved = buckets_.HasJustMoved(directory_key);
@@ -84,7 +101,9 @@ LockServer::Obstacle LockServer::FindObstacle(const records::RecordKey& key,
   const auto is_absent = [this](LockId id) { return !buckets_.IsPresent(id.first); };
   Obstacle obstacle = Obstacle::kNone;
   for (const Item& item : lock.items()) {
-    if (takeover != nullptr && HasBoundConflict(key, *takeover, item)) return Obstacle::kStall;
+    if (takeover != nullptr &&
+        HasBoundConflict(key, *takeover, item, lock.ignores_unbounded_nodes()))
+      return Obstacle::kStall;
     if (item.is_exclusive() && !item.spellings().empty() && !handlers_.can_claim(key))
       return Obstacle::kStall;
     const auto holders = directory.holders.find(item.key());
@@ -98,9 +117,9 @@ LockServer::Obstacle LockServer::FindObstacle(const records::RecordKey& key,
 }
 
 bool LockServer::HasBoundConflict(const records::RecordKey& key, const recovery::Takeover& takeover,
-                                  const Item& item) const {
+                                  const Item& item, bool ignores_unbounded_nodes) const {
   return std::ranges::any_of(takeover.awaited_nodes, [&](NodeId node) {
-    if (takeover.unbounded_nodes.contains(node)) return true;
+    if (takeover.unbounded_nodes.contains(node) && !ignores_unbounded_nodes) return true;
     const locking::Scope* bound = bounds_.FindScope(node, MakeScopeKey(key, item.key()));
     return bound != nullptr && bound->HasRangeConflict(MakeScopeRange(item.is_exclusive()));
   });

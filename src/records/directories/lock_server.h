@@ -40,6 +40,8 @@ class LockServer {
   void AddRequest(const records::RecordKey& key, NodeId origin, const wire::Request& request);
   // Removes a granted lock, or the request that has it. Does nothing if neither exists.
   void RemoveLock(const records::RecordKey& directory_key, const std::string& key, LockId id);
+  // For a lock in any bucket.
+  void HandleAnnouncement(NodeId sender, const wire::Announcement& announcement);
 
   // Erases the locks of dead nodes and of moved buckets. Those of the latter, and of absent nodes,
   // become bounds. It grants nothing.
@@ -69,7 +71,7 @@ class LockServer {
   Obstacle FindObstacle(const records::RecordKey& key, const Directory& directory, NodeId origin,
                         const wire::Request::Lock& lock) const;
   bool HasBoundConflict(const records::RecordKey& key, const recovery::Takeover& takeover,
-                        const wire::Request::Lock::Item& item) const;
+                        const wire::Request::Lock::Item& item, bool ignores_unbounded_nodes) const;
   void RefuseRequest(const Directory& directory, NodeId origin, const wire::Request& request,
                      Obstacle obstacle);
   static void AddHolders(Directory& directory, NodeId origin, const wire::Request& request);
@@ -81,7 +83,8 @@ class LockServer {
   const recovery::Recovery& recovery_;
   Outbox& outbox_;
   Handlers handlers_;
-  std::map<records::RecordKey, Directory> directories_;  // None is empty.
+  std::map<records::RecordKey, Directory> directories_;   // None is empty.
+  std::map<LockId, records::RecordKey> announced_locks_;  // With the keys of their scopes.
 };
 
 }  // namespace godwit::names

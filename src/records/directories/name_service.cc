@@ -64,6 +64,10 @@ NameService::NameService(Environment environment, Storage& storage, records::Rec
 void NameService::HandleMessage(NodeId sender, const wire::NamesMessage& message) {
   for (const wire::Request& request : message.requests()) master_.HandleRequest(sender, request);
   for (const wire::Reply& reply : message.replies()) HandleReply(reply);
+  for (const wire::Announcement& announcement : message.announcements())
+    master_.HandleAnnouncement(sender, announcement);
+  for (const std::uint64_t id : message.acknowledged_lock_ids())
+    locks_.HandleAcknowledgement(sender, id);
   for (const wire::Recall& recall : message.recalls()) {
     const DirectoryId directory = DecodeDirectory(recall.directory());
     if (handle_recall_) handle_recall_(directory.key, recall.key());

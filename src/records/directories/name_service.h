@@ -110,6 +110,7 @@ class NameService final : recovery::TakeoverListener {
   // The same for one lock without an entry, but the result has none if it would have to wait. The
   // answer then names the holders, unless it would wait for an absent node or a takeover.
   Task<Result<Grant>> TryLock(DirectoryId directory, LockRequest request);
+  Task<> AnnounceLock(const Lock& lock) { return locks_.AnnounceLock(lock); }
 
   void SetRecallHandler(RecallHandler handler) { handle_recall_ = std::move(handler); }
   void ReleaseHold(const DirectoryId& directory, std::string_view key);

@@ -228,6 +228,30 @@ TEST_F(LockTest, RepeatsTheRequestOfAMasterThatEvictsAllWhoSuspectedIt) {
   EXPECT_EQ(DescribeAnswer(outdated.GetResult()->front().answer), "unknown");
 }
 
+TEST_F(LockTest, KnowsAnAnnouncedLockWhoseHolderAndMasterFailTogether) {
+  const auto try_lock = [this](int node, const std::string& key, LockMode mode) {
+    const LockRequest request{.key = key, .mode = mode, .ignores_unbounded_nodes = mode == kShared};
+    return simulation.RunTask(nodes[node].names.TryLock(directory, request)).value();
+  };
+  Grant released = try_lock(1, "released", kExclusive);
+  const Grant held = try_lock(1, "held", kExclusive);
+  simulation.RunTask(nodes[1].names.AnnounceLock(released.lock));
+  simulation.RunTask(nodes[1].names.AnnounceLock(held.lock));
+  EXPECT_THAT(try_lock(2, "held", kShared).answer.holders, ElementsAre(NodeId{1}));
+  Release(released);
+  RunUntilIdle();
+  IsolateNode(0);
+  IsolateNode(1);
+  std::erase(view.members, nodes[1].process.GetMember());
+  view.evicted.push_back(nodes[1].process.GetMember());
+  EvictNode(0, /*has_lease_ended=*/true);
+  EXPECT_FALSE(try_lock(2, "held", kShared).lock.IsHeld());
+  EXPECT_TRUE(try_lock(2, "released", kShared).lock.IsHeld());
+  EXPECT_FALSE(try_lock(2, "other", kExclusive).lock.IsHeld());
+  DeclareNodeDead(1);
+  EXPECT_TRUE(try_lock(2, "held", kShared).lock.IsHeld());
+}
+
 TEST_F(LockTest, GrantsNothingWhileTwoFailedNodesHaveNoBounds) {
   IsolateNode(0);
   IsolateNode(1);

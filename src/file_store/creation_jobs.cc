@@ -55,6 +55,15 @@ SystemResult<Descriptor> CreateAndOpen(FileSystem& file_system, const Location& 
                 : Fail(std::errc::io_error);  // Any other error denies that the entry exists.
 }
 
+// Follows the creation of the entry, or a change of its mode. The storage has answered that with
+// the metadata, which can lack only the birth time.
+SystemResult<FileMetadata> GetReturnedMetadata(FileSystem& file_system, const Location& location) {
+  const auto metadata = file_system.GetMetadata(*location.descriptor, Coherence::kSkipped);
+  const bool is_complete = metadata && (metadata->birth_time != WallTime() ||
+                                        location.parent.metadata.birth_time == WallTime());
+  return is_complete ? metadata : file_system.GetMetadata(*location.descriptor);
+}
+
 // Stores the permissions of a new directory, and `client_attributes`, or else removes the entry.
 SystemResult<> StoreInitialAttributes(FileSystem& file_system,
                                       std::span<const ClientAttribute> client_attributes,
@@ -124,7 +133,7 @@ SystemResult<ExtendedAttributes> CompleteFile(FileSystem& file_system, const Loc
                       return file_system.SetMode(file, current.mode & ~kCreationMarker);
                     });
   }
-  return completed.and_then([&] { return file_system.GetMetadata(file); })
+  return completed.and_then([&] { return GetReturnedMetadata(file_system, location); })
       .and_then([&](const FileMetadata& current) -> SystemResult<ExtendedAttributes> {
         if (permissions)
           return ExtendedAttributes::AssumeKeys(file_system, file, current, {kNtaclKey});
@@ -175,7 +184,7 @@ SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, co
   }
   if (!opened) return Fail(opened.error());
   location.descriptor = OwnedDescriptor(closer, *opened);
-  const auto metadata = file_system.GetMetadata(*opened);
+  const auto metadata = GetReturnedMetadata(file_system, location);
   if (!metadata) return Fail(std::errc::io_error);  // Any other error denies that the entry exists.
   location.metadata = *metadata;
   return StoreInitialAttributes(file_system, options.client_attributes, location);
@@ -186,6 +195,14 @@ Result<EntryValue> CompleteEntry(FileSystem& file_system, DescriptorCloser& clos
                                  Location& location) {
   if (!location.descriptor.IsOpen() && !ReopenEntry(file_system, closer, tree, location))
     return Fail(Status::kUnexpectedIoError);
+  // These come first, so that the change of the mode returns the final metadata. ApplyAttributes
+  // handles a failure, and the read-only attribute, which can be a part of that mode.
+  SystemResult<StoredAttributes> applied = Fail(std::errc::operation_not_supported);
+  if (update && !update->is_read_only.value_or(false) && !IsDirectory(*location.metadata)) {
+    applied = UpdateStoredAttributes(
+        ExtendedAttributes::AssumeKeys(file_system, *location.descriptor, *location.metadata, {}),
+        *update, /*is_new_file=*/true);
+  }
   std::optional<FilePermissions> permissions;
   const auto keys = IsDirectory(*location.metadata)
                         ? ExtendedAttributes::List(file_system, *location.descriptor)
@@ -197,8 +214,12 @@ Result<EntryValue> CompleteEntry(FileSystem& file_system, DescriptorCloser& clos
     return Fail(ToStatus(attributes));
   }
   Result<EntryValue> value = EntryValue{.metadata = keys->GetMetadata(), .attributes = *attributes};
-  if (update)
+  if (applied) {
+    value->attributes.value = applied->value;
+    value->attributes.archived_time = applied->archived_time;
+  } else if (update) {
     value = ApplyAttributes(*keys, *update, /*is_new_file=*/!IsDirectory(*location.metadata));
+  }
   // Without extended attributes, the read-only attribute is a change of the mode.
   if (!value || value->metadata.mode != keys->GetMetadata().mode) return value;
   if (!permissions) {

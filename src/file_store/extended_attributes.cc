@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "effects/concurrent_calls.h"
 #include "file_store/explicit_time.h"
 #include "file_store/metadata.h"
 
@@ -64,6 +65,19 @@ SystemResult<ExtendedAttributes> ExtendedAttributes::Prefetch(FileSystem& file_s
 SystemResult<ExtendedAttributes> ExtendedAttributes::List(FileSystem& file_system,
                                                           Descriptor file) {
   return ExtendedAttributes(file_system, file, "", {}).ListAgain();
+}
+
+SystemResult<ExtendedAttributes> ExtendedAttributes::PrefetchInfo(FileSystem& file_system,
+                                                                  Descriptor file) {
+  auto [metadata, keys, value] = CallConcurrently(
+      file_system, [file](FileSystem& own) { return own.GetMetadata(file); },
+      [file](FileSystem& own) { return own.ListExtendedAttributes(file, ""); },
+      [file](FileSystem& own) { return own.ReadExtendedAttribute(file, "", kDosAttributeKey); });
+  if (!metadata) return Fail(metadata.error());
+  ExtendedAttributes attributes(file_system, file, "", *metadata);
+  if (!IsDirectory(*metadata) && metadata->type != FileType::kRegular) return attributes;
+  attributes.values_.push_back({kDosAttributeKey, std::move(value)});
+  return attributes.SetKeys(std::move(keys)).map([&] { return std::move(attributes); });
 }
 
 ExtendedAttributes ExtendedAttributes::AssumeKeys(FileSystem& file_system, Descriptor file,

@@ -42,6 +42,10 @@ class ExtendedAttributes {
   static SystemResult<ExtendedAttributes> Prefetch(FileSystem& file_system, Descriptor file,
                                                    KeySet expected_keys);
 
+  // Reads the metadata, the keys and the DOS attributes of `file` at once, so that a concurrent
+  // change can precede one of them and follow another.
+  static SystemResult<ExtendedAttributes> PrefetchInfo(FileSystem& file_system, Descriptor file);
+
   // For a file that the caller has created, and so knows to have no other keys that matter.
   static ExtendedAttributes AssumeKeys(FileSystem& file_system, Descriptor file,
                                        const FileMetadata& metadata, std::vector<std::string> keys);

@@ -220,6 +220,22 @@ SystemResult<bool> SetTrackedArchiveAttribute(FileSystem& file_system, Descripto
   });
 }
 
+bool DependsOnModificationTime(const FileMetadata& metadata, const StoredAttributes& attributes) {
+  return IsCreationTimeDerived(metadata, attributes) ||
+         NeedsModificationTracking(metadata, attributes);
+}
+
+SystemResult<> PrepareDataChange(const ExtendedAttributes& file) {
+  const FileMetadata& metadata = file.GetMetadata();
+  return ReadStoredAttributes(file).and_then([&](const StoredAttributes& stored) -> SystemResult<> {
+    // This stores the archived time too.
+    if (IsCreationTimeDerived(metadata, stored))
+      return WriteAttributes(file, stored, ToFileInfo(metadata, stored)).map([](const auto&) {});
+    if (!NeedsModificationTracking(metadata, stored)) return {};
+    return TrackModifications(file.GetFileSystem(), file.GetFile(), metadata);
+  });
+}
+
 bool NeedsModificationTracking(const FileMetadata& metadata, const StoredAttributes& attributes) {
   return !attributes.archived_time && IsArchived(ToFileInfo(metadata, attributes));
 }

@@ -61,6 +61,12 @@ SystemResult<bool> PreserveDerivedAttributes(const ExtendedAttributes& file);
 SystemResult<bool> SetArchiveAttribute(const ExtendedAttributes& file);
 SystemResult<bool> SetTrackedArchiveAttribute(FileSystem& file_system, Descriptor file);
 
+// Returns true if PrepareDataChange must precede a change of the file's data.
+bool DependsOnModificationTime(const FileMetadata& metadata, const StoredAttributes& attributes);
+// Stores a creation time that follows the modification time. If Samba has cleared the archive
+// attribute, makes the next change set it again. Requires: the caller holds the attribute lock.
+SystemResult<> PrepareDataChange(const ExtendedAttributes& file);
+
 // Returns true if Samba has cleared the file's archive attribute. TrackModifications must then
 // precede writes, so that they set it again.
 bool NeedsModificationTracking(const FileMetadata& metadata, const StoredAttributes& attributes);

@@ -129,8 +129,9 @@ SystemResult<std::optional<DataExtent>> SimulatedFileSystem::FindData(Descriptor
 }
 
 SystemResult<> SimulatedFileSystem::SyncFile(Descriptor file) {
+  // The kernel answers that without a request to the storage.
+  if (descriptors_.GetFile(file).mode == OpenMode::kPath) return Fail(errc::bad_file_descriptor);
   return RunCall(FileOperation::kSync, file, "", [&](File& target) -> SystemResult<> {
-    if (target.mode == OpenMode::kPath) return Fail(errc::bad_file_descriptor);
     if (auto reported = ReportLoss(target, LossReport::kSync); !reported) return reported;
     if (auto flushed = FlushFile(target); !flushed) return flushed;
     Inode& inode = *target.inode;

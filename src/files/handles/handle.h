@@ -69,8 +69,9 @@ struct Handle : boost::intrusive::list_base_hook<> {
   // Its client has changed data since its last flush or rename. The daemon may have synced that.
   bool has_unflushed_changes : 1 = false;
   bool has_created_file : 1 = false;
-  // Its changes need no CacheOwners::PrepareChange.
+  // With both of these, its changes need no CacheOwners::PrepareChange.
   bool has_checked_cache_owners : 1 = false;
+  bool has_prepared_attributes : 1 = false;  // See DependsOnModificationTime.
 };
 
 static_assert(sizeof(Handle) <= 112);

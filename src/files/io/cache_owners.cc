@@ -140,7 +140,9 @@ Task<std::uint32_t> CacheOwners::AddOwner(Handle& handle, const records::LeaseRe
   if (!has_owners && !is_caching) co_return kInvalidGrantId;
   // Until its first change, an owner has the file's state, which reveals a direct change.
   const auto add_owner = [&](FileSystem& file_system, Descriptor file) {
-    return file_system.GetMetadata(file).and_then([&](const FileMetadata& metadata) {
+    // The open has just read it. Only other owners could be harmed by an outdated state.
+    const Coherence coherence = has_owners ? Coherence::kEnforced : Coherence::kSkipped;
+    return file_system.GetMetadata(file, coherence).and_then([&](const FileMetadata& metadata) {
       const auto value = has_owners ? ReadValue(file_system, file) : std::string();
       return value.and_then([&](std::string_view bytes) {
         CacheOwnerList owners(bytes);
@@ -181,12 +183,19 @@ Task<Status> CacheOwners::PrepareChange(Handle& handle) {
   const auto key =
       records::LockService::HasOutdatedWrites(*handle.claim) ? std::nullopt : FindLeaseKey(handle);
   SystemResult<bool> needs_sync = false;
-  Status status = co_await RunUpdate(handle, /*is_exclusive=*/false,
-                                     [&](FileSystem& file_system, Descriptor file) {
-                                       return needs_sync = RecordChange(file_system, file, key);
-                                     });
+  const auto prepare_file = [&, has_attributes = handle.has_prepared_attributes,
+                             has_owners = !handle.has_checked_cache_owners](FileSystem& file_system,
+                                                                            Descriptor file) {
+    // Full storage must still let the user shorten the file.
+    if (!has_attributes)
+      std::ignore = ExtendedAttributes::PrefetchInfo(file_system, file).and_then(PrepareDataChange);
+    if (has_owners) needs_sync = RecordChange(file_system, file, key);
+    return needs_sync;
+  };
+  Status status = co_await RunUpdate(handle, /*is_exclusive=*/false, prepare_file);
   if (needs_sync == true) status = co_await descriptors_.SyncWrites(handle, /*is_forced=*/true);
-  handle.has_checked_cache_owners = status == Status::kSuccess;
+  if (status == Status::kSuccess)
+    handle.has_checked_cache_owners = handle.has_prepared_attributes = true;
   co_return status;
 }
 

@@ -28,7 +28,8 @@ class CacheOwners {
   Task<Result<records::LostCache>> ReadLostCache(Handle& handle, records::Guid key,
                                                  std::uint32_t grant_id);
 
-  // Precedes each change of the file's data, unless the handle `has_checked_cache_owners`.
+  // Precedes a handle's first change of the file's data. Its job also runs PrepareDataChange, which
+  // needs the same lock. Most handles that may write never do, so their opens store nothing.
   Task<Status> PrepareChange(Handle& handle);
   // The same inside the Storage job of an open that truncates `file`, under the attribute lock.
   static SystemResult<> PrepareTruncation(FileSystem& file_system, Descriptor file,

@@ -152,7 +152,7 @@ class FileWriter::DataChange {
 
  private:
   Task<Status> Reserve(locking::RangeLock range) {
-    if (!handle_.has_checked_cache_owners) {
+    if (!handle_.has_checked_cache_owners || !handle_.has_prepared_attributes) {
       const Status status = co_await owner_.cache_owners_.PrepareChange(handle_);
       if (status != Status::kSuccess) co_return status;
     }

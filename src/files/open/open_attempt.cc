@@ -38,6 +38,9 @@ void OpenAttempt::CompleteHandle(Handle& handle, CreateAction action) {
   handle.is_delete_on_close = options.is_delete_on_close;
   handle.is_write_through = options.is_write_through;
   handle.has_checked_cache_owners = !location.attributes || !location.attributes->has_cache_owners;
+  handle.has_prepared_attributes =
+      action != CreateAction::kOpened ||
+      !DependsOnModificationTime(location.metadata.value(), location.attributes.value());
   if (!location.descriptor.IsOpen()) return;
   const DescriptorCache::Pin pin = services.descriptors.AddDescriptor(handle, location);
   if (action != CreateAction::kOpened && !handle.is_directory)

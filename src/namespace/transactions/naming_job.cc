@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "effects/concurrent_calls.h"
 #include "file_store/hidden_links.h"
 #include "file_store/open_jobs.h"
 
@@ -97,26 +98,30 @@ SystemResult<> LinkAndReplaceTarget(FileSystem& file_system, NamingJob& job) {
   return result;
 }
 
+SystemResult<> VerifyEntry(FileSystem& file_system, const Location& location) {
+  const EntryName entry = GetEntryName(location);
+  const auto current = file_system.GetMetadataAt(entry.directory, entry.name);
+  if (!location.metadata) {
+    if (current) return Fail(errc::file_exists);
+    return IsRemovalError(current.error()) ? SystemResult<>() : Fail(current.error());
+  }
+  if (!current) return Fail(current.error());
+  const FileMetadata& expected = *location.metadata;
+  if (GetIdentity(*current) == GetIdentity(expected) && current->mode == expected.mode &&
+      current->uid == expected.uid && current->link_count == expected.link_count) {
+    return {};
+  }
+  return Fail(errc::no_such_file_or_directory);
+}
+
 // The lookups can predate a direct change. Without this check, the job could then move another
 // file, or replace one whose permissions and handles were not checked.
 SystemResult<> VerifyEntries(FileSystem& file_system, const NamingJob& job) {
-  const auto verify_entry = [&](const Location& location) -> SystemResult<> {
-    const EntryName entry = GetEntryName(location);
-    const auto current = file_system.GetMetadataAt(entry.directory, entry.name);
-    if (!location.metadata) {
-      if (current) return Fail(errc::file_exists);
-      return IsRemovalError(current.error()) ? SystemResult<>() : Fail(current.error());
-    }
-    if (!current) return Fail(current.error());
-    const FileMetadata& expected = *location.metadata;
-    if (GetIdentity(*current) == GetIdentity(expected) && current->mode == expected.mode &&
-        current->uid == expected.uid && current->link_count == expected.link_count) {
-      return {};
-    }
-    return Fail(errc::no_such_file_or_directory);
-  };
-  const SystemResult<> verified = verify_entry(job.source);
-  return verified && job.can_replace ? verify_entry(job.target) : verified;
+  if (!job.can_replace) return VerifyEntry(file_system, job.source);
+  const auto [source, target] = CallConcurrently(
+      file_system, [&](FileSystem& own) { return VerifyEntry(own, job.source); },
+      [&](FileSystem& own) { return VerifyEntry(own, job.target); });
+  return source ? target : source;
 }
 
 // Precedes a rename's link and unlink.
@@ -188,10 +193,8 @@ std::optional<EntryValue> NamingJob::CompleteEntry(FileSystem& file_system,
   const auto opened = file_system.OpenFile(directory, new_name, OpenMode::kPath);
   if (!opened) return std::nullopt;
   const ScopedDescriptor descriptor(file_system, *opened);
-  const auto metadata = file_system.GetMetadata(*opened);
-  if (!metadata || GetIdentity(*metadata) != file) return std::nullopt;
-  const auto keys = ExtendedAttributes::List(file_system, *opened, "", *metadata);
-  if (!keys) return std::nullopt;
+  const auto keys = ExtendedAttributes::PrefetchInfo(file_system, *opened);
+  if (!keys || GetIdentity(keys->GetMetadata()) != file) return std::nullopt;
   const auto applied = ApplyAttributes(*keys, {.creation_time = creation_time});
   if (!applied || !value) return std::nullopt;
   value->metadata = applied->metadata;

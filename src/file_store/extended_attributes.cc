@@ -69,6 +69,7 @@ SystemResult<ExtendedAttributes> ExtendedAttributes::List(FileSystem& file_syste
 
 SystemResult<ExtendedAttributes> ExtendedAttributes::PrefetchInfo(FileSystem& file_system,
                                                                   Descriptor file) {
+  const auto earlier = file_system.GetMetadata(file, Coherence::kSkipped);
   auto [metadata, keys, value] = CallConcurrently(
       file_system, [file](FileSystem& own) { return own.GetMetadata(file); },
       [file](FileSystem& own) { return own.ListExtendedAttributes(file, ""); },
@@ -76,6 +77,9 @@ SystemResult<ExtendedAttributes> ExtendedAttributes::PrefetchInfo(FileSystem& fi
   if (!metadata) return Fail(metadata.error());
   ExtendedAttributes attributes(file_system, file, "", *metadata);
   if (!IsDirectory(*metadata) && metadata->type != FileType::kRegular) return attributes;
+  // A creation time is stored before the first write, so its absence must be as recent as that.
+  if (!value && earlier.map(&FileMetadata::change_time) != metadata->change_time)
+    return List(file_system, file, "", *metadata);
   attributes.values_.push_back({kDosAttributeKey, std::move(value)});
   return attributes.SetKeys(std::move(keys)).map([&] { return std::move(attributes); });
 }

@@ -60,24 +60,17 @@ Status RemoveContent(FileSystem& file_system, const Tree& tree, Location& locati
   return truncated && !emptied ? Status::kUnexpectedIoError : ToStatus(emptied);
 }
 
-// On full storage these two let the open succeed, so that the user can shorten the file.
+// On full storage this lets the open succeed, so that the user can shorten the file.
 void StoreCreationTime(FileSystem& file_system, Location& location) {
+  if (!IsCreationTimeDerived(*location.metadata, *location.attributes)) return;
   const FileInfo info = ToFileInfo(*location.metadata, *location.attributes);
   const auto keys =
       ExtendedAttributes::List(file_system, *location.descriptor, "", *location.metadata);
-  if (!keys || !IsCreationTimeDerived(*location.metadata, *location.attributes)) return;
+  if (!keys) return;
   if (const auto value = ApplyAttributes(*keys, {.creation_time = info.creation_time})) {
     location.metadata = value->metadata;
     location.attributes = value->attributes;
   }
-}
-
-Status StartModificationTracking(FileSystem& file_system, Location& location) {
-  if (!TrackModifications(file_system, *location.descriptor, *location.metadata))
-    return Status::kSuccess;
-  const auto metadata = file_system.GetMetadata(*location.descriptor);
-  if (metadata) location.metadata = *metadata;
-  return ToStatus(metadata);
 }
 
 Result<EntryValue> ApplyAttributes(const ExtendedAttributes& file, const AttributeUpdate& update,

@@ -9,12 +9,11 @@
 
 namespace godwit::files {
 
-// These four change the open file of `location`, and update its metadata and attributes.
+// These three change the open file of `location`, and update its metadata and attributes.
 Status PrepareOverwrite(FileSystem& file_system, const Tree& tree, const OpenOptions& options,
                         Location& location);
 Status RemoveContent(FileSystem& file_system, const Tree& tree, Location& location);
 void StoreCreationTime(FileSystem& file_system, Location& location);
-Status StartModificationTracking(FileSystem& file_system, Location& location);
 
 // Returns the file's metadata and attributes after `update`. Storage without extended attributes
 // ignores the part of it that needs them.

@@ -67,6 +67,12 @@ SystemResult<StoredAttributes> WriteAttributes(const ExtendedAttributes& file,
       });
 }
 
+// Returns true if Samba has cleared the file's archive attribute, which a write would not set
+// again.
+bool NeedsModificationTracking(const FileMetadata& metadata, const StoredAttributes& attributes) {
+  return !attributes.archived_time && IsArchived(ToFileInfo(metadata, attributes));
+}
+
 }  // namespace
 
 SystemResult<StoredAttributes> ReadStoredAttributes(const ExtendedAttributes& file) {
@@ -232,19 +238,9 @@ SystemResult<> PrepareDataChange(const ExtendedAttributes& file) {
     if (IsCreationTimeDerived(metadata, stored))
       return WriteAttributes(file, stored, ToFileInfo(metadata, stored)).map([](const auto&) {});
     if (!NeedsModificationTracking(metadata, stored)) return {};
-    return TrackModifications(file.GetFileSystem(), file.GetFile(), metadata);
+    return file.WriteValue(kArchivedTimeKey,
+                           GetBytes(Le64(ToWindowsTime(metadata.modification_time))));
   });
-}
-
-bool NeedsModificationTracking(const FileMetadata& metadata, const StoredAttributes& attributes) {
-  return !attributes.archived_time && IsArchived(ToFileInfo(metadata, attributes));
-}
-
-SystemResult<> TrackModifications(FileSystem& file_system, Descriptor file,
-                                  const FileMetadata& metadata) {
-  const Le64 modification_time = ToWindowsTime(metadata.modification_time);
-  return file_system.WriteExtendedAttribute(file, "", kArchivedTimeKey,
-                                            GetBytes(modification_time));
 }
 
 }  // namespace godwit::files

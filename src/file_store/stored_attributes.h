@@ -67,10 +67,4 @@ bool DependsOnModificationTime(const FileMetadata& metadata, const StoredAttribu
 // attribute, makes the next change set it again. Requires: the caller holds the attribute lock.
 SystemResult<> PrepareDataChange(const ExtendedAttributes& file);
 
-// Returns true if Samba has cleared the file's archive attribute. TrackModifications must then
-// precede writes, so that they set it again.
-bool NeedsModificationTracking(const FileMetadata& metadata, const StoredAttributes& attributes);
-SystemResult<> TrackModifications(FileSystem& file_system, Descriptor file,
-                                  const FileMetadata& metadata);
-
 }  // namespace godwit::files

@@ -97,10 +97,11 @@ Task<Result<FileInfo>> FileAttributes::QueryInfo(Handle& handle) {
   FileMetadata metadata;
   const auto info =
       co_await storage_.Run(GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
-        return ExtendedAttributes::List(file_system, file).and_then([&](const auto& attributes) {
-          metadata = attributes.GetMetadata();
-          return ReadFileInfo(attributes);
-        });
+        return ExtendedAttributes::PrefetchInfo(file_system, file)
+            .and_then([&](const auto& attributes) {
+              metadata = attributes.GetMetadata();
+              return ReadFileInfo(attributes);
+            });
       });
   if (!info) co_return Fail(ToStatus(info));
   data_cache_.RecordMetadata(handle, metadata);

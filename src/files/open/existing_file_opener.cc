@@ -1,6 +1,7 @@
 #include "files/open/existing_file_opener.h"
 
 #include "effects/interruption.h"
+#include "effects/wait_queue.h"
 #include "file_store/access_rules.h"
 #include "file_store/creation_jobs.h"
 #include "file_store/open_jobs.h"
@@ -36,10 +37,10 @@ using locking::Access;
 // expires.
 constexpr Duration kMaxClockDifference = 30s;
 
-constexpr AccessMask kModifyingAccess = AccessMask::kWriteData | AccessMask::kAppendData |
-                                        AccessMask::kWriteExtendedAttributes |
-                                        AccessMask::kWriteAttributes | AccessMask::kDelete |
-                                        AccessMask::kWritePermissions | AccessMask::kWriteOwner;
+// A change of the name verifies the path itself.
+constexpr AccessMask kModifyingAccess =
+    AccessMask::kWriteData | AccessMask::kAppendData | AccessMask::kWriteExtendedAttributes |
+    AccessMask::kWriteAttributes | AccessMask::kWritePermissions | AccessMask::kWriteOwner;
 
 }  // namespace
 
@@ -67,10 +68,30 @@ class ExistingFileOpener::Open {
     attempt_.options.access = *access;
     if (HasAny(*access, kModifyingAccess) || IsTruncating(options.disposition) ||
         options.can_modify_stream) {
-      const Status status = co_await owner_.resolver_.VerifyDirectory(tree_, location_.parent);
-      if (status != Status::kSuccess) co_return Fail(status);
+      path_check_.Spawn(VerifyPath(location_.parent.CopyAddress()));
     }
-    if (IsDirectory(*location_.metadata) && HasAny(*access, AccessMask::kReadData)) {
+    auto result = co_await OpenFile();
+    // A refusal counts only if the file still has the path.
+    const Status status = co_await WaitForPathCheck();
+    if (status != Status::kSuccess) co_return Fail(status);
+    co_return result;
+  }
+
+ private:
+  Task<> VerifyPath(Directory parent) {
+    path_status_ = co_await owner_.resolver_.VerifyDirectory(tree_, parent);
+    path_completion_.NotifyAll();
+  }
+
+  // Precedes the open's first change, and its success.
+  Task<Status> WaitForPathCheck() {
+    while (!path_check_.IsEmpty()) co_await path_completion_.Wait();
+    co_return path_status_;
+  }
+
+  Task<Result<OpenResult>> OpenFile() {
+    const OpenOptions& options = attempt_.options;
+    if (IsDirectory(*location_.metadata) && HasAny(options.access, AccessMask::kReadData)) {
       Directory directory{.file_system_id = tree_.options.file_system_id,
                           .metadata = *location_.metadata,
                           .permissions = location_.permissions,
@@ -124,7 +145,6 @@ class ExistingFileOpener::Open {
         options.needs_maximal_access ? GetMaximalAccess(tree_, location_) : AccessMask::kNone};
   }
 
- private:
   Result<AccessMask> CheckAccess() const {
     return CheckExistingFile(tree_, location_, requested_options_).map([this](AccessMask access) {
       return access & access_limit_;
@@ -270,14 +290,13 @@ class ExistingFileOpener::Open {
     }
     const bool can_write =
         !handle.is_directory && HasAny(GetInitialAccess(options), Access::kWrite);
-    const bool needs_creation_time =
-        can_write && IsCreationTimeDerived(*location_.metadata, location_.attributes.value());
     const bool may_complete = can_write && IsRepeatedCreation();
-    if (needs_creation_time || is_truncating || may_complete)
+    if (is_truncating || may_complete)
       attribute_lock = co_await AwaitInterruptibly(
           owner_.locks_.LockName(GetAttributeLockKey(GetFileKey(handle))));
     if (!attribute_lock) co_return attribute_lock.error();
     Status status = co_await VerifyFile(handle);
+    if (status == Status::kSuccess) status = co_await WaitForPathCheck();
     if (status == Status::kSuccess && may_complete && IsRepeatedCreation())
       status = co_await CompleteCreation(handle);
     if (status == Status::kSuccess && is_truncating) status = co_await CheckStreamsClosed(handle);
@@ -286,28 +305,16 @@ class ExistingFileOpener::Open {
     if (is_truncating) {
       co_return co_await owner_.modifications_.RunChange(
           handle, Modification::kAttributes,
-          [&](EffectToken token) { return OverwriteFile(token, needs_creation_time); });
+          [&](EffectToken token) { return OverwriteFile(token); });
     }
-    const bool needs_tracking =
-        can_write && NeedsModificationTracking(*location_.metadata, location_.attributes.value());
-    if (needs_tracking || needs_creation_time) {
-      // No client can observe these, so they do not commit the request.
-      status = co_await owner_.modifications_.RunModification(
-          handle, Modification::kAttributes,
-          owner_.storage_.Run(GetJobKey(), [&](FileSystem& file_system) {
-            if (needs_creation_time) StoreCreationTime(file_system, location_);
-            return needs_tracking ? StartModificationTracking(file_system, location_)
-                                  : Status::kSuccess;
-          }));
-    }
-    if (status != Status::kSuccess || !options.is_delete_on_close) co_return status;
+    if (!options.is_delete_on_close) co_return Status::kSuccess;
     const auto token = co_await BeginEffect();  // Nothing revokes that deletion.
     co_return token ? Status::kSuccess : token.error();
   }
 
-  Task<Status> OverwriteFile(EffectToken /*token*/, bool needs_creation_time) {
-    return owner_.storage_.Run(GetJobKey(), [this, needs_creation_time](FileSystem& file_system) {
-      if (needs_creation_time) StoreCreationTime(file_system, location_);
+  Task<Status> OverwriteFile(EffectToken /*token*/) {
+    return owner_.storage_.Run(GetJobKey(), [this](FileSystem& file_system) {
+      StoreCreationTime(file_system, location_);
       const bool has_cache_owners = location_.attributes->has_cache_owners;
       Status status = PrepareOverwrite(file_system, tree_, attempt_.options, location_);
       if (status == Status::kSuccess && has_cache_owners) {
@@ -420,6 +427,10 @@ class ExistingFileOpener::Open {
   // If that rename is undone, the file has never had the requested name.
   bool was_name_tentative_ = false;
   std::vector<std::string> stream_names_;  // Of the streams that an overwrite removes.
+  // It overlaps the record's grant and the file's validation.
+  TaskScope path_check_;
+  Status path_status_ = Status::kSuccess;
+  WaitQueue path_completion_{owner_.environment_.scheduler};
 };
 
 Task<Result<OpenResult>> ExistingFileOpener::OpenExistingFile(OpenAttempt& attempt,

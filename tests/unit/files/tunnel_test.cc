@@ -80,5 +80,27 @@ TEST_P(SemanticsTest, CreationTimePassesOnlyToTheSameNameWithinFifteenSeconds) {
     EXPECT_NE(GetCreationTime(second, path), kCreationTime) << path;
 }
 
+TEST_F(FileClusterTest, FirstChangeStoresACreationTimeThatFollowsTheModificationTime) {
+  volume.DisableBirthTimes();
+  const std::vector<std::function<Status(Handle&)>> changes = {
+      [&](Handle& file) { return simulation.RunTask(first.service.Write(file, 0, "new")); },
+      [&](Handle& file) { return simulation.RunTask(first.service.SetSize(file, 1)); },
+      [&](Handle& file) { return simulation.RunTask(first.service.ZeroRange(file, {0, 1})); }};
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    const std::string name = std::to_string(index);
+    volume.WriteFile("/share/" + name, "old");
+    ExpireCaches();
+    const FileTime creation_time = GetCreationTime(second, name);
+    const auto inode = volume.FindInode("/share/" + name);
+    OpenFile file = first.Open(name, "w");
+    EXPECT_TRUE(inode->extended_attributes.empty());
+    simulation.RunFor(1s);
+    ASSERT_EQ(changes[index](file.handle), kSuccess);
+    ASSERT_NE(inode->metadata.modification_time, creation_time);
+    // The stored time has a resolution of 100 ns.
+    EXPECT_EQ(ToWindowsTime(GetCreationTime(second, name)), ToWindowsTime(creation_time));
+  }
+}
+
 }  // namespace
 }  // namespace godwit::files

@@ -39,8 +39,7 @@ SystemResult<Finding> CoherenceProbe::RunRound(FileSystem& file_system, std::uin
   SystemResult<Finding> finding;
   if (round == 0) finding = CreateFiles(file_system).map([] { return Finding(); });
   if (finding && round <= 1) {
-    SystemResult<> opened = OpenFiles(file_system);
-    if (opened && round == 0) opened = TestOwnWrites(file_system);
+    const SystemResult<> opened = OpenFiles(file_system);
     if (!opened && opened.error() == errc::no_such_file_or_directory && round == 1) {
       return "does not see a new directory: the nodes mount different storage, or this mount "
              "caches names";
@@ -119,7 +118,7 @@ SystemResult<Finding> CoherenceProbe::CheckData(FileSystem& file_system, std::ui
   });
 }
 
-// Reads as a handle does whose share mode permits caching.
+// Reads through the host's cache, as a descriptor does that the storage has refused direct I/O.
 SystemResult<bool> CoherenceProbe::HasCachedContent(FileSystem& file_system, std::uint32_t round) {
   return file_system.OpenFile(*directory_, kDataName, OpenMode::kRead)
       .and_then([&](Descriptor opened) {
@@ -127,15 +126,6 @@ SystemResult<bool> CoherenceProbe::HasCachedContent(FileSystem& file_system, std
         return file_system.DiscardCachedData(*file).and_then(
             [&] { return HasContent(file_system, *file, GetContent(round), Coherence::kSkipped); });
       });
-}
-
-// The contents of rounds 1 and 2 have equal sizes.
-SystemResult<> CoherenceProbe::TestOwnWrites(FileSystem& file_system) {
-  return WriteContent(file_system, 1)
-      .and_then([&] { return HasCachedContent(file_system, 1); })
-      .and_then([&](bool) { return WriteContent(file_system, 2); })
-      .and_then([&] { return HasCachedContent(file_system, 2); })
-      .map([&](bool is_current) { sees_direct_writes_ = is_current; });
 }
 
 SystemResult<Finding> CoherenceProbe::CheckNames(FileSystem& file_system, std::uint32_t round) {

@@ -32,8 +32,6 @@ class CoherenceProbe {
 
   // After this host's first round: the mode in which its shared handles transfer data.
   IoMode GetIoMode() const { return io_mode_; }
-  // After round 0; see Mount::sees_direct_writes.
-  bool SeesDirectWrites() const { return sees_direct_writes_; }
 
  private:
   SystemResult<> CreateFiles(FileSystem& file_system);
@@ -41,7 +39,6 @@ class CoherenceProbe {
   SystemResult<Finding> CheckNames(FileSystem& file_system, std::uint32_t round);
   SystemResult<Finding> CheckData(FileSystem& file_system, std::uint32_t round);
   SystemResult<bool> HasCachedContent(FileSystem& file_system, std::uint32_t round);
-  SystemResult<> TestOwnWrites(FileSystem& file_system);
   SystemResult<> MakeChanges(FileSystem& file_system, std::uint32_t round);
   SystemResult<> WriteContent(FileSystem& file_system, std::uint32_t round);
 
@@ -51,7 +48,6 @@ class CoherenceProbe {
   OwnedDescriptor directory_;
   OwnedDescriptor file_;
   IoMode io_mode_ = IoMode::kDirect;
-  bool sees_direct_writes_ = false;
 };
 
 }  // namespace godwit::files

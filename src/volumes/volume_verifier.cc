@@ -112,7 +112,6 @@ Task<ShareResult<Mount>> VolumeVerifier::RunProbe(const ShareAddress& address, D
                              turn.error());
   }
   if (!mount.info.is_local) mount.io_mode = probe.GetIoMode();
-  mount.sees_direct_writes = probe.SeesDirectWrites() && mount.info.type != "fuse.ceph-fuse";
   mount.is_probed = turn.round() > 0;
   mount.is_verified = turn.round() > CoherenceProbe::kLastRound;
   co_return mount;

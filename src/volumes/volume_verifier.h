@@ -13,14 +13,11 @@ namespace godwit::files {
 // How this node uses one mount.
 struct Mount {
   MountInfo info;
-  IoMode io_mode = IoMode::kBuffered;  // Of a handle whose share mode permits no caching.
+  IoMode io_mode = IoMode::kBuffered;
   // It is local, or has passed a CoherenceProbe. Otherwise no other node served the volume, none
   // answered, or the probe could not write.
   bool is_verified = false;
   bool is_probed = false;  // The probe's first round has completed, so `io_mode` is no guess.
-  // A buffered read sees this host's earlier direct writes. On ceph-fuse it does not: they bypass
-  // the client's own cache without invalidating it, and no system call discards that cache.
-  bool sees_direct_writes = false;
 };
 
 // Decides whether this node may serve a volume through its mount, and how. Before it serves network

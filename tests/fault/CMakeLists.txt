@@ -86,7 +86,9 @@ godwit_patch_sources(next_release_sources next_release
     persistent/batch.cc
     persistent/batch_builder.cc)
 godwit_patch_sources(defective_sources defects
+    files/io/data_cache.cc
     files/io/modification_claims.cc
+    files/open/file_validator.cc
     inspection/force_close.cc
     locking/range_set.cc
     membership/fencer.cc
@@ -97,6 +99,7 @@ godwit_patch_sources(defective_sources defects
     records/leases/lease_breaker.cc
     records/master/caching_rules.cc
     records/master/takeover.cc
+    records/origin/claim_table.cc
     records/origin/delegate.cc
     records/origin/hand_offs.cc
     records/recovery/report.cc

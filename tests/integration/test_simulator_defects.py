@@ -13,6 +13,10 @@ from local_cluster import run_program
     ("outdated-backup", "a handle has other locks than its client"),
     ("unordered-writes", "a write landed after a later one"),
     ("unordered-locked-writes", "a write landed after a later one"),
+    ("unverified-data", "a part has outdated data"),
+    ("ignored-direct-write", "a part has outdated data"),
+    ("endless-stable-period", "a part has outdated data"),
+    ("unchecked-descriptor", "a part has outdated data"),
 ])
 def test_defect_is_detected(defect, violation):
     environment = {**os.environ, "GODWIT_DEFECT": defect}

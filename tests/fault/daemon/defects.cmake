@@ -78,6 +78,27 @@ insert_code(files/io/modification_claims.cc
   "requests.push_back(claims_.ClaimEntry("
   [[if (HasDefect("unclaimed-write")) continue;]])
 
+insert_code(files/io/data_cache.cc
+  "if (NeedsVerification(file, period)) {"
+  [[if (HasDefect("unverified-data")) file.data_period = period;]])
+
+insert_code(files/io/data_cache.cc
+  "if (!HasSameData(file.metadata, metadata)) {"
+  [[if (HasDefect("ignored-direct-write") && file.metadata.size == metadata.size) {
+      file.metadata = metadata;
+    }]])
+
+insert_code(records/origin/claim_table.cc
+  "if (std::exchange(is_guard, false) &&"
+  [[if (HasDefect("endless-stable-period")) return;]])
+
+insert_code(files/open/file_validator.cc
+  "const CheckKey key{"
+  [[if (HasDefect("unchecked-descriptor")) {
+      location.descriptor = std::move(file);
+      co_return true;
+    }]])
+
 insert_code(inspection/force_close.cc
   "const sessions::HandleId handle_id{"
   [[if (HasDefect("skipped-forced-close")) co_return Status::kSuccess;]])

@@ -6,7 +6,7 @@ namespace godwit::simulation {
 namespace {
 
 constexpr std::uint32_t kMaxSize = 24;
-// No cache keeps the data of a file that has changed more recently.
+// Leaves time for caching, which begins 2 s after a change.
 constexpr Duration kMinDirectChangeInterval = 4s;
 
 class PartWorkload final : public Workload {
@@ -17,13 +17,28 @@ class PartWorkload final : public Workload {
     FindInode(parts_.front())->has_constant_times = true;
   }
 
+  // The outer handle keeps the node's descriptor, and its state of the file, between the steps.
   Task<> RunIteration(ClientSession& session) override {
     Part& part = random_.DrawElement(parts_);
-    if (random_.DrawBool(0.8)) co_return co_await ReadPart(session, part);
-    if (&part == &parts_.front()) co_return co_await WritePart(session, part);
-    if (simulation_.GetTime() - part.direct_change_time < kMinDirectChangeInterval) co_return;
-    part.direct_change_time = simulation_.GetTime();
-    volume_.WriteFile(GetStoragePath(part.path), CreateContent(DrawSize()));
+    const bool is_edited = &part == &parts_.front();
+    Result<ClientHandle> outer = Fail(Status::kRetry);
+    if (random_.DrawBool(0.5)) {
+      outer = co_await session.Open({.path = part.path,
+                                     .access = kReadAccess,
+                                     .share = is_edited ? kAllAccess : kReadAccess});
+    }
+    do {
+      if (random_.DrawBool(0.75)) {
+        co_await ReadPart(session, part);
+      } else if (is_edited) {
+        co_await WritePart(session, part);
+      } else if (simulation_.GetTime() - part.direct_change_time > kMinDirectChangeInterval) {
+        part.direct_change_time = simulation_.GetTime();
+        volume_.WriteFile(GetStoragePath(part.path), CreateContent(DrawSize()));
+      }
+      co_await session.SleepForThinkTime();
+    } while (!session.IsLost() && random_.DrawBool(0.85));
+    if (outer) std::ignore = co_await session.Close(*outer);
   }
 
   Task<> CheckFinalState(ClientSession& session) override {

@@ -7,7 +7,8 @@
 namespace godwit::files {
 namespace {
 
-constexpr Duration kMaxIdleTime = 1s;
+// Until then, each lookup of the entry reads the storage.
+constexpr Duration kMaxIdleTime = 100ms;
 
 }  // namespace
 

@@ -23,7 +23,7 @@ enum class Modification : std::uint8_t {
 };
 
 // Claims the entry of a handle's link while the handle modifies its file. A file's claim stays
-// until the handle has been idle for a second, so a series of writes costs one round trip.
+// until the handle has been idle for 100 ms, so a series of writes costs one round trip.
 class ModificationClaims {
  public:
   ModificationClaims(Environment environment, Storage& storage, const records::LockService& locks,

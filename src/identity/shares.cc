@@ -17,7 +17,6 @@ using NameList = google::protobuf::RepeatedPtrField<std::string>;
 // Of a share's lists together. It bounds the size of a record.
 constexpr int kMaxListedNameCount = 4000;
 constexpr std::size_t kMaxPathSize = 4095;
-constexpr std::uint32_t kMaxCacheAgeSeconds = 86'400;
 
 // The result ends in '/', so it is a prefix of exactly the results for its subdirectories.
 std::string NormalizeDirectory(const std::string& path) {
@@ -104,6 +103,8 @@ RequestResult<> PutWithOptions(Records& records, proto::ShareEntry share,
     share.set_max_cache_age_seconds(request.max_cache_age_seconds());
   }
   if (request.checks_traversal()) share.clear_traverse_bypass_time();
+  if (request.has_is_storage_exclusive())
+    share.set_is_storage_exclusive(request.is_storage_exclusive());
   if (request.has_hides_unreadable_entries())
     share.set_hides_unreadable_entries(request.hides_unreadable_entries());
   records.PutRecord(kShares, share.name(), share);

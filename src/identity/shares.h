@@ -22,6 +22,8 @@ struct ShareDirectory {
   bool is_mount_point = false;
 };
 
+inline constexpr std::uint32_t kMaxCacheAgeSeconds = 86'400;
+
 inline std::chrono::seconds GetMaxCacheAge(const proto::ShareEntry& share) {
   constexpr std::uint32_t kDefaultSeconds = 10;
   return std::chrono::seconds(share.has_max_cache_age_seconds() ? share.max_cache_age_seconds()

@@ -30,9 +30,12 @@ Task<Result<files::TreeOptions>> AccessControl::AuthorizeShare(const sessions::U
       .volume = identity::GetVolumeIdentity(*grant->share),
       .token = grant->token,
       .identities = &GetIdentityMap(),
-      .max_cache_age = identity::GetMaxCacheAge(*grant->share),
+      .max_cache_age = grant->share->is_storage_exclusive()
+                           ? std::chrono::seconds(identity::kMaxCacheAgeSeconds)
+                           : identity::GetMaxCacheAge(*grant->share),
       .traverse_bypass_time = identity::GetTraverseBypassTime(*grant->share),
-      .hides_unreadable_entries = grant->share->hides_unreadable_entries()};
+      .hides_unreadable_entries = grant->share->hides_unreadable_entries(),
+      .is_storage_exclusive = grant->share->is_storage_exclusive()};
 }
 
 Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user,

@@ -27,6 +27,7 @@ struct SetArguments {
   std::optional<std::uint32_t> gid;
   std::optional<std::string> guests;
   std::optional<std::uint32_t> max_cache_age_seconds;
+  std::optional<std::string> storage_access;
   std::optional<std::string> traverse_check;
   std::optional<std::string> access_based_enumeration;
 };
@@ -84,6 +85,13 @@ CommandTask SetShare(Context& context, const SetArguments& arguments) {
           fmt::format("--guests {:?} is invalid; expected yes or no, or write", *arguments.guests));
     }
     share.set_allows_guests(allows_guests);
+  }
+  if (const auto& access = arguments.storage_access) {
+    if (access != "shared" && access != "exclusive") {
+      co_return FailUsage(
+          fmt::format("--storage-access {:?} is invalid; expected shared or exclusive", *access));
+    }
+    share.set_is_storage_exclusive(access == "exclusive");
   }
   if (arguments.traverse_check) {
     const auto value = ParseYesOrNo("--traverse-check", *arguments.traverse_check);
@@ -150,6 +158,7 @@ CommandTask ListShares(Context& context) {
                       {"allows_guests", share.allows_guests()},
                       {"allows_guest_writes", share.allows_guest_writes()},
                       {"max_cache_age_seconds", identity::GetMaxCacheAge(share).count()},
+                      {"storage_access", share.is_storage_exclusive() ? "exclusive" : "shared"},
                       {"traverse_check", !share.has_traverse_bypass_time()},
                       {"access_based_enumeration", share.hides_unreadable_entries()},
                       {"write_list", boost::json::array(writers.begin(), writers.end())},
@@ -173,6 +182,9 @@ SetArguments& SetShareAction(Command command) {
   command.AddOption("--max-cache-age SECONDS", arguments.max_cache_age_seconds,
                     "How long a name that changes directly on the storage can go unnoticed "
                     "(initially 10)");
+  command.AddOption("--storage-access shared|exclusive", arguments.storage_access,
+                    "With exclusive, only the cluster changes the files, and a direct change needs "
+                    "`share refresh` (initially shared)");
   command.AddOption("--traverse-check yes|no", arguments.traverse_check,
                     "Whether a path needs the right to traverse each directory (initially no)");
   command.AddOption("--access-based-enumeration yes|no", arguments.access_based_enumeration,

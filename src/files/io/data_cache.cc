@@ -66,7 +66,8 @@ Task<std::optional<std::size_t>> DataCache::Read(CachedDescriptor& entry, std::u
   if (!file->is_linked() || !locks_.IsStable(file->key, period) ||
       file->observation.period != period || NeedsVerification(*file, period) ||
       offset >= file->metadata.size ||
-      file->metadata.change_time > environment_.scheduler.GetWallTime() - kMaxTimeResolution) {
+      (file->metadata.change_time > environment_.scheduler.GetWallTime() - kMaxTimeResolution &&
+       !handle.tree->options.is_storage_exclusive)) {
     co_return std::nullopt;
   }
   if (file->extents.empty()) {

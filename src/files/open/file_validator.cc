@@ -14,6 +14,7 @@ JobKey GetJobKey(const Location& location) {
 
 Task<Result<bool>> FileValidator::ValidateFile(const Tree& tree, OpenMode mode, Checks checks,
                                                Location& location) {
+  if (tree.options.is_storage_exclusive) checks.descriptor = false;
   const bool is_open = location.descriptor.IsOpen();
   if (mode == OpenMode::kRead && !is_open && co_await TryShareDescriptor(tree, checks, location))
     co_return false;

@@ -430,6 +430,7 @@ Task<Status> PathResolver::OpenDirectory(const Tree& tree, Directory& directory)
 }
 
 Task<Status> PathResolver::VerifyDirectory(const Tree& tree, const Directory& directory) {
+  if (tree.options.is_storage_exclusive) co_return Status::kSuccess;
   const Status status = co_await descriptors_.VerifyPath(tree, directory);
   if (status == Status::kRetry) {
     descriptors_.DiscardDescriptor(directory.path);

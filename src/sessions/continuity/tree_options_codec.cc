@@ -34,6 +34,7 @@ void EncodeTreeOptions(const files::TreeOptions& options, wire::TreeOptions& mes
   message.set_max_cache_age(options.max_cache_age.count());
   if (const auto time = options.traverse_bypass_time)
     message.set_traverse_bypass_time(time->time_since_epoch().count());
+  message.set_is_storage_exclusive(options.is_storage_exclusive);
   message.set_hides_unreadable_entries(options.hides_unreadable_entries);
   if (!options.credentials) return;
   message.mutable_credentials()->set_uid(options.credentials->uid);
@@ -59,6 +60,7 @@ files::TreeOptions DecodeTreeOptions(const wire::TreeOptions& message,
   options.max_cache_age = Duration(message.max_cache_age());
   if (message.has_traverse_bypass_time())
     options.traverse_bypass_time.emplace(std::chrono::seconds(message.traverse_bypass_time()));
+  options.is_storage_exclusive = message.is_storage_exclusive();
   options.hides_unreadable_entries = message.hides_unreadable_entries();
   if (!message.has_credentials()) return options;
   const wire::TreeOptions::Credentials& ids = message.credentials();

@@ -54,6 +54,23 @@ def test_max_cache_age_of_zero_applies_to_existing_sessions(fresh_cluster, sessi
         assert_change_is_visible(session)
 
 
+def test_exclusive_share_shows_a_direct_change_only_after_a_refresh(fresh_cluster, sessions):
+    assert query_cli(fresh_cluster, "share", "list")[0]["storage_access"] == "shared"
+    fresh_cluster.run_cli(
+        "share", "set", "data", "--max-cache-age", "0", "--storage-access", "exclusive")
+    assert query_cli(fresh_cluster, "share", "list")[0]["storage_access"] == "exclusive"
+    (fresh_cluster.share_directory / "direct").touch()
+    assert list_names(sessions[1], "") == ["old"]
+    fresh_cluster.run_cli("share", "refresh", "data")
+    assert list_names(sessions[1], "") == ["direct", "old"]
+
+    fresh_cluster.run_cli("share", "set", "data", "--storage-access", "shared")
+    (fresh_cluster.share_directory / "later").touch()
+    assert list_names(sessions[1], "") == ["direct", "later", "old"]
+    result = fresh_cluster.run_cli("share", "set", "data", "--storage-access", "own", check=False)
+    assert result.returncode != 0 and "expected shared or exclusive" in result.stderr
+
+
 def test_refresh_reports_a_silent_node(start_cluster):
     cluster = start_cluster(arguments=make_set_arguments(
         "testing.kill_timer=false", "cluster.fencing=command", 'cluster.fence_agent=["/bin/false"]',

@@ -90,6 +90,17 @@ TEST_P(DirectChangeTest, RefusalDoesNotComeFromAFileBelowAMovedAncestor) {
   EXPECT_EQ(client.Open(kPath, "rw").Read(), "new");
 }
 
+TEST_P(DirectChangeTest, ExclusiveShareLooksUpNoAncestorAgain) {
+  Client exclusive = Connect(2, {.root_path = "/share", .is_storage_exclusive = true});
+  ASSERT_EQ(exclusive.TryOpen(kPath, MakeOptions("t")), kSuccess);
+  volume.SetFaultInjector([](const FileCall& call) {
+    EXPECT_THAT(call.path, testing::Not(testing::AnyOf("/share/a", "/share/a/b", "/share/a/b/c")));
+    return std::nullopt;
+  });
+  EXPECT_EQ(exclusive.TryOpen(kPath, MakeOptions("t")), kSuccess);
+  volume.SetFaultInjector(nullptr);
+}
+
 INSTANTIATE_TEST_SUITE_P(Mounts, DirectChangeTest,
                          testing::Combine(testing::Values("ext4", "nfs4", "fuse.simulated",
                                                           "fuse.ceph-fuse"),

@@ -30,11 +30,15 @@ Task<Result<Version>> LockRequests::ChangeLocks(HandleId handle_id,
   const bool is_imported = wait_options && HasImportedRequest(wait_options->request_id);
   const bool is_unlock =
       !elements.empty() && (elements[0].flags & files::LockElement::kUnlock) != 0;
+  const bool is_immediate_lock = !is_unlock && !wait_options;
   Task<Result<Version>> change = is_imported ? TakeOutcome(wait_options->request_id)
                                  : is_unlock ? Unlock(handle_id, elements)
                                              : Lock(handle_id, elements, std::move(wait_options));
   auto* const entry = handles_.FindEntry(handle_id);
   if (entry == nullptr || !entry->durable) return change;
+  // See DurableHandle::IsRestorable. A handle keeps its backup while it waits for a lock.
+  if (is_immediate_lock && !entry->durable->HasCaching(records::Caching::kWrite))
+    durable_table_.GetBackups().WithdrawDuringLockRequest(entry->durable);
   return ChangeDurableLocks(entry->durable, std::move(change), elements, sequence);
 }
 
@@ -152,8 +156,8 @@ Task<Result<Version>> LockRequests::ChangeDurableLocks(DurableHandlePointer hand
   const Result<Version> version = co_await std::move(change);
   --handle->unsequenced_request_count;
   if (has_sequence && version) sequences[sequence.index] = sequence.number;
-  // A failed unlock can have released some of its ranges.
-  if (version != Fail(Status::kLockNotGranted)) {
+  // A failed unlock can have released some of its ranges. Without a backup, none is outdated.
+  if (version != Fail(Status::kLockNotGranted) && !handle->backup_nodes.empty()) {
     co_await durable_table_.GetBackups().Synchronize(handle);
     co_await lease_.WaitUntilValid();
   } else {

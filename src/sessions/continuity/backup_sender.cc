@@ -1,5 +1,9 @@
 #include "sessions/continuity/backup_sender.h"
 
+#include <array>
+
+#include <google/protobuf/arena.h>
+
 #include "records/leases/lease_adopter.h"
 
 namespace godwit::sessions {
@@ -9,6 +13,7 @@ using records::LeaseTable;
 
 // Each change of a lock sends all of them.
 constexpr std::size_t kMaxLockCount = 256;
+constexpr std::size_t kArenaBlockSize = 4096;
 
 }  // namespace
 
@@ -19,10 +24,36 @@ void BackupSender::Store(DurableHandle& handle) {
   for (const NodeId node : handle.backup_nodes) AddChange(node, handle.id);
   handle.backup_nodes.push_back(*target);
   LeaseTable::SetBackedUp(*handle.claim, true);
-  HandleSet& backup = *AddChange(*target, handle.id).mutable_backup();
+  // The arena saves an allocation for each part of the message.
+  alignas(std::max_align_t) std::array<char, kArenaBlockSize> block;
+  google::protobuf::Arena arena(block.data(), block.size());
+  HandleSet& backup = *google::protobuf::Arena::CreateMessage<HandleSet>(&arena);
   EncodeLease(*handle.claim, *backup.mutable_lease());
   handle.ExportState(files_, environment_.scheduler.GetTime(), *backup.add_handles());
+  auto& change = AddChange(*target, handle.id);
+  backup.SerializeToString(change.mutable_backup());
+  if (handle.durability.has_replay_action()) change.set_create_id(handle.durability.create_id());
   environment_.counters.Increment("durable.backups");
+}
+
+void BackupSender::EndReplay(DurableHandle& handle) {
+  if (!handle.backup_nodes.empty())
+    AddChange(handle.backup_nodes.back(), handle.id).set_ends_replay(true);
+}
+
+// A request that needs no other node has ended before the callback, and withdraws the backup
+// itself.
+void BackupSender::WithdrawDuringLockRequest(DurableHandlePointer handle) {
+  if (handle->backup_nodes.empty()) return;
+  environment_.scheduler.Post([this, handle = std::move(handle)] {
+    if (handle->unsequenced_request_count > 0 && handle->withdrawal_count == 0)
+      tasks_.Spawn(WithdrawAndStore(handle));
+  });
+}
+
+Task<> BackupSender::WithdrawAndStore(DurableHandlePointer handle) {
+  co_await Withdraw(handle);
+  Store(*handle);
 }
 
 void BackupSender::Relocate(DurableHandle& handle) {

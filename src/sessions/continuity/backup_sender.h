@@ -22,6 +22,11 @@ class BackupSender {
   void Store(DurableHandle& handle);
   // Does the same if the backup is not on the right node.
   void Relocate(DurableHandle& handle);
+  // Updates the backup of a handle whose create can no longer be replayed.
+  void EndReplay(DurableHandle& handle);
+  // For a lock request whose grant would end the backup: withdraws that while the request is in
+  // progress, so that the two share a round trip. A refusal brings it back.
+  void WithdrawDuringLockRequest(DurableHandlePointer handle);
   // Completes when no node has an older copy than the handle's present state.
   Task<> Synchronize(DurableHandlePointer handle);
   // Completes when no node has a copy.
@@ -35,12 +40,14 @@ class BackupSender {
   // The changes of one iteration of the event loop share a message.
   proto::durable::Message::Backups::Change& AddChange(NodeId node, HandleId id);
   Task<> WaitForNodes(std::vector<NodeId> nodes);
+  Task<> WithdrawAndStore(DurableHandlePointer handle);
   void SendBatches();
 
   Environment environment_;
   files::FileService& files_;
   DurablePoll& poll_;
   std::map<NodeId, proto::durable::Message> batches_;
+  TaskScope tasks_;
 };
 
 }  // namespace godwit::sessions

@@ -1,5 +1,6 @@
 #include "sessions/continuity/backup_store.h"
 
+#include "base/check.h"
 #include "records/leases/lease_adopter.h"
 
 namespace godwit::sessions {
@@ -8,8 +9,14 @@ void BackupStore::ApplyChanges(NodeId origin, const proto::durable::Message::Bac
   Backups& backups = backups_[origin];
   for (const auto& change : batch.changes()) {
     const HandleId id{change.id()};
-    if (const auto previous = backups.extract(id)) CountCreate(previous.mapped(), -1);
-    if (change.has_backup()) CountCreate(backups[id] = change.backup(), 1);
+    const auto previous = backups.find(id);
+    if (previous != backups.end()) EndReplay(previous->second);
+    if (!change.backup().empty()) {
+      backups[id] = {change.backup(), change.create_id()};
+      if (!change.create_id().empty()) ++create_counts_[change.create_id()];
+    } else if (previous != backups.end() && !change.ends_replay()) {
+      backups.erase(previous);
+    }
   }
 }
 
@@ -21,9 +28,9 @@ bool BackupStore::HasBackup(const proto::durable::Message::Locate& query) const 
 
 void BackupStore::DiscardBackups(HandleFilter filter) {
   for (auto& [origin, backups] : backups_) {
-    absl::erase_if(backups, [&](const auto& entry) {
-      if (!filter(entry.second.handles(0).durability())) return false;
-      CountCreate(entry.second, -1);
+    boost::unordered::erase_if(backups, [&](auto& entry) {
+      if (!filter(entry.second.Decode().handles(0).durability())) return false;
+      EndReplay(entry.second);
       return true;
     });
   }
@@ -34,8 +41,9 @@ void BackupStore::HandleDeadNodes(std::span<const NodeId> dead_nodes) {
     const auto backups = backups_.extract(node);
     if (!backups) continue;
     std::map<std::string, HandleSet> shared_leases;  // By key.
-    for (auto& [id, backup] : backups.mapped()) {
-      CountCreate(backup, -1);
+    for (auto& [id, stored] : backups.mapped()) {
+      HandleSet backup = stored.Decode();
+      EndReplay(stored);
       if (backup.lease().key().empty()) {
         tasks_.Spawn(RestoreHandles(std::move(backup)));
       } else if (const auto [entry, is_new] =
@@ -50,12 +58,18 @@ void BackupStore::HandleDeadNodes(std::span<const NodeId> dead_nodes) {
   }
 }
 
-void BackupStore::CountCreate(const HandleSet& backup, int amount) {
-  const Durability& durability = backup.handles(0).durability();
-  if (!durability.has_replay_action()) return;
-  int& count = create_counts_[durability.create_id()];
-  count += amount;
-  if (count == 0) create_counts_.erase(durability.create_id());
+HandleSet BackupStore::Backup::Decode() const {
+  HandleSet backup;
+  GODWIT_CHECK(backup.ParseFromString(encoding), "a backup of size={} is malformed",
+               encoding.size());
+  if (create_id.empty()) backup.mutable_handles(0)->mutable_durability()->clear_replay_action();
+  return backup;
+}
+
+void BackupStore::EndReplay(Backup& backup) {
+  if (backup.create_id.empty()) return;
+  const auto count = create_counts_.find(std::exchange(backup.create_id, {}));
+  if (--count->second == 0) create_counts_.erase(count);
 }
 
 Task<> BackupStore::RestoreHandles(HandleSet backup) {

@@ -1,6 +1,10 @@
 #pragma once
 
 #include <map>
+#include <string>
+
+#include <absl/container/flat_hash_map.h>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "sessions/continuity/durable_table.h"
 
@@ -20,9 +24,15 @@ class BackupStore {
   void HandleDeadNodes(std::span<const NodeId> dead_nodes);
 
  private:
-  using Backups = absl::btree_map<HandleId, HandleSet>;
+  struct Backup {
+    HandleSet Decode() const;
 
-  void CountCreate(const HandleSet& backup, int amount);
+    std::string encoding;
+    std::string create_id;  // Empty unless its create can be replayed.
+  };
+  using Backups = boost::unordered_flat_map<HandleId, Backup>;
+
+  void EndReplay(Backup& backup);
   Task<> RestoreHandles(HandleSet backup);
 
   Environment environment_;
@@ -30,7 +40,7 @@ class BackupStore {
   DurableTable& table_;
   // By origin, because a handle that moves has a backup from each of two nodes for a moment.
   std::map<NodeId, Backups> backups_;
-  absl::btree_map<std::string, int> create_counts_;
+  absl::flat_hash_map<std::string, int> create_counts_;  // Never iterated: its hash is seeded.
   TaskScope tasks_;
 };
 

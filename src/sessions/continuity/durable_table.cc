@@ -70,7 +70,7 @@ void DurableTable::EndReplay(DurableHandle& handle) {
   handle.durability.clear_replay_action();
   if (FindCreate(handle.durability.create_id()) == handle.id)
     creates_.erase(handle.durability.create_id());
-  if (!handle.backup_nodes.empty()) backups_.Store(handle);
+  backups_.EndReplay(handle);
 }
 
 DurableHandlePointer DurableTable::AddHandle(HandleId id, Durability durability,

@@ -4,6 +4,7 @@
 #include <string>
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "sessions/continuity/backup_sender.h"
 
@@ -112,7 +113,7 @@ class DurableTable {
   SessionFilter is_session_open_;
   BackupSender backups_;
   absl::btree_map<HandleId, DurableHandlePointer> handles_;
-  absl::btree_map<std::string, HandleId> creates_;
+  absl::flat_hash_map<std::string, HandleId> creates_;  // Never iterated: its hash is seeded.
   absl::btree_map<std::string, Time> reconnection_deadlines_;  // By client.
   TaskScope tasks_;
 };

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "sessions/continuity/durable_service.h"
 #include "sessions/session_manager.h"
 #include "simulation/cluster/clients.h"
 
@@ -50,6 +51,23 @@ class DurableHandleTest : public testing::Test, private sessions::ClientLink {
     file.statuses.push_back(version ? Status::kSuccess : version.error());
   }
 
+  Result<sessions::OpenedFile> OpenDurable(sessions::Session& session, const File& file,
+                                           bool is_replay = false) {
+    const files::OpenOptions options{.access = files::AccessMask::kReadData,
+                                     .share = locking::Access::kAll,
+                                     .disposition = files::Disposition::kOpenIf,
+                                     .lease = &file.lease};
+    return simulation_.RunTask(session.GetDurableOpener().Open(
+        kTreeId, file.path, options, {.create_id = file.path, .is_replay = is_replay}));
+  }
+
+  bool Reconnect(sessions::Session& session, const File& file) {
+    const sessions::ReconnectRequest request{.handle_id = file.handle_id,
+                                             .lease_key = file.lease.key};
+    return simulation_.RunTask(session.GetDurableOpener().Reconnect(kTreeId, file.path, request))
+        .has_value();
+  }
+
   Simulation simulation_;
   Cluster cluster_{simulation_, CreateScenario()};
 
@@ -82,9 +100,11 @@ TEST_F(DurableHandleTest, RestoredHandleCanReplayAnUnlockThatOverlappedABackup) 
     TaskScope tasks;
     for (const Daemon* peer : std::span(daemons).subspan(1))
       simulation_.GetNetwork().HoldLink(peer->GetId(), daemons[0]->GetId());
+    sessions::DurableTable& table =
+        daemons[0]->GetNode().GetSessionManager().GetDurableService().GetTable();
     for (File& file : files) {
       tasks.Spawn(ChangeLock(*session, file, LockElement::kUnlock, 2));
-      session->GetDurableOpener().EndReplay(file.handle_id);  // It updates the backup.
+      table.GetBackups().Store(*table.Find(file.handle_id));
     }
     simulation_.RunFor(50ms);
     daemons[0]->Kill();
@@ -105,6 +125,74 @@ TEST_F(DurableHandleTest, RestoredHandleCanReplayAnUnlockThatOverlappedABackup) 
                 testing::ElementsAre(Status::kSuccess, Status::kSuccess, Status::kRangeNotLocked));
   }
   EXPECT_EQ(restored_count, files.size());
+}
+
+// A lock request withdraws the backup of such a handle before its outcome is known.
+TEST_F(DurableHandleTest, HandleWithoutWriteCachingIsRestoredOnlyIfItHasNoLock) {
+  enum Outcome : std::uint8_t { kGranted, kRefused, kUnlocked, kOutcomeCount };
+  simulation_.RunFor(10s);
+  const std::vector<Daemon*> daemons = cluster_.GetRunningDaemons();
+  const sessions::SessionPointer other = Connect(*daemons[1]);
+  std::array<File, 15> files;  // Each node is the master of some.
+  {
+    const sessions::SessionPointer session = Connect(*daemons[0]);
+    for (int index = 0; File & file : files) {
+      const int outcome = index % kOutcomeCount;
+      file.path = file.lease.key->key[0] = static_cast<char>('a' + index++);
+      file.lease.caching = records::Caching::kRead | records::Caching::kHandle;
+      file.handle_id = OpenDurable(*session, file).value().handle_id;
+      // A lock of the same session breaks no lease.
+      File holder = file;
+      if (outcome == kRefused) {
+        const files::OpenOptions options{.access = files::AccessMask::kReadData,
+                                         .share = locking::Access::kAll,
+                                         .lease = &file.lease};
+        holder.handle_id =
+            simulation_.RunTask(session->GetOpener().Open(kTreeId, file.path, options))
+                .value()
+                .handle_id;
+        simulation_.RunTask(ChangeLock(*session, holder, kLock, 1));
+      }
+      simulation_.RunTask(ChangeLock(*session, file, kLock, 1));
+      EXPECT_EQ(file.statuses.back() == Status::kLockNotGranted, outcome == kRefused);
+      if (outcome != kGranted)
+        simulation_.RunTask(ChangeLock(*session, holder, LockElement::kUnlock, 2));
+      if (outcome == kRefused)
+        EXPECT_EQ(simulation_.RunTask(session->GetCloser().Close(holder.handle_id)),
+                  Status::kSuccess);
+    }
+    simulation_.RunFor(50ms);
+    daemons[0]->Kill();
+  }
+  simulation_.RunFor(15s);
+
+  for (int index = 0; const File& file : files)
+    EXPECT_EQ(Reconnect(*other, file), index++ % kOutcomeCount != kGranted) << file.path;
+}
+
+TEST_F(DurableHandleTest, CreateIsReplayedAfterACrashOnlyIfItsHandleWasNotUsed) {
+  simulation_.RunFor(10s);
+  const std::vector<Daemon*> daemons = cluster_.GetRunningDaemons();
+  File used{.path = "used"};
+  File unused{.path = "unused"};
+  unused.lease.key->key[0] = 1;
+  {
+    const sessions::SessionPointer session = Connect(*daemons[0]);
+    for (File* file : {&used, &unused}) {
+      file->lease.caching = records::Caching::kRead | records::Caching::kHandle;
+      file->handle_id = OpenDurable(*session, *file).value().handle_id;
+    }
+    simulation_.RunFor(50ms);
+    session->GetDurableOpener().EndReplay(used.handle_id);
+    simulation_.RunFor(50ms);
+    daemons[0]->Kill();
+  }
+  simulation_.RunFor(15s);
+
+  const sessions::SessionPointer session = Connect(*daemons[1]);
+  EXPECT_EQ(OpenDurable(*session, unused, /*is_replay=*/true).value().handle_id, unused.handle_id);
+  EXPECT_TRUE(Reconnect(*session, used));
+  EXPECT_NE(OpenDurable(*session, used, /*is_replay=*/true).value().handle_id, used.handle_id);
 }
 
 TEST_F(DurableHandleTest, DrainKeepsTheLockOfAHandleWhoseHandleBreakHasTimedOut) {

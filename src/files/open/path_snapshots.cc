@@ -25,16 +25,16 @@ bool IsWithoutEffect(const Tree& tree, const OpenOptions& options) {
 // Returns true if an open would have succeeded at some moment of this call. The file can have been
 // delete-pending during ResolvePath and removed before ProbeOpen, which then succeeds too, so the
 // name is verified afterwards.
-Task<bool> PathSnapshots::IsUndeleted(const Tree& tree, Location& location, bool is_cached) {
+Task<bool> PathSnapshots::IsUndeleted(const Tree& tree, Location& location) {
   const records::OpenRequest request{.name = location.GetLinkHash(*location.metadata)};
   if (co_await locks_.ProbeOpen(location.GetFileKey(), request) != Status::kSuccess ||
       gate_.IsBlocked(location.path) || gate_.IsFileBlocked(location.GetFileKey())) {
     co_return false;
   }
   if (co_await resolver_.IsUnchanged(location)) {
-    if (!is_cached) co_return true;  // The name can have further spellings.
+    if (IsDirectory(*location.metadata)) co_return true;  // No lookup would use its value.
     const StoredEntry entry{
-        location.is_root ? kOwnEntryName : location.GetName(),
+        location.GetName(),
         {.metadata = *location.metadata,
          .attributes = location.attributes.value(),
          .permissions = std::make_shared<FilePermissions>(location.permissions.value()),
@@ -57,7 +57,6 @@ Task<Result<PathSnapshot>> PathSnapshots::TakeSnapshot(const Tree& tree, std::st
     co_return co_await TakeSnapshot(selected, path, options);
   const auto normalized_path = NormalizePath(path);
   if (!normalized_path || !IsWithoutEffect(tree, options)) co_return Fail(Status::kRetry);
-  const Time start_time = environment_.scheduler.GetTime();
   auto resolved = co_await resolver_.ResolvePath(tree, *normalized_path, {.can_lock_names = true});
   if (!resolved)
     co_return Fail(resolved.error() == Status::kNotSameDevice ? Status::kRetry : resolved.error());
@@ -71,8 +70,7 @@ Task<Result<PathSnapshot>> PathSnapshots::TakeSnapshot(const Tree& tree, std::st
   if (!access) co_return Fail(access.error());
 
   profiler_.CountRequest(&FileActivity::open_count, location.GetFileKey(), location.path);
-  if (!location.is_undeleted &&
-      !co_await IsUndeleted(tree, location, location.read_time < start_time)) {
+  if (!location.is_undeleted && !co_await IsUndeleted(tree, location)) {
     co_return Fail(Status::kRetry);
   }
   environment_.counters.Increment("files.snapshots");

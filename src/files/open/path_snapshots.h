@@ -39,7 +39,7 @@ class PathSnapshots {
                                           const OpenOptions& options);
 
  private:
-  Task<bool> IsUndeleted(const Tree& tree, Location& location, bool is_cached);
+  Task<bool> IsUndeleted(const Tree& tree, Location& location);
 
   Environment environment_;
   Storage& storage_;

@@ -16,6 +16,8 @@ struct ChainState {
   Result<sessions::HandleId> handle_id = Fail(Status::kFileClosed);  // Or the error of a CREATE.
   // Replaces the handle from a CREATE to the CLOSE that ends the frame; see is_attribute_query.
   std::optional<files::PathSnapshot> snapshot;
+  // From a CREATE, for the QUERY_DIRECTORY requests that directly follow it.
+  std::optional<files::FileInfo> opened_info;
 };
 
 // One request, as its handler sees it.

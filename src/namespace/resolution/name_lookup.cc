@@ -111,6 +111,7 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
     result.is_held =
         result.is_held && co_await names_.VerifyEntry(query.directory, query.key, answer.stamp);
     result.is_ambiguous = found->size() > 1;
+    if (result.is_ambiguous) result.stamp = {};  // One of the entries must not be stored alone.
     const auto exact_match = std::ranges::find(*found, name, &StoredEntry::name);
     result.entry = std::move(exact_match != found->end()
                                  ? *exact_match

@@ -137,6 +137,16 @@ TEST_F(CachedEntriesTest, SnapshotSeesADeletionThatIsPending) {
   }
 }
 
+TEST_F(CachedEntriesTest, SnapshotHidesNoEquivalentName) {
+  volume.WriteFile("/share/directory/FILE", "other");
+  RefreshVolume();
+  ASSERT_EQ(first.Stat("directory/absent"), kObjectNameNotFound);  // It scans the directory.
+  EXPECT_EQ(TakeSnapshot(second), kSuccess);
+  simulation.RunFor(100ms);
+  EXPECT_EQ(GetInfo(first, "directory/FILE").size, 5);
+  EXPECT_EQ(GetInfo(first, "directory/file").size, 3);
+}
+
 TEST_F(CachedEntriesTest, OpenForDataSeesDirectChangesAtOnce) {
   volume.WriteFile("/share/directory/file", "longer");
   EXPECT_EQ(

@@ -46,6 +46,7 @@ Task<Status> ExecuteRequest(Exchange& exchange) {
     exchange.connection.ResetAfterProtocolError("expected one NEGOTIATE, as the first request");
     return ReturnStatus(Status::kInvalidParameter);
   }
+  if (command != kQueryDirectory) exchange.chain.opened_info.reset();
   const bool is_ipc = IsIpcTree(exchange.chain);
   switch (command) {
     case kNegotiate:

@@ -97,7 +97,7 @@ class EntryWriter {
 
 // ".." repeats the directory's own metadata, because its parent can be outside the share.
 Task<Status> AppendDotEntries(Exchange& exchange, Enumeration& enumeration, EntryWriter& writer) {
-  std::optional<Result<files::FileInfo>> info;
+  std::optional<Result<files::FileInfo>> info = exchange.chain.opened_info;
   while (enumeration.phase < Phase::kEntries) {
     const bool is_self = enumeration.phase == Phase::kSelf;
     const std::string_view name = is_self ? "." : "..";

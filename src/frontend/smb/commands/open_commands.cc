@@ -201,6 +201,7 @@ Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
   ChainState& chain = exchange.chain;
   chain.handle_id = opened.map([](const sessions::OpenedFile& file) { return file.handle_id; });
   if (!opened) co_return opened.error();
+  chain.opened_info = opened->info;
   const auto* const durable = std::get_if<sessions::DurableRequest>(&extras.durability);
   if (durable != nullptr && durable->is_replay) LimitReplayedGrant(extras.lease, *opened);
   exchange.has_grant = opened->lease.has_value();

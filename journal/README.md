@@ -107,6 +107,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [Runtime costs](runtime-costs.md)
 - [The event loop and the TLS connection](network-runtime.md)
 - [I/O threads](io-threads.md)
+- [Processor time per request](processor-time.md)
 - [TLS records](tls-records.md)
 - [mimalloc in place of our own allocators](allocator.md)
 - [Memory under file churn](memory-under-churn.md)

@@ -1,0 +1,92 @@
+# Processor time per request
+
+## Problem
+
+`office-peak` over SMB costs the nodes 165 us per request on tmpfs, against a target of 80, and 365 us on slow storage. There a
+lock has a p99 of 8 to 17 ms, although it makes no storage call. The guess was messages, wake-ups and polling.
+
+## Method
+
+On a busy machine, alternating runs differ by 20%. Two or three clusters that run *at the same time* on the same cores, with the same
+seed, agree within 1% while those cores keep up. Figures marked *local* are of that kind, with 4 nodes at 8,000 requests/s, and most are single runs. The others
+are from an otherwise idle host with 32 cores; runs with over 3% stolen are omitted.
+
+## Where the time goes
+
+On tmpfs, two thirds are user time, and no function of ours exceeds 1%. Sending takes 12-14%, the allocator 11%, a lookup's storage
+calls 8%, `epoll` 3-5%, the encoding and parsing of peer messages 4%, durable backups about 4% and the path cache 2%.
+
+With 12 nodes, a request caused 2.95 peer messages, replies included:
+
+| Cause | Messages per request |
+|---|--:|
+| Backups of durable handles that nobody awaits | 0.33 |
+| Backups that a lock or unlock awaits | 0.23 |
+| Acquiring and reducing a lease's caching | 0.48 |
+| Probes, mostly of stats | 0.35 |
+| Locks, reservations and releases | 0.38 |
+| Lookups of names and holds | 0.34 |
+| Migrations, delegations, lease breaks, entry locks, stored entries and others | 0.84 |
+
+## What was changed
+
+| Change | Gain by itself |
+|---|---|
+| A lock request of a handle without write caching withdraws its backup at once, since a grant would. Both go to the same master | `lock_shared_file`: 2 round trips to 1. A refused request now costs 2 more messages |
+| A lock change awaits no backup if the handle had none, since none can be outdated | `unlock_shared_file`: 2 round trips to 1, and 4 messages to 3 |
+| A backup stays encoded at its recipient, a handle's first use sends a flag instead of a second copy, and creates are in hash tables | Not measured by itself |
+| The first stat of a name stores that it is not delete-pending; before, only the second did | `stat_known_file`: 3 round trips to 1, and 7 messages to 2. The first stat has one more message |
+| "." and ".." use the attributes that their compound's `CREATE` has read | `list_directory`: 8 calls to 4, 7 round trips to 6, and 15 messages to 12 |
+| The requests' storage threads run under `SCHED_BATCH` | Slow storage without I/O threads: 297 and 303 us instead of 338 and 337, with the same latencies |
+
+## What gained nothing
+
+The firm's load saturates the host, so its nodes rarely sleep, and no saving of wake-ups can show. It took 169 and 164 us.
+
+| Option | Result |
+|---|---|
+| Backups, stored entries and released claims wait up to 4 ms for the next message on a busy link | 168 and 169 us. With 8 nodes, 5.5% fewer `send` calls, and no less time. It would also lengthen the time in which a crash loses a new handle |
+| A loop with dense input starts an iteration at most every 200 or 450 us | 171 and 170 us |
+| Last-in-first-out free lists behind `operator new` | 167 us; local, 223 against 222 |
+| Huge pages for the heap | 165 us; local, 224 against 225 and 226 |
+| jemalloc, tcmalloc | Local, on overloaded cores: 201 and 203, against 200 and 211 |
+| io_uring | Not built again: `epoll` and the entry to system calls are at most 6%; see [I/O threads](io-threads.md#io_uring) |
+
+## The tail on slow storage
+
+Six nodes at 37,500 requests/s, from 22 s after their start, two runs each. *Busy* is the share of the time in which a record thread runs or
+waits for a core.
+
+| Variant | us per request | Lock p99, ms | Record thread busy |
+|---|---|---|---|
+| Defaults | 379, 386 | 36, 14 | 100% |
+| No polling | 375, 370 | 20, 26 | 99% |
+| No I/O threads | 338, 337 | 15, 19 | 99% |
+| The same with `SCHED_BATCH` | 297, 303 | 14, 25 | 96-100% |
+| Record thread at nice -10 | 379, 391 | 6, 13 | 100% |
+| The same without I/O threads | 336, 341 | 31, 49 | 100% |
+
+**The record thread is saturated**, at 140 to 160 us per request even without polling, so a lock's latency is queueing: its median is
+already 2 to 6 ms. A local trace of that thread showed no blocking outside `epoll` and no long callback. The I/O threads cost 45 us and
+relieve it little, and they wait for a core twice as long as they run. The 3,900 storage threads take another 170 us.
+
+A p99 of 3 ms therefore needs less work on the record thread, or more nodes. A higher priority helps only together with I/O threads, needs a
+privilege, and was not adopted on two runs.
+
+## What remains
+
+Both targets are **missed**. [Bare TCP](io-threads.md#processor-time-per-request) costs 24 us per message at a node's rate, so 80 us leaves
+room for about one peer message per request, not three.
+
+- A first stat still probes the file's record and verifies the name. One message would need the directory's master to know every pending
+  deletion, also after a takeover and during a handle's move. That is a protocol change with a model of its own.
+- A listing opens a real handle, because Windows closes it in a later frame. The directory's own times are never cached, since a change of an
+  entry does not claim its directory's entry. Zero calls need that claim.
+- A profile-guided build, with `-ffunction-sections -fno-plt`, took 212 us instead of 228 (local, one run, trained on the same workload). It is not used: it needs
+  a 3 MB profile in the repository or a second build, and the profile ages with each change.
+- The first backup of a handle is still a message of its own, after the lease's grant.
+
+## Wrong guesses
+
+- **That wake-ups explain the difference from a saturated core's 69 us.** At the firm's load the nodes are saturated too. That core had no peers.
+- **That the allocator's samples are cache misses on free blocks.** With free lists, `operator new` still took 4%, and the total did not change.

@@ -18,7 +18,7 @@ void PrintStatusJson(const proto::ClusterStatusResponse& status) {
         {"state", node.state()},
         {"public_addresses", boost::json::array(addresses.begin(), addresses.end())},
         {"smb_address", node.smb_address()}};
-    if (node.max_cluster_version() != 0) entry["max_cluster_version"] = node.max_cluster_version();
+    if (node.max_cluster_version() > status.cluster_version()) entry["has_later_release"] = true;
     if (!node.fencing_error().empty()) entry["fencing_error"] = node.fencing_error();
     if (!node.degradation_cause().empty()) entry["degradation_cause"] = node.degradation_cause();
     if (!node.storage_error().empty()) entry["storage_error"] = node.storage_error();
@@ -30,7 +30,6 @@ void PrintStatusJson(const proto::ClusterStatusResponse& status) {
   }
   PrintJson({{"generation", status.generation()},
              {"recovery_master", status.recovery_master()},
-             {"cluster_version", status.cluster_version()},
              {"nodes", std::move(nodes)}});
 }
 

@@ -14,11 +14,11 @@ def install_program(experiment, node, program):
     experiment.cluster.wait_until_all_active()
 
 
-def check_versions(experiment, cluster_version, max_versions):
+def check_upgraded_nodes(experiment, expected_ids):
     status = experiment.cluster.get_status(experiment.nodes[0])
-    actual = status["cluster_version"], [node["max_cluster_version"] for node in status["nodes"]]
-    if actual != (cluster_version, max_versions):
-        raise ScenarioFailure(f"versions={actual}; expected {cluster_version, max_versions}")
+    actual_ids = [node["id"] for node in status["nodes"] if node.get("has_later_release")]
+    if actual_ids != expected_ids:
+        raise ScenarioFailure(f"nodes {actual_ids} have a later release; expected {expected_ids}")
 
 
 def count_new_messages(experiment, node):
@@ -35,7 +35,7 @@ def upgrade_nodes(experiment):
     first, second, third = experiment.nodes
     for node in first, second:
         install_program(experiment, node, NEW_PROGRAM)
-    check_versions(experiment, 4, [5, 5, 4])
+    check_upgraded_nodes(experiment, [0, 1])
     refusal = finalize_upgrade(experiment, first, check=False)
     if "node 2 has max_cluster_version=4" not in refusal.stderr:
         raise ScenarioFailure(f"finalize-upgrade did not name the old node: {refusal}")
@@ -45,15 +45,15 @@ def upgrade_nodes(experiment):
 
     install_program(experiment, third, NEW_PROGRAM)
     install_program(experiment, second, OLD_PROGRAM)
-    check_versions(experiment, 4, [5, 4, 5])
+    check_upgraded_nodes(experiment, [0, 2])
     install_program(experiment, second, NEW_PROGRAM)
     if any(count_new_messages(experiment, node) for node in experiment.nodes):
         raise ScenarioFailure("a node has used the next version before the finalization")
 
     with experiment.record_fault("finalization", is_move=True):
         finalize_upgrade(experiment, third)
-    check_versions(experiment, 5, [5, 5, 5])
     for node in experiment.nodes:
         wait_until(lambda: count_new_messages(experiment, node), "a message of the next version")
+    check_upgraded_nodes(experiment, [])
     experiment.kill_nodes(second)
     experiment.wait_until_settled()

@@ -136,6 +136,7 @@ Task<> UsedDirectories::AcquireLock(records::RecordKey directory, Use& use) {
     use.lock = std::move(grants.value().front().lock);
     use.is_blocked = false;
   }
+  environment_.counters.Increment("files.use_locks");
   grant_.NotifyAll();
 }
 

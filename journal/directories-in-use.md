@@ -49,7 +49,8 @@ four rounds to all members. That had grown a mechanism for each way in which a p
 ## Costs
 
 No row of `budget_test` changed: a directory that is in use needs no message, and the lock of a new one shares the message of the lookup, which has the same master.
-Its release is one more message after 5 to 10 s, and so is each ancestor's lock and release. The code is about as long as before.
+Its release is one more message after 5 to 10 s, and so is each ancestor's lock and release. With a tenth of the headline's `office-peak` on 6 nodes, one node took 199 use locks
+in 20 s, for about 12,500 requests and 35,410 messages. The code is no shorter than before.
 
 - A silent node delays the rename of a directory that it has used in the last 5 to 10 s until its death, and no longer only until its lease ends. The two differ only if its fence is late.
 - A directory's rename still takes one round to all present nodes, for its announcement.

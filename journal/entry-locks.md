@@ -35,6 +35,12 @@ the witness, as a lookup there always has.
 | The log is the dead node's last report: a master reads it, drops that node's locks, and marks the entries of unfinished intents as *in doubt* | Modelled, and correct for changes under a lock. But a deletion that is acknowledged before the last close has an intent and no lock, and its share mode ends at the death. So after each death every grant would have to wait for the log anyway, and an open would have to check again after its file's grant, where no directory's master is involved. The marks also need rules for takeovers and releases |
 | **The holder checks** (chosen) | Every node reads the logs in any case, and a grant arrives only with its master's view. So the holder knows of each death that has freed its lock. It waits for its own read, and releases a grant whose entry it has marked. The master has no mark and reads nothing, and the model has two rules less. `RecoveryGate` stays as that table of marks |
 
+## Opens
+
+The plan gave every open a shared lock, so that it would never verify its lookup and retry. The lock exists, and a repeated attempt takes it. A first attempt does not.
+It must compare its name on the storage anyway, to notice a direct change, and that also notices a rename. A lock would add a release to every open, and let a silent node's open delay
+a rename of that name until its death. This was decided on paper; the gain would be the code that follows a rename during an open.
+
 ## The rules
 
 Each has a mutation in `tests/model/entry_locks.pml`.

@@ -284,6 +284,20 @@ def test_directory_rename_through_another_mount_follows_a_recovery(
     assert len(session.listdir("data", "archive" if status == "SUCCESS" else "project")) == 1
 
 
+def test_listing_through_another_mount_follows_a_recovery(
+        start_slow_cluster, connect, exit_stack, tmp_path):
+    cluster, storage = start_slow_cluster(1)
+    bind_directory(exit_stack, cluster.share_directory, tmp_path / "alias")
+    cluster.run_cli("share", "add", "alias", tmp_path / "alias", "--write=admin")
+    session = connect(cluster)
+    write_file(session, "draft", b"draft")
+    assert session.listdir("alias") == ["draft"]
+    storage.add_rule("rename", path="data/*", error=errno.EINVAL)
+    with storage.add_rule("unlink", path="data/draft", error=errno.EBUSY):
+        assert get_status(session.rename, "data", "draft", "report") == "UNEXPECTED_IO_ERROR"
+        assert session.listdir("alias") == ["draft"]
+
+
 def test_slow_storage_does_not_postpone_the_undo_of_a_rename(start_slow_cluster, connect):
     cluster, storage = start_slow_cluster(1)
     session = connect(cluster)

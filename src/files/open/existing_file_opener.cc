@@ -175,7 +175,7 @@ class ExistingFileOpener::Open {
   // A refusal is no answer if its cause may be a handle that no client holds, or if the file has
   // lost the name.
   Task<Status> VerifyRefusal(records::OpenRequest request, Status refusal) {
-    if (refusal == Status::kObjectNameCollision && owner_.gate_.IsBlocked(location_.path))
+    if (refusal == Status::kObjectNameCollision && owner_.gate_.IsBlocked(location_.GetNameKey()))
       co_return attempt_.attempts.HandleRecordStatus(Status::kRetry);
     AttemptSequence& attempts = attempt_.attempts;
     const records::RecordKey key = location_.GetFileKey();
@@ -197,8 +197,8 @@ class ExistingFileOpener::Open {
   }
 
   bool IsRecoveryPending() const {
-    return owner_.gate_.IsBlocked(location_.path) ||
-           owner_.gate_.IsFileBlocked(location_.GetFileKey());
+    return owner_.gate_.IsBlocked(location_.GetNameKey()) ||
+           owner_.gate_.IsBlocked(location_.GetFileKey());
   }
 
   // The grant can have followed the loss of the link's deletion, or its renamer's death. It is kept
@@ -207,10 +207,10 @@ class ExistingFileOpener::Open {
     RecoveryGate& gate = owner_.gate_;
     Status status = co_await gate.WaitForGlobalBlocks();
     if (status != Status::kSuccess || !IsRecoveryPending()) co_return status;
-    status = (co_await AwaitInterruptibly(gate.WaitForPath(location_.path)))
+    status = (co_await AwaitInterruptibly(gate.WaitForKey(location_.GetNameKey())))
                  .value_or(Status::kWithdrawn);
     if (status == Status::kSuccess)
-      status = (co_await AwaitInterruptibly(gate.WaitForFile(GetFileKey(handle))))
+      status = (co_await AwaitInterruptibly(gate.WaitForKey(GetFileKey(handle))))
                    .value_or(Status::kWithdrawn);
     co_return IsDeletePending(handle) ? Status::kDeletePending : status;
   }

@@ -157,7 +157,7 @@ class FileCreator::Creation {
                              .WithInterruption(can_reject ? &rejection : withdrawal);
       // A dead node's deletion of that number would be restored for the new entry.
       if (grant) std::ignore = co_await services_.retries.gate.WaitForGlobalBlocks();
-      const bool has_intent = grant && services_.retries.gate.IsFileBlocked(location_.GetFileKey());
+      const bool has_intent = grant && services_.retries.gate.IsBlocked(location_.GetFileKey());
       const bool is_used = grant ? grant->may_have_other_open : grant.error() != Status::kRetry;
       const bool is_withdrawn = !grant && grant.error() == Status::kWithdrawn;
       if (!is_withdrawn && !has_intent && (!can_reject || !is_used)) co_return grant;

@@ -153,7 +153,7 @@ Task<Result<OpenResult>> FileOpener::RunAttempt(OpenAttempt& attempt, const std:
     pin = co_await PinParent(attempt);
   if (!pin) co_return Fail(pin.error());
   // The lookup has not waited if it held the entry's lock.
-  if (gate_.IsBlocked(attempt.location.path)) co_return Fail(Status::kRetry);
+  if (gate_.IsBlocked(attempt.location.GetNameKey())) co_return Fail(Status::kRetry);
   if (attempt.location.metadata) {
     const Status recovery_status = attempt.attempts.CheckRecovery({attempt.location.GetFileKey()});
     if (recovery_status != Status::kSuccess) co_return Fail(recovery_status);

@@ -28,7 +28,7 @@ bool IsWithoutEffect(const Tree& tree, const OpenOptions& options) {
 Task<bool> PathSnapshots::IsUndeleted(const Tree& tree, Location& location) {
   const records::OpenRequest request{.name = location.GetLinkHash(*location.metadata)};
   if (co_await locks_.ProbeOpen(location.GetFileKey(), request) != Status::kSuccess ||
-      gate_.IsBlocked(location.path) || gate_.IsFileBlocked(location.GetFileKey())) {
+      gate_.IsBlocked(location.GetNameKey()) || gate_.IsBlocked(location.GetFileKey())) {
     co_return false;
   }
   if (co_await resolver_.IsUnchanged(location)) {

@@ -4,7 +4,7 @@
 
 #include "namespace/intents/intent_replayer.h"
 #include "namespace/intents/recovery_gate.h"
-#include "namespace/transactions/directory_rename_locks.h"
+#include "namespace/transactions/link_names.h"
 #include "volumes/member_poll.h"
 
 namespace godwit::files {
@@ -96,7 +96,7 @@ Task<> NameRecovery::RequestPass(const intent_log::Intent* rename) {
 // interrupted renames, lost writes and delayed deletions.
 Task<> NameRecovery::JoinCluster() {
   const RecoveryGate::Step step;
-  const records::ScopedLock block = services_.gate.BlockAllPaths(step);
+  const records::ScopedLock block = services_.gate.BlockAll(step);
   proto::FilesMessage request;
   request.set_join(true);
   std::ignore = co_await services_.poll.AskMembers([&request](NodeId) { return request; },
@@ -112,7 +112,7 @@ void NameRecovery::StartPass() {
 // A later pass takes over whatever an earlier one has failed to do.
 Task<> NameRecovery::ReplayIntents(std::uint64_t pass_id) {
   RecoveryGate::Step step;
-  const records::ScopedLock block = services_.gate.BlockAllPaths(step);
+  const records::ScopedLock block = services_.gate.BlockAll(step);
   for (const Backoff backoff(services_.environment.scheduler);;) {
     const Time start_time = services_.environment.scheduler.GetTime();
     const SystemResult<> read = co_await services_.intent_log.ReadOrphans();
@@ -151,21 +151,26 @@ Task<> NameRecovery::ReplayIntent(std::uint64_t pass_id, UnfinishedIntent intent
   RecoveryGate& gate = services_.gate;
   RecoveryGate::Step step;
   std::vector<records::ScopedLock> blocks;
-  if (content.has_rename()) {
-    blocks.push_back(gate.BlockPath(step, content.file().opened_path()));
-    blocks.push_back(gate.BlockPath(step, content.rename().target_path()));
-  } else {
-    blocks.push_back(gate.BlockAncestors(step, content.file().opened_path()));
-  }
-  for (const auto* ancestors :
-       {&content.file().ancestors(), &content.rename().target_ancestors()}) {
-    for (const std::uint64_t inode : *ancestors)
-      blocks.push_back(gate.BlockFile(step, MakeUseKey(content.file_system_id(), inode)));
-  }
-  // Another mount has other paths, and a save through it must not precede the removal of a name.
-  if (!content.rename().is_replacing()) blocks.push_back(gate.BlockFile(step, GetFileKey(content)));
-  if (const std::uint64_t inode = content.rename().replaced_inode(); inode != 0)
-    blocks.push_back(gate.BlockFile(step, records::MakeFileKey(content.file_system_id(), inode)));
+  const std::uint32_t file_system_id = content.file_system_id();
+  const auto block_name = [&](const std::string& path, std::uint64_t parent_inode,
+                              const auto& ancestors) {
+    blocks.push_back(
+        gate.BlockTrees(step, file_system_id, path, {ancestors.begin(), ancestors.end()}));
+    if (!content.has_rename()) return;
+    const Location entry =
+        MakeEntryAddress(file_system_id, {.path = path, .parent_inode = parent_inode});
+    blocks.push_back(gate.BlockKey(step, entry.GetNameKey()));
+    blocks.push_back(gate.BlockKey(step, RecoveryGate::GetListingKey(entry.parent)));
+  };
+  const proto::Intent::Rename& rename = content.rename();
+  block_name(content.file().opened_path(), rename.source_parent_inode(),
+             content.file().ancestors());
+  if (content.has_rename())
+    block_name(rename.target_path(), rename.target_parent_inode(), rename.target_ancestors());
+  // A save through another link must not precede the removal of a name.
+  if (!rename.is_replacing()) blocks.push_back(gate.BlockKey(step, GetFileKey(content)));
+  if (const std::uint64_t inode = rename.replaced_inode(); inode != 0)
+    blocks.push_back(gate.BlockKey(step, records::MakeFileKey(file_system_id, inode)));
 
   IntentReplayer& replayer = services_.replayer;
   bool has_failed = false;

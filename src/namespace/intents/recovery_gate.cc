@@ -1,6 +1,6 @@
 #include "namespace/intents/recovery_gate.h"
 
-#include "file_store/names.h"
+#include <algorithm>
 
 namespace godwit::files {
 
@@ -13,21 +13,17 @@ records::ScopedLock RecoveryGate::AddBlock(Blocks& blocks, Blocks::value_type bl
       });
 }
 
-records::ScopedLock RecoveryGate::BlockAllPaths(const Step& step) {
+records::ScopedLock RecoveryGate::BlockAll(const Step& step) {
   return AddBlock(global_steps_, &step);
 }
 
-records::ScopedLock RecoveryGate::BlockPath(const Step& step, std::string_view path) {
-  return AddBlock(paths_, {FoldName(path), {&step, std::string(path)}});
+records::ScopedLock RecoveryGate::BlockKey(const Step& step, records::RecordKey key) {
+  return AddBlock(keys_, {key, &step});
 }
 
-records::ScopedLock RecoveryGate::BlockAncestors(const Step& step, std::string_view path) {
-  return AddBlock(paths_,
-                  {FoldName(path), {&step, std::string(path), /*concerns_only_ancestors=*/true}});
-}
-
-records::ScopedLock RecoveryGate::BlockFile(const Step& step, records::RecordKey file) {
-  return AddBlock(files_, {file, &step});
+records::ScopedLock RecoveryGate::BlockTrees(const Step& step, std::uint32_t file_system_id,
+                                             std::string path, Ancestors ancestors) {
+  return AddBlock(trees_, {&step, file_system_id, std::move(path), std::move(ancestors)});
 }
 
 void RecoveryGate::RefuseWaiters(Step& step, Time time) {
@@ -39,36 +35,29 @@ Task<Status> RecoveryGate::WaitForGlobalBlocks() {
   return WaitForSteps([this] { return global_steps_.empty() ? nullptr : global_steps_.front(); });
 }
 
-Task<Status> RecoveryGate::WaitForPath(std::string path, Scope scope) {
-  return WaitForSteps([this, path = std::move(path), scope] { return FindStep(path, scope); });
+Task<Status> RecoveryGate::WaitForKey(records::RecordKey key) {
+  return WaitForSteps([this, key] { return FindStep(key); });
 }
 
-Task<Status> RecoveryGate::WaitForFile(records::RecordKey file) {
-  return WaitForSteps([this, file] { return FindStep(file); });
+Task<Status> RecoveryGate::WaitForTree(records::RecordKey directory, std::string path) {
+  return WaitForSteps([=, this] { return FindStep(directory, path); });
 }
 
-const RecoveryGate::Step* RecoveryGate::FindStep(std::string_view path, Scope scope) const {
+const RecoveryGate::Step* RecoveryGate::FindStep(records::RecordKey key) const {
   if (!global_steps_.empty()) return global_steps_.front();
-  if (paths_.empty()) return nullptr;
-  const std::string folded_path = FoldName(path);
-  for (auto entry = paths_.lower_bound(folded_path);
-       entry != paths_.end() && entry->first.starts_with(folded_path); ++entry) {
-    const auto& [blocked_path, block] = *entry;
-    if (scope == Scope::kEntry && blocked_path != folded_path) break;
-    const bool is_in_scope =
-        scope == Scope::kSubtree
-            ? IsAtOrBelow(blocked_path, folded_path)
-            : !block.concerns_only_ancestors &&
-                  (scope == Scope::kEntry || GetParentPath(blocked_path) == folded_path);
-    if (is_in_scope) return block.step;
-  }
-  return nullptr;
+  const auto block = keys_.find(key);
+  return block == keys_.end() ? nullptr : block->second;
 }
 
-const RecoveryGate::Step* RecoveryGate::FindStep(records::RecordKey file) const {
+const RecoveryGate::Step* RecoveryGate::FindStep(records::RecordKey directory,
+                                                 std::string_view path) const {
   if (!global_steps_.empty()) return global_steps_.front();
-  const auto block = files_.find(file);
-  return block == files_.end() ? nullptr : block->second;
+  const auto block = std::ranges::find_if(trees_, [&](const TreeBlock& tree) {
+    return IsAtOrBelow(tree.path, path) ||
+           (tree.file_system_id == directory.file_system_id &&
+            std::ranges::count(tree.ancestors, directory.inode) != 0);
+  });
+  return block == trees_.end() ? nullptr : block->step;
 }
 
 Task<Status> RecoveryGate::WaitForSteps(Function<const Step*()> find_step) {

@@ -4,75 +4,70 @@
 #include <map>
 #include <optional>
 #include <string>
-#include <string_view>
-
-#include <absl/functional/function_ref.h>
 
 #include "base/task.h"
 #include "effects/wait_queue.h"
+#include "file_store/location.h"
 #include "records/lock_service.h"
 
 namespace godwit::files {
 
-// Delays this node's requests for the paths and files whose interrupted changes NameRecovery has
-// not yet completed. All paths are absolute, and compared without case.
+// Marks what is *in doubt* on this node, because NameRecovery has not yet completed an interrupted
+// change of it: entries, files and listings, by keys that are equal in all mounts. A request checks
+// its mark after a grant, and waits without its entry locks.
 class RecoveryGate {
  public:
-  // The blocked paths that concern a request for a path.
-  enum class Scope : std::uint8_t {
-    kEntry,     // That path.
-    kChildren,  // Those in that directory.
-    kSubtree,   // That path, and those below it, also of BlockAncestors.
-  };
-
   // The step of NameRecovery that some blocks wait for. It outlives them.
   struct Step {
     std::optional<Time> refusal_time;
   };
 
+  // No entry has this name.
+  static records::RecordKey GetListingKey(const Directory& directory) {
+    return directory.GetNameKey("/entries");
+  }
+
   explicit RecoveryGate(Scheduler& scheduler) : scheduler_(scheduler), progress_(scheduler) {}
 
-  records::ScopedLock BlockAllPaths(const Step& step);
-  records::ScopedLock BlockPath(const Step& step, std::string_view path);
-  // Concerns only Scope::kSubtree.
-  records::ScopedLock BlockAncestors(const Step& step, std::string_view path);
-  records::ScopedLock BlockFile(const Step& step, records::RecordKey file);
+  records::ScopedLock BlockAll(const Step& step);
+  records::ScopedLock BlockKey(const Step& step, records::RecordKey key);
+  // Marks the trees that contain the absolute `path`. Its `ancestors` cover other mounts, but can
+  // be incomplete.
+  records::ScopedLock BlockTrees(const Step& step, std::uint32_t file_system_id, std::string path,
+                                 Ancestors ancestors);
 
   // Fails the waits for `step` that began before `time`, when a failed attempt of it did.
   void RefuseWaiters(Step& step, Time time);
 
-  bool IsBlocked(std::string_view path, Scope scope = Scope::kEntry) const {
-    return FindStep(path, scope) != nullptr;
-  }
-  bool IsFileBlocked(records::RecordKey file) const { return FindStep(file) != nullptr; }
-  void VisitPaths(absl::FunctionRef<void(std::string_view path)> visitor) const {
-    for (const auto& [folded_path, block] : paths_) visitor(block.path);
+  bool IsBlocked(records::RecordKey key) const { return FindStep(key) != nullptr; }
+  bool IsTreeBlocked(records::RecordKey directory, std::string_view path) const {
+    return FindStep(directory, path) != nullptr;
   }
 
-  // These fail with kUnexpectedIoError. The first waits until only single paths are blocked.
+  // These fail with kUnexpectedIoError. The first waits only for BlockAll.
   Task<Status> WaitForGlobalBlocks();
-  // Requires: the caller holds no name lock.
-  Task<Status> WaitForPath(std::string path, Scope scope = Scope::kEntry);
-  Task<Status> WaitForFile(records::RecordKey file);
+  Task<Status> WaitForKey(records::RecordKey key);
+  Task<Status> WaitForTree(records::RecordKey directory, std::string path);
 
  private:
-  struct PathBlock {
+  struct TreeBlock {
     const Step* step = nullptr;
+    std::uint32_t file_system_id = 0;
     std::string path;
-    bool concerns_only_ancestors = false;
+    Ancestors ancestors;
   };
 
   template <typename Blocks>
   records::ScopedLock AddBlock(Blocks& blocks, Blocks::value_type block);
   // Both return one of the blocking steps, or null.
-  const Step* FindStep(std::string_view path, Scope scope) const;
-  const Step* FindStep(records::RecordKey file) const;
+  const Step* FindStep(records::RecordKey key) const;
+  const Step* FindStep(records::RecordKey directory, std::string_view path) const;
   Task<Status> WaitForSteps(Function<const Step*()> find_step);
 
   Scheduler& scheduler_;
   std::list<const Step*> global_steps_;
-  std::multimap<std::string, PathBlock> paths_;  // By the folded path.
-  std::multimap<records::RecordKey, const Step*> files_;
+  std::multimap<records::RecordKey, const Step*> keys_;
+  std::list<TreeBlock> trees_;
   WaitQueue progress_;
 };
 

@@ -46,7 +46,7 @@ Task<Result<ListPage>> DirectoryLister::ReadPage(const Tree& tree, const Directo
 
 Task<Result<ListPage>> DirectoryLister::PageReader::ReadPage() {
   Status status = (co_await AwaitInterruptibly(
-                       owner_.gate_.WaitForPath(directory_.path, RecoveryGate::Scope::kChildren)))
+                       owner_.gate_.WaitForKey(RecoveryGate::GetListingKey(directory_))))
                       .value_or(Status::kWithdrawn);
   if (status != Status::kSuccess) co_return Fail(status);
   if (options_.max_entry_count == 0 || options_.cursor.size() > kMaxPathSize) {

@@ -98,17 +98,17 @@ void EntryLock::SetOutcome(names::Spellings spellings, const std::optional<Entry
 // that view too, so it has read that node's log or is reading it.
 Task<Result<std::vector<EntryLock>>> EntryLocks::LockEntries(const Tree& tree,
                                                              std::vector<EntryRequest> requests) {
-  const auto get_path = [](const EntryRequest& request) {
-    return JoinPath(request.directory.path, request.name);
+  const auto get_key = [](const EntryRequest& request) {
+    return request.directory.GetNameKey(request.name);
   };
   while (true) {
     auto locks = co_await AcquireLocks(requests, tree.options.max_cache_age);
     const auto in_doubt = std::ranges::find_if(requests, [&](const EntryRequest& request) {
-      return HasEntry(request) && gate_.IsBlocked(get_path(request));
+      return HasEntry(request) && gate_.IsBlocked(get_key(request));
     });
     if (!locks || in_doubt == requests.end()) co_return locks;
     locks->clear();
-    const Status status = (co_await AwaitInterruptibly(gate_.WaitForPath(get_path(*in_doubt))))
+    const Status status = (co_await AwaitInterruptibly(gate_.WaitForKey(get_key(*in_doubt))))
                               .value_or(Status::kWithdrawn);
     if (status != Status::kSuccess) co_return Fail(status);
   }

@@ -268,11 +268,11 @@ class PathResolver::Walk {
            .lock = options_.lock});
     }
     if (!found) co_return found.error();
-    if (const std::string path = JoinPath(directory_.path, name);
-        options_.can_lock_names && resolver_.gate_.IsBlocked(path)) {
+    if (const records::RecordKey key = directory_.GetNameKey(name);
+        options_.can_lock_names && resolver_.gate_.IsBlocked(key)) {
       name_lock = EntryLock();
       found = {};
-      if (const Status status = (co_await AwaitInterruptibly(resolver_.gate_.WaitForPath(path)))
+      if (const Status status = (co_await AwaitInterruptibly(resolver_.gate_.WaitForKey(key)))
                                     .value_or(Status::kWithdrawn);
           status != Status::kSuccess)
         co_return status;

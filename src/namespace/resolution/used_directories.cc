@@ -149,7 +149,7 @@ PathUse UsedDirectories::FindUse(const Key& key, const Use& use) {
   if (std::ranges::any_of(roots_, has_key)) return PathUse::kOpen;
   PathUse result = handles_.FindUseBelow(path, directory.inode);
   // A deletion that this node restores has no handle.
-  if (!use.lock.IsHeld() || gate_.IsBlocked(path, RecoveryGate::Scope::kSubtree))
+  if (!use.lock.IsHeld() || gate_.IsTreeBlocked(directory, path))
     result = std::max(result, PathUse::kClosing);
   for (auto pin = pins_.lower_bound(JoinPath(path, ""));
        pin != pins_.end() && IsBelow(pin->first, path); ++pin) {

@@ -41,7 +41,7 @@ Task<bool> AttemptSequence::WaitForNextAttempt() {
   } else if (const auto key = std::exchange(abandoned_file_, std::nullopt)) {
     waited = co_await AwaitInterruptibly(WaitForAbandonedHandles(conditions_, *key));
   } else if (const auto file = std::exchange(recovered_file_, std::nullopt)) {
-    waited = (co_await AwaitInterruptibly(conditions_.gate.WaitForFile(*file)))
+    waited = (co_await AwaitInterruptibly(conditions_.gate.WaitForKey(*file)))
                  .map([this](Status status) { recovery_status_ = status; });
   } else {
     co_await SleepFor(conditions_.environment.scheduler,
@@ -82,7 +82,7 @@ Status AttemptSequence::RetryAfterPendingCloses(records::RecordKey key) {
 
 Status AttemptSequence::CheckRecovery(std::initializer_list<records::RecordKey> files) {
   for (const records::RecordKey file : files) {
-    if (!conditions_.gate.IsFileBlocked(file)) continue;
+    if (!conditions_.gate.IsBlocked(file)) continue;
     if (recovery_status_ != Status::kSuccess) return recovery_status_;
     recovered_file_ = file;
     return HandleRecordStatus(Status::kRetry);

@@ -28,10 +28,6 @@ names::LockRequest MakeLockRequest() { return {.key = kUseLock}; }
 
 }  // namespace
 
-records::RecordKey MakeUseKey(std::uint32_t file_system_id, std::uint64_t inode) {
-  return records::MakeNameKey(file_system_id, inode, locking::NameHash{HashName(kUseLock)});
-}
-
 // A recall follows the lease breaks below the directory, so it is cancelled like a wait for one.
 Task<Status> DirectoryRenameLocks::WaitUntilUnused(const Tree& tree, const Directory& directory,
                                                    SessionId session, int& recall_count) {
@@ -52,17 +48,12 @@ Task<Status> DirectoryRenameLocks::WaitUntilUnused(const Tree& tree, const Direc
 
 Task<Status> DirectoryRenameLocks::RecallUntilUnused(const Directory& directory,
                                                      int& recall_count) {
-  RecoveryGate& gate = services_.gate;
   const records::RecordKey key = directory.GetKey();
   for (;; ++recall_count) {
     // The replay of an intent finds its entries by their paths.
-    while (HasReplayBelow(directory)) {
-      const auto status = co_await AwaitInterruptibly(
-          gate.IsBlocked(directory.path, RecoveryGate::Scope::kSubtree)
-              ? gate.WaitForPath(directory.path, RecoveryGate::Scope::kSubtree)
-              : gate.WaitForFile(MakeUseKey(key.file_system_id, key.inode)));
-      if (status != Status::kSuccess) co_return status ? Status::kAccessDenied : status.error();
-    }
+    const auto status =
+        co_await AwaitInterruptibly(services_.gate.WaitForTree(key, directory.path));
+    if (status != Status::kSuccess) co_return status ? Status::kAccessDenied : status.error();
     auto attempt = co_await services_.names.TryLock(directory.GetId(), MakeLockRequest());
     if (!attempt) co_return attempt.error();
     if (attempt->lock.IsHeld()) co_return Status::kSuccess;
@@ -79,7 +70,8 @@ Task<Status> DirectoryRenameLocks::RecallUntilUnused(const Directory& directory,
 Task<Result<names::Lock>> DirectoryRenameLocks::TryLockDirectory(const Directory& directory) {
   auto attempt = co_await services_.names.TryLock(directory.GetId(), MakeLockRequest());
   if (!attempt) co_return Fail(attempt.error());
-  if (!attempt->lock.IsHeld() || HasReplayBelow(directory)) co_return Fail(Status::kRetry);
+  if (!attempt->lock.IsHeld() || services_.gate.IsTreeBlocked(directory.GetKey(), directory.path))
+    co_return Fail(Status::kRetry);
   co_await services_.names.AnnounceLock(attempt->lock);
   services_.environment.counters.Increment("files.directory_rename_locks");
   co_return std::move(attempt->lock);
@@ -100,13 +92,6 @@ Task<bool> DirectoryRenameLocks::HasOtherVolumeBelow(const Tree& tree, const Dir
     if (ancestors && std::ssize(*ancestors) <= depth) co_return true;
   }
   co_return false;
-}
-
-// An intent of release 0.3.0 has only paths.
-bool DirectoryRenameLocks::HasReplayBelow(const Directory& directory) const {
-  return services_.gate.IsBlocked(directory.path, RecoveryGate::Scope::kSubtree) ||
-         services_.gate.IsFileBlocked(
-             MakeUseKey(directory.file_system_id, directory.metadata.inode));
 }
 
 Task<bool> DirectoryRenameLocks::RecallLocks(records::RecordKey directory,

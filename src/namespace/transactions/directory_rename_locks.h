@@ -39,7 +39,6 @@ class DirectoryRenameLocks {
  private:
   Task<Status> RecallUntilUnused(const Directory& directory, int& recall_count);
   Task<bool> HasOtherVolumeBelow(const Tree& tree, const Directory& directory);
-  bool HasReplayBelow(const Directory& directory) const;
   // Returns true if one of `nodes` has a handle or a share below `directory`.
   Task<bool> RecallLocks(records::RecordKey directory, std::vector<NodeId> nodes, Duration delay);
   Task<> AnswerRecall(Member sender, proto::FilesMessage request);
@@ -47,8 +46,5 @@ class DirectoryRenameLocks {
   Services services_;
   TaskScope tasks_;
 };
-
-// The key under which the RecoveryGate delays a directory's rename.
-records::RecordKey MakeUseKey(std::uint32_t file_system_id, std::uint64_t inode);
 
 }  // namespace godwit::files

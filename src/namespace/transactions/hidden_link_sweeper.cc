@@ -23,8 +23,8 @@ Task<> HiddenLinkSweeper::SweepShare(TreePointer tree) {
   if (!links) co_return report_failure(links.error());
 
   for (const Location& link : *links) {
-    std::ignore =
-        co_await services_.gate.WaitForPath(tree->root->path, RecoveryGate::Scope::kSubtree);
+    std::ignore = co_await services_.gate.WaitForTree(
+        records::MakeFileKey(tree->options.file_system_id, tree->root->inode), tree->root->path);
     if (const auto stream_key = FindStreamKey(link)) {
       if (co_await services_.locks.ProbeOpen(*stream_key, {}) != Status::kSuccess) continue;
     }
@@ -36,7 +36,7 @@ Task<> HiddenLinkSweeper::SweepShare(TreePointer tree) {
     Handle& handle = services_.handles.AddHandle(*tree, link, *grant->claim);
     // The replay of an intent can need the link, also that of another mount.
     if (services_.locks.FindLinkState(*grant->claim) == nullptr &&
-        !services_.gate.IsFileBlocked(link.GetFileKey())) {
+        !services_.gate.IsBlocked(link.GetFileKey())) {
       services_.environment.counters.Increment("files.orphaned_links");
       const auto removed =
           co_await services_.storage.Run(GetJobKey(handle), [&](FileSystem& file_system) {

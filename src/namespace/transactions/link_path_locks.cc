@@ -6,11 +6,7 @@ namespace godwit::files {
 
 Task<> LinkPathLocks::LockPaths(records::RecordKey key, locking::LinkState link) {
   // This node can get the duty to unlink, at a path that the deleter had through another mount.
-  if (link.names.empty() && link.is_delete_pending) {
-    const proto::RemovalTarget target = DecodeRemovalTarget(link);
-    link.names.push_back({.path = target.opened_path(),
-                          .ancestors = {target.ancestors().begin(), target.ancestors().end()}});
-  }
+  if (link.names.empty() && link.is_delete_pending) link.names = {GetRemovedName(link)};
   for (const locking::LinkName& name : link.names)
     co_await used_directories_.LockParents(key.file_system_id, name);
 }

@@ -8,6 +8,7 @@
 #include "files/handles/link_locator.h"
 #include "files/streams/stream_closer.h"
 #include "namespace/resolution/used_directories.h"
+#include "namespace/transactions/link_names.h"
 #include "namespace/transactions/removed_entries.h"
 #include "namespace/transactions/stream_deleter.h"
 #include "volumes/share_roots.h"
@@ -30,10 +31,6 @@ void SetRemovedFile(Handle& handle, TreePointer tree, std::uint64_t inode,
   handle.tree = std::move(tree);
   handle.identity = {inode, WallTime(Duration(target.birth_time()))};
   handle.is_directory = target.is_directory();
-}
-
-std::string GetRemovedPath(const locking::LinkState& link) {
-  return link.names.empty() ? DecodeRemovalTarget(link).opened_path() : link.names.front().path;
 }
 
 }  // namespace
@@ -210,7 +207,9 @@ Task<Status> LinkRemover::RemoveNames(const Handle& handle, const locking::LinkS
   if (link.names.empty()) paths = {target.opened_path()};
   if (paths.empty()) co_return Status::kSuccess;
   // The replay of an interrupted replacement can give the file its name back.
-  if (co_await services_.retries.gate.WaitForPath(paths.front()) != Status::kSuccess)
+  const Location removed =
+      MakeEntryAddress(GetFileKey(handle).file_system_id, GetRemovedName(link));
+  if (co_await services_.retries.gate.WaitForKey(removed.GetNameKey()) != Status::kSuccess)
     co_return Status::kRetry;
   const records::ScopedLock retention =
       services_.removed_entries.RetainEntries(GetFileKey(deleted));
@@ -222,7 +221,7 @@ Task<Status> LinkRemover::RemoveNames(const Handle& handle, const locking::LinkS
 }
 
 records::ScopedLock LinkRemover::PinOrphanedLink(const locking::LinkState& link) {
-  return services_.retries.used_directories.PinPath(GetRemovedPath(link));
+  return services_.retries.used_directories.PinPath(GetRemovedName(link).path);
 }
 
 Task<Status> LinkRemover::TryRemoveOrphanedLink(records::RecordKey key,
@@ -242,7 +241,7 @@ Task<Status> LinkRemover::TryRemoveOrphanedLink(records::RecordKey key,
     co_return status;
   }
   locking::LinkState named_link = link;
-  if (link.names.empty()) named_link.names = {{link.original_name, target.opened_path()}};
+  if (link.names.empty()) named_link.names = {GetRemovedName(link)};
   const Status status = co_await RemoveNames(handle, named_link);
   if (status != Status::kRetry)
     services_.environment.counters.Increment("files.orphaned_deletions");
@@ -253,7 +252,7 @@ Task<Status> LinkRemover::RemoveOrphanedLink(records::RecordKey key,
                                              const locking::LinkState& link) {
   Status status = co_await TryRemoveOrphanedLink(key, link);
   if (status != Status::kRetry) co_return status;
-  const std::string path = GetRemovedPath(link);
+  const std::string path = GetRemovedName(link).path;
   services_.environment.logger.error("cannot remove the deleted path={:?} yet; retrying", path);
   const records::ScopedLock use = services_.retries.used_directories.PinPath(path, PathUse::kOpen);
   while (status == Status::kRetry) {

@@ -35,6 +35,14 @@ proto::RemovalTarget DecodeRemovalTarget(const locking::LinkState& link) {
   return target;
 }
 
+locking::LinkName GetRemovedName(const locking::LinkState& link) {
+  if (!link.names.empty()) return link.names.front();
+  const proto::RemovalTarget target = DecodeRemovalTarget(link);
+  const locking::Ancestors ancestors(target.ancestors().begin(), target.ancestors().end());
+  return {link.original_name, target.opened_path(), ancestors.empty() ? 0 : ancestors.back(),
+          ancestors};
+}
+
 locking::LinkUpdate MakeDeletion(const proto::RemovalTarget& target) {
   return {.is_delete_pending = true, .removal_target = target.SerializeAsString()};
 }

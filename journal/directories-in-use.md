@@ -32,6 +32,8 @@ four rounds to all members. That had grown a mechanism for each way in which a p
 4. The destination of a move gets the locks before it adopts a handle, while the source still has them.
 5. A rename waits for the replays below its directory. An intent has the ancestors too.
 
+The simulator fails 12 of 150 seeds if a release ignores handles.
+
 ## What was not obvious
 
 - **The exclusive request must not queue.** A queued one delays new users while it waits, and the old users can wait for a silent node or for a client's

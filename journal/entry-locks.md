@@ -72,6 +72,7 @@ With the marks at the master, two failures from an idle start did not complete i
 
 ## Wrong guesses
 
+- The marks were first kept by path. A listing through a second mount then showed both names of an interrupted rename. They now have the keys of their entries.
 - A master's own request was first kept while its confirmation was repeated after a change of the bucket map. But a master that is cut off can evict all who
   suspected it, and then confirms itself. Its grant said "absent" of a name that they had created. The request is now repeated too.
 - The witness of the file records seemed to be a plain replacement for the directories' own pings. But it acknowledges without a lease, so a change in a moved bucket

@@ -155,8 +155,10 @@ class LinkRenamer::Attempt {
     status = CheckTarget();
     if (status == Status::kSuccess) status = co_await transaction.CheckTargetDirectory(attempts_);
     if (status == Status::kSuccess)
+      status = co_await services_.transactions.resolver.OpenDirectory(tree_, source_.parent);
+    if (status == Status::kSuccess)
       status = attempts_.HandleRecordStatus(
-          co_await services_.stream_deleter.CheckNoStreamIsDeleted(handle_));
+          co_await services_.stream_deleter.CheckNoStreamIsDeleted(handle_, source_));
     if (status == Status::kSuccess) {
       status = attempts_.CheckRecovery(
           {GetFileKey(handle_), (target_.metadata ? target_ : source_).GetFileKey()});

@@ -1,9 +1,9 @@
 #include "namespace/transactions/stream_deleter.h"
 
 #include "file_store/descriptor_budget.h"
+#include "file_store/entry_jobs.h"
 #include "file_store/hidden_links.h"
 #include "file_store/stream_format.h"
-#include "files/attributes/attribute_jobs.h"
 #include "files/handles/handle_table.h"
 #include "files/handles/link_locator.h"
 #include "files/streams/stream_data.h"
@@ -140,14 +140,19 @@ Task<> StreamDeleter::RemoveStreamLink(records::RecordKey stream_key, proto::Rem
       [&](FileSystem& file_system) { return RemoveHiddenLink(file_system, path, file); });
 }
 
-Task<Status> StreamDeleter::CheckNoStreamIsDeleted(Handle& handle) {
+Task<Status> StreamDeleter::CheckNoStreamIsDeleted(const Handle& handle, const Location& entry) {
   if (handle.is_special_file) co_return Status::kSuccess;
-  const auto names =
-      co_await services_.attribute_jobs.RunAttributeJob(handle, [](const ExtendedAttributes& file) {
-        const std::vector<std::string_view> keys = GetStreamNames(file);
-        return SystemResult<std::vector<std::string>>(tl::in_place, keys.begin(), keys.end());
+  // The entry's lock keeps the name on the file, so this needs no descriptor.
+  const auto names = co_await services_.storage.Run(
+      GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
+        return ExtendedAttributes::List(file_system, *entry.parent.descriptor, entry.GetName(),
+                                        *entry.metadata)
+            .map([](const ExtendedAttributes& file) {
+              const std::vector<std::string_view> keys = GetStreamNames(file);
+              return std::vector<std::string>(keys.begin(), keys.end());
+            });
       });
-  if (!names) co_return names.error();
+  if (!names) co_return ToRetryOrStatus(Fail(names.error()));
   for (const std::string& name : *names) {
     const Status status = co_await services_.locks.ProbeOpen(GetStreamKey(handle, name), {});
     // After kAccessDenied, the Linux client would delete the rename's target.

@@ -41,8 +41,9 @@ class StreamDeleter {
   Task<> RemoveStreamLink(records::RecordKey stream_key, proto::RemovalTarget target);
 
   // Refuses a rename or link with kSharingViolation, since a stream's deletion may know one path.
-  // Fails with kRetry as ProbeOpen does. Requires: the caller holds the lock of that name.
-  Task<Status> CheckNoStreamIsDeleted(Handle& handle);
+  // Fails with kRetry as ProbeOpen does. Requires: the caller holds the lock of `entry`,
+  // which is the handle's, and has opened its parent.
+  Task<Status> CheckNoStreamIsDeleted(const Handle& handle, const Location& entry);
 
  private:
   Task<records::ScopedLock> LockStreamDeletions(const Handle& handle);

@@ -166,11 +166,16 @@ void ThreadPoolStorage::DispatchCalls(FileSystem& file_system, std::size_t call_
 
 bool ThreadPoolStorage::WaitForWork(std::unique_lock<std::mutex>& lock,
                                     const std::shared_ptr<IdleThread>& self) {
+  const auto is_needed = [&] { return self->is_woken || is_stopping_; };
   while (GetQueuedCount() == 0 && !is_stopping_) {
     idle_threads_.push_back(self);
-    self->wakeup.wait_for(lock, kIdleTimeout, [&] { return self->is_woken || is_stopping_; });
+    const auto deadline = std::chrono::steady_clock::now() + kIdleTimeout;
+    // A timed wait arms a kernel timer, so only the thread that has been idle longest makes one.
+    self->wakeup.wait(lock, [&] { return is_needed() || idle_threads_.front() == self; });
+    self->wakeup.wait_until(lock, deadline, is_needed);
     if (!std::exchange(self->is_woken, false)) {
       std::erase(idle_threads_, self);
+      if (!idle_threads_.empty()) idle_threads_.front()->wakeup.notify_one();
       return false;
     }
     --waking_count_;

@@ -170,7 +170,9 @@ def test_get_appends_to_redirected_descriptor(cluster, remote_directory, tmp_pat
 
 def test_failed_open_of_put_leaves_no_temporary_file(start_slow_cluster):
     cluster, storage = start_slow_cluster(1)
-    with storage.add_rule("getattr", path="data/.godwit-*", error=errno.EIO, max_count=1):
+    # The creation takes effect, and the node cannot find that out.
+    with (storage.add_rule("create", path="data/.godwit-*", error=errno.EIO, after_effect=True),
+          storage.add_rule("getattr", path="data/.godwit-*", error=errno.EIO, max_count=1)):
         assert cluster.run_cli("put", "-", "data/file", input="new", check=False).returncode == 1
     assert not list(cluster.share_directory.glob(".godwit-*"))
 

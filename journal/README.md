@@ -56,6 +56,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [Writes that the storage loses, and reports once](lost-writes.md)
 - [Blocked storage calls](blocked-storage-calls.md)
 - [The storage thread pool](storage-thread-pool.md)
+- [The storage calls of changes](storage-calls-of-changes.md)
 - [Tying a share to its volume](share-volumes.md)
 - [Stored formats](stored-formats.md)
 - [One version for the whole cluster](cluster-version.md)

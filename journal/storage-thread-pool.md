@@ -57,3 +57,16 @@ none of those was changed.
 
 The pool costs 30-38% more processor time, which 24 nodes on 32 cores do not have. It gives locks a shorter tail
 where cores are spare.
+
+## Where the storage threads' time goes
+
+`perf` of SMB `office-peak` on slow storage, at 3,000 requests/s on three cores of a busy host; one run, so only the proportions count:
+
+| Part | Share of the storage threads' time | Decision |
+|---|--:|---|
+| Sending FUSE requests, and waiting for them | 34% | Only fewer calls reduce it |
+| Waiting for the next job | 24% | A quarter of that armed and cancelled the timer of the idle timeout. Now only the thread that has been idle longest makes a timed wait. The gain was not measured afterwards |
+| Resolving `/proc/self/fd/N`, for the attributes of an `O_PATH` descriptor | About 7% | Stays: the calls that take a descriptor reject such a one |
+
+The call limiter stays on every FUSE server except `ceph-fuse`. Nothing that the kernel exposes shows a server's thread count, and an unknown server must get the safe
+default. By the job counts of that load, 1.4 of a node's 5 permits are in use at the full rate, so about 1.5% of the calls on open files wait for one; that is an estimate.

@@ -37,10 +37,10 @@ using locking::Access;
 // expires.
 constexpr Duration kMaxClockDifference = 30s;
 
-// A change of the name verifies the path itself.
-constexpr AccessMask kModifyingAccess =
-    AccessMask::kWriteData | AccessMask::kAppendData | AccessMask::kWriteExtendedAttributes |
-    AccessMask::kWriteAttributes | AccessMask::kWritePermissions | AccessMask::kWriteOwner;
+constexpr AccessMask kModifyingAccess = AccessMask::kWriteData | AccessMask::kAppendData |
+                                        AccessMask::kWriteExtendedAttributes |
+                                        AccessMask::kWriteAttributes | AccessMask::kDelete |
+                                        AccessMask::kWritePermissions | AccessMask::kWriteOwner;
 
 }  // namespace
 

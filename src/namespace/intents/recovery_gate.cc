@@ -40,7 +40,8 @@ Task<Status> RecoveryGate::WaitForKey(records::RecordKey key) {
 }
 
 Task<Status> RecoveryGate::WaitForTree(records::RecordKey directory, std::string path) {
-  return WaitForSteps([=, this] { return FindStep(directory, path); });
+  return WaitForSteps(
+      [this, directory, path = std::move(path)] { return FindStep(directory, path); });
 }
 
 const RecoveryGate::Step* RecoveryGate::FindStep(records::RecordKey key) const {

@@ -1,5 +1,7 @@
 // Which reads on network storage the node's cache answers, and that it answers none wrongly.
 
+#include "files/handles/handle.h"
+#include "records/leases/lease_table.h"
 #include "unit/files/file_cluster.h"
 
 namespace godwit::files {
@@ -40,6 +42,19 @@ class DataCacheTest : public testing::Test, public FileCluster {
     return content;
   }
 
+  // The handle shares everything, and its client may cache reads.
+  OpenFile OpenWithLease(std::string_view access) {
+    records::LeaseTable& leases = reader.service.GetLockService().GetLeases();
+    leases.SetHandlers({.send_break = [](auto, const auto&) {}});
+    const records::LeaseRequest request{.key = records::LeaseKey(),
+                                        .caching = records::Caching::kRead};
+    OpenOptions options = MakeOptions(access);
+    options.lease = &request;
+    OpenFile file = reader.Open("file", options);
+    EXPECT_EQ(leases.Grant({file.handle.claim}, request).value().caching, records::Caching::kRead);
+    return file;
+  }
+
   static void WriteOnce(Client& client, std::string_view path, std::string_view content) {
     OpenFile file = client.Open(path, "w");
     EXPECT_EQ(file.Write(content), kSuccess);
@@ -59,6 +74,28 @@ TEST_F(DataCacheTest, WithoutALeaseOnlyAReaderThatDeniesWritingIsServed) {
     for (int index = 0; index < 3; ++index) EXPECT_EQ(file.Read(), "old");
     EXPECT_EQ(read_count, expected_count) << access << "/" << share;
     ASSERT_EQ(file.Close(), kSuccess);
+  }
+}
+
+TEST_F(DataCacheTest, ReadLeaseIsServedUntilAnotherNodeWrites) {
+  OpenFile file = OpenWithLease("r");
+  for (int index = 0; index < 3; ++index) EXPECT_EQ(file.Read(), "old");
+  EXPECT_EQ(read_count, 1);
+  WriteOnce(writer, "file", "new");
+  simulation.RunFor(6s);  // The writer's delegation ends.
+  // The lease gets its caching back, without a read in between.
+  std::ignore = OpenWithLease("r");
+  for (int index = 0; index < 3; ++index) EXPECT_EQ(file.Read(), "new");
+  EXPECT_EQ(read_count, 2);
+}
+
+TEST_F(DataCacheTest, WriteUnderTheSameLeaseIsSeenAlthoughItBreaksNothing) {
+  OpenFile file = OpenWithLease("r");
+  OpenFile written = OpenWithLease("rw");
+  EXPECT_EQ(file.Read(), "old");
+  for (const std::string_view content : {"one", "longer"}) {
+    ASSERT_EQ(written.Write(content), kSuccess);
+    EXPECT_EQ(file.Read(), content);
   }
 }
 

@@ -51,6 +51,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 ## File data and storage
 
 - [File data on close-to-open storage](close-to-open-storage.md)
+- [Validation in groups, shared descriptors and the data cache](validation-and-data-cache.md)
 - [The order of overlapping writes](write-order.md)
 - [A request's commit point](commit-points.md)
 - [Writes that the storage loses, and reports once](lost-writes.md)

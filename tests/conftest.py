@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 from ceph_storage import MAX_REQUEST_AGE, CephCluster, CephStorage
-from local_cluster import BUILD_DIRECTORY, LocalCluster
+from local_cluster import BUILD_DIRECTORY, LocalCluster, run_cluster
 from mounted_cluster import MountedCluster
 from slow_storage import SlowStorage
 
@@ -42,17 +42,6 @@ def pytest_runtest_makereport(item, call):
     if deadlock := ceph.find_deadlock():
         report.outcome = "skipped"
         report.longrepr = (str(item.path), item.location[1], deadlock)
-
-
-@contextlib.contextmanager
-def run_cluster(directory, cluster_class=LocalCluster, *arguments, **options):
-    local_cluster = cluster_class(directory, *arguments, **options)
-    try:
-        local_cluster.start()
-        yield local_cluster
-    finally:
-        local_cluster.print_logs()
-        local_cluster.stop()
 
 
 @pytest.fixture(scope="session")

@@ -1,5 +1,6 @@
 """Runs the built programs and controls clusters of real node processes."""
 
+import contextlib
 import json
 import os
 import resource
@@ -140,3 +141,14 @@ class LocalCluster:
 
     def _run_cluster_command(self, *arguments, **options):
         run_program("godwit", "cluster", *arguments, "--dir", self.directory, **options)
+
+
+@contextlib.contextmanager
+def run_cluster(directory, cluster_class=LocalCluster, *arguments, **options):
+    local_cluster = cluster_class(directory, *arguments, **options)
+    try:
+        local_cluster.start()
+        yield local_cluster
+    finally:
+        local_cluster.print_logs()
+        local_cluster.stop()

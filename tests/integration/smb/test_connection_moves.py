@@ -11,8 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from conftest import run_cluster
-from local_cluster import wait_until
+from local_cluster import run_cluster, wait_until
 from namespace_cluster import NamespaceCluster
 from smb.leasing_client import BATCH_OPLOCK, LeasingClient
 from smb.raw_client import (EMPTY_BODY, EXCLUSIVE, UNLOCK, Command, SigningClient, Status,

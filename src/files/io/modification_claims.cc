@@ -155,7 +155,14 @@ void ModificationClaims::ReleaseIdleClaims() {
       return idle_timer_.Start(std::max(remaining_time, kMinPeriod),
                                [this] { ReleaseIdleClaims(); });
     }
-    ReleaseClaims(*idle_states_.front().handle);
+    State& state = idle_states_.front();
+    if (state.handle->is_closing) {
+      // Its sync can still fail and change the size, so only the close may store a value.
+      state.unlink();
+      MarkIdle(state);
+    } else {
+      ReleaseClaims(*state.handle);
+    }
   }
 }
 

@@ -45,7 +45,7 @@ The simulator fails 12 of 150 seeds if a release ignores handles.
   path, and a handle counts only if its ancestors have that number. Replacing the entry of a path instead let a slow request discard a lock that a handle needed.
 - **Two nodes that fail together may hold anything, and a path has many directories.** At first a use lock in such a bucket waited for their deaths, like any other lock.
   That seemed to cost only first opens. But with two of five nodes silent, no session could move and no share could be connected, which six tests with real processes showed, and no unit test
-  or seed. A rename now announces its lock to all present nodes before its call, so every bound has it, and the shared locks ignore what else such nodes may hold.
+  or seed. A rename now announces its lock to all present nodes before its call, so every bound has it, and the shared locks ignore what else such nodes may hold. No model has the announcement; two unit tests do.
 - **The join had other users.** Interrupted renames, lost writes and delayed deletions all relied on the barrier of a joining node. That wait is now in `NameRecovery`.
 
 ## Costs

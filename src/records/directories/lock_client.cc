@@ -71,8 +71,11 @@ Task<> LockClient::AnnounceLock(const Lock& lock) {
   const std::set<NodeId>& informed_nodes = state.informed_nodes.emplace();
   for (const NodeId node : buckets_.GetMasters())
     AddAnnouncement(lock.id_, state, outbox_.GetMessage(node));
-  while (!std::ranges::includes(informed_nodes, buckets_.GetMasters()))
-    co_await acknowledgement_.Wait();
+  // Two members that are absent without their knowledge could later serve a takeover together.
+  const auto is_covered = [&](Member member) {
+    return informed_nodes.contains(member.id) || bounds_.IsComplete(member.id);
+  };
+  while (!std::ranges::all_of(buckets_.GetMembers(), is_covered)) co_await acknowledgement_.Wait();
 }
 
 void LockClient::HandleAcknowledgement(NodeId sender, std::uint64_t id) {

@@ -50,9 +50,11 @@ class LockClient {
   using GrantedLocks = std::vector<std::pair<Lock, Answer>>;
 
   LockClient(Environment environment, const records::BucketMap& buckets,
-             records::Registrations& registrations, Outbox& outbox)
+             const records::BoundTable& bounds, records::Registrations& registrations,
+             Outbox& outbox)
       : environment_(environment),
         buckets_(buckets),
+        bounds_(bounds),
         registrations_(registrations),
         outbox_(outbox),
         acknowledgement_(environment.scheduler) {}
@@ -62,14 +64,16 @@ class LockClient {
   Task<Result<GrantedLocks>> AcquireLocks(const DirectoryId& directory, std::uint64_t first_id,
                                           std::span<const LockRequest> requests, Duration max_age);
 
-  // Completes when every present node knows the exclusive `lock`. It is then in this node's bounds
-  // even if its master fails at the same time, and those are incomplete.
+  // Completes when every member knows the exclusive `lock`, or is absent with complete bounds. It
+  // is then in this node's bounds even if its master fails at the same time, and those are
+  // incomplete.
   Task<> AnnounceLock(const Lock& lock);
   void HandleAcknowledgement(NodeId sender, std::uint64_t id);
 
   // Ignores one for a request that has ended.
   void HandleReply(const wire::Reply& reply);
   void HandleBucketChange(Outbox::Report& report);
+  void HandleTakeoverProgress() { acknowledgement_.NotifyAll(); }
 
  private:
   friend class Lock;
@@ -104,6 +108,7 @@ class LockClient {
 
   Environment environment_;
   const records::BucketMap& buckets_;
+  const records::BoundTable& bounds_;
   records::Registrations& registrations_;
   Outbox& outbox_;
   std::map<std::uint64_t, LockState> locks_;

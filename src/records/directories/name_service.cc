@@ -56,7 +56,7 @@ NameService::NameService(Environment environment, Storage& storage, records::Rec
       outbox_(environment.scheduler, buckets_, lease, std::move(sender)),
       master_(environment, storage, records, recovery, outbox_, options.max_cache_byte_count,
               match_pattern),
-      locks_(environment, buckets_, registrations_, outbox_),
+      locks_(environment, buckets_, records.GetBounds(), registrations_, outbox_),
       bucket_change_(environment.scheduler) {
   recovery.SetListener(*this);
 }

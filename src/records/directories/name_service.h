@@ -144,7 +144,10 @@ class NameService final : recovery::TakeoverListener {
   };
 
   void HandleBucketChange(std::span<const NodeId> dead_nodes) override;
-  void HandleTakeoverProgress() override { master_.ResumeRequests(); }
+  void HandleTakeoverProgress() override {
+    master_.ResumeRequests();
+    locks_.HandleTakeoverProgress();
+  }
 
   // `set_body` completes the request. It is called again after each move of the bucket.
   Task<Answer> SendRequest(const DirectoryId& directory, std::string_view key,

@@ -252,6 +252,20 @@ TEST_F(LockTest, KnowsAnAnnouncedLockWhoseHolderAndMasterFailTogether) {
   EXPECT_TRUE(try_lock(2, "held", kShared).lock.IsHeld());
 }
 
+TEST_F(LockTest, AnnouncementAwaitsAbsentMembersThatHaveNoCompleteBounds) {
+  const Grant holder = LockEntry(1, "a");
+  IsolateNode(2);
+  IsolateNode(3);
+  for (const int suspect : {2, 3})
+    nodes[0].recovery.HandleSuspicion({nodes[suspect].process.GetMember()});
+  Future announcement(nodes[1].names.AnnounceLock(holder.lock));
+  simulation.RunFor(1s);
+  EXPECT_FALSE(announcement.IsReady());
+  EvictNode(2);
+  EvictNode(3);
+  EXPECT_TRUE(announcement.IsReady());
+}
+
 TEST_F(LockTest, GrantsNothingWhileTwoFailedNodesHaveNoBounds) {
   IsolateNode(0);
   IsolateNode(1);

@@ -230,7 +230,10 @@ wire::OperationResult LocationMaster::ExecuteOperation(const RecordKey& key, Rec
   // A lease is optional, so its request gets nothing instead of waiting for the bound's node.
   wire::Operation reduced = operation;
   reduced.mutable_acquire_caching()->clear_caching();
-  return data_master_.ExecuteOperation(key, record, reduced);
+  wire::OperationResult result = data_master_.ExecuteOperation(key, record, reduced);
+  // The bound's node can have byte-range locks that the record does not show.
+  if (!operation.acquire_caching().live_open_ids().empty()) result.set_may_have_read_break(true);
+  return result;
 }
 
 void LocationMaster::ResumeSuspendedOperations(const RecordKey& key) {

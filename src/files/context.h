@@ -221,7 +221,7 @@ struct Context {
                                   volumes, locator,  lost_writes,   descriptors, modifications,
                                   moves,   reporter, handle_closer, opener};
   HandleTransfer transfer{locks,       handles,       used_directories, descriptors,
-                          lost_writes, modifications, tunnels};
+                          lost_writes, modifications, tunnels,          syncer};
   HiddenLinkSweeper sweeper{{environment, storage, locks, gate, handles, handle_closer}};
   IntentReplayer replayer{
       {environment, storage, locks, entry_locks, intent_log, reporter, remover}};

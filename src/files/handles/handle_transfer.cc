@@ -6,6 +6,7 @@
 #include "file_store/entry_jobs.h"
 #include "files/descriptors/descriptor_cache.h"
 #include "files/handles/handle_table.h"
+#include "files/io/handle_syncer.h"
 #include "files/io/lost_writes.h"
 #include "files/io/modification_claims.h"
 #include "namespace/resolution/used_directories.h"
@@ -19,7 +20,14 @@ bool HandleTransfer::PrepareExport(Handle& handle) {
   if (handle.call_count == 0 && handle.cached_descriptor && handle.cached_descriptor->IsDirty()) {
     descriptors_.StartEviction(handle);
   }
-  return handle.call_count == 0 && !(handle.stream && handle.stream->IsDirty());
+  if (handle.call_count == 0 && handle.stream && handle.stream->IsDirty() &&
+      handle.sync_status == Status::kSuccess) {
+    // A failure becomes the handle's `sync_status`.
+    locks_.GetBackgroundTasks().Spawn([](Task<Status> sync) -> Task<> {
+      std::ignore = co_await std::move(sync);
+    }(syncer_.SyncStream(handle)));
+  }
+  return handle.call_count == 0;
 }
 
 const TreeOptions& HandleTransfer::GetTreeOptions(const Handle& handle) {

@@ -7,6 +7,7 @@
 namespace godwit::files {
 
 class DescriptorCache;
+class HandleSyncer;
 class HandleTable;
 class LostWrites;
 class ModificationClaims;
@@ -17,14 +18,16 @@ class HandleTransfer {
  public:
   HandleTransfer(records::LockService& locks, HandleTable& handles,
                  UsedDirectories& used_directories, DescriptorCache& descriptors,
-                 LostWrites& lost_writes, ModificationClaims& modifications, TunnelCache& tunnels)
+                 LostWrites& lost_writes, ModificationClaims& modifications, TunnelCache& tunnels,
+                 HandleSyncer& syncer)
       : locks_(locks),
         handles_(handles),
         used_directories_(used_directories),
         descriptors_(descriptors),
         lost_writes_(lost_writes),
         modifications_(modifications),
-        tunnels_(tunnels) {}
+        tunnels_(tunnels),
+        syncer_(syncer) {}
   explicit HandleTransfer(FileService& service) : HandleTransfer(service.GetHandleTransfer()) {}
 
   // Returns true if the handle has no call in progress and no unsynced write, which only this node
@@ -64,6 +67,7 @@ class HandleTransfer {
   LostWrites& lost_writes_;
   ModificationClaims& modifications_;
   TunnelCache& tunnels_;
+  HandleSyncer& syncer_;
 };
 
 }  // namespace godwit::files

@@ -115,7 +115,7 @@ def queue_lock(client, file_id):
     return response.async_id
 
 
-@pytest.mark.parametrize("name", [""])
+@pytest.mark.parametrize("name", ["", ":stream"])
 def test_handle_keeps_its_data_share_mode_and_lock(moving, client, other, path, name):
     file_id = client.open_file(path + name, share="r")
     assert client.write_data(file_id, 0, b"before") == Status.SUCCESS

@@ -54,3 +54,11 @@ acknowledgement would cost a second or more.
 - Leaving repair mode clears `SO_REUSEADDR`, so the socket would keep later listeners from binding its port.
 - An address's listeners were closed before the address was removed. In between, the host would reset moved
   connections.
+- A written named stream was never synced for a move, so its connection fell back to a disconnection.
+
+## Failures in a move
+
+`test_connection_move_faults.py` kills a node at each of nine steps. The client continues only if the destination
+dies before the yield. After the other seven kills, even a durable handle is lost: its backup is withdrawn, and the
+destination's is not stored yet. 10 of 6,000 move seeds reported that loss when the destination died before the
+client's reset. The checker now counts failures from the start of the move.

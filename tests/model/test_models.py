@@ -11,6 +11,10 @@ MUTATIONS = {
         "YIELDED_HANDLE_COMMITTED", "COMMIT_IGNORES_BREAK", "COMMIT_BEFORE_ENTRY",
         "ENTRY_IGNORES_WRITE", "COMMIT_BEFORE_WITHDRAWAL", "FAILED_ADOPTION_IGNORED",
         "SERVED_BEFORE_RELEASE", "RELEASE_BEFORE_ADOPTION", "SOURCE_CONTINUES"],
+    "live_lease": [
+        "NO_DESTINATION_ENTRY", "CONTENTION_IGNORED", "BREAK_DOES_NOT_AWAIT_ARRIVAL",
+        "FINAL_STATE_OMITTED", "STARTED_WITHOUT_FINAL_STATE", "SOURCE_RESUMES_AFTER_EXPORT",
+        "ALWAYS_CONTENDED"],
     "restoration": [
         "NO_COMMIT", "COMMIT_BEFORE_ENTRY", "COMMIT_IGNORES_BREAK", "ENTRY_IGNORES_WRITE",
         "BREAK_BEFORE_WITHDRAWAL", "COMMIT_BEFORE_WITHDRAWAL", "NO_WATCH"],
@@ -113,6 +117,7 @@ def run_verifier(directory, model, definitions):
 
 @pytest.mark.parametrize("model, definitions", [
     ("adoption", []),
+    ("live_lease", []),
     ("restoration", []),
     ("records", ["LOCK_COUNT=3"]),
     ("records", ["LOCK_COUNT=2", "REBUILD_COUNT=1"]),

@@ -1,0 +1,57 @@
+"""A node dies in each step of a move of SMB connections."""
+
+import os
+import shutil
+import signal
+
+import pytest
+
+import local_cluster
+from fault.runner.injector import create_control
+from local_cluster import get_program_path, wait_until
+from smb.raw_client import Status
+from smb.test_connection_moves import MovingAddress, find_holder
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="TCP_REPAIR needs CAP_NET_ADMIN")
+
+SOURCE_STEPS = ["connections_frozen", "committed", "yielded", "connections_exported"]
+DESTINATION_STEPS = ["prepared", "imported", "adopted", "connections_restored", "address_arrivals"]
+
+
+@pytest.fixture
+def control(tmp_path_factory, monkeypatch):
+    """Makes `godwit cluster start` run instrumented daemons, and returns their common control."""
+    if not get_program_path("godwitd-instrumented").exists():
+        pytest.skip("the target `fault_tools` is not built")
+    directory = tmp_path_factory.mktemp("build")
+    (directory / "bin").mkdir()
+    shutil.copy(get_program_path("godwit"), directory / "bin")
+    (directory / "bin" / "godwitd").symlink_to(get_program_path("godwitd-instrumented"))
+    monkeypatch.setattr(local_cluster, "BUILD_DIRECTORY", directory)
+    monkeypatch.setenv("GODWIT_FAULT_CONTROL", str(directory / "control"))
+    return create_control(directory / "control")
+
+
+@pytest.mark.parametrize("step", SOURCE_STEPS + DESTINATION_STEPS)
+def test_client_continues_or_is_reset(control, start_cluster, connect_leasing, step):
+    cluster = start_cluster()
+    address, client = MovingAddress(cluster).address, connect_leasing(cluster, 1)
+    file_id = client.open_file("file", share="")
+    assert client.lock_range(file_id) == Status.SUCCESS
+    control.signal_at_event(signal.SIGKILL, f"handover.{step}")
+    # A native session on node 1 would pass through the same steps first.
+    cluster.run_cli("--node", 2, "node", "drain", 1, check=False)
+    wait_until(lambda: control.event_signal == 0)
+    wait_until(lambda: len(cluster.get_active_node_ids()) == (2 if step in SOURCE_STEPS else 1))
+    survivor = min(cluster.get_active_node_ids())
+    wait_until(lambda: find_holder(cluster, address) in cluster.get_active_node_ids())
+    if step in ("prepared", "imported"):
+        assert client.write_data(file_id, 0, b"x") == Status.SUCCESS
+        assert client.close_file(file_id) == Status.SUCCESS
+    other = connect_leasing(cluster, survivor)
+    # No node has kept a copy of the handle.
+    wait_until(lambda: other.try_open("file") == Status.SUCCESS)
+    assert other.lock_range(other.open_file("file")) == Status.SUCCESS
+    if step not in ("prepared", "imported"):
+        with pytest.raises(ConnectionError):
+            client.write_data(file_id, 0, b"x")

@@ -62,3 +62,9 @@ acknowledgement would cost a second or more.
 dies before the yield. After the other seven kills, even a durable handle is lost: its backup is withdrawn, and the
 destination's is not stored yet. 10 of 6,000 move seeds reported that loss when the destination died before the
 client's reset. The checker now counts failures from the start of the move.
+
+## Measurement
+
+One address with 1,250 connections and 10,000 leased handles moved 17 times without an error or a lease break. The
+longest write took 1.44 s, which misses the goal of 1 s. The host had a load average of about 70 on 32 cores, and the
+cause was not profiled.

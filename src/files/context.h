@@ -187,7 +187,7 @@ struct Context {
   NameTransaction::Services transactions{environment.scheduler, storage,  locks,
                                          entry_locks,           resolver, locator,
                                          directory_descriptors, reporter};
-  StreamDeleter stream_deleter{{storage, locks, entry_locks, budget, locator, attribute_jobs}};
+  StreamDeleter stream_deleter{{storage, locks, entry_locks, budget, locator}};
   StreamCloser stream_closer{storage,        locks,    claims,      budget,
                              handles,        locator,  lost_writes, descriptors,
                              stream_deleter, reporter, syncer,      attribute_jobs};

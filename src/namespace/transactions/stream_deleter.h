@@ -6,7 +6,6 @@
 
 namespace godwit::files {
 
-class AttributeJobs;
 class DescriptorBudget;
 class EntryLocks;
 class LinkLocator;
@@ -30,7 +29,6 @@ class StreamDeleter {
     EntryLocks& entry_locks;
     DescriptorBudget& budget;
     LinkLocator& locator;
-    AttributeJobs& attribute_jobs;
   };
 
   explicit StreamDeleter(Services services) : services_(services) {}

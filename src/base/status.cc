@@ -62,6 +62,8 @@ std::string_view GetStatusName(Status status) {
       return "NOT_SAME_DEVICE";
     case Status::kUnexpectedIoError:
       return "UNEXPECTED_IO_ERROR";
+    case Status::kPathNotCovered:
+      return "PATH_NOT_COVERED";
     case Status::kDirectoryNotEmpty:
       return "DIRECTORY_NOT_EMPTY";
     case Status::kNotADirectory:

@@ -47,8 +47,9 @@ enum class [[nodiscard]] Status : std::uint32_t {
   kInvalidLockRange = 0xC00001A1,
   kSessionLost = 0xC0000203,  // USER_SESSION_DELETED: the outcome is unknown.
   kDuplicateObjectId = 0xC000022A,
-  kRetry = 0xC0000467,          // FILE_NOT_AVAILABLE: not applied; the request can be repeated.
-  kCompareFailed = 0xE0000001,  // A transaction's comparison; customer-defined code.
+  kPathNotCovered = 0xC0000257,  // The path enters a DFS link.
+  kRetry = 0xC0000467,           // FILE_NOT_AVAILABLE: not applied; the request can be repeated.
+  kCompareFailed = 0xE0000001,   // A transaction's comparison; customer-defined code.
   // Never sent to clients: a share mode conflicts only with opens through other names of the file.
   kOtherLinkConflict = 0xE0000100,
   kLeaseConflict = 0xE0000101,  // Never sent to clients: an open must follow a lease break.

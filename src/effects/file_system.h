@@ -253,6 +253,8 @@ class FileSystem {
   virtual SystemResult<bool> IsDirectoryEmpty(Descriptor directory) = 0;
   virtual SystemResult<> CreateDirectory(Descriptor directory, const std::string& name,
                                          std::uint32_t mode) = 0;
+  virtual SystemResult<> CreateSymbolicLink(Descriptor directory, const std::string& name,
+                                            const std::string& target) = 0;
   virtual SystemResult<> RemoveDirectory(Descriptor directory, const std::string& name) = 0;
   virtual SystemResult<> UnlinkFile(Descriptor directory, const std::string& name) = 0;
   virtual SystemResult<> LinkFile(Descriptor directory, const std::string& name,

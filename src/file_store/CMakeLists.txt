@@ -6,6 +6,7 @@ godwit_add_library(file_store
     creation_jobs.cc
     descriptor_budget.cc
     descriptor_signature.cc
+    dfs_format.cc
     directory_syncer.cc
     entry_jobs.cc
     entry_value.cc
@@ -23,4 +24,4 @@ godwit_add_library(file_store
     validation_jobs.cc
   DEPENDS godwit::access godwit::directory_records godwit::effects godwit::entries_proto
           godwit::files_proto godwit::intent_log
-          godwit::volumes absl::time OpenSSL::Crypto PkgConfig::utf8proc PkgConfig::xxhash)
+          godwit::volumes absl::strings absl::time OpenSSL::Crypto PkgConfig::utf8proc PkgConfig::xxhash)

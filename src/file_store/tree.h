@@ -33,6 +33,7 @@ struct TreeOptions {
   // rely on that check. If absent, it always applies.
   std::optional<std::chrono::sys_seconds> traverse_bypass_time;
   bool hides_unreadable_entries = false;  // Access-based enumeration.
+  bool is_dfs_root = false;  // A path that enters a DFS link fails with kPathNotCovered.
   // Only the cluster changes the files, so no call looks for a direct change. That saves about a
   // third of an office's storage calls. It is off because a client could then write into a
   // directory that was moved out of the share. Turn it on if no other program writes to the
@@ -44,7 +45,8 @@ struct TreeOptions {
       return std::tie(options.root_path, options.file_system_id, options.is_read_only,
                       options.credentials, options.volume, options.identities,
                       options.max_cache_age, options.path_in_share, options.traverse_bypass_time,
-                      options.hides_unreadable_entries, options.is_storage_exclusive);
+                      options.is_dfs_root, options.hides_unreadable_entries,
+                      options.is_storage_exclusive);
     };
     return get_values(left) == get_values(right) &&
            (left.token == right.token ||

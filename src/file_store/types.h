@@ -82,6 +82,7 @@ constexpr DosAttributes SetSparse(DosAttributes attributes, bool is_sparse) {
 struct FileInfo {
   bool is_directory = false;
   bool is_read_only = false;  // For a directory, it prevents only the deletion.
+  bool is_dfs_link = false;   // Only in a listing, which shows it as a directory.
   DosAttributes dos_attributes = DosAttributes::kNone;
   std::uint32_t link_count = 0;
   std::uint64_t inode = 0;
@@ -200,6 +201,7 @@ struct ListEntry {
   FileInfo info;
   // The stored name, if an equivalent one follows. Only direct access to the storage causes that.
   std::string ambiguous_name;
+  bool is_symbolic_link = false;  // `info` is then that of its target, if that can be reached.
 };
 
 // The pages of a listing contain each name that exists throughout it, in any case, exactly once.

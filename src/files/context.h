@@ -52,6 +52,7 @@
 #include "namespace/resolution/nested_volumes.h"
 #include "namespace/resolution/path_resolver.h"
 #include "namespace/transactions/attempt_sequence.h"
+#include "namespace/transactions/dfs_links.h"
 #include "namespace/transactions/directory_rename_locks.h"
 #include "namespace/transactions/hidden_link_sweeper.h"
 #include "namespace/transactions/link_deleter.h"
@@ -236,6 +237,7 @@ struct Context {
        closer,           handles,      volumes,        lost_writes,  descriptors,     modifications,
        directory_syncer, syncer,       attribute_jobs, attributes,   stream_deleter,  deleter,
        handle_closer,    naming_jobs,  sweeper,        name_recovery}};
+  DfsLinks dfs_links{{transactions, retries, pinner, directory_syncer}};
   TaskScope orphan_removals;
 };
 

@@ -296,6 +296,14 @@ Task<Status> FileService::CreateHardLink(Handle& handle, std::string_view new_pa
   return context_->renamer.CreateHardLink(handle, new_path, can_replace, caller);
 }
 
+Task<Status> FileService::CreateDfsLink(const Tree& tree, DfsLink link) {
+  return context_->dfs_links.CreateDfsLink(tree, std::move(link));
+}
+
+Task<Result<DfsLink>> FileService::FindDfsLink(const Tree& tree, std::string_view path) {
+  return context_->dfs_links.FindDfsLink(tree, path);
+}
+
 Task<Status> FileService::CreateDirectory(const Tree& tree, std::string_view path) {
   return ApplyToPath(*this, tree, path,
                      {.disposition = Disposition::kCreate, .kind = FileKind::kDirectory}, nullptr);

@@ -13,6 +13,7 @@
 #include "effects/environment.h"
 #include "effects/storage.h"
 #include "effects/transport.h"
+#include "file_store/dfs_format.h"
 #include "file_store/tree.h"
 #include "file_store/types.h"
 #include "files/io/data_cache_options.h"
@@ -200,6 +201,11 @@ class FileService {
   Task<Result<access::DescriptorPointer>> QueryPathDescriptor(const Tree& tree,
                                                               std::string_view path);
   Task<Result<SpaceUsage>> GetSpaceUsage(const Tree& tree);
+
+  // For an administrator: it checks no permission. The targets are from NormalizeDfsTarget.
+  Task<Status> CreateDfsLink(const Tree& tree, DfsLink link);
+  // Returns the link that `path` enters, or fails with kObjectNameNotFound.
+  Task<Result<DfsLink>> FindDfsLink(const Tree& tree, std::string_view path);
 
   // Each of these opens `path`, sharing everything, applies one operation and closes it. Its waits
   // for lease breaks belong to `session`.

@@ -19,6 +19,7 @@ godwit_add_library(namespace
     resolution/used_directories.cc
     transactions/attempt_sequence.cc
     transactions/directory_rename_locks.cc
+    transactions/dfs_links.cc
     transactions/hidden_link_sweeper.cc
     transactions/link_deleter.cc
     transactions/link_path_locks.cc

@@ -1,4 +1,5 @@
 godwit_add_library(node
-  SOURCES access_control.cc cluster_administration.cc cluster_settings.cc node.cc peer_dispatcher.cc
+  SOURCES access_control.cc cluster_administration.cc cluster_settings.cc dfs_administration.cc
+          node.cc peer_dispatcher.cc
   DEPENDS godwit::addresses godwit::files godwit::identity godwit::membership godwit::peer_proto
           godwit::inspection godwit::recovery godwit::sessions)

@@ -1,5 +1,7 @@
 #include "node/access_control.h"
 
+#include "node/dfs_administration.h"
+
 namespace godwit::node {
 namespace {
 
@@ -35,6 +37,7 @@ Task<Result<files::TreeOptions>> AccessControl::AuthorizeShare(const sessions::U
                            : identity::GetMaxCacheAge(*grant->share),
       .traverse_bypass_time = identity::GetTraverseBypassTime(*grant->share),
       .hides_unreadable_entries = grant->share->hides_unreadable_entries(),
+      .is_dfs_root = grant->share->is_dfs_root(),
       .is_storage_exclusive = grant->share->is_storage_exclusive()};
 }
 
@@ -59,6 +62,14 @@ Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user
   if (request.has_finalize_upgrade())
     co_return co_await cluster_.FinalizeUpgrade(request.finalize_upgrade().is_forced());
   if (identity::IsIdentityRequest(request)) co_return co_await identities_.ExecuteRequest(request);
+  if (request.has_dfs()) {
+    auto options = co_await AuthorizeShare(user, request.dfs().share());
+    if (!options) {
+      co_return persistent::FailRequest(options.error(), "cannot connect to share={:?}: {}",
+                                        request.dfs().share(), GetStatusName(options.error()));
+    }
+    co_return co_await ExecuteDfsRequest(files_, identities_, *std::move(options), request.dfs());
+  }
   if (request.has_node_action())
     co_return co_await inspector_->RunNodeAction(request.node_action());
   if (request.has_fence_test())

@@ -19,12 +19,14 @@ class AccessControl final : public sessions::AccessPolicy {
   // `inspector` may still be under construction.
   AccessControl(identity::IdentityService& identities, audit::AuditLog& audit_log,
                 persistent::Administration& databases, ClusterAdministration& cluster,
-                ClusterSettings& settings, inspection::Inspector* inspector)
+                ClusterSettings& settings, files::FileService& files,
+                inspection::Inspector* inspector)
       : identities_(identities),
         audit_log_(audit_log),
         databases_(databases),
         cluster_(cluster),
         settings_(settings),
+        files_(files),
         inspector_(inspector) {
     settings.SetPrincipalLookup(identities.GetPrincipalLookup());
   }
@@ -62,6 +64,7 @@ class AccessControl final : public sessions::AccessPolicy {
   persistent::Administration& databases_;
   ClusterAdministration& cluster_;
   ClusterSettings& settings_;
+  files::FileService& files_;
   inspection::Inspector* inspector_;
 };
 

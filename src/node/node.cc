@@ -109,7 +109,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
       audit_log_(environment_, record_loop.storage, options.membership.cluster_directory,
                  options.audit),
       access_control_(identities_, audit_log_, database_administration_, administration_, settings_,
-                      &inspector_),
+                      files_, &inspector_),
       sessions_(
           {environment_, lease_, files_, access_control_, options.sessions, &client_lease_marker_},
           {.generate_random_bytes = std::bind_front(&identity::Cryptography::GenerateRandomBytes,

@@ -48,6 +48,11 @@ bool TreeTable::IsWritable(TreeId tree_id) const {
   return entry != trees_.end() && entry->second.tree && !entry->second.tree->options.is_read_only;
 }
 
+bool TreeTable::IsDfsRoot(TreeId tree_id) const {
+  const auto entry = trees_.find(tree_id);
+  return entry != trees_.end() && entry->second.tree && entry->second.tree->options.is_dfs_root;
+}
+
 bool TreeTable::HidesUnreadableEntries(TreeId tree_id) const {
   const auto entry = trees_.find(tree_id);
   return entry != trees_.end() && entry->second.tree &&

@@ -1,5 +1,6 @@
 # scripts/sanitize builds and runs every fuzzer that is listed here.
 godwit_add_fuzzer(create_context SOURCES create_context_fuzzer.cc DEPENDS godwit::smb_frontend)
+godwit_add_fuzzer(dfs SOURCES dfs_fuzzer.cc DEPENDS godwit::smb_frontend)
 godwit_add_fuzzer(frame SOURCES frame_fuzzer.cc DEPENDS godwit::network)
 godwit_add_fuzzer(log SOURCES log_fuzzer.cc DEPENDS godwit::persistent)
 godwit_add_fuzzer(pac SOURCES pac_fuzzer.cc DEPENDS godwit::domain)

@@ -15,3 +15,17 @@ def test_a_file_written_through_one_node_is_read_through_another(start_guests, s
     assert guest.run("ls /mnt/node1/plans") == "Final.txt\n"
     assert guest.run("cat /mnt/node1/plans/FINAL.TXT") == expected
     assert (cluster.share_directory / "Plans/Final.txt").read_text() == expected
+
+
+def test_a_mount_follows_a_dfs_link(start_guests, start_cluster, tmp_path):
+    [guest] = start_guests(1)
+    cluster = start_cluster(2)
+    (tmp_path / "archive").mkdir()
+    (tmp_path / "archive/plan").write_text("archived")
+    cluster.run_cli("share", "add", "archive", tmp_path / "archive", "--write=*")
+    host = cluster.get_node_status(1)["smb_address"].partition(":")[0]
+    cluster.run_cli("dfs", "add", "data/old", f"//{host}/archive")
+    mount_smb(guest, cluster)
+    guest.run("echo saved >/mnt/smb/draft; mv /mnt/smb/{draft,final}; cp /mnt/smb/{final,old/}")
+    assert guest.run("ls /mnt/smb; cat /mnt/smb/old/plan") == "final\nold\narchived"
+    assert (tmp_path / "archive/final").read_text() == "saved\n"

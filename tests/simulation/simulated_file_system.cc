@@ -313,6 +313,18 @@ SystemResult<> SimulatedFileSystem::CreateDirectory(Descriptor directory, const 
                  });
 }
 
+SystemResult<> SimulatedFileSystem::CreateSymbolicLink(Descriptor directory,
+                                                       const std::string& name,
+                                                       const std::string& target) {
+  return RunCall(FileOperation::kCreate, directory, name, [&](File& parent) -> SystemResult<> {
+    if (auto result = CheckNewName(parent.inode, name); !result) return result;
+    const auto link = volume_.CreateInode(FileType::kSymbolicLink, 0777, credentials_);
+    link->data = target;
+    volume_.AddEntry(*parent.inode, name, link);
+    return {};
+  });
+}
+
 SystemResult<> SimulatedFileSystem::RemoveDirectory(Descriptor directory, const std::string& name) {
   return RunCall(FileOperation::kRemoveDirectory, directory, name, [&](File& parent) {
     return RemoveName(parent.inode, name, /*expects_directory=*/true);

@@ -112,6 +112,8 @@ class SimulatedFileSystem final : public FileSystem {
   }
   SystemResult<> CreateDirectory(Descriptor directory, const std::string& name,
                                  std::uint32_t mode) override;
+  SystemResult<> CreateSymbolicLink(Descriptor directory, const std::string& name,
+                                    const std::string& target) override;
   SystemResult<> RemoveDirectory(Descriptor directory, const std::string& name) override;
   SystemResult<> UnlinkFile(Descriptor directory, const std::string& name) override;
   SystemResult<> LinkFile(Descriptor directory, const std::string& name, Descriptor new_directory,

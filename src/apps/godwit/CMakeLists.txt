@@ -21,6 +21,7 @@ godwit_add_executable(godwit
     configuration_commands.cc
     csv_table.cc
     database_commands.cc
+    dfs_commands.cc
     diagnostic_commands.cc
     doctor_commands.cc
     domain_commands.cc

@@ -26,6 +26,7 @@ void AddDomainCommands(Command root);
 void AddIdMapCommands(Command root);
 void AddIdMapImportCommand(Command id_map);
 void AddShareCommands(Command root);
+void AddDfsCommands(Command root);
 void AddMigrationCommands(Command root);
 void AddDatabaseCommands(Command root);
 void AddBackupCommands(Command database);

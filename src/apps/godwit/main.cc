@@ -24,6 +24,7 @@ void AddCommands(Command root) {
   AddDomainCommands(root);
   AddIdMapCommands(root);
   AddShareCommands(root);
+  AddDfsCommands(root);
   AddMigrationCommands(root);
   AddDatabaseCommands(root);
 }

@@ -30,6 +30,7 @@ struct SetArguments {
   std::optional<std::string> storage_access;
   std::optional<std::string> traverse_check;
   std::optional<std::string> access_based_enumeration;
+  std::optional<std::string> dfs_root;
 };
 
 struct AccessArguments {
@@ -104,6 +105,11 @@ CommandTask SetShare(Context& context, const SetArguments& arguments) {
     if (!value) co_return Fail(value.error());
     share.set_hides_unreadable_entries(*value);
   }
+  if (arguments.dfs_root) {
+    const auto value = ParseYesOrNo("--dfs-root", *arguments.dfs_root);
+    if (!value) co_return Fail(value.error());
+    share.set_is_dfs_root(*value);
+  }
   if (!context.node && (share.create() || share.adopt_directory())) {
     co_return co_await SendThroughFirstActiveNode(context, std::move(request));
   }
@@ -161,6 +167,7 @@ CommandTask ListShares(Context& context) {
                       {"storage_access", share.is_storage_exclusive() ? "exclusive" : "shared"},
                       {"traverse_check", !share.has_traverse_bypass_time()},
                       {"access_based_enumeration", share.hides_unreadable_entries()},
+                      {"dfs_root", share.is_dfs_root()},
                       {"write_list", boost::json::array(writers.begin(), writers.end())},
                       {"read_list", boost::json::array(readers.begin(), readers.end())}});
     table.push_back({share.name(), share.path(), fmt::to_string(share.file_system_id()),
@@ -189,6 +196,8 @@ SetArguments& SetShareAction(Command command) {
                     "Whether a path needs the right to traverse each directory (initially no)");
   command.AddOption("--access-based-enumeration yes|no", arguments.access_based_enumeration,
                     "Whether listings omit what the user cannot read (initially no)");
+  command.AddOption("--dfs-root yes|no", arguments.dfs_root,
+                    "Whether SMB clients follow its DFS links (initially no; see `godwit dfs`)");
   return arguments;
 }
 

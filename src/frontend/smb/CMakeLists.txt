@@ -11,6 +11,7 @@ godwit_add_library(smb_frontend
     commands/connection_commands.cc
     commands/copy_controls.cc
     commands/data_commands.cc
+    commands/dfs_controls.cc
     commands/directory_commands.cc
     commands/file_controls.cc
     commands/notify_command.cc
@@ -31,6 +32,7 @@ godwit_add_library(smb_frontend
     server.cc
     wire/aes_ccm.cc
     wire/create_contexts.cc
+    wire/dfs_referrals.cc
     wire/durable_contexts.cc
     wire/extended_attribute_list.cc
     wire/frame_codec.cc

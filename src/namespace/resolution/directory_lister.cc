@@ -169,9 +169,11 @@ Task<Status> DirectoryLister::PageReader::RemoveHiddenEntries(std::span<Equivale
       bool is_visible = false;
       if (entry->value.metadata.type == FileType::kSymbolicLink) {
         const auto target = co_await ResolveLink(entry->name);
-        if (!target && !IsUnreachable(target)) co_return target.error();
-        is_visible = target && target->metadata && target->is_symbolic_link_target &&
-                     is_readable(target->permissions.value());
+        const bool is_dfs_link = target == Fail(Status::kPathNotCovered);
+        if (!target && !is_dfs_link && !IsUnreachable(target)) co_return target.error();
+        is_visible =
+            is_dfs_link || (target && target->metadata && target->is_symbolic_link_target &&
+                            is_readable(target->permissions.value()));
       } else {
         is_visible = entry->value.permissions && is_readable(*entry->value.permissions);
       }
@@ -212,8 +214,14 @@ bool DirectoryLister::PageReader::AddEntries(Equivalents& entries) {
 Task<Status> DirectoryLister::PageReader::FollowSymbolicLinks() {
   for (const auto& [index, name] : links_) {
     const auto target = co_await ResolveLink(name);
-    if (!target && !IsUnreachable(target)) co_return target.error();
+    page_.entries[index].is_symbolic_link = true;
     FileInfo& info = page_.entries[index].info;
+    if (target == Fail(Status::kPathNotCovered)) {
+      info.is_directory = info.is_dfs_link = true;
+      info.size = info.allocated_size = 0;
+      continue;
+    }
+    if (!target && !IsUnreachable(target)) co_return target.error();
     if (target && target->metadata) info = GetVisibleInfo(tree_, *target).value_or(info);
   }
   co_return Status::kSuccess;

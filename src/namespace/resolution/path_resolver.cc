@@ -114,6 +114,7 @@ class PathResolver::Walk {
 
   // Returns the path of the symbolic link in the requested path's last name, if it has one.
   const std::optional<std::string>& GetLastLinkPath() const { return last_link_path_; }
+  const std::optional<DfsLink>& GetDfsLink() const { return dfs_link_; }
   const std::optional<MountPoint>& GetMountPoint() const { return mount_point_; }
 
  private:
@@ -219,6 +220,10 @@ class PathResolver::Walk {
             std::ranges::none_of(access::GetEffectiveDacl(descriptor), is_inherited));
   }
 
+  bool IsDfsLink(std::string_view target) const {
+    return tree_.options.is_dfs_root && !DecodeDfsTargets(target).empty();
+  }
+
   std::size_t FindNameEnd(std::size_t start) const {
     return std::min(path_.find('/', start), path_.size());
   }
@@ -285,7 +290,10 @@ class PathResolver::Walk {
     if (found->entry) {
       const EntryValue& value = found->entry->value;
       const FileType type = value.metadata.type;
-      if (type == FileType::kSymbolicLink && options_.follows_last_link) {
+      // Only an administrator deletes, renames or replaces a DFS link.
+      if (type == FileType::kSymbolicLink &&
+          (options_.follows_last_link ||
+           (IsDfsLink(value.link_target) && !tree_.token->GetOptions().is_administrator))) {
         if (!last_link_path_) last_link_path_ = path_;
         co_return FollowLink(value.link_target, path_.size());
       }
@@ -327,6 +335,12 @@ class PathResolver::Walk {
 
   // Replaces the first `size` bytes of `path_`, which name a link in `directory_`, with its target.
   Status FollowLink(const std::string& target, std::size_t size) {
+    if (IsDfsLink(target)) {
+      // A referral replaces the start of the client's path, which a symbolic link has changed.
+      if (link_count_ > 0) return Status::kAccessDenied;
+      dfs_link_ = {EscapeName(path_.substr(1, size - 1)), DecodeDfsTargets(target)};
+      return Status::kPathNotCovered;
+    }
     if (++link_count_ > kMaxSymbolicLinkCount) return Status::kAccessDenied;
     return ReplacePrefix(size,
                          target.starts_with('/') ? target : JoinPath(directory_.path, target));
@@ -362,6 +376,7 @@ class PathResolver::Walk {
   Location location_;
   std::optional<std::string> last_link_path_;
   std::optional<MountPoint> mount_point_;
+  std::optional<DfsLink> dfs_link_;
   bool is_path_suspect_ = false;  // Every name is read from the storage.
   // The user may not traverse the last directory with a stored descriptor that the walk has
   // entered.
@@ -382,6 +397,15 @@ Task<Result<Location>> PathResolver::ResolvePath(const Tree& tree, std::string p
   }
   options.follows_last_link = false;
   co_return co_await Walk(*this, tree, std::move(path), options, /*is_for_user=*/true).FindEntry();
+}
+
+Task<Result<DfsLink>> PathResolver::FindDfsLink(const Tree& tree, std::string path) {
+  Walk walk(*this, tree, std::move(path), {}, /*is_for_user=*/true);
+  const auto location = co_await walk.FindEntry();
+  if (const auto& link = walk.GetDfsLink()) co_return *link;
+  const bool has_none =
+      location || IsUnreachable(location) || location.error() == Status::kNotSameDevice;
+  co_return Fail(has_none ? Status::kObjectNameNotFound : location.error());
 }
 
 Task<Result<MountPoint>> PathResolver::FindMountPoint(const Tree& tree, std::string path) {

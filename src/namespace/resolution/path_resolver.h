@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "file_store/dfs_format.h"
 #include "file_store/location.h"
 #include "file_store/tree.h"
 #include "namespace/intents/recovery_gate.h"
@@ -67,6 +68,9 @@ class PathResolver {
 
   // Fails with kNotSameDevice if `path` does not enter another volume.
   Task<Result<MountPoint>> FindMountPoint(const Tree& tree, std::string path);
+
+  // Fails with kObjectNameNotFound if `path` enters no DFS link.
+  Task<Result<DfsLink>> FindDfsLink(const Tree& tree, std::string path);
 
   // Finds the directory with an absolute, stored path, which can be outside the tree. It checks no
   // access and follows no link. Fails with kObjectPathNotFound if there is none.

@@ -190,6 +190,10 @@ class LimitedFileSystem final : public FileSystem {
                                  std::uint32_t mode) override {
     return RunCall(directory, [&] { return base_->CreateDirectory(directory, name, mode); });
   }
+  SystemResult<> CreateSymbolicLink(Descriptor directory, const std::string& name,
+                                    const std::string& target) override {
+    return RunCall(directory, [&] { return base_->CreateSymbolicLink(directory, name, target); });
+  }
   SystemResult<> RemoveDirectory(Descriptor directory, const std::string& name) override {
     return RunCall(directory, [&] { return base_->RemoveDirectory(directory, name); });
   }

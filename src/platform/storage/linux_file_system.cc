@@ -466,6 +466,13 @@ class LinuxFileSystem final : public FileSystem {
     return CheckResult(RunWrite([&] { return mkdirat(ToInteger(directory), name.c_str(), mode); }));
   }
 
+  SystemResult<> CreateSymbolicLink(Descriptor directory, const std::string& name,
+                                    const std::string& target) override {
+    credentials_.ApplyGroupId();
+    return CheckResult(
+        RunWrite([&] { return symlinkat(target.c_str(), ToInteger(directory), name.c_str()); }));
+  }
+
   SystemResult<> RemoveDirectory(Descriptor directory, const std::string& name) override {
     return CheckResult(
         RunWrite([&] { return unlinkat(ToInteger(directory), name.c_str(), AT_REMOVEDIR); }));

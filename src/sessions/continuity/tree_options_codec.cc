@@ -35,6 +35,7 @@ void EncodeTreeOptions(const files::TreeOptions& options, wire::TreeOptions& mes
   if (const auto time = options.traverse_bypass_time)
     message.set_traverse_bypass_time(time->time_since_epoch().count());
   message.set_is_storage_exclusive(options.is_storage_exclusive);
+  message.set_is_dfs_root(options.is_dfs_root);
   message.set_hides_unreadable_entries(options.hides_unreadable_entries);
   if (!options.credentials) return;
   message.mutable_credentials()->set_uid(options.credentials->uid);
@@ -61,6 +62,7 @@ files::TreeOptions DecodeTreeOptions(const wire::TreeOptions& message,
   if (message.has_traverse_bypass_time())
     options.traverse_bypass_time.emplace(std::chrono::seconds(message.traverse_bypass_time()));
   options.is_storage_exclusive = message.is_storage_exclusive();
+  options.is_dfs_root = message.is_dfs_root();
   options.hides_unreadable_entries = message.hides_unreadable_entries();
   if (!message.has_credentials()) return options;
   const wire::TreeOptions::Credentials& ids = message.credentials();

@@ -32,6 +32,7 @@ struct SharePlan {
   GuestAccess guest_access = GuestAccess::kNone;
   std::string group;  // Empty to keep the default.
   bool hides_unreadable_entries = false;
+  bool is_dfs_root = false;
 };
 
 struct RangePlan {

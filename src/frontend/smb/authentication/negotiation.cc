@@ -11,6 +11,7 @@
 namespace godwit::frontend::smb {
 namespace {
 
+constexpr std::uint32_t kDfsCapability = 0x1;
 constexpr std::uint32_t kLeasingCapability = 0x2;
 constexpr std::uint32_t kLargeMtuCapability = 0x4;
 constexpr std::uint32_t kPersistentHandlesCapability = 0x10;
@@ -275,8 +276,8 @@ SessionKeys Negotiation::DeriveSessionKeys(std::uint64_t session_id, const KeyMa
 }
 
 std::uint32_t Negotiation::GetCapabilities() const {
-  if (dialect_ == Dialect::kSmb202) return 0;
-  return kLargeMtuCapability | (has_leases_ ? kLeasingCapability : 0) |
+  if (dialect_ == Dialect::kSmb202) return kDfsCapability;
+  return kDfsCapability | kLargeMtuCapability | (has_leases_ ? kLeasingCapability : 0) |
          (OffersContinuousAvailability() ? kPersistentHandlesCapability : 0) |
          (CanEncrypt() && dialect_ != Dialect::kSmb311 ? kEncryptionCapability : 0);
 }

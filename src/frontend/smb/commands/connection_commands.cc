@@ -1,6 +1,7 @@
 // NEGOTIATE, ECHO and IOCTL.
 
 #include "frontend/smb/commands/commands.h"
+#include "frontend/smb/commands/dfs_controls.h"
 #include "frontend/smb/commands/file_controls.h"
 
 namespace godwit::frontend::smb {
@@ -34,6 +35,15 @@ Task<Status> ControlFile(Exchange& exchange, const IoctlRequest& request, std::s
     AppendResponse(exchange, request, control.output);
   }
   co_return status;
+}
+
+Task<Status> ReferClient(Exchange& exchange, const IoctlRequest& request, std::string_view input) {
+  const bool is_extended =
+      ControlCode{request.control_code.value()} == ControlCode::kGetDfsReferralsEx;
+  const auto output = co_await GetDfsReferrals(exchange, input, is_extended);
+  if (!output) co_return output.error();
+  AppendResponse(exchange, request, output->substr(0, request.max_output_size));
+  co_return output->size() > request.max_output_size ? kBufferOverflow : Status::kSuccess;
 }
 
 Status ValidateNegotiation(Exchange& exchange, const IoctlRequest& request,
@@ -74,6 +84,7 @@ Task<Status> ExecuteIoctl(Exchange& exchange, IoctlRequest request) {
       co_return ValidateNegotiation(exchange, request, *input);
     case ControlCode::kGetDfsReferrals:
     case ControlCode::kGetDfsReferralsEx:
+      co_return co_await ReferClient(exchange, request, *input);
     case ControlCode::kQueryNetworkInterfaces:
       co_return kFsDriverRequired;
     case ControlCode::kWaitForPipe:

@@ -14,6 +14,8 @@ using Phase = Enumeration::Phase;
 constexpr std::size_t kMaxPageSize = 2048;
 // In bytes. An entry that is read but does not fit is read again by the next request.
 constexpr std::size_t kExpectedNameSize = 64;
+constexpr std::uint32_t kReparsePointAttribute = 0x400;
+constexpr std::uint32_t kDfsReparseTag = 0x8000000A;
 
 // What every class except FileNamesInformation begins with.
 struct EntryPrefix {
@@ -29,18 +31,20 @@ struct EntryPrefix {
 struct EntryLayout {
   std::uint8_t info_class = 0;
   std::size_t name_offset = 0;
+  std::optional<std::size_t>
+      tag_offset;  // Of a reparse point. Most classes use the EA size for it.
   std::optional<std::size_t> file_id_offset;
   std::size_t name_size_offset = sizeof(EntryPrefix);
 };
 
 constexpr EntryLayout kEntryLayouts[] = {
-    {1, 64},                    // FileDirectoryInformation
-    {2, 68},                    // FileFullDirectoryInformation
-    {3, 94},                    // FileBothDirectoryInformation
-    {12, 12, std::nullopt, 8},  // FileNamesInformation
-    {37, 104, 96},              // FileIdBothDirectoryInformation
-    {38, 80, 72},               // FileIdFullDirectoryInformation
-    {60, 88, 72},               // FileIdExtdDirectoryInformation
+    {1, 64},                                  // FileDirectoryInformation
+    {2, 68, 64},                              // FileFullDirectoryInformation
+    {3, 94, 64},                              // FileBothDirectoryInformation
+    {12, 12, std::nullopt, std::nullopt, 8},  // FileNamesInformation
+    {37, 104, 64, 96},                        // FileIdBothDirectoryInformation
+    {38, 80, 64, 72},                         // FileIdFullDirectoryInformation
+    {60, 88, 68, 72},                         // FileIdExtdDirectoryInformation
 };
 
 // Appends a chain of entries of at most `max_size` bytes to `output`, whose size is a multiple
@@ -72,13 +76,20 @@ class EntryWriter {
     last_offset_ = offset;
 
     const FileSummary file = SummarizeFile(info);
-    const EntryPrefix prefix{0, 0, file.times, file.size, file.allocated_size, file.attributes};
+    const EntryPrefix prefix{0,
+                             0,
+                             file.times,
+                             file.size,
+                             file.allocated_size,
+                             file.attributes | (info.is_dfs_link ? kReparsePointAttribute : 0)};
     PadTo8(output_);
     output_.append(GetBytes(prefix).substr(0, layout_.name_size_offset));
     AppendStructure(output_, ToLe32(encoded_name.size()));
     const std::size_t zeros_offset = output_.size();
     output_.resize(offset + layout_.name_offset);
     std::fill(output_.begin() + zeros_offset, output_.end(), '\0');
+    if (info.is_dfs_link && layout_.tag_offset)
+      StoreStructure(output_, offset + *layout_.tag_offset, Le32(kDfsReparseTag));
     if (layout_.file_id_offset)
       StoreStructure(output_, offset + *layout_.file_id_offset, Le64(info.file_id));
     output_.append(encoded_name);

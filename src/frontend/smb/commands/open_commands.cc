@@ -3,6 +3,7 @@
 #include "file_store/stream_format.h"
 #include "files/open/open_rules.h"
 #include "frontend/smb/commands/commands.h"
+#include "frontend/smb/commands/dfs_controls.h"
 #include "frontend/smb/commands/file_controls.h"
 #include "frontend/smb/linux_client/linux_opens.h"
 #include "frontend/smb/wire/create_contexts.h"
@@ -122,10 +123,12 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
                                             OpenExtras& extras) {
   const auto encoded_path = request.path.ReadFrom(exchange.message);
   if (!encoded_path) co_return Fail(Status::kInvalidParameter);
+  auto path = DecodeUtf16(*encoded_path);
+  if (path) RemoveDfsPrefix(exchange, *path);
   const Status status = ParseExtras(exchange, request, extras);
   // A reconnection ignores the request's other fields.
   if (std::holds_alternative<sessions::ReconnectRequest>(extras.durability))
-    co_return co_await ReconnectHandle(exchange, DecodeUtf16(*encoded_path).value_or(""), extras);
+    co_return co_await ReconnectHandle(exchange, path.value_or(""), extras);
   auto options = ParseOptions(request);
   if (!options) co_return Fail(options.error());
   if (status != Status::kSuccess) co_return Fail(status);
@@ -140,7 +143,6 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
   options->client_attributes = contexts.attributes;
   options->version_time = contexts.version_time;
   options->needs_maximal_access = contexts.queries_maximal_access;
-  const auto path = DecodeUtf16(*encoded_path);
   if (!path) co_return Fail(Status::kObjectNameInvalid);
 
   const auto parts = files::ParseStreamPath(*path);

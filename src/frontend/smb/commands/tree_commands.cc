@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kTreeConnectTimeout = 20s;
 
 constexpr std::uint32_t kAccessBasedEnumerationFlag = 0x800;
+constexpr std::uint32_t kDfsRootFlags = 0x3;
+constexpr std::uint32_t kDfsCapability = 0x8;
 
 struct TreeConnectAttempt {
   explicit TreeConnectAttempt(Scheduler& scheduler) : completion(scheduler) {}
@@ -74,13 +76,16 @@ Task<Status> ExecuteTreeConnect(Exchange& exchange, TreeConnectRequest request) 
   const bool is_writable = session.core->GetTrees().IsWritable(tree_id);
   // Linux forgets the session's flag while it logs on again, but not that of the share.
   const bool repeats_encryption = session.requires_encryption && exchange.IsFromLinux();
+  const bool is_dfs_root = session.core->GetTrees().IsDfsRoot(tree_id);
   const TreeConnectResponse response{
       .share_type = is_ipc ? TreeConnectResponse::kPipe : TreeConnectResponse::kDisk,
       .flags =
+          (is_dfs_root ? kDfsRootFlags : 0) |
           (repeats_encryption ? TreeConnectResponse::kEncryptData : 0) |
           (session.core->GetTrees().HidesUnreadableEntries(tree_id) ? kAccessBasedEnumerationFlag
                                                                     : 0),
-      .capabilities = is_continuous ? TreeConnectResponse::kContinuousAvailability : 0,
+      .capabilities = (is_dfs_root ? kDfsCapability : 0) |
+                      (is_continuous ? TreeConnectResponse::kContinuousAvailability : 0),
       .maximal_access = ToInteger(is_writable ? kFileAll : kFileRead | kFileExecute)};
   AppendStructure(exchange.output, response);
   co_return Status::kSuccess;

@@ -1,0 +1,59 @@
+#include "namespace/transactions/dfs_links.h"
+
+#include "file_store/directory_syncer.h"
+#include "namespace/resolution/path_pinner.h"
+#include "volumes/share_roots.h"
+
+namespace godwit::files {
+
+Task<Status> DfsLinks::CreateDfsLink(const Tree& tree, DfsLink link) {
+  auto path = NormalizePath(link.path);
+  if (!path) co_return path.error();
+  if (path->empty()) co_return Status::kObjectNameInvalid;
+  link.path = *std::move(path);
+  for (AttemptSequence attempts(services_.retries);;) {
+    const Status status = co_await TryCreateLink(tree, link, attempts);
+    if (status == Status::kSuccess || !attempts.ShouldRepeat(status)) co_return status;
+    if (!co_await attempts.WaitForNextAttempt()) co_return Status::kWithdrawn;
+  }
+}
+
+Task<Status> DfsLinks::TryCreateLink(const Tree& tree, const DfsLink& link,
+                                     AttemptSequence& attempts) {
+  const NameTransaction::Services& names = services_.transactions;
+  auto location = co_await names.resolver.ResolvePath(
+      tree, link.path, {.follows_last_link = false, .skips_last_name = true});
+  if (!location) co_return location.error();
+  if (tree.options.is_read_only || tree.root->IsInSnapshots(location->path))
+    co_return Status::kAccessDenied;
+  const auto pin = co_await services_.pinner.PinDirectory(tree, location->parent);
+  if (!pin) co_return pin.error();
+  NameTransaction transaction(names, tree, {.target = &*location});
+  Status status = co_await transaction.Acquire();
+  if (status == Status::kSuccess)
+    status = co_await transaction.ReadTarget(link.path, {.follows_last_link = false});
+  if (status == Status::kSuccess && location->metadata) status = Status::kObjectNameCollision;
+  if (status == Status::kSuccess) status = co_await transaction.CheckTargetDirectory(attempts);
+  if (status == Status::kSuccess) status = co_await transaction.Prepare();
+  if (status != Status::kSuccess) co_return status;
+
+  const auto create_link = [&](FileSystem& file_system) {
+    return file_system.CreateSymbolicLink(*location->parent.descriptor, location->GetName(),
+                                          EncodeDfsTargets(link.targets));
+  };
+  const JobKey key =
+      MakeDirectoryJobKey(tree.options.file_system_id, location->parent.metadata.inode);
+  const NameChange change{.new_path = location->path, .is_directory = true};
+  status = co_await transaction.Apply(names.storage.Run(key, create_link), {&change, 1});
+  if (status != Status::kSuccess) co_return status;
+  const SystemResult<> synced = co_await services_.directory_syncer.SyncNames(location->parent);
+  co_return synced ? Status::kSuccess : Status::kUnexpectedIoError;
+}
+
+Task<Result<DfsLink>> DfsLinks::FindDfsLink(const Tree& tree, std::string_view path) {
+  auto normalized_path = NormalizePath(path);
+  if (!normalized_path) co_return Fail(normalized_path.error());
+  co_return co_await services_.transactions.resolver.FindDfsLink(tree, *std::move(normalized_path));
+}
+
+}  // namespace godwit::files

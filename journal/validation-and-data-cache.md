@@ -27,6 +27,11 @@ descriptors saved 0.24 opens, flushes and releases per request, and added about 
 reads of metadata. The cache saved 0.04 of 0.16 reads: the office reads 4 KiB less than once per handle, and its
 popular files always have an editor.
 
+Both help more where many users read the same files. In `assembly-storm --protocol smb --clients 60` on the same
+storage, calls per request fell from 4.4 to 1.6-1.9, and reads from 0.5 to 0.05. The median load took 1.8 and 1.9 s before
+those two changes, and 0.7 and 0.9 s after them. Other work on the host moved that time by a factor of four in later runs,
+and on that busy host `SCHED_BATCH` for the storage threads also mattered: 3.9, 6.1 and 3.6 s with it, against 1.6, 6.7 and 1.2 s without.
+
 ## Where the calls go
 
 Temporary counters in the build with 3.25 calls gave these events per request:

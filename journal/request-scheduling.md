@@ -35,6 +35,30 @@ count of stalled requests; for a flood that never falls again, so each request n
 The age of the oldest held frame is a metric, but does not feed the flag that lengthens the peers' timeouts. Peers are served before any client frame, so a backlog of clients
 does not make their messages late, and the flag would only slow failure detection fivefold at the worst moment. The round trips of [degraded nodes](degraded-nodes.md) measure the peers' input.
 
+## Results
+
+`noisy-neighbor` on an idle 32-core host: 6 nodes, 3,000 desktops, 12,000 requests/s, three alternating runs of b3d5565e and a7c0c2ef. The p99 is that of the
+other users on the neighbor's node, in ms. The quotas and the limit on requests in progress were added together, so their separate gains are unknown.
+
+| Storage and noise | p99 without the neighbor | With it, unscheduled | With it, scheduled | The neighbor's requests/s |
+|---|--:|--:|--:|--:|
+| Slow, flood | 9.2-10.2 | 20.4-23.2 | 12.7-14.0 | 19,200-21,800, then 9,000-9,800 |
+| Slow, scan of 100,000 files | 9.3-10.6 | 21.5-25.8 | 11.3-13.2 | 11,900-13,800, then 4,900-5,200 |
+| Slow, bulk write | 9.5-10.4 | 11.8-11.9 | 11.0-12.1 | 322-359 with both |
+| tmpfs, flood | 1.6-2.0 | 10.7-11.8 | 4.3-5.0 | 26,000-27,700, then 13,000-16,000 |
+| tmpfs, bulk write | 2.1-3.9 | 3.2-4.0 | 2.9-3.2 | 388-440 with both |
+
+The flood on tmpfs still multiplies the p99 by 2.5 to 2.9, which misses the target of 2. The price of the rest is about half of the neighbor's rate.
+Without a neighbor, at 60,000 requests/s, a request took 228-233 us before and 228-230 after. Native `hot-file` served 600,000-757,000 requests/s before and 676,000-750,000 after.
+
+`logon-storm` with 24 nodes, 30,000 desktops of 100 users, NTLM and 60,000 requests/s, in three runs:
+
+| Event | The last client works again after | Also |
+|---|--:|---|
+| All log on | 2.7-2.8 s | |
+| 8 nodes crash | 1.9-2.2 s | The survivors' p99 is 301-335 ms. Only 4 to 6% of the durable handles were reclaimed, which is not explained |
+| All nodes crash and restart | 3.0-3.2 s | No durable handle was reclaimed |
+
 ## Not done
 
 The caches of names are plain LRU lists. Their entries also expire when idle, after 60 and 120 s, which bounds what a scan can occupy, but no rule protects another user's entries from it.

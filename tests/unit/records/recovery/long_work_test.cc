@@ -161,6 +161,7 @@ TEST_F(RequestOrderTest, DelayedWaiterPrecedesYoungerSuspendedOnesOfSeveralNodes
 
   HoldLink(1, 0);
   std::vector<Waiter*> waiters;
+  waiters.reserve(handles.size());
   for (const Handle handle : handles) waiters.push_back(&StartWaiter(handle));
   for (const Waiter* waiter : waiters) ASSERT_EQ(waiter->interim_answer_count, 0);
   ReleaseLink(1, 0);

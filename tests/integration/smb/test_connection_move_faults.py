@@ -11,6 +11,7 @@ from fault.runner.injector import create_control
 from local_cluster import get_program_path, wait_until
 from smb.raw_client import Status
 from smb.test_connection_moves import MovingAddress, find_holder
+from smb.test_durable_handles import PATHS, check_restored, open_and_lock
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="TCP_REPAIR needs CAP_NET_ADMIN")
 
@@ -55,3 +56,17 @@ def test_client_continues_or_is_reset(control, start_cluster, connect_leasing, s
     if step not in ("prepared", "imported"):
         with pytest.raises(ConnectionError):
             client.write_data(file_id, 0, b"x")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a moving handle has no backup")
+def test_durable_handle_survives_a_crash_during_its_move(control, start_cluster, connect_leasing):
+    cluster = start_cluster()
+    address, client = MovingAddress(cluster).address, connect_leasing(cluster, 1)
+    handles = {path: open_and_lock(client, path) for path in PATHS}
+    control.signal_at_event(signal.SIGKILL, "handover.yielded")
+    cluster.run_cli("--node", 2, "node", "drain", 1, check=False)
+    wait_until(lambda: control.event_signal == 0)
+    wait_until(lambda: find_holder(cluster, address) in (0, 2))
+    client = connect_leasing(cluster, 0)
+    for path, handle in handles.items():
+        check_restored(client, path, handle)

@@ -59,7 +59,7 @@ struct SecurityDescriptor {
   // The file has inherited its DACL at its creation, and nobody has set one since. It is
   // stored in the reserved byte, which Samba ignores, and no client sees it.
   static constexpr std::uint16_t kDaclDefaulted = 0x8;
-  // A save has restricted this directory, and nobody has set its DACL since. The DACL then also
+  // A save has restricted this directory, and it has not inherited since. The DACL then also
   // limits the access to everything below. It is stored and hidden like kDaclDefaulted.
   static constexpr std::uint16_t kDaclLimitsDescendants = 0x20;
   static constexpr std::uint16_t kHiddenControl = kDaclDefaulted | kDaclLimitsDescendants;

@@ -188,7 +188,8 @@ access::DescriptorPointer GetVisibleDescriptor(const Tree& tree, const FilePermi
   const bool shows_own_owner = !file.is_stored && !file.enforces_posix;
   // A program can copy these entries to the document's next version.
   access::DescriptorPointer limited = GetLimitedDescriptor(tree, file);
-  if (!shows_own_owner && !limited->HasControl(SecurityDescriptor::kDaclDefaulted)) return limited;
+  if (!shows_own_owner && (limited->control & SecurityDescriptor::kHiddenControl) == 0)
+    return limited;
   const auto descriptor = std::make_shared<SecurityDescriptor>(*limited);
   descriptor->control &= ~SecurityDescriptor::kHiddenControl;
   if (shows_own_owner) descriptor->owner = GetOwnerSid(tree);
@@ -295,8 +296,12 @@ Result<FilePermissions> PlanPermissionUpdate(const Tree& tree, const FilePermiss
   // Storing the entries that a mode implies does not make them anybody's choice.
   if (!HasAny(update.parts, access::DescriptorParts::kDacl) &&
       (!current.is_stored || current.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted))) {
-    descriptor->control |= SecurityDescriptor::kDaclDefaulted |
-                           (current.descriptor->control & SecurityDescriptor::kHiddenControl);
+    descriptor->control |= SecurityDescriptor::kDaclDefaulted;
+  }
+  // The files below still have the entries that they inherited before the save.
+  if (!HasAny(update.parts, access::DescriptorParts::kDacl) ||
+      descriptor->HasControl(SecurityDescriptor::kDaclProtected)) {
+    descriptor->control |= current.descriptor->control & SecurityDescriptor::kDaclLimitsDescendants;
   }
   if (!descriptor->owner)
     descriptor->owner = access::MakeUnixSid({UnixIdType::kUser, current.posix.uid});

@@ -54,13 +54,23 @@ def test_right_to_traverse_old_directory_reads_no_new_file(root_site):
     assert root_site.list_readers("document/images/logo") == ["hanna"]
 
 
-def test_change_of_owner_keeps_the_limit_and_new_entries_end_it(root_site):
+def test_change_of_owner_keeps_the_limit_and_inheritance_ends_it(root_site):
     create_directories(root_site, *PRIVATE)
     swap_directories(root_site)
     root_site.administrator.set_owner(root_site.share, "document", "erik")
     assert root_site.list_readers("document/images/logo") == ["hanna", "erik"]
     root_site.set_acl("document", "--inherit")
     assert root_site.list_readers("document/images/logo") == list(UIDS)
+
+
+def test_new_entries_that_do_not_inherit_keep_the_limit(root_site):
+    create_directories(root_site, *PRIVATE)
+    swap_directories(root_site)
+    root_site.set_acl("document", *PRIVATE)
+    assert root_site.list_readers("document/images/logo") == ["hanna"]
+    root_site.run_smbcacls("hanna", "document", "--add",
+                           f"ACL:S-1-22-1-{UIDS['erik']}:ALLOWED/OI|CI/READ")
+    assert root_site.list_readers("document/images/logo") == ["hanna", "erik"]
 
 
 def test_entries_that_were_set_on_new_directory_apply(root_site):

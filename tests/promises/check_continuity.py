@@ -7,6 +7,13 @@
   locker      A stop without --force releases no lock, even of a handle that is not durable.
   editor      A durable handle's share mode and lock stay in force through a reset or planned stop.
 
+With --moves, SMB clients use the public addresses, and only a failure may end their sessions. These
+roles then replace the last two:
+
+  publisher   Cached reads and compounds return the last confirmed version of a file.
+  racer       One of several requests for a name succeeds, and no directory in use is renamed.
+  holder      The share mode and lock of a handle that is not durable stay in force through moves.
+
 Run it like check_promises.py, whose clients, faults and exit status it shares. Each run also shows
 by mutated histories that its rules can fail. It checks no deadline, apart from a hang of 60 s.
 """
@@ -29,6 +36,8 @@ from pathlib import Path
 import promise_cluster
 import continuity_checker
 import continuity_load
+import move_checker
+import move_load
 from promise_cluster import wait_until
 
 sys.path += ["tests/integration", "tests/storage"]
@@ -38,6 +47,11 @@ from slow_storage import SlowStorage  # noqa: E402
 # A node has at most five calls in flight on the open files of a FUSE mount; see docs/storage.md.
 CLIENT_COUNTS = {
     "overwriter": 4, "appender": 4, "remover": 24, "saver": 10, "locker": 2, "editor": 15}
+MOVE_CLIENT_COUNTS = {
+    "overwriter": 3, "appender": 3, "remover": 10, "saver": 4, "publisher": 12, "racer": 5,
+    "holder": 5}
+MOVE_EPISODES = ["restart", "drain", "rolling_restart"] * 2 + [
+    "double_restart", "short_pause", "kill", "long_pause", "kill_during_handover", "total_outage"]
 DEFAULT_EPISODES = [
     "kill", "short_pause", "long_pause", "partition", "silent_host", "staggered_kills", "restart",
     "drain", "double_restart", "kill_during_handover", "total_outage", "rolling_restart",
@@ -101,11 +115,12 @@ def parse_arguments():
     parser.add_argument("--episodes", nargs="+", help="those of check_promises.py, and more")
     parser.add_argument("--fuse", action="store_true",
                         help="gives each node a mount that blocks calls, and a fence agent")
+    parser.add_argument("--moves", action="store_true", help="uses the public addresses")
     parser.add_argument("--check-only", action="store_true", help="checks the existing history")
     return parser.parse_args()
 
 
-def prepare_share(cluster):
+def prepare_share(cluster, roles):
     def run_cli(*arguments, **options):
         promise_cluster.run_command(promise_cluster.BUILD_DIRECTORY / "bin/godwit", "--config",
                                     cluster.config_path, *arguments, **options)
@@ -114,7 +129,7 @@ def prepare_share(cluster):
         run_cli("user", "add", user, input=continuity_load.PASSWORD)
         run_cli("share", "access", "data", user, "write")
     run_cli("acl", "set", "data", "allow:Everyone:full")
-    for role in CLIENT_COUNTS:
+    for role in roles:
         run_cli("mkdir", f"data/{role}")
 
 
@@ -123,7 +138,8 @@ def inject_faults(cluster, arguments):
     generator = random.Random(arguments.seed)
     # The clients here unlock by themselves, and read no request.
     injector = ContinuityFaultInjector(cluster, generator, 0.2, unlock_requests={})
-    names = arguments.episodes or DEFAULT_EPISODES + (FUSE_EPISODES if arguments.fuse else [])
+    default_names = MOVE_EPISODES if arguments.moves else DEFAULT_EPISODES
+    names = arguments.episodes or default_names + (FUSE_EPISODES if arguments.fuse else [])
     deadline, schedule = time.monotonic() + arguments.duration, []
     while time.monotonic() < deadline:
         time.sleep(generator.uniform(1.5, 3))
@@ -164,20 +180,27 @@ def record_history(arguments, directory):
         resources.enter_context(cluster)
         for storage in cluster.storages:
             resources.callback(storage.disable_rules)
-        prepare_share(cluster)
+        client_counts = MOVE_CLIENT_COUNTS if arguments.moves else CLIENT_COUNTS
+        prepare_share(cluster, client_counts)
         stop_event = threading.Event()
-        load = continuity_load.ContinuityLoad(
-            cluster.config_path, arguments.seed, cluster.storages, stop_event)
+        load_class = move_load.MoveLoad if arguments.moves else continuity_load.ContinuityLoad
+        load = load_class(cluster.config_path, arguments.seed, cluster.storages, stop_event)
+        load.data_directory = cluster.data_directory
         with concurrent.futures.ThreadPoolExecutor() as executor:
-            clients = executor.submit(asyncio.run, load.run_clients(CLIENT_COUNTS))
+            clients = executor.submit(asyncio.run, load.run_clients(client_counts))
             try:
                 failures = inject_faults(cluster, arguments)
             finally:
                 stop_event.set()
             failures += [("client_hangs", name) for name in clients.result()]
+        counters = cluster.sample_counters()
+        print("counters:", {name: count for name, count in counters.items()
+                            if "move" in name or name in move_checker.REQUIRED_COUNTERS})
+        failures += [("mechanism_not_exercised", name) for name in move_checker.REQUIRED_COUNTERS
+                     if arguments.moves and arguments.fuse and not counters.get(name)]
         time.sleep(15)  # The handles of lost sessions end, and with them the pending deletions.
         stored_files = {str(path.relative_to(cluster.data_directory)): path.read_bytes()
-                        for path in cluster.data_directory.glob("*/*")}
+                        for path in cluster.data_directory.glob("*/*") if path.is_file()}
         failures += list_unplanned_exits(cluster)
     (directory / "run.pickle").write_bytes(pickle.dumps((cluster.faults, stored_files, failures)))
     (directory / "0.history").write_bytes(pickle.dumps((load.sessions, load.operations)))
@@ -198,15 +221,19 @@ def main():
         directory.mkdir(parents=True)
         record_history(arguments, directory)
     faults, stored_files, failures = pickle.loads((directory / "run.pickle").read_bytes())
-    _, operations = pickle.loads((directory / "0.history").read_bytes())
-    report, undetected_rules = continuity_checker.check_history(operations, stored_files, faults)
+    sessions, operations = pickle.loads((directory / "0.history").read_bytes())
+    checker = move_checker if arguments.moves else continuity_checker
+    report, undetected_rules = continuity_checker.check_history(
+        operations, stored_files, faults, checker.CHECKS_BY_ROLE, checker.MUTATIONS)
+    if arguments.moves:
+        undetected_rules += move_checker.check_sessions(sessions, faults, report)
     violations = failures + report.violations
     (directory / "findings.txt").write_text(
         "".join(f"{rule}: {description}\n" for rule, description in violations))
     print_counts("faults", (fault.name for fault in faults))
     print_counts("statuses", (each.status or "unanswered" for each in operations))
     print_counts("coverage", report.counts)
-    print(f"mutated histories: {len(continuity_checker.MUTATIONS)}, undetected={undetected_rules}")
+    print(f"mutated histories: {len(checker.MUTATIONS)}, undetected={undetected_rules}")
     print_counts("violations by rule", (rule for rule, _ in violations))
     print(f"violations: {len(violations)} in {len(operations)} random operations with"
           f" {len(faults)} faults; expected 0; see {directory / 'findings.txt'}")

@@ -193,7 +193,7 @@ CHECKS_BY_ROLE = {
     "saver": check_saves, "locker": check_stops, "editor": check_durable_handles}
 
 
-def check_round(target, operations, files, faults):
+def check_round(target, operations, files, faults, checks_by_role):
     report = Report()
     for each in operations:
         if each.status == "RETRY" and any(
@@ -202,7 +202,7 @@ def check_round(target, operations, files, faults):
             continue
         if each.expects and each.status and each.status not in each.expects:
             report.add_violation(f"wrong_status {each.kind} {each.status}", each)
-    CHECKS_BY_ROLE[target.partition("/")[0]](operations, files, faults, report)
+    checks_by_role[target.partition("/")[0]](operations, files, faults, report)
     return report
 
 
@@ -261,10 +261,10 @@ MUTATIONS = [
 ]
 
 
-def check_history(operations, stored_files, faults):
+def check_history(operations, stored_files, faults, checks_by_role, mutations):
     """Returns the report, and the rules of the mutations that add no violation."""
     def count_rule(rule, target, files):
-        violations = check_round(target, rounds[target], files, faults).violations
+        violations = check_round(target, rounds[target], files, faults, checks_by_role).violations
         return sum(name == rule for name, _ in violations)
 
     def is_detected(rule, role, list_mutations):
@@ -284,5 +284,6 @@ def check_history(operations, stored_files, faults):
         files_by_target[path.partition(".")[0]][path] = data
     report = Report()
     for target in rounds:
-        report.merge_report(check_round(target, rounds[target], files_by_target[target], faults))
-    return report, [each[0] for each in MUTATIONS if not is_detected(*each)]
+        report.merge_report(
+            check_round(target, rounds[target], files_by_target[target], faults, checks_by_role))
+    return report, [each[0] for each in mutations if not is_detected(*each)]

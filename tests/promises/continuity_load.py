@@ -76,6 +76,9 @@ class RoundEnded(Exception):
 class ContinuityLoad:
     """`storages` are the nodes' FUSE mounts, or empty."""
 
+    smb_session_class = ContinuitySmbSession
+    uses_public_addresses = False  # For SMB.
+
     def __init__(self, config_path, seed, storages, stop_event):
         self.seed, self.storages, self.stop_event = seed, storages, stop_event
         self.operations, self.sessions, self.contexts, self.shared_sessions = [], [], {}, {}
@@ -88,14 +91,15 @@ class ContinuityLoad:
 
     async def connect_session(self, name, protocol, node_id, user=None, previous_session=None):
         """Returns None if the node does not accept the session."""
-        record = SessionRecord(name, protocol, node_id, False)
-        session_class = ContinuitySmbSession if protocol == "smb" else ContinuityNativeSession
+        is_public = self.uses_public_addresses and protocol == "smb"
+        get_host = promise_cluster.get_public_host if is_public else promise_cluster.get_node_host
+        record = SessionRecord(name, protocol, node_id, is_public)
+        session_class = self.smb_session_class if protocol == "smb" else ContinuityNativeSession
         session = session_class(self.contexts[user], record)
         session.previous_session_id = previous_session.session_id if previous_session else 0
         start = monotonic()
         try:
-            await asyncio.wait_for(session.log_on(promise_cluster.get_node_host(node_id)),
-                                   5 if previous_session else 3)
+            await asyncio.wait_for(session.log_on(get_host(node_id)), 5 if previous_session else 3)
         except (OSError, asyncio.TimeoutError):
             if session.connection:
                 session.connection.reset_connection()
@@ -107,10 +111,13 @@ class ContinuityLoad:
         session.connection.attach_handlers(session.handle_frame, session.handle_disconnect)
         return session
 
+    def create_client(self, role, index):
+        return Client(self, role, index)
+
     async def run_clients(self, client_counts):
         """Returns the names of the clients that have not finished 60 s after the stop event."""
         tasks = [
-            asyncio.create_task(Client(self, role, index).run_rounds(), name=f"{role}{index}")
+            asyncio.create_task(self.create_client(role, index).run_rounds(), name=f"{role}{index}")
             for role, count in client_counts.items() for index in range(count)]
         while not self.stop_event.is_set():
             await asyncio.sleep(0.1)

@@ -101,7 +101,9 @@ def bound_sessions(sessions, faults, report):
                 fault.smb_node_ids if session.protocol == "smb" else ()
             )
             if session.protocol == "smb" and session.uses_public_address:
-                is_cause = node_ids and session.home_node_id in fault.address_ids
+                # Its connection moves, unless a failure interrupts that.
+                is_cause = (node_ids and session.home_node_id in fault.address_ids
+                            and any(each.lethal_node_ids for each in recent))
             else:
                 is_cause = session.node_id in node_ids or may_be_moving and node_ids
             if is_cause:

@@ -4,6 +4,7 @@ import godwit
 import pytest
 
 from permissions.share_site import UIDS
+from smb.drain_helpers import run_set_up
 
 PRIVATE = ("allow:hanna:full", "allow:admin:full")
 
@@ -104,3 +105,39 @@ def test_directory_that_replaces_a_shared_one_stays_shared(root_site):
     create_directories(root_site, "--inherit")
     swap_directories(root_site)
     assert root_site.list_readers("document/images/logo") == list(UIDS)
+
+
+def test_limit_applies_to_listings_stats_and_symbolic_links(root_site):
+    create_directories(root_site, *PRIVATE)
+    (root_site.directory / "link").symlink_to("document/images")
+    root_site.cluster.run_cli("share", "refresh", root_site.share)
+    erik = root_site.sessions["erik"]
+    assert erik.listdir(root_site.share, "new/images") == ["logo"]
+    swap_directories(root_site)
+    for request, path in ((erik.listdir, "document/images"), (erik.stat, "document/images/logo"),
+                          (erik.open, "link/logo")):
+        with pytest.raises(godwit.AccessDenied):
+            request(root_site.share, path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a directory limits a directory")
+def test_directory_that_takes_the_name_of_a_private_file_is_private(root_site):
+    with run_set_up():
+        session = create_directories(root_site, *PRIVATE)
+        root_site.create_file("hanna", "plan")
+        root_site.set_acl("plan", *PRIVATE)
+        session.rename(root_site.share, "plan", "old")
+        session.rename(root_site.share, "new", "plan")
+    assert root_site.list_readers("plan/images/logo") == ["hanna"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="a path is checked only from its share's root")
+def test_limit_applies_to_a_share_below_the_directory(root_site):
+    create_directories(root_site, *PRIVATE)
+    swap_directories(root_site)
+    share = f"{root_site.share}-images"
+    root_site.cluster.run_cli(
+        "share", "add", share, root_site.directory / "document/images", "--write", "*")
+    with pytest.raises(godwit.AccessDenied):
+        root_site.sessions["erik"].open(share, "logo")

@@ -24,6 +24,8 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="TCP_REPAIR needs CAP_
 
 SUBNETS = {"ipv4": "192.0.2.{}/24", "ipv6": "2001:db8::{}/64"}
 DELETE_PENDING_CLASS, RENAME_CLASS, NAMES_CLASS = 13, 10, 12
+BASIC_CLASS, LINK_CLASS = 4, 11
+REQUEST_RESUME_KEY, COPY_CHUNKS = 0x140078, 0x1440F2
 
 
 def find_holder(cluster, address):
@@ -301,6 +303,134 @@ def test_pending_deletion_completes_at_the_close(cluster, moving, client, path):
     assert client.try_open(path) == Status.DELETE_PENDING
     assert client.close_file(file_id) == Status.SUCCESS
     assert not (cluster.share_directory / path).exists()
+
+
+@pytest.fixture
+def peer(cluster, moving, connect_leasing):
+    """A client whose connection does not move."""
+    return connect_leasing(cluster, 2)
+
+
+def set_name(client, file_id, new_path, info_class=RENAME_CLASS, replace=False):
+    name = encode_text(new_path.replace("/", "\\"))
+    return client.set_info(file_id, info_class, struct.pack("<B15xI", replace, len(name)) + name)
+
+
+def write_file(client, path, data, access="rwd"):
+    file_id = client.open_file(path, access)
+    assert client.write_data(file_id, 0, data) == Status.SUCCESS
+    return file_id
+
+
+def test_replaced_file_keeps_its_content(cluster, moving, client, peer, path):
+    file_id = write_file(client, path, b"old")
+    assert set_name(peer, write_file(peer, path + ".new", b"new"), path,
+                    replace=True) == Status.SUCCESS
+    for _ in range(2):
+        moving.move()
+        assert read_data(client, file_id, 3) == b"old"
+    assert client.write_data(file_id, 0, b"bad") == Status.DELETE_PENDING
+    assert (cluster.share_directory / path).read_bytes() == b"new"
+
+
+def test_renamed_file_is_not_confused_with_its_successor(cluster, moving, client, peer, path):
+    file_id = write_file(client, path, b"old")
+    assert set_name(peer, peer.open_file(path, "d"), path + ".old") == Status.SUCCESS
+    write_file(peer, path, b"new")
+    moving.move()
+    assert client.write_data(file_id, 0, b"own") == Status.SUCCESS
+    assert set_name(client, file_id, path + ".own") == Status.SUCCESS
+    assert (cluster.share_directory / path).read_bytes() == b"new"
+    assert (cluster.share_directory / (path + ".own")).read_bytes() == b"own"
+
+
+def test_deletion_removes_the_handles_own_link(cluster, moving, client, peer, path):
+    assert set_name(peer, write_file(peer, path, b"old"), path + ".link",
+                    LINK_CLASS) == Status.SUCCESS
+    file_id = client.open_file(path + ".link", "rd")
+    moving.move()
+    assert client.set_info(file_id, DELETE_PENDING_CLASS, b"\1") == Status.SUCCESS
+    assert client.close_file(file_id) == Status.SUCCESS
+    assert not (cluster.share_directory / (path + ".link")).exists()
+    assert (cluster.share_directory / path).read_bytes() == b"old"
+
+
+def test_pending_deletion_can_be_cancelled(cluster, moving, client, peer, path):
+    file_id = write_file(client, path, b"old")
+    assert client.set_info(file_id, DELETE_PENDING_CLASS, b"\1") == Status.SUCCESS
+    moving.move()
+    assert client.set_info(file_id, DELETE_PENDING_CLASS, b"\0") == Status.SUCCESS
+    moving.move()
+    assert client.close_file(file_id) == Status.SUCCESS
+    assert (cluster.share_directory / path).read_bytes() == b"old"
+
+
+@pytest.mark.parametrize("suffix", ["", ":stream"])
+def test_directory_stays_in_use(cluster, moving, client, peer, path, suffix):
+    cluster.run_cli("mkdir", f"data/{path}")
+    cluster.run_cli("mkdir", f"data/{path}/inner")
+    file_id = write_file(client, f"{path}/inner/file{suffix}", b"old")
+    directory_id = peer.open_file(path, "d", disposition=1)
+    for _ in range(2):
+        moving.move()
+        assert set_name(peer, directory_id, path + ".new") == Status.ACCESS_DENIED
+    assert client.close_file(file_id) == Status.SUCCESS
+    assert set_name(peer, directory_id, path + ".new") == Status.SUCCESS
+
+
+def test_directory_that_a_file_was_renamed_into_stays_in_use(cluster, moving, client, peer, path):
+    cluster.run_cli("mkdir", f"data/{path}")
+    file_id = write_file(client, path + ".file", b"old")
+    renamer_id = peer.open_file(path + ".file", "d")
+    assert set_name(peer, renamer_id, f"{path}/file") == Status.SUCCESS
+    assert peer.close_file(renamer_id) == Status.SUCCESS
+    directory_id = peer.open_file(path, "d", disposition=1)
+    for _ in range(3):
+        assert set_name(peer, directory_id, path + ".new") == Status.ACCESS_DENIED
+        moving.move()
+    assert read_data(client, file_id, 3) == b"old"
+
+
+def test_handle_keeps_exactly_its_access(cluster, moving, client, path):
+    writer_id, reader_id = write_file(client, path, b"old"), client.open_file(path, "r")
+    read_only = struct.pack("<32xI4x", 1)
+    _, attributes_id, _ = client.create_file(path, 0x100, 7)
+    assert client.set_info(attributes_id, BASIC_CLASS, read_only) == Status.SUCCESS
+    moving.move()
+    assert client.write_data(writer_id, 0, b"new") == Status.SUCCESS
+    assert client.write_data(reader_id, 0, b"bad") == Status.ACCESS_DENIED
+    assert read_data(client, reader_id, 3) == b"new"
+
+
+def test_time_that_the_client_has_set_stays(cluster, moving, client, path):
+    _, file_id, _ = client.create_file(path, 0x183, 7, disposition=2)
+    write_time = 130_000_000_000_000_000
+    assert client.set_info(file_id, BASIC_CLASS,
+                           struct.pack("<16xQ16x", write_time)) == Status.SUCCESS
+    moving.move()
+    assert client.write_data(file_id, 0, b"new") == Status.SUCCESS
+    assert client.close_file(file_id) == Status.SUCCESS
+    assert (cluster.share_directory / path).stat().st_mtime == write_time // 10**7 - 11644473600
+
+
+def test_copy_continues_with_its_resume_key(cluster, moving, client, path):
+    source_id, target_id = write_file(client, path, b"old"), client.open_file(path + ".copy")
+    status, output = client.control_file(source_id, REQUEST_RESUME_KEY)
+    assert status == Status.SUCCESS
+    moving.move()
+    request = output[:24] + struct.pack("<I4xQQI4x", 1, 0, 0, 3)
+    assert client.control_file(target_id, COPY_CHUNKS, request)[0] == Status.SUCCESS
+    assert read_data(client, target_id, 3) == b"old"
+
+
+def test_directly_removed_file_does_not_end_the_session(cluster, moving, client, path):
+    removed_id, file_id = write_file(client, path + ".x", b"old"), write_file(client, path, b"old")
+    (cluster.share_directory / (path + ".x")).unlink()
+    (cluster.share_directory / (path + ".x")).write_bytes(b"new")
+    moving.move()
+    assert read_data(client, file_id, 3) == b"old"
+    client.write_data(removed_id, 0, b"bad")
+    assert (cluster.share_directory / (path + ".x")).read_bytes() == b"new"
 
 
 def test_logon_continues_between_its_steps(cluster, moving, connect_socket, path):

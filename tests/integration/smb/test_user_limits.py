@@ -6,7 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from smb.raw_client import EMPTY_BODY, Command, Status
+from local_cluster import wait_until
+from smb.raw_client import EMPTY_BODY, UNLOCK, Command, Status, encode_lock, encode_write
 
 BLOCK = bytes(1 << 16)
 
@@ -60,6 +61,18 @@ def test_limit_delays_no_echo_or_close_and_its_removal_ends_a_wait(fresh_cluster
         assert not write.done()
         fresh_cluster.run_cli("limit", "remove", "admin")
         write.result()
+
+
+def test_unlock_does_not_overtake_a_delayed_write(fresh_cluster, connect_leasing):
+    writer, other = connect_leasing(fresh_cluster, 0), connect_leasing(fresh_cluster, 1)
+    file_id, other_id = writer.open_file("file"), other.open_file("file")
+    assert writer.lock_range(file_id) == Status.SUCCESS
+    fresh_cluster.run_cli("limit", "set", "admin", "--bytes-per-second", len(BLOCK) // 2)
+    assert writer.write_data(file_id, 0, BLOCK) == Status.SUCCESS
+    writer.send_request(Command.WRITE, encode_write(file_id, 0, b"new"))
+    writer.send_request(Command.LOCK, encode_lock(file_id, 0, 10, UNLOCK))
+    wait_until(lambda: other.lock_range(other_id) == Status.SUCCESS)
+    assert (fresh_cluster.share_directory / "file").read_bytes()[:3] == b"new"
 
 
 def test_limit_set_keeps_the_other_limits_and_refuses_bad_input(fresh_cluster):

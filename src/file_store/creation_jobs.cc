@@ -196,7 +196,7 @@ Result<EntryValue> CompleteEntry(FileSystem& file_system, DescriptorCloser& clos
   if (!location.descriptor.IsOpen() && !ReopenEntry(file_system, closer, tree, location))
     return Fail(Status::kUnexpectedIoError);
   // These come first, so that the change of the mode returns the final metadata. ApplyAttributes
-  // handles a failure, and the read-only attribute, which can be a part of that mode.
+  // handles a refusal, and the read-only attribute, which can be a part of that mode.
   SystemResult<StoredAttributes> applied = Fail(std::errc::operation_not_supported);
   if (update && !update->is_read_only.value_or(false) && !IsDirectory(*location.metadata)) {
     applied = UpdateStoredAttributes(
@@ -204,9 +204,17 @@ Result<EntryValue> CompleteEntry(FileSystem& file_system, DescriptorCloser& clos
         *update, /*is_new_file=*/true);
   }
   std::optional<FilePermissions> permissions;
-  const auto keys = IsDirectory(*location.metadata)
-                        ? ExtendedAttributes::List(file_system, *location.descriptor)
-                        : CompleteFile(file_system, location, permissions);
+  const auto complete_entry = [&]() -> SystemResult<ExtendedAttributes> {
+    if (IsDirectory(*location.metadata))
+      return ExtendedAttributes::List(file_system, *location.descriptor);
+    // The file can be removed only while it has its marker.
+    if (!applied && applied.error() != std::errc::operation_not_supported &&
+        applied.error() != std::errc::permission_denied) {
+      return Fail(applied.error());
+    }
+    return CompleteFile(file_system, location, permissions);
+  };
+  const auto keys = complete_entry();
   const auto attributes = keys.and_then(ReadStoredAttributes);
   if (!attributes) {
     // The caller removes a file. A job cannot use the DescriptorCloser; see RenamesOpenFiles.

@@ -68,10 +68,12 @@ class FileCreator::Creation {
     if (!is_lease_key_refused_)
       value = co_await (is_directory_ ? CompleteDirectory() : CompleteFile());
     if (!value) {
-      // The entry's lock has kept other requests away from the new file.
-      if (!is_directory_ && !co_await RemoveNewFile())
+      if (!is_directory_ && !is_lease_key_refused_ && !co_await HasMarker()) {
+        value = Fail(Status::kUnexpectedIoError);  // Any other status would deny that it exists.
+      } else if (!is_directory_ && !co_await RemoveNewFile()) {
         std::ignore = co_await services_.transactions.locks.UpdateLinkBeforeClose(
             *grant->claim, MakeDeletion(DescribeRemovalTarget(handle)));
+      }
       claim_ = {};
       co_await attempt_.CloseHandle(handle);
       co_return Fail(value.error());
@@ -118,6 +120,17 @@ class FileCreator::Creation {
   void UnlockEntry() {
     attempt_.creation->SetTarget(location_.GetName(), std::nullopt);
     claim_ = attempt_.creation->TakeTargetLock().ConvertToClaim();
+  }
+
+  // Only the creation marker makes other opens wait for the entry's lock. Without it, the file can
+  // already have another client's data.
+  Task<bool> HasMarker() {
+    if (co_await attempt_.OpenParent() != Status::kSuccess) co_return false;
+    const auto metadata = co_await services_.transactions.storage.Run(
+        GetJobKey(), JobLength::kShort, [this](FileSystem& file_system) {
+          return file_system.GetMetadataAt(*location_.parent.descriptor, location_.GetName());
+        });
+    co_return metadata.map(HasCreationMarker).value_or(false);
   }
 
   Task<bool> RemoveNewFile() {

@@ -126,6 +126,33 @@ TEST(NameErrorsTest, FullStorageIsReportedOnlyIfNothingChanged) {
                    });
 }
 
+// Another client can have opened and written it without the entry's lock.
+TEST(NameErrorsTest, FailedCreationKeepsAFileThatHasLostItsMarker) {
+  int published_count = 0;
+  bool has_occurred = true;
+  for (int index = 0; has_occurred; ++index) {
+    FileCluster cluster;
+    Client client = cluster.Connect(0);
+    cluster.RunUntilIdle();
+    bool is_published = false;
+    int call_count = 0;
+    cluster.volume.SetFaultInjector([&](const FileCall&) -> std::optional<FileFault> {
+      const auto inode = cluster.volume.FindInode("/share/new");
+      is_published |= inode && (inode->metadata.mode & kCreationMarker) == 0;
+      if (call_count++ != index) return std::nullopt;
+      return FileFault{.is_applied = true};
+    });
+    const Status status = client.Create("new");
+    cluster.volume.SetFaultInjector(nullptr);
+    has_occurred = call_count > index;
+    if (status == kSuccess || !is_published) continue;
+    ++published_count;
+    EXPECT_EQ(status, kUnexpectedIoError) << index;
+    EXPECT_TRUE(cluster.volume.FindInode("/share/new")) << index;
+  }
+  EXPECT_GT(published_count, 0);
+}
+
 // From the call with `call_index` on, behaves like a ceph-fuse mount that has been fenced.
 // Returns false if `run` made fewer calls.
 bool RunUntilFenced(int call_index, void (*run)(Client&, const simulation::Volume&)) {

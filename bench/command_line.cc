@@ -141,7 +141,7 @@ void AddSecondsOption(CLI::App& command, const std::string& name, Duration& dura
 template <typename Value>
 void AddChoiceOption(CLI::App& command, const std::string& name,
                      const std::vector<std::pair<std::string, Value>>& choices,
-                     std::function<void(Value)> set_value, const std::string& description) {
+                     const std::function<void(Value)>& set_value, const std::string& description) {
   const std::map<std::string, Value> values(choices.begin(), choices.end());
   command
       .add_option_function<std::string>(

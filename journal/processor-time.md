@@ -37,7 +37,6 @@ With 12 nodes, a request caused 2.95 peer messages, replies included:
 | A backup stays encoded at its recipient, a handle's first use sends a flag instead of a second copy, and creates are in hash tables | Not measured by itself |
 | The first stat of a name stores that it is not delete-pending; before, only the second did | `stat_known_file`: 3 round trips to 1, and 7 messages to 2. The first stat has one more message |
 | "." and ".." use the attributes that their compound's `CREATE` has read | `list_directory`: 8 calls to 4, 7 round trips to 6, and 15 messages to 12 |
-| The requests' storage threads run under `SCHED_BATCH` | Slow storage without I/O threads: 297 and 303 us instead of 338 and 337, with the same latencies |
 
 ## What gained nothing
 
@@ -69,6 +68,9 @@ waits for a core.
 **The record thread is saturated**, at 140 to 160 us per request even without polling, so a lock's latency is queueing: its median is
 already 2 to 6 ms. A local trace of that thread showed no blocking outside `epoll` and no long callback. The I/O threads cost 45 us and
 relieve it little, and they wait for a core twice as long as they run. The 3,900 storage threads take another 170 us.
+
+`SCHED_BATCH` for the storage threads saves a tenth of the time, and was the default briefly. But a thread that wakes then waits for
+other programs' time slices. On a busy host, 60 users' median load of an assembly took 3.9, 6.1 and 3.6 s instead of 1.6, 6.7 and 1.2.
 
 A p99 of 3 ms therefore needs less work on the record thread, or more nodes. A higher priority helps only together with I/O threads, needs a
 privilege, and was not adopted on two runs.

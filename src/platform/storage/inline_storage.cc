@@ -33,7 +33,6 @@ InlineStorage::InlineStorage(EventLoop& loop, LeaseGuard* lease_guard, std::size
       job_duration_(kWatchdogTimeout),
       watchdog_timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)) {
   GODWIT_CHECK(watchdog_timer_.IsOpen(), "timerfd_create failed: {}", DescribeErrno());
-  pool_.EnableBatchScheduling();
 }
 
 InlineStorage::~InlineStorage() {

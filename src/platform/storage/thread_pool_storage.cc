@@ -108,8 +108,6 @@ void ThreadPoolStorage::StartThread() {
 
 void ThreadPoolStorage::RunThread() {
   pthread_setname_np(pthread_self(), "storage");
-  const sched_param no_priority{};
-  if (has_batch_scheduling_) pthread_setschedparam(pthread_self(), SCHED_BATCH, &no_priority);
   const std::unique_ptr<FileSystem> file_system = CreateLimitedFileSystem(lease_guard_, limiter_);
   // Explicit, because a long job can create files by other means, as SQLite does.
   const Credentials daemon_credentials{geteuid(), getegid()};

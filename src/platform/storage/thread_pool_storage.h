@@ -37,11 +37,6 @@ class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
   // Waits for the running jobs and discards the others.
   ~ThreadPoolStorage() override;
 
-  // Keeps a thread that wakes from preempting another. For a pool whose threads wake at each
-  // storage call, that saves thread switches; see journal/processor-time.md. Precedes the first
-  // job.
-  void EnableBatchScheduling() { has_batch_scheduling_ = true; }
-
   void Submit(Job job, Callback completion) override;
   void SubmitShort(Job job, Callback completion) override;
 
@@ -71,7 +66,6 @@ class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
   LeaseGuard* const lease_guard_;
   CallLimiter* const limiter_;
   const std::size_t max_thread_count_;
-  bool has_batch_scheduling_ = false;
   std::vector<std::unique_ptr<Work>> submitted_work_;
   std::atomic<Duration> call_duration_{};  // A moving average of those in DispatchCalls.
 

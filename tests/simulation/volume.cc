@@ -82,6 +82,14 @@ void Volume::LoseCachedData(NodeId host) {
 
 void Volume::DiscardLateWrites(NodeId host) {
   std::erase_if(late_writes_, [host](const auto& entry) { return entry.second.host == host; });
+  // The pages that an ended process has left dirty are late writes too.
+  for (const auto& [number, inode] : inodes_) {
+    const auto cache = inode->page_caches.find(host);
+    if (cache != inode->page_caches.end() && !cache->second.dirty_pages.empty() &&
+        inode->writable_open_counts[host] == 0) {
+      inode->page_caches.erase(cache);
+    }
+  }
 }
 
 void Volume::ApplyLateWrite(std::uint64_t id) {

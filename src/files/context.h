@@ -221,8 +221,8 @@ struct Context {
   SecurityDescriptors permissions{storage, locks,    handles,       entry_locks, resolver,
                                   volumes, locator,  lost_writes,   descriptors, modifications,
                                   moves,   reporter, handle_closer, opener};
-  HandleTransfer transfer{locks,       handles,       used_directories, descriptors,
-                          lost_writes, modifications, tunnels,          syncer};
+  HandleTransfer transfer{locks,         handles, used_directories, descriptors, lost_writes,
+                          modifications, tunnels, syncer,           data_cache};
   HiddenLinkSweeper sweeper{{environment, storage, locks, gate, handles, handle_closer}};
   IntentReplayer replayer{
       {environment, storage, locks, entry_locks, intent_log, reporter, remover}};

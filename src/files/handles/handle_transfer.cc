@@ -6,6 +6,7 @@
 #include "file_store/entry_jobs.h"
 #include "files/descriptors/descriptor_cache.h"
 #include "files/handles/handle_table.h"
+#include "files/io/data_cache.h"
 #include "files/io/handle_syncer.h"
 #include "files/io/lost_writes.h"
 #include "files/io/modification_claims.h"
@@ -99,6 +100,8 @@ Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::HandleState& 
   Handle& handle = handles_.AddHandle(tree, state.opened_path(), state.parent_inode(), ancestors,
                                       locks_.ImportClaim(state.claim()));
   handle.identity = {state.claim().key().inode(), WallTime(Duration(state.birth_time()))};
+  // Its open on the other node can have seen a direct change that this node has not.
+  data_cache_.DiscardFile(GetFileKey(handle));
   handle.access = static_cast<AccessMask>(state.access());
   handle.share = static_cast<locking::Access>(state.share());
   if (const Status status{state.sync_status()}; status != Status::kSuccess)

@@ -6,6 +6,7 @@
 
 namespace godwit::files {
 
+class DataCache;
 class DescriptorCache;
 class HandleSyncer;
 class HandleTable;
@@ -19,7 +20,7 @@ class HandleTransfer {
   HandleTransfer(records::LockService& locks, HandleTable& handles,
                  UsedDirectories& used_directories, DescriptorCache& descriptors,
                  LostWrites& lost_writes, ModificationClaims& modifications, TunnelCache& tunnels,
-                 HandleSyncer& syncer)
+                 HandleSyncer& syncer, DataCache& data_cache)
       : locks_(locks),
         handles_(handles),
         used_directories_(used_directories),
@@ -27,7 +28,8 @@ class HandleTransfer {
         lost_writes_(lost_writes),
         modifications_(modifications),
         tunnels_(tunnels),
-        syncer_(syncer) {}
+        syncer_(syncer),
+        data_cache_(data_cache) {}
   explicit HandleTransfer(FileService& service) : HandleTransfer(service.GetHandleTransfer()) {}
 
   // Returns true if the handle has no call in progress and no unsynced write, which only this node
@@ -68,6 +70,7 @@ class HandleTransfer {
   ModificationClaims& modifications_;
   TunnelCache& tunnels_;
   HandleSyncer& syncer_;
+  DataCache& data_cache_;
 };
 
 }  // namespace godwit::files

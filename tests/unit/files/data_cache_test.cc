@@ -1,6 +1,7 @@
 // Which reads on network storage the node's cache answers, and that it answers none wrongly.
 
 #include "files/handles/handle.h"
+#include "files/handles/handle_transfer.h"
 #include "records/leases/lease_table.h"
 #include "unit/files/file_cluster.h"
 
@@ -163,6 +164,24 @@ TEST_F(DataCacheTest, OpenHandleSeesADirectChangeAfterAQueryOrTheCacheAge) {
   volume.WriteFile("/share/file", "six");
   reader.service.DiscardCachedEntries(0);
   EXPECT_EQ(file.Read(), "six");
+}
+
+TEST_F(DataCacheTest, MovedHandleSeesADirectChangeThatPrecededItsOpen) {
+  OpenFile earlier = reader.Open("file", "r", "r");
+  EXPECT_EQ(earlier.Read(), "old");
+  volume.WriteFile("/share/file", "old and more");
+  const OpenFile original = writer.Open("file", "r", "r");
+  HandleTransfer source(writer.service);
+  HandleTransfer destination(reader.service);
+  ASSERT_TRUE(source.PrepareExport(original.handle));
+  proto::handover::HandleState state;
+  source.ExportHandle(original.handle, state);
+  OpenFile moved{simulation, reader.service, destination.ImportHandle(*reader.tree, state)};
+  HandleTransfer::YieldHandle(original.handle, NodeId{0});
+  ASSERT_EQ(simulation.RunTask(destination.AdoptHandle(moved.handle)), kSuccess);
+  source.DiscardHandle(original.handle);
+  HandleTransfer::CompleteAdoption(moved.handle);
+  EXPECT_EQ(moved.Read(), "old and more");
 }
 
 TEST_F(DataCacheTest, DirectTruncationEndsTheRead) {

@@ -63,3 +63,6 @@ Without a neighbor, at 60,000 requests/s, a request took 228-233 us before and 2
 
 The caches of names are plain LRU lists. Their entries also expire when idle, after 60 and 120 s, which bounds what a scan can occupy, but no rule protects another user's entries from it.
 TLS handshakes keep their own budget on the I/O loops, of up to half of an iteration.
+
+With 240 desktops at 500 requests/s, a crash of 1 of 3, 2 of 6 and 4 of 12 nodes let 67%, 59% and 46% of the durable handles be reclaimed, in one run each.
+By the code, a backup is lost with its node, and each further death cancels the restorations in progress. The shares of those causes are not measured.

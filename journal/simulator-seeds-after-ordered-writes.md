@@ -35,3 +35,10 @@ found the lease valid, so it is the same as one that the network has delayed. No
 
 The rule now accepts an answer of a dead node only if its clocks stopped, its request began before a read of its lease file, that read preceded the death, and the
 node has run for less than 0.2 ms since. `LeaseConfirmationTest` has both sides.
+
+## Seed 411014701 on a7c0c2ef
+
+It still fails, by the checker's rule. An open began at 23.424 s, and its node's control loop hung at 23.456 s with a lease
+confirmation in progress. The fence was at 35.8 s, and the answer at 40.3 s. A read of the lease after the fence would have
+failed, so the answer equals one that the network has delayed. The rule allows only 0.2 ms between that read and its
+use. An independent checker (a model) came to the same result. The rule is unchanged.

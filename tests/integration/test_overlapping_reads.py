@@ -3,14 +3,10 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from local_cluster import wait_until
 from smb.drain_helpers import run_set_up
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a short read continues at its end if the file has grown")
 def test_read_beside_an_extending_write_returns_one_version(start_slow_cluster, connect):
     cluster, storage = start_slow_cluster(2)
     writer = connect(cluster, 0).open("data", "file", "rw", "rw", "create")

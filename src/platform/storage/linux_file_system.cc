@@ -359,20 +359,30 @@ class LinuxFileSystem final : public FileSystem {
 
   SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset, std::span<char> buffer,
                                      Coherence coherence) override {
-    bool is_size_current = coherence == Coherence::kSkipped;
-    std::size_t total_size = 0;
-    while (total_size < buffer.size()) {
-      const ssize_t size = pread(ToInteger(file), buffer.data() + total_size,
-                                 buffer.size() - total_size, offset + total_size);
+    const auto read_from = [&](std::size_t position) -> SystemResult<std::size_t> {
+      const ssize_t size = pread(ToInteger(file), buffer.data() + position,
+                                 buffer.size() - position, offset + position);
       if (size < 0) return Fail(CheckTransfer(file, size).error());
-      total_size += size;
-      if (total_size < buffer.size() && !std::exchange(is_size_current, true)) {
-        const auto file_size = RevalidateSize(file);
-        if (!file_size) return Fail(file_size.error());
-        if (*file_size <= offset + total_size) break;
-      } else if (size == 0) {
-        break;
-      }
+      return size;
+    };
+    const SystemResult<std::size_t> first_size = read_from(0);
+    const bool is_size_current = coherence == Coherence::kSkipped;
+    if (!first_size || *first_size == buffer.size() || (*first_size == 0 && is_size_current))
+      return first_size;
+    const std::uint64_t first_end = offset + *first_size;
+    const SystemResult<std::uint64_t> known_end =
+        is_size_current
+            ? read_from(*first_size).map([&](std::size_t size) { return first_end + size; })
+            : RevalidateSize(file);
+    if (!known_end) return Fail(known_end.error());
+    if (*known_end <= first_end) return first_size;
+    // The write that has extended the file can also have changed the bytes that were read.
+    std::size_t total_size = 0;
+    while (total_size < std::min(buffer.size(), *known_end - offset)) {
+      const SystemResult<std::size_t> size = read_from(total_size);
+      if (!size) return size;
+      if (*size == 0) break;
+      total_size += *size;
     }
     return total_size;
   }

@@ -91,3 +91,84 @@ These assert less than before:
 
 The other reversals follow from the new rules: a save gets the intersection, an append changes no byte, overlapping writes wait, a logon awaits an eviction, and a lost Linux handle is refused at its
 reconnection. One costs users something: an unrelated file that its user gives a private name within 90 s becomes private, and so does a shared document that it replaces.
+
+# The independent check after entry locks, the data cache and connection moves
+
+Again a model that had written none of the server did it. It had about 20 minutes, so the runs are short.
+
+## New rules
+
+`check_continuity.py --moves` connects its SMB clients to the public addresses, and keeps the roles for late writes, appends, deletions and saves.
+
+| Promise | Rules | Can fail |
+|---|---|---|
+| A drain or stop ends no session at a public address | `session_lost_in_move` | Mutation, d67061ef |
+| The share mode and lock of a handle that is not durable outlast a move | `durable_grant_not_enforced` in the role `holder` | Mutation |
+| A cached read, and a compound's read or stat, show the last confirmed change. An open for data shows a direct one | `stale_data`, `stale_size`, `existing_file_not_found`, `torn_read` | Mutations; the defect `ignored-direct-write`; finding 2 |
+| One of several creations, renames and links gets a name, in any case | `name_without_one_winner` | Mutation |
+| A directory with an open file below it is not renamed | `directory_in_use_renamed`, `existing_directory_not_found` | Mutations |
+
+`check_promises.py` now excuses a lost session at a public address only beside a failure. In both programs, a failure of another node than the holder can still excuse one.
+The checker of `scripts/fault-test` still has no rule for an unlocked write that lands late; `write_after_later_write` now covers those through moves too.
+
+Not recorded here: replayed requests, joins of new nodes, CephFS, NFS, the Linux kernel's client, exclusive shares, degraded nodes, and rate limits or DFS under faults.
+
+## Runs
+
+Five nodes on tmpfs or FUSE over it, at a load average of 44 to 92. Every run with a verdict is listed. c715151d is the final server code.
+
+| Commit | Program and arguments | Requests | Faults | Violations |
+|---|---|--:|--:|---|
+| d67061ef | Control: `continuity --moves --seed 8008 --episodes drain` | 43,718 | 5 | `session_lost_in_move=25` |
+| 91f5d301 | Control with `ignored-direct-write`: `continuity --moves --fuse --seed 8007 --episodes ...` | 93,787 | 14 | `stale_data=219`, `torn_read=2` |
+| 641aa2ab | `continuity --moves --seed 8001 --episodes ...` | 15,890 | 7 | None |
+| 641aa2ab | `continuity --moves --fuse --seed 8002` | 4,589 | 2 | 25 by errors of the load |
+| 641aa2ab | `promises --seed 8003 --mutations --episodes ...` | 396,435 | 54 | None |
+| 641aa2ab | `continuity --moves --fuse --seed 8004` | 101,895 | 34 | 1,266 by errors of the load, and one torn read |
+| 641aa2ab | `continuity --moves --fuse --seed 8005 --episodes ...`, without failures | 190,237 | 40 | Two torn reads. No session was lost |
+| 392dea15 | `continuity --moves --seed 8006` | 215,440 | 55 | None |
+| 1b54a4bc | `continuity --moves --fuse --seed 8101` | 154,767 | 33 | `torn_read=1` |
+| 1b54a4bc | `promises --seed 8102 --mutations` | 838,976 | 52 | None |
+| 1b54a4bc | `continuity --fuse --seed 8103` | 87,962 | 25 | None |
+| c715151d | `continuity --moves --fuse --seed 8104` | 119,034 | 32 | None |
+| c715151d | `promises --seed 8105 --fuse --fencing command` | 268,558 | 27 | None |
+| c715151d | `continuity --seed 8106` | 94,646 | 34 | None |
+
+The load of seeds 8001 to 8004 expected what the manual does not promise: that a directly created directory, or a direct change's size in a stat, is visible at once, and that an open file
+can be replaced directly. It now avoids those three.
+
+On c715151d, `rolling-upgrade`, `rolling-restart-smb`, `late-write-agent`, `names-kill-cached` and `handover-source-killed-smb` passed with seed 8110. No simulator seed failed: 500 from 880000000
+on 91f5d301, 600 from 1000880000000 on 189e7d8f, and 1,000 from 881000000 on c715151d.
+
+## Findings
+
+| | Finding | State |
+|---|---|---|
+| 1 | A creation that failed late [removed the data that another client had saved](bugs/failed-creation-removes-open-file.md). Traced from seed 411008305, and reproduced with real processes, also on d67061ef | Fixed in 831969b8 |
+| 2 | A read of `old` beside a write of `new text` returns `old text`, although each storage call is atomic: `ReadFile` continues a short read if the file has grown. d67061ef does that too | Known issue |
+| 3 | Setting the same private entries on a saved directory, or adding one reader, published everything below it | Fixed in 189e7d8f |
+| 4 | A directory that takes a private file's name stays public, and a share below a restricted directory ignores the restriction | Known issues |
+| 5 | A handle of a written named stream kept its connection from moving | Already fixed in c93ed031 |
+| 6 | An echo waited 15 s behind a write of its connection that a rate limit delayed | Follows from the order of a connection's requests, but `overload.md` calls echoes exempt |
+
+The load did not find [the outdated size of a moved handle](bugs/moved-handle-reads-outdated-size.md), which the simulator did.
+
+Seed 411014701 on a7c0c2ef looks like an error of the checker. The open began at 23.424 s, the control loop hung at 23.456 s with a confirmation in progress, and the fence followed at 35.8 s.
+A later read would have failed, so that answer equals one that the network has delayed. The log omits the read itself, and the rule is unchanged.
+
+## Review of the changed tests
+
+These assert less than before:
+
+| Test | Change |
+|---|---|
+| The simulator's `MayAnswer` | A dead node may answer within 0.2 ms of its own time after a confirmation that followed the request and preceded its death. No client can tell that from a delay, and a test shows that an unconfirmed answer still fails |
+| The simulator's "overtook a waiter" | A moved waiter that was not granted may be overtaken once its source's lease has ended before the adoption. That is the existing limit of request order |
+| The simulator's `IsHealthy` | A degraded node is not healthy, so the final check waits longer. It excuses no answer |
+| The simulator's `MustReconnect` | A failure during a move excuses a lost durable handle. This is a new loss, and a known issue |
+| `OwnerRunsOtherWorkDuringABacklogOfInput` | A timer may wait 20 ms behind input, instead of 16 frames |
+| `AsksAnotherPeerOnceTheWitnessIsSuspected` | A lookup waits for the suspicion, 300 ms, instead of 20 ms |
+| 17 modules and two more tests of SMB disconnections | They run with moves off, so their cases of blocked storage, late deletions and lost leases do not cover the default at a public address |
+| `entry_locks.pml` | The model was rewritten, and four of its mutations were replaced by others. They were not compared |
+
+The other replacements are as strict or stricter. A simulated fence now discards an ended process's dirty pages, as an eviction does; only a mount's fence does that.

@@ -94,7 +94,7 @@ reconnection. One costs users something: an unrelated file that its user gives a
 
 # The independent check after entry locks, the data cache and connection moves
 
-Again a model that had written none of the server did it. It had about 20 minutes, so the runs are short.
+Again a model that had written none of the server did it. It had about 25 minutes, so the runs are short.
 
 ## New rules
 
@@ -115,7 +115,7 @@ Not recorded here: replayed requests, joins of new nodes, CephFS, NFS, the Linux
 
 ## Runs
 
-Five nodes on tmpfs or FUSE over it, at a load average of 44 to 92. Every run with a verdict is listed. c715151d is the final server code.
+Five nodes on tmpfs or FUSE over it, at a load average of 44 to 92. Every run with a verdict is listed. f54cdcde is the final server code.
 
 | Commit | Program and arguments | Requests | Faults | Violations |
 |---|---|--:|--:|---|
@@ -133,6 +133,8 @@ Five nodes on tmpfs or FUSE over it, at a load average of 44 to 92. Every run wi
 | c715151d | `continuity --moves --fuse --seed 8104` | 119,034 | 32 | None |
 | c715151d | `promises --seed 8105 --fuse --fencing command` | 268,558 | 27 | None |
 | c715151d | `continuity --seed 8106` | 94,646 | 34 | None |
+| f54cdcde | `continuity --moves --fuse --seed 8201 --episodes ...` | 152,247 | 24 | None |
+| f54cdcde | `promises --seed 8202 --fuse --fencing command` | 429,002 | 32 | None |
 
 The load of seeds 8001 to 8004 expected what the manual does not promise: that a directly created directory, or a direct change's size in a stat, is visible at once, and that an open file
 can be replaced directly. It now avoids those three.
@@ -145,7 +147,7 @@ on 91f5d301, 600 from 1000880000000 on 189e7d8f, and 1,000 from 881000000 on c71
 | | Finding | State |
 |---|---|---|
 | 1 | A creation that failed late [removed the data that another client had saved](bugs/failed-creation-removes-open-file.md). Traced from seed 411008305, and reproduced with real processes, also on d67061ef | Fixed in 831969b8 |
-| 2 | A read of `old` beside a write of `new text` returns `old text`, although each storage call is atomic: `ReadFile` continues a short read if the file has grown. d67061ef does that too | Known issue |
+| 2 | A read of `old` beside a write of `new text` returns `old text`, although each storage call is atomic: `ReadFile` continued a short read if the file had grown. d67061ef does that too | Fixed in f54cdcde |
 | 3 | Setting the same private entries on a saved directory, or adding one reader, published everything below it | Fixed in 189e7d8f |
 | 4 | A directory that takes a private file's name stays public, and a share below a restricted directory ignores the restriction | Known issues |
 | 5 | A handle of a written named stream kept its connection from moving | Already fixed in c93ed031 |

@@ -11,7 +11,7 @@ using std::errc;
 SystemResult<> RenameOverPlaceholder(FileSystem& file_system, Descriptor directory,
                                      const std::string& name, Descriptor new_directory,
                                      const std::string& new_name) {
-  constexpr std::uint32_t kStickyBit = 01000;  // Opens wait for the name lock of such a file.
+  constexpr std::uint32_t kStickyBit = 01000;  // Opens wait for the entry lock of such a file.
   const auto placeholder =
       file_system.CreateFile(new_directory, new_name, kPlaceholderMode | kStickyBit);
   if (!placeholder) return Fail(placeholder.error());

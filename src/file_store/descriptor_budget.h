@@ -18,7 +18,7 @@ namespace godwit::files {
 class DescriptorBudget {
  public:
   // The right of one operation to hold `descriptor_count` descriptors. To exclude deadlock, it is
-  // revocable while its holder waits for a name lock, a barrier or another permit, and is not
+  // revocable while its holder waits for an entry lock, a use lock or another permit, and is not
   // acquired by an operation that has pinned a cached descriptor.
   class Permit : public boost::intrusive::list_base_hook<
                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {

@@ -1,7 +1,7 @@
 #pragma once
 
 // The storage calls that change a directory entry. Each runs inside a Storage job, under the
-// entry's name lock.
+// entry's lock.
 //
 // A call can fail although it took effect: if a reply is lost, an NFS client repeats the request,
 // and reports the error of that second execution. After an error, these functions therefore read
@@ -37,7 +37,7 @@ inline bool IsNfs(const MountInfo& mount) { return mount.type.starts_with("nfs")
 bool IsNfsTemporaryName(const MountInfo& mount, std::string_view name);
 
 // After a rename over a file, ceph-fuse reports that file's other links as absent on this host.
-// Such a target is unlinked first, so a lookup that misses a known name waits for its name lock.
+// Such a target is unlinked first, so a lookup that misses a known name waits for its entry lock.
 inline bool HidesOtherLinksOfReplacedFiles(const MountInfo& mount) {
   return mount.type == "fuse.ceph-fuse";
 }

@@ -46,7 +46,7 @@ inline bool HasDirectoryMarker(const FileMetadata& file) {
 // A modification by root keeps these bits, so such a file is modified with the user's credentials.
 // Other files are not, because changing credentials takes microseconds.
 inline bool HasSetIdBit(const FileMetadata& file) { return (file.mode & kSetIdBits) != 0; }
-// Returns true if the entry's creator may still hold its name lock, and change its permissions.
+// Returns true if the entry's creator may still hold its entry lock, and change its permissions.
 inline bool IsIncomplete(const FileMetadata& file) {
   return IsDirectory(file) ? (file.mode & 0777) == kIncompleteMode : HasCreationMarker(file);
 }

@@ -166,8 +166,8 @@ class LockService {
   // See FileLease::HasOutdatedWrites. A client caches changes of the size too.
   static bool HasOutdatedWrites(const HandleClaim& handle);
 
-  // The caller of these two holds no name lock, because a client can take 35 s to answer. Both fail
-  // with kCancelled. Requires: `wait` is pending.
+  // The caller of these two holds no entry lock, because a client can take 35 s to answer. Both
+  // fail with kCancelled. Requires: `wait` is pending.
   Task<Status> WaitForLeaseBreak(BreakWait& wait);
   // Lets other clients close the handles that they only cache, for a rename or a deletion.
   // `is_closing` ends the handle's own lease first.
@@ -294,7 +294,7 @@ class LockService {
   Task<> BreakPlaceholders(RecordKey key, OpenRequest request, std::vector<NodeId> nodes);
   // Completes when every other lease of the file has been sent the break of its read caching.
   Task<Result<void>> BreakReadCaching(RecordKey key, Revocation revocation);
-  // Does not wait, because a rename holds its name locks. It reaches the leases that were granted
+  // Does not wait, because a rename holds its entry locks. It reaches the leases that were granted
   // since BreakHandleLeases.
   void StartHandleBreak(const HandleClaim& handle, const proto::records::OperationResult& result);
   // For a handle that leaves this node, whose leases it has so far restricted locally.

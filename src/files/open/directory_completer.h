@@ -16,7 +16,7 @@ class DirectoryCompleter {
       : storage_(storage), locks_(locks), claims_(claims) {}
 
   // Stores the inherited permissions if this user is that creator, and updates the attempt's
-  // location. Requires: the directory is incomplete, and the attempt has its name lock.
+  // location. Requires: the directory is incomplete, and the attempt has its entry lock.
   Task<Status> CompleteInterruptedDirectory(OpenAttempt& attempt);
 
  private:

@@ -10,7 +10,7 @@
 
 namespace godwit::files {
 
-// The storage calls of a rename or hard link. The caller holds both name locks, and has checked
+// The storage calls of a rename or hard link. The caller holds both entry locks, and has checked
 // the user's permissions.
 struct NamingJob {
   // Fails with file_exists or a removal error only if nothing has changed. That happens if a

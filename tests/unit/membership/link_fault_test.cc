@@ -1,3 +1,7 @@
+#include <algorithm>
+#include <array>
+
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/membership/test_cluster.h"
@@ -96,6 +100,33 @@ TEST(LinkFaultTest, RepeatedShortPausesEvictNobody) {
     }
     for (const Member member : members) EXPECT_TRUE(cluster.latest_view.HasMember(member));
   }
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST(LinkFaultTest, OverlappingPausesOfTwoNodesDoNotEvictTheThird) {
+  int eviction_count = 0;
+  std::array indexes{0, 1, 2};
+  do {
+    const auto [first, second, third] = indexes;
+    for (Duration delay = 1s; delay < 1600ms; delay += 50ms) {
+      TestCluster cluster(3, FencingMethod::kCommand);
+      cluster.has_kill_timer = false;
+      cluster.StartAllNodes();
+      const Member healthy = cluster.latest_view.members.at(third);
+      cluster.GetDaemon(first).process.Pause();
+      cluster.RunFor(1s);
+      cluster.GetDaemon(second).process.Pause();
+      cluster.RunFor(2240ms);
+      // The clock of a virtual machine can omit its pause.
+      cluster.GetHostClock(static_cast<NodeId>(first)).boot_offset -= 3240ms;
+      cluster.GetDaemon(first).process.Resume();
+      cluster.RunFor(delay);
+      cluster.GetDaemon(second).process.Resume();
+      cluster.RunFor(3s);
+      eviction_count += int{!cluster.latest_view.HasMember(healthy)};
+    }
+  } while (std::ranges::next_permutation(indexes).found);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(eviction_count, 0), "eviction_count");
 }
 
 }  // namespace

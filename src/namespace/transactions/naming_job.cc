@@ -36,6 +36,10 @@ SystemResult<> ReplaceWithLink(FileSystem& file_system, const NamingJob& job) {
                                GetEntryName(job.target), file, RenameMode::kReplace);
           });
   std::ignore = RemoveHiddenLink(file_system, path, file);  // The sweeper would remove it too.
+  // RenameEntry cannot check its source once another node has removed the empty hidden directory.
+  if (renamed == Fail(errc::io_error) &&
+      RefersToFile(file_system, GetEntryName(job.target), file) == true)
+    return {};
   return renamed;
 }
 

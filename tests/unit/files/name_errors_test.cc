@@ -126,6 +126,23 @@ TEST(NameErrorsTest, FullStorageIsReportedOnlyIfNothingChanged) {
                    });
 }
 
+// Another node can remove that directory as soon as it is empty.
+TEST_F(FileClusterTest, RetransmittedLinkSucceedsWithoutItsHiddenDirectory) {
+  volume.WriteFile("/share/other", "other");
+  Client client = Connect(0);
+  bool is_renamed = false;
+  volume.SetFaultInjector([&](const FileCall& call) -> std::optional<FileFault> {
+    if (is_renamed && call.path.starts_with("/share/.godwit:links"))
+      return FileFault{.error = kStale};
+    if (call.operation != FileOperation::kRename) return std::nullopt;
+    is_renamed = true;
+    return FileFault{.is_retransmitted = true};
+  });
+  EXPECT_EQ(client.Link("other", "file", /*can_replace=*/true), kSuccess);
+  volume.SetFaultInjector(nullptr);
+  EXPECT_EQ(volume.ReadFile("/share/file"), "other");
+}
+
 // Another client can have opened and written it without the entry's lock.
 TEST(NameErrorsTest, FailedCreationKeepsAFileThatHasLostItsMarker) {
   int published_count = 0;

@@ -42,3 +42,9 @@ It still fails, by the checker's rule. An open began at 23.424 s, and its node's
 confirmation in progress. The fence was at 35.8 s, and the answer at 40.3 s. A read of the lease after the fence would have
 failed, so the answer equals one that the network has delayed. The rule allows only 0.2 ms between that read and its
 use. An independent checker (a model) came to the same result. The rule is unchanged.
+
+## Seed 284022683 on 4017d904
+
+It still fails, by the checker's rule. An injected error in the cluster directory failed the commit of a deletion's
+intent, and the request got `UNEXPECTED_IO_ERROR`, as designed. The rule for statuses excuses only the errors of
+`ShareFaults`, and not those of `fault.log_errors`. It was the only failure in 40,000 seeds. The rule is unchanged.

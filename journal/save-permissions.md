@@ -33,6 +33,13 @@ At first it escaped the rule, and so published a document that a deletion and th
 Another user's file is not restricted, or a renumbering would change files that nobody saves. That exemption was too wide: an administrator's save
 gives its new file to the document's owner first. So the rule also covers a file of that owner, if the user may change its entries.
 
+A file and a directory of one name first had different keys, on the guess that no save changes the type. But a program can turn a flat document
+into a package, and back. There is now one key, and `ChangeEntryType` translates: the right to read a file becomes that to list and enter the directory.
+
+A mode cannot say "read what is below, but change nothing". Taking the execute bit away would lock out every reader of a 0755 directory that is rotated in a 0775 one. So
+that result is stored as a descriptor too, with the same mode. Storage without extended attributes has nowhere to record it, and a walk that changed
+each file would not be atomic with the rename.
+
 ## An intersection without knowing the members
 
 The typical private document allows the group `hr` in a directory that allows `staff`. The old intersection compared accounts, so a save

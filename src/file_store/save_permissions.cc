@@ -153,6 +153,42 @@ FilePermissions AddOwnerWriteBit(FilePermissions file) {
   return file;
 }
 
+// Returns permissions for an entry of the other type that give the same users its content.
+FilePermissions ChangeEntryType(FilePermissions entry) {
+  const bool is_directory = entry.posix.is_directory = !entry.posix.is_directory;
+  const std::uint32_t mode = entry.posix.acl.GetConservativeMode();
+  entry.posix.acl =
+      PosixAcl::FromMode(is_directory ? mode | ((mode & 0444) >> 2) : mode & ((mode & 0111) * 06));
+  entry.posix.default_acl.reset();
+  if (!entry.is_stored) {
+    entry.descriptor = DeriveDescriptor(entry, {});
+    return entry;
+  }
+  const auto descriptor = std::make_shared<SecurityDescriptor>(*entry.descriptor);
+  access::Acl& dacl = descriptor->dacl.emplace(access::GetEffectiveDacl(*entry.descriptor));
+  std::erase_if(dacl,
+                [](const access::Ace& ace) { return ace.HasAnyFlag(access::Ace::kInheritOnly); });
+  for (access::Ace& ace : dacl) {
+    ace.flags = is_directory ? access::Ace::kInheritable : 0;
+    if (is_directory && !ace.IsDenying() && HasAny(ace.access, kReadData)) ace.access |= kExecute;
+  }
+  entry.descriptor = descriptor;
+  return entry;
+}
+
+// Returns `directory`, which has only a mode, with a descriptor that limits its files too if that
+// mode does not: it lets some users reach them who could change `previous`, but not `directory`.
+FilePermissions LimitWritesBelow(FilePermissions directory, const FilePermissions& previous) {
+  const std::uint32_t mode = directory.posix.acl.GetMode();
+  const std::uint32_t lost_write_bits = previous.posix.acl.GetMode() & ~mode & 022;
+  if (!directory.enforces_posix || ((lost_write_bits >> 1) & mode) == 0) return directory;
+  const auto descriptor = std::make_shared<SecurityDescriptor>(*directory.descriptor);
+  descriptor->control |=
+      SecurityDescriptor::kDaclDefaulted | SecurityDescriptor::kDaclLimitsDescendants;
+  directory.descriptor = descriptor;
+  return directory;
+}
+
 }  // namespace
 
 bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions& parent) {
@@ -205,14 +241,16 @@ std::optional<FilePermissions> ComputeRestrictedPermissions(const Tree& tree,
                              HasAny(GetOwnAccess(tree, file), kWritePermissions));
   if (!can_restrict && (file.is_stored || file.enforces_posix)) return std::nullopt;
   if (HasChosenEntries(file)) return std::nullopt;
-  const FilePermissions limit = AddOwnerWriteBit(ApplyPosixLimit(tree, removed));
+  FilePermissions limit = AddOwnerWriteBit(ApplyPosixLimit(tree, removed));
+  if (limit.posix.is_directory != file.posix.is_directory)
+    limit = ChangeEntryType(std::move(limit));
   const FilePermissions own = ApplyPosixLimit(tree, file);
   if (*own.descriptor == *limit.descriptor || !AllowsMoreDataAccess(tree, own, limit))
     return std::nullopt;
   FilePermissions restricted = IntersectPermissions(tree, own, limit).value_or(own);
   if (!restricted.is_stored) {
     restricted.descriptor = DeriveDescriptor(restricted, {});
-    return restricted;
+    return file.posix.is_directory ? LimitWritesBelow(std::move(restricted), own) : restricted;
   }
   // The file can be unrelated to `removed`. So its owner loses no right, and its entries do not
   // count as chosen, which would let it publish a more private file that it replaces.

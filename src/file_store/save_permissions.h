@@ -26,8 +26,8 @@ bool IsPrivateFile(const Tree& tree, const FilePermissions& file, const FilePerm
 // permissions `removed`, and now gives that name to `file`. Returns permissions that allow others
 // only what both do, and the user what `file` does. Returns nullopt if `file` keeps its own:
 // because they allow no more, a client has chosen them, or it is another user's. That
-// excepts a file of the owner of `removed` whose entries the user may change. Either both are
-// directories or neither is. A directory's result also limits the files that it already has.
+// excepts a file of the owner of `removed` whose entries the user may change. Either can be a
+// directory. A directory's result also limits the files that it already has.
 std::optional<FilePermissions> ComputeRestrictedPermissions(const Tree& tree,
                                                             const FilePermissions& file,
                                                             const FilePermissions& removed);

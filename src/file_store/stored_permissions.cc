@@ -391,6 +391,13 @@ bool HasPlannedAcl(const FilePermissions& current, const FilePermissions& planne
 SystemResult<> WritePermissions(const ExtendedAttributes& file,
                                 const FilePermissions& permissions) {
   if (!permissions.is_stored) {
+    // A mode cannot limit a directory's files. It is all that some storage can keep.
+    if (permissions.descriptor->HasControl(SecurityDescriptor::kDaclLimitsDescendants)) {
+      FilePermissions stored = permissions;
+      stored.is_stored = true;
+      const SystemResult<> written = WritePermissions(file, stored);
+      if (written != Fail(errc::operation_not_supported)) return written;
+    }
     return WritePosixPermissions(file, permissions, /*is_transitional=*/false)
         .and_then([&](const PosixPermissions&) { return file.RemoveValue(kUnprivilegedNtaclKey); })
         .and_then([&] { return file.RemoveValue(kNtaclKey); });

@@ -8,12 +8,9 @@ namespace godwit::files {
 namespace {
 
 // It omits the directory's path, which can change during a save. So on storage without birth times,
-// it also matches a later directory with that inode number. A file and a subdirectory of one name
-// have different keys.
-RemovedEntries::Key MakeKey(const Tree& tree, const Directory& directory, std::string_view name,
-                            bool is_subdirectory) {
-  const std::uint64_t seed =
-      directory.metadata.birth_time.time_since_epoch().count() + (is_subdirectory ? 1 : 0);
+// it also matches a later directory with that inode number.
+RemovedEntries::Key MakeKey(const Tree& tree, const Directory& directory, std::string_view name) {
+  const std::uint64_t seed = directory.metadata.birth_time.time_since_epoch().count();
   return {directory.GetKey(), HashName(name, seed), tree.token->GetOptions().uid};
 }
 
@@ -48,9 +45,9 @@ Task<Status> RecordRemovedName(RemovedEntries& removed_entries, PathResolver& re
   const auto permissions = co_await ResolvePermissions(resolver, tree, file);
   if (!permissions) co_return Status::kSuccess;
   const bool is_private = IsPrivateName(tree, file, *permissions);
-  co_return co_await removed_entries.RecordRemoval(
-      MakeKey(tree, file.parent, file.GetName(), permissions->posix.is_directory),
-      file.GetFileKey(), is_private ? &*permissions : nullptr, published);
+  co_return co_await removed_entries.RecordRemoval(MakeKey(tree, file.parent, file.GetName()),
+                                                   file.GetFileKey(),
+                                                   is_private ? &*permissions : nullptr, published);
 }
 
 Task<Result<std::optional<FilePermissions>>> PlanCreation(
@@ -61,8 +58,8 @@ Task<Result<std::optional<FilePermissions>>> PlanCreation(
   if (!planned ||
       (requested != nullptr && HasAny(requested->parts, access::DescriptorParts::kDacl)))
     co_return planned;
-  const auto removed = co_await removed_entries.FindPermissions(
-      MakeKey(tree, location.parent, location.GetName(), is_directory));
+  const auto removed =
+      co_await removed_entries.FindPermissions(MakeKey(tree, location.parent, location.GetName()));
   if (!removed) co_return Fail(removed.error());
   if (!*removed) co_return planned;
   auto restricted = ComputeRestrictedPermissions(
@@ -76,8 +73,7 @@ Task<Result<std::optional<FilePermissions>>> PlanNewName(RemovedEntries& removed
                                                          const Directory& directory,
                                                          std::string_view name) {
   if (!CanBeSaved(source)) co_return std::nullopt;
-  auto removed = co_await removed_entries.FindPermissions(
-      MakeKey(tree, directory, name, IsDirectory(*source.metadata)));
+  auto removed = co_await removed_entries.FindPermissions(MakeKey(tree, directory, name));
   if (!removed || !*removed) co_return removed;
   co_return ComputeRestrictedPermissions(tree, source.permissions.value(), **removed);
 }
@@ -87,9 +83,7 @@ Task<std::optional<FilePermissions>> PlanReplacedName(PathResolver& resolver, co
                                                       const Location& target) {
   if (!CanBeSaved(source)) co_return std::nullopt;
   const auto removed = co_await ResolvePermissions(resolver, tree, target);
-  if (!removed || removed->posix.is_directory != IsDirectory(*source.metadata) ||
-      !IsPrivateName(tree, target, *removed))
-    co_return std::nullopt;
+  if (!removed || !IsPrivateName(tree, target, *removed)) co_return std::nullopt;
   co_return ComputeRestrictedPermissions(tree, source.permissions.value(), *removed);
 }
 

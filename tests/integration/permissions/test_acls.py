@@ -353,6 +353,19 @@ def test_storage_without_extended_attributes_refuses_what_it_cannot_keep(root_si
     assert "NT_STATUS" not in root_site.run_smbclient("hanna", "setmode file +r")
     assert root_site.sessions["erik"].stat(root_site.share, "file").is_read_only
 
+    # A saved directory gets only the mode, which is all that this storage keeps.
+    session = root_site.sessions["hanna"]
+    for name in ("document", "new"):
+        session.mkdir(root_site.share, name)
+    (directory / "document").chmod(0o755)
+    root_site.cluster.run_cli("share", "refresh", root_site.share)
+    session.rename(root_site.share, "document", "old")
+    session.rename(root_site.share, "new", "document")
+    assert (directory / "document").stat().st_mode & 0o7777 == 0o755
+    session.delete(root_site.share, "document")
+    session.mkdir(root_site.share, "document")
+    assert (directory / "document").stat().st_mode & 0o7777 == 0o755
+
 
 def test_acls_hold_on_storage_that_cannot_list_attributes(start_slow_cluster, connect):
     cluster, storage = start_slow_cluster(1)

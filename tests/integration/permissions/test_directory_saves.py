@@ -4,7 +4,6 @@ import godwit
 import pytest
 
 from permissions.share_site import UIDS
-from smb.drain_helpers import run_set_up
 
 PRIVATE = ("allow:hanna:full", "allow:admin:full")
 
@@ -120,15 +119,71 @@ def test_limit_applies_to_listings_stats_and_symbolic_links(root_site):
             request(root_site.share, path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a directory limits a directory")
-def test_directory_that_takes_the_name_of_a_private_file_is_private(root_site):
-    with run_set_up():
-        session = create_directories(root_site, *PRIVATE)
-        root_site.create_file("hanna", "plan")
-        root_site.set_acl("plan", *PRIVATE)
-        session.rename(root_site.share, "plan", "old")
-        session.rename(root_site.share, "new", "plan")
-    assert root_site.list_readers("plan/images/logo") == ["hanna"]
+def restrict_document(site, has_stored_descriptors, mode):
+    """Lets only hanna change `document`, and her group read it if `mode` does."""
+    if has_stored_descriptors:
+        site.set_acl("document", *PRIVATE, *(["allow:Everyone:read"] if mode & 0o044 else []))
+    else:
+        (site.directory / "document").chmod(mode)
+        site.cluster.run_cli("share", "refresh", site.share)
+
+
+@pytest.mark.parametrize("mode", [0o600, 0o644], ids=oct)
+@pytest.mark.parametrize("has_stored_descriptors", [False, True])
+@pytest.mark.parametrize("step", ["rename", "mkdir"])
+def test_directory_that_takes_the_name_of_a_private_file_is_private(
+        root_site, step, has_stored_descriptors, mode):
+    site, session = root_site, root_site.sessions["hanna"]
+    if has_stored_descriptors:
+        site.set_acl("", "allow:Everyone:full")
+    session.mkdir(site.share, "new")
+    site.create_file("hanna", "new/text")
+    site.create_file("hanna", "document")
+    restrict_document(site, has_stored_descriptors, mode)
+    session.rename(site.share, "document", "old")
+    if step == "rename":
+        session.rename(site.share, "new", "document")
+    else:
+        session.mkdir(site.share, "document")
+        session.rename(site.share, "new/text", "document/text")
+    assert site.list_readers("document/text") == (list(UIDS) if mode & 0o044 else ["hanna"])
+    with pytest.raises(godwit.AccessDenied):
+        site.sessions["erik"].open(site.share, "document/text", "w")
+    site.create_file("hanna", "document/second")
+    session.rename(site.share, "document/second", "document/text", replace=True)
+    session.delete(site.share, "document/text")
+    session.delete(site.share, "document")
+
+
+@pytest.mark.parametrize("mode", [0o700, 0o744, 0o755], ids=oct)
+@pytest.mark.parametrize("has_stored_descriptors", [False, True])
+def test_file_that_takes_the_name_of_a_private_directory_is_private(
+        root_site, has_stored_descriptors, mode):
+    site, session = root_site, root_site.sessions["hanna"]
+    if has_stored_descriptors:
+        site.set_acl("", "allow:Everyone:full")
+    session.mkdir(site.share, "document")
+    is_readable = mode == 0o755
+    restrict_document(site, has_stored_descriptors,
+                      mode if is_readable or not has_stored_descriptors else 0o700)
+    session.rename(site.share, "document", "old")
+    site.create_file("hanna", "document")
+    assert site.list_readers("document") == (list(UIDS) if is_readable else ["hanna"])
+    with pytest.raises(godwit.AccessDenied):
+        site.sessions["erik"].open(site.share, "document", "w")
+
+
+def test_reader_of_old_directory_with_only_a_mode_cannot_change_new_files(root_site):
+    site, session = root_site, root_site.sessions["hanna"]
+    for directory in ("document", "new"):
+        session.mkdir(site.share, directory)
+    site.create_file("hanna", "new/text")
+    site.sessions["erik"].open(site.share, "new/text", "w").close()
+    restrict_document(site, False, 0o755)
+    swap_directories(site)
+    assert site.list_readers("document/text") == list(UIDS)
+    with pytest.raises(godwit.AccessDenied):
+        site.sessions["erik"].open(site.share, "document/text", "w")
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,

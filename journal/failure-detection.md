@@ -32,3 +32,22 @@ partial partition must evict the fewest nodes. The scripted cases are in `tests/
 - A request for a new view was never cleared, and produced views without end.
 - A restarted daemon crashed when a heartbeat arrived before it had set its receiver. The simulated
   network dropped such datagrams and hid the bug; it no longer does.
+
+## A report needs evidence that the link has failed
+
+**Problem.** Node C reports "B is silent". Node A hears both, concludes that their link has failed, and may evict C. But A's "I hear B" and C's report
+are from different times. Three checks had been added for that, all on A's clock: a wait for new reports, a longer one after a pause of A, and a later heartbeat
+of B. They failed when A's clock omitted its pause, so that B's queued heartbeats seemed new, and B then resumed just before A's decision.
+
+**Rule.** Broadcast heartbeats are numbered. A node relays the latest number that it has from each node that a peer reports. C thus learns whether B has sent
+what it has not received, and says so. Without that evidence, its report makes B evictable only for nodes that do not hear B either. Queued heartbeats
+prove nothing, because C has received them too. The gap must be two, because a pause can interrupt one broadcast.
+
+| Option | Verdict |
+|---|---|
+| A challenge that both ends echo, in two rounds | Not built: up to 1 s more for each real link failure, or n squared broadcasts if it is answered at once |
+| Every heartbeat carries a vector clock | Not built: the same evidence, but n entries in every idle heartbeat |
+| **Relay only for reported nodes** | Chosen. The evidence arrives between 1.5 and 3 s, so it delays nothing |
+
+The longer wait after a pause is deleted. A report about A itself can have no such evidence if C hears nobody, so the wait for new reports stays, and
+now needs a new heartbeat of both ends. `RandomPausesEvictOnlyNodesThatPauseForLong` failed for 41 of 3,000 seeds before, and for none afterwards.

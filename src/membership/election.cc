@@ -275,24 +275,22 @@ bool Election::ConfirmReports(const std::vector<MemberHealth>& members,
     return true;
   }
   const Duration now = context_.running_clock.GetElapsed();
-  if (!round_.report_wait) round_.report_wait = {now, 2 * GetHeartbeatInterval(members.size())};
+  if (!round_.report_wait) round_.report_wait.emplace();
   for (const NodeId id : heard_ids) {
     if (round_.report_wait->ids.insert(id).second) round_.report_wait->start = now;
   }
-  // The longer delay stays, because the suspect may have been paused while it seemed alive.
-  if (context_.running_clock.HasResumedRecently()) round_.report_wait->delay = kEvictionTimeout;
-  if (now - round_.report_wait->start < round_.report_wait->delay) return false;
-  // The other end of such a link counts as heard for kSilenceTimeout, although it may be dead.
-  const Duration min_heard_time = round_.report_wait->start + GetHeartbeatInterval(members.size());
+  const Duration interval = GetHeartbeatInterval(members.size());
+  if (now - round_.report_wait->start < 2 * interval) return false;
+  // Either end counts as heard for kSilenceTimeout, although it may be dead or paused.
+  const auto is_link_end = [&](NodeId id) {
+    if (std::ranges::binary_search(evicted_ids, id)) return heard_ids.contains(id);
+    return std::ranges::any_of(members, [&](const MemberHealth& member) {
+      return heard_ids.contains(member.id) && std::ranges::count(member.silent_ids, id) > 0;
+    });
+  };
+  const Duration min_heard_time = round_.report_wait->start + interval + kHeartbeatTolerance;
   return std::ranges::none_of(detector_.GetPeers(), [&](const auto& entry) {
-    const NodeId id = entry.first.id;
-    return entry.second.heard_at < min_heard_time && !std::ranges::binary_search(evicted_ids, id) &&
-           std::ranges::any_of(
-               members,
-               [&](const MemberHealth& member) {
-                 return heard_ids.contains(member.id) &&
-                        std::ranges::count(member.silent_ids, id) > 0;
-               });
+    return entry.second.heard_at < min_heard_time && is_link_end(entry.first.id);
   });
 }
 

@@ -45,7 +45,6 @@ class Election {
  private:
   struct ReportWait {
     Duration start;
-    Duration delay;
     std::set<NodeId> ids;  // A further member restarts the wait.
   };
 

@@ -1,6 +1,7 @@
 #include "membership/failure_detector.h"
 
 #include <algorithm>
+#include <set>
 
 #include "membership/timing.h"
 
@@ -8,6 +9,8 @@ namespace godwit::membership {
 namespace {
 
 constexpr int kMinLossyLateCount = 3;
+// A pause can interrupt one broadcast.
+constexpr std::uint64_t kMinMissedHeartbeatCount = 2;
 constexpr Duration kMaxRetransmissionTimeout = 120s;  // Of Linux's TCP.
 
 }  // namespace
@@ -58,6 +61,15 @@ bool FailureDetector::HandleHeartbeat(Member sender, const proto::MembershipMess
   peer.heard_at = now;
   peer.was_heard = true;
   peer.message = message;
+  peer.has_missed_heartbeats = false;
+  for (const auto& [incarnation, sequence_number] :
+       message.heartbeat().relayed_sequence_numbers()) {
+    for (auto& [member, other] : peers_) {
+      other.has_missed_heartbeats |=
+          member.incarnation == Incarnation{incarnation} &&
+          sequence_number >= other.message.heartbeat().sequence_number() + kMinMissedHeartbeatCount;
+    }
+  }
   if (message.heartbeat().has_lease()) {
     peer.suspended_since.reset();
   } else if (!peer.suspended_since) {
@@ -106,8 +118,7 @@ bool FailureDetector::IsViewDelayedByStorage() const {
   const bool has_outage = context_.running_clock.GetElapsed() < outage_grace_end_;
   return std::ranges::any_of(peers_, [&](const auto& entry) {
     const Peer& peer = entry.second;
-    return peer.was_heard && GetSilence(peer) < kSilenceTimeout &&
-           Generation{peer.message.generation()} < context_.GetView().generation &&
+    return IsHeard(peer) && Generation{peer.message.generation()} < context_.GetView().generation &&
            (has_outage || peer.suspended_since);
   });
 }
@@ -116,6 +127,25 @@ bool FailureDetector::MayHaveFailed(Member member) const {
   const Peer& peer = peers_.at(member);
   if (!context_.IsMember()) return !peer.was_heard || GetSilence(peer) > kSilenceTimeout / 2;
   return IsHeartbeatOverdue(peer) || peer.suspended_since;
+}
+
+void FailureDetector::AddReport(proto::Heartbeat& heartbeat) const {
+  const MemberHealth health = GetOwnHealth();
+  for (const NodeId id : health.late_ids) heartbeat.add_late_node_ids(ToInteger(id));
+  for (const NodeId id : health.lossy_ids) heartbeat.add_lossy_node_ids(ToInteger(id));
+  for (const NodeId id : health.silent_ids) heartbeat.add_silent_node_ids(ToInteger(id));
+  for (const NodeId id : health.evictable_ids) heartbeat.add_evictable_node_ids(ToInteger(id));
+  std::set<std::uint32_t> reported_ids;
+  for (const auto& [member, peer] : peers_) {
+    if (peer.has_missed_heartbeats) heartbeat.add_missed_node_ids(ToInteger(member.id));
+    const auto& silent_ids = peer.message.heartbeat().silent_node_ids();
+    if (IsHeard(peer)) reported_ids.insert(silent_ids.begin(), silent_ids.end());
+  }
+  for (const auto& [member, peer] : peers_) {
+    if (!IsHeard(peer) || !reported_ids.contains(ToInteger(member.id))) continue;
+    (*heartbeat.mutable_relayed_sequence_numbers())[ToInteger(member.incarnation)] =
+        peer.message.heartbeat().sequence_number();
+  }
 }
 
 MemberHealth FailureDetector::GetOwnHealth() const {
@@ -140,7 +170,7 @@ MemberHealth FailureDetector::GetHealth(Member member) const {
   const Peer& peer = peers_.at(member);
   MemberHealth health{.id = member.id};
   health.has_failed = HasLostStorage(peer);
-  health.has_report = peer.was_heard && GetSilence(peer) < kSilenceTimeout;
+  health.has_report = IsHeard(peer);
   if (health.has_report) {
     const Generation generation{peer.message.generation()};
     health.is_renewing = !peer.suspended_since;
@@ -148,6 +178,13 @@ MemberHealth FailureDetector::GetHealth(Member member) const {
     health.lossy_ids = FilterReport(peer.message.heartbeat().lossy_node_ids(), generation);
     health.silent_ids = FilterReport(peer.message.heartbeat().silent_node_ids(), generation);
     health.evictable_ids = FilterReport(peer.message.heartbeat().evictable_node_ids(), generation);
+    // That this node hears a member does not show that its link to the reporter has failed. Those
+    // heartbeats may have been queued before that member's pause, or sent after the report.
+    std::erase_if(health.evictable_ids, [&](NodeId id) {
+      const Member reported = *std::ranges::find(context_.GetView().members, id, &Member::id);
+      return reported != context_.self && IsHeard(peers_.at(reported)) &&
+             std::ranges::count(peer.message.heartbeat().missed_node_ids(), ToInteger(id)) == 0;
+    });
   }
   return health;
 }
@@ -156,6 +193,10 @@ std::optional<NodeId> FailureDetector::FindLossyMember() const {
   std::vector<MemberHealth> members;
   for (const Member member : context_.GetView().members) members.push_back(GetHealth(member));
   return membership::FindLossyMember(members);
+}
+
+bool FailureDetector::IsHeard(const Peer& peer) const {
+  return peer.was_heard && GetSilence(peer) < kSilenceTimeout;
 }
 
 // A peer's suspension counts only for the time during which this node had a lease.

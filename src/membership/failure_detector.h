@@ -18,8 +18,9 @@ class FailureDetector {
     bool was_heard = false;
     std::optional<Duration> suspended_since;
     Duration late_until{};
-    int late_count = 0;                // Since `late_until` last passed.
-    proto::MembershipMessage message;  // Its latest heartbeat.
+    int late_count = 0;                  // Since `late_until` last passed.
+    proto::MembershipMessage message;    // Its latest heartbeat.
+    bool has_missed_heartbeats = false;  // Another peer has received later ones than `message`.
   };
 
   explicit FailureDetector(const Context& context) : context_(context) {}
@@ -44,14 +45,16 @@ class FailureDetector {
   // Returns whether the files of the peer `member` are worth polling.
   bool MayHaveFailed(Member member) const;
 
-  // Returns this node's own report of whom it does not hear.
-  MemberHealth GetOwnHealth() const;
+  // Adds this node's report of whom it does not hear, and what it relays to other reporters.
+  void AddReport(proto::Heartbeat& heartbeat) const;
   // Requires: `member` is in the view. Uses only heartbeats.
   MemberHealth GetHealth(Member member) const;
   // See membership::FindLossyMember.
   std::optional<NodeId> FindLossyMember() const;
 
  private:
+  MemberHealth GetOwnHealth() const;
+  bool IsHeard(const Peer& peer) const;
   bool HasLostStorage(const Peer& peer) const;
   bool IsHeartbeatOverdue(const Peer& peer) const;
   std::vector<NodeId> FilterReport(const google::protobuf::RepeatedField<std::uint32_t>& node_ids,

@@ -424,11 +424,8 @@ proto::MembershipMessage Membership::BuildHeartbeat() const {
   heartbeat.set_has_pending_moves(move_progress_.idle_generation != context_.GetView().generation);
   heartbeat.set_is_vacant(move_progress_.is_vacant);
   heartbeat.set_degradation_cause(degradation_cause_);
-  const MemberHealth health = detector_.GetOwnHealth();
-  for (const NodeId id : health.late_ids) heartbeat.add_late_node_ids(ToInteger(id));
-  for (const NodeId id : health.lossy_ids) heartbeat.add_lossy_node_ids(ToInteger(id));
-  for (const NodeId id : health.silent_ids) heartbeat.add_silent_node_ids(ToInteger(id));
-  for (const NodeId id : health.evictable_ids) heartbeat.add_evictable_node_ids(ToInteger(id));
+  heartbeat.set_sequence_number(heartbeat_sequence_number_);
+  detector_.AddReport(heartbeat);
   fencer_.ReportResults(heartbeat);
   return message;
 }
@@ -438,6 +435,7 @@ void Membership::BroadcastHeartbeat() {
   // The next renewal sends the next one. A tick does if the storage delays that renewal.
   next_heartbeat_time_ = context_.GetTime() + kTickInterval / 2 +
                          GetHeartbeatInterval(context_.GetView().members.size());
+  ++heartbeat_sequence_number_;
   BroadcastMessage(BuildHeartbeat());
 }
 

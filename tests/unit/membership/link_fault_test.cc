@@ -1,7 +1,6 @@
 #include <algorithm>
 #include <array>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/membership/test_cluster.h"
@@ -102,7 +101,6 @@ TEST(LinkFaultTest, RepeatedShortPausesEvictNobody) {
   }
 }
 
-// An expected failure; see docs/known-issues.md.
 TEST(LinkFaultTest, OverlappingPausesOfTwoNodesDoNotEvictTheThird) {
   int eviction_count = 0;
   std::array indexes{0, 1, 2};
@@ -126,7 +124,38 @@ TEST(LinkFaultTest, OverlappingPausesOfTwoNodesDoNotEvictTheThird) {
       eviction_count += int{!cluster.latest_view.HasMember(healthy)};
     }
   } while (std::ranges::next_permutation(indexes).found);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(eviction_count, 0), "eviction_count");
+  EXPECT_EQ(eviction_count, 0);
+}
+
+TEST(LinkFaultTest, RandomPausesEvictOnlyNodesThatPauseForLong) {
+  for (std::uint64_t seed = 1; seed <= 600; ++seed) {
+    const int node_count = 3 + static_cast<int>(seed % 3);
+    TestCluster cluster(node_count, FencingMethod::kCommand, seed);
+    cluster.has_kill_timer = false;
+    cluster.StartAllNodes();
+    std::vector<Member> healthy = cluster.latest_view.members;
+    auto& random = cluster.GetRandom();
+    const auto schedule_pause = [&](Member member, Duration start, Duration duration) {
+      simulation::Process& process = cluster.FindDaemon(member).process;
+      const Duration omitted_time = random.DrawBool(0.7) ? duration : Duration{};
+      cluster.Schedule(start, [&process] { process.Pause(); });
+      cluster.Schedule(start + duration, [&cluster, &process, member, omitted_time] {
+        cluster.GetHostClock(member.id).boot_offset -= omitted_time;
+        process.Resume();
+      });
+    };
+    for (const Duration max_start : {0ms, 2000ms}) {
+      const Member member = random.DrawElement(healthy);
+      std::erase(healthy, member);
+      schedule_pause(member, random.DrawDuration(0ms, max_start), random.DrawDuration(2500ms, 4s));
+    }
+    if (seed % 2 == 0) {
+      schedule_pause(random.DrawElement(healthy), random.DrawDuration(2500ms, 4500ms),
+                     random.DrawDuration(0ms, 1s));
+    }
+    cluster.RunFor(9s);
+    EXPECT_TRUE(std::ranges::includes(cluster.latest_view.members, healthy)) << "seed=" << seed;
+  }
 }
 
 }  // namespace

@@ -86,6 +86,19 @@ within 90 s: that user's new files of the next 90 s are private. A node that has
 
 A persistent transaction would give the same guarantees without new messages, but appends a file to the cluster log for each removal.
 
+## A share below a restricted directory
+
+The limit was computed while a path was walked, which starts at the share's root. So a share or a mounted volume below the directory ignored it.
+
+| Option | Verdict |
+|---|---|
+| Walk from the outermost enclosing share | The limit would end when that share is removed, and every nested share would pay |
+| Cache the outer directories under holds | Needs the file system ID of each outer volume, which a directory outside all shares lacks |
+| **Read the directories above a root once, and those with the flag at each request** | Chosen |
+
+Once is enough, because a directory gets the flag only together with a new name, and no directory above a connected share or a volume can be renamed.
+Its entries can change at any time, so a share below such a directory pays one storage job per path request, until its last client leaves after the limit was lifted. No other share pays anything.
+
 ## One window
 
 It is 90 s, which was the length after a node's failure: a Windows client waits 60 s for a silent server. A window of 15 s would need that second timer again.

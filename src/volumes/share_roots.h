@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "file_store/tree.h"
 #include "file_store/types.h"
@@ -53,6 +54,9 @@ struct ShareRoot {
   bool has_moved = false;
   std::optional<Time> check_time;                   // At which `path` last named it.
   const ProtectedPaths* protected_paths = nullptr;  // Null for a snapshot.
+  // The directories above it that have kDaclLimitsDescendants. PathPinner::PinRoot reads them once:
+  // a directory gets that flag only with a new name, which the root's pin prevents.
+  mutable std::vector<std::string> limiting_paths;
 
   struct Snapshot {
     std::string path;  // Relative to this root.

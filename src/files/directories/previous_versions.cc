@@ -104,7 +104,8 @@ Task<Result<std::shared_ptr<const ShareRoot>>> PreviousVersions::OpenSnapshot(co
                     .io_mode = live_root.io_mode.load(),
                     .is_on_fuse = live_root.is_on_fuse.load(),
                     .inode = metadata->inode,
-                    .mount = live_root.mount});
+                    .mount = live_root.mount,
+                    .limiting_paths = live_root.limiting_paths});
   entry->second.root = root;
   co_return root;
 }

@@ -35,6 +35,9 @@ Task<Status> PathPinner::PinRoot(const Tree& tree) {
     if (!ancestors && !IsRemovalError(ancestors.error())) co_return Status::kUnexpectedIoError;
     if (!ancestors || ancestors->back() != root.inode) co_return Status::kBadNetworkName;
     if (std::exchange(locked, *ancestors) == *ancestors) {
+      auto limiting_paths = co_await resolver_.ListLimitingPaths(tree);
+      if (!limiting_paths) co_return limiting_paths.error();
+      root.limiting_paths = *std::move(limiting_paths);
       used_directories_.PinRoot(tree.root, tree.options.file_system_id, locked);
     } else if (!co_await AwaitInterruptibly(used_directories_.LockDirectories(
                    tree.options.file_system_id, root.path, locked))) {

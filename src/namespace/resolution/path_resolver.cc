@@ -69,6 +69,24 @@ Result<std::string> EnterShare(std::string_view root, std::string_view path) {
   return rest;
 }
 
+// Sets the metadata and permissions of the directory at `directory.path`, inside a Storage job.
+SystemResult<> ReadDirectoryByPath(FileSystem& file_system, Directory& directory) {
+  const auto opened = file_system.OpenRoot(ToSystemPath(directory.path));
+  if (!opened) return Fail(opened.error());
+  const ScopedDescriptor descriptor(file_system, *opened);
+  return ExtendedAttributes::List(file_system, *opened)
+      .and_then([&](const ExtendedAttributes& attributes) {
+        directory.metadata = attributes.GetMetadata();
+        return ReadPermissions(attributes);
+      })
+      .map([&](FilePermissions permissions) { directory.permissions = std::move(permissions); });
+}
+
+bool LimitsDescendants(const Directory& directory) {
+  return directory.permissions.value().descriptor->HasControl(
+      access::SecurityDescriptor::kDaclLimitsDescendants);
+}
+
 }  // namespace
 
 bool IsUnreachable(const Result<Location>& location) {
@@ -92,6 +110,12 @@ class PathResolver::Walk {
         is_for_user_(is_for_user) {}
 
   Task<Result<Location>> FindEntry() {
+    if (!tree_.root->limiting_paths.empty()) {
+      const auto limit = co_await resolver_.ReadOuterLimit(tree_);
+      if (!limit) co_return Fail(limit.error());
+      if (*limit == AccessMask::kNone) co_return Fail(Status::kAccessDenied);
+      outer_limit_ = *limit;
+    }
     while (true) {
       Status status = Status::kSuccess;
       if (link_count_ > 0) status = co_await ResolveParentReference();
@@ -133,6 +157,7 @@ class PathResolver::Walk {
     if (tree_.root->path.size() + path_.size() > kMaxPathSize) co_return Status::kObjectNameInvalid;
     directory_ = {.file_system_id = tree_.options.file_system_id,
                   .metadata = {.type = FileType::kDirectory, .inode = tree_.root->inode},
+                  .descendant_limit = outer_limit_,
                   .path = tree_.root->path};
     directory_.path.reserve(directory_.path.size() + path_.size());
     entry_ = nullptr;
@@ -377,6 +402,7 @@ class PathResolver::Walk {
   std::optional<std::string> last_link_path_;
   std::optional<MountPoint> mount_point_;
   std::optional<DfsLink> dfs_link_;
+  AccessMask outer_limit_ = AccessMask::kFileAll;
   bool is_path_suspect_ = false;  // Every name is read from the storage.
   // The user may not traverse the last directory with a stored descriptor that the walk has
   // entered.
@@ -425,21 +451,44 @@ Task<Result<Directory>> PathResolver::FindDirectory(const Tree& tree, std::strin
 Task<Result<Directory>> PathResolver::ReadOuterDirectory(const Tree& tree, std::string path) {
   Directory directory{.file_system_id = tree.options.file_system_id, .path = std::move(path)};
   const SystemResult<> read = co_await storage_.Run(
-      MakePathJobKey(directory.file_system_id, directory.path), [&](FileSystem& file_system) {
-        return file_system.OpenRoot(ToSystemPath(directory.path)).and_then([&](Descriptor opened) {
-          const ScopedDescriptor descriptor(file_system, opened);
-          return ExtendedAttributes::List(file_system, opened)
-              .and_then([&](const ExtendedAttributes& attributes) {
-                directory.metadata = attributes.GetMetadata();
-                return ReadPermissions(attributes);
-              })
-              .map([&](FilePermissions permissions) {
-                directory.permissions = std::move(permissions);
-              });
-        });
-      });
+      MakePathJobKey(directory.file_system_id, directory.path),
+      [&](FileSystem& file_system) { return ReadDirectoryByPath(file_system, directory); });
   if (read) co_return directory;
   co_return Fail(IsRemovalError(read.error()) ? Status::kObjectPathNotFound : ToStatus(read));
+}
+
+Task<Result<std::vector<std::string>>> PathResolver::ListLimitingPaths(const Tree& tree) {
+  std::vector<std::string> paths;
+  // "/" never gets a name.
+  const std::string_view parent_path = GetParentPath(tree.root->path);
+  if (parent_path.empty()) co_return paths;
+  const SystemResult<> listed = co_await storage_.Run(
+      MakePathJobKey(tree.options.file_system_id, tree.root->path),
+      [&](FileSystem& file_system) -> SystemResult<> {
+        for (std::string_view path = parent_path; !path.empty(); path = GetParentPath(path)) {
+          Directory directory{.path = std::string(path)};
+          const SystemResult<> read = ReadDirectoryByPath(file_system, directory);
+          // A daemon can read the descriptor of each directory that it has restricted.
+          if (!read && read.error() != std::errc::permission_denied) return read;
+          if (read && LimitsDescendants(directory)) paths.emplace_back(path);
+        }
+        return {};
+      });
+  if (listed) co_return paths;
+  co_return Fail(IsRemovalError(listed.error()) ? Status::kBadNetworkName
+                                                : Status::kUnexpectedIoError);
+}
+
+// No hold covers a directory outside the tree, so each request reads its current entries.
+Task<Result<AccessMask>> PathResolver::ReadOuterLimit(const Tree& tree) {
+  AccessMask limit = AccessMask::kFileAll;
+  const std::vector<std::string> paths = tree.root->limiting_paths;
+  for (const std::string& path : paths) {
+    const auto directory = co_await ReadOuterDirectory(tree, path);
+    if (!directory) co_return Fail(directory.error());
+    limit &= GetDescendantLimit(tree, directory->permissions.value());
+  }
+  co_return limit;
 }
 
 Task<Status> PathResolver::OpenDirectory(const Tree& tree, Directory& directory) {

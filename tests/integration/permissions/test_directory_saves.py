@@ -186,8 +186,6 @@ def test_reader_of_old_directory_with_only_a_mode_cannot_change_new_files(root_s
         site.sessions["erik"].open(site.share, "document/text", "w")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="a path is checked only from its share's root")
 def test_limit_applies_to_a_share_below_the_directory(root_site):
     create_directories(root_site, *PRIVATE)
     swap_directories(root_site)

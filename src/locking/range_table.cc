@@ -123,6 +123,21 @@ void RangeTable::EraseOwners(absl::FunctionRef<bool(EntryId owner)> is_selected)
   for (const RangeEntry& entry : std::exchange(erased_, {})) Release(entry);
 }
 
+void RangeTable::AddBarriers(EntryId first_id, std::span<const RangeLock> locks) {
+  RangeSet& barriers = barriers_.emplace_front(first_id, RangeSet()).second;
+  for (std::uint64_t id = ToInteger(first_id); const RangeLock lock : locks)
+    barriers.Insert({.id = EntryId{id++}, .owner = first_id, .lock = lock});
+}
+
+void RangeTable::RemoveBarriers(EntryId first_id) {
+  barriers_.remove_if([&](const auto& entry) {
+    if (entry.first != first_id) return false;
+    for (std::size_t index = 0; queue_ && index < entry.second.GetSize(); ++index)
+      queue_->WakeDependents(EntryId{ToInteger(first_id) + index});
+    return true;
+  });
+}
+
 void RangeTable::ContinueWork(std::size_t step_count, Version version,
                               std::vector<Resolution>& resolutions) {
   std::size_t completed_count = 0;
@@ -149,6 +164,9 @@ void RangeTable::ContinueWork(std::size_t step_count, Version version,
 std::optional<EntryId> RangeTable::FindConflictingLock(const RangeRequest& request) const {
   for (const RangeLock& lock : request.locks) {
     if (const auto id = granted_.FindConflictingLock(request.owner, lock)) return id;
+    for (const auto& [first_id, barriers] : barriers_) {
+      if (const auto id = barriers.FindConflictingLock(request.owner, lock)) return id;
+    }
   }
   return std::nullopt;
 }
@@ -164,6 +182,7 @@ bool RangeTable::IsUncontended(RangeLock lock) const {
 std::size_t RangeTable::GetSize() const {
   std::size_t size = granted_.GetSize() + (queue_ ? queue_->GetSize() : 0);
   for (const std::vector<RangeEntry>& entries : unindexed_) size += entries.size();
+  for (const auto& [first_id, barriers] : barriers_) size += barriers.GetSize();
   return size;
 }
 

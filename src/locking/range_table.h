@@ -1,5 +1,6 @@
 #pragma once
 
+#include <forward_list>
 #include <memory>
 #include <span>
 #include <vector>
@@ -78,6 +79,11 @@ class RangeTable {
   // ContinueWork does that.
   void EraseOwners(absl::FunctionRef<bool(EntryId owner)> is_selected);
 
+  // A *barrier* blocks requests as a lock does, but has no holder, and so may overlap any range.
+  // These have consecutive IDs, and must be compatible as the locks of one handle.
+  void AddBarriers(EntryId first_id, std::span<const RangeLock> locks);
+  void RemoveBarriers(EntryId first_id);
+
   // Returns false while restored ranges are not yet indexed, or erased ones still are.
   bool IsComplete() const { return unindexed_.empty() && erased_.empty(); }
   // Acquire takes a step for each waiter that its request passes. Returns true while further calls
@@ -95,6 +101,10 @@ class RangeTable {
   bool CanPassWaiter(RangeRequest request, const RangeRequest& waiter) const;
   // Returns true if a handle without locks could have `lock` without affecting any range or waiter.
   bool IsUncontended(RangeLock lock) const;
+  // Returns false if no granted range conflicts with `lock` of a handle without locks.
+  bool MayHaveGrantedConflict(RangeLock lock) const {
+    return !unindexed_.empty() || granted_.HasForeignConflict({.lock = lock});
+  }
   bool Contains(const RangeEntry& entry) const { return granted_.Contains(entry); }
   std::size_t GetSize() const;
   std::vector<RangeEntry> GetGranted() const;
@@ -128,6 +138,7 @@ class RangeTable {
   std::vector<EntryId> FindSuccessors(RangeLock held) const;
 
   RangeSet granted_;
+  std::forward_list<std::pair<EntryId, RangeSet>> barriers_;  // By first ID.
   SessionLockIndex session_locks_;
   std::vector<std::vector<RangeEntry>> unindexed_;  // No element is empty.
   std::vector<RangeEntry> erased_;                  // Still in `granted_`.

@@ -20,6 +20,7 @@ godwit_add_library(records
     master/delegator.cc
     master/location_master.cc
     master/migration_policy.cc
+    master/orphan_guards.cc
     master/pause_detector.cc
     master/record.cc
     master/record_store.cc

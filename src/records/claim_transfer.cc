@@ -4,6 +4,7 @@
 
 #include "godwit/proto/handover.pb.h"
 #include "records/codec.h"
+#include "records/leases/lease_breaker.h"
 #include "records/leases/lease_table.h"
 #include "records/lock_service.h"
 #include "records/origin/claim_table.h"
@@ -80,6 +81,7 @@ Task<Status> LockService::Adopt(HandleClaim& handle) {
   wire::Operation operation;
   wire::Operation::Adopt& message = *operation.mutable_adopt();
   message.set_previous_id(ToInteger(handle.transfer->previous_id));
+  message.set_orphan_id(handle.transfer->orphan_id);
   Encode(handle.open, *message.mutable_open());
   Encode(ranges, *message.mutable_previous_ranges());
   message.set_first_range_id(first_range_id);
@@ -90,7 +92,10 @@ Task<Status> LockService::Adopt(HandleClaim& handle) {
   const Status status =
       co_await router_.Execute(key, std::move(operation), [&](const wire::OperationResult& result) {
         if (Status{result.status()} != Status::kSuccess) return;
-        handle.StoreOpen(handle.open.link, result.has_link_state(), GetVersion(result));
+        const bool is_restored = handle.transfer->orphan_id != 0;
+        if (is_restored) breaker_.StartReadBreak(key, result);
+        handle.StoreOpen(is_restored ? locking::LinkId{result.link()} : handle.open.link,
+                         result.has_link_state(), GetVersion(result));
         if (result.has_link_state()) claims_.StoreLink(*handle.file, Decode(result.link_state()));
         std::uint64_t id = first_range_id;
         for (locking::RangeEntry& range : ranges) {

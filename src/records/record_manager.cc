@@ -21,8 +21,9 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
       bounds_(environment.self.id, buckets_),
       registrations_(environment, options.registration_idle_time, claims_, buckets_, outbox_,
                      bounds_),
+      guards_(environment, claims_, buckets_, bounds_, data_master_, location_master_),
       location_master_(environment, options, buckets_, clock_, outbox_, data_master_,
-                       registrations_, bounds_),
+                       registrations_, bounds_, guards_),
       withheld_grants_(environment, buckets_, data_master_, location_master_),
       delegate_(environment, options, buckets_, outbox_),
       router_(environment, options, buckets_, clock_, outbox_, data_master_, location_master_),
@@ -90,6 +91,7 @@ bool RecordManager::HandleOptionalChange(const std::optional<BucketMap::Change>&
 void RecordManager::HandleChange(const BucketMap::Change& change) {
   const std::vector<NodeId>& dead_nodes = change.dead_nodes;
   router_.Freeze();
+  guards_.ExamineRecords();
   withheld_grants_.HandleChange(dead_nodes);
   const std::vector<NodeId> absent_nodes = bounds_.HandleChange(change);
   std::vector<std::pair<RecordKey, locking::LinkState>> deletions;
@@ -108,6 +110,7 @@ void RecordManager::HandleChange(const BucketMap::Change& change) {
   ranges_.HandleChange();
   links_.HandleChange();
   breaker_.HandleDeadNodes(dead_nodes);
+  guards_.HandleChange(change);
   adopter_.HandleDeadNodes(dead_nodes);  // Before any operation that the deaths release.
   if (!dead_nodes.empty()) RepeatPropagations(deletions);
 }

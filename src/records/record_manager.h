@@ -46,11 +46,13 @@ class RecordManager {
   // Every master has recovered in this epoch.
   void HandleCommit();
 
+  Time GetTime() const { return environment_.scheduler.GetTime(); }
   const BucketMap& GetBuckets() const { return buckets_; }
   BoundTable& GetBounds() { return bounds_; }
   const ClaimTable& GetClaims() const { return claims_; }
   const ClusterClock& GetClock() const { return clock_; }
   LocationMaster& GetLocationMaster() { return location_master_; }
+  OrphanGuards& GetOrphanGuards() { return guards_; }
   RangeRequests& GetRangeRequests() { return ranges_; }
   Registrations& GetRegistrations() { return registrations_; }
   RecordStore& GetStore() { return data_master_.GetStore(); }
@@ -70,6 +72,7 @@ class RecordManager {
   DataMaster data_master_;
   BoundTable bounds_;
   Registrations registrations_;
+  OrphanGuards guards_;
   LocationMaster location_master_;
   WithheldGrants withheld_grants_;
   Delegate delegate_;

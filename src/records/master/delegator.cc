@@ -27,6 +27,7 @@ std::vector<EntryId> FindConflicts(const Record& record, const wire::Operation& 
       break;
     }
     case wire::Operation::kAdopt:
+      if (operation.adopt().orphan_id() != 0) break;
       return delegations.FindHeldBy(GetOrigin(EntryId{operation.adopt().previous_id()}));
     case wire::Operation::kUpdateLink:
       delegations.AppendOpenDelegations(ids);

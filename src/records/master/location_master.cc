@@ -26,7 +26,7 @@ bool IsRefusedByRecord(Record& record, const wire::Operation& operation) {
 LocationMaster::LocationMaster(Environment environment, const Options& options,
                                const BucketMap& buckets, const ClusterClock& clock, Outbox& outbox,
                                DataMaster& data_master, Registrations& registrations,
-                               BoundTable& bounds)
+                               BoundTable& bounds, OrphanGuards& guards)
     : environment_(environment),
       options_(options),
       buckets_(buckets),
@@ -35,6 +35,7 @@ LocationMaster::LocationMaster(Environment environment, const Options& options,
       data_master_(data_master),
       registrations_(registrations),
       bounds_(bounds),
+      guards_(guards),
       store_(data_master.GetStore()),
       delegator_(environment, options, buckets, outbox),
       pause_detector_(environment.scheduler, [this] { ResumeAllWork(); }) {}
@@ -175,6 +176,7 @@ bool LocationMaster::MustSuspend(const RecordKey& key, Record& record, NodeId or
 
 bool LocationMaster::MustWait(const RecordKey& key, Record& record, NodeId origin,
                               const wire::Operation& operation) {
+  if (guards_.HasGuard(key) && guards_.MustWait(key, record, operation)) return true;
   const bool omits_absent_nodes = operation.update_link().passes_ended_leases() &&
                                   buckets_.IsFenceLate() &&
                                   buckets_.GetMasters().size() == buckets_.GetMembers().size();
@@ -218,8 +220,11 @@ wire::OperationResult LocationMaster::ExecuteOperation(const RecordKey& key, Rec
   if (operation.has_remove() || operation.open().is_replacing())
     registrations_.WithdrawUnclaimedScope(key);
   if (RemoveHeldWaiter(key, operation)) return MakeCancelledResult();
+  if (guards_.HasGuard(key) || IsRestoration(operation)) {
+    if (auto result = guards_.InterceptOperation(key, record, operation)) return *std::move(result);
+  }
   const auto caching = static_cast<locking::Caching>(operation.acquire_caching().caching());
-  // An adoption has its own proof that nothing conflicts; see LeaseAdopter.
+  // An adoption has its own proof that nothing conflicts; see HandleMover.
   if (!HasAny(caching, locking::Caching::kAll) || operation.acquire_caching().is_adoption() ||
       !HasBound(key)) {
     wire::OperationResult result = data_master_.ExecuteOperation(key, record, operation);
@@ -254,7 +259,7 @@ void LocationMaster::ResumeSuspendedOperations(const RecordKey& key) {
         AnswerSuspendedOperation(key, entry, ExecuteOperation(key, record, operation));
         // A lock's own recall has prevented this offer at its arrival.
         if (entry.origin != environment_.self.id && PrecedesLockedWrites(operation) &&
-            record.usage && !HasBound(key)) {
+            record.usage && !IsPinned(key)) {
           delegator_.OfferDelegations(key, record, entry.origin, operation);
         }
         return true;
@@ -334,7 +339,7 @@ void LocationMaster::HandleRequest(NodeId requester, const RecordKey& key,
   if (record == nullptr) {
     deferred_work_[key].emplace_back(RemoteBatch{requester, request});
   } else if (ShouldMigrate(*record, requester, request, options_) && !suspended_.contains(key) &&
-             !HasBound(key)) {
+             !IsPinned(key)) {
     MigrateRecord(requester, key, *record, request);
   } else {
     ExecuteBatch(requester, key, *record, request);
@@ -376,7 +381,7 @@ void LocationMaster::ExecuteBatch(NodeId requester, const RecordKey& key, Record
   }
   *outbox_.GetMessage(requester).add_replies() = std::move(reply);
   environment_.counters.Increment("records.forwarded_operations", request.operations_size());
-  if (!record.usage || HasBound(key)) return;
+  if (!record.usage || IsPinned(key)) return;
   for (const wire::Operation& operation : request.operations()) {
     delegator_.OfferDelegations(key, record, requester, operation);
   }

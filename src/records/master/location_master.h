@@ -11,6 +11,7 @@
 
 #include "records/master/data_master.h"
 #include "records/master/delegator.h"
+#include "records/master/orphan_guards.h"
 #include "records/master/pause_detector.h"
 #include "records/master/registrations.h"
 #include "records/master/suspended_operations.h"
@@ -31,7 +32,7 @@ class LocationMaster {
  public:
   LocationMaster(Environment environment, const Options& options, const BucketMap& buckets,
                  const ClusterClock& clock, Outbox& outbox, DataMaster& data_master,
-                 Registrations& registrations, BoundTable& bounds);
+                 Registrations& registrations, BoundTable& bounds, OrphanGuards& guards);
 
   // Operations on one key are applied in submission order. The handler can run inside this call.
   void SubmitOperation(const RecordKey& key, PendingOperation pending);
@@ -134,6 +135,9 @@ class LocationMaster {
   bool CanWaitForDeath(const RecordKey& key) const {
     return buckets_.HasAbsentNode() || HasBound(key);
   }
+  // Returns true if this node must see each operation, so the record neither migrates nor
+  // delegates.
+  bool IsPinned(const RecordKey& key) const { return HasBound(key) || guards_.HasGuard(key); }
   bool HasAbsentOpener(const Record& record) const;
   // Puts the waiter in its record, or holds it. Requires: those with earlier positions were first.
   void RestoreWaiter(Takeover& takeover, const RecordKey& key, locking::RangeRequest waiter);
@@ -192,6 +196,7 @@ class LocationMaster {
   DataMaster& data_master_;
   Registrations& registrations_;
   BoundTable& bounds_;
+  OrphanGuards& guards_;
   RecordStore& store_;
   Delegator delegator_;
   PauseDetector pause_detector_;

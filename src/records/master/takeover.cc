@@ -185,6 +185,7 @@ void LocationMaster::AddUser(const RecordKey& key, NodeId user, locking::Scope s
   const auto [entry, is_new] = migrations_.try_emplace(
       key, Migration{.time = Time::min(), .user = user, .scope = std::move(scope)});
   GODWIT_CHECK(is_new, "nodes {} and {} retain one record", user, entry->second.user);
+  guards_.RemoveGuards(key);
 }
 
 void LocationMaster::MergeClaims(const RecordKey& key, locking::TableContents contents) {
@@ -302,6 +303,7 @@ std::optional<NodeId> LocationMaster::FindConflictingBound(const RecordKey& key,
                                                            const wire::Operation& operation) const {
   return FindBound(key, [&](NodeId node, const locking::Scope& bound) {
     if (operation.update_link().passes_ended_leases() && buckets_.HasLeaseEnded(node)) return false;
+    if (operation.adopt().orphan_id() != 0) return true;  // It must be compared with all entries.
     if (!operation.has_adopt()) return HasBoundConflict(bound, operation, record.table.GetOpens());
     return node == GetOrigin(locking::EntryId{operation.adopt().previous_id()}) ||
            IsOmittedWithLease(key, node);

@@ -23,6 +23,7 @@ struct ClaimTransfer {
   std::optional<NodeId> destination;  // At the source.
   // At the destination: the source's entries. The ranges are here until the adoption starts.
   locking::EntryId previous_id{};
+  std::uint64_t orphan_id = 0;  // Replaces that if the source is dead; see OrphanGuards.
   std::vector<locking::RangeEntry> previous_ranges;
   std::optional<locking::LinkState> previous_link;
 };

@@ -126,6 +126,7 @@ struct OpenOptions {
   std::optional<SessionId> session;  // See records::OpenRequest.
   // Both can be null; see records::LeaseOptions. The caller keeps them alive.
   const records::LeaseRequest* lease = nullptr;
+  records::LeaseTag parent_lease{};
   records::BreakWait* break_wait = nullptr;
   // Opens this named stream of the file, without a lease; see ParseStreamPath.
   std::string_view stream_name;
@@ -213,6 +214,8 @@ struct ListPage {
 
   std::vector<ListEntry> entries;  // Sorted by folded name, without "." and "..".
   bool is_last = false;            // If false, `entries` is not empty.
+  // From then on, a cached copy could hide a direct change for longer than its share allows.
+  Time expiry_time = Time::max();
 };
 
 }  // namespace godwit::files

@@ -6,6 +6,7 @@ godwit_add_library(files
     descriptors/shared_descriptors.cc
     directories/alias_notifier.cc
     directories/change_reporter.cc
+    directories/directory_leases.cc
     directories/directory_listings.cc
     directories/directory_watch.cc
     directories/previous_versions.cc

@@ -10,6 +10,7 @@
 #include "files/descriptors/descriptor_loan.h"
 #include "files/directories/alias_notifier.h"
 #include "files/directories/change_reporter.h"
+#include "files/directories/directory_leases.h"
 #include "files/directories/directory_listings.h"
 #include "files/directories/directory_watch.h"
 #include "files/directories/previous_versions.h"
@@ -152,7 +153,7 @@ struct Context {
                               shared_descriptors,
                               options.max_idle_descriptor_count};
   DescriptorLoan loan{environment.scheduler, options, budget, descriptors, directory_descriptors};
-  ModificationClaims modifications{environment, storage, locks, claims};
+  ModificationClaims modifications{environment, storage, locks, names, claims};
   CacheOwners cache_owners{environment.scheduler, storage,      locks, handles,
                            descriptors,           modifications};
   JobLimit connection_limit{Storage::kMaxJobsPerFile};  // Per share.
@@ -166,6 +167,7 @@ struct Context {
   RetryConditions retries{environment, locks, gate, abandoned, opens, used_directories};
   DirectoryWatch::Services watch_services{environment, locks, notifier, handles, locator, budget};
   ChangeReporter reporter{notifier, alias_notifier, handles, lookup, resolver};
+  DirectoryLeases directory_leases{environment, names, locks.GetLeases()};
   DirectoryLister lister{names, gate, reader, filler, lookup, resolver};
   DirectoryListings listings{locks, handles, resolver, volumes, lister};
   PreviousVersions versions{storage, closer, options.snapshot_directory};

@@ -268,7 +268,10 @@ Task<Result<std::vector<StreamInfo>>> FileService::ListStreams(Handle& handle) {
 }
 
 Task<Result<ListPage>> FileService::List(Handle& handle, ListOptions options) {
-  return context_->listings.List(handle, options);
+  const records::RecordKey directory = GetFileKey(handle);
+  auto page = co_await context_->listings.List(handle, options);
+  if (page) context_->directory_leases.LimitLifetime(directory, page->expiry_time);
+  co_return page;
 }
 
 Task<Result<ListPage>> FileService::ListPath(const Tree& tree, std::string_view path,
@@ -353,7 +356,10 @@ void FileService::DiscardCachedEntries(std::uint32_t file_system_id) {
   context_->directory_descriptors.DiscardAllDescriptors();
   context_->data_cache.DiscardAllFiles();
   context_->notifier.OverflowLocalWatches();
+  context_->directory_leases.BreakAllLeases();
 }
+
+DirectoryLeases& FileService::GetDirectoryLeases() { return context_->directory_leases; }
 
 std::string FileService::GetStorageError(NodeId node) const {
   return context_->roots.GetStorageError(node);

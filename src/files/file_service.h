@@ -38,6 +38,7 @@ class ActivityProfiler;
 class CacheOwners;
 struct Context;
 class DelayedDeletions;
+class DirectoryLeases;
 class DirectoryWatch;
 class HandleTransfer;
 struct WatchOptions;
@@ -225,6 +226,7 @@ class FileService {
   std::size_t GetHandleCount() const;
   DelayedDeletions& GetDelayedDeletions();
   CacheOwners& GetCacheOwners();
+  DirectoryLeases& GetDirectoryLeases();
   const HandleTransfer& GetHandleTransfer() const;
   ActivityProfiler& GetProfiler();
   intent_log::IntentLog& GetIntentLog();

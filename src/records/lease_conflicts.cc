@@ -5,6 +5,7 @@
 #include "records/lock_service.h"
 #include "records/origin/range_requests.h"
 #include "records/origin/router.h"
+#include "records/protocol/entry_origin.h"
 
 namespace godwit::records {
 namespace {
@@ -114,6 +115,7 @@ void LockService::StartHandleBreak(const HandleClaim& handle, const wire::Operat
 void LockService::ExcludeCachingAfterMove(const HandleClaim& handle) {
   const RecordKey key = handle.file->key;
   leases_.WithholdCaching(key);
+  if (handle.open.state == locking::OpenState::kClosing) return;  // It continues nowhere.
   // The writes of a sole writer, or under a lock, take no reservation, so they would break no lease
   // of this node. A waiter has so far broken only those of other nodes.
   const locking::ShareMode mode = handle.open.mode;
@@ -142,6 +144,18 @@ Task<Status> LockService::BreakHandleLeases(HandleClaim& handle, bool is_closing
   BreakWait wait(handle.session);
   breaker_.StartBreak(key, revocation, nodes, &wait);
   co_return co_await breaker_.WaitForBreak(wait);
+}
+
+Task<Status> LockService::BreakCachedBlockers(RecordKey key, OpenRequest request, BreakWait& wait) {
+  const std::optional<locking::EntryId> blocker = co_await FindConflictingOpen(key, request);
+  if (!blocker) co_return co_await ProbeOpen(key, request);
+  if (!LeaseBreaker::RecordBlocker(wait, *blocker)) co_return Status::kSharingViolation;
+  const Revocation revocation{.revoked = kHandle, .cause = kHandle, .mode = request.mode};
+  const NodeId node = GetOrigin(*blocker);
+  // An evicted node's open stays in force until its death.
+  if (router_.IsEvicted(node)) co_return Status::kSharingViolation;
+  co_return breaker_.StartBreak(key, revocation, {&node, 1}, &wait) ? Status::kRetry
+                                                                    : Status::kCancelled;
 }
 
 Task<Result<Version>> LockService::Lock(HandleClaim& handle,

@@ -172,6 +172,10 @@ class LockService {
   // Lets other clients close the handles that they only cache, for a rename or a deletion.
   // `is_closing` ends the handle's own lease first.
   Task<Status> BreakHandleLeases(HandleClaim& handle, bool is_closing = false);
+  // For a probe of `request` that has failed with kSharingViolation. Starts to break the handle
+  // caching of the opens that conflict, and returns kRetry with `wait` pending, or else the probe's
+  // status.
+  Task<Status> BreakCachedBlockers(RecordKey key, OpenRequest request, BreakWait& wait);
   static SessionId GetSession(const HandleClaim& handle);
   // Returns true while a wait can last until a fence, which can fail for any time.
   bool HasEvictedNode() const;

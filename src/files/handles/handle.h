@@ -42,6 +42,7 @@ struct Handle : boost::intrusive::list_base_hook<> {
   // The modification time that its client has set, and that its writes must not change.
   std::unique_ptr<FileTime> fixed_modification_time;
   std::unique_ptr<StreamState> stream;
+  records::LeaseTag parent_lease{};
   AccessMask access = AccessMask::kNone;
   Status sync_status = Status::kSuccess;  // The first failure; see LostWrites.
   std::uint32_t call_count = 0;           // Calls in progress, except pending locks.
@@ -74,7 +75,7 @@ struct Handle : boost::intrusive::list_base_hook<> {
   bool has_prepared_attributes : 1 = false;  // See DependsOnModificationTime.
 };
 
-static_assert(sizeof(Handle) <= 112);
+static_assert(sizeof(Handle) <= 120);
 
 constexpr locking::Access GetAccessClasses(AccessMask mask) {
   using enum AccessMask;

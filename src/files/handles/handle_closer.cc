@@ -131,7 +131,8 @@ Task<Status> HandleCloser::Close(Handle& handle, Interruption* interruption, boo
     delete_status = co_await deleter_.AwaitDeletionStep(handle, deleter_.DeleteOnClose(handle))
                         .WithInterruption(withdrawal);
     if (delete_status == Status::kWithdrawn) co_return withdraw_close();
-    if (!handle.is_directory && !handle.is_abandoned) {
+    const bool awaits_others = delete_status == Status::kSuccess && !handle.is_only_deleter;
+    if ((!handle.is_directory || awaits_others) && !handle.is_abandoned) {
       std::ignore = co_await locks_.BreakHandleLeases(*handle.claim, /*is_closing=*/true);
     }
   }
@@ -144,7 +145,7 @@ Task<Status> HandleCloser::Close(Handle& handle, Interruption* interruption, boo
   co_await descriptors_.CloseDescriptor(handle);
   if (handle.is_modified && sync_status == Status::kSuccess) sync_status = handle.sync_status;
   lost_writes_.RemoveHandle(handle);
-  modifications_.ReleaseClaims(handle);
+  modifications_.RemoveHandle(handle);
   const bool has_set_delete_pending = handle.has_set_delete_pending;
   const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
   const bool needs_unlink = link != nullptr && link->NeedsUnlink();

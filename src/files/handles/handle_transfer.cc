@@ -160,7 +160,7 @@ void HandleTransfer::DiscardHandle(Handle& handle) {
   descriptors_.RemoveDescriptor(handle);
   descriptors_.RemoveStream(handle);
   lost_writes_.RemoveHandle(handle);
-  modifications_.ReleaseClaims(handle);
+  modifications_.RemoveHandle(handle);
   const std::unique_ptr<Handle> owner = handles_.ExtractHandle(handle);
   if (handle.stream) locks_.DiscardClaim(*handle.stream->claim);
   locks_.DiscardClaim(*handle.claim);

@@ -89,7 +89,7 @@ Task<Status> CacheOwners::RunUpdate(Handle& handle, bool is_exclusive, Job job) 
         co_await AwaitInterruptibly(locks_.LockInodeName(GetAttributeLockKey(GetFileKey(handle))));
   if (!lock) co_return lock.error();
   co_return ToStatus(co_await modifications_.RunModification(
-      handle, Modification::kAttributes,
+      handle, Modification::kUnlisted,
       storage_.Run(GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
         return job(file_system, *(*pin)->descriptor);
       })));

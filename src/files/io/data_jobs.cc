@@ -242,7 +242,7 @@ Task<Status> DataJobs::ChangeRange(CachedDescriptor& entry, locking::ByteRange r
       result = co_await RunWriteJob(token, entry, range, data, write);
     co_return ToStatus(result);
   };
-  co_return co_await modifications_.RunChange(entry.handle, Modification::kData, change);
+  co_return co_await modifications_.RunChange(entry.handle, Modification::kWrite, change);
 }
 
 Task<Result<std::uint64_t>> DataJobs::ReadSize(const CachedDescriptor& entry) {

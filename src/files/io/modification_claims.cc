@@ -21,6 +21,7 @@ void ModificationClaims::RecordAttributeChange(const Handle& handle) {
 
 void ModificationClaims::AdoptClaim(const Handle& handle, EntryClaim claim,
                                     std::optional<EntryValue> value) {
+  claim.ReportChange(handle.parent_lease);
   State& state = states_[&handle];
   state.handle = &handle;
   state.claims.push_back(std::move(claim));
@@ -56,6 +57,15 @@ void ModificationClaims::ReleaseClaims(const Handle& handle) {
   states_.erase(entry);
 }
 
+void ModificationClaims::RemoveHandle(const Handle& handle) {
+  auto entry = unreported_writes_.lower_bound({&handle, {}});
+  while (entry != unreported_writes_.end() && entry->first == &handle) {
+    names_.ReportChange(entry->second, handle.parent_lease);
+    entry = unreported_writes_.erase(entry);
+  }
+  ReleaseClaims(handle);
+}
+
 ModificationClaims::State& ModificationClaims::BeginModification(const Handle& handle,
                                                                  Modification modification) {
   State& state = states_[&handle];
@@ -63,10 +73,26 @@ ModificationClaims::State& ModificationClaims::BeginModification(const Handle& h
   state.handle = &handle;
   ++state.modification_count;
   state.is_metadata_current = false;
-  if (modification != Modification::kData) RecordAttributeChange(handle);
+  if (modification != Modification::kData && modification != Modification::kWrite)
+    RecordAttributeChange(handle);
   if (handle.is_directory && modification == Modification::kPermissions)
     state.kind = ClaimKind::kDirectory;
   return state;
+}
+
+void ModificationClaims::ReportModification(State& state, Modification modification) {
+  // Linux caches a directory's own attributes under its lease. No claim is in that record.
+  if (state.handle->is_directory && modification != Modification::kUnlisted)
+    names_.ReportChange(GetFileKey(*state.handle), /*spared_lease=*/{});
+  for (EntryClaim& claim : state.claims) {
+    const std::optional<records::RecordKey> directory = claim.SuppressReport();
+    if (!directory || modification == Modification::kUnlisted) continue;
+    if (modification == Modification::kWrite) {
+      unreported_writes_.emplace(state.handle, *directory);
+    } else {
+      names_.ReportChange(*directory, state.handle->parent_lease);
+    }
+  }
 }
 
 void ModificationClaims::EndModification(State& state) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include <absl/container/btree_set.h>
 #include <absl/container/node_hash_map.h>
 #include <boost/intrusive/list.hpp>
 
@@ -18,7 +19,9 @@ namespace godwit::files {
 // What a request changes of a file.
 enum class Modification : std::uint8_t {
   kData,        // The content, size or times. The rest of the entry's value stays true.
-  kAttributes,  // The DOS attributes, the creation time, or delete-pending.
+  kWrite,       // The same, but it breaks the directory's leases only at the close, as in Windows.
+  kAttributes,  // The DOS attributes or the creation time.
+  kUnlisted,    // As kAttributes, but no listing shows it, like delete-pending. It breaks no lease.
   kPermissions,
 };
 
@@ -27,10 +30,11 @@ enum class Modification : std::uint8_t {
 class ModificationClaims {
  public:
   ModificationClaims(Environment environment, Storage& storage, const records::LockService& locks,
-                     EntryClaims& claims)
+                     names::NameService& names, EntryClaims& claims)
       : environment_(environment),
         storage_(storage),
         locks_(locks),
+        names_(names),
         claims_(claims),
         progress_(environment.scheduler),
         idle_timer_(environment.scheduler) {}
@@ -45,6 +49,7 @@ class ModificationClaims {
     // Another handle may have renamed the link during `task`, and stored for the new name a value
     // that it read before `task` took effect. The rename told this node that name before its call.
     if (!HasCurrentClaims(state)) co_await ClaimNames(state);
+    ReportModification(state, modification);
     EndModification(state);
     co_return result;
   }
@@ -66,8 +71,11 @@ class ModificationClaims {
   // Requires: no modification of the handle has overlapped the read of `metadata`, or follows it.
   void SetMetadata(const Handle& handle, const FileMetadata& metadata);
 
-  // Does nothing during a modification. Precedes the destruction of every handle.
+  // Does nothing during a modification.
   void ReleaseClaims(const Handle& handle);
+  // Also breaks the directory leases that its writes have outdated. Precedes the destruction of
+  // every handle.
+  void RemoveHandle(const Handle& handle);
 
  private:
   struct State : boost::intrusive::list_base_hook<
@@ -88,6 +96,7 @@ class ModificationClaims {
   };
 
   State& BeginModification(const Handle& handle, Modification modification);
+  void ReportModification(State& state, Modification modification);
   void EndModification(State& state);
   Version GetLinkVersion(const Handle& handle) const;
   bool HasCurrentClaims(const State& state) const;
@@ -99,9 +108,12 @@ class ModificationClaims {
   Environment environment_;
   Storage& storage_;
   const records::LockService& locks_;
+  names::NameService& names_;
   EntryClaims& claims_;
   absl::node_hash_map<const Handle*, State> states_;
   boost::intrusive::list<State, boost::intrusive::constant_time_size<false>> idle_states_;
+  // The directories that may have had leases during a handle's writes.
+  absl::btree_set<std::pair<const Handle*, records::RecordKey>> unreported_writes_;
   WaitQueue progress_;
   Timer idle_timer_;
 };

@@ -5,11 +5,11 @@
 
 namespace godwit::files {
 
-// Returns how an open with the granted `options.access` affects leases. A directory has none.
-inline records::LeaseOptions MakeLeaseOptions(const OpenOptions& options, bool is_directory) {
+// Returns how an open with the granted `options.access` affects a file's leases.
+inline records::LeaseOptions MakeLeaseOptions(const OpenOptions& options) {
   using enum AccessMask;
   using records::OpenIntent;
-  if (is_directory || (options.lease != nullptr && options.lease->is_reconnection)) return {};
+  if (options.lease != nullptr && options.lease->is_reconnection) return {};
   // A lease covers only the unnamed stream (MS-FSA 2.1.1.5).
   if (options.is_for_stream) return {.wait = options.break_wait};
   const AccessMask access =

@@ -12,12 +12,14 @@ JobKey OpenAttempt::GetJobKey() const {
                            : MakeDirectoryJobKey(file_system_id, location.parent.metadata.inode);
 }
 
-records::OpenRequest OpenAttempt::MakeRecordRequest(locking::Access access) const {
+records::OpenRequest OpenAttempt::MakeRecordRequest(locking::Access access) {
+  records::LeaseOptions lease = MakeLeaseOptions(options);
+  if (IsDirectory(*location.metadata)) lease = {.wait = lease.wait};
   return {.mode = {access, options.share},
           .name = location.GetLinkHash(*location.metadata),
           .needs_versions = options.needs_versions,
           .session = options.session,
-          .lease = MakeLeaseOptions(options, IsDirectory(*location.metadata))};
+          .lease = lease};
 }
 
 Task<Status> OpenAttempt::OpenParent() {
@@ -28,6 +30,7 @@ Task<Status> OpenAttempt::OpenParent() {
 Handle& OpenAttempt::AddHandle(records::HandleClaim& claim) {
   Handle& handle = services.handles.AddHandle(tree, location, claim);
   handle.is_opening = true;
+  handle.parent_lease = options.parent_lease;
   return handle;
 }
 

@@ -40,7 +40,7 @@ struct OpenAttempt {
 
   // Returns the key of the file at `location`, or of its directory if it is absent.
   JobKey GetJobKey() const;
-  records::OpenRequest MakeRecordRequest(locking::Access access) const;
+  records::OpenRequest MakeRecordRequest(locking::Access access);
   // Acquires `permit`, and opens the parent of `location`.
   Task<Status> OpenParent();
   // Returns a handle whose open is in progress. The caller passes it to one of the next two.
@@ -56,6 +56,7 @@ struct OpenAttempt {
   OpenOptions options;  // Its access becomes the granted one.
   Time start_time;
   Location location;
+  records::LeaseRequest lease_request;  // That of `options`, as it applies to the file.
   DescriptorBudget::Permit permit;
   std::optional<NameTransaction> creation;  // If the entry is absent, and this open can create it.
   EntryLock name_lock;                      // That of an existing entry, if it needs one.

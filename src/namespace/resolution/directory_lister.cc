@@ -93,6 +93,12 @@ Task<Status> DirectoryLister::PageReader::ListMatchingNames() {
       continue;
     }
 
+    if (!is_continuation) page_.expiry_time = answer.scan_time + query.max_age;
+    for (const names::Entry& entry : answer.entries) {
+      if (!entry.value) continue;
+      page_.expiry_time = std::min(page_.expiry_time,
+                                   entry.value->read_time + names::kValueAgeFactor * query.max_age);
+    }
     auto groups = co_await CompleteEntries(answer);
     if (!groups) co_return groups.error();
     if (const Status removed = co_await RemoveHiddenEntries(*groups); removed != Status::kSuccess)

@@ -37,6 +37,9 @@ class [[nodiscard]] EntryClaim {
   void SetValue(const EntryValue& value);
   void SetAbsent() { claim_.SetAbsent(); }
 
+  void ReportChange(records::LeaseTag spared_lease) { claim_.ReportChange(spared_lease); }
+  std::optional<records::RecordKey> SuppressReport() { return claim_.SuppressReport(); }
+
  private:
   friend class EntryClaims;
   friend class EntryLock;

@@ -59,7 +59,10 @@ void EntryLock::SetAbsent() {
   SetOutcome(std::move(spellings), std::nullopt);
 }
 
-void EntryLock::SetUnchanged() { SetOutcome(GetSpellings(), GetPreviousValue()); }
+void EntryLock::SetUnchanged() {
+  SetOutcome(GetSpellings(), GetPreviousValue());
+  SuppressReport();
+}
 
 void EntryLock::SetValueSource(const EntryLock& source) {
   claim_.claim_.SetValueSource(source.claim_.claim_);
@@ -154,6 +157,7 @@ Task<Result<std::vector<EntryLock>>> EntryLocks::AcquireLocks(
     if (kind != ClaimKind::kDirectory || !locks[index].claim_.IsHeld()) continue;
     auto recall = co_await AwaitInterruptibly(claims_.ClaimEntry(directory.GetKey(), name, kind));
     if (!recall) co_return Fail(recall.error());
+    recall->SuppressReport();
     locks[index].recall_ = *std::move(recall);
   }
   co_return locks;

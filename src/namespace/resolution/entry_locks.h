@@ -60,6 +60,11 @@ class [[nodiscard]] EntryLock {
   // Requires: this lock is released before `source`.
   void SetValueSource(const EntryLock& source);
 
+  // The release of an exclusive lock breaks the directory's leases, unless one of these two or
+  // SetUnchanged has been called; see names::Claim.
+  void ReportChange(records::LeaseTag spared_lease) { claim_.ReportChange(spared_lease); }
+  void SuppressReport() { claim_.SuppressReport(); }
+
   // Returns the value of the lookup under this lock, or else that of the grant.
   std::optional<EntryValue> GetPreviousValue() const;
 

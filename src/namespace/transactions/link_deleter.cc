@@ -157,8 +157,8 @@ Task<Result<Location>> LinkDeleter::ReadDeletedLink(const Handle& handle) {
   std::vector<Task<Status>> steps;
   steps.push_back(read_link());
   if (!handle.is_directory)
-    steps.push_back(services_.modifications.RunModification(handle, Modification::kAttributes,
-                                                            ReturnSuccess()));
+    steps.push_back(
+        services_.modifications.RunModification(handle, Modification::kUnlisted, ReturnSuccess()));
   co_await RunConcurrently(services_.scheduler, std::move(steps));
   co_return location;
 }
@@ -223,7 +223,8 @@ Task<Status> LinkDeleter::DeleteLink(Handle& handle, DeletionAcknowledgement ack
   if (status == Status::kObjectNameNotFound || status == Status::kWithdrawn) co_return status;
   services_.reporter.ReportDeletePending(handle);
   // A handle that another client only caches would keep the name after this one's close.
-  if (!handle.is_directory) std::ignore = co_await services_.locks.BreakHandleLeases(*handle.claim);
+  if (acknowledgement == DeletionAcknowledgement::kImmediate)
+    std::ignore = co_await services_.locks.BreakHandleLeases(*handle.claim);
   co_return GetDeletionStatus(status, record_status);
 }
 
@@ -272,7 +273,7 @@ Task<Status> LinkDeleter::SetDeletePending(Handle& handle, bool is_delete_pendin
 
 Task<Status> LinkDeleter::UpdateDeletion(Handle& handle, locking::LinkUpdate update) {
   return services_.modifications.RunModification(
-      handle, Modification::kAttributes,
+      handle, Modification::kUnlisted,
       services_.locks.UpdateLink(*handle.claim, std::move(update)));
 }
 
@@ -328,7 +329,7 @@ Task<Status> LinkDeleter::RequestDeletion(Handle& handle, DeletionAcknowledgemen
     const bool was_pending = link != nullptr && link->is_delete_pending;
     bool is_only_open = false;
     const Status status = co_await services_.modifications.RunModification(
-        handle, Modification::kAttributes,
+        handle, Modification::kUnlisted,
         services_.locks.UpdateLinkBeforeClose(*handle.claim, deletion, &is_only_open));
     handle.is_only_deleter = is_only_open && !was_pending;
     if (status != Status::kSuccess || handle.is_only_deleter) co_return status;

@@ -61,7 +61,9 @@ Task<Status> LinkRemover::AcquireUnlessReused(NameTransaction& transaction,
 Task<Result<bool>> LinkRemover::UnlinkEntry(const Handle& handle, Location& location) {
   location.CloseDescriptors();
   NameTransaction transaction(services_.transactions, *handle.tree,
-                              {.source = &location, .is_source_directory = handle.is_directory});
+                              {.source = &location,
+                               .is_source_directory = handle.is_directory,
+                               .spared_lease = handle.parent_lease});
   Status status = co_await AcquireUnlessReused(transaction, location);
   if (status == Status::kSuccess) status = co_await transaction.Prepare();
   if (status == Status::kRetry) co_return false;
@@ -204,6 +206,10 @@ Task<Status> LinkRemover::RemoveNames(const Handle& handle, const locking::LinkS
   Handle deleted;
   SetRemovedFile(deleted, handle.tree, handle.identity.inode, target);
   deleted.is_only_deleter = handle.is_only_deleter;
+  // A client expects no break only if it has both requested the deletion and closed the last
+  // handle.
+  if (handle.is_delete_on_close || handle.has_set_delete_pending)
+    deleted.parent_lease = handle.parent_lease;
   if (link.names.empty()) paths = {target.opened_path()};
   if (paths.empty()) co_return Status::kSuccess;
   // The replay of an interrupted replacement can give the file its name back.

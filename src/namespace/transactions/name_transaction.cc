@@ -9,11 +9,20 @@
 
 namespace godwit::files {
 
-Task<Status> ProbeNewName(records::LockService& locks, const Directory& directory) {
-  using locking::Access;
-  return locks.ProbeOpen(
-      directory.GetKey(),
-      {.mode = {Access::kWrite, Access::kRead | Access::kWrite}, .name = kDirectoryLinkHash});
+namespace {
+
+using locking::Access;
+
+const records::OpenRequest kNewNameOpen{.mode = {Access::kWrite, Access::kRead | Access::kWrite},
+                                        .name = kDirectoryLinkHash};
+
+}  // namespace
+
+Task<Status> ProbeNewName(records::LockService& locks, const Directory& directory,
+                          records::BreakWait* wait) {
+  const Status status = co_await locks.ProbeOpen(directory.GetKey(), kNewNameOpen);
+  if (status != Status::kSharingViolation || wait == nullptr) co_return status;
+  co_return co_await locks.BreakCachedBlockers(directory.GetKey(), kNewNameOpen, *wait);
 }
 
 NameTransaction::~NameTransaction() {
@@ -36,7 +45,8 @@ Task<Status> NameTransaction::Acquire() {
 }
 
 Task<Status> NameTransaction::LockEntries() {
-  const auto [source, target, is_source_directory] = entries_;
+  Location* const source = entries_.source;
+  Location* const target = entries_.target;
   // The target is first, because the ID of its directory is the more complete.
   std::vector<EntryRequest> requests;
   if (target != nullptr) {
@@ -46,7 +56,7 @@ Task<Status> NameTransaction::LockEntries() {
   }
   if (source != nullptr) {
     requests.push_back({source->parent, source->GetName(), LockMode::kExclusive,
-                        is_source_directory ? ClaimKind::kDirectory : ClaimKind::kEntry});
+                        entries_.is_source_directory ? ClaimKind::kDirectory : ClaimKind::kEntry});
     if (target != nullptr && source->GetNameKey() == target->GetNameKey())
       requests.front().kind = requests.back().kind;
   }
@@ -81,28 +91,29 @@ Task<Status> NameTransaction::ReadTarget(std::string path, ResolveOptions option
   co_return is_locked ? Status::kSuccess : Status::kRetry;
 }
 
-Task<Status> NameTransaction::ProbeTargetDirectory() {
-  const Directory& directory = entries_.target->parent;
-  if (entries_.source != nullptr) return ProbeNewName(services_.locks, directory);
-  return services_.locks.ProbeOpen(directory.GetKey(), {.name = kDirectoryLinkHash});
-}
-
 Task<Status> NameTransaction::StoreDirectoryStatus() {
-  directory_status_ = co_await ProbeTargetDirectory();
+  directory_status_ =
+      co_await services_.locks.ProbeOpen(entries_.target->parent.GetKey(), kNewNameOpen);
   co_return directory_status_ == Status::kWithdrawn ? Status::kWithdrawn : Status::kSuccess;
 }
 
 Task<Status> NameTransaction::CheckTargetDirectory(AttemptSequence& attempts) {
   // The first probe can precede the grant, which a deletion of the directory would have delayed.
-  if (addition_lock_.MayDirectoryBeDeleted() || directory_status_ != Status::kSuccess)
-    directory_status_ = co_await ProbeTargetDirectory();
+  if (addition_lock_.MayDirectoryBeDeleted() || directory_status_ != Status::kSuccess) {
+    const Directory& directory = entries_.target->parent;
+    directory_status_ = co_await (
+        entries_.source != nullptr
+            ? ProbeNewName(services_.locks, directory, attempts.GetBreakWait())
+            : services_.locks.ProbeOpen(directory.GetKey(), {.name = kDirectoryLinkHash}));
+  }
   if (directory_status_ != Status::kSuccess)
     co_return attempts.HandleRecordStatus(directory_status_);
   co_return attempts.CheckRecovery({entries_.target->parent.GetKey()});
 }
 
 Task<Status> NameTransaction::Prepare() {
-  const auto [source, target, is_source_directory] = entries_;
+  Location* const source = entries_.source;
+  Location* const target = entries_.target;
   PathResolver& resolver = services_.resolver;
   Status status = Status::kSuccess;
   if (target != nullptr) status = co_await SyncNameOfEmptyParent(services_.storage, tree_, *target);
@@ -128,10 +139,24 @@ Task<Status> NameTransaction::Apply(Task<SystemResult<>> job, std::span<const Na
       if (entry != nullptr && !changed && IsRemovalError(changed.error()))
         services_.directory_descriptors.DiscardDescriptor(entry->parent.path);
     }
+    BreakDirectoryLeases();
     for (const NameChange& change : changed ? changes : changes.last(1))
       co_await services_.reporter.ReportNameChange(tree_, change, ToStatus(changed));
     co_return ToRetryOrStatus(changed);
   });
+}
+
+// A new file is reported once it has its attributes, by ModificationClaims::AdoptClaim.
+void NameTransaction::BreakDirectoryLeases() {
+  if (entries_.source == nullptr) return;
+  const bool has_one_parent = entries_.target != nullptr &&
+                              entries_.target->parent.GetKey() == entries_.source->parent.GetKey();
+  if (entries_.is_hard_link || has_one_parent) {
+    source_lock_.SuppressReport();
+  } else {
+    source_lock_.ReportChange(entries_.spared_lease);
+  }
+  target_lock_.ReportChange(entries_.spared_lease);
 }
 
 void NameTransaction::SetSourceRemoved() {
@@ -141,7 +166,8 @@ void NameTransaction::SetSourceRemoved() {
 void NameTransaction::SetTarget(const std::string& stored_name,
                                 const std::optional<EntryValue>& value) {
   // Only a direct change gives one entry two spellings, of which the one replaces the other here.
-  const auto [source, target, is_source_directory] = entries_;
+  Location* const source = entries_.source;
+  Location* const target = entries_.target;
   if (source != nullptr && !source_lock_.IsHeld() && source->path != target->path) return;
   target_lock_.SetPresent(stored_name, value);
   if (source_lock_.IsHeld()) target_lock_.SetValueSource(source_lock_);

@@ -16,8 +16,9 @@ class AttemptSequence;
 class LinkLocator;
 
 // Returns the status of the open with which Windows accesses the directory of a rename or hard
-// link.
-Task<Status> ProbeNewName(records::LockService& locks, const Directory& directory);
+// link. With `wait`, a conflict first breaks the handles that a client only caches.
+Task<Status> ProbeNewName(records::LockService& locks, const Directory& directory,
+                          records::BreakWait* wait = nullptr);
 
 // One creation, hard link, rename or unlink. Its owner calls the methods in the order of their
 // declaration, and checks access and the files' records between the reads and Prepare. A step that
@@ -41,6 +42,8 @@ class NameTransaction {
     Location* source = nullptr;  // The existing name. Null for a creation.
     Location* target = nullptr;  // The new name. Null for an unlink.
     bool is_source_directory = false;
+    bool is_hard_link = false;
+    records::LeaseTag spared_lease{};
   };
 
   NameTransaction(const Services& services, const Tree& tree, Entries entries)
@@ -83,7 +86,7 @@ class NameTransaction {
   enum class State : std::uint8_t { kAcquiring, kPrepared, kApplying, kDone, kInDoubt };
 
   Task<Status> LockEntries();
-  Task<Status> ProbeTargetDirectory();
+  void BreakDirectoryLeases();
   Task<Status> StoreDirectoryStatus();
   Directory& GetMainDirectory() const;
   // A change of case has one lock for both names.

@@ -51,7 +51,10 @@ inline Answer DecodeAnswer(const wire::Reply& reply, Time now) {
                 .may_be_empty = reply.may_be_empty(),
                 .has_all_spellings = reply.has_all_spellings(),
                 .may_be_deleted = reply.may_be_deleted(),
-                .is_refused = reply.is_refused()};
+                .is_refused = reply.is_refused(),
+                .has_leases = reply.has_leases(),
+                .lease_version = LeaseVersion{reply.lease_version()},
+                .scan_time = now - Duration(reply.scan_age())};
   for (const std::uint32_t node : reply.holders())
     answer.holders.push_back(static_cast<NodeId>(node));
   if (reply.has_next_key()) answer.next_key = reply.next_key();

@@ -84,6 +84,15 @@ void DirectoryMaster::HandleRequest(NodeId sender, const wire::Request& request)
     case wire::Request::kReleaseHold:
       ReleaseHold(record, sender, request.key());
       break;
+    case wire::Request::kRegisterLeases:
+      RegisterLeases(record, sender, request);
+      break;
+    case wire::Request::kUnregisterLeases:
+      record.lease_nodes.erase(sender);
+      break;
+    case wire::Request::kReportChange:
+      BreakLeases(record, sender, request);
+      break;
     case wire::Request::kLock:
     case wire::Request::kUnlock:
     case wire::Request::BODY_NOT_SET:
@@ -199,12 +208,14 @@ void DirectoryMaster::GrantLock(NodeId origin, const wire::Request& request) {
       reply.set_may_be_deleted(MayBeDeleted(record.id.key));
       continue;
     }
-    const wire::Reply& reply = queries_.DescribeLockedEntry(record, origin, request, index);
+    wire::Reply& reply = queries_.DescribeLockedEntry(record, origin, request, index);
     if (!item.is_exclusive()) continue;
+    reply.set_has_leases(!record.lease_nodes.empty());
     ClaimState claim{.origin = origin,
                      .id = id,
                      .spellings = {item.spellings().begin(), item.spellings().end()},
-                     .is_granted = true};
+                     .is_granted = true,
+                     .knows_leases = reply.has_leases()};
     for (const wire::Entry& entry : reply.entries()) {
       for (const std::string& spelling : entry.spellings()) AddSpelling(claim.spellings, spelling);
     }
@@ -233,6 +244,37 @@ bool DirectoryMaster::MayBeDeleted(const records::RecordKey& key) const {
                                                   &locking::LinkState::is_delete_pending);
 }
 
+// Every change that overlaps a registration is reported, and an absent node's report can be late.
+void DirectoryMaster::RegisterLeases(DirectoryRecord& record, NodeId sender,
+                                     const wire::Request& request) {
+  wire::Reply& reply = *outbox_.GetMessage(sender).add_replies();
+  reply.set_id(request.id());
+  const auto has_unreported_claim = [](const auto& name) {
+    return std::ranges::any_of(name.second.claims, [](const ClaimState& claim) {
+      return claim.is_granted && !claim.knows_leases;
+    });
+  };
+  if (records::Epoch{request.epoch()} != buckets_.GetEpoch() || buckets_.HasAbsentNode() ||
+      record.is_provisional || std::ranges::any_of(record.users, has_unreported_claim)) {
+    return;
+  }
+  if (record.lease_nodes.empty()) record.lease_version = LeaseVersion{store_.TakeStamp()};
+  record.lease_nodes.insert(sender);
+  reply.set_lease_version(ToInteger(record.lease_version));
+}
+
+void DirectoryMaster::BreakLeases(DirectoryRecord& record, NodeId sender,
+                                  const wire::Request& request) {
+  record.lease_version = LeaseVersion{store_.TakeStamp()};
+  for (const NodeId node : record.lease_nodes) {
+    wire::LeaseBreak& message = *outbox_.GetMessage(node).add_lease_breaks();
+    *message.mutable_directory() = request.directory();
+    message.set_version(ToInteger(record.lease_version));
+    message.set_spared_lease(request.report_change().spared_lease());
+    message.set_is_applied(node == sender && request.report_change().is_applied());
+  }
+}
+
 void DirectoryMaster::ReleaseHold(DirectoryRecord& record, NodeId sender, const std::string& key) {
   record.users[key].holders.erase(sender);
   GrantClaims(record, key);
@@ -246,6 +288,8 @@ void DirectoryMaster::GrantClaims(DirectoryRecord& record, const std::string& ke
     claim.is_granted = true;
     wire::Reply& reply = *outbox_.GetMessage(claim.origin).add_replies();
     reply.set_id(claim.id);
+    claim.knows_leases = !record.lease_nodes.empty();
+    reply.set_has_leases(claim.knows_leases);
     if (claim.previous_entry.has_value()) *reply.add_entries() = std::move(claim.previous_entry);
   }
   if (users.claims.empty() && users.holders.empty()) record.users.erase(name);
@@ -276,6 +320,7 @@ void DirectoryMaster::HandleBucketChange(std::span<const NodeId> dead_nodes) {
       store_.EraseRecord(*record);
       continue;
     }
+    record->lease_nodes.clear();  // Each node ends its leases in a new epoch.
     if (has_lost_peers) {
       record->is_provisional = true;
       record->ClearEntries(store_.TakeStamp());

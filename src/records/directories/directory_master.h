@@ -40,6 +40,8 @@ class DirectoryMaster {
   void GrantLock(NodeId origin, const wire::Request& request);
   void ReleaseLock(const DirectoryId& directory, NodeId sender, const wire::Request& request);
   bool MayBeDeleted(const records::RecordKey& key) const;
+  void RegisterLeases(DirectoryRecord& record, NodeId sender, const wire::Request& request);
+  void BreakLeases(DirectoryRecord& record, NodeId sender, const wire::Request& request);
   void ReleaseHold(DirectoryRecord& record, NodeId sender, const std::string& key);
   // Grants the claims that no hold delays, and erases `name` if it has no user.
   void GrantClaims(DirectoryRecord& record, const std::string& key);

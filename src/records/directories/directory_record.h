@@ -22,6 +22,7 @@ struct ClaimState {
   bool is_granted = false;
   // No other claim has overlapped it, so the outcome that its origin reports is still true.
   bool is_sole = false;
+  bool knows_leases = false;   // Its grant has made its origin report the changes.
   wire::Entry previous_entry;  // For the grant.
 };
 
@@ -84,6 +85,8 @@ struct DirectoryRecord
   bool is_provisional = false;
   EntryTable entries;
   std::map<std::string, NameUsers, std::less<>> users;
+  absl::btree_set<NodeId> lease_nodes;  // Registered in the current epoch.
+  LeaseVersion lease_version{};
   ScanState scan;
   Timer scan_timer;
   RefreshState refresh;

@@ -67,7 +67,8 @@ std::vector<records::RecordKey> DirectoryStore::ListKeys() const {
 
 // The request that ends a record's last claim, hold or wait marks it as used again.
 void DirectoryStore::EvictRecord(DirectoryRecord& record) {
-  if (record.users.empty() && record.scan.waiters.empty()) return EraseRecord(record);
+  if (record.users.empty() && record.lease_nodes.empty() && record.scan.waiters.empty())
+    return EraseRecord(record);
   byte_count_ -= std::exchange(record.counted_byte_count, 0);
   record.unlink();
   if (record.scan.waiters.empty()) record.ClearEntries(TakeStamp());

@@ -46,6 +46,17 @@ void Claim::SetValueSource(const Claim& source) {
   claim.source_claim_id = source.id_;
 }
 
+void Claim::ReportChange(records::LeaseTag spared_lease) {
+  if (const auto directory = SuppressReport()) service_->ReportChange(*directory, spared_lease);
+}
+
+std::optional<records::RecordKey> Claim::SuppressReport() {
+  if (!IsHeld()) return std::nullopt;
+  NameService::GrantedClaim& claim = service_->claims_.at(id_);
+  claim.is_reported = true;
+  return claim.has_leases ? std::optional(claim.directory.key) : std::nullopt;
+}
+
 NameService::NameService(Environment environment, Storage& storage, records::RecordManager& records,
                          recovery::Recovery& recovery, membership::NodeLease& lease,
                          PeerSender<wire::NamesMessage> sender, PatternMatcher match_pattern,
@@ -73,10 +84,19 @@ void NameService::HandleMessage(NodeId sender, const wire::NamesMessage& message
     if (handle_recall_) handle_recall_(directory.key, recall.key());
     ReleaseHold(directory, recall.key());
   }
+  if (lease_listener_ == nullptr) return;
+  for (const wire::LeaseBreak& lease_break : message.lease_breaks()) {
+    const records::RecordKey key = DecodeDirectory(lease_break.directory()).key;
+    if (!lease_break.is_applied())
+      lease_listener_->BreakLeases(key, records::LeaseTag{lease_break.spared_lease()});
+    if (buckets_.GetMaster(key) == sender)
+      lease_listener_->AdvanceVersion(key, LeaseVersion{lease_break.version()});
+  }
 }
 
 void NameService::HandleBucketChange(std::span<const NodeId> dead_nodes) {
   master_.HandleBucketChange(dead_nodes);
+  if (lease_listener_ != nullptr) lease_listener_->BreakAllLeases();
   Outbox::Report report;
   locks_.HandleBucketChange(report);
   for (auto& [id, claim] : claims_) {
@@ -182,8 +202,8 @@ Task<Claim> NameService::ClaimEntry(DirectoryId directory, std::string key, std:
     *request.mutable_claim() = message;
   });
   environment_.counters.Increment("names.claims");
-  claims_.emplace(claim.id_,
-                  GrantedClaim{directory, std::move(key), std::move(message), answer.stamp.epoch});
+  claims_.emplace(claim.id_, GrantedClaim{directory, std::move(key), std::move(message),
+                                          answer.stamp.epoch, answer.has_leases});
   claim.service_ = this;
   if (!answer.entries.empty()) claim.previous_value_ = std::move(answer.entries.front().value);
   co_return claim;
@@ -215,8 +235,9 @@ Task<Result<std::vector<Grant>>> NameService::LockEntries(DirectoryId directory,
       for (std::string& spelling : request.spellings) message.add_spellings(std::move(spelling));
       grant.claim.service_ = this;
       grant.claim.id_ = first_id + index;
-      claims_.emplace(grant.claim.id_, GrantedClaim{directory, std::move(request.key),
-                                                    std::move(message), grant.answer.stamp.epoch});
+      claims_.emplace(grant.claim.id_,
+                      GrantedClaim{directory, std::move(request.key), std::move(message),
+                                   grant.answer.stamp.epoch, grant.answer.has_leases});
     }
     co_return grants;
   }
@@ -230,8 +251,29 @@ Task<Result<Grant>> NameService::TryLock(DirectoryId directory, LockRequest requ
   co_return std::move(grants->front());
 }
 
+Task<LeaseVersion> NameService::RegisterLeases(records::RecordKey directory) {
+  const Answer answer = co_await SendRequest(
+      {directory}, "", [](wire::Request& request) { request.set_register_leases(true); });
+  co_return answer.stamp.epoch == buckets_.GetEpoch() ? answer.lease_version : LeaseVersion();
+}
+
+void NameService::UnregisterLeases(const records::RecordKey& directory) {
+  outbox_.AddRequest({directory}, "").set_unregister_leases(true);
+}
+
+void NameService::ReportChange(const records::RecordKey& directory,
+                               records::LeaseTag spared_lease) {
+  wire::Request::Change& change = *outbox_.AddRequest({directory}, "").mutable_report_change();
+  change.set_spared_lease(ToInteger(spared_lease));
+  change.set_is_applied(true);
+  if (lease_listener_ != nullptr) lease_listener_->BreakLeases(directory, spared_lease);
+}
+
 void NameService::ReleaseClaim(std::uint64_t id) {
   GrantedClaim claim = std::move(claims_.extract(id).mapped());
+  // A destructor must not call the listener, so the master's break returns to this node too.
+  if (claim.has_leases && !claim.is_reported)
+    outbox_.AddRequest(claim.directory, "").mutable_report_change();
   wire::Request::ReleaseClaim& release =
       *outbox_.AddRequest(claim.directory, claim.key).mutable_release_claim();
   release.set_claim_id(id);

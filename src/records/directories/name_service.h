@@ -7,6 +7,7 @@
 
 #include "records/directories/directory_master.h"
 #include "records/directories/lock_client.h"
+#include "records/leases/lease_types.h"
 
 namespace godwit::names {
 
@@ -24,6 +25,19 @@ struct Query {
 };
 
 class NameService;
+
+// The node's SMB leases on directories. See docs/internals/leases.md.
+class LeaseListener {
+ public:
+  virtual ~LeaseListener() = default;
+
+  // An entry of `directory` has changed.
+  virtual void BreakLeases(const records::RecordKey& directory, records::LeaseTag spared_lease) = 0;
+  // The breaks for all changes up to `version` have preceded this call.
+  virtual void AdvanceVersion(const records::RecordKey& directory, LeaseVersion version) = 0;
+  // A new epoch has ended every registration.
+  virtual void BreakAllLeases() = 0;
+};
 
 // While it exists, its entry is not cached, so this node may change that on the storage. It
 // excludes no other change. Destruction starts the release and does not wait for it.
@@ -49,6 +63,13 @@ class [[nodiscard]] Claim {
   // The value was read under `source`, which must outlast this claim. It counts only if no other
   // claim has overlapped that one either.
   void SetValueSource(const Claim& source);
+
+  // The release breaks all leases on the directory, unless one of these two has been called. Both
+  // do nothing for a claim that is not held, and take no message if the directory has no lease.
+  // Follows the change, and precedes its answer. This node's clients are notified within the call.
+  void ReportChange(records::LeaseTag spared_lease);
+  // Returns the directory if it may have leases, for NameService::ReportChange.
+  std::optional<records::RecordKey> SuppressReport();
 
  private:
   friend class NameService;
@@ -119,6 +140,15 @@ class NameService final : recovery::TakeoverListener {
     return stamp.time != 0 && buckets_.IsCurrent(directory, stamp.epoch);
   }
 
+  // Makes the master send this node a break for each later change in the directory, until
+  // UnregisterLeases or the end of this epoch. Returns zero if it refuses.
+  Task<LeaseVersion> RegisterLeases(records::RecordKey directory);
+  void UnregisterLeases(const records::RecordKey& directory);
+  void ReportChange(const records::RecordKey& directory, records::LeaseTag spared_lease);
+  // `listener` can be null.
+  void SetLeaseListener(LeaseListener* listener) { lease_listener_ = listener; }
+  records::Epoch GetEpoch() const { return buckets_.GetEpoch(); }
+
   // Discards the entries of the volume that this node has as a master.
   void DiscardVolume(std::uint32_t file_system_id) { master_.DiscardVolume(file_system_id); }
   std::size_t GetCachedByteCount() const { return master_.GetByteCount(); }
@@ -138,7 +168,9 @@ class NameService final : recovery::TakeoverListener {
     DirectoryId directory;
     std::string key;
     wire::Request::Claim request;
-    records::Epoch epoch{};  // In which its master was told of it.
+    records::Epoch epoch{};   // In which its master was told of it.
+    bool has_leases = false;  // Of the directory, at the grant.
+    bool is_reported = false;
     std::optional<Entry> outcome;
     std::uint64_t source_claim_id = 0;  // See Claim::SetValueSource.
   };
@@ -169,6 +201,7 @@ class NameService final : recovery::TakeoverListener {
   std::uint64_t last_request_id_ = 0;
   LockClient locks_;
   RecallHandler handle_recall_;
+  LeaseListener* lease_listener_ = nullptr;
   std::map<std::uint64_t, PendingRequest*> pending_requests_;
   std::map<std::uint64_t, GrantedClaim> claims_;
   WaitQueue bucket_change_;

@@ -134,6 +134,7 @@ void QueryServer::ListNames(const Query& query) {
   }
 
   wire::Reply& reply = AddReply(query);
+  reply.set_scan_age(query.stamp - entries.GetScanEndStamp());
   const auto is_match = [&](const std::string& spelling) {
     return match_pattern_(list.pattern(), spelling);
   };

@@ -51,6 +51,10 @@ struct Stamp {
   std::uint64_t time = 0;  // By the master's clock. Zero if no master was asked.
 };
 
+// Increases with each reported change of a directory that has leases, and at its first
+// registration. Zero is none.
+enum class LeaseVersion : std::uint64_t {};
+
 // A master's reply.
 struct Answer {
   Stamp stamp;
@@ -70,6 +74,9 @@ struct Answer {
   bool may_be_deleted = false;  // In the grant of a lock without an entry: the directory.
   bool is_refused = false;
   std::vector<NodeId> holders;  // See NameService::TryLock.
+  bool has_leases = false;      // In a claim's grant.
+  LeaseVersion lease_version{};
+  Time scan_time;  // Of a listing's names, by this node's clock.
 };
 
 enum class LockMode : std::uint8_t { kShared, kExclusive };

@@ -10,11 +10,12 @@ namespace godwit::records {
 // Finds the files whose leases this node keeps breaking. Their clients are faster without.
 class BreakHistory {
  public:
-  // One break can concern any number of leases.
-  void CountBreak(const RecordKey& key, Time now) {
+  // One break of a file can concern any number of leases. Those of a directory count separately,
+  // because each client then lists it again.
+  void CountBreak(const RecordKey& key, Time now, int count = 1) {
     if (debt_ends_.size() >= kMaxFileCount) debt_ends_.clear();
     Time& debt_end = debt_ends_[key];
-    debt_end = std::max(debt_end, now) + kBreakCost;
+    debt_end = std::max(debt_end, now) + count * kBreakCost;
     if (debt_end > now + kMaxDebt) debt_end = now + kMaxDebt + kSuspension;
   }
 

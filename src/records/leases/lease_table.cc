@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <xxhash.h>
+
 namespace godwit::records {
 namespace {
 
@@ -333,6 +335,28 @@ Task<> LeaseTable::Revoke(RecordKey key, Revocation revocation, bool is_remote) 
       co_await StartBreaks(key, revocation, is_remote);
     }
   }
+}
+
+LeaseTag MakeLeaseTag(const Guid& key) {
+  return LeaseTag{XXH3_64bits(key.data(), key.size()) | 1U};
+}
+
+void LeaseTable::BreakDirectoryLeases(const RecordKey& key, LeaseTag spared_lease, bool is_change) {
+  LeasedFile* const directory = FindFile(key);
+  if (directory == nullptr) return;
+  int break_count = 0;
+  for (LeaseEntry& entry : directory->leases) {
+    if (entry.is_arriving || !HasAny(entry.lease.GetEnforcedCaching(), Caching::kRead) ||
+        MakeLeaseTag(entry.lease.GetState().key.value().key) == spared_lease) {
+      continue;
+    }
+    ++break_count;
+    ChangeLease(entry, [](FileLease& lease) { return lease.Revoke(Caching::kAll); });
+    ScheduleReadBreak(entry);
+  }
+  if (is_change && break_count > 0)
+    history_.CountBreak(key, environment_.scheduler.GetTime(), break_count);
+  UpdateFile(*directory);
 }
 
 void LeaseTable::ScheduleReadBreak(LeaseEntry& entry) {

@@ -186,6 +186,16 @@ class LeaseTable {
   // At the destination, once that has the connection.
   void CompleteLiveLease(const HandleClaim& handle, const proto::handover::LiveLease& message);
 
+  // The methods for files::DirectoryLeases.
+
+  // Ends the caching of the directory's leases, except `spared_lease` and those that are arriving.
+  // It waits for nothing, because a directory's lease has no backup. With `is_change`, each broken
+  // lease counts towards IsContended.
+  void BreakDirectoryLeases(const RecordKey& key, LeaseTag spared_lease, bool is_change);
+  bool IsContended(const RecordKey& key) const {
+    return history_.IsContended(key, environment_.scheduler.GetTime());
+  }
+
   // The methods for the LockService.
 
   // Precedes the open's operation, so that the request for the claim shares its batch.

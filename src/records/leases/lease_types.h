@@ -27,6 +27,12 @@ struct LeaseKey {
   friend auto operator<=>(const LeaseKey&, const LeaseKey&) = default;
 };
 
+// A hash of LeaseKey::key. A handle's changes spare the directory lease whose key its open has
+// named as the parent's (MS-FSA 2.1.4.12). Zero is none.
+enum class LeaseTag : std::uint64_t {};
+
+LeaseTag MakeLeaseTag(const Guid& key);
+
 // What a client may have cached under an earlier lease, and no write caching protects.
 enum class LostCache : std::uint8_t { kNone, kValid, kOutdated };
 

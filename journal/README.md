@@ -87,6 +87,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 ## Identities and permissions
 
 - [Checking Windows ACLs in user space](access-check.md)
+- [Home directories](home-directories.md)
 - [Traverse bypass, hidden entries and privileges](windows-permissions.md)
 - [The permissions of a save that removes the document's name first](save-permissions.md)
 - [Authenticating descriptors in `user.NTACL`](signed-descriptors.md)

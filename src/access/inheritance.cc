@@ -187,6 +187,8 @@ Result<SecurityDescriptor> ApplyUpdate(const Token& token, SecurityDescriptor cu
   if (HasAny(update.parts, DescriptorParts::kSacl)) UpdateSacl(update, current);
   if (HasAny(update.parts, DescriptorParts::kDacl)) {
     UpdateDacl(values, current);
+    if (token.GetOptions().has_backup_intent)
+      current.control |= values.control & SecurityDescriptor::kDaclLimitsDescendants;
     if (current.dacl && !token.GetOptions().has_backup_intent && HasContradiction(*current.dacl))
       return Fail(Status::kAccessDenied);
   }

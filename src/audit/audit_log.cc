@@ -11,6 +11,7 @@ constexpr Duration kWriteInterval = 10ms;
 constexpr Duration kSyncInterval = 1s;
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kEndTimeout = 300ms;
+constexpr std::size_t kMaxDeferredSize = 256 << 10;
 
 // Anybody can fail to log on, or log on as a guest, and could so displace all other events.
 constexpr Duration kAnonymousWindow = 60s;
@@ -19,6 +20,10 @@ constexpr int kMaxAnonymousCount = 1000;
 std::size_t EstimateSize(const Event& event) {
   return sizeof(event) + event.user.size() + event.path.size() + event.new_path.size() +
          event.detail.size();
+}
+
+bool IsFrequent(const Event& event) {
+  return event.type == kWriteType || event.type == kCreateType || event.type == kAttributesType;
 }
 
 }  // namespace
@@ -45,10 +50,27 @@ void AuditLog::HandleView(const cluster_log::View& view) {
 
 void AuditLog::RecordEvent(Event event) {
   event.change_token.reset();
+  std::optional<Event> alert;
+  if (change_monitor_.CountEvent(event, environment_.scheduler.GetTime())) alert = event;
+  if (options_.records_writes || !IsFrequent(event)) QueueEvent(std::move(event));
+  if (!alert) return;
+  environment_.counters.Increment("audit.change_rate_alerts");
+  if (handle_alert_) handle_alert_(*alert);
+  alert->type = "change_rate";
+  alert->new_path.clear();
+  alert->status = Status::kSuccess;
+  alert->detail = fmt::format("over {} changes in a minute", options_.max_changes_per_minute);
+  QueueEvent(*std::move(alert));
+}
+
+void AuditLog::QueueEvent(Event event) {
   if (AdmitEvent(event)) {
     event.time = environment_.scheduler.GetWallTime();
     queued_size_ += EstimateSize(event);
+    const bool can_wait = IsFrequent(event) && queued_size_ < kMaxDeferredSize;
     events_.push_back(std::move(event));
+    if (can_wait) return ScheduleSync();
+    is_write_due_ = true;
     work_.NotifyAll();
   } else {
     environment_.counters.Increment("audit.events_dropped");
@@ -104,7 +126,8 @@ void AuditLog::CompleteEnd() {
 Task<> AuditLog::WriteEvents() {
   bool has_failed = false;
   while (true) {
-    while (events_.empty() && !is_sync_due_ && !end_completion_) co_await work_.Wait();
+    while (!is_write_due_ && !is_sync_due_ && !end_completion_) co_await work_.Wait();
+    is_write_due_ = false;
     Durability durability = Durability::kPublished;
     if (std::exchange(is_sync_due_, false) || unsynced_size_ >= options_.max_buffered_size / 4) {
       durability = Durability::kSynced;

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "audit/change_monitor.h"
 #include "audit/log_reader.h"
 #include "audit/segment_writer.h"
 #include "cluster_log/view.h"
@@ -18,10 +19,15 @@ struct Options {
   std::uint64_t max_node_size = std::uint64_t{1} << 30;  // Of one node's segments together.
   // Beyond it, events that the storage has not taken are counted instead of kept.
   std::size_t max_buffered_size = std::size_t{16} << 20;
+  bool records_writes = true;  // Also creations and changes of attributes.
+  // Beyond it, a user's changes through this node cause an alert. It is off because a copy or a
+  // build is as fast as ransomware. Set it above the site's own peak; see journal/write-audit.md.
+  std::uint32_t max_changes_per_minute = 0;
 };
 
 // One node's part of the audit log, in the cluster directory. No request waits for it: an event is
-// written in the background, at once if the log is idle. See journal/audit-log.md.
+// written in the background, at once if the log is idle and the event is not frequent. See
+// journal/audit-log.md.
 class AuditLog {
  public:
   AuditLog(Environment environment, Storage& storage, std::string cluster_directory,
@@ -30,6 +36,8 @@ class AuditLog {
   void HandleView(const cluster_log::View& view);
 
   void RecordEvent(Event event);
+  // `handler` gets the change with which a user exceeds Options::max_changes_per_minute.
+  void SetAlertHandler(Function<void(const Event&)> handler) { handle_alert_ = std::move(handler); }
   // A segment that ends while a copy exists gets a gap, because that change can still take effect.
   std::shared_ptr<const void> GetChangeToken() const { return change_token_; }
 
@@ -41,6 +49,7 @@ class AuditLog {
   void EndSegment(Callback completion);
 
  private:
+  void QueueEvent(Event event);
   // Returns false if the event is beyond a limit. It is then counted in a gap event.
   bool AdmitEvent(const Event& event);
   Task<> WriteEvents();
@@ -53,6 +62,8 @@ class AuditLog {
   Storage& storage_;
   const std::string cluster_directory_;
   const Options options_;
+  ChangeMonitor change_monitor_{options_.max_changes_per_minute};
+  Function<void(const Event&)> handle_alert_;
   std::vector<Member> members_;
   SegmentWriter writer_;  // Belongs to the job of WriteEvents while that runs.
   std::vector<Event> events_;
@@ -64,6 +75,7 @@ class AuditLog {
   Time anonymous_window_end_;
   int anonymous_count_ = 0;  // In the current window.
   WaitQueue work_;
+  bool is_write_due_ = false;
   bool is_sync_due_ = false;
   Timer sync_timer_;
   const std::shared_ptr<const void> change_token_ = std::make_shared<char>();

@@ -10,6 +10,13 @@
 
 namespace godwit::audit {
 
+// The types of frequent changes of files, which are written with the next sync.
+inline constexpr std::string_view kCreateType = "create";
+inline constexpr std::string_view kWriteType = "write";
+inline constexpr std::string_view kAttributesType = "set_attributes";
+
+inline constexpr std::string_view kBlockedType = "blocked";
+
 // One line of the audit log; docs/audit.md lists the types. A field that does not apply is empty.
 struct Event {
   std::string_view type;  // Refers to static storage.

@@ -1,6 +1,7 @@
 godwit_add_library(file_store
   SOURCES
     access_rules.cc
+    blocked_names.cc
     cache_owner_format.cc
     client_attributes.cc
     creation_jobs.cc

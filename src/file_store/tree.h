@@ -39,6 +39,12 @@ struct TreeOptions {
   // directory that was moved out of the share. Turn it on if no other program writes to the
   // storage. See journal/validation-and-data-cache.md.
   bool is_storage_exclusive = false;
+  // In a share of home directories: '/' and the name of the one to which client paths are relative.
+  std::string home_path;
+  std::string home_share;  // That share's own name, where a client can use the user's.
+  // These two apply to a session's current tree, so a handle that moves does not carry them.
+  std::shared_ptr<const std::string> blocked_names;  // Patterns, separated by commas. Can be null.
+  std::uint32_t recycle_days = 0;                    // Zero without a recycle bin.
 
   friend bool operator==(const TreeOptions& left, const TreeOptions& right) {
     const auto get_values = [](const TreeOptions& options) {
@@ -46,11 +52,14 @@ struct TreeOptions {
                       options.credentials, options.volume, options.identities,
                       options.max_cache_age, options.path_in_share, options.traverse_bypass_time,
                       options.is_dfs_root, options.hides_unreadable_entries,
-                      options.is_storage_exclusive);
+                      options.is_storage_exclusive, options.home_path, options.home_share,
+                      options.recycle_days);
     };
-    return get_values(left) == get_values(right) &&
-           (left.token == right.token ||
-            (left.token && right.token && *left.token == *right.token));
+    const auto have_equal_values = [](const auto& first, const auto& second) {
+      return first == second || (first && second && *first == *second);
+    };
+    return get_values(left) == get_values(right) && have_equal_values(left.token, right.token) &&
+           have_equal_values(left.blocked_names, right.blocked_names);
   }
 };
 

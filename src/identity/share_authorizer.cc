@@ -22,6 +22,17 @@ std::string GetRecordName(const Records& records, const User& user) {
   return records.FindRecord(kNamesBySid, user.sid).value_or(proto::UserRecord()).name();
 }
 
+// As Windows names profiles, a user of another domain than the joined one gets NAME.DOMAIN.
+std::string GetHomeName(const Records& records, const User& user) {
+  std::string name = GetRecordName(records, user);
+  const std::size_t separator = name.find('\\');
+  if (separator == std::string::npos) return name;
+  const std::string domain = name.substr(0, separator);
+  name.erase(0, separator + 1);
+  const auto joined = records.FindRecord(kDomain, "");
+  return joined && FoldName(joined->name()) == FoldName(domain) ? name : name + "." + domain;
+}
+
 void AddDomainGroups(const access::IdentityMap& identities, const DomainGroups& groups,
                      TokenOptions& options) {
   for (const access::Sid& sid : groups.sids) {
@@ -80,11 +91,11 @@ Result<ShareGrant> ShareAuthorizer::AuthorizeUser(const Records& records, const 
                                                   const std::string& share_name) {
   const std::string token_revision = GetTokenRevision(records);
   const CachedShare* cached = FindShare(records, share_name, token_revision);
-  if (cached == nullptr) return Fail(Status::kBadNetworkName);
+  if (cached == nullptr) return AuthorizeHomeName(records, user, share_name);
   const proto::ShareEntry& share = *cached->share;
   const std::uint32_t gid = SquashRootGid(share.gid());
   if (user.IsGuest()) {
-    if (!share.allows_guests()) return Fail(Status::kAccessDenied);
+    if (!share.allows_guests() || share.has_home_directories()) return Fail(Status::kAccessDenied);
     return ShareGrant{
         cached->share, !share.allows_guest_writes(),
         std::make_shared<const access::Token>(TokenOptions{
@@ -94,7 +105,19 @@ Result<ShareGrant> ShareAuthorizer::AuthorizeUser(const Records& records, const 
   const Access access =
       token ? cached->GetAccess(GetRecordName(records, user), *token) : ShareAccessRequest::NONE;
   if (access == ShareAccessRequest::NONE) return Fail(Status::kAccessDenied);
-  return ShareGrant{cached->share, access == ShareAccessRequest::READ, std::move(token)};
+  return ShareGrant{cached->share, access == ShareAccessRequest::READ, std::move(token),
+                    share.has_home_directories() ? GetHomeName(records, user) : ""};
+}
+
+Result<ShareGrant> ShareAuthorizer::AuthorizeHomeName(const Records& records, const User& user,
+                                                      const std::string& name) {
+  Result<ShareGrant> grant = Fail(Status::kBadNetworkName);
+  if (user.IsGuest() || FoldName(name) != FoldName(GetHomeName(records, user))) return grant;
+  records.ScanRecords(kShares, "", [&](const proto::ShareEntry& share) {
+    if (share.has_home_directories()) grant = AuthorizeUser(records, user, share.name());
+    return !grant;
+  });
+  return grant;
 }
 
 const ShareAuthorizer::CachedShare* ShareAuthorizer::FindShare(const Records& records,

@@ -22,6 +22,7 @@ struct ShareGrant {
   std::shared_ptr<const proto::ShareEntry> share;  // Without its lists.
   bool is_read_only = false;
   access::TokenPointer token;
+  std::string home_name;  // Of the user's directory, if the share has home directories.
 };
 
 // Decides tree connects. After any change of identities every session asks again, so decoded shares
@@ -31,7 +32,8 @@ class ShareAuthorizer {
   explicit ShareAuthorizer(const access::IdentityMap& identities) : identities_(identities) {}
 
   // Fails with kBadNetworkName or kAccessDenied. While nothing that concerns it has changed, the
-  // token is the same object as in an earlier grant that is still in use.
+  // token is the same object as in an earlier grant that is still in use. Unless a share has it,
+  // the name of the user's home directory selects the first home share that admits the user.
   Result<ShareGrant> AuthorizeUser(const Records& records, const User& user,
                                    const std::string& share_name);
 
@@ -55,6 +57,8 @@ class ShareAuthorizer {
     std::weak_ptr<const access::Token> token;
   };
 
+  Result<ShareGrant> AuthorizeHomeName(const Records& records, const User& user,
+                                       const std::string& name);
   // Returns null if the share does not exist.
   const CachedShare* FindShare(const Records& records, const std::string& name,
                                const std::string& token_revision);

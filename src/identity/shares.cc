@@ -17,6 +17,10 @@ using NameList = google::protobuf::RepeatedPtrField<std::string>;
 // Of a share's lists together. It bounds the size of a record.
 constexpr int kMaxListedNameCount = 4000;
 constexpr std::size_t kMaxPathSize = 4095;
+constexpr std::size_t kMaxPatternListSize = 64 << 10;
+constexpr std::size_t kMaxPatternSize = 255;
+constexpr std::uint32_t kMaxRecycleDays = 3650;
+constexpr std::uint32_t kMaxSnapshotCount = 1000;
 
 // The result ends in '/', so it is a prefix of exactly the results for its subdirectories.
 std::string NormalizeDirectory(const std::string& path) {
@@ -83,6 +87,41 @@ RequestResult<> MoveToList(const Records& records, proto::ShareEntry& share, std
                      share.name(), kMaxListedNameCount);
 }
 
+RequestResult<> ValidatePatterns(const std::string& patterns) {
+  if (patterns.size() > kMaxPatternListSize) {
+    return FailRequest(Status::kInvalidParameter, "blocked_names has size={}; expected at most {}",
+                       patterns.size(), kMaxPatternListSize);
+  }
+  if (patterns.empty()) return {};
+  for (const std::string& pattern : std::vector<std::string>(absl::StrSplit(patterns, ','))) {
+    if (pattern.empty() || pattern.size() > kMaxPatternSize ||
+        pattern.find_first_of(R"(/\:<>"|)") != std::string::npos || pattern.starts_with(' ')) {
+      return FailRequest(Status::kInvalidParameter,
+                         "blocked_names has pattern={:?}; expected a file name, which can have * "
+                         "and ?, and no leading space",
+                         pattern.substr(0, kMaxPatternSize));
+    }
+  }
+  return {};
+}
+
+RequestResult<> SetProtection(proto::ShareEntry& share, const proto::ShareSetRequest& request) {
+  for (const auto& [name, value, max_value] :
+       {std::tuple("recycle_days", request.recycle_days(), kMaxRecycleDays),
+        std::tuple("hourly_snapshots", request.hourly_snapshots(), kMaxSnapshotCount),
+        std::tuple("daily_snapshots", request.daily_snapshots(), kMaxSnapshotCount)}) {
+    if (value > max_value) {
+      return FailRequest(Status::kInvalidParameter, "{}={} is invalid; expected 0 to {}", name,
+                         value, max_value);
+    }
+  }
+  if (request.has_recycle_days()) share.set_recycle_days(request.recycle_days());
+  if (request.has_hourly_snapshots()) share.set_hourly_snapshots(request.hourly_snapshots());
+  if (request.has_daily_snapshots()) share.set_daily_snapshots(request.daily_snapshots());
+  if (request.has_blocked_names()) share.set_blocked_names(request.blocked_names());
+  return ValidatePatterns(request.blocked_names());
+}
+
 RequestResult<> PutWithOptions(Records& records, proto::ShareEntry share,
                                const proto::ShareSetRequest& request) {
   if (request.has_allows_guests()) share.set_allows_guests(request.allows_guests());
@@ -102,6 +141,7 @@ RequestResult<> PutWithOptions(Records& records, proto::ShareEntry share,
     }
     share.set_max_cache_age_seconds(request.max_cache_age_seconds());
   }
+  if (auto set = SetProtection(share, request); !set) return set;
   if (request.checks_traversal()) share.clear_traverse_bypass_time();
   if (request.has_is_storage_exclusive())
     share.set_is_storage_exclusive(request.is_storage_exclusive());
@@ -163,6 +203,7 @@ RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& requ
   share.set_path(directory.path);
   share.set_gid(SquashRootGid(directory.gid));
   share.set_traverse_bypass_time(0);
+  share.set_has_home_directories(request.has_home_directories());
   RequestResult<> result;
   for (const std::string& user : request.read_list()) {
     if (result) result = MoveToList(records, share, user, ShareAccessRequest::READ);
@@ -178,6 +219,8 @@ RequestResult<> UpdateShare(Records& records, const proto::ShareSetRequest& requ
     return FailRequest(Status::kInvalidParameter,
                        "path, read_list and write_list require create=true");
   }
+  if (request.has_home_directories())
+    return FailRequest(Status::kInvalidParameter, "has_home_directories requires create=true");
   if (request.has_file_system_id() && !request.adopt_directory()) {
     return FailRequest(Status::kInvalidParameter,
                        "file_system_id requires create=true or adopt_directory=true");

@@ -138,11 +138,15 @@ Task<RequestResult<Message::Query>> Inspector::PrepareQuery(InspectRequest reque
   co_return query;
 }
 
-// Uses the daemon's credentials: an administrator need not be on the share's access lists.
+// Uses the daemon's credentials: an administrator need not be on the share's access lists, or
+// in the file's.
 Task<Result<Message::Query>> Inspector::LocateFile(const InspectRequest::File& file) {
   const auto share = co_await context_.identities.FindShare(file.share());
   if (!share) co_return Fail(Status::kBadNetworkName);
-  const auto tree = co_await context_.files.ConnectTree(GetDaemonTreeOptions(*share));
+  files::TreeOptions options = GetDaemonTreeOptions(*share);
+  options.token = std::make_shared<access::Token>(access::TokenOptions{
+      .user_sid = access::MakeUnixSid({access::UnixIdType::kUser, 0}), .has_backup_intent = true});
+  const auto tree = co_await context_.files.ConnectTree(std::move(options));
   if (!tree) co_return Fail(tree.error());
   const auto info = co_await context_.files.StatPath(**tree, file.path());
   if (!info) co_return Fail(info.error());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "file_store/client_paths.h"
 #include "file_store/names.h"
 #include "files/handles/handle.h"
 #include "identity/names.h"
@@ -24,6 +25,12 @@ void AddConnections(const Session& session, Report::Session& entry) {
     connection->set_share(share);
     connection->set_handle_count(connection->handle_count() + handle_count);
   }
+}
+
+files::SharePath GetSharePath(const Session& session, HandleId handle_id) {
+  const sessions::HandleTable& handles = session.GetHandles();
+  return ToSharePath(handles.Find(handle_id)->tree->options, session.GetShareName(handle_id),
+                     handles.GetInfo(handle_id)->path);
 }
 
 class SessionSearch {
@@ -78,10 +85,9 @@ class SessionSearch {
   bool IsSelected(const Session& session, HandleId handle_id, const files::Handle& handle) {
     if (request_.selects_waiters() && handle.claim->pending_request_count == 0) return false;
     if (tree_path_.empty()) return !key_ || GetFileKey(handle) == *key_;
-    const std::string& share_path =
-        share_paths_[identity::FoldName(session.GetShareName(handle_id))];
-    return files::IsAtOrBelow(
-        GetFoldedPath(share_path, session.GetHandles().GetInfo(handle_id)->path), tree_path_);
+    const auto [share, path] = GetSharePath(session, handle_id);
+    return files::IsAtOrBelow(GetFoldedPath(share_paths_[identity::FoldName(share)], path),
+                              tree_path_);
   }
 
   void DescribeSession(const Session& session, Report::Session& entry) const {
@@ -192,8 +198,8 @@ std::string GetFoldedPath(const std::string& share_path, const std::string& path
 }
 
 std::string GetHandlePath(const Session& session, HandleId handle_id) {
-  const std::string path = session.GetHandles().GetInfo(handle_id)->path;
-  return session.GetShareName(handle_id) + (path.empty() ? "" : "/") + path;
+  const auto [share, path] = GetSharePath(session, handle_id);
+  return share + (path.empty() ? "" : "/") + path;
 }
 
 }  // namespace godwit::inspection

@@ -1,5 +1,6 @@
 #include "node/access_control.h"
 
+#include "file_store/names.h"
 #include "node/dfs_administration.h"
 
 namespace godwit::node {
@@ -23,6 +24,11 @@ Task<Result<files::TreeOptions>> AccessControl::AuthorizeShare(const sessions::U
                                                                std::string share) {
   auto grant = co_await identities_.AuthorizeShare(user, std::move(share));
   if (!grant) co_return Fail(grant.error());
+  if (grant->share->has_home_directories() &&
+      (!files::IsValidName(grant->home_name) || grant->home_name == "." ||
+       grant->home_name == "..")) {
+    co_return Fail(Status::kAccessDenied);
+  }
   const access::TokenOptions& token = grant->token->GetOptions();
   co_return files::TreeOptions{
       .root_path = grant->share->path(),
@@ -38,7 +44,14 @@ Task<Result<files::TreeOptions>> AccessControl::AuthorizeShare(const sessions::U
       .traverse_bypass_time = identity::GetTraverseBypassTime(*grant->share),
       .hides_unreadable_entries = grant->share->hides_unreadable_entries(),
       .is_dfs_root = grant->share->is_dfs_root(),
-      .is_storage_exclusive = grant->share->is_storage_exclusive()};
+      .is_storage_exclusive = grant->share->is_storage_exclusive(),
+      .home_path = grant->home_name.empty() ? "" : "/" + grant->home_name,
+      .home_share = grant->home_name.empty() ? "" : grant->share->name(),
+      .blocked_names =
+          grant->share->blocked_names().empty()
+              ? nullptr
+              : std::shared_ptr<const std::string>(grant->share, &grant->share->blocked_names()),
+      .recycle_days = grant->share->recycle_days()};
 }
 
 Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user,

@@ -27,6 +27,8 @@ godwit_add_library(sessions
     handle_table.cc
     lease_confirmer.cc
     lock_requests.cc
+    private_directories.cc
+    recycle_bin.cc
     request_withdrawer.cc
     requests/node_budget.cc
     requests/replay_log.cc

@@ -1,13 +1,19 @@
 #include "sessions/file_operations.h"
 
 #include "audit/descriptions.h"
+#include "files/handles/handle.h"
 #include "sessions/continuity/durable_table.h"
+#include "sessions/recycle_bin.h"
 
 namespace godwit::sessions {
 
 using files::FileService;
 
 Task<Status> FileOperations::SetDeletePending(HandleId handle_id, bool is_delete_pending) {
+  if (is_delete_pending) {
+    if (const Status status = co_await RecycleFile(handle_id); status != Status::kSuccess)
+      co_return status;
+  }
   audit::Event event =
       auditor_.MakeEvent(is_delete_pending ? "delete" : "cancel_delete", handle_id);
   const Status status = auditor_.RecordChange(
@@ -20,11 +26,50 @@ Task<Status> FileOperations::SetDeletePending(HandleId handle_id, bool is_delete
   co_return status;
 }
 
+Task<Status> FileOperations::CreateDirectory(TreeId tree_id, std::string_view path) {
+  const auto tree = co_await trees_.Find(tree_id);
+  if (!tree) co_return tree.error();
+  audit::Event event = auditor_.MakeEvent(audit::kCreateType, tree_id, **tree, path);
+  event.detail = "directory";
+  const Status status = co_await CallOnTree(tree_id, &FileService::CreateDirectory, path);
+  auditor_.RecordRefusal(tree_id, **tree, path, status);
+  co_return auditor_.RecordChange(std::move(event), status);
+}
+
 Task<Status> FileOperations::DeletePath(TreeId tree_id, std::string_view path) {
-  co_await trees_.WaitForConnect(tree_id);
-  audit::Event event = auditor_.MakeEvent("delete", tree_id, path);
-  co_return auditor_.RecordChange(
-      std::move(event), co_await CallOnTree(tree_id, &FileService::DeletePath, path, session_.id));
+  const auto tree = co_await trees_.Find(tree_id);
+  if (!tree) co_return tree.error();
+  audit::Event event = auditor_.MakeEvent("delete", tree_id, **tree, path);
+  if ((*tree)->options.recycle_days == 0) {
+    co_return auditor_.RecordChange(
+        std::move(event),
+        co_await CallOnTree(tree_id, &FileService::DeletePath, path, session_.id));
+  }
+  const OperationTracker::Scope change(session_.path_changes);
+  RecycleBin bin(session_, files_, **tree);
+  const Status status = co_await withdrawer_.RunWithdrawable(bin.DeletePath(path), tree_id);
+  co_await lease_.WaitUntilValid();
+  co_return auditor_.RecordChange(std::move(event), status);
+}
+
+Task<Status> FileOperations::RecycleFile(HandleId handle_id) {
+  const auto tree_id = handles_.FindTreeId(handle_id);
+  if (!tree_id) co_return Status::kFileClosed;
+  const auto tree = co_await trees_.Find(*tree_id);
+  const HandleTable::Entry* const entry = handles_.FindEntry(handle_id);
+  if (entry == nullptr) co_return Status::kFileClosed;
+  // A handle keeps its rights after its user has lost access to the share.
+  const files::TreePointer current_tree = tree.value_or(entry->handle->tree);
+  if (current_tree->options.recycle_days == 0) co_return Status::kSuccess;
+  const OperationTracker::Scope change(session_.handle_changes);
+  RecycleBin bin(session_, files_, *current_tree);
+  const auto find_handle = [&] {
+    return handles_.Contains(handle_id) ? handles_.GetEntry(handle_id).handle : nullptr;
+  };
+  const Status status =
+      co_await withdrawer_.RunWithdrawable(bin.AddFile(find_handle), *tree_id, handle_id);
+  co_await lease_.WaitUntilValid();
+  co_return status;
 }
 
 Task<Status> FileOperations::AddName(HandleId handle_id, NewName name) {
@@ -32,8 +77,7 @@ Task<Status> FileOperations::AddName(HandleId handle_id, NewName name) {
   if (!tree_id) co_return Status::kFileClosed;
   const auto tree = co_await trees_.Find(*tree_id);
   if (!tree) co_return tree.error();
-  audit::Event event = auditor_.MakeEvent(name.is_link ? "link" : "rename", handle_id);
-  event.new_path = name.path;
+  audit::Event event = auditor_.MakeEvent(name.is_link ? "link" : "rename", handle_id, name.path);
   auto method = name.is_link ? &FileService::CreateHardLink : &FileService::Rename;
   std::optional<audit::Event> cancellation;
   if (name.is_publication) {
@@ -42,6 +86,7 @@ Task<Status> FileOperations::AddName(HandleId handle_id, NewName name) {
   }
   const Status status =
       co_await CallOnHandle(handle_id, method, name.path, name.can_replace, tree->get());
+  auditor_.RecordRefusal(*tree_id, **tree, name.path, status);
   if (cancellation) std::ignore = auditor_.RecordChange(*std::move(cancellation), status);
   const Status reported_status = auditor_.RecordChange(std::move(event), status);
   // Other handles of its lease can be durable, although this one is not.
@@ -52,13 +97,15 @@ Task<Status> FileOperations::AddName(HandleId handle_id, NewName name) {
 }
 
 Task<Status> FileOperations::AddName(TreeId tree_id, std::string_view path, NewName name) {
-  co_await trees_.WaitForConnect(tree_id);
-  audit::Event event = auditor_.MakeEvent(name.is_link ? "link" : "rename", tree_id, path);
-  event.new_path = name.path;
+  const auto tree = co_await trees_.Find(tree_id);
+  if (!tree) co_return tree.error();
+  audit::Event event =
+      auditor_.MakeEvent(name.is_link ? "link" : "rename", tree_id, **tree, path, name.path);
   const auto method = name.is_link ? &FileService::LinkPath : &FileService::RenamePath;
-  co_return auditor_.RecordChange(
-      std::move(event),
-      co_await CallOnTree(tree_id, method, path, name.path, name.can_replace, session_.id));
+  const Status status =
+      co_await CallOnTree(tree_id, method, path, name.path, name.can_replace, session_.id);
+  auditor_.RecordRefusal(tree_id, **tree, name.path, status);
+  co_return auditor_.RecordChange(std::move(event), status);
 }
 
 Task<Status> FileOperations::SetDescriptor(HandleId handle_id, access::DescriptorUpdate update) {
@@ -71,12 +118,35 @@ Task<Status> FileOperations::SetDescriptor(HandleId handle_id, access::Descripto
 
 Task<Status> FileOperations::SetPathDescriptor(TreeId tree_id, std::string_view path,
                                                access::DescriptorUpdate update, bool inherits) {
-  co_await trees_.WaitForConnect(tree_id);
-  audit::Event event = auditor_.MakeEvent("set_acl", tree_id, path);
+  const auto tree = co_await trees_.Find(tree_id);
+  if (!tree) co_return tree.error();
+  audit::Event event = auditor_.MakeEvent("set_acl", tree_id, **tree, path);
   event.detail = audit::DescribeUpdate(update);
   co_return auditor_.RecordChange(
       std::move(event), co_await CallOnTree(tree_id, &FileService::SetPathDescriptor, path,
                                             std::move(update), inherits, session_.id));
+}
+
+Task<Status> FileOperations::RunAuditedChange(HandleId handle_id, Change kind,
+                                              bool may_change_nothing, Task<Status> change) {
+  // A close can remove the handle from the table before the change returns.
+  audit::Event event = auditor_.MakeEvent(
+      kind == Change::kData ? audit::kWriteType : audit::kAttributesType, handle_id);
+  const Status status = co_await std::move(change);
+  // A write that fills the volume may have been applied in part.
+  if (status != Status::kSuccess && status != Status::kUnexpectedIoError &&
+      status != Status::kDiskFull)
+    co_return status;
+  if (HandleTable::Entry* const entry = handles_.FindEntry(handle_id)) {
+    const files::Handle& handle = *entry->handle;
+    if (entry->audited_change >= kind ||
+        (may_change_nothing && !handle.stream && !handle.is_modified))
+      co_return status;
+    entry->audited_change = kind;
+  }
+  event.status = status;
+  auditor_.RecordEvent(std::move(event));
+  co_return status;
 }
 
 Task<Status> FileOperations::RunDurableChange(DurableHandlePointer handle, Task<Status> change) {

@@ -37,6 +37,7 @@ class FileOperations {
 
   // These call the methods of FileService whose effect the audit log records.
   Task<Status> SetDeletePending(HandleId handle_id, bool is_delete_pending);
+  Task<Status> CreateDirectory(TreeId tree_id, std::string_view path);
   Task<Status> DeletePath(TreeId tree_id, std::string_view path);
   // The new name is a path, so it is added with the permissions that the user has now.
   Task<Status> AddName(HandleId handle_id, NewName name);
@@ -64,8 +65,17 @@ class FileOperations {
       }
       return call;
     };
+    const auto start_audited_call = [&] {
+      if constexpr (kIsChange<Value>) {
+        if (const Change kind = GetChange(method); kind > entry->audited_change) {
+          const bool may_change_nothing = IsMethod(method, &files::FileService::SetAllocationSize);
+          return RunAuditedChange(handle_id, kind, may_change_nothing, start_call());
+        }
+      }
+      return start_call();
+    };
     ShareStatistics::Operation operation = trees_.StartOperation(entry->tree_id);
-    Value result = co_await start_call();
+    Value result = co_await start_audited_call();
     if (IsWithdrawn(result)) co_return result;
     operation.Complete();
     if constexpr (std::is_same_v<decltype(method), decltype(&files::FileService::Read)>) {
@@ -102,6 +112,30 @@ class FileOperations {
   template <typename Value>
   static constexpr bool kIsChange = std::is_same_v<Value, Status>;
 
+  using Change = HandleTable::Change;
+
+  template <typename Method, typename Other>
+  static bool IsMethod(Method method, Other other) {
+    if constexpr (std::is_same_v<Method, Other>) return method == other;
+    return false;
+  }
+
+  static Change GetChange(auto method) {
+    using files::FileService;
+    if (IsMethod(method, &FileService::Write) || IsMethod(method, &FileService::ZeroRange) ||
+        IsMethod(method, &FileService::SetSize) ||
+        IsMethod(method, &FileService::SetAllocationSize)) {
+      return Change::kData;
+    }
+    return IsMethod(method, &FileService::SetAttributes) ||
+                   IsMethod(method, &FileService::SetClientAttributes)
+               ? Change::kAttributes
+               : Change::kNone;
+  }
+
+  Task<Status> RecycleFile(HandleId handle_id);
+  Task<Status> RunAuditedChange(HandleId handle_id, Change kind, bool may_change_nothing,
+                                Task<Status> change);
   // Updates the handle's backup before it returns.
   Task<Status> RunDurableChange(std::shared_ptr<DurableHandle> handle, Task<Status> change);
 

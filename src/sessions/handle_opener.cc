@@ -9,6 +9,7 @@
 #include "records/leases/lease_breaker.h"
 #include "records/leases/lease_table.h"
 #include "sessions/continuity/durable_table.h"
+#include "sessions/recycle_bin.h"
 
 namespace godwit::sessions {
 namespace {
@@ -48,12 +49,14 @@ Task<Result<OpenedFile>> HandleOpener::Open(TreeId tree_id, std::string_view pat
   const OperationTracker::Scope change(session_.path_changes);
   options.session = session_.id;
   const auto make_event = [&](std::string_view type) {
-    audit::Event event = auditor_.MakeEvent(type, tree_id, path);
+    audit::Event event = auditor_.MakeEvent(type, tree_id, **tree, path);
     if (!options.stream_name.empty()) event.path.append(":").append(options.stream_name);
     return event;
   };
   std::optional<audit::Event> backup_open;
   if (IsAuditedBackupOpen(**tree, options)) backup_open = make_event("backup_open");
+  std::optional<audit::Event> creation;
+  if (options.disposition != files::Disposition::kOpen) creation = make_event(audit::kCreateType);
   std::optional<audit::Event> deletion;
   if (options.is_delete_on_close || native_options.is_temporary) {
     deletion = make_event("delete");
@@ -74,6 +77,32 @@ Task<Result<OpenedFile>> HandleOpener::Open(TreeId tree_id, std::string_view pat
   if (opened && backup_open) {
     backup_open->detail = DescribeBackupOpen(options.access, opened->action);
     auditor_.RecordEvent(*std::move(backup_open));
+  }
+  const bool has_changed_file = opened && opened->action != files::CreateAction::kOpened;
+  if (has_changed_file && creation) {
+    if (opened->action != files::CreateAction::kCreated) {
+      creation->type = audit::kWriteType;
+      creation->detail = "overwritten";
+    } else if (opened->handle->is_directory && !opened->handle->stream) {
+      creation->detail = "directory";
+    }
+    auditor_.RecordEvent(*std::move(creation));
+  } else if (!opened && creation) {
+    auditor_.RecordRefusal(tree_id, **tree, path, opened.error());
+    if (opened.error() == Status::kUnexpectedIoError)
+      std::ignore = auditor_.RecordChange(*std::move(creation), opened.error());
+  }
+  creation.reset();
+  if (opened && !has_changed_file && options.is_delete_on_close &&
+      (*tree)->options.recycle_days > 0) {
+    RecycleBin bin(session_, files_, **tree);
+    const auto find_handle = [&] { return opened->handle; };
+    const Status status = co_await withdrawer_.RunWithdrawable(bin.AddFile(find_handle), tree_id);
+    if (status != Status::kSuccess) {
+      opened->handle->is_delete_on_close = false;
+      std::ignore = co_await files_.Close(*opened->handle);
+      opened = Fail(status);
+    }
   }
   if (opened && native_options.is_temporary) {
     const Status status = co_await withdrawer_.RunWithdrawable(
@@ -121,6 +150,8 @@ Task<Result<OpenedFile>> HandleOpener::Open(TreeId tree_id, std::string_view pat
                   opened->maximal_access};
   file.grant_id = grant_id;
   handles_.Add(file.handle_id, *opened->handle, tree_id, path.size());
+  if (has_changed_file)
+    handles_.GetEntry(file.handle_id).audited_change = HandleTable::Change::kData;
   if (options.lease != nullptr) {
     const bool needs_lease =
         opened->handle->claim->awaits_lease && lease.lost_cache != records::LostCache::kNone;

@@ -20,11 +20,15 @@ struct DurableHandle;
 // The open handles of one session. It charges them and their locks to the user.
 class HandleTable {
  public:
+  // The audit log gets each kind once per handle, and none after a later one.
+  enum class Change : std::uint8_t { kNone, kAttributes, kData };
+
   struct Entry {
     files::Handle* handle = nullptr;
     TreeId tree_id{};
-    std::uint32_t lock_count = 0;  // Held and requested.
-    std::uint32_t byte_count = 0;  // Charged for the handle itself.
+    Change audited_change = Change::kNone;  // In this node's log.
+    std::uint32_t lock_count = 0;           // Held and requested.
+    std::uint32_t byte_count = 0;           // Charged for the handle itself.
     std::unique_ptr<HandleExtension> extension;
     std::shared_ptr<DurableHandle> durable;
   };

@@ -2,6 +2,10 @@
 
 #include <utility>
 
+#include "file_store/blocked_names.h"
+#include "file_store/client_paths.h"
+#include "files/handles/handle.h"
+
 namespace godwit::sessions {
 
 audit::Event SessionAuditor::MakeEvent(std::string_view type) const {
@@ -13,16 +17,30 @@ audit::Event SessionAuditor::MakeEvent(std::string_view type) const {
 }
 
 audit::Event SessionAuditor::MakeEvent(std::string_view type, TreeId tree_id,
-                                       std::string_view path) const {
+                                       const files::Tree& tree, std::string_view path,
+                                       std::string_view new_path) const {
   audit::Event event = MakeEvent(type);
-  event.share = trees_.GetShareName(tree_id);
-  event.path = path;
+  files::SharePath share_path = ToSharePath(tree.options, trees_.GetShareName(tree_id), path);
+  event.share = std::move(share_path.share);
+  event.path = std::move(share_path.path);
+  if (!new_path.empty()) event.new_path = ToSharePath(tree.options, "", new_path).path;
   return event;
 }
 
-audit::Event SessionAuditor::MakeEvent(std::string_view type, HandleId handle_id) const {
+audit::Event SessionAuditor::MakeEvent(std::string_view type, HandleId handle_id,
+                                       std::string_view new_path) const {
   const auto info = handles_.GetInfo(handle_id);
-  return info ? MakeEvent(type, *handles_.FindTreeId(handle_id), info->path) : MakeEvent(type);
+  if (!info) return MakeEvent(type);
+  return MakeEvent(type, *handles_.FindTreeId(handle_id), *handles_.Find(handle_id)->tree,
+                   info->path, new_path);
+}
+
+void SessionAuditor::RecordRefusal(TreeId tree_id, const files::Tree& tree, std::string_view path,
+                                   Status status) {
+  if (status == Status::kAccessDenied &&
+      IsBlockedName(tree.options, path.substr(path.find_last_of("/\\") + 1))) {
+    RecordEvent(MakeEvent(audit::kBlockedType, tree_id, tree, path));
+  }
 }
 
 // After an I/O error, the change may have taken effect.

@@ -16,11 +16,15 @@ class SessionAuditor {
       : session_(session), policy_(policy), trees_(trees), handles_(handles) {}
 
   audit::Event MakeEvent(std::string_view type) const;
-  audit::Event MakeEvent(std::string_view type, TreeId tree_id, std::string_view path) const;
-  audit::Event MakeEvent(std::string_view type, HandleId handle_id) const;
+  audit::Event MakeEvent(std::string_view type, TreeId tree_id, const files::Tree& tree,
+                         std::string_view path, std::string_view new_path = {}) const;
+  audit::Event MakeEvent(std::string_view type, HandleId handle_id,
+                         std::string_view new_path = {}) const;
   void RecordEvent(audit::Event event) { policy_.RecordEvent(std::move(event)); }
   // Records `event` if the change may have taken effect. Returns the status for the client.
   Status RecordChange(audit::Event&& event, Status status);
+  // Records a refusal with `status` to add `path`, if the share blocks its name.
+  void RecordRefusal(TreeId tree_id, const files::Tree& tree, std::string_view path, Status status);
 
  private:
   const SessionState& session_;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "identity/names.h"
+#include "sessions/private_directories.h"
 #include "volumes/share_roots.h"
 
 namespace godwit::sessions {
@@ -22,6 +23,11 @@ Task<Status> TreeTable::Connect(TreeId tree_id, std::string share) {
   co_await WaitForConnect(tree_id);
   connecting_tree_ids_.insert(tree_id);
   auto authorized = co_await Authorize({.share = std::move(share)});
+  if (authorized && !authorized->tree->options.home_path.empty()) {
+    const Status status = co_await PrepareHomeDirectory(files_, *authorized->tree);
+    co_await lease_.WaitUntilValid();
+    if (status != Status::kSuccess) authorized = Fail(status);
+  }
   connecting_tree_ids_.erase(tree_id);
   tree_connect_completion_.NotifyAll();
   if (!authorized) co_return authorized.error();

@@ -36,18 +36,19 @@ def test_log_names_who_changed_a_file_after_that_node_has_died(fresh_cluster, co
     session.open("data", "hr/closed", "d", delete_on_close=True).close()
     run_smbclient(cluster, "rename hr/smb hr/renamed; del hr/renamed; del hr/absent; rmdir hr",
                   credentials=("ada", PASSWORD))
-    wait_for_events(cluster, 7, "data/hr")
+    wait_for_events(cluster, 11, "data/hr")
     cluster.kill_node(0)
     wait_until(lambda: cluster.get_active_node_ids() == {1, 2})
 
     *events, gap = query_log(cluster, "--node", 2, "DATA/HR")
     assert [(event["type"], event["path"], event.get("new_path")) for event in events] == [
+        *(("create", path, None) for path in ("hr", "hr/plan", "hr/smb", "hr/closed")),
         ("set_acl", "hr/plan", None), ("rename", "hr/plan", "hr/old plan"),
         ("delete", "hr/old plan", None), ("delete", "hr/closed", None),
         ("rename", "hr/smb", "hr/renamed"), ("delete", "hr/renamed", None), ("delete", "hr", None),
     ]
     assert all(event["user"] == "ada" and event["client"].startswith("127.") for event in events)
-    assert events[0]["detail"] == "protected allow:S-1-1-0:0x1f01ff:0x3"
+    assert events[4]["detail"] == "protected allow:S-1-1-0:0x1f01ff:0x3"
     assert (gap["type"], gap["node"]) == ("gap", 0)
 
 

@@ -81,8 +81,8 @@ def test_period_has_the_events_of_a_node_that_started_with_its_clock_behind(star
     session = connect(cluster)
     session.open("data", "plan", "w", disposition="create").close()
     session.delete("data", "plan")
-    wait_for_events(cluster, 1, "data/plan")
-    assert list_types(cluster, "data/plan", "--since", start_time) == {"delete"}
+    wait_for_events(cluster, 2, "data/plan")
+    assert list_types(cluster, "data/plan", "--since", start_time) == {"create", "delete"}
 
 
 def test_period_has_the_events_before_a_backward_step_of_the_clock(start_cluster, connect):
@@ -96,7 +96,7 @@ def test_period_has_the_events_before_a_backward_step_of_the_clock(start_cluster
     late_event = {"time": "2001-01-01T00:00:00.000000Z", "node": 0, "type": "logon"}
     segment.write_text("".join(lines + [json.dumps(late_event) + "\n"] * 20_000 + [end_line]))
     cluster.start()
-    assert list_types(cluster, "data/plan", "--since", "1h") == {"delete"}
+    assert list_types(cluster, "data/plan", "--since", "1h") == {"create", "delete"}
 
 
 def test_change_that_a_stop_interrupts_is_a_gap(start_slow_cluster, connect):

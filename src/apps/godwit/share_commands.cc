@@ -1,5 +1,6 @@
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <fmt/format.h>
 
@@ -19,6 +20,7 @@ using proto::ShareAccessRequest;
 struct SetArguments {
   bool should_create = false;
   bool should_adopt_directory = false;
+  bool has_home_directories = false;
   std::string name;
   std::string path;
   std::optional<std::uint32_t> file_system_id;
@@ -31,6 +33,8 @@ struct SetArguments {
   std::optional<std::string> traverse_check;
   std::optional<std::string> access_based_enumeration;
   std::optional<std::string> dfs_root;
+  std::optional<std::string> blocked_names;
+  std::optional<std::uint32_t> recycle_days;
 };
 
 struct AccessArguments {
@@ -74,10 +78,15 @@ CommandTask SetShare(Context& context, const SetArguments& arguments) {
   if (arguments.file_system_id) share.set_file_system_id(*arguments.file_system_id);
   share.mutable_read_list()->Assign(arguments.read_list.begin(), arguments.read_list.end());
   share.mutable_write_list()->Assign(arguments.write_list.begin(), arguments.write_list.end());
+  share.set_has_home_directories(arguments.has_home_directories);
+  if (share.has_home_directories() && share.read_list().empty() && share.write_list().empty())
+    share.add_write_list(std::string(identity::kEveryUser));
   if (arguments.gid) share.set_gid(*arguments.gid);
   if (arguments.max_cache_age_seconds) {
     share.set_max_cache_age_seconds(*arguments.max_cache_age_seconds);
   }
+  if (arguments.blocked_names) share.set_blocked_names(*arguments.blocked_names);
+  if (arguments.recycle_days) share.set_recycle_days(*arguments.recycle_days);
   if (arguments.guests) {
     share.set_allows_guest_writes(absl::EqualsIgnoreCase(*arguments.guests, "write"));
     bool allows_guests = true;
@@ -157,6 +166,8 @@ CommandTask ListShares(Context& context) {
   for (const proto::ShareEntry& share : listing->share_list().shares()) {
     const auto& writers = share.write_list();
     const auto& readers = share.read_list();
+    const std::vector<std::string> patterns =
+        absl::StrSplit(share.blocked_names(), ',', absl::SkipEmpty());
     shares.push_back({{"name", share.name()},
                       {"path", share.path()},
                       {"file_system_id", share.file_system_id()},
@@ -168,6 +179,9 @@ CommandTask ListShares(Context& context) {
                       {"traverse_check", !share.has_traverse_bypass_time()},
                       {"access_based_enumeration", share.hides_unreadable_entries()},
                       {"dfs_root", share.is_dfs_root()},
+                      {"home_directories", share.has_home_directories()},
+                      {"block_names", boost::json::array(patterns.begin(), patterns.end())},
+                      {"recycle_days", share.recycle_days()},
                       {"write_list", boost::json::array(writers.begin(), writers.end())},
                       {"read_list", boost::json::array(readers.begin(), readers.end())}});
     table.push_back({share.name(), share.path(), fmt::to_string(share.file_system_id()),
@@ -198,6 +212,10 @@ SetArguments& SetShareAction(Command command) {
                     "Whether listings omit what the user cannot read (initially no)");
   command.AddOption("--dfs-root yes|no", arguments.dfs_root,
                     "Whether SMB clients follow its DFS links (initially no; see `godwit dfs`)");
+  command.AddOption("--block-names PATTERN,...", arguments.blocked_names,
+                    "Names that clients cannot create, with * and ? (initially '')");
+  command.AddOption("--recycle-days N", arguments.recycle_days,
+                    "For how long a deleted file stays in the recycle bin (initially 0)");
   return arguments;
 }
 
@@ -216,6 +234,8 @@ void AddShareCommands(Command root) {
                 "A user or group that can read and write; '*' is every user");
   add.AddOption("--read NAME", arguments.read_list,
                 "A user or group that can read; '*' is every user");
+  add.AddFlag("--home-directories", arguments.has_home_directories,
+              "Give each listed user, by default every user, a private directory below PATH");
   add.AddOption("--file-system-id ID", arguments.file_system_id,
                 "The ID of the shares that reach the same files through another mount");
 

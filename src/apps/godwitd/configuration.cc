@@ -247,6 +247,11 @@ Result<Configuration, std::string> ReadConfiguration(const std::filesystem::path
   if (const Setting size = root["audit"]["max_size_mib"]; size.IsPresent()) {
     configuration.node.audit.max_node_size = size.GetInteger(1, 1 << 24) << 20;
   }
+  if (const Setting writes = root["audit"]["writes"]; writes.IsPresent())
+    configuration.node.audit.records_writes = writes.GetBoolean();
+  if (const Setting rate = root["audit"]["max_changes_per_minute"]; rate.IsPresent())
+    configuration.node.audit.max_changes_per_minute =
+        static_cast<std::uint32_t>(rate.GetInteger(0, INT32_MAX));
   const Setting memory_budget = root["memory_budget_mib"];
   configuration.node.sessions.max_node_memory_bytes =
       memory_budget.IsPresent() ? memory_budget.GetInteger(16, 1 << 24) << 20

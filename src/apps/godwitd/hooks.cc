@@ -20,6 +20,10 @@ void Hooks::HandleRecovery() {
   QueueEvent({"recovered"});
 }
 
+void Hooks::HandleChangeRate(const audit::Event& change) {
+  QueueEvent({"change_rate", change.user, change.client_address, change.share});
+}
+
 Task<> Hooks::MonitorHealth(Function<void(bool)> set_healthy) {
   const Arguments arguments = {"monitor"};
   while (true) {

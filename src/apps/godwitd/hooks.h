@@ -27,6 +27,7 @@ class Hooks {
 
   void HandleAddressChange(const std::string& address, bool is_held);
   void HandleRecovery();
+  void HandleChangeRate(const audit::Event& change);
 
  private:
   using Arguments = std::vector<std::string>;

@@ -62,8 +62,10 @@ Monitoring::Monitoring(const Sources& sources)
       server_(std::bind_front(&Monitoring::ServePath, this)) {}
 
 Result<void, std::string> Monitoring::Start() {
-  sources_.record_loop.Post(
-      [this] { hooks_.StartMonitor(std::bind_front(&node::Node::SetHealthy, &sources_.node)); });
+  sources_.record_loop.Post([this] {
+    hooks_.StartMonitor(std::bind_front(&node::Node::SetHealthy, &sources_.node));
+    sources_.node.GetAuditLog().SetAlertHandler(std::bind_front(&Hooks::HandleChangeRate, &hooks_));
+  });
   const auto& endpoint = sources_.configuration.monitoring_endpoint;
   if (!endpoint) return {};
   return server_.Listen(*endpoint).map_error(

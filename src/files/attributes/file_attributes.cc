@@ -4,6 +4,7 @@
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
 #include "file_store/client_attributes.h"
+#include "file_store/client_paths.h"
 #include "files/attributes/attribute_jobs.h"
 #include "files/descriptors/descriptor_cache.h"
 #include "files/directories/change_reporter.h"
@@ -69,16 +70,15 @@ HandleInfo FileAttributes::GetHandleInfo(const Handle& handle) const {
   // A file that has left the share, or has been replaced, keeps the path that the client knows.
   path = IsBelow(path, root_path) && !is_replaced ? path.substr(root_path.size())
                                                   : handle.opened_path.get();
-  HandleInfo info{
-      .path = EscapeName(path.insert(0, handle.tree->options.path_in_share).erase(0, 1)),
-      .key = GetFileKey(handle),
-      .file_id = GetFileId(handle.identity),
-      .access = handle.access,
-      .share = handle.share,
-      .is_directory = handle.is_directory,
-      .is_delete_on_close = handle.is_delete_on_close,
-      .is_write_through = handle.is_write_through,
-      .is_delete_pending = is_replaced || (link != nullptr && link->is_delete_pending)};
+  HandleInfo info{.path = ToClientPath(*handle.tree, std::move(path)),
+                  .key = GetFileKey(handle),
+                  .file_id = GetFileId(handle.identity),
+                  .access = handle.access,
+                  .share = handle.share,
+                  .is_directory = handle.is_directory,
+                  .is_delete_on_close = handle.is_delete_on_close,
+                  .is_write_through = handle.is_write_through,
+                  .is_delete_pending = is_replaced || (link != nullptr && link->is_delete_pending)};
   return handle.stream ? streams_.AddStreamInfo(handle, std::move(info)) : info;
 }
 
@@ -165,7 +165,7 @@ Task<Status> FileAttributes::SetAttributes(Handle& handle, AttributeUpdate updat
 
 Task<Result<FileInfo>> FileAttributes::CheckPathAccess(const Tree& tree, std::string_view path,
                                                        AccessMask access) {
-  auto normalized_path = NormalizePath(path);
+  auto normalized_path = NormalizeClientPath(tree, path);
   if (!normalized_path) co_return Fail(normalized_path.error());
   const auto location =
       co_await resolver_.ResolvePath(tree, std::move(*normalized_path), {.can_lock_names = true});

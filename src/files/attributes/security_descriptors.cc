@@ -5,6 +5,7 @@
 #include "access/traversal.h"
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
+#include "file_store/client_paths.h"
 #include "files/descriptors/descriptor_cache.h"
 #include "files/directories/change_reporter.h"
 #include "files/handles/handle_closer.h"
@@ -66,7 +67,7 @@ Task<Result<FilePermissions>> SecurityDescriptors::ReadHandlePermissions(Handle&
 Task<Result<Location>> SecurityDescriptors::ReadPathPermissions(const Tree& tree,
                                                                 std::string_view path,
                                                                 ResolveOptions options) {
-  auto normalized_path = NormalizePath(path);
+  auto normalized_path = NormalizeClientPath(tree, path);
   if (!normalized_path) co_return Fail(normalized_path.error());
   options.can_lock_names = true;
   auto location = co_await resolver_.ResolvePath(tree, *std::move(normalized_path), options);

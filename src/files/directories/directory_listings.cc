@@ -1,6 +1,7 @@
 #include "files/directories/directory_listings.h"
 
 #include "file_store/access_rules.h"
+#include "file_store/client_paths.h"
 #include "files/handles/handle_table.h"
 #include "namespace/resolution/directory_lister.h"
 #include "namespace/resolution/nested_volumes.h"
@@ -32,7 +33,7 @@ Task<Result<ListPage>> DirectoryListings::List(Handle& handle, ListOptions optio
 
 Task<Result<ListPage>> DirectoryListings::ListPath(const Tree& tree, std::string_view path,
                                                    ListOptions options) {
-  const auto normalized_path = NormalizePath(path);
+  const auto normalized_path = NormalizeClientPath(tree, path);
   if (!normalized_path) co_return Fail(normalized_path.error());
   for (int attempt_count = 0; attempt_count < kMaxLookupRaceCount; ++attempt_count) {
     auto location = co_await resolver_.ResolvePath(

@@ -5,6 +5,7 @@
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
 #include "file_store/client_attributes.h"
+#include "file_store/client_paths.h"
 #include "file_store/descriptor_budget.h"
 #include "files/descriptors/descriptor_cache.h"
 #include "files/handles/handle_closer.h"
@@ -172,7 +173,7 @@ Task<Result<OpenResult>> FileOpener::Open(const Tree& tree, std::string_view pat
                                           OpenOptions options) {
   if (const Tree& selected = SelectTree(tree, options.access); &selected != &tree)
     co_return co_await Open(selected, path, options);
-  const auto normalized_path = NormalizePath(path);
+  const auto normalized_path = NormalizeClientPath(tree, path);
   if (!normalized_path) co_return Fail(normalized_path.error());
   if (const Status status = CheckOptions(tree, options); status != Status::kSuccess) {
     co_return Fail(status);

@@ -2,6 +2,7 @@
 
 #include "access/access_check.h"
 #include "file_store/access_rules.h"
+#include "file_store/blocked_names.h"
 #include "files/handles/handle.h"
 #include "volumes/share_roots.h"
 
@@ -75,7 +76,7 @@ Result<AccessMask> CheckNewFile(const Tree& tree, const Location& location,
                                 const OpenOptions& options) {
   if (!CanCreate(options.disposition) || location.is_root) return Fail(Status::kObjectNameNotFound);
   if (!CanAddEntry(tree, location.parent, options.kind == FileKind::kDirectory) ||
-      tree.root->IsInSnapshots(location.path)) {
+      tree.root->IsInSnapshots(location.path) || IsBlockedPath(tree, location.path)) {
     return Fail(Status::kAccessDenied);
   }
   if (options.is_delete_on_close && options.is_created_read_only)

@@ -1,6 +1,7 @@
 #include "files/open/path_snapshots.h"
 
 #include "file_store/access_rules.h"
+#include "file_store/client_paths.h"
 #include "file_store/validation_jobs.h"
 #include "files/handles/activity_profiler.h"
 #include "files/open/open_rules.h"
@@ -55,7 +56,7 @@ Task<Result<PathSnapshot>> PathSnapshots::TakeSnapshot(const Tree& tree, std::st
                                                        const OpenOptions& options) {
   if (const Tree& selected = SelectTree(tree, options.access); &selected != &tree)
     co_return co_await TakeSnapshot(selected, path, options);
-  const auto normalized_path = NormalizePath(path);
+  const auto normalized_path = NormalizeClientPath(tree, path);
   if (!normalized_path || !IsWithoutEffect(tree, options)) co_return Fail(Status::kRetry);
   auto resolved = co_await resolver_.ResolvePath(tree, *normalized_path, {.can_lock_names = true});
   if (!resolved)
@@ -76,7 +77,7 @@ Task<Result<PathSnapshot>> PathSnapshots::TakeSnapshot(const Tree& tree, std::st
   environment_.counters.Increment("files.snapshots");
   co_return PathSnapshot{
       .info = ToFileInfo(file, location.attributes.value()),
-      .handle = {.path = EscapeName(location.path.substr(tree.root->path.size()).erase(0, 1)),
+      .handle = {.path = ToClientPath(tree, location.path.substr(tree.root->path.size())),
                  .key = location.GetFileKey(),
                  .file_id = GetFileId(GetIdentity(file)),
                  .access = *access,

@@ -334,9 +334,8 @@ Task<Status> ExecuteAttempt(Session& session, Exchange& exchange) {
     case proto::Request::kSetInfo:
       return SetInfo(session, request.set_info());
     case proto::Request::kMakeDirectory:
-      return session.GetOperations().CallOnTree(TreeId{request.make_directory().tree_id()},
-                                                &FileService::CreateDirectory,
-                                                request.make_directory().path());
+      return session.GetOperations().CreateDirectory(TreeId{request.make_directory().tree_id()},
+                                                     request.make_directory().path());
     case proto::Request::kRename:
       return AddName(session, request.rename(), /*is_link=*/false);
     case proto::Request::kHardLink:

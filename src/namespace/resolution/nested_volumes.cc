@@ -1,5 +1,6 @@
 #include "namespace/resolution/nested_volumes.h"
 
+#include "file_store/client_paths.h"
 #include "volumes/share_roots.h"
 
 namespace godwit::files {
@@ -12,7 +13,7 @@ Status ToVolumeStatus(Status status) {
 }  // namespace
 
 Task<Result<TreePath>> NestedVolumes::EnterVolume(const Tree& tree, std::string_view path) {
-  auto normalized_path = NormalizePath(path);
+  auto normalized_path = NormalizeClientPath(tree, path);
   if (!normalized_path) co_return Fail(normalized_path.error());
   auto mount_point = co_await resolver_.FindMountPoint(tree, *std::move(normalized_path));
   if (!mount_point) co_return Fail(mount_point.error());

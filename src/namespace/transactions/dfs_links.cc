@@ -1,5 +1,6 @@
 #include "namespace/transactions/dfs_links.h"
 
+#include "file_store/client_paths.h"
 #include "file_store/directory_syncer.h"
 #include "namespace/resolution/path_pinner.h"
 #include "volumes/share_roots.h"
@@ -7,7 +8,7 @@
 namespace godwit::files {
 
 Task<Status> DfsLinks::CreateDfsLink(const Tree& tree, DfsLink link) {
-  auto path = NormalizePath(link.path);
+  auto path = NormalizeClientPath(tree, link.path);
   if (!path) co_return path.error();
   if (path->empty()) co_return Status::kObjectNameInvalid;
   link.path = *std::move(path);
@@ -51,9 +52,16 @@ Task<Status> DfsLinks::TryCreateLink(const Tree& tree, const DfsLink& link,
 }
 
 Task<Result<DfsLink>> DfsLinks::FindDfsLink(const Tree& tree, std::string_view path) {
-  auto normalized_path = NormalizePath(path);
+  auto normalized_path = NormalizeClientPath(tree, path);
   if (!normalized_path) co_return Fail(normalized_path.error());
-  co_return co_await services_.transactions.resolver.FindDfsLink(tree, *std::move(normalized_path));
+  auto link =
+      co_await services_.transactions.resolver.FindDfsLink(tree, *std::move(normalized_path));
+  if (!link || tree.options.home_path.empty()) co_return link;
+  // The path starts with the home directory's name.
+  const std::size_t end = link->path.find('/');
+  if (end == std::string::npos) co_return Fail(Status::kObjectNameNotFound);
+  link->path.erase(0, end + 1);
+  co_return link;
 }
 
 }  // namespace godwit::files

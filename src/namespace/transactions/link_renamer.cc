@@ -4,6 +4,7 @@
 
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
+#include "file_store/client_paths.h"
 #include "file_store/directory_syncer.h"
 #include "file_store/hidden_links.h"
 #include "files/attributes/attribute_jobs.h"
@@ -433,7 +434,7 @@ Task<Status> LinkRenamer::AddName(Handle& handle, Request request) {
     co_return co_await AddName(handle, {*nested->tree, nested->path, request.can_replace,
                                         request.is_hard_link, request.can_replace_open_file});
   }
-  auto path = NormalizePath(request.path);
+  auto path = NormalizeClientPath(request.tree, request.path);
   if (!path) co_return path.error();
   if (path->empty()) co_return Status::kObjectNameInvalid;
   request.path = std::move(*path);

@@ -1,6 +1,7 @@
 #include "namespace/transactions/naming_rules.h"
 
 #include "file_store/access_rules.h"
+#include "file_store/blocked_names.h"
 #include "file_store/save_permissions.h"
 #include "namespace/resolution/path_resolver.h"
 #include "volumes/share_roots.h"
@@ -10,7 +11,7 @@ namespace godwit::files {
 Result<void> AuthorizeNaming(const Tree& tree, const Location& source, const Location& target,
                              bool is_hard_link, bool is_replacing) {
   if (tree.root->IsInSnapshots(source.path) || tree.root->IsInSnapshots(target.path) ||
-      tree.root->CanReceiveSnapshots(target.path)) {
+      tree.root->CanReceiveSnapshots(target.path) || IsBlockedPath(tree, target.path)) {
     return Fail(Status::kAccessDenied);
   }
   const FileMetadata& metadata = source.metadata.value();

@@ -30,6 +30,8 @@ void EncodeTreeOptions(const files::TreeOptions& options, wire::TreeOptions& mes
   message.set_volume_id(options.volume.id);
   message.set_colocated_path(options.volume.colocated_path);
   message.set_is_read_only(options.is_read_only);
+  message.set_home_path(options.home_path);
+  message.set_home_share(options.home_share);
   message.set_path_in_share(options.path_in_share);
   message.set_max_cache_age(options.max_cache_age.count());
   if (const auto time = options.traverse_bypass_time)
@@ -57,6 +59,8 @@ files::TreeOptions DecodeTreeOptions(const wire::TreeOptions& message,
                                      const access::IdentityMap& identities) {
   files::TreeOptions options{message.root_path(), message.file_system_id(), message.is_read_only()};
   options.volume = {message.volume_id(), message.colocated_path()};
+  options.home_path = message.home_path();
+  options.home_share = message.home_share();
   options.path_in_share = message.path_in_share();
   options.max_cache_age = Duration(message.max_cache_age());
   if (message.has_traverse_bypass_time())

@@ -1,0 +1,44 @@
+#include "file_store/blocked_names.h"
+
+#include <algorithm>
+
+#include "file_store/names.h"
+#include "volumes/share_roots.h"
+
+namespace godwit::files {
+namespace {
+
+bool HasElement(std::string_view list, char separator, const auto& predicate) {
+  for (std::size_t start = 0; start < list.size();) {
+    const std::size_t end = std::min(list.find(separator, start), list.size());
+    if (predicate(list.substr(start, end - start))) return true;
+    start = end + 1;
+  }
+  return false;
+}
+
+}  // namespace
+
+bool IsBlockedName(const TreeOptions& options, std::string_view name) {
+  if (options.blocked_names == nullptr) return false;
+  const std::string folded_name = FoldName(name);
+  return HasElement(*options.blocked_names, ',', [&](std::string_view pattern) {
+    // A list can have thousands of patterns, and the suffix rules out most of them.
+    const std::string_view suffix = pattern.substr(pattern.find_last_of("*?") + 1);
+    return folded_name.ends_with(FoldName(suffix)) && MatchPattern(pattern, name);
+  });
+}
+
+bool IsInRecycleBin(std::string_view path) {
+  return HasElement(path, '/', [](std::string_view name) {
+    return name.starts_with(kRecycleBinName.front()) && FoldName(name) == FoldName(kRecycleBinName);
+  });
+}
+
+bool IsBlockedPath(const Tree& tree, std::string_view path) {
+  if (IsBlockedName(tree.options, GetLastName(path))) return true;
+  return tree.options.recycle_days > 0 && !tree.token->GetOptions().has_backup_intent &&
+         IsInRecycleBin(path.substr(std::min(path.size(), tree.root->path.size())));
+}
+
+}  // namespace godwit::files

@@ -1,0 +1,79 @@
+#include "sessions/private_directories.h"
+
+#include "access/access_check.h"
+#include "file_store/access_rules.h"
+
+namespace godwit::sessions {
+
+using access::Ace;
+using access::DescriptorParts;
+using access::SecurityDescriptor;
+using enum files::AccessMask;
+
+files::TreePointer MakePrivilegedTree(const files::Tree& tree) {
+  access::TokenOptions user = tree.token->GetOptions();
+  user.has_backup_intent = true;
+  auto privileged = std::make_unique<files::Tree>();
+  privileged->options = tree.options;
+  privileged->options.is_read_only = false;
+  privileged->options.blocked_names = nullptr;
+  privileged->root = tree.root;
+  privileged->token = privileged->options.token = std::make_shared<access::Token>(std::move(user));
+  return privileged.release();
+}
+
+access::DescriptorUpdate MakePrivateDescriptor(const files::Tree& tree) {
+  const access::Sid& user = tree.token->GetOptions().user_sid;
+  return {DescriptorParts::kOwner | DescriptorParts::kDacl,
+          {.control = SecurityDescriptor::kDaclProtected | SecurityDescriptor::kDaclAutoInherited |
+                      SecurityDescriptor::kDaclAutoInheritRequired,
+           .owner = files::GetOwnerSid(tree),
+           .dacl = access::Acl{
+               {.access = kFileAll & ~kDelete, .sid = user},
+               {.flags = Ace::kInheritable | Ace::kInheritOnly, .access = kFileAll, .sid = user}}}};
+}
+
+Task<Status> CreateDirectoryIfAbsent(files::FileService& files, const files::Tree& tree,
+                                     std::string_view path,
+                                     const access::DescriptorUpdate* descriptor) {
+  const auto created = co_await files.Open(tree, path,
+                                           {.disposition = files::Disposition::kCreate,
+                                            .kind = files::FileKind::kDirectory,
+                                            .descriptor = descriptor});
+  if (created) co_return co_await files.Close(*created->handle);
+  co_return created.error() == Status::kObjectNameCollision ? Status::kSuccess : created.error();
+}
+
+Task<Status> PrepareDirectory(files::FileService& files, const files::Tree& privileged_tree,
+                              std::string_view path, const access::DescriptorUpdate& descriptor,
+                              absl::FunctionRef<bool(const SecurityDescriptor&)> is_acceptable) {
+  auto current = co_await files.QueryPathDescriptor(privileged_tree, path);
+  if (current == Fail(Status::kObjectNameNotFound)) {
+    const Status status =
+        co_await CreateDirectoryIfAbsent(files, privileged_tree, path, &descriptor);
+    if (status != Status::kSuccess) co_return status;
+    current = co_await files.QueryPathDescriptor(privileged_tree, path);
+  }
+  if (!current) co_return current.error();
+  if (is_acceptable(**current)) co_return Status::kSuccess;
+
+  // A node that has failed during the creation leaves an empty directory of root.
+  if ((*current)->owner != access::MakeUnixSid({access::UnixIdType::kUser, 0}))
+    co_return Status::kAccessDenied;
+  const auto page = co_await files.ListPath(privileged_tree, path, {.max_entry_count = 1});
+  if (!page) co_return page.error();
+  if (!page->entries.empty()) co_return Status::kAccessDenied;
+  co_return co_await files.SetPathDescriptor(privileged_tree, path, descriptor, /*inherits=*/false);
+}
+
+Task<Status> PrepareHomeDirectory(files::FileService& files, const files::Tree& tree) {
+  const auto belongs_to_user = [&](const SecurityDescriptor& descriptor) {
+    return (descriptor.owner && tree.token->HasSid(*descriptor.owner)) ||
+           HasAny(access::GetGrantedAccess(*tree.token, descriptor), kWriteData);
+  };
+  const files::TreePointer privileged_tree = MakePrivilegedTree(tree);
+  const access::DescriptorUpdate descriptor = MakePrivateDescriptor(tree);
+  co_return co_await PrepareDirectory(files, *privileged_tree, "", descriptor, belongs_to_user);
+}
+
+}  // namespace godwit::sessions

@@ -1,0 +1,33 @@
+#pragma once
+
+// Directories that the server creates for a user, who needs no right to their parents.
+
+#include <absl/functional/function_ref.h>
+
+#include "files/file_service.h"
+
+namespace godwit::sessions {
+
+// Returns a copy of `tree` in which no permission and no option of the share restricts its user.
+files::TreePointer MakePrivilegedTree(const files::Tree& tree);
+
+// Gives the user of `tree` all rights to a directory and its content, except to delete the former.
+access::DescriptorUpdate MakePrivateDescriptor(const files::Tree& tree);
+
+// Succeeds also if something has that name. `descriptor` can be null.
+Task<Status> CreateDirectoryIfAbsent(files::FileService& files, const files::Tree& tree,
+                                     std::string_view path,
+                                     const access::DescriptorUpdate* descriptor);
+
+// Creates the directory at `path` with `descriptor` unless it exists. Fails with kAccessDenied
+// unless an existing one `is_acceptable`.
+Task<Status> PrepareDirectory(
+    files::FileService& files, const files::Tree& privileged_tree, std::string_view path,
+    const access::DescriptorUpdate& descriptor,
+    absl::FunctionRef<bool(const access::SecurityDescriptor&)> is_acceptable);
+
+// Prepares the directory at `tree.options.home_path`. The user must own an existing one, or be
+// allowed to add files to it: it can belong to an earlier account of that name.
+Task<Status> PrepareHomeDirectory(files::FileService& files, const files::Tree& tree);
+
+}  // namespace godwit::sessions

@@ -1,0 +1,127 @@
+"""A share of home directories gives each user a private one."""
+
+import json
+import os
+import stat
+import subprocess
+import uuid
+
+import pytest
+
+from local_cluster import wait_until
+from permissions.share_site import GID, PASSWORD, SOURCE, UIDS
+from smb.raw_client import Status, encode_text
+from smb.samba_programs import get_smb_address, run_smbclient
+
+DFS_GET_REFERRALS = 0x60194
+
+
+class HomeShare:
+    def __init__(self, cluster, directory=None):
+        self.cluster = cluster
+        self.name = uuid.uuid4().hex
+        self.directory = directory or cluster.directory / "storage" / self.name
+        self.directory.mkdir(exist_ok=True)
+        os.chown(self.directory, 0, GID)
+        self.directory.chmod(0o755)
+        cluster.run_cli("share", "add", self.name, self.directory, "--home-directories")
+
+    def run_commands(self, user, commands, share=None, node_id=0):
+        return run_smbclient(self.cluster, commands, credentials=(user, PASSWORD),
+                             share=share or self.name,
+                             address=get_smb_address(self.cluster, node_id))
+
+
+@pytest.fixture
+def homes(root_cluster):
+    share = HomeShare(root_cluster)
+    yield share
+    root_cluster.run_cli("share", "remove", share.name)
+
+
+def test_first_connection_creates_a_private_directory(homes):
+    commands = f"mkdir plans; put {SOURCE} draft; rename draft plans/bridge"
+    assert "NT_STATUS" not in homes.run_commands("hanna", commands)
+    assert (homes.directory / "hanna/plans/bridge").is_file()
+    status = (homes.directory / "hanna").stat()
+    assert (status.st_uid, stat.S_IMODE(status.st_mode) & 0o007) == (UIDS["hanna"], 0)
+    assert "bridge" in homes.run_commands("hanna", "ls plans/*", share="HANNA", node_id=1)
+    assert "plans" not in homes.run_commands("erik", "ls")
+    assert sorted(os.listdir(homes.directory)) == ["erik", "hanna"]
+
+
+def test_other_users_reach_the_directory_through_no_share(homes):
+    assert "NT_STATUS" not in homes.run_commands("hanna", f"put {SOURCE} plan")
+    assert "NT_STATUS_BAD_NETWORK_NAME" in homes.run_commands("erik", "ls", share="hanna")
+    outer_share = homes.name + "-all"
+    homes.cluster.run_cli("share", "add", outer_share, homes.directory, "--write", "*")
+    command = "get hanna/plan /dev/null"
+    assert "NT_STATUS" not in homes.run_commands("hanna", command, share=outer_share)
+    assert "NT_STATUS_ACCESS_DENIED" in homes.run_commands("erik", command, share=outer_share)
+
+
+def test_parent_reference_does_not_leave_the_directory(homes):
+    with homes.cluster.connect(1, user="erik", password=PASSWORD) as session:
+        session.mkdir(homes.name, "own")
+        with pytest.raises(Exception, match="(?i)syntax"):
+            session.mkdir(homes.name, "own/../../lena")
+    assert os.listdir(homes.directory) == ["erik"]
+
+
+def test_share_list_has_only_the_own_name(homes):
+    host, port = get_smb_address(homes.cluster).rsplit(":", 1)
+    output = subprocess.run(["smbclient", "-s", "/dev/null", "-g", "-L", host, "-p", port,
+                             "-U", f"hanna%{PASSWORD}"], capture_output=True, text=True).stdout
+    assert "Disk|hanna|" in output and "Disk|erik|" not in output
+
+
+def test_directory_of_another_account_is_refused(homes):
+    directory = homes.directory / "lena"
+    directory.mkdir(0o755)
+    os.chown(directory, UIDS["erik"], GID)
+    assert "NT_STATUS_ACCESS_DENIED" in homes.run_commands("lena", "ls")
+
+
+def test_interrupted_creation_is_completed(homes):
+    (homes.directory / "lena").mkdir(0o700)
+    assert "NT_STATUS" not in homes.run_commands("lena", f"put {SOURCE} plan")
+    assert (homes.directory / "lena").stat().st_uid == UIDS["lena"]
+
+
+def test_administrator_sees_paths_in_the_home_share(homes):
+    path = f"{homes.name}/hanna/plan"
+    with homes.cluster.connect(1, user="hanna", password=PASSWORD) as session:
+        with session.open(homes.name, "draft", "wd", disposition="create") as file:
+            file.rename("plan")
+            assert path in homes.cluster.run_cli("who", f"{homes.name}/hanna").stdout
+            assert path in homes.cluster.run_cli("who", path).stdout
+    assert "NT_STATUS" not in homes.run_commands("hanna", "del plan", share="hanna")
+
+    def list_events():
+        events = json.loads(homes.cluster.run_cli("audit", "--json", path).stdout)
+        return [(event["type"], event["share"], event["path"]) for event in events]
+
+    wait_until(lambda: list_events() == [("rename", homes.name, "hanna/draft"),
+                                         ("delete", homes.name, "hanna/plan")])
+
+
+def test_dfs_link_is_relative_to_the_home_directory(homes, connect_user):
+    assert "NT_STATUS" not in homes.run_commands("hanna", "ls")
+    os.symlink("msdfs:server\\share", homes.directory / "hanna/link")
+    homes.cluster.run_cli("share", "set", homes.name, "--dfs-root", "yes")
+    homes.cluster.run_cli("share", "refresh", homes.name)
+    homes.share = "IPC$"
+    client = connect_user(homes, "hanna")
+    path = f"\\host\\{homes.name}\\link"
+    status, output = client.control_file(b"\xff" * 16, DFS_GET_REFERRALS,
+                                         b"\3\0" + encode_text(path + "\\a\\b\0"))
+    assert (status, int.from_bytes(output[:2], "little")) == (Status.SUCCESS, 2 * len(path))
+
+
+def test_directories_are_served_after_a_node_has_died(restricted_root_cluster):
+    homes = HomeShare(restricted_root_cluster)
+    assert "NT_STATUS" not in homes.run_commands("hanna", f"put {SOURCE} plan", node_id=1)
+    homes.cluster.kill_node(1)
+    assert "NT_STATUS" not in homes.run_commands("hanna", "get plan /dev/null", share="hanna")
+    assert "NT_STATUS" not in homes.run_commands("erik", f"put {SOURCE} plan", share="erik")
+    assert (homes.directory / "erik/plan").is_file()

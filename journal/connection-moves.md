@@ -28,9 +28,8 @@ positions. Connections add two objects to it, `ConnectionExport` and `Connection
 | The source defers breaks, and the destination sends them | A writer that asked only the source proceeds before the destination has notified the client |
 | The source sends breaks until it exports the socket | Chosen. Nothing aborts, and TCP is frozen only for the last message and the log append |
 
-The price is that a source which dies between the yield and that message loses the sessions, durable handles
-included. Keeping them would restore a lease whose last break only the dead node knew
-(`STARTED_WITHOUT_FINAL_STATE` in `live_lease.pml`).
+A source that dies between the yield and that message takes the sessions with it. Starting them would restore a lease
+whose last break only the dead node knew (`STARTED_WITHOUT_FINAL_STATE` in `live_lease.pml`).
 
 **The record never refuses a live lease.** The adoption of a disconnected lease is refused beside any lock, also the
 lease's own, which would have cost a database client its lease in each move. The request now names the lease's
@@ -59,9 +58,18 @@ acknowledgement would cost a second or more.
 ## Failures in a move
 
 `test_connection_move_faults.py` kills a node at each of nine steps. The client continues only if the destination
-dies before the yield. After the other seven kills, even a durable handle is lost: its backup is withdrawn, and the
-destination's is not stored yet. 10 of 6,000 move seeds reported that loss when the destination died before the
-client's reset. The checker now counts failures from the start of the move.
+dies before the yield. At first, the other seven kills lost even a durable handle, because the source withdrew its
+backup before the copy and the destination stored one only after its start.
+
+| Option | Result |
+|---|---|
+| Just keep the source's backup | The master takes the survivor's entries of the same handle for a conflict. Without write caching it sees none, and both nodes restore the handle |
+| The master ignores the survivor's entries | It needs both nodes' entry IDs in each backup, a round trip for them, and a way to cancel a restoration when the client continues |
+| The survivor restores its own copy | Chosen. Its caching entry has covered the lease since before the death |
+
+The source therefore keeps its sessions until the destination has stored backups. The model found what the tests and
+400 seeds did not: a writer that asked only the source proceeds at its death, so the destination must not restore a
+contended lease. The tests found that the discard of a handle with locks broke its own placeholder's lease.
 
 ## Measurement
 

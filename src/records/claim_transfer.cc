@@ -115,7 +115,8 @@ void LockService::CompleteAdoption(HandleClaim& handle) { handle.transfer.reset(
 // After an adoption the record has none of the entries, and ignores these operations.
 void LockService::DiscardClaim(HandleClaim& handle) {
   handle.EndGuard();
-  ExcludeCachingAfterMove(handle);
+  // A closing handle continues nowhere.
+  if (handle.open.state != locking::OpenState::kClosing) ExcludeCachingAfterMove(handle);
   const auto transfer = std::move(handle.transfer);
   const bool is_adopted =
       transfer && transfer->destination && router_.IsParticipant(*transfer->destination);

@@ -15,6 +15,10 @@ MUTATIONS = {
         "NO_DESTINATION_ENTRY", "CONTENTION_IGNORED", "BREAK_DOES_NOT_AWAIT_ARRIVAL",
         "FINAL_STATE_OMITTED", "STARTED_WITHOUT_FINAL_STATE", "SOURCE_RESUMES_AFTER_EXPORT",
         "ALWAYS_CONTENDED"],
+    "moving_backup": [
+        "BACKUP_WITHDRAWN_BEFORE_YIELD", "BACKUP_KEPT_AFTER_ADOPTION", "COPY_NOT_WITHDRAWN",
+        "RESTORED_WITHOUT_ADOPTION", "OTHER_RESTORATION_IGNORED", "DISCARDED_BEFORE_NEW_BACKUP",
+        "ENTRY_WITHOUT_OPEN_CONFLICTS", "SURVIVOR_DISCARDS", "CONTENDED_LEASE_RESTORED"],
     "restoration": [
         "NO_COMMIT", "COMMIT_BEFORE_ENTRY", "COMMIT_IGNORES_BREAK", "ENTRY_IGNORES_WRITE",
         "BREAK_BEFORE_WITHDRAWAL", "COMMIT_BEFORE_WITHDRAWAL", "NO_WATCH"],
@@ -118,6 +122,7 @@ def run_verifier(directory, model, definitions):
 @pytest.mark.parametrize("model, definitions", [
     ("adoption", []),
     ("live_lease", []),
+    ("moving_backup", []),
     ("restoration", []),
     ("records", ["LOCK_COUNT=3"]),
     ("records", ["LOCK_COUNT=2", "REBUILD_COUNT=1"]),

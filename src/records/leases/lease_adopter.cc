@@ -10,14 +10,14 @@ std::optional<NodeId> LeaseAdopter::FindBackupNode(const RecordKey& key) const {
   return successors.empty() ? std::nullopt : std::optional(successors.front());
 }
 
-Task<bool> LeaseAdopter::AdoptFromDeadNode(HandleClaim& placeholder) {
-  const RecordKey key = placeholder.file->key;
+Task<bool> LeaseAdopter::AdoptFromDeadNode(RecordKey key, Caching caching, locking::ShareMode mode,
+                                           Task<HandleClaim*> import) {
   // Until this node is active, another master can have served the record after the holder's death.
   if (buckets_.GetMaster(key) != self_ || !buckets_.IsActive(self_)) co_return false;
   const auto move_epoch = buckets_.GetMoveEpoch(key);
-  const auto watch = watches_.emplace(key, Watch{LeaseTable::GetState(placeholder)->caching,
-                                                 LeaseTable::GetPlaceholderMode(placeholder)});
-  const bool is_granted = co_await table_.AdoptCaching(placeholder);
+  const auto watch = watches_.emplace(key, Watch{caching, mode});
+  HandleClaim* const placeholder = co_await std::move(import);
+  const bool is_granted = placeholder != nullptr && co_await table_.AdoptCaching(*placeholder);
   const bool has_conflict = watches_.extract(watch).mapped().has_conflict;
   co_return is_granted && !has_conflict && buckets_.GetMoveEpoch(key) == move_epoch;
 }

@@ -32,8 +32,9 @@ class LeaseAdopter {
 
   // LeaseTable::AdoptCaching with that proof for a dead holder, which only a location master can
   // give: it has seen every operation since the entry was erased. Must start inside the
-  // ChangeHandler.
-  Task<bool> AdoptFromDeadNode(HandleClaim& placeholder);
+  // ChangeHandler. `import` returns a placeholder of the lease, or null, and may take time.
+  Task<bool> AdoptFromDeadNode(RecordKey key, Caching caching, locking::ShareMode mode,
+                               Task<HandleClaim*> import);
 
   void HandleDeadNodes(std::span<const NodeId> dead_nodes);
   // Precedes each operation on a record of this node. `record` is null if it leaves instead.

@@ -162,10 +162,17 @@ Caching AcquireCaching(Record& record, const wire::Operation::Caching& request) 
 bool ConflictsWithOrphanedLease(Record& record, NodeId adopter, Caching caching,
                                 locking::ShareMode mode) {
   if (MayHaveConflictingOpen(record, mode)) return true;
-  if (HasOtherCaching(record, adopter,
-                      HasAny(caching, Caching::kWrite) ? Caching::kAll : Caching::kWrite))
-    return true;
   const locking::OpenTable& opens = record.table.GetOpens();
+  // An entry without any handle is that of an interrupted move of this lease, and covers no other.
+  const auto has_conflicting_lease = [&](const locking::CachingEntry& entry) {
+    const NodeId node = GetOrigin(entry.id);
+    return node != adopter &&
+           HasAny(entry.caching,
+                  HasAny(caching, Caching::kWrite) ? Caching::kAll : Caching::kWrite) &&
+           (HasOpener(record, node) || record.delegations ||
+            HasAny(entry.caching, Caching::kPlaceholder));
+  };
+  if (std::ranges::any_of(opens.GetCachingEntries(), has_conflicting_lease)) return true;
   if (MayHaveSoleWriter(record) || HasWritableRange(record, std::nullopt) ||
       std::ranges::any_of(opens.GetLinkStates(), &locking::LinkState::NeedsUnlink)) {
     return true;

@@ -1,9 +1,11 @@
 #include "sessions/continuity/backup_sender.h"
 
 #include <array>
+#include <set>
 
 #include <google/protobuf/arena.h>
 
+#include "effects/concurrent_tasks.h"
 #include "records/leases/lease_adopter.h"
 
 namespace godwit::sessions {
@@ -23,6 +25,10 @@ void BackupSender::Store(DurableHandle& handle) {
   std::erase(handle.backup_nodes, *target);
   for (const NodeId node : handle.backup_nodes) AddChange(node, handle.id);
   handle.backup_nodes.push_back(*target);
+  SendBackup(handle, *target);
+}
+
+void BackupSender::SendBackup(DurableHandle& handle, NodeId node) {
   LeaseTable::SetBackedUp(*handle.claim, true);
   // The arena saves an allocation for each part of the message.
   alignas(std::max_align_t) std::array<char, kArenaBlockSize> block;
@@ -30,7 +36,7 @@ void BackupSender::Store(DurableHandle& handle) {
   HandleSet& backup = *google::protobuf::Arena::CreateMessage<HandleSet>(&arena);
   EncodeLease(*handle.claim, *backup.mutable_lease());
   handle.ExportState(files_, environment_.scheduler.GetTime(), *backup.add_handles());
-  auto& change = AddChange(*target, handle.id);
+  auto& change = AddChange(node, handle.id);
   backup.SerializeToString(change.mutable_backup());
   if (handle.durability.has_replay_action()) change.set_create_id(handle.durability.create_id());
   environment_.counters.Increment("durable.backups");
@@ -86,11 +92,48 @@ void BackupSender::Abandon(DurableHandle& handle) {
   if (handle.claim->lease != nullptr) LeaseTable::SetBackedUp(*handle.claim, false);
 }
 
-bool BackupSender::CanStore(const DurableHandle& handle) const {
+void BackupSender::StoreOnDestination(DurableHandle& handle, NodeId destination) {
+  if (handle.withdrawal_count > 0 || !CanRestore(handle)) return;
+  if (std::ranges::count(handle.backup_nodes, destination) == 0)
+    handle.backup_nodes.insert(handle.backup_nodes.begin(), destination);
+  SendBackup(handle, destination);
+}
+
+Task<> BackupSender::WithdrawFromOtherNodes(std::vector<DurableHandlePointer> handles,
+                                            NodeId destination) {
+  std::set<NodeId> nodes;
+  for (const DurableHandlePointer& handle : handles) {
+    for (const NodeId node : handle->backup_nodes) {
+      if (node == destination) continue;
+      AddChange(node, handle->id);
+      nodes.insert(node);
+    }
+  }
+  co_await WaitForNodes({nodes.begin(), nodes.end()});
+  for (const DurableHandlePointer& handle : handles)
+    std::erase_if(handle->backup_nodes, [&](NodeId node) { return node != destination; });
+}
+
+Task<> BackupSender::StoreCopies(std::vector<BackupChange> copies,
+                                 std::vector<DurableHandlePointer> handles) {
+  std::set<NodeId> nodes;
+  for (std::size_t index = 0; index < handles.size(); ++index) {
+    DurableHandle& handle = *handles[index];
+    const std::optional<NodeId> node = handle.GetLease() ? FindBackupNode(handle) : std::nullopt;
+    if (!node) continue;
+    AddChange(*node, handle.id) = std::move(copies[index]);
+    handle.backup_nodes.push_back(*node);
+    LeaseTable::SetBackedUp(*handle.claim, true);
+    nodes.insert(*node);
+  }
+  co_await WaitForNodes({nodes.begin(), nodes.end()});
+}
+
+bool BackupSender::CanRestore(const DurableHandle& handle) {
   using enum DurableHandle::Phase;
   return handle.claim != nullptr && (handle.phase == kAttached || handle.phase == kDisconnected) &&
-         handle.withdrawal_count == 0 && handle.unsequenced_request_count == 0 &&
-         !handle.is_moving && !handle.has_volatile_writes && handle.IsRestorable() &&
+         handle.unsequenced_request_count == 0 && !handle.has_volatile_writes &&
+         handle.IsRestorable() &&
          (!handle.claim->ranges || handle.claim->ranges->GetSize() <= kMaxLockCount);
 }
 
@@ -98,7 +141,7 @@ std::optional<NodeId> BackupSender::FindBackupNode(const DurableHandle& handle) 
   return files_.GetLockService().GetLeaseAdopter().FindBackupNode(handle.claim->file->key);
 }
 
-proto::durable::Message::Backups::Change& BackupSender::AddChange(NodeId node, HandleId id) {
+BackupChange& BackupSender::AddChange(NodeId node, HandleId id) {
   if (batches_.empty()) environment_.scheduler.Post([this] { SendBatches(); });
   auto& change = *batches_[node].mutable_backups()->add_changes();
   change.set_id(ToInteger(id));
@@ -108,12 +151,14 @@ proto::durable::Message::Backups::Change& BackupSender::AddChange(NodeId node, H
 // Each node answers an empty batch after those that precede it. An evicted node's copies do not
 // matter: it is no member of a view in which this node is dead, so it restores none.
 Task<> BackupSender::WaitForNodes(std::vector<NodeId> nodes) {
+  std::vector<Task<std::optional<DurablePoll::Response>>> requests;
   for (const NodeId node : nodes) {
     proto::durable::Message batch;
     if (auto queued = batches_.extract(node)) batch = std::move(queued.mapped());
     batch.mutable_backups();
-    std::ignore = co_await poll_.AskMember(node, std::move(batch), /*needs_lease=*/true);
+    requests.push_back(poll_.AskMember(node, std::move(batch), /*needs_lease=*/true));
   }
+  std::ignore = co_await RunConcurrently(environment_.scheduler, std::move(requests));
 }
 
 void BackupSender::SendBatches() {

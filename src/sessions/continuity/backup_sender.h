@@ -8,6 +8,7 @@
 namespace godwit::sessions {
 
 using DurablePoll = membership::MemberPoll<proto::durable::Message>;
+using BackupChange = proto::durable::Message::Backups::Change;
 
 // Keeps a copy of each restorable handle on the node that could restore it if this node died.
 //
@@ -33,12 +34,26 @@ class BackupSender {
   Task<> Withdraw(DurableHandlePointer handle);
   // Does not wait, for a handle that its client closes.
   void Abandon(DurableHandle& handle);
+  // Returns true if the handle's present state may be restored.
+  static bool CanRestore(const DurableHandle& handle);
+
+  // The methods for handles that move with their connections, in their order.
+
+  // At the source: adds a copy on `destination`, which thus learns of each break before it is sent.
+  void StoreOnDestination(DurableHandle& handle, NodeId destination);
+  // At the source, after the adoption. Completes when only `destination` can have copies.
+  Task<> WithdrawFromOtherNodes(std::vector<DurableHandlePointer> handles, NodeId destination);
+  // At the destination: makes the source's copies its own backups. Completes when they are stored.
+  Task<> StoreCopies(std::vector<BackupChange> copies, std::vector<DurableHandlePointer> handles);
 
  private:
-  bool CanStore(const DurableHandle& handle) const;
+  static bool CanStore(const DurableHandle& handle) {
+    return !handle.is_moving && handle.withdrawal_count == 0 && CanRestore(handle);
+  }
+  void SendBackup(DurableHandle& handle, NodeId node);
   std::optional<NodeId> FindBackupNode(const DurableHandle& handle) const;
   // The changes of one iteration of the event loop share a message.
-  proto::durable::Message::Backups::Change& AddChange(NodeId node, HandleId id);
+  BackupChange& AddChange(NodeId node, HandleId id);
   Task<> WaitForNodes(std::vector<NodeId> nodes);
   Task<> WithdrawAndStore(DurableHandlePointer handle);
   void SendBatches();

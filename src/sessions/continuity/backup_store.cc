@@ -4,6 +4,11 @@
 #include "records/leases/lease_adopter.h"
 
 namespace godwit::sessions {
+namespace {
+
+constexpr Duration kMovePollInterval = 1ms;
+
+}  // namespace
 
 void BackupStore::ApplyChanges(NodeId origin, const proto::durable::Message::Backups& batch) {
   Backups& backups = backups_[origin];
@@ -24,6 +29,18 @@ bool BackupStore::HasBackup(const proto::durable::Message::Locate& query) const 
   if (query.id() == 0) return create_counts_.contains(query.create_id());
   return std::ranges::any_of(
       backups_, [&](const auto& entry) { return entry.second.contains(HandleId{query.id()}); });
+}
+
+std::optional<BackupChange> BackupStore::FindBackup(NodeId origin, HandleId id) const {
+  const auto backups = backups_.find(origin);
+  if (backups == backups_.end()) return std::nullopt;
+  const auto entry = backups->second.find(id);
+  if (entry == backups->second.end()) return std::nullopt;
+  BackupChange change;
+  change.set_id(ToInteger(id));
+  change.set_backup(entry->second.encoding);
+  change.set_create_id(entry->second.create_id);
+  return change;
 }
 
 void BackupStore::DiscardBackups(HandleFilter filter) {
@@ -73,17 +90,37 @@ void BackupStore::EndReplay(Backup& backup) {
 }
 
 Task<> BackupStore::RestoreHandles(HandleSet backup) {
+  locking::ShareMode mode;
   for (HandleState& state : *backup.mutable_handles()) {
     state.set_is_placeholder(true);
     state.mutable_durability()->clear_is_drained();
+    if (const locking::ShareMode own = GetShareMode(state); own.access != locking::Access::kNone)
+      mode = {mode.access | own.access, mode.share & own.share};
+    if (const auto copy = table_.Find(HandleId{state.id()}); copy && copy->is_moving)
+      copy->restored_state = std::make_unique<HandleState>(state);
   }
-  const auto handles = table_.ImportHandles(backup, /*trees=*/{});
-  if (!handles) co_return;
+  std::vector<DurableHandlePointer> handles;
   const bool is_adopted = co_await files_.GetLockService().GetLeaseAdopter().AdoptFromDeadNode(
-      *handles->front()->claim);
+      GetFileKey(backup), DecodeLease(backup.lease()).caching, mode,
+      ImportHandles(backup, handles));
   environment_.counters.Increment(is_adopted ? "durable.restored" : "durable.not_restored");
-  for (const DurableHandlePointer& handle : *handles) handle->is_discarded |= !is_adopted;
-  table_.CompleteImport(*handles);
+  for (const DurableHandlePointer& handle : handles) handle->is_discarded |= !is_adopted;
+  table_.CompleteImport(handles);
+}
+
+// If this node has survived a move of the handles, it restores or discards its own copies first.
+Task<records::HandleClaim*> BackupStore::ImportHandles(const HandleSet& backup,
+                                                       std::vector<DurableHandlePointer>& handles) {
+  const auto is_moving = [this](const HandleState& state) {
+    const DurableHandlePointer copy = table_.Find(HandleId{state.id()});
+    return copy && copy->is_moving;
+  };
+  while (std::ranges::any_of(backup.handles(), is_moving))
+    co_await SleepFor(environment_.scheduler, kMovePollInterval);
+  auto imported = table_.ImportHandles(backup, /*trees=*/{});
+  if (!imported) co_return nullptr;
+  handles = *std::move(imported);
+  co_return handles.front()->claim;
 }
 
 }  // namespace godwit::sessions

@@ -19,6 +19,8 @@ class BackupStore {
 
   void ApplyChanges(NodeId origin, const proto::durable::Message::Backups& batch);
   bool HasBackup(const proto::durable::Message::Locate& query) const;
+  // Returns the change that stores the same backup, if `origin` has one of the handle here.
+  std::optional<BackupChange> FindBackup(NodeId origin, HandleId id) const;
   void DiscardBackups(HandleFilter filter);
   // See records::LeaseAdopter::ChangeHandler.
   void HandleDeadNodes(std::span<const NodeId> dead_nodes);
@@ -34,6 +36,8 @@ class BackupStore {
 
   void EndReplay(Backup& backup);
   Task<> RestoreHandles(HandleSet backup);
+  Task<records::HandleClaim*> ImportHandles(const HandleSet& backup,
+                                            std::vector<DurableHandlePointer>& handles);
 
   Environment environment_;
   files::FileService& files_;

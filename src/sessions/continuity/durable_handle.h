@@ -68,13 +68,14 @@ struct DurableHandle {
 
   HandleId id{};
   Durability durability;
-  files::Handle* handle = nullptr;              // Null in a placeholder.
-  std::unique_ptr<HandleState> restored_state;  // Only in a placeholder.
+  files::Handle* handle = nullptr;  // Null in a placeholder.
+  // In a placeholder, and in a moving handle whose backup was here when its other node died.
+  std::unique_ptr<HandleState> restored_state;
   records::HandleClaim* claim = nullptr;        // Null once it is removed.
   std::optional<FileTime> exported_fixed_time;  // See files::Handle::fixed_modification_time.
   Phase phase = Phase::kAttached;
   bool is_discarded = false;  // The server is closing it.
-  bool is_moving = false;     // With its connection. A backup would restore it on the wrong node.
+  bool is_moving = false;     // With its connection. Its backups can only be withdrawn meanwhile.
   // This host's cache may have acknowledged writes, so no backup may restore the handle.
   bool has_volatile_writes = false;
   // The handle cannot reconnect until these have stored their sequence numbers, or are undone.

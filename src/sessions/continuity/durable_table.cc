@@ -90,14 +90,24 @@ DurableHandlePointer DurableTable::ImportLiveHandle(HandleId id, Durability dura
   return durable;
 }
 
-bool DurableTable::BeginMove(const DurableHandlePointer& handle) {
-  handle->is_moving = true;
-  if (!handle->backup_nodes.empty()) StartWithdrawal(handle->id);
-  return handle->backup_nodes.empty() && handle->withdrawal_count == 0;
+void DurableTable::EndMove(DurableHandle& handle) {
+  handle.restored_state.reset();
+  if (std::exchange(handle.is_moving, false)) backups_.Store(handle);
 }
 
-void DurableTable::EndMove(DurableHandle& handle) {
-  if (std::exchange(handle.is_moving, false)) backups_.Store(handle);
+DurableHandlePointer DurableTable::ReplaceWithPlaceholder(DurableHandle& handle,
+                                                          HandleState state) {
+  records::HandleClaim& claim =
+      GetLeases().CreatePlaceholder(handle.claim->file->key, GetShareMode(state));
+  GetLeases().ImportLease({&claim, state.id()}, *handle.GetLease(), handle.claim);
+  claim.lease->is_arriving = false;
+  handle.claim->open.state = locking::OpenState::kClosing;
+  Remove(handle);
+  DurableHandlePointer placeholder = Insert(handle.id, state.durability(), claim);
+  placeholder->phase = Phase::kImported;
+  placeholder->disconnection_time = environment_.scheduler.GetTime();
+  placeholder->restored_state = std::make_unique<HandleState>(std::move(state));
+  return placeholder;
 }
 
 void DurableTable::StoreBackups(const records::HandleClaim& claim) {

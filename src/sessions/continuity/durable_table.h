@@ -40,11 +40,12 @@ class DurableTable {
   // The methods for a handle that has a connection.
 
   DurableHandlePointer AddHandle(HandleId id, Durability durability, files::Handle& handle);
-  // For a handle that arrives with its connection. It has no backup before EndMove.
+  // For a handle that arrives with its connection. It is moving until EndMove.
   DurableHandlePointer ImportLiveHandle(HandleId id, Durability durability, files::Handle& handle);
-  // For one that leaves with it. Returns true once it has no backup, and withdraws that otherwise.
-  bool BeginMove(const DurableHandlePointer& handle);
   void EndMove(DurableHandle& handle);
+  // For a moving handle whose other node has died. Returns an imported placeholder of its lease
+  // with `state`. The caller discards the session of `handle`.
+  DurableHandlePointer ReplaceWithPlaceholder(DurableHandle& handle, HandleState state);
   // Stores the backups of the lease's handles, after a change of the lease.
   void StoreBackups(const records::HandleClaim& claim);
   // The same, but completes when they have arrived.

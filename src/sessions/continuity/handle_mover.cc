@@ -26,7 +26,7 @@ Status CheckAvailable(const DurableHandle& handle, const std::string& user_sid) 
   if (handle.phase == Phase::kImported || handle.phase == Phase::kYielded) return Status::kPending;
   // Its session has ended, and a write of that could still follow those of a new open.
   if (handle.phase == Phase::kAttached)
-    return handle.is_discarded ? Status::kPending : kHandleAttached;
+    return handle.is_discarded || handle.is_moving ? Status::kPending : kHandleAttached;
   if (handle.is_discarded) return Status::kObjectNameNotFound;
   if (handle.durability.user_sid() != user_sid) return Status::kAccessDenied;
   return handle.phase == Phase::kBusy ? Status::kPending : Status::kSuccess;
@@ -51,6 +51,70 @@ Task<Result<DurableHandlePointer>> HandleMover::AcquireHandle(Message::Locate qu
     }
   }
   co_return Fail(Status::kObjectNameNotFound);
+}
+
+Task<> HandleMover::TakeOverBackups(NodeId source, std::vector<DurableHandlePointer> handles) {
+  std::vector<BackupChange> copies;
+  std::erase_if(handles, [&](const DurableHandlePointer& handle) {
+    std::optional<BackupChange> copy = backups_.FindBackup(source, handle->id);
+    if (copy) copies.push_back(*std::move(copy));
+    return !copy;
+  });
+  return table_.GetBackups().StoreCopies(std::move(copies), std::move(handles));
+}
+
+// This node's caching entry has covered each lease since before the death. The source knows all
+// breaks. The destination knows that there was none if it still had the source's backup.
+Task<> HandleMover::RestoreMovingHandles(std::vector<DurableHandlePointer> handles, bool is_source,
+                                         Callback discard_sessions) {
+  Scheduler& scheduler = environment_.scheduler;
+  co_await table_.GetBackups().WithdrawFromOtherNodes(handles, environment_.self.id);
+  std::erase_if(handles, [](const auto& handle) { return !BackupSender::CanRestore(*handle); });
+  std::vector<Task<bool>> queries;
+  for (const DurableHandlePointer& handle : handles) queries.push_back(IsRestoredElsewhere(handle));
+  const std::vector<bool> is_restored = co_await RunConcurrently(scheduler, std::move(queries));
+
+  std::vector<DurableHandlePointer> placeholders;
+  for (std::size_t index = 0; index < handles.size(); ++index) {
+    DurableHandle& handle = *handles[index];
+    if (is_restored[index] || !BackupSender::CanRestore(handle)) continue;
+    if (!is_source && !handle.restored_state) continue;
+    HandleState state = is_source ? HandleState() : *handle.restored_state;
+    if (is_source) handle.ExportState(files_, scheduler.GetTime(), state);
+    placeholders.push_back(table_.ReplaceWithPlaceholder(handle, std::move(state)));
+  }
+  discard_sessions();
+  std::vector<Task<bool>> adoptions;
+  for (const DurableHandlePointer& placeholder : placeholders) {
+    LeaseTable::SetProvisional(*placeholder->claim, true);
+    adoptions.push_back(files_.GetLockService().GetLeases().AdoptCaching(*placeholder->claim));
+  }
+  const std::vector<bool> is_adopted = co_await RunConcurrently(scheduler, std::move(adoptions));
+  for (std::size_t index = 0; index < placeholders.size(); ++index) {
+    environment_.counters.Increment(is_adopted[index] ? "durable.restored_in_move"
+                                                      : "durable.not_restored");
+    placeholders[index]->is_discarded |= !is_adopted[index];
+  }
+  table_.CompleteImport(placeholders);
+}
+
+Task<bool> HandleMover::IsRestoredElsewhere(DurableHandlePointer handle) {
+  Message request;
+  request.mutable_locate()->set_id(ToInteger(handle->id));
+  request.mutable_locate()->set_user_sid(handle->durability.user_sid());
+  for (Duration interval = 1ms;; interval = std::min(2 * interval, kMaxRetryInterval)) {
+    DurablePoll::Outcome outcome = co_await poll_.AskMembers([&request](NodeId) { return request; },
+                                                             std::nullopt, /*needs_lease=*/true);
+    outcome.responses.erase(environment_.self.id);
+    bool is_pending = backups_.HasBackup(request.locate());
+    for (const auto& [node, response] : outcome.responses) {
+      const Status refusal{response.refusal()};
+      if (response.has_handle_set() || refusal == kHandleAttached) co_return true;
+      is_pending |= refusal == Status::kPending;
+    }
+    if (!is_pending) co_return false;
+    co_await SleepFor(environment_.scheduler, interval);
+  }
 }
 
 bool HandleMover::HandleRequest(NodeId sender, const Message& request) {

@@ -41,6 +41,15 @@ class HandleMover {
   // this node adopts no handle afterwards.
   Task<> HandOverHandles(std::vector<NodeId> peers, bool is_stopping);
 
+  // The methods for handles that move with their connections.
+
+  // At the destination, once the source sends no more breaks. See BackupSender::StoreCopies.
+  Task<> TakeOverBackups(NodeId source, std::vector<DurableHandlePointer> handles);
+  // At the survivor of a move whose other node has died after the yield. Turns the handles into
+  // placeholders, except those that a backup has restored. Calls `discard_sessions` once.
+  Task<> RestoreMovingHandles(std::vector<DurableHandlePointer> handles, bool is_source,
+                              Callback discard_sessions);
+
   // Returns false if `request` is none of a move.
   bool HandleRequest(NodeId sender, const Message& request);
   // Discards the handles that were yielded to a node that is now dead.
@@ -59,6 +68,9 @@ class HandleMover {
   };
 
   DurableHandlePointer FindHandle(const Message::Locate& query) const;
+
+  // Completes when no node has a backup of the handle, or is restoring one.
+  Task<bool> IsRestoredElsewhere(DurableHandlePointer handle);
 
   // The new node's steps. The first three return kSuccess if the handle may be here now, and
   // kPending if the attempt must be repeated.

@@ -45,14 +45,12 @@ Task<> LeaseTransfer::BreakContendedLeases(const Leases& leases,
 }
 
 void LeaseTransfer::FinishExport(Leases& leases) {
-  CancelExport(leases);
   for (Leases::Entry& entry : *leases.mutable_entries()) {
     CountBulkStep();
     const records::HandleClaim& claim = GetClaim(entry.handles(0));
     table_.SendDeferredBreak(claim);
     entry.clear_state();
     table_.ExportLease(claim, *entry.mutable_state());
-    for (const Leases::Handle& handle : entry.handles()) table_.RemoveMovedHandle(GetClaim(handle));
   }
 }
 

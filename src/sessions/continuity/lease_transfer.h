@@ -23,7 +23,7 @@ class LeaseTransfer {
   Leases BeginExport(std::span<const SessionPointer> sessions);
   void CancelExport(const Leases& leases);
   Task<> BreakContendedLeases(const Leases& leases, std::vector<std::uint32_t> indexes);
-  // Updates `leases` and takes them from the handles. The caller exports the connections at once.
+  // Updates `leases`. The caller exports the connections at once.
   void FinishExport(Leases& leases);
 
   // The destination's steps, in order.

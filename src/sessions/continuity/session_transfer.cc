@@ -102,8 +102,9 @@ bool SessionTransfer::PrepareExport(Session& session) {
   bool is_prepared = true;
   for (const auto& [id, entry] : session.handles_.GetEntries()) {
     is_prepared &= handles_.PrepareExport(*entry.handle);
-    if (entry.durable)
-      is_prepared &= GetDurableTable().BeginMove(entry.durable) && !entry.durable->is_discarded;
+    if (!entry.durable) continue;
+    entry.durable->is_moving = true;
+    is_prepared &= !entry.durable->is_discarded;
   }
   session.is_export_prepared_ = is_prepared;
   return is_prepared;
@@ -205,7 +206,8 @@ void SessionTransfer::YieldSession(Session& session, NodeId destination) {
 
 void SessionTransfer::DiscardSession(Session& session, const std::string& new_server_address) {
   for (const auto& [id, entry] : session.handles_.GetEntries()) {
-    if (entry.durable) GetDurableTable().Remove(*entry.durable);
+    if (entry.durable && entry.durable->claim != nullptr) GetDurableTable().Remove(*entry.durable);
+    records::LeaseTable::SetProvisional(*entry.handle->claim, false);
     GetLeases().RemoveMovedHandle(*entry.handle->claim);
   }
   for (const HandleId id : session.GetHandles().ListIds()) {
@@ -301,16 +303,20 @@ Task<bool> SessionTransfer::AdoptSession(SessionPointer session) {
     std::size_t pending_count = 0;
     bool has_failed = false;
   } progress{WaitQueue(manager_.context_.environment.scheduler)};
-  const auto adopt_handle = [](Task<Status> adoption, Progress& state) -> Task<> {
+  const auto adopt_handle = [](Task<Status> adoption, DurableHandlePointer durable,
+                               Progress& state) -> Task<> {
     ++state.pending_count;
-    state.has_failed |= co_await std::move(adoption) != Status::kSuccess;
+    if (co_await std::move(adoption) != Status::kSuccess) {
+      state.has_failed = true;
+      if (durable) durable->is_discarded = true;
+    }
     if (--state.pending_count == 0) state.completion.NotifyAll();
   };
   TaskScope adoptions;
   for (const HandleId id : session->GetHandles().ListIds()) {
     CountBulkStep();
-    adoptions.Spawn(
-        adopt_handle(handles_.AdoptHandle(*session->handles_.GetEntry(id).handle), progress));
+    const HandleTable::Entry& entry = session->handles_.GetEntry(id);
+    adoptions.Spawn(adopt_handle(handles_.AdoptHandle(*entry.handle), entry.durable, progress));
   }
   while (progress.pending_count > 0) co_await progress.completion.Wait();
   co_return !progress.has_failed;
@@ -328,6 +334,26 @@ void SessionTransfer::DisconnectSession(Session& session) {
   if (session.HasEnded()) return;
   session.state_.drain_time = manager_.GetEnvironment().scheduler.GetTime();
   manager_.AbandonSession(session);
+}
+
+std::vector<DurableHandlePointer> SessionTransfer::ListDurableHandles(
+    std::span<const SessionPointer> sessions) {
+  std::vector<DurableHandlePointer> handles;
+  for (const SessionPointer& session : sessions) {
+    for (const auto& [id, entry] : session->handles_.GetEntries()) {
+      if (entry.durable) handles.push_back(entry.durable);
+    }
+  }
+  return handles;
+}
+
+Task<> SessionTransfer::DiscardInterruptedSessions(std::vector<SessionPointer> sessions,
+                                                   bool is_source) {
+  co_await manager_.GetDurableService().GetMover().RestoreMovingHandles(
+      ListDurableHandles(sessions), is_source, [&] {
+        for (const SessionPointer& session : sessions)
+          DiscardSession(*session, /*new_server_address=*/"");
+      });
 }
 
 void SessionTransfer::StoreBackups(Session& session) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "files/handles/handle_transfer.h"
+#include "sessions/continuity/durable_handle.h"
 #include "sessions/session_manager.h"
 
 namespace godwit::sessions {
@@ -40,7 +41,7 @@ class SessionTransfer {
   // A quiesced session starts no request, answers no lock request that waited, and does not end.
   void SetQuiesced(Session& session, bool is_quiesced);
   // Returns true once the quiesced session's requests have ended or are queued for a lock, and its
-  // writes are durable. Its durable handles then have no backup until StoreBackups.
+  // writes are durable. Its durable handles are then moving until StoreBackups.
   bool PrepareExport(Session& session);
   // Returns an upper bound on the bytes that its handles, locks and responses take in the results
   // of ExportSession or ExportUpdate.
@@ -51,6 +52,8 @@ class SessionTransfer {
   void ExportUpdate(const Session& session, proto::handover::SessionUpdate& update) const;
   // After this, the session can only be discarded.
   static void YieldSession(Session& session, NodeId destination);
+  // For a session whose connection has left this node.
+  static void DetachSession(Session& session) { session.state_.attachment.link = nullptr; }
   // Also for a destination that does not keep the session.
   void DiscardSession(Session& session, const std::string& new_server_address);
 
@@ -69,6 +72,12 @@ class SessionTransfer {
   void StartSession(Session& session);
   // For a started session that has lost its connection in the move. It ends as in a forced drain.
   void DisconnectSession(Session& session);
+
+  static std::vector<DurableHandlePointer> ListDurableHandles(
+      std::span<const SessionPointer> sessions);
+  // Discards sessions that were moving with their connections when the other node died. Their
+  // durable handles remain as after a crash.
+  Task<> DiscardInterruptedSessions(std::vector<SessionPointer> sessions, bool is_source);
 
   // Ends a move on the node that keeps the session.
   void StoreBackups(Session& session);

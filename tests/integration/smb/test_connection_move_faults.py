@@ -58,15 +58,24 @@ def test_client_continues_or_is_reset(control, start_cluster, connect_leasing, s
             client.write_data(file_id, 0, b"x")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a moving handle has no backup")
-def test_durable_handle_survives_a_crash_during_its_move(control, start_cluster, connect_leasing):
+@pytest.mark.parametrize("step", SOURCE_STEPS + DESTINATION_STEPS[2:])
+def test_durable_handle_survives_a_crash_during_its_move(
+        control, start_cluster, connect_leasing, step):
     cluster = start_cluster()
     address, client = MovingAddress(cluster).address, connect_leasing(cluster, 1)
     handles = {path: open_and_lock(client, path) for path in PATHS}
-    control.signal_at_event(signal.SIGKILL, "handover.yielded")
+    readers = {f"read-{path}": client.open_durable(f"read-{path}", caching="RH") for path in PATHS}
+    control.signal_at_event(signal.SIGKILL, f"handover.{step}")
     cluster.run_cli("--node", 2, "node", "drain", 1, check=False)
     wait_until(lambda: control.event_signal == 0)
-    wait_until(lambda: find_holder(cluster, address) in (0, 2))
-    client = connect_leasing(cluster, 0)
+    wait_until(lambda: len(cluster.get_active_node_ids()) == (2 if step in SOURCE_STEPS else 1))
+    wait_until(lambda: find_holder(cluster, address) in cluster.get_active_node_ids())
+    client = connect_leasing(cluster, min(cluster.get_active_node_ids()))
     for path, handle in handles.items():
         check_restored(client, path, handle)
+    for path, handle in readers.items():
+        restored = client.reconnect_handle(path, handle)
+        assert (restored.status, restored.caching) == (Status.SUCCESS, "RH")
+        # Only one node has restored it.
+        assert client.close_file(restored.file_id) == Status.SUCCESS
+        assert client.reconnect_handle(path, handle).status == Status.OBJECT_NAME_NOT_FOUND

@@ -74,7 +74,6 @@ void CachingClient::HandleExport() {
   if (!has_moving_handle_) return;
   previous_daemon_ = daemon_;
   loss_time_ = export_time_;
-  lost_move_time_ = freeze_time;
 }
 
 void CachingClient::HandleImport(Daemon& daemon) {
@@ -93,9 +92,7 @@ void CachingClient::HandleImport(Daemon& daemon) {
 
 void CachingClient::HandleReset() {
   sessions::SessionManager& manager = daemon_->GetNode().GetSessionManager();
-  const bool has_handle = cache_.daemon != nullptr;
   LoseConnection();
-  if (has_handle) lost_move_time_ = freeze_time;
   if (session_) manager.AbandonSession(*session_);
 }
 
@@ -118,7 +115,6 @@ void CachingClient::LoseConnection() {
   Daemon* const host = std::exchange(cache_.daemon, nullptr);
   if (host == nullptr) return;
   previous_daemon_ = host;
-  lost_move_time_ = kNever;
   const DaemonHistory& history = host->GetHistory();
   loss_time_ = std::min({simulation_.GetTime(), history.stop_time, history.death_time});
 }
@@ -290,7 +286,7 @@ bool CachingClient::MustReconnect() const {
   const Duration now = simulation_.GetTime();
   const auto has_failed = [this](Daemon& daemon) {
     const DaemonHistory& history = daemon.GetHistory();
-    return history.death_time >= std::min(loss_time_, lost_move_time_) &&
+    return history.death_time >= loss_time_ &&
            std::min({history.eviction_time, history.stop_time, history.death_time}) != kNever;
   };
   const auto is_enabled = [](Daemon* daemon) { return !daemon->GetHistory().is_stopping; };

@@ -74,7 +74,7 @@ class CachingClient final : sessions::ClientLink, MovableSocket {
   bool has_moving_handle_ =
       false;  // Its cache counts as unprotected from the export to the import.
   Duration export_time_{};
-  Duration lost_move_time_ = kNever;  // The start of the move that lost the handle's connection.
+
   Daemon* daemon_ = nullptr;
   Daemon* previous_daemon_ = nullptr;
   Duration loss_time_{};  // Of the handle's connection.

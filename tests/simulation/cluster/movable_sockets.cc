@@ -34,11 +34,6 @@ bool MovableSockets::Quiesce(const std::string& address) {
   return std::ranges::none_of(ListSockets(address), &MovableSocket::HasRequest);
 }
 
-void MovableSockets::Freeze(const std::string& address) {
-  for (MovableSocket* socket : ListSockets(address))
-    socket->freeze_time = cluster_.GetSimulation().GetTime();
-}
-
 void MovableSockets::Export(const std::string& address, ExportHandler completion) {
   std::vector<std::string> ids;
   for (MovableSocket* socket : ListSockets(address)) {

@@ -28,7 +28,7 @@ class MovableSocket : public boost::intrusive::list_base_hook<
   virtual void HandleReset() = 0;
 
   std::string address;
-  Duration freeze_time{};   // Of the latest attempt to move it.
+
   std::string transfer_id;  // From its export to its import, or until its client gives up.
 };
 
@@ -45,7 +45,7 @@ class MovableSockets final : public sessions::MovableConnections {
   }
 
   bool Quiesce(const std::string& address) override;
-  void Freeze(const std::string& address) override;
+  void Freeze(const std::string& /*address*/) override {}
   void Export(const std::string& address, ExportHandler completion) override;
   void Reset(const std::string& address) override;
   std::unique_ptr<Arrival> Import(std::string address, std::vector<std::string> states) override;

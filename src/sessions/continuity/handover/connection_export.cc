@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sessions/continuity/durable_service.h"
+
 namespace godwit::handover {
 namespace {
 
@@ -88,7 +90,9 @@ Task<bool> ConnectionExport::QuiesceRequests(Time deadline) {
   co_return true;
 }
 
-void ConnectionExport::AddToCommit(Message::Commit& commit) {
+void ConnectionExport::AddToCommit(Message::Commit& commit, NodeId destination) {
+  for (const auto& handle : sessions::SessionTransfer::ListDurableHandles(sessions_))
+    GetBackups().StoreOnDestination(*handle, destination);
   leases_ = lease_transfer_.BeginExport(sessions_);
   commit.set_address(address_);
   *commit.mutable_leases() = leases_;
@@ -102,28 +106,33 @@ void ConnectionExport::Resume() {
 }
 
 void ConnectionExport::Reset() {
-  lease_transfer_.CancelExport(leases_);
   connections_.Reset(address_);
   holder_.SetAdmission(address_, Admission::kAll);
 }
 
-Task<> ConnectionExport::BreakContendedLeases(const Message::Adopted& adopted) {
-  const auto& indexes = adopted.contended_lease_indexes();
-  return lease_transfer_.BreakContendedLeases(leases_, {indexes.begin(), indexes.end()});
+sessions::BackupSender& ConnectionExport::GetBackups() const {
+  return manager_.GetDurableService().GetTable().GetBackups();
 }
 
-Task<std::vector<std::string>> ConnectionExport::Export(Message::Release& release,
-                                                        Callback discard_sessions) {
+Task<> ConnectionExport::HandleAdoption(const Message::Adopted& adopted, NodeId destination) {
+  co_await GetBackups().WithdrawFromOtherNodes(
+      sessions::SessionTransfer::ListDurableHandles(sessions_), destination);
+  const auto& indexes = adopted.contended_lease_indexes();
+  co_await lease_transfer_.BreakContendedLeases(leases_, {indexes.begin(), indexes.end()});
+}
+
+Task<std::vector<std::string>> ConnectionExport::Export(proto::handover::Leases& final_leases) {
   holder_.SetAdmission(address_, Admission::kOnlyConnected);
   lease_transfer_.FinishExport(leases_);
-  *release.mutable_leases() = std::move(leases_);
+  final_leases = std::move(leases_);
   std::optional<std::vector<std::string>> states;
   WaitQueue completion(scheduler_);
   connections_.Export(address_, [&](std::vector<std::string> result) {
     states = std::move(result);
     completion.NotifyAll();
   });
-  discard_sessions();
+  for (const SessionPointer& session : sessions_)
+    sessions::SessionTransfer::DetachSession(*session);
   while (!states) co_await completion.Wait();
   co_return *std::move(states);
 }

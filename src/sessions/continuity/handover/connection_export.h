@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "addresses/holder.h"
+#include "sessions/continuity/backup_sender.h"
 #include "sessions/continuity/handover/context.h"
 #include "sessions/continuity/lease_transfer.h"
 
@@ -27,19 +28,21 @@ class ConnectionExport {
   // returns the sessions, prepared for their export. If that takes longer than `timeout`, they
   // continue.
   Task<std::optional<SessionList>> Freeze(Duration timeout);
-  void AddToCommit(Message::Commit& commit);
+  void AddToCommit(Message::Commit& commit, NodeId destination);
   // Ends a frozen export until the sessions are yielded. They must continue first.
   void Resume();
   // Ends it afterwards, if the destination has failed.
   void Reset();
 
-  Task<> BreakContendedLeases(const Message::Adopted& adopted);
-  // Returns the connections' states, and fills `release`.
-  Task<std::vector<std::string>> Export(Message::Release& release, Callback discard_sessions);
+  // Leaves the backups to `destination` alone, and breaks the contended leases.
+  Task<> HandleAdoption(const Message::Adopted& adopted, NodeId destination);
+  // Returns the connections' states, and fills `final_leases`.
+  Task<std::vector<std::string>> Export(proto::handover::Leases& final_leases);
   // Without a `successor`, the address stays here.
   void HandOverAddress(std::optional<Member> successor);
 
  private:
+  sessions::BackupSender& GetBackups() const;
   Task<> SyncFiles();
   Task<bool> QuiesceRequests(Time deadline);
 

@@ -1,5 +1,7 @@
 #include "sessions/continuity/handover/connection_import.h"
 
+#include "sessions/continuity/durable_service.h"
+
 namespace godwit::handover {
 namespace {
 
@@ -28,8 +30,18 @@ void ConnectionImport::DescribeAdoption(Message::Adopted& adopted) const {
                                                     contended_lease_indexes_.end());
 }
 
-void ConnectionImport::RestoreConnections(const Message::Release& release) {
-  leases_ = release.leases();
+void ConnectionImport::DiscardContendedHandles() {
+  for (const std::uint32_t index : contended_lease_indexes_) {
+    for (const auto& handle : leases_.entries(static_cast<int>(index)).handles()) {
+      const sessions::HandleId id{handle.handle_id()};
+      if (const auto durable = manager_.GetDurableService().GetTable().Find(id))
+        durable->is_discarded = true;
+    }
+  }
+}
+
+void ConnectionImport::RestoreConnections(const proto::handover::Leases& final_leases) {
+  leases_ = final_leases;
   arrival_ = manager_.GetMovableConnections()->Import(address_, std::move(states_));
   // On the source's host, these listeners would reset a connection that is not restored yet.
   holder_.ExpectAddress(address_);

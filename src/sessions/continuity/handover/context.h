@@ -39,6 +39,10 @@ struct Context : Environment {
     return view.HasNode(node) || std::ranges::count(view.evicted, node, &Member::id) > 0;
   }
 
+  bool IsLive(Member member) const {
+    return view.HasMember(member) || std::ranges::count(view.evicted, member) > 0;
+  }
+
   // Returns "" for a node that this node's configuration lacks. Its clients then search for it.
   std::string GetClientAddress(NodeId node) const {
     const auto entry = client_addresses.find(node);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "effects/concurrent_tasks.h"
+#include "sessions/continuity/durable_service.h"
 
 namespace godwit::handover {
 
@@ -28,8 +29,8 @@ void Destination::HandleMessage(NodeId sender, const Message& message) {
     tasks_.Spawn(AdoptSessions(sender));
   } else if (message.has_connection()) {
     transfers_.at(sender)->connections->AddConnection(message.connection());
-  } else if (message.release().has_leases()) {
-    tasks_.Spawn(ReceiveConnections(sender, message.release()));
+  } else if (message.has_final_leases()) {
+    tasks_.Spawn(ReceiveConnections(sender, message.final_leases()));
   } else if (message.has_removed_names()) {
     context_.transfer.GetTunnelCache().ImportNames(message.removed_names());
   } else if (message.has_release() || message.has_abort()) {
@@ -111,12 +112,15 @@ Task<> Destination::AdoptSessions(NodeId source) {
   for (std::size_t index = 0; index < sessions.size(); ++index) {
     if (results[index]) continue;
     context_.counters.Increment("handover.adoption_failed");
+    transfer->has_lost_session = true;
+    if (transfer->connections) continue;
     context_.transfer.DiscardSession(*sessions[index], /*new_server_address=*/"");
     std::erase(transfer->imported_sessions, sessions[index]);
-    transfer->has_lost_session = true;
   }
   transfer->phase = Phase::kAdopted;
   if (transfer->is_released) co_return SettleSessions(*transfer);
+  // The source is dead, and the next view ends the transfer.
+  if (transfer->has_lost_session && transfer->connections) co_return;
   Message response;
   Message::Adopted& adopted = *response.mutable_adopted();
   if (transfer->connections) transfer->connections->DescribeAdoption(adopted);
@@ -124,15 +128,18 @@ Task<> Destination::AdoptSessions(NodeId source) {
   context_.counters.Increment("handover.adopted");
 }
 
-Task<> Destination::ReceiveConnections(NodeId source, const Message::Release& release) {
-  const std::shared_ptr<Transfer> transfer = std::move(transfers_.extract(source).mapped());
+Task<> Destination::ReceiveConnections(NodeId source, const proto::handover::Leases& final_leases) {
+  const std::shared_ptr<Transfer> transfer = transfers_.at(source);
+  transfer->phase = Phase::kConnected;
   ConnectionImport& connections = *transfer->connections;
-  if (!transfer->has_lost_session) connections.RestoreConnections(release);
+  const auto position = awaited_addresses_.insert(connections.GetAddress());
+  connections.RestoreConnections(final_leases);
+  co_await sessions_.GetDurableService().GetMover().TakeOverBackups(
+      source, sessions::SessionTransfer::ListDurableHandles(transfer->imported_sessions));
   Message response;
   response.mutable_connected();
-  context_.SendMessage(source, transfer->id, std::move(response));
-  if (transfer->has_lost_session) co_return SettleSessions(*transfer);
-  const auto position = awaited_addresses_.insert(connections.GetAddress());
+  if (!transfer->is_released) context_.SendMessage(source, transfer->id, std::move(response));
+  while (!transfer->is_released) co_await release_.Wait();
   co_await connections.StartSessions(transfer->imported_sessions);
   awaited_addresses_.erase(position);
 }
@@ -156,13 +163,19 @@ std::set<sessions::SessionId> Destination::ListUnyieldedSessions() const {
 void Destination::EndTransfer(NodeId source) {
   const std::shared_ptr<Transfer> transfer = std::move(transfers_.extract(source).mapped());
   transfer->is_released = true;
-  if (transfer->phase != Phase::kAdopting) SettleSessions(*transfer);
+  release_.NotifyAll();
+  if (transfer->phase == Phase::kImporting || transfer->phase == Phase::kAdopted)
+    SettleSessions(*transfer);
 }
 
-// Without their connections, sessions lack the last breaks of their leases. They end as in a crash.
 void Destination::SettleSessions(const Transfer& transfer) {
+  if (transfer.phase == Phase::kAdopted && transfer.connections) {
+    transfer.connections->DiscardContendedHandles();
+    return tasks_.Spawn(context_.transfer.DiscardInterruptedSessions(transfer.imported_sessions,
+                                                                     /*is_source=*/false));
+  }
   for (const sessions::SessionPointer& session : transfer.imported_sessions) {
-    if (transfer.phase == Phase::kAdopted && !transfer.connections) {
+    if (transfer.phase == Phase::kAdopted) {
       context_.transfer.StartSession(*session);
     } else {
       context_.transfer.DiscardSession(*session, /*new_server_address=*/"");

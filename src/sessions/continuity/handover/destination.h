@@ -32,7 +32,7 @@ class Destination {
 
  private:
   // The source's yield ends the first.
-  enum class Phase : std::uint8_t { kImporting, kAdopting, kAdopted };
+  enum class Phase : std::uint8_t { kImporting, kAdopting, kAdopted, kConnected };
 
   struct Transfer {
     std::uint64_t id = 0;
@@ -51,7 +51,7 @@ class Destination {
   bool ImportSessions(Transfer& transfer, const Message::Commit& commit);
   Task<> AnswerCommit(NodeId source, std::shared_ptr<Transfer> transfer, bool is_imported);
   Task<> AdoptSessions(NodeId source);
-  Task<> ReceiveConnections(NodeId source, const Message::Release& release);
+  Task<> ReceiveConnections(NodeId source, const proto::handover::Leases& final_leases);
   void EndTransfer(NodeId source);
   // Starts the sessions if the source has yielded them, and discards them otherwise.
   void SettleSessions(const Transfer& transfer);
@@ -62,6 +62,7 @@ class Destination {
   std::multiset<std::string> awaited_addresses_;  // Of the restored connections.
   bool is_refusing_ = false;
   std::map<NodeId, std::shared_ptr<Transfer>> transfers_;  // By source.
+  WaitQueue release_{context_.scheduler};                  // Of any transfer.
   TaskScope tasks_;
 };
 

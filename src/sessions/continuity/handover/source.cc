@@ -104,6 +104,7 @@ Task<ConnectionOutcome> Source::MoveConnections(ConnectionExport& connections, N
     co_return is_too_large ? kRefused : kFailed;
   }
   CopySessions(destination, *std::move(sessions));
+  transfers_.at(destination).has_connections = true;
   transfers_.at(destination).connections = &connections;
   context_.counters.Increment("handover.connections_frozen");
   co_await WaitForDecisions();
@@ -117,37 +118,37 @@ Task<ConnectionOutcome> Source::MoveConnections(ConnectionExport& connections, N
 }
 
 Task<bool> Source::SendConnections(NodeId destination, ConnectionExport& connections) {
-  co_await connections.BreakContendedLeases(transfers_.at(destination).adoption);
-  const auto find_destination = [&]() -> std::optional<Member> {
-    const auto member = std::ranges::find(context_.view.members, destination, &Member::id);
-    return member == context_.view.members.end() ? std::nullopt : std::optional(*member);
-  };
-  // A later incarnation has not adopted the sessions.
-  const Member successor = transfers_.at(destination).destination;
-  Message release;
-  const std::vector<std::string> states = co_await connections.Export(
-      *release.mutable_release(), [&] { DiscardSessions(destination); });
+  Transfer& transfer = transfers_.at(destination);
+  co_await connections.HandleAdoption(transfer.adoption, destination);
+  Message leases;
+  const std::vector<std::string> states =
+      co_await connections.Export(*leases.mutable_final_leases());
+  transfer.connections = nullptr;
   context_.counters.Increment("handover.connections_exported");
   has_connected_ = false;
-  if (find_destination() == successor) {
+  // A later incarnation has not adopted the sessions.
+  const Member successor = transfer.destination;
+  if (context_.view.HasMember(successor)) {
     for (const std::string& state : states) {
       Message message;
       message.set_connection(state);
       context_.SendMessage(destination, transfer_id_, std::move(message));
     }
+    context_.SendMessage(destination, transfer_id_, std::move(leases));
     context_.logger.info("handed SMB connections over: destination={} connection_count={}",
                          destination, states.size());
-  } else {
-    release.mutable_release()->clear_leases();
   }
-  if (context_.view.HasMember(successor) ||
-      std::ranges::count(context_.view.evicted, successor) > 0)
-    context_.SendMessage(destination, transfer_id_, std::move(release));
-  while (!has_connected_ && find_destination() == successor)
+  while (!has_connected_ && context_.view.HasMember(successor))
     co_await poll_timer_.WaitFor(kCommitTimeout);
-  const bool has_moved = find_destination() == successor;
-  connections.HandOverAddress(has_moved ? std::optional(successor) : std::nullopt);
-  co_return has_moved;
+  if (!context_.view.HasMember(successor)) {
+    connections.HandOverAddress(std::nullopt);
+    transfer.state = State::kYielded;
+    HandleView();
+    co_return false;
+  }
+  CompleteTransfer(destination);
+  connections.HandOverAddress(successor);
+  co_return true;
 }
 
 Task<bool> Source::ProbeDestinations(Moves& moves) {
@@ -332,12 +333,14 @@ void Source::HandleView() {
   std::erase_if(sent_name_counts_,
                 [this](const auto& entry) { return !context_.view.HasMember(entry.first); });
   for (const NodeId destination : ListDestinations()) {
-    const State state = transfers_.at(destination).state;
+    const Transfer& transfer = transfers_.at(destination);
+    const State state = transfer.state;
     if (state < State::kYielded) {
       if (!context_.view.GetServingNodes().contains(destination)) AbortTransfer(destination);
-    } else if (state == State::kYielded && !context_.IsLive(destination)) {
+    } else if (state == State::kYielded && !context_.IsLive(transfer.destination)) {
       context_.counters.Increment("handover.destination_lost");
-      CompleteTransfer(destination);
+      transfer.has_connections ? DiscardInterruptedSessions(destination)
+                               : CompleteTransfer(destination);
     }
   }
   poll_timer_.Expire();
@@ -366,7 +369,7 @@ void Source::HandleMessage(NodeId sender, const Message& message) {
     transfer.state = State::kAdopted;
     transfer.adoption = message.adopted();
   } else if (message.has_adopted()) {
-    CompleteTransfer(sender);
+    if (!transfer.has_connections) CompleteTransfer(sender);
   } else if (message.is_imported()) {
     YieldSessions(sender);
   } else {
@@ -397,7 +400,8 @@ void Source::CommitTransfer(NodeId destination, Transfer& transfer) {
   for (const SessionPointer& session : transfer.sessions) {
     context_.transfer.ExportUpdate(*session, *message.mutable_commit()->add_sessions());
   }
-  if (transfer.connections != nullptr) transfer.connections->AddToCommit(*message.mutable_commit());
+  if (transfer.connections != nullptr)
+    transfer.connections->AddToCommit(*message.mutable_commit(), destination);
   // Since the copy, other sessions can have renamed the files to longer paths.
   if (message.ByteSizeLong() > context_.transfer.GetMaxTransferSize())
     return AbortTransfer(destination);
@@ -418,15 +422,6 @@ void Source::YieldSessions(NodeId destination) {
 }
 
 void Source::CompleteTransfer(NodeId destination) {
-  if (ConnectionExport* connections = transfers_.at(destination).connections) connections->Reset();
-  DiscardSessions(destination);
-  Message message;
-  message.mutable_release();
-  context_.SendMessage(destination, transfer_id_, std::move(message));
-  context_.counters.Increment("handover.completed");
-}
-
-void Source::DiscardSessions(NodeId destination) {
   const SessionList sessions = std::move(transfers_.extract(destination).mapped().sessions);
   const std::string address = context_.GetClientAddress(destination);
   for (const SessionPointer& session : sessions) {
@@ -438,6 +433,17 @@ void Source::DiscardSessions(NodeId destination) {
     context_.logger.info("handed sessions over: destination={} session_count={}", destination,
                          sessions.size());
   }
+  Message message;
+  message.mutable_release();
+  context_.SendMessage(destination, transfer_id_, std::move(message));
+  context_.counters.Increment("handover.completed");
+}
+
+void Source::DiscardInterruptedSessions(NodeId destination) {
+  Transfer transfer = std::move(transfers_.extract(destination).mapped());
+  if (transfer.connections != nullptr) transfer.connections->Reset();
+  tasks_.Spawn(context_.transfer.DiscardInterruptedSessions(std::move(transfer.sessions),
+                                                            /*is_source=*/true));
 }
 
 void Source::AbortTransfer(NodeId destination) {

@@ -76,6 +76,7 @@ class Source {
     Member destination;
     State state = State::kCopied;
     SessionList sessions;
+    bool has_connections = false;
     ConnectionExport* connections = nullptr;  // While they are frozen.
     Message::Adopted adoption;                // Only a transfer with connections has kAdopted.
   };
@@ -105,7 +106,7 @@ class Source {
   void CommitTransfer(NodeId destination, Transfer& transfer);
   void YieldSessions(NodeId destination);
   void CompleteTransfer(NodeId destination);
-  void DiscardSessions(NodeId destination);
+  void DiscardInterruptedSessions(NodeId destination);
   void AbortTransfer(NodeId destination);
   void ContinueSessions(const SessionList& sessions);
   std::vector<NodeId> ListDestinations() const;
@@ -120,6 +121,7 @@ class Source {
   std::map<sessions::SessionId, Refusals> refusals_;
   std::map<sessions::SessionId, int> failure_counts_;
   PollTimer poll_timer_;
+  TaskScope tasks_;
 };
 
 }  // namespace godwit::handover

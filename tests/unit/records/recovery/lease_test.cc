@@ -235,7 +235,8 @@ TEST_F(LeaseTest, LeaseOfADeadNodeIsNotRestoredBesideWriteCaching) {
   OpenLeased(2, kAll);
   records::HandleClaim& placeholder = ImportPlaceholder(GetLeases(kLocationMaster), key, kRead);
   records::LeaseAdopter& adopter = GetRecords(kLocationMaster).GetLockService().GetLeaseAdopter();
-  EXPECT_FALSE(simulation.RunTask(adopter.AdoptFromDeadNode(placeholder)));
+  const auto import = [&]() -> Task<records::HandleClaim*> { co_return &placeholder; };
+  EXPECT_FALSE(simulation.RunTask(adopter.AdoptFromDeadNode(key, kRead, {}, import())));
 }
 
 }  // namespace

@@ -146,6 +146,8 @@ RequestResult<> PutWithOptions(Records& records, proto::ShareEntry share,
   if (request.has_is_storage_exclusive())
     share.set_is_storage_exclusive(request.is_storage_exclusive());
   if (request.has_is_dfs_root()) share.set_is_dfs_root(request.is_dfs_root());
+  if (request.has_is_continuously_available())
+    share.set_is_continuously_available(request.is_continuously_available());
   if (request.has_hides_unreadable_entries())
     share.set_hides_unreadable_entries(request.hides_unreadable_entries());
   records.PutRecord(kShares, share.name(), share);

@@ -51,7 +51,8 @@ Task<Result<files::TreeOptions>> AccessControl::AuthorizeShare(const sessions::U
           grant->share->blocked_names().empty()
               ? nullptr
               : std::shared_ptr<const std::string>(grant->share, &grant->share->blocked_names()),
-      .recycle_days = grant->share->recycle_days()};
+      .recycle_days = grant->share->recycle_days(),
+      .is_continuously_available = grant->share->is_continuously_available()};
 }
 
 Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user,

@@ -170,6 +170,7 @@ class Applier {
     }
     fields.set_allows_guests(share.guest_access != GuestAccess::kNone);
     fields.set_allows_guest_writes(share.guest_access == GuestAccess::kWrite);
+    if (share.is_continuously_available) fields.set_is_continuously_available(true);
     if (share.is_dfs_root) fields.set_is_dfs_root(true);
     if (share.hides_unreadable_entries) fields.set_hides_unreadable_entries(true);
     if (const auto gid = gids_.find(identity::FoldName(share.group)); gid != gids_.end()) {

@@ -33,6 +33,7 @@ struct SetArguments {
   std::optional<std::string> traverse_check;
   std::optional<std::string> access_based_enumeration;
   std::optional<std::string> dfs_root;
+  std::optional<std::string> continuously_available;
   std::optional<std::string> blocked_names;
   std::optional<std::uint32_t> recycle_days;
 };
@@ -114,6 +115,11 @@ CommandTask SetShare(Context& context, const SetArguments& arguments) {
     if (!value) co_return Fail(value.error());
     share.set_hides_unreadable_entries(*value);
   }
+  if (arguments.continuously_available) {
+    const auto value = ParseYesOrNo("--continuously-available", *arguments.continuously_available);
+    if (!value) co_return Fail(value.error());
+    share.set_is_continuously_available(*value);
+  }
   if (arguments.dfs_root) {
     const auto value = ParseYesOrNo("--dfs-root", *arguments.dfs_root);
     if (!value) co_return Fail(value.error());
@@ -179,6 +185,7 @@ CommandTask ListShares(Context& context) {
                       {"traverse_check", !share.has_traverse_bypass_time()},
                       {"access_based_enumeration", share.hides_unreadable_entries()},
                       {"dfs_root", share.is_dfs_root()},
+                      {"continuously_available", share.is_continuously_available()},
                       {"home_directories", share.has_home_directories()},
                       {"block_names", boost::json::array(patterns.begin(), patterns.end())},
                       {"recycle_days", share.recycle_days()},
@@ -212,6 +219,8 @@ SetArguments& SetShareAction(Command command) {
                     "Whether listings omit what the user cannot read (initially no)");
   command.AddOption("--dfs-root yes|no", arguments.dfs_root,
                     "Whether SMB clients follow its DFS links (initially no; see `godwit dfs`)");
+  command.AddOption("--continuously-available yes|no", arguments.continuously_available,
+                    "Whether SMB clients get persistent handles (initially no)");
   command.AddOption("--block-names PATTERN,...", arguments.blocked_names,
                     "Names that clients cannot create, with * and ? (initially '')");
   command.AddOption("--recycle-days N", arguments.recycle_days,

@@ -111,6 +111,15 @@ def test_hide_unreadable_is_carried_over(start_cluster):
         "data": (False, False), "hiding": (True, True), "showing": (False, True)}
 
 
+def test_continuous_availability_is_carried_over(start_cluster):
+    cluster = start_cluster(1)
+    path = cluster.share_directory
+    run_apply(cluster, input=f"[disks]\npath = {path}\ncontinuous availability = yes")
+    shares = json.loads(cluster.run_cli("share", "list", "--json").stdout)
+    assert {share["name"]: share["continuously_available"] for share in shares} == {
+        "data": False, "disks": True}
+
+
 def test_copy_keeps_the_lines_that_precede_it():
     text = """
         [first]|path = /first|read only = no|guest ok = yes

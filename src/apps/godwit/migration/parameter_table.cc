@@ -91,7 +91,7 @@ std::string_view ResolveSynonym(std::string_view key) {
 bool IsShareParameter(std::string_view key) {
   return HasKey(
       "path readonly guestok validusers readlist writelist forcegroup available -valid printable "
-      "hideunreadable msdfsroot",
+      "hideunreadable msdfsroot continuousavailability",
       key);
 }
 

@@ -202,6 +202,7 @@ class Planner {
     SharePlan& plan = plan_.shares.emplace_back(SharePlan{.header = *header, .path = path});
     PlanShareLists(parameters, GetFlag(parameters, "readonly", true), rules, plan, plan_.omissions);
     plan.is_dfs_root = GetFlag(parameters, "msdfsroot", false);
+    plan.is_continuously_available = GetFlag(parameters, "continuousavailability", false);
     plan.hides_unreadable_entries = GetFlag(parameters, "hideunreadable", false);
     // The guest account is an ordinary user to Samba's lists.
     if (GetFlag(parameters, "guestok", false) && GetValue(globals_, "restrictanonymous") != "2") {

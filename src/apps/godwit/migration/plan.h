@@ -33,6 +33,7 @@ struct SharePlan {
   std::string group;  // Empty to keep the default.
   bool hides_unreadable_entries = false;
   bool is_dfs_root = false;
+  bool is_continuously_available = false;
 };
 
 struct RangePlan {

@@ -59,7 +59,7 @@ set(CPACK_DEBIAN_SERVER_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_SERVER_PACKAGE_SHLIBDEPS ON)
 # libldap loads it at run time.
 set(CPACK_DEBIAN_SERVER_PACKAGE_DEPENDS libsasl2-modules-gssapi-mit)
-set(CPACK_DEBIAN_SERVER_PACKAGE_SUGGESTS "ceph-common, fence-agents, openssl, winbind")
+set(CPACK_DEBIAN_SERVER_PACKAGE_SUGGESTS "adcli, ceph-common, fence-agents, openssl, winbind")
 file(GLOB CPACK_DEBIAN_SERVER_PACKAGE_CONTROL_EXTRA CONFIGURE_DEPENDS debian/*)
 
 set(CPACK_DEBIAN_PYTHON_PACKAGE_NAME python3-godwit)

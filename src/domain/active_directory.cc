@@ -4,6 +4,7 @@
 
 #include <sys/mman.h>
 
+#include "domain/account_password.h"
 #include "domain/ticket_acceptor.h"
 #include "domain/winbind.h"
 
@@ -72,6 +73,18 @@ auto ActiveDirectory::DescribeDomain(Credentials credentials)
     -> Answer<identity::DomainDescription> {
   return AskController<identity::DomainDescription>(std::move(credentials),
                                                     &DirectoryConnection::DescribeDomain);
+}
+
+auto ActiveDirectory::GeneratePassword(Credentials credentials) -> Answer<proto::PendingPassword> {
+  return AskController<proto::PendingPassword>(credentials, [credentials](DirectoryConnection&) {
+    return domain::GeneratePassword(*credentials);
+  });
+}
+
+auto ActiveDirectory::ApplyPendingPassword(Credentials credentials) -> Answer<void> {
+  return AskController<void>(credentials, [credentials](DirectoryConnection&) {
+    return domain::ApplyPendingPassword(*credentials);
+  });
 }
 
 auto ActiveDirectory::FindAccounts(Credentials credentials, std::vector<std::string> queries)

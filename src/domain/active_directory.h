@@ -29,6 +29,8 @@ class ActiveDirectory final : public identity::DomainBackend {
   Answer<identity::DomainLogon> VerifyNtlmResponse(Credentials credentials,
                                                    identity::NtlmExchange exchange) override;
   Answer<identity::DomainDescription> DescribeDomain(Credentials credentials) override;
+  Answer<proto::PendingPassword> GeneratePassword(Credentials credentials) override;
+  Answer<void> ApplyPendingPassword(Credentials credentials) override;
   Answer<AccountList> FindAccounts(Credentials credentials,
                                    std::vector<std::string> queries) override;
 

@@ -79,7 +79,9 @@ struct DirectoryConnection::Entry {
 
 auto DirectoryConnection::Connect(const identity::DomainCredentials& credentials)
     -> Answer<DirectoryConnection> {
-  const auto ticket = LogOnWithKeytab(credentials.domain.principal(), credentials.keytab);
+  auto ticket = LogOnWithKeytab(credentials.domain.principal(), credentials.keytab);
+  if (!ticket && credentials.pending.has_keytab())
+    ticket = LogOnWithKeytab(credentials.domain.principal(), credentials.pending.keytab());
   if (!ticket) return Fail(ticket.error());
   DirectoryConnection connection;
   connection.domain_ = credentials.domain;

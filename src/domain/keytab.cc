@@ -18,15 +18,6 @@ std::string GenerateMemoryName() {
   return fmt::format("MEMORY:{:x}", platform::GenerateRandomInteger());
 }
 
-Result<std::shared_ptr<krb5_principal_data>, std::string> ParsePrincipal(
-    const KerberosContext& context, const std::string& name) {
-  krb5_principal principal = nullptr;
-  if (const auto code = krb5_parse_name(*context, name.c_str(), &principal)) {
-    return Fail(fmt::format("principal={:?} is invalid: {}", name, context.DescribeError(code)));
-  }
-  return OwnHandle(context, principal, krb5_free_principal);
-}
-
 krb5_error_code AppendKey(const KerberosContext& context, const krb5_keytab_entry& entry,
                           proto::Keytab& keytab) {
   char* name = nullptr;
@@ -52,6 +43,15 @@ Result<KerberosContext, std::string> KerberosContext::Create() {
 
 std::string KerberosContext::DescribeError(krb5_error_code code) const {
   return OwnHandle(*this, krb5_get_error_message(**this, code), krb5_free_error_message).get();
+}
+
+Result<std::shared_ptr<krb5_principal_data>, std::string> ParsePrincipal(
+    const KerberosContext& context, const std::string& name) {
+  krb5_principal principal = nullptr;
+  if (const auto code = krb5_parse_name(*context, name.c_str(), &principal)) {
+    return Fail(fmt::format("principal={:?} is invalid: {}", name, context.DescribeError(code)));
+  }
+  return OwnHandle(context, principal, krb5_free_principal);
 }
 
 Result<proto::Keytab, std::string> ReadKeytab(const std::string& path) {
@@ -101,29 +101,42 @@ Result<MemoryKeytab, std::string> MemoryKeytab::Create(const KerberosContext& co
   return result;
 }
 
+Result<std::shared_ptr<krb5_creds>, std::string> RequestTicket(const KerberosContext& context,
+                                                               const std::string& principal,
+                                                               const proto::Keytab& keytab,
+                                                               const char* service) {
+  const auto keys = MemoryKeytab::Create(context, keytab);
+  const auto client = ParsePrincipal(context, principal);
+  if (!keys || !client) return Fail(keys ? client.error() : keys.error());
+  auto ticket = OwnHandle(context, new krb5_creds{}, [](krb5_context owner, krb5_creds* object) {
+    krb5_free_cred_contents(owner, std::unique_ptr<krb5_creds>(object).get());
+  });
+  if (const auto code = krb5_get_init_creds_keytab(*context, ticket.get(), client->get(), **keys, 0,
+                                                   service, nullptr)) {
+    return Fail(
+        fmt::format("cannot log on as principal={:?}: {}", principal, context.DescribeError(code)));
+  }
+  return ticket;
+}
+
 Result<std::shared_ptr<void>, std::string> LogOnWithKeytab(const std::string& principal,
                                                            const proto::Keytab& keytab) {
   const auto context = KerberosContext::Create();
   if (!context) return Fail(context.error());
-  const auto keys = MemoryKeytab::Create(*context, keytab);
-  const auto client = ParsePrincipal(*context, principal);
-  if (!keys || !client) return Fail(keys ? client.error() : keys.error());
-  const auto fail_logon = [&](krb5_error_code code) {
-    return Fail(fmt::format("cannot log on as principal={:?}: {}", principal,
+  const auto ticket = RequestTicket(*context, principal, keytab, nullptr);
+  if (!ticket) return Fail(ticket.error());
+  const auto fail_to_cache = [&](krb5_error_code code) {
+    return Fail(fmt::format("cannot cache the ticket of principal={:?}: {}", principal,
                             context->DescribeError(code)));
   };
   const std::string cache_name = GenerateMemoryName();
   krb5_ccache handle = nullptr;
   krb5_error_code code = krb5_cc_resolve(**context, cache_name.c_str(), &handle);
-  if (code != 0) return fail_logon(code);
+  if (code != 0) return fail_to_cache(code);
   std::shared_ptr<void> cache = OwnHandle(*context, handle, krb5_cc_destroy);
-
-  krb5_creds ticket{};
-  code = krb5_get_init_creds_keytab(**context, &ticket, client->get(), **keys, 0, nullptr, nullptr);
-  if (code == 0) code = krb5_cc_initialize(**context, handle, ticket.client);
-  if (code == 0) code = krb5_cc_store_cred(**context, handle, &ticket);
-  krb5_free_cred_contents(**context, &ticket);
-  if (code != 0) return fail_logon(code);
+  code = krb5_cc_initialize(**context, handle, (*ticket)->client);
+  if (code == 0) code = krb5_cc_store_cred(**context, handle, ticket->get());
+  if (code != 0) return fail_to_cache(code);
   OM_uint32 minor_status = 0;
   gss_krb5_ccache_name(&minor_status, cache_name.c_str(), nullptr);
   return cache;

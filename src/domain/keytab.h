@@ -27,6 +27,9 @@ class KerberosContext {
   std::shared_ptr<_krb5_context> context_;
 };
 
+Result<std::shared_ptr<krb5_principal_data>, std::string> ParsePrincipal(
+    const KerberosContext& context, const std::string& name);
+
 Result<proto::Keytab, std::string> ReadKeytab(const std::string& path);
 
 // A keytab that exists only in this process's memory, so that no key reaches a disk. Any thread can
@@ -43,6 +46,12 @@ class MemoryKeytab {
   std::string name_;
   std::shared_ptr<_krb5_kt> keytab_;
 };
+
+// Gets a ticket of `principal` for `service`, or a ticket-granting one if that is null. Blocks.
+Result<std::shared_ptr<krb5_creds>, std::string> RequestTicket(const KerberosContext& context,
+                                                               const std::string& principal,
+                                                               const proto::Keytab& keytab,
+                                                               const char* service);
 
 // Gets a ticket-granting ticket of `principal` from a controller. The calling thread's GSSAPI calls
 // use it until the result is destroyed. Blocks.

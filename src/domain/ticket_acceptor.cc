@@ -67,6 +67,7 @@ Result<TicketAcceptor, std::string> TicketAcceptor::Create(
     const identity::DomainCredentials& credentials, int replay_cache) {
   proto::Keytab keys = credentials.keytab;
   keys.MergeFrom(credentials.previous_keytab);
+  keys.MergeFrom(credentials.pending.keytab());
   return KerberosContext::Create()
       .and_then([&](const KerberosContext& context) { return MemoryKeytab::Create(context, keys); })
       .map([&](MemoryKeytab keytab) {

@@ -176,7 +176,7 @@ Task<AdminResult> ListShares(Registry& registry, const proto::ShareListRequest& 
 
 bool IsIdentityRequest(const AdminRequest& request) {
   return request.body_case() >= AdminRequest::kUserSet &&
-         request.body_case() <= AdminRequest::kGroupRole;
+         request.body_case() <= AdminRequest::kDomainRotatePassword;
 }
 
 Task<AdminResult> ExecuteIdentityRequest(Registry& registry, VolumeRegistry& volumes,

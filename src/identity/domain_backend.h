@@ -20,7 +20,8 @@ namespace godwit::identity {
 struct DomainCredentials {
   proto::DomainRecord domain;
   proto::Keytab keytab;
-  proto::Keytab previous_keytab;  // For tickets that were issued before the last key change.
+  proto::Keytab previous_keytab;   // For tickets that were issued before the last key change.
+  proto::PendingPassword pending;  // Empty unless a change of the password is unfinished.
 };
 
 using DomainCredentialsPointer = std::shared_ptr<const DomainCredentials>;
@@ -67,6 +68,13 @@ class DomainBackend {
 
   // Logs on to a controller with `credentials`.
   virtual Answer<DomainDescription> DescribeDomain(DomainCredentialsPointer credentials) = 0;
+
+  // Returns a random password with its keys, and changes nothing.
+  virtual Answer<proto::PendingPassword> GeneratePassword(DomainCredentialsPointer credentials) = 0;
+
+  // Gives the account `credentials->pending`, unless it already has that. After a failure it can
+  // have either password.
+  virtual Answer<void> ApplyPendingPassword(DomainCredentialsPointer credentials) = 0;
 
   // Returns one element per query, which is a SID, an account name or a user principal name.
   virtual Answer<AccountList> FindAccounts(DomainCredentialsPointer credentials,

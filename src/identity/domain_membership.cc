@@ -49,22 +49,26 @@ std::optional<std::string> SelectAccountPrincipal(const proto::Keytab& keytab,
   return selected;
 }
 
-std::optional<proto::Keytab> UnsealKeytab(Cryptography& cryptography, const std::string& sealed) {
-  proto::Keytab keytab;
-  if (sealed.empty()) return keytab;
+template <typename Message>
+std::optional<Message> UnsealMessage(Cryptography& cryptography, const std::string& sealed) {
+  Message message;
+  if (sealed.empty()) return message;
   const auto encoded = cryptography.UnsealSecret(sealed);
-  if (!encoded || !keytab.ParseFromString(*encoded)) return std::nullopt;
-  return keytab;
+  if (!encoded || !message.ParseFromString(*encoded)) return std::nullopt;
+  return message;
 }
 
-std::string SealKeytab(Cryptography& cryptography, const proto::Keytab& keytab) {
-  return keytab.keys().empty() ? "" : cryptography.SealSecret(keytab.SerializeAsString());
+std::string SealMessage(Cryptography& cryptography, const google::protobuf::MessageLite& message) {
+  const std::string encoded = message.SerializeAsString();
+  return encoded.empty() ? "" : cryptography.SealSecret(encoded);
 }
 
 // Returns the keys that `keytab` replaces, or else those that the previous change had replaced.
 proto::Keytab SelectPreviousKeys(const DomainCredentials& current, const proto::Keytab& keytab) {
+  proto::Keytab candidates = current.keytab;
+  candidates.MergeFrom(current.pending.keytab());
   proto::Keytab replaced;
-  for (const proto::KerberosKey& key : current.keytab.keys()) {
+  for (const proto::KerberosKey& key : candidates.keys()) {
     const auto is_same = [&](const auto& other) { return other.value() == key.value(); };
     if (std::ranges::none_of(keytab.keys(), is_same)) *replaced.add_keys() = key;
   }
@@ -81,15 +85,19 @@ Result<DomainCredentialsPointer, std::string> DomainMembership::GetCredentials(
   }
   if (*encoded_record == encoded_record_) return credentials_;
   proto::DomainRecord domain = records.FindDomain().value();
-  auto keytab = UnsealKeytab(registry_.GetCryptography(), domain.sealed_keytab());
-  auto previous_keytab = UnsealKeytab(registry_.GetCryptography(), domain.sealed_previous_keytab());
-  if (!keytab || !previous_keytab) {
+  Cryptography& cryptography = registry_.GetCryptography();
+  auto keytab = UnsealMessage<proto::Keytab>(cryptography, domain.sealed_keytab());
+  auto previous_keytab =
+      UnsealMessage<proto::Keytab>(cryptography, domain.sealed_previous_keytab());
+  auto pending =
+      UnsealMessage<proto::PendingPassword>(cryptography, domain.sealed_pending_password());
+  if (!keytab || !previous_keytab || !pending) {
     return Fail(std::string(
         "no line of cluster.secret_file decrypts the domain's keys; run `godwit domain join`"));
   }
   encoded_record_ = *encoded_record;
-  credentials_ = std::make_shared<const DomainCredentials>(
-      DomainCredentials{std::move(domain), *std::move(keytab), *std::move(previous_keytab)});
+  credentials_ = std::make_shared<const DomainCredentials>(DomainCredentials{
+      std::move(domain), *std::move(keytab), *std::move(previous_keytab), *std::move(pending)});
   return credentials_;
 }
 
@@ -133,10 +141,10 @@ Task<AdminResult> DomainMembership::JoinDomain(const proto::DomainJoinRequest& r
       }
     }
     Cryptography& cryptography = registry_.GetCryptography();
-    domain.set_sealed_keytab(SealKeytab(cryptography, request.keytab()));
+    domain.set_sealed_keytab(SealMessage(cryptography, request.keytab()));
     if (const auto current = GetCredentials(records); current && !request.discards_old_keys()) {
       domain.set_sealed_previous_keytab(
-          SealKeytab(cryptography, SelectPreviousKeys(**current, request.keytab())));
+          SealMessage(cryptography, SelectPreviousKeys(**current, request.keytab())));
     }
     records.PutRecord(kDomain, "", domain);
     return {};
@@ -151,6 +159,49 @@ Task<AdminResult> DomainMembership::LeaveDomain() {
     }
     records.PutRecord(kDomain, "", proto::DomainRecord());
     records.InvalidateTokens();
+    return {};
+  });
+  co_return committed.map([] { return proto::AdminResponse(); });
+}
+
+Task<RequestResult<DomainCredentialsPointer>> DomainMembership::StorePendingPassword() {
+  const auto current = GetCredentials(co_await registry_.ReadRecords());
+  if (!current) co_return FailRequest(Status::kObjectNameNotFound, "{}", current.error());
+  if ((*current)->pending.has_keytab()) co_return *current;
+  auto pending = co_await backend_->GeneratePassword(*current);
+  if (!pending) co_return FailRequest(Status::kLogonFailure, "{}", pending.error());
+  DomainCredentials next = **current;
+  next.pending = *std::move(pending);
+  next.domain.set_sealed_pending_password(SealMessage(registry_.GetCryptography(), next.pending));
+  const auto committed = co_await registry_.CommitChange([&](Records& records) -> RequestResult<> {
+    const auto stored = records.FindDomain();
+    if (!stored || stored->SerializeAsString() != (*current)->domain.SerializeAsString())
+      return FailRequest(Status::kRetry, "another command has changed the domain's keys");
+    records.PutRecord(kDomain, "", next.domain);
+    return {};
+  });
+  co_return committed.map([&] { return std::make_shared<const DomainCredentials>(next); });
+}
+
+Task<AdminResult> DomainMembership::RotatePassword() {
+  const auto credentials = co_await StorePendingPassword();
+  if (!credentials) co_return Fail(credentials.error());
+  const proto::PendingPassword& pending = (*credentials)->pending;
+  if (const auto applied = co_await backend_->ApplyPendingPassword(*credentials); !applied) {
+    co_return FailRequest(Status::kLogonFailure, "{}; logons continue, so repeat this later",
+                          applied.error());
+  }
+  const auto committed = co_await registry_.CommitChange([&](Records& records) -> RequestResult<> {
+    const auto current = GetCredentials(records);
+    if (current && (*current)->keytab.SerializeAsString() == pending.keytab().SerializeAsString())
+      return {};
+    if (!current || (*current)->pending.password() != pending.password())
+      return FailRequest(Status::kRetry, "another command has changed the domain's keys");
+    proto::DomainRecord domain = (*current)->domain;
+    domain.set_sealed_previous_keytab(domain.sealed_keytab());
+    domain.set_sealed_keytab(SealMessage(registry_.GetCryptography(), pending.keytab()));
+    domain.clear_sealed_pending_password();
+    records.PutRecord(kDomain, "", domain);
     return {};
   });
   co_return committed.map([] { return proto::AdminResponse(); });
@@ -171,7 +222,8 @@ Task<AdminResult> DomainMembership::GetStatus() {
     status.set_problem(credentials.error());
     co_return response;
   }
-  for (const proto::Keytab* keytab : {&(*credentials)->keytab, &(*credentials)->previous_keytab}) {
+  for (const proto::Keytab* keytab : {&(*credentials)->keytab, &(*credentials)->previous_keytab,
+                                      &(*credentials)->pending.keytab()}) {
     for (const proto::KerberosKey& key : keytab->keys()) (*status.add_keys() = key).clear_value();
   }
   const auto description = co_await backend_->DescribeDomain(*credentials);
@@ -184,10 +236,12 @@ bool ResealDomainKeys(Records& records, Cryptography& cryptography) {
   auto domain = records.FindDomain();
   if (!domain) return true;
   for (std::string* sealed :
-       {domain->mutable_sealed_keytab(), domain->mutable_sealed_previous_keytab()}) {
-    const auto keytab = UnsealKeytab(cryptography, *sealed);
-    if (!keytab) return false;
-    *sealed = SealKeytab(cryptography, *keytab);
+       {domain->mutable_sealed_keytab(), domain->mutable_sealed_previous_keytab(),
+        domain->mutable_sealed_pending_password()}) {
+    if (sealed->empty()) continue;
+    const auto encoded = cryptography.UnsealSecret(*sealed);
+    if (!encoded) return false;
+    *sealed = cryptography.SealSecret(*encoded);
   }
   records.PutRecord(kDomain, "", *domain);
   return true;

@@ -23,11 +23,15 @@ class DomainMembership {
 
   Task<persistent::AdminResult> JoinDomain(const proto::DomainJoinRequest& request);
   Task<persistent::AdminResult> LeaveDomain();
+  // A failure at any step leaves keys that work, and the next call completes that change.
+  Task<persistent::AdminResult> RotatePassword();
   Task<persistent::AdminResult> GetStatus();
 
  private:
   // Returns credentials with the principal of the keytab with which a controller accepts a logon.
   Task<RequestResult<DomainCredentials>> VerifyKeytab(const proto::DomainJoinRequest& request);
+  // Returns the credentials with a pending password, which it stores unless they have one.
+  Task<RequestResult<DomainCredentialsPointer>> StorePendingPassword();
 
   Registry& registry_;
   DomainBackend* backend_;

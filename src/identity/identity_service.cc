@@ -25,6 +25,7 @@ Task<RequestResult<>> IdentityService::ApplyBootstrap(Bootstrap bootstrap) {
 Task<AdminResult> IdentityService::ExecuteRequest(proto::AdminRequest request) {
   if (request.has_domain_join()) co_return co_await membership_.JoinDomain(request.domain_join());
   if (request.has_domain_leave()) co_return co_await membership_.LeaveDomain();
+  if (request.has_domain_rotate_password()) co_return co_await membership_.RotatePassword();
   if (request.has_domain_status()) co_return co_await membership_.GetStatus();
   if (auto imported = co_await principals_.ImportAccounts(request); !imported) {
     co_return Fail(imported.error());

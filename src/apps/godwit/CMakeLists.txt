@@ -18,6 +18,7 @@ godwit_add_executable(godwit
     cluster_status.cc
     command.cc
     command_reference.cc
+    computer_account.cc
     configuration_commands.cc
     csv_table.cc
     database_commands.cc

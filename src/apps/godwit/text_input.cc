@@ -35,4 +35,24 @@ Result<std::string, Error> ReadTextFile(const std::string& path, std::size_t max
   return absl::StrReplaceAll(text, {{"\xEF\xBB\xBF", ""}, {"\r\n", "\n"}, {"\r", "\n"}});
 }
 
+std::string PromptForPassword(const char* prompt) {
+  const char* const password = getpass(prompt);
+  return password == nullptr ? "" : password;
+}
+
+// In `while read name; do godwit user add "$name"; done < names`, standard input has the next
+// names. It then has several lines, or the shell has already read a part of it.
+Result<std::string, Error> ReadPasswordLine() {
+  constexpr std::size_t kMaxInputSize = std::size_t{1} << 20;
+  const bool is_partly_read = lseek(STDIN_FILENO, 0, SEEK_CUR) > 0;
+  auto text = ReadTextFile(std::string(kStandardStream), kMaxInputSize);
+  if (!text) return text;
+  text->erase(text->find_last_not_of('\n') + 1);
+  if (!is_partly_read && text->find('\n') == std::string::npos) return text;
+  return FailUsage(
+      "standard input has other lines than the password, as in a shell loop over names; expected "
+      "only "
+      "the password. `godwit user import` adds many users");
+}
+
 }  // namespace godwit::cli

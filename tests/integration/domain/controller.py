@@ -165,7 +165,8 @@ class DomainController:
         (self.directory / "krb5.conf").write_text(
             f"[libdefaults]\ndefault_realm = {REALM}\ndns_lookup_kdc = false\nrdns = false\n"
             f"dns_canonicalize_hostname = false\nudp_preference_limit = 1\n"
-            f"clockskew = {CLOCK_SKEW}\n[realms]\n{REALM} = {{\nkdc = {self.address}\n}}\n")
+            f"clockskew = {CLOCK_SKEW}\n[realms]\n{REALM} = {{\nkdc = {self.address}\n"
+            f"kpasswd_server = {self.address}\n}}\n")
 
     def _open_database(self):
         from samba import auth, param, samdb

@@ -158,6 +158,18 @@ TEST_F(DomainTest, DomainUserTakesNoPasswordAndIsNotTheLastAdministrator) {
   EXPECT_EQ(ExecuteChange("user_remove { name: 'admin' }"), kAccessDenied);
 }
 
+TEST_F(DomainTest, RotationWithALostAnswerIsCompletedWithTheSamePassword) {
+  domain.loses_answers = true;
+  EXPECT_EQ(ExecuteChange("domain_rotate_password {}"), kLogonFailure);
+  domain.loses_answers = false;
+  EXPECT_EQ(ExecuteChange("domain_rotate_password {}"), kSuccess);
+  EXPECT_EQ(domain.password, "password 1");
+  EXPECT_EQ(ExecuteChange("domain_rotate_password {}"), kSuccess);
+  EXPECT_EQ(domain.password, "password 2");
+  ASSERT_EQ(ExecuteChange("domain_leave {}"), kSuccess);
+  EXPECT_EQ(ExecuteChange("domain_rotate_password {}"), kObjectNameNotFound);
+}
+
 TEST_F(DomainTest, LeavingEndsTheSessionsOfItsUsers) {
   domain.SetUser("alice", 1101);
   const User user = LogOnWithTicket("alice");

@@ -32,6 +32,20 @@ struct FakeDomain final : DomainBackend {
     co_return DomainDescription{name, kSid, "controller"};
   }
 
+  Answer<proto::PendingPassword> GeneratePassword(
+      DomainCredentialsPointer /*credentials*/) override {
+    proto::PendingPassword pending;
+    pending.set_password("password " + std::to_string(++generated_count));
+    pending.mutable_keytab()->add_keys()->set_version(100 + generated_count);
+    co_return pending;
+  }
+
+  Answer<void> ApplyPendingPassword(DomainCredentialsPointer credentials) override {
+    password = credentials->pending.password();
+    if (loses_answers) co_return Fail(std::string("timeout"));
+    co_return {};
+  }
+
   Answer<AccountList> FindAccounts(DomainCredentialsPointer /*credentials*/,
                                    std::vector<std::string> queries) override {
     AccountList found(queries.size());
@@ -42,6 +56,9 @@ struct FakeDomain final : DomainBackend {
   }
 
   std::string name = "CORP";
+  std::string password;
+  std::uint32_t generated_count = 0;
+  bool loses_answers = false;
   std::map<std::string, DomainAccount> accounts;
   std::map<std::string, DomainLogon> logons;
 };

@@ -18,7 +18,9 @@ godwit_add_library(file_store
     names.cc
     open_jobs.cc
     owned_descriptor.cc
+    quota_jobs.cc
     save_permissions.cc
+    snapshot_jobs.cc
     stored_attributes.cc
     stored_permissions.cc
     stream_format.cc

@@ -284,7 +284,12 @@ Result<std::optional<FilePermissions>> PlanNewPermissions(
       (requested == nullptr || !HasAny(requested->parts, access::DescriptorParts::kDacl))) {
     descriptor->control |= SecurityDescriptor::kDaclDefaulted;
   }
-  return AssignDescriptor(tree, std::move(permissions), *std::move(descriptor));
+  permissions = AssignDescriptor(tree, std::move(permissions), *std::move(descriptor));
+  // WritePermissions then falls back to the mode, which limits a directory's files too.
+  if (permissions.descriptor->HasControl(SecurityDescriptor::kDaclLimitsDescendants) &&
+      is_directory)
+    permissions.is_stored = false;
+  return permissions;
 }
 
 Result<FilePermissions> PlanPermissionUpdate(const Tree& tree, const FilePermissions& current,

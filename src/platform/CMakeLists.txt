@@ -52,6 +52,7 @@ godwit_add_library(platform
     storage/lease_guard.cc
     storage/limited_file_system.cc
     storage/linux_file_system.cc
+    storage/linux_project_quotas.cc
     storage/mount_table.cc
     storage/space_usage.cc
     storage/thread_credentials.cc

@@ -26,7 +26,8 @@ access::DescriptorUpdate MakePrivateDescriptor(const files::Tree& tree) {
   const access::Sid& user = tree.token->GetOptions().user_sid;
   return {DescriptorParts::kOwner | DescriptorParts::kDacl,
           {.control = SecurityDescriptor::kDaclProtected | SecurityDescriptor::kDaclAutoInherited |
-                      SecurityDescriptor::kDaclAutoInheritRequired,
+                      SecurityDescriptor::kDaclAutoInheritRequired |
+                      SecurityDescriptor::kDaclLimitsDescendants,
            .owner = files::GetOwnerSid(tree),
            .dacl = access::Acl{
                {.access = kFileAll & ~kDelete, .sid = user},
@@ -36,6 +37,11 @@ access::DescriptorUpdate MakePrivateDescriptor(const files::Tree& tree) {
 Task<Status> CreateDirectoryIfAbsent(files::FileService& files, const files::Tree& tree,
                                      std::string_view path,
                                      const access::DescriptorUpdate* descriptor) {
+  if (descriptor != nullptr &&
+      !descriptor->values.HasControl(SecurityDescriptor::kDaclLimitsDescendants) &&
+      co_await files.HasExtendedAttributes(tree) == false) {
+    descriptor = nullptr;
+  }
   const auto created = co_await files.Open(tree, path,
                                            {.disposition = files::Disposition::kCreate,
                                             .kind = files::FileKind::kDirectory,

@@ -12,9 +12,11 @@ namespace godwit::sessions {
 files::TreePointer MakePrivilegedTree(const files::Tree& tree);
 
 // Gives the user of `tree` all rights to a directory and its content, except to delete the former.
+// Nobody else reaches a file below it, whatever that file's own permissions are.
 access::DescriptorUpdate MakePrivateDescriptor(const files::Tree& tree);
 
-// Succeeds also if something has that name. `descriptor` can be null.
+// Succeeds also if something has that name. `descriptor` can be null. Storage without extended
+// attributes gets a mode for a private one, and ignores any other.
 Task<Status> CreateDirectoryIfAbsent(files::FileService& files, const files::Tree& tree,
                                      std::string_view path,
                                      const access::DescriptorUpdate* descriptor);

@@ -205,9 +205,8 @@ Task<Result<std::string>> RecycleBin::PrepareDateDirectory(const std::string& bi
   const std::string date_path =
       JoinPath(user_path, FormatDate(session_.environment.scheduler.GetWallTime()));
   access::DescriptorUpdate descriptor = MakePrivateDescriptor(tree_);
-  // Without traverse checking, a file's own permissions would decide who can open its path.
-  descriptor.values.control =
-      SecurityDescriptor::kDaclProtected | SecurityDescriptor::kDaclLimitsDescendants;
+  // The copies of directories must inherit nothing.
+  descriptor.values.control &= ~SecurityDescriptor::kDaclAutoInherited;
   const auto is_own = [&](const SecurityDescriptor& current) {
     return current.owner && tree_.token->HasSid(*current.owner);
   };

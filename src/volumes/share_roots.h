@@ -59,7 +59,8 @@ struct ShareRoot {
   mutable std::vector<std::string> limiting_paths;
 
   struct Snapshot {
-    std::string path;  // Relative to this root.
+    std::string path;  // As in SnapshotAddress.
+    std::string suffix;
     std::weak_ptr<const ShareRoot> root;
   };
   mutable std::map<VersionTime, Snapshot> snapshots;  // As FileService::ListVersions last saw them.

@@ -208,8 +208,15 @@ Task<Status> FileAttributes::CheckHandleAccess(Handle& handle, const Tree& tree,
 Task<Result<SpaceUsage>> FileAttributes::GetSpaceUsage(const Tree& tree) {
   const JobKey key = MakeFileJobKey(tree.options.file_system_id, tree.root->inode);
   const auto usage = co_await storage_.Run(key, [&](FileSystem& file_system) {
+    // A home directory can have a quota of its own.
+    std::optional<ScopedDescriptor> home;
+    if (!tree.options.home_path.empty()) {
+      const auto opened = file_system.OpenFile(*tree.root->descriptor,
+                                               tree.options.home_path.substr(1), OpenMode::kRead);
+      if (opened) home.emplace(file_system, *opened);
+    }
     file_system.SetCredentials(tree.options.credentials);
-    return file_system.GetSpaceUsage(*tree.root->descriptor);
+    return file_system.GetSpaceUsage(home ? **home : *tree.root->descriptor);
   });
   if (!usage) co_return Fail(ToStatus(usage));
   co_return *usage;

@@ -2,65 +2,27 @@
 
 #include <ranges>
 
-#include <absl/time/time.h>
-
-#include "base/parse_integer.h"
 #include "file_store/location.h"
 #include "file_store/names.h"
 #include "file_store/owned_descriptor.h"
+#include "file_store/snapshot_jobs.h"
+#include "volumes/mount_session.h"
 #include "volumes/share_roots.h"
 
 namespace godwit::files {
 namespace {
 
-constexpr char kCephDirectory[] = ".snap";
 // Separates the derived IDs from those of shares, which are assigned from 0 upwards.
 constexpr std::uint32_t kVersionIdFlag = std::uint32_t{1} << 31;
 
-bool IsCeph(const MountInfo& mount) {
-  return mount.type == "ceph" || mount.type == "fuse.ceph-fuse";
-}
-
-// A snapshot's directory has the times of the directory that it copies, so the time comes from a
-// name such as "@GMT-2027.01.31-12.00.00", or from CephFS.
-SystemResult<std::optional<VersionTime>> ReadSnapshotTime(FileSystem& file_system, Descriptor root,
-                                                          const std::string& path) {
-  absl::Time named_time;
-  if (absl::ParseTime(kVersionLabelFormat, std::string(GetLastName(path)), &named_time, nullptr)) {
-    return VersionTime(std::chrono::seconds(absl::ToUnixSeconds(named_time)));
-  }
-  const auto value =
-      file_system.OpenFile(root, path, OpenMode::kPath).and_then([&](Descriptor file) {
-        return file_system.ReadExtendedAttribute(*ScopedDescriptor(file_system, file), "",
-                                                 "ceph.snap.btime");
-      });
-  if (!value) {
-    const bool is_absent = value.error() == std::errc::no_message_available ||
-                           value.error() == std::errc::operation_not_supported ||
-                           IsRemovalError(value.error());
-    return is_absent ? SystemResult<std::optional<VersionTime>>() : Fail(value.error());
-  }
-  const auto seconds = ParseInteger<std::uint32_t>(value->substr(0, value->find('.')));
-  return seconds ? std::optional(VersionTime(std::chrono::seconds(*seconds))) : std::nullopt;
-}
-
-// Of two snapshots in one second, the one with the first name is served.
-SystemResult<std::map<VersionTime, std::string>> ReadSnapshots(FileSystem& file_system,
-                                                               Descriptor root,
-                                                               const std::string& directory) {
-  std::map<VersionTime, std::string> paths;
-  auto entries =
-      file_system.OpenFile(root, directory, OpenMode::kRead).and_then([&](Descriptor file) {
-        return file_system.ListDirectory(*ScopedDescriptor(file_system, file));
-      });
-  if (entries == Fail(std::errc::no_such_file_or_directory)) return paths;
-  if (!entries) return Fail(entries.error());
-  std::ranges::sort(*entries, {}, &DirectoryEntry::name);
-  for (const DirectoryEntry& entry : *entries) {
-    std::string path = JoinPath(directory, entry.name);
-    const auto time = ReadSnapshotTime(file_system, root, path);
-    if (!time) return Fail(time.error());
-    if (*time) paths.emplace(**time, std::move(path));
+// Omits the directories inside another share, where its clients could create a false snapshot.
+std::vector<std::string> ListBasePaths(const ShareRoot& root) {
+  std::vector<std::string> paths{root.path};
+  if (root.protected_paths == nullptr) return paths;
+  const std::string outermost_path = *root.protected_paths->ListOverlappingRoots(root.path).begin();
+  for (std::string_view path = root.path; !path.empty();) {
+    path = GetParentPath(path);
+    if (!IsBelow(path, outermost_path) || root.IsShareRoot(path)) paths.emplace_back(path);
   }
   return paths;
 }
@@ -73,19 +35,14 @@ Task<Result<std::shared_ptr<const ShareRoot>>> PreviousVersions::OpenSnapshot(co
   auto& snapshots = live_root.snapshots;
   if (!snapshots.contains(time)) co_return Fail(Status::kObjectNameNotFound);
 
-  const std::string path = snapshots.at(time).path;
+  const SnapshotAddress address{snapshots.at(time).path, snapshots.at(time).suffix};
   OwnedDescriptor descriptor;
   const SystemResult<FileMetadata> metadata = co_await storage_.Run(
       MakePathJobKey(tree.options.file_system_id, live_root.path), [&](FileSystem& file_system) {
-        return file_system.OpenFile(*live_root.descriptor, path, OpenMode::kRead)
+        return OpenSnapshotRoot(file_system, {*live_root.descriptor, live_root.path}, address, time)
             .and_then([&](Descriptor opened) {
               descriptor = OwnedDescriptor(closer_, opened);
-              return ReadSnapshotTime(file_system, *live_root.descriptor, path);
-            })
-            .and_then([&](std::optional<VersionTime> current_time) -> SystemResult<FileMetadata> {
-              // A newer snapshot can have taken the name since the listing.
-              if (current_time != time) return Fail(std::errc::no_such_file_or_directory);
-              return file_system.GetMetadata(*descriptor);
+              return file_system.GetMetadata(opened);
             });
       });
   if (!metadata) co_return Fail(ToStatus(metadata));
@@ -97,7 +54,7 @@ Task<Result<std::shared_ptr<const ShareRoot>>> PreviousVersions::OpenSnapshot(co
     co_return root;
   }
   const std::shared_ptr<const ShareRoot> root(
-      new ShareRoot{.path = JoinPath(live_root.path, path),
+      new ShareRoot{.path = address.path + address.suffix,
                     .descriptor = std::move(descriptor),
                     .device = metadata->device,
                     .previous_device = metadata->device,
@@ -112,19 +69,22 @@ Task<Result<std::shared_ptr<const ShareRoot>>> PreviousVersions::OpenSnapshot(co
 
 Task<Result<std::vector<VersionTime>>> PreviousVersions::ListVersions(const Tree& tree) {
   const ShareRoot& root = *tree.root;
-  const std::string directory = IsCeph(root.mount.info) ? kCephDirectory : snapshot_directory_;
+  const std::string directory =
+      IsCephfs(root.mount.info) ? kCephSnapshotDirectory : snapshot_directory_;
   if (directory.empty()) co_return std::vector<VersionTime>();
+  const std::vector<std::string> base_paths = ListBasePaths(root);
   auto paths = co_await storage_.Run(
       MakeFileJobKey(tree.options.file_system_id, root.inode), [&](FileSystem& file_system) {
-        return ReadSnapshots(file_system, *root.descriptor, directory);
+        return ListSnapshots(file_system, {*root.descriptor, root.path}, base_paths, directory);
       });
   if (!paths) co_return Fail(ToStatus(paths));
 
   auto& snapshots = root.snapshots;
   std::erase_if(snapshots, [&](const auto& entry) { return !paths->contains(entry.first); });
   std::vector<VersionTime> times;
-  for (auto& [time, path] : std::views::reverse(*paths)) {
-    snapshots[time].path = std::move(path);
+  for (auto& [time, address] : std::views::reverse(*paths)) {
+    snapshots[time].path = std::move(address.path);
+    snapshots[time].suffix = std::move(address.suffix);
     times.push_back(time);
   }
   co_return times;

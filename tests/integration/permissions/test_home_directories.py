@@ -118,6 +118,21 @@ def test_dfs_link_is_relative_to_the_home_directory(homes, connect_user):
     assert (status, int.from_bytes(output[:2], "little")) == (Status.SUCCESS, 2 * len(path))
 
 
+def test_directory_is_private_without_extended_attributes(root_cluster, exit_stack):
+    directory = root_cluster.directory / "storage" / uuid.uuid4().hex
+    directory.mkdir()
+    subprocess.run(["mount", "-t", "ramfs", "-o", "mode=755", "none", directory], check=True)
+    exit_stack.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
+    homes = HomeShare(root_cluster, directory)
+    exit_stack.callback(root_cluster.run_cli, "share", "remove", homes.name)
+    root_cluster.run_cli("share", "set", homes.name, "--recycle-days", 1)
+    assert "NT_STATUS" not in homes.run_commands("hanna", f"put {SOURCE} plan; del plan")
+    assert len(list(directory.glob("hanna/#recycle/hanna-*/*/plan"))) == 1
+    for private_directory in (directory / "hanna", *directory.glob("hanna/#recycle/*")):
+        status = private_directory.stat()
+        assert (status.st_uid, stat.S_IMODE(status.st_mode) & 0o077) == (UIDS["hanna"], 0)
+
+
 def test_directories_are_served_after_a_node_has_died(restricted_root_cluster):
     homes = HomeShare(restricted_root_cluster)
     assert "NT_STATUS" not in homes.run_commands("hanna", f"put {SOURCE} plan", node_id=1)

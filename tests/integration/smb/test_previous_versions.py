@@ -129,3 +129,36 @@ def test_cephfs_snapshot_is_a_version(start_ceph_cluster, connect_smb):
     [label] = list_versions(editor, live_id)
     status, file_id = open_version(reader, "plan", label)
     assert (status, read_data(reader, file_id)) == (Status.SUCCESS, b"old")
+
+
+def test_snapshots_of_the_volume_serve_a_share_below_its_root(start_cluster, connect_smb):
+    cluster = start_cluster(2, arguments=["--set", "smb.snapshot_directory=.snapshots"])
+    directory = cluster.share_directory.parent / ".snapshots"
+    labels = {"autosnap_2026-03-04_05:06:07_hourly": "@GMT-2026.03.04-05.06.07",
+              "zfs-auto-snap_daily-2026-03-03-2315": "@GMT-2026.03.03-23.15.00",
+              "weekly.20260301": "@GMT-2026.03.01-00.00.01",
+              "daily.2026-03-01": "@GMT-2026.03.01-00.00.00"}
+    undated_names = ["hourly.0", "hourly.1", "17/snapshot", "build-2026-99-99"]
+    for name in [*labels, *undated_names]:
+        (directory / name / "data").mkdir(parents=True)
+        (directory / name / "data/plan").write_text(name)
+    (directory / "17/info.xml").touch()
+    (directory / "2026-01-01.log").touch()
+    lister, reader = connect_smb(cluster, 0), connect_smb(cluster, 1)
+    versions = list_versions(lister, lister.create_file("", READ_ACCESS, 7)[1])
+    contents = {read_data(reader, open_version(reader, "plan", label)[1]).decode(): label
+                for label in versions}
+    assert len(versions) == len(contents) and set(contents) == {*labels, *undated_names}
+    assert {name: contents[name] for name in labels} == labels
+
+
+def test_client_of_an_outer_share_cannot_forge_a_snapshot(start_cluster, connect_smb):
+    cluster = start_cluster(1, arguments=["--set", "smb.snapshot_directory=.snapshots"])
+    (cluster.share_directory / "projects/bridge").mkdir(parents=True)
+    (cluster.share_directory / ".snapshots" / LABELS[1]).mkdir(parents=True)
+    cluster.run_cli("share", "add", "bridge", cluster.share_directory / "projects/bridge",
+                    "--write", "*")
+    (cluster.share_directory / "projects/.snapshots" / LABELS[0] / "bridge").mkdir(parents=True)
+    client = connect_smb(cluster, 0)
+    assert client.connect_tree("bridge") == Status.SUCCESS
+    assert list_versions(client, client.create_file("", READ_ACCESS, 7)[1]) == [LABELS[1]]

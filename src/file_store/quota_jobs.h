@@ -1,0 +1,27 @@
+#pragma once
+
+// Quotas of directories, which the storage itself keeps and enforces; see journal/quotas.md. The
+// functions run inside a Storage job. A `path` is stored and normalized, and relative to a share's
+// `root`.
+
+#include <string>
+#include <vector>
+
+#include "effects/project_quotas.h"
+
+namespace godwit::files {
+
+struct QuotaPage {
+  std::vector<std::pair<std::string, Quota>> quotas;  // By path.
+  std::string next;                                   // Empty for the last page.
+};
+
+// Fails with operation_not_supported if the volume has no such quotas. `projects` can be null.
+SystemResult<> SetQuota(FileSystem& file_system, ProjectQuotas* projects, Descriptor root,
+                        const std::string& path, std::uint64_t limit_bytes);
+
+// Lists the quotas that SetQuota has set, if their directories still have those paths.
+SystemResult<QuotaPage> ListQuotas(FileSystem& file_system, ProjectQuotas* projects,
+                                   Descriptor root, const std::string& start_after);
+
+}  // namespace godwit::files

@@ -1,0 +1,191 @@
+#include "file_store/snapshot_jobs.h"
+
+#include <algorithm>
+#include <regex>
+
+#include <absl/time/time.h>
+
+#include "base/parse_integer.h"
+#include "file_store/location.h"
+#include "file_store/names.h"
+
+namespace godwit::files {
+namespace {
+
+using std::errc;
+
+// Snapper has the files in this directory, beside a description.
+constexpr char kSnapperSuffix[] = "/snapshot";
+constexpr char kSnapperDescription[] = "info.xml";
+
+struct SnapshotTime {
+  VersionTime time;
+  bool is_exact = false;  // Otherwise the snapshot can be served under a later time that is free.
+};
+
+VersionTime ToVersionTime(absl::Time time) {
+  return VersionTime(std::chrono::seconds(absl::ToUnixSeconds(time)));
+}
+
+// `path` is absolute. The share's own descriptor still reaches its volume after a remount.
+SystemResult<ScopedDescriptor> OpenPath(FileSystem& file_system, const SnapshotSource& source,
+                                        const std::string& path, OpenMode mode) {
+  const auto open_below = [&](Descriptor directory, std::size_t prefix_size) {
+    return file_system.OpenFile(directory, "." + path.substr(prefix_size), mode)
+        .map([&](Descriptor opened) { return ScopedDescriptor(file_system, opened); });
+  };
+  if (IsAtOrBelow(path, source.root_path)) return open_below(source.root, source.root_path.size());
+  return file_system.OpenRoot("/").and_then(
+      [&](Descriptor root) { return open_below(*ScopedDescriptor(file_system, root), 0); });
+}
+
+SystemResult<FileMetadata> ReadMetadata(FileSystem& file_system, const SnapshotSource& source,
+                                        const std::string& path) {
+  return OpenPath(file_system, source, path, OpenMode::kPath).and_then([&](const auto& file) {
+    return file_system.GetMetadata(*file);
+  });
+}
+
+// A snapshot's directory can have the times of the directory that it copies, so those come last.
+// Returns nullopt for an entry that is no snapshot.
+SystemResult<std::optional<SnapshotTime>> ReadSnapshotTime(FileSystem& file_system,
+                                                           const SnapshotSource& source,
+                                                           const std::string& path) {
+  const std::string name(GetLastName(path));
+  if (absl::Time time; absl::ParseTime(kVersionLabelFormat, name, &time, nullptr))
+    return SnapshotTime{ToVersionTime(time), /*is_exact=*/true};
+  const auto file = OpenPath(file_system, source, path, OpenMode::kPath);
+  const auto metadata =
+      file.and_then([&](const auto& opened) { return file_system.GetMetadata(*opened); });
+  if (!metadata && !IsRemovalError(metadata.error())) return Fail(metadata.error());
+  if (!metadata || !IsDirectory(*metadata)) return std::nullopt;
+
+  const auto ceph_time = file_system.ReadExtendedAttribute(**file, "", "ceph.snap.btime");
+  if (ceph_time) {
+    const auto seconds = ParseInteger<std::uint32_t>(ceph_time->substr(0, ceph_time->find('.')));
+    if (seconds)
+      return SnapshotTime{VersionTime(std::chrono::seconds(*seconds)), /*is_exact=*/true};
+  } else if (ceph_time.error() != errc::no_message_available &&
+             ceph_time.error() != errc::operation_not_supported &&
+             !IsRemovalError(ceph_time.error())) {
+    return Fail(ceph_time.error());
+  }
+  if (const auto time = FindTimeInName(name)) return SnapshotTime{*time};
+  const auto is_empty =
+      OpenPath(file_system, source, path, OpenMode::kRead).and_then([&](const auto& opened) {
+        return file_system.IsDirectoryEmpty(*opened);
+      });
+  if (!is_empty && !IsRemovalError(is_empty.error())) return Fail(is_empty.error());
+  if (is_empty != false) return std::nullopt;
+  // A birth time before that of the directory of snapshots is the original's.
+  const auto parent = ReadMetadata(file_system, source, std::string(GetParentPath(path)));
+  if (!parent) return Fail(parent.error());
+  const bool has_own_birth_time =
+      parent->birth_time != WallTime() && metadata->birth_time >= parent->birth_time;
+  const WallTime time = has_own_birth_time ? metadata->birth_time : metadata->change_time;
+  return SnapshotTime{
+      VersionTime(std::chrono::floor<std::chrono::seconds>(time.time_since_epoch()))};
+}
+
+// Returns nullopt if no base has `directory`.
+SystemResult<std::optional<std::string>> FindBasePath(FileSystem& file_system,
+                                                      const SnapshotSource& source,
+                                                      const std::vector<std::string>& base_paths,
+                                                      const std::string& directory) {
+  const auto root = file_system.GetMetadata(source.root);
+  if (!root) return Fail(root.error());
+  for (const std::string& base_path : base_paths) {
+    const bool is_root = base_path == source.root_path;
+    const auto base = is_root ? root : ReadMetadata(file_system, source, base_path);
+    if (!base || base->device != root->device) break;
+    const auto found = ReadMetadata(file_system, source, JoinPath(base_path, directory));
+    if (!found && found.error() != errc::no_such_file_or_directory) return Fail(found.error());
+    // Outside the share, any user of the host might have created it.
+    if (found && (is_root || found->uid == 0 || found->uid == file_system.GetUserId()))
+      return base_path;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<VersionTime> FindTimeInName(const std::string& name) {
+  static const std::regex pattern(
+      R"((?:^|\D)(2\d{3})\D?(\d\d)\D?(\d\d)(?:\D?(\d\d)(?:\D?(\d\d)(?:\D?(\d\d))?)?)?(?!\d))");
+  std::smatch match;
+  if (!std::regex_search(name, match, pattern)) return std::nullopt;
+  const auto get_field = [&](int index) {
+    return ParseInteger<unsigned>(match.str(index)).value_or(0);
+  };
+  const std::chrono::year_month_day date{std::chrono::year(static_cast<int>(get_field(1))),
+                                         std::chrono::month(get_field(2)),
+                                         std::chrono::day(get_field(3))};
+  if (!date.ok() || get_field(4) > 23 || get_field(5) > 59 || get_field(6) > 59)
+    return std::nullopt;
+  return VersionTime(std::chrono::sys_days(date).time_since_epoch() +
+                     std::chrono::hours(get_field(4)) + std::chrono::minutes(get_field(5)) +
+                     get_field(6) * 1s);
+}
+
+SystemResult<std::map<VersionTime, SnapshotAddress>> ListSnapshots(
+    FileSystem& file_system, const SnapshotSource& source,
+    const std::vector<std::string>& base_paths, const std::string& directory) {
+  std::map<VersionTime, SnapshotAddress> snapshots;
+  const auto base_path = FindBasePath(file_system, source, base_paths, directory);
+  if (!base_path) return Fail(base_path.error());
+  if (!*base_path) return snapshots;
+  const std::string directory_path = JoinPath(**base_path, directory);
+  auto entries =
+      OpenPath(file_system, source, directory_path, OpenMode::kRead)
+          .and_then([&](const auto& opened) { return file_system.ListDirectory(*opened); });
+  if (!entries) return Fail(entries.error());
+  std::ranges::sort(*entries, {}, &DirectoryEntry::name);
+  for (const DirectoryEntry& entry : *entries) {
+    SnapshotAddress address{JoinPath(directory_path, entry.name),
+                            source.root_path.substr((*base_path)->size())};
+    const auto read = ReadSnapshotTime(file_system, source, address.path);
+    if (!read) return Fail(read.error());
+    if (!*read) continue;
+    auto [time, is_exact] = **read;
+    while (!is_exact && snapshots.contains(time)) time += 1s;
+    if (ParseInteger<std::uint32_t>(entry.name) &&
+        ReadMetadata(file_system, source, JoinPath(address.path, kSnapperDescription))) {
+      address.suffix.insert(0, kSnapperSuffix);
+    }
+    snapshots.emplace(time, std::move(address));
+  }
+  return snapshots;
+}
+
+SystemResult<Descriptor> OpenSnapshotRoot(FileSystem& file_system, const SnapshotSource& source,
+                                          const SnapshotAddress& address, VersionTime time) {
+  auto root = OpenPath(file_system, source, address.path + address.suffix, OpenMode::kRead);
+  const auto current = root.and_then(
+      [&](const auto&) { return ReadSnapshotTime(file_system, source, address.path); });
+  if (!current) return Fail(current.error());
+  if (!*current || (*current)->time > time || ((*current)->is_exact && (*current)->time != time))
+    return Fail(errc::no_such_file_or_directory);
+  return root->Release();
+}
+
+SystemResult<> RotateCephSnapshots(FileSystem& file_system, Descriptor root,
+                                   const std::string& prefix, const std::string& label,
+                                   std::size_t count) {
+  const auto opened = file_system.OpenFile(root, kCephSnapshotDirectory, OpenMode::kRead);
+  if (!opened) return Fail(opened.error());
+  const ScopedDescriptor directory(file_system, *opened);
+  const SystemResult<> created = file_system.CreateDirectory(*directory, prefix + label, 0755);
+  if (!created && created.error() != errc::file_exists) return created;
+  auto entries = file_system.ListDirectory(*directory);
+  if (!entries) return Fail(entries.error());
+  std::erase_if(*entries,
+                [&](const DirectoryEntry& entry) { return !entry.name.starts_with(prefix); });
+  std::ranges::sort(*entries, {}, &DirectoryEntry::name);
+  for (std::size_t index = 0; index + count < entries->size(); ++index) {
+    const SystemResult<> removed = file_system.RemoveDirectory(*directory, (*entries)[index].name);
+    if (!removed && !IsRemovalError(removed.error())) return removed;
+  }
+  return {};
+}
+
+}  // namespace godwit::files

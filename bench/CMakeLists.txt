@@ -42,6 +42,7 @@ godwit_add_executable(godwit-bench
     workloads/office_peak.cc
     workloads/persistent.cc
     workloads/replay.cc
+    workloads/rolling_restart.cc
     workloads/save_storm.cc
     workloads/shared_database.cc
   DEPENDS godwit::allocator godwit::client godwit::smb_desktop)

@@ -93,6 +93,8 @@ std::vector<WorkloadDefinition> GetWorkloadDefinitions() {
        MakeNoisyNeighbor, noisy_neighbor, 20s},
       {"logon-storm", "All desktops log on at once, or those of nodes that crash", StormCommand{},
        office, 15s},
+      {"rolling-restart", "All nodes restart in turn during office-peak", RestartCommand{}, office,
+       60s},
       {"hot-file", "Clients lock and unlock their own ranges of one file", MakeHotFile,
        {{kClients, 800}, {kHeldRanges, 0}}},
       {"hot-open", "Clients open and close one file", MakeHotOpen,
@@ -224,7 +226,7 @@ void AddWorkloadCommand(CLI::App& run, const WorkloadDefinition& workload, Comma
         {{"flood", Noise::kFlood}, {"bulk", Noise::kBulk}, {"scan", Noise::kScan}},
         [&result](Noise noise) { result.options.noise = noise; }, "What the neighbor does");
   }
-  if (is_storm || is_noisy) {
+  if (is_storm || is_noisy || std::holds_alternative<RestartCommand>(workload.command)) {
     AddTreeOption(command, result, /*is_always_deep=*/true);
   } else if (is_failure || is_save_storm || IsWorkload(workload.command, MakeOfficePeak)) {
     AddTreeOption(command, result, /*is_always_deep=*/is_save_storm);
@@ -313,6 +315,7 @@ CommandLine ParseCommandLine(int argc, char** argv) {
   }
   // Only SMB clients have users of their own.
   const bool needs_users = std::holds_alternative<StormCommand>(result.command) ||
+                           std::holds_alternative<RestartCommand>(result.command) ||
                            IsWorkload(result.command, MakeNoisyNeighbor);
   if (needs_users) result.protocol = Protocol::kSmb;
   const bool needs_cluster =
@@ -321,8 +324,7 @@ CommandLine ParseCommandLine(int argc, char** argv) {
   if (!result.smb_servers.empty() && needs_cluster) {
     ExitWithError(
         "--smb-server needs a --share-directory, and excludes `failover`, `recovery`, "
-        "`logon-storm`, "
-        "`noisy-neighbor` and `hold`");
+        "`logon-storm`, `rolling-restart`, `noisy-neighbor` and `hold`");
   }
   return result;
 }

@@ -33,8 +33,10 @@ struct StormCommand {
   std::uint32_t node_stride = 0;
 };
 
+struct RestartCommand {};
+
 using Command = std::variant<WorkloadFactory, RooflineProtocol, ReplayCommand, HoldCommand,
-                             FailureCommand, StormCommand>;
+                             FailureCommand, StormCommand, RestartCommand>;
 
 enum class Protocol : std::uint8_t { kNative, kSmb };
 

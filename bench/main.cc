@@ -11,6 +11,7 @@
 #include "bench/driver/run_workload.h"
 #include "bench/driver/workers.h"
 #include "bench/workloads/failure.h"
+#include "bench/workloads/rolling_restart.h"
 #include "bench/workloads/workloads.h"
 #include "platform/runtime/allocator.h"
 #include "platform/runtime/core_count.h"
@@ -83,6 +84,8 @@ Target PrepareTarget(const CommandLine& command_line,
         std::clamp(workload.GetClientCount(), 1U, command_line.user_count);
     const bool has_neighbor = command_line.options.noise != Noise::kNone;
     target.smb = PrepareSmbAccess(*configuration, user_count + (has_neighbor ? 1 : 0));
+    if (std::holds_alternative<RestartCommand>(command_line.command))
+      target.smb->servers = FindPublicServers(*configuration);
     if (has_neighbor) {
       target.smb->separate_user = target.smb->users.back();
       target.smb->users.pop_back();
@@ -244,6 +247,19 @@ int RunCommand(CommandLine command_line, StormCommand storm) {
   return MeasureWorkload(
       command_line, configuration,
       *MakeLogonStorm(command_line.options, storm.node_stride, std::move(inject_fault)));
+}
+
+int RunCommand(CommandLine command_line, RestartCommand /*restart*/) {
+  if (!command_line.requests_leases) ExitWithError("--leases no is invalid for `rolling-restart`");
+  const client::Configuration configuration = LoadConfiguration(command_line);
+  command_line.options.node_count =
+      static_cast<std::uint32_t>(FindPublicServers(configuration).size());
+  const std::string program =
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename("godwit");
+  return MeasureWorkload(
+      command_line, configuration,
+      *MakeRollingRestart(command_line.options, {program, "--config", command_line.config_path,
+                                                 "node", "restart", "--all"}));
 }
 
 int RunCommand(const CommandLine& command_line, const ReplayCommand& replay) {

@@ -22,6 +22,8 @@ REPOSITORY_DIRECTORY = Path(__file__).resolve().parent.parent
 sys.path += [str(REPOSITORY_DIRECTORY / "tests" / name) for name in ("integration", "storage")]
 
 from ceph_storage import CephCluster, CephStorage  # noqa: E402
+from local_cluster import wait_until  # noqa: E402
+from namespace_cluster import NamespaceCluster  # noqa: E402
 from slow_storage import SlowStorage  # noqa: E402
 
 PROGRAM_DIRECTORY = REPOSITORY_DIRECTORY / "build/release/bin"
@@ -38,6 +40,7 @@ SLOW_STORAGE_DELAY_SECONDS = 0.0005
 # With half as many threads, the FUSE server limits the headline: journal/measuring-the-full-load.md
 CORES_PER_POLLING_THREAD = 4
 CEPH_SIZE_GIB = 16
+NAMESPACE_SUBNET = "192.0.2.{}/24"
 # Longer than a node caches a file's attributes, so that the measurement includes their rereading.
 NETWORK_STORAGE_WARMUP_SECONDS = 65
 WARMED_WORKLOADS = ("office-peak", "save-storm")
@@ -264,6 +267,20 @@ def run_suite(cluster: Cluster, suite: Suite) -> bool:
 
 
 @contextlib.contextmanager
+def run_namespace_cluster(directory: Path, arguments: argparse.Namespace) -> Iterator[Cluster]:
+    address_count = arguments.nodes * arguments.namespaces
+    cluster = NamespaceCluster(directory, NAMESPACE_SUBNET, node_count=arguments.nodes,
+                               address_count=address_count, settings=arguments.set)
+    try:
+        cluster.start()
+        wait_until(lambda: address_count == sum(
+            len(node["public_addresses"]) for node in cluster.get_status()["nodes"]))
+        yield Cluster(cluster.config_path, cluster.share_directory, is_on_network=False)
+    finally:
+        cluster.stop()
+
+
+@contextlib.contextmanager
 def run_local_cluster(directory: Path, arguments: argparse.Namespace) -> Iterator[Cluster]:
     command = [arguments.server_directory / "godwit", "cluster"]
     try:
@@ -314,6 +331,9 @@ def parse_arguments() -> argparse.Namespace:
                         help="by default tmpfs, or the suite's; slow is FUSE with 0.5 ms per call; "
                              "it and cephfs need root")
     parser.add_argument("--nodes", type=int, help=f"by default {DEFAULT_NODE_COUNTS}")
+    parser.add_argument("--namespaces", type=int, metavar="ADDRESSES", choices=range(1, 7),
+                        help="runs each node in a network namespace, with so many public "
+                             "addresses, on tmpfs; needs root")
     parser.add_argument("--parent-directory", default="/dev/shm", help="of the cluster's storage")
     parser.add_argument("--server-directory", type=Path, default=PROGRAM_DIRECTORY,
                         help="has the godwit and godwitd to measure")
@@ -325,6 +345,9 @@ def parse_arguments() -> argparse.Namespace:
         arguments.storage = SUITES[arguments.suite].storage if arguments.suite else "tmpfs"
     if arguments.storage != "tmpfs" and os.geteuid() != 0:
         parser.error(f"--storage {arguments.storage} needs root")
+    if arguments.namespaces and (arguments.storage != "tmpfs" or os.geteuid() != 0
+                                 or arguments.server_directory != PROGRAM_DIRECTORY):
+        parser.error("--namespaces needs root and tmpfs, and excludes --server-directory")
     if arguments.nodes is None:
         arguments.nodes = DEFAULT_NODE_COUNTS[arguments.storage]
     arguments.server_directory = arguments.server_directory.resolve()
@@ -333,8 +356,10 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> int:
     arguments = parse_arguments()
+    start_cluster = (run_namespace_cluster if arguments.namespaces
+                     else CLUSTER_RUNNERS[arguments.storage])
     with tempfile.TemporaryDirectory(prefix="godwit-", dir=arguments.parent_directory) as directory:
-        with CLUSTER_RUNNERS[arguments.storage](Path(directory).resolve(), arguments) as cluster:
+        with start_cluster(Path(directory).resolve(), arguments) as cluster:
             successes = [run_workload(cluster, workload)[1] for workload in arguments.workloads]
             if arguments.suite:
                 successes.append(run_suite(cluster, SUITES[arguments.suite]))

@@ -50,6 +50,8 @@ std::string_view DescribeKind(ViolationKind kind) {
       return "a client of a node that did not fail lost a grant or its session";
     case ViolationKind::kFailedNodeGrantRetained:
       return "a grant of the failed node was not released in time";
+    case ViolationKind::kLogonFailed:
+      return "a logon failed although no node did";
   }
 }
 

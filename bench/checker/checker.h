@@ -27,6 +27,7 @@ enum class ViolationKind : std::uint8_t {
   // Only a workload that knows which node failed can detect these.
   kSurvivorGrantLost,
   kFailedNodeGrantRetained,
+  kLogonFailed,
 };
 
 struct Violation {

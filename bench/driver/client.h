@@ -57,6 +57,8 @@ class Client {
   std::uint32_t GetIndex() const { return index_; }
   std::uint32_t GetLostSessionCount() const { return session_->GetLossCount(); }
   std::uint32_t GetTimeoutCount() const { return session_->GetTimeoutCount(); }
+  std::uint32_t GetFailedLogonCount() const { return session_->GetFailedLogonCount(); }
+  std::uint32_t GetBreakCount() const { return session_->GetBreakCount(); }
   ReclaimCounts GetReclaimCounts() const { return session_->GetReclaimCounts(); }
 
   bool IsOpen(Handle handle) const {

@@ -146,6 +146,18 @@ Callback MakeSignalSender(const client::Configuration& configuration,
   };
 }
 
+std::vector<platform::Endpoint> FindPublicServers(const client::Configuration& configuration) {
+  const std::uint16_t port = FindSmbServers(configuration).front().GetPort();
+  std::vector<platform::Endpoint> servers;
+  const proto::ClusterStatusResponse status = QueryClusterStatus(configuration);
+  for (const auto& node : status.nodes()) {
+    for (const std::string& address : node.public_addresses())
+      servers.push_back(*platform::Endpoint::Parse(address, port));
+  }
+  if (servers.empty()) ExitWithError("no node holds a public address");
+  return servers;
+}
+
 SmbAccess PrepareSmbAccess(const client::Configuration& configuration, std::uint32_t user_count) {
   constexpr std::size_t kPasswordByteCount = 16;
   SmbAccess access{

@@ -34,6 +34,9 @@ std::vector<Timestamp> QueryRecoveryTimes(const client::Configuration& configura
 Callback MakeSignalSender(const client::Configuration& configuration,
                           const proto::ClusterStatusResponse::Node& node, int signal_number);
 
+// Returns the SMB endpoint of each public address that a node holds.
+std::vector<platform::Endpoint> FindPublicServers(const client::Configuration& configuration);
+
 // Gives `user_count` ordinary users a new random password and write access to the share. Creates
 // those that do not exist.
 SmbAccess PrepareSmbAccess(const client::Configuration& configuration, std::uint32_t user_count);

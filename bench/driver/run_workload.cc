@@ -47,9 +47,9 @@ std::vector<std::optional<Client>> ConnectClients(const Workload& workload, cons
     const std::uint32_t index = indexes[position];
     clients[position].emplace(
         context, index,
-        co_await ConnectClient(
-            context.loop, target, workload.GetClientId(index),
-            {workload.HasOwnUser(), workload.IsLogonMeasured(), workload.AllowsDurability(index)}));
+        co_await ConnectClient(context.loop, target, workload.GetClientId(index),
+                               {workload.HasOwnUser(), workload.IsLogonMeasured(index),
+                                workload.AllowsDurability(index)}));
   };
   RunTasks(context.loop, clients.size(), connect, kMaxConcurrentLogons);
   return clients;

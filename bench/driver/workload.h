@@ -33,7 +33,7 @@ class Workload : public DataSet {
   virtual bool AllowsDurability(std::uint32_t /*client_index*/) const { return true; }
 
   // Both need SMB. If true, a client logs on with its first request, instead of before Prepare.
-  virtual bool IsLogonMeasured() const { return false; }
+  virtual bool IsLogonMeasured(std::uint32_t /*client_index*/) const { return false; }
   // If true, all clients are of one user, who has no client in another workload.
   virtual bool HasOwnUser() const { return false; }
 

@@ -57,6 +57,9 @@ class ProtocolSession {
   virtual std::uint32_t GetLossCount() const = 0;
   // Counts the SMB requests that got kRetry, or no response in time.
   virtual std::uint32_t GetTimeoutCount() const { return 0; }
+  virtual std::uint32_t GetFailedLogonCount() const { return 0; }
+  // Counts the lease breaks of the present SMB session.
+  virtual std::uint32_t GetBreakCount() const { return 0; }
   // Returns null unless the protocol is the native one.
   virtual client::Session* GetNativeSession() { return nullptr; }
 

@@ -90,6 +90,7 @@ Task<> SmbConnector::AwaitSession() {
       channel_ = std::move(channel);
       break;
     }
+    ++failed_logon_count_;
     ++server_index_;
     co_await SleepFor(scheduler_, delay);
   }

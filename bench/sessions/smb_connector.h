@@ -33,6 +33,8 @@ class SmbConnector {
   bool IsLost() const { return channel_ && channel_->IsClosed(); }
   // Counts the compounds that got kRetry, or no response in time.
   std::uint32_t GetTimeoutCount() const { return timeout_count_; }
+  std::uint32_t GetFailedLogonCount() const { return failed_logon_count_; }
+  std::uint32_t GetBreakCount() const { return channel_ ? channel_->GetBreakCount() : 0; }
 
   // `max_wait` is how long the request may be queued, which extends kResponseTimeout.
   Task<SmbResponses> ExecuteCompound(SmbCompound compound,
@@ -55,6 +57,7 @@ class SmbConnector {
   Function<Task<>(SmbChannel&)> reconnection_handler_;
   std::uint32_t replaced_count_ = 0;
   std::uint32_t timeout_count_ = 0;
+  std::uint32_t failed_logon_count_ = 0;
   bool is_reconnecting_ = false;
   WaitQueue reconnection_end_;
 };

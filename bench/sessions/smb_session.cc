@@ -218,6 +218,8 @@ class SmbSession final : public ProtocolSession {
   ReclaimCounts GetReclaimCounts() const override { return reclaim_counts_; }
   std::uint32_t GetLossCount() const override { return connector_->GetLossCount(); }
   std::uint32_t GetTimeoutCount() const override { return connector_->GetTimeoutCount(); }
+  std::uint32_t GetFailedLogonCount() const override { return connector_->GetFailedLogonCount(); }
+  std::uint32_t GetBreakCount() const override { return connector_->GetBreakCount(); }
 
   Task<OpenAnswer> Open(std::string path, OpenMode mode) override {
     // The connection can be lost between the response and the continuation of this task.

@@ -167,6 +167,7 @@ void SmbChannel::HandleResponse(const smb::Header& header, std::string_view mess
 
 // This client caches nothing, so it has nothing to write or close first.
 void SmbChannel::HandleLeaseBreak(std::string_view message) {
+  ++break_count_;
   const auto notification =
       smb::ReadStructure<smb::LeaseBreakNotification>(message, sizeof(smb::Header)).value();
   if ((notification.flags & smb::LeaseBreakNotification::kNeedsAcknowledgement) == 0) return;

@@ -48,6 +48,7 @@ class SmbChannel final : private platform::Connection::Handler {
   // Ends the request to which `interim_header` belongs, unless it has ended already.
   void CancelRequest(const smb::Header& interim_header);
 
+  std::uint32_t GetBreakCount() const { return break_count_; }
   bool IsClosed() const { return is_closed_; }
   // Resets the connection.
   void Close();
@@ -101,6 +102,7 @@ class SmbChannel final : private platform::Connection::Handler {
   smb::Le32 tree_id_ = 0;
   std::uint64_t next_message_id_ = 0;
   std::size_t credit_count_ = 1;
+  std::uint32_t break_count_ = 0;
   WaitQueue credit_arrival_;
   boost::intrusive::list<PendingCompound, boost::intrusive::constant_time_size<false>> pending_;
   smb::Header latest_header_{};

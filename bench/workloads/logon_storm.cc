@@ -13,18 +13,18 @@ class LogonStorm : public OfficeExtension {
         node_stride_(node_stride),
         inject_fault_(std::move(inject_fault)) {}
 
-  bool IsLogonMeasured() const override { return node_stride_ == 0; }
+  bool IsLogonMeasured(std::uint32_t /*client_index*/) const override { return IsColdStart(); }
   bool WillReconnect(std::uint32_t client_index) const override {
-    return !IsLogonMeasured() && client_index % options_.node_count % node_stride_ == 0;
+    return !IsColdStart() && client_index % options_.node_count % node_stride_ == 0;
   }
 
   Task<> Prepare(Client& client) override {
-    if (!IsLogonMeasured()) co_await office_->Prepare(client);
+    if (!IsColdStart()) co_await office_->Prepare(client);
   }
 
   Task<> Run(Client& client, Timestamp start_time) override {
     const Interval interval = GetMeasuredInterval(start_time);
-    if (IsLogonMeasured()) {
+    if (IsColdStart()) {
       co_await client.SleepUntil(interval.start);
       co_await office_->Prepare(client);
       co_await ProbeService(client, interval);
@@ -46,7 +46,7 @@ class LogonStorm : public OfficeExtension {
     std::vector<Duration> delays;
     std::size_t affected_count = 0;
     for (std::uint32_t index = 0; index < options_.client_count; ++index) {
-      affected_count += IsLogonMeasured() || WillReconnect(index) ? 1 : 0;
+      affected_count += IsColdStart() || WillReconnect(index) ? 1 : 0;
       if (service_times_[index] != Timestamp{})
         delays.push_back(service_times_[index] - event_time);
     }
@@ -55,7 +55,7 @@ class LogonStorm : public OfficeExtension {
     report["time_to_service_ms"] = SummarizeDurations(std::move(delays));
     std::vector<Duration> latencies;
     for (const Operation& request : measurement.GetScheduledRequests()) {
-      if (!IsLogonMeasured() && !WillReconnect(request.client) && request.answer_time >= event_time)
+      if (!IsColdStart() && !WillReconnect(request.client) && request.answer_time >= event_time)
         latencies.push_back(request.GetLatency());
     }
     if (!latencies.empty())
@@ -63,8 +63,10 @@ class LogonStorm : public OfficeExtension {
   }
 
  private:
+  bool IsColdStart() const { return node_stride_ == 0; }
+
   Timestamp GetEventTime(Interval interval) const {
-    return interval.start + (IsLogonMeasured() ? Duration{} : options_.duration / 5);
+    return interval.start + (IsColdStart() ? Duration{} : options_.duration / 5);
   }
 
   // A desktop reconnects at once, whereas its own schedule would add its idle time.

@@ -7,8 +7,6 @@ import os
 import subprocess
 import uuid
 
-import godwit
-
 from local_cluster import LocalCluster, get_program_path, run_program, wait_until
 
 
@@ -24,12 +22,15 @@ def set_namespace(namespace_file):
 class NamespaceCluster(LocalCluster):
     """Requires root. From `start` to `stop`, the calling thread is the clients' host."""
 
-    def __init__(self, directory, subnet, public_interface="eth0", command_prefix=()):
+    def __init__(self, directory, subnet, public_interface="eth0", command_prefix=(),
+                 node_count=3, address_count=None, settings=()):
         """`subnet` is an address with a prefix length, and `{}` in place of the host number.
 
         With public_interface="eth1", each host has a second link, for its public addresses.
         """
-        super().__init__(directory)
+        super().__init__(directory, node_count)
+        self._address_count = address_count
+        self._settings = settings
         self._subnet = subnet
         self._command_prefix = command_prefix
         self._public_interface = public_interface
@@ -96,10 +97,9 @@ class NamespaceCluster(LocalCluster):
         return [address["local"] for address in link["addr_info"]]
 
     def _reports_all_nodes_active(self, node_id):
-        with contextlib.suppress(godwit.ConnectionFailed), self.connect(node_id) as session:
-            nodes = session.administer("cluster_status").nodes
-            return all(node.state == "active" for node in nodes)
-        return False
+        result = self.run_cli("--node", node_id, "--timeout", 1, "status", "--json", check=False)
+        return result.stdout and all(
+            node["state"] == "active" for node in json.loads(result.stdout)["nodes"])
 
     def _create_network(self):
         self._add_namespace(self._namespace)
@@ -138,9 +138,11 @@ class NamespaceCluster(LocalCluster):
                     f"public_interface={self._public_interface}", "state_directory=state"]
         for node_id in range(self.node_count):
             arguments += ["--host", self._subnet.format(10 + node_id).partition("/")[0]]
-            arguments += ["--public-address", self._subnet.format(100 + node_id)]
             settings.append(f"{node_id}:testing.host_id=host-{node_id}")
-        arguments += [f"--set={setting}" for setting in (*settings, *self.common_settings)]
+        for index in range(self._address_count or self.node_count):
+            arguments += ["--public-address", self._subnet.format(100 + index)]
+        settings += [*self._settings, *self.common_settings]
+        arguments += [f"--set={setting}" for setting in settings]
         run_program("godwit", "cluster", "create", *arguments)
         self.share_directory.mkdir(parents=True)
         (storage_directory / "cluster").mkdir()

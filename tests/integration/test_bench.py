@@ -335,6 +335,18 @@ def test_logon_storm_serves_every_affected_client(cluster, event, affected_count
     assert (report["reclaimed_handle_count"] > 0) == (event == "crash")
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="TCP_REPAIR needs CAP_NET_ADMIN")
+@pytest.mark.parametrize("has_moves", ["true", "false"])
+def test_rolling_restart_fails_unless_the_connections_move(start_cluster, has_moves):
+    cluster = start_cluster(2, arguments=["--set", f"smb.connection_moves={has_moves}"])
+    wait_until(lambda: all(node["public_addresses"] for node in cluster.get_status()["nodes"]))
+    arguments = ["run", "rolling-restart", *OFFICE_SIZES.split(), "--users", 3, "--duration", 10]
+    if has_moves == "true":
+        assert get_report(cluster, *arguments)["longest_wait_ms"] > 0
+    else:
+        assert run_bench(cluster, *arguments, check=False).returncode != 0
+
+
 def test_replay_skips_lines_of_refused_handles_and_locks(
     cluster, test_directory, write_trace, protocol
 ):

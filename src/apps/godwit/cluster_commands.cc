@@ -23,7 +23,6 @@ struct Arguments {
   std::vector<std::string> public_addresses;
   std::string storage_directory;
   std::string added_host;
-  std::string added_public_address;
 };
 
 CommandResult StartCluster(const Arguments& arguments) {
@@ -61,16 +60,10 @@ Result<std::vector<NodeDefinition>, Error> DefineNodes(const Arguments& argument
     }
     nodes.push_back(*NodeDefinition::Create(*address, kDefaultFirstPort));
   }
-  if (arguments.public_addresses.size() > nodes.size()) {
-    return FailUsage("too many --public-address options; expected at most one per --host");
-  }
   for (std::size_t index = 0; index < arguments.public_addresses.size(); ++index) {
-    nodes[index].public_address = arguments.public_addresses[index];
-    if (!nodes[index].GetPublicEndpoint()) {
-      return FailUsage(
-          fmt::format("--public-address {:?} is invalid; expected ADDRESS/PREFIX_LENGTH",
-                      nodes[index].public_address));
-    }
+    const CommandResult added =
+        nodes[index % nodes.size()].AddPublicAddress(arguments.public_addresses[index]);
+    if (!added) return Fail(added.error());
   }
   return nodes;
 }
@@ -102,7 +95,7 @@ CommandResult CreateCluster(const Arguments& arguments) {
 CommandResult ExtendCluster(const Arguments& arguments) {
   const auto address = ResolveHost(arguments.added_host);
   if (!address) return Fail(address.error());
-  return AddNode(arguments.GetLayout(), *address, arguments.added_public_address,
+  return AddNode(arguments.GetLayout(), *address, arguments.public_addresses,
                  arguments.options.setting_overrides)
       .map([&](NodeId id) {
         fmt::print(
@@ -143,7 +136,7 @@ void AddCreateCommand(Command cluster) {
   command.AddRequired("--host HOST", arguments.hosts,
                       "A node's IP address or host name; one per node");
   command.AddOption("--public-address ADDRESS/PREFIX_LENGTH", arguments.public_addresses,
-                    "The address that fails over from each node, in the order of --host");
+                    "An address that fails over; repeatable. The hosts get them in turn");
   command.AddRequired("--storage DIRECTORY", arguments.storage_directory,
                       "Where every host mounts the shared storage");
   command.AddOption("--set [ID:]KEY=VALUE", arguments.options.setting_overrides, kSetDescription);
@@ -155,8 +148,8 @@ void AddExtendCommand(Command cluster) {
       "godwit cluster add-node --dir office --host 10.0.0.12 --public-address 10.0.0.112/24");
   Arguments& arguments = SetClusterAction(command, ExtendCluster);
   command.AddRequired("--host HOST", arguments.added_host, "The node's IP address or host name");
-  command.AddOption("--public-address ADDRESS/PREFIX_LENGTH", arguments.added_public_address,
-                    "The address that fails over from the node");
+  command.AddOption("--public-address ADDRESS/PREFIX_LENGTH", arguments.public_addresses,
+                    "An address that fails over from the node; repeatable");
   command.AddOption("--set [ID:]KEY=VALUE", arguments.options.setting_overrides, kSetDescription);
 }
 

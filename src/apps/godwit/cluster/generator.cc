@@ -62,12 +62,19 @@ toml::table BuildNodeConfiguration(const ClusterDefinition& definition, NodeId i
   return configuration;
 }
 
+std::optional<platform::Endpoint> ParsePublicEndpoint(const NodeDefinition& node,
+                                                      const std::string& text) {
+  const std::size_t slash_index = text.find('/');
+  if (slash_index == std::string::npos) return std::nullopt;
+  return platform::Endpoint::Parse(text.substr(0, slash_index), node.client_address.GetPort());
+}
+
 void AppendClientAddresses(NodeId id, const NodeDefinition& node, toml::table& configuration) {
   GetArray(configuration, "nodes")
       .push_back(toml::table{{"id", ToInteger(id)}, {"address", node.client_address.ToString()}});
   toml::array& public_addresses = GetArray(configuration, "public_addresses");
-  if (const auto endpoint = node.GetPublicEndpoint())
-    public_addresses.push_back(endpoint->ToString());
+  for (const std::string& address : node.public_addresses)
+    public_addresses.push_back(ParsePublicEndpoint(node, address)->ToString());
 }
 
 toml::table BuildClientConfiguration(const ClusterDefinition& definition,
@@ -128,10 +135,13 @@ std::optional<NodeDefinition> NodeDefinition::Create(std::string_view address,
   return NodeDefinition{*get_endpoint(0), *get_endpoint(1), *get_endpoint(5)};
 }
 
-std::optional<platform::Endpoint> NodeDefinition::GetPublicEndpoint() const {
-  const std::size_t slash_index = public_address.find('/');
-  if (slash_index == std::string::npos) return std::nullopt;
-  return platform::Endpoint::Parse(public_address.substr(0, slash_index), client_address.GetPort());
+CommandResult NodeDefinition::AddPublicAddress(const std::string& text) {
+  if (!ParsePublicEndpoint(*this, text)) {
+    return FailUsage(
+        fmt::format("--public-address {:?} is invalid; expected ADDRESS/PREFIX_LENGTH", text));
+  }
+  public_addresses.push_back(text);
+  return {};
 }
 
 CommandResult GenerateClusterFiles(const ClusterLayout& layout,
@@ -160,7 +170,7 @@ CommandResult GenerateClusterFiles(const ClusterLayout& layout,
 
 void AppendNodeTable(NodeId id, const NodeDefinition& node, toml::table& configuration) {
   toml::array public_addresses;
-  if (!node.public_address.empty()) public_addresses.push_back(node.public_address);
+  for (const std::string& address : node.public_addresses) public_addresses.push_back(address);
   GetArray(configuration, "nodes")
       .push_back(toml::table{{"id", ToInteger(id)},
                              {"peer_address", node.peer_address.ToString()},

@@ -15,13 +15,13 @@ struct NodeDefinition {
   // Returns nothing unless `address` is an IP address. The ports are `first_port` + 0, 1 and 5.
   static std::optional<NodeDefinition> Create(std::string_view address, std::uint16_t first_port);
 
-  // Returns nothing if `public_address` is empty or invalid.
-  std::optional<platform::Endpoint> GetPublicEndpoint() const;
+  // Fails unless `text` is ADDRESS/PREFIX_LENGTH.
+  CommandResult AddPublicAddress(const std::string& text);
 
   platform::Endpoint peer_address;
   platform::Endpoint control_address;
   platform::Endpoint client_address;
-  std::string public_address;  // ADDRESS/PREFIX_LENGTH, or empty.
+  std::vector<std::string> public_addresses;
 };
 
 struct ClusterDefinition {

@@ -63,7 +63,7 @@ std::vector<NodeDefinition> SelectLoopbackAddresses(std::uint32_t node_count) {
                          first_host + id % kNodesPerSubnet);
     };
     nodes[id] = *NodeDefinition::Create(get_address(1), first_port);
-    nodes[id].public_address = get_address(1 + kNodesPerSubnet) + "/8";
+    nodes[id].public_addresses = {get_address(1 + kNodesPerSubnet) + "/8"};
   }
   return nodes;
 }
@@ -222,7 +222,7 @@ CommandResult StartLocalNode(const ClusterLayout& layout, std::uint32_t node_id)
 }
 
 Result<NodeId, Error> AddNode(const ClusterLayout& layout, const std::string& host,
-                              const std::string& public_address,
+                              const std::vector<std::string>& public_addresses,
                               const std::vector<std::string>& overrides) {
   auto configurations = ReadConfigurations(layout).map(OmitRetiredNodes);
   if (!configurations) return Fail(configurations.error());
@@ -237,7 +237,10 @@ Result<NodeId, Error> AddNode(const ClusterLayout& layout, const std::string& ho
       platform::Endpoint::Parse(own_configuration["nodes"][0]["peer_address"].value_or(""));
   auto node = NodeDefinition::Create(host, first_peer.value_or(platform::Endpoint()).GetPort());
   if (!node) return FailUsage(fmt::format("--host {:?} is invalid; expected an IP address", host));
-  node->public_address = public_address;
+  for (const std::string& address : public_addresses) {
+    if (const CommandResult added = node->AddPublicAddress(address); !added)
+      return Fail(added.error());
+  }
   for (auto& [other_id, configuration] : *configurations) AppendNodeTable(id, *node, configuration);
 
   CommandResult result =

@@ -29,9 +29,9 @@ CommandResult StartLocalNode(const ClusterLayout& layout, std::uint32_t node_id)
 CommandResult StopLocalCluster(const ClusterLayout& layout);
 
 // Adds a node with the next ID, and node 0's ports and settings, to all files in `layout`. The
-// nodes that run on this host reload their configuration. `public_address` may be empty.
+// nodes that run on this host reload their configuration.
 Result<NodeId, Error> AddNode(const ClusterLayout& layout, const std::string& host,
-                              const std::string& public_address,
+                              const std::vector<std::string>& public_addresses,
                               const std::vector<std::string>& overrides);
 
 }  // namespace godwit::cli

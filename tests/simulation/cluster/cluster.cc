@@ -189,10 +189,21 @@ void Cluster::StartDaemon(NodeId node) {
 
 std::optional<FileFault> Cluster::HandleFileCall(const FileCall& call) {
   if (call.caller == Member{} || !hosts_.contains(call.caller.id)) return std::nullopt;
-  // A rename or deletion reports the failure of its intent.
+  // A rename or deletion reports the failure of its intent, whose commit first creates the node's
+  // log if that has failed so far. The creation also opens and syncs the cluster directory.
+  const auto has_intent_log = [&] {
+    const std::string prefix =
+        fmt::format("{}.{:016x}.", call.caller.id, ToInteger(call.caller.incarnation));
+    const auto directory = simulation_.GetVolume().FindInode(kIntentDirectory);
+    return directory && std::ranges::any_of(directory->entries, [&](const auto& entry) {
+             return entry.first.starts_with(prefix) && !entry.second->synced_data.empty();
+           });
+  };
   const auto record_intent_error = [&](std::optional<FileFault> fault) {
-    if (fault && call.path.starts_with(kIntentDirectory))
+    if (fault && (call.path.starts_with(kIntentDirectory) ||
+                  (call.path == kClusterDirectory && !has_intent_log()))) {
       share_faults_.RecordError("fault.intent_error", call.caller.id);
+    }
     return fault;
   };
   if (const auto fault = hosts_[call.caller.id].daemon->GetFenceFault(call))

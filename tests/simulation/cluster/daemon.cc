@@ -64,6 +64,7 @@ void Daemon::Halt() {
 void Daemon::StopClocks(Duration duration) {
   Simulation& simulation = cluster_.GetSimulation();
   history_.has_stopped_clocks = true;
+  RecordControlStall(duration);
   if (kill_timer_) simulation.GetEventQueue().Cancel(*kill_timer_);
   simulation.Schedule(duration, [this, duration] {
     if (!process_.IsRunning()) return;
@@ -73,6 +74,19 @@ void Daemon::StopClocks(Duration duration) {
     if (kill_timer_) ArmKillTimer(kill_deadline_);
     if (history_.death_generation) cluster_.RecordEvent("host.dead_node_resumed_unaware", GetId());
   });
+}
+
+void Daemon::HangLoop(Loop loop, Duration duration) {
+  if (loop == Loop::kControl) RecordControlStall(duration);
+  EventLoop& event_loop = process_.GetEventLoop(loop);
+  event_loop.Pause();
+  cluster_.GetSimulation().Schedule(duration, [&event_loop] { event_loop.Resume(); });
+}
+
+void Daemon::RecordControlStall(Duration duration) {
+  const Duration now = cluster_.GetSimulation().GetTime();
+  if (now > control_stall_end_time_) control_stall_start_time_ = now;
+  control_stall_end_time_ = std::max(control_stall_end_time_, now + duration);
 }
 
 void Daemon::FenceMount() {
@@ -116,12 +130,23 @@ void Daemon::RecordLeaseRead(const FileCall& call) {
   }
   lease_read_time_ = cluster_.GetSimulation().GetTime();
   lease_read_clock_time_ = process_.GetEventLoop().GetTime();
+  lease_read_confirmation_count_ = GetConfirmationCount();
+}
+
+std::uint64_t Daemon::GetConfirmationCount() {
+  return process_.GetCounters(Loop::kControl).GetCount("membership.lease_confirmation");
 }
 
 bool Daemon::MayAnswer(Duration start_time) {
   if (!history_.death_generation) return true;
+  const bool follows_read =
+      process_.GetEventLoop().GetTime() <= lease_read_clock_time_ + kMaxConfirmationDelay;
+  const bool follows_held_confirmation =
+      control_stall_start_time_ <= lease_read_time_ + kMaxConfirmationDelay &&
+      GetConfirmationCount() > lease_read_confirmation_count_ &&
+      cluster_.GetSimulation().GetTime() <= control_stall_end_time_ + kMaxConfirmationDelay;
   if (!history_.has_stopped_clocks || start_time > lease_read_time_ ||
-      process_.GetEventLoop().GetTime() > lease_read_clock_time_ + kMaxConfirmationDelay) {
+      !(follows_read || follows_held_confirmation)) {
     return false;
   }
   cluster_.RecordEvent("host.answer_confirmed_before_death", GetId());

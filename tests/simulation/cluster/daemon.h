@@ -49,13 +49,16 @@ class Daemon final : membership::Host {
   void Halt();
   // The host's clocks and the kill timer omit the next `duration`, for which the process is paused.
   void StopClocks(Duration duration);
+  void HangLoop(Loop loop, Duration duration);
   // The storage rejects this incarnation's mount from now on, and the process keeps running.
   void FenceMount();
   std::optional<FileFault> GetFenceFault(const FileCall& call);
   void RecordLeaseRead(const FileCall& call);
+  Duration GetLeaseReadTime() const { return lease_read_time_; }
   // Returns true if the node may answer a request that it began at `start_time`: it is not dead, or
-  // it was paused between the read that confirmed its lease and this answer. No server can prevent
-  // that, and the client cannot tell it from an answer that the network has delayed.
+  // it was paused between the read that confirmed its lease and this answer, perhaps after its hung
+  // control loop had held that confirmation back. No server can prevent that, and the client cannot
+  // tell it from an answer that the network has delayed.
   bool MayAnswer(Duration start_time);
 
   membership::ProcessIdentity GetIdentity() const override { return identity_; }
@@ -76,6 +79,8 @@ class Daemon final : membership::Host {
   void DiscardPendingWrites();
   void PowerOffTarget(Member target, bool is_joiner);
   std::string GetMountName() const;
+  std::uint64_t GetConfirmationCount();
+  void RecordControlStall(Duration duration);
   void FenceMounts(const membership::MountNames& mounts);
 
   Cluster& cluster_;
@@ -86,6 +91,10 @@ class Daemon final : membership::Host {
   // The last read of its lease file before its death, in virtual time and by its own clock.
   Duration lease_read_time_{};
   Time lease_read_clock_time_;
+  std::uint64_t lease_read_confirmation_count_ = 0;
+  // In virtual time, the latest period in which the control loop could not run without a break.
+  Duration control_stall_start_time_{};
+  Duration control_stall_end_time_{};
   bool is_fenced_ = false;
   // The log entries that the fenced mount has in its cache.
   Inode::Entries cached_log_entries_;

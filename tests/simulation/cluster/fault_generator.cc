@@ -276,9 +276,7 @@ void FaultGenerator::HangEventLoop(Daemon& target) {
   const Loop loop = random_.DrawOneOf({Loop::kRecord, Loop::kControl});
   AddFault(loop == Loop::kRecord ? "fault.hung_record_loop" : "fault.hung_control_loop", kFailure,
            target, duration);
-  EventLoop& event_loop = target.GetProcess().GetEventLoop(loop);
-  event_loop.Pause();
-  simulation_.Schedule(duration, [&event_loop] { event_loop.Resume(); });
+  target.HangLoop(loop, duration);
 }
 
 void FaultGenerator::PartitionNetwork(Daemon& target) {

@@ -36,6 +36,12 @@ class LeaseConfirmationTest : public testing::Test {
     simulation_.Schedule(20s, [this] { daemon_->GetProcess().Resume(); });
   }
 
+  void HangControlLoopAtLeaseRead() {
+    const Duration start_time = simulation_.GetTime();
+    ASSERT_TRUE(simulation_.RunUntil([&] { return daemon_->GetLeaseReadTime() > start_time; }));
+    daemon_->HangLoop(Loop::kControl, 5s);
+  }
+
   // The request needs no peer and no storage call on the share.
   void SendRequest() { status_.emplace(session_->Lock(handle_, {.length = 1})); }
 
@@ -65,6 +71,30 @@ TEST_F(LeaseConfirmationTest, AnswerThatWasConfirmedBeforeThePauseIsValid) {
   AwaitResumption();
   EXPECT_EQ(cluster_->SumCounters()["host.answer_confirmed_before_death"], 1);
   EXPECT_THAT(cluster_->GetViolations(), testing::IsEmpty());
+}
+
+// Simulator seed 411014701.
+TEST_F(LeaseConfirmationTest, AnswerWhoseConfirmationAHungLoopHasHeldBackIsValid) {
+  StartCluster(/*needs_confirmations=*/true);
+  SendRequest();
+  HangControlLoopAtLeaseRead();
+  simulation_.RunFor(1s);
+  PauseDaemon();
+  AwaitResumption();
+  EXPECT_EQ(cluster_->SumCounters()["host.answer_confirmed_before_death"], 1);
+  EXPECT_THAT(cluster_->GetViolations(), testing::IsEmpty());
+}
+
+TEST_F(LeaseConfirmationTest, UnconfirmedAnswerAfterAHungLoopIsAViolation) {
+  StartCluster(/*needs_confirmations=*/false);
+  daemon_->HangLoop(Loop::kRecord, 2s);
+  SendRequest();
+  HangControlLoopAtLeaseRead();
+  simulation_.RunFor(1s);
+  PauseDaemon();
+  AwaitResumption();
+  EXPECT_THAT(cluster_->GetViolations(),
+              testing::ElementsAre(testing::HasSubstr("answered after it was declared dead")));
 }
 
 TEST_F(LeaseConfirmationTest, RequestThatAwaitsThePauseGetsNoAnswer) {

@@ -98,7 +98,6 @@ def start_sole_survivor(start_cluster, connect, exit_stack):
     return cluster, session, handles
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no takeover is served until a fence")
 def test_sole_survivor_executes_unlocks(start_cluster, connect, exit_stack):
     with run_set_up():
         cluster, _, handles = start_sole_survivor(start_cluster, connect, exit_stack)
@@ -115,10 +114,9 @@ def test_stop_of_a_sole_survivor_keeps_locks(start_cluster, connect, exit_stack)
     cluster, session, handles = start_sole_survivor(start_cluster, connect, exit_stack)
     pid = list_nodes(session)[0].pid
     os.kill(pid, signal.SIGTERM)
-    time.sleep(33)  # Beyond the stop's timeout. No takeover is served until the fence.
+    wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 30, "the exit")
     for node_id in (2, 3):
         cluster.run_cli("--node", 1, "node", "confirm-dead", node_id)
-    wait_until(lambda: not os.path.exists(f"/proc/{pid}"), 60, "the exit")
     observer = connect(cluster, 1)
     statuses = {get_status(open_file(observer, f"file{index}").lock, 0, 1)
                 for index in range(len(handles))}

@@ -154,6 +154,9 @@ active proctype ReplacedMaster() {
           (state[target] == MEMBER && merged_counter == COUNTER(0, target) && merged_counter % 2)
     }
     may_have_unknown_grants = can_be_suspected && removed_count > 1 && active_master_count < 2;
+    /* Node 0 then raises its own counter. */
+    is_rebuilt = is_rebuilt || may_have_unknown_grants && MUTATION != SOLE_MEMBER_ACTIVATED &&
+                 !(MUTATION == HALF_OF_MEMBERS_SUFFICE && 2 * removed_count <= NODE_COUNT);
     for (target : 1 .. NODE_COUNT - 1) {
       MergeCounters(target);
       is_bounded = merged_counter == COUNTER(0, target) && merged_counter % 2 == 0 &&
@@ -161,9 +164,7 @@ active proctype ReplacedMaster() {
       if
       :: state[target] != LEASE_ENDED || is_bounded
       :: else ->  /* A rebuilt record has an unlimited bound. Any other needs only the activation. */
-         can_grant = can_grant && !is_rebuilt &&
-             (MUTATION == SOLE_MEMBER_ACTIVATED || !may_have_unknown_grants ||
-              MUTATION == HALF_OF_MEMBERS_SUFFICE && 2 * removed_count <= NODE_COUNT)
+         can_grant = can_grant && !is_rebuilt
       fi
     }
     assert(!can_grant || state[holder] == DEAD || state[holder] == MEMBER && is_rebuilt)

@@ -184,6 +184,7 @@ void Recovery::HandleMarker(NodeId sender, records::Epoch epoch) {
   }
   if (epoch == buckets.GetEpoch()) awaited_masters_.erase(sender);
   if (records_.IsFrozen()) return;
+  if (MoveDoubtfulBuckets()) return HandlePresenceChange();
   ServeTakeovers();
   if (listener_ != nullptr) listener_->HandleTakeoverProgress();
   if (!awaited_masters_.empty() || !buckets.IsActivated()) return;
@@ -200,6 +201,22 @@ void Recovery::HandleMarker(NodeId sender, records::Epoch epoch) {
       (!view_.CanEvictedNodeAnswer() || history_.empty())) {
     FinishRecovery();
   }
+}
+
+bool Recovery::MoveDoubtfulBuckets() {
+  const records::BucketMap& buckets = records_.GetBuckets();
+  const auto has_unknown_grants = [this](Member node) {
+    return records_.GetBounds().MayHaveUnknownGrants(node.id);
+  };
+  if (!buckets.IsFenceLate() || std::ranges::none_of(view_.evicted, has_unknown_grants) ||
+      std::exchange(doubt_generation_, view_.generation) == view_.generation) {
+    return false;
+  }
+  environment_.counters.Increment("recovery.doubtful_buckets_moved");
+  const NodeId self = environment_.self.id;
+  records::Presence presence = buckets.GetPresence();
+  presence.RaiseCounter(self, presence.GetCounter(self) + records::Presence::kCycleLength);
+  return records_.HandleAnnouncement(self, buckets.GetEpoch(), presence);
 }
 
 void Recovery::ServeTakeovers() {
@@ -233,8 +250,7 @@ bool Recovery::UpdateOmittedNodes(Takeover& takeover) const {
     // Until its lease has ended, the previous master could refuse a request for a lock whose
     // release this node has acknowledged.
     const auto can_omit = [&](NodeId node) {
-      return is_bounded(node) || (records_.GetBuckets().HasLeaseEnded(node) &&
-                                  !records_.GetBounds().MayHaveUnknownGrants(node));
+      return is_bounded(node) || records_.GetBuckets().HasLeaseEnded(node);
     };
     if (!std::ranges::all_of(nodes, can_omit)) return false;
     takeover.unbounded_nodes = nodes;

@@ -63,7 +63,7 @@ class TakeoverListener {
 // served once it has, for each participant, its marker or its complete bounds, whatever else fails.
 // An evicted node without either is *unbounded* once its lease has ended: it may hold anything, so
 // the takeover grants nothing, but executes releases and adoptions. Serving it also activates this
-// node's other buckets, so it is not served if BoundTable::MayHaveUnknownGrants.
+// node's other buckets, so if BoundTable::MayHaveUnknownGrants, all of those move first.
 //
 // A node has *recovered* in an epoch when it also has every master's marker of that epoch. Once all
 // have, the recovery master *commits* the epoch, and the nodes discard what they have retained. It
@@ -121,6 +121,8 @@ class Recovery {
   void StartStep(Step step);
   void HandleProgress(NodeId sender, const wire::RecoveryMessage& message);
   void HandleMarker(NodeId sender, records::Epoch epoch);
+  // Raises this node's own counter if its records may lack grants of a node whose lease has ended.
+  bool MoveDoubtfulBuckets();
   void ServeTakeovers();
   // Returns true if `takeover` can be served for the first time, or with fewer restrictions.
   bool UpdateOmittedNodes(Takeover& takeover) const;
@@ -142,6 +144,7 @@ class Recovery {
   std::map<records::Epoch, Takeover> takeovers_;
   std::set<NodeId> awaited_masters_;  // Those whose markers of this epoch are missing.
   records::Epoch recovered_epoch_{};
+  Generation doubt_generation_{};  // Of the last MoveDoubtfulBuckets that returned true.
 
   std::optional<Time> start_time_;  // Of the current recovery.
   Step step_ = Step::kThaw;

@@ -183,6 +183,17 @@ TEST_F(IsolationTest, SoleMemberServesNoneOfItsOwnRecordsBesideUnfencedNodes) {
   ExpectGrantAfterDeaths(handle, {1, 2, 3, kSilentNode});
 }
 
+TEST_F(IsolationTest, SoleMemberExecutesReleasesBesideUnfencedNodes) {
+  SelectKeyOf(2);
+  const Handle handle = OpenSharedFile(1);
+  ASSERT_TRUE(TryLock(handle));
+  EvictUntilLeaseEnd({1, 2, 3, kSilentNode});
+  Future unlock(handle.service.Unlock(handle.claim, kLock.range));
+  RunUntilIdle();
+  EXPECT_TRUE(unlock.IsReady());
+  ExpectGrantAfterDeaths(handle, {1, 2, 3, kSilentNode});
+}
+
 // Nodes 2 and 3 replace both others. Node 0 knows only of the absence of node 1.
 TEST_F(IsolationTest, HalfOfTheMembersServeNoRecordThatTheOtherHalfHasTakenOver) {
   CrashNode(kSilentNode);

@@ -19,6 +19,10 @@ The interim answer is the first event that proves that A knows: the master sends
 delegation. From then on the order holds through any failure. The former expected failure demanded the impossible order;
 `test_delegate_grants_nothing_ahead_of_a_queued_request_whose_master_fails` asserts the promised one.
 
+The same holds if a failed link loses the request on its way to a working master. That master queues a later request, and can grant it, as in the execution without the
+first. If the link loses only the interim answer, and the master then fails, the survivors have the same state and input as if it had lost the request. They must then respect the position that
+the later request was promised. Clocks could often put the first one ahead, but no client could rely on that, because it cannot tell which message was lost. `test_order_counts_from_the_interim_answer` has both cases.
+
 ## A power switch and two failed members
 
 An agent takes S seconds, and only the member that runs it learns of its success. If that member fails just before, the survivors
@@ -33,3 +37,29 @@ execution. K = 1 stays, and a third member starts again when both have failed (`
 The argument needs the queue. A CephFS blocklist has none: the command names one mount and is idempotent. So under `cephfs`, every member
 runs the agent from 3 s after the eviction, which covers agents of up to 8 s (`SlowCephFsFenceSurvivesTheFailureOfBothMembersThatBeganIt`). An
 ordinary fence has ended by then. A `command` agent does not say whether its device queues, so it counts as a power switch.
+
+## Virtual machines after a power loss
+
+In one execution all machines lose power and boot again. In the other they are paused, each with a write in its kernel, and a second hypervisor starts copies of their disks with the same UUIDs. The new
+processes have the same local files, storage and network in both. Serving in the first means serving in the second, where the originals can resume and write over newer data.
+Only an action outside the machines separates the two. A fence ends the original or, in the first execution, the machine that is named, which a cluster of one or an agent without `reboot` cannot undo.
+
+| Way out | Why it is none |
+|---|---|
+| The hypervisor's generation ID | It changes at a restore of a snapshot, but says nothing of whether the original still exists |
+| Waiting for any time | A pause has no bound |
+| A fence of the storage, as on CephFS | It works, and is the `cephfs` method. `command` is for storage without one |
+
+`test_virtual_machines_without_a_power_cycle_await_their_death_files` asserts the refusal and the documented remedy.
+
+## A silent CephFS client that is no member
+
+P1 needs a release to follow an entry of the log, which is a change on the storage. The metadata server makes a change wait for every client that has cached what it changes. A reader of the cluster directory can have
+cached any of it, so preallocated files or another directory do not help: a backup reads those too. Only the eviction of that client ends the wait. A node cannot know which client it waits for, and a blocklist entry
+would discard that host's unrelated writes. So this is the assumption that the storage answers. A CephX key whose path excludes the cluster directory prevents it.
+
+## Blocked calls on one FUSE mount
+
+A FUSE server has T threads, a blocked call keeps one, and neither T nor whether a call will block is visible to the caller. A node that permits K calls at once stalls other files when K are blocked. With K >= T, T blocked
+files also stall its lease, which costs its clients' locks instead of time. So every K has a number of blocked files that delays the others, and K = 5 leaves libfuse's default of 10 a margin for a second node and for calls by path.
+A second mount for the cluster directory removes the limit, because the lease then has its own threads.

@@ -36,15 +36,19 @@ found the lease valid, so it is the same as one that the network has delayed. No
 The rule now accepts an answer of a dead node only if its clocks stopped, its request began before a read of its lease file, that read preceded the death, and the
 node has run for less than 0.2 ms since. `LeaseConfirmationTest` has both sides.
 
-## Seed 411014701 on a7c0c2ef
+## Seed 411014701 on a7c0c2ef: a hung control loop held a confirmation back
 
-It still fails, by the checker's rule. An open began at 23.424 s, and its node's control loop hung at 23.456 s with a lease
-confirmation in progress. The fence was at 35.8 s, and the answer at 40.3 s. A read of the lease after the fence would have
-failed, so the answer equals one that the network has delayed. The rule allows only 0.2 ms between that read and its
-use. An independent checker (a model) came to the same result. The rule is unchanged.
+An open began at 23.424 s, and its node's control loop hung at 23.456 s with a lease confirmation in progress. The process was paused from 24.7 s, unseen by its clocks, and fenced at 35.8 s.
+The confirmation's counter and the answer came at 40.3 s, 9 us apart. A read after the fence would have failed, so the read preceded the death, and the answer equals one that the network has delayed.
+The server is right. The rule counted the 1.2 s of the hang as running time.
 
-## Seed 284022683 on 4017d904
+It now also accepts an answer if the control loop could not run from that read on, has just resumed, and has then delivered a confirmation. Discounting a hung record loop too would have accepted a server
+that decides a request after its death. `LeaseConfirmationTest` has both sides, and the seed passes on that commit with the new rule.
 
-It still fails, by the checker's rule. An injected error in the cluster directory failed the commit of a deletion's
-intent, and the request got `UNEXPECTED_IO_ERROR`, as designed. The rule for statuses excuses only the errors of
-`ShareFaults`, and not those of `fault.log_errors`. It was the only failure in 40,000 seeds. The rule is unchanged.
+## Seed 284022683 on 4017d904: the creation of an intent log
+
+An injected error failed the commit of a deletion's intent, and the request got `UNEXPECTED_IO_ERROR`, as designed. The first diagnosis, that the rule excuses no error of `fault.log_errors`, was wrong: it
+excuses those below `intent-logs/`. This one hit the sync of the cluster directory itself. Earlier errors had kept the node from creating its log, so the commit began with that. The server is right.
+
+The rule now counts an error of the cluster directory too, but only while the caller has no log with synced content. Without that condition, each failed poll of membership would excuse every request in progress.
+The seed passes on that commit with the new rule.

@@ -1,4 +1,4 @@
-# Five blocked files on the lease's FUSE mount delay all others (partly open)
+# Five blocked files on the lease's FUSE mount delay all others
 
 **Found by** a review of the manual, and reproduced with blocked reads.
 
@@ -16,4 +16,4 @@ by taking the last. A second mount for the cluster directory removes the limit.
 **Related, and kept.** A session that ends during a blocked write keeps all its locks until the storage answers. One of them can
 protect that write, as a database's lock protects its journal, so an earlier release could corrupt data.
 
-**Tests.** `tests/storage/test_many_blocked_files.py`; its second test is an expected failure.
+**Tests.** `tests/storage/test_many_blocked_files.py`. The rest is [a limit](../limits-of-failover.md#blocked-calls-on-one-fuse-mount).

@@ -17,7 +17,11 @@ replace half of the nodes or more. It did not apply to complete bounds. It also 
 last recovered with three or more masters, omits no other node that was a member since then (`BoundTable::MayHaveUnknownGrants`). That node's bounds stay incomplete for the rest of its absence.
 
 **Cost.** An independent tester (a model) also reached that state with two survivors, one of which was just returning from a suspicion. Such a node waits for that node's return or fence. If it is stopped meanwhile, its sessions lose their locks (`test_stop_of_a_sole_survivor_keeps_locks`, an expected failure). It could rebuild all of its own
-buckets without bounds instead, but its clients' reads and writes would then wait too. That was not built.
+buckets without bounds instead, but its clients' reads and writes would then wait too. That was not built at first.
+
+**Later,** it was, because the feared cost is small: only the files of its own buckets were still served, one in N, and only within registrations that end after 1 to 2 s without use. The node raises its own counter
+once the leases have ended (`Recovery::MoveDoubtfulBuckets`). That deletes the state in which a takeover is not served, so unlocks and a stop need no fence (`test_sole_survivor_executes_unlocks`). Serving the moved
+buckets without an activation would have kept those reads, but an adoption needs the activation, so a stop would still wait. The simulator reaches it in 5% of its seeds.
 
 **Tests.** `unbounded.pml` with `REPLACED=1`, which has both earlier rules as mutations; `OutdatedBoundsTest`; in `IsolationTest`, `SoleMemberServesNone...`, `HalfOfTheMembers...`, `NodesThatJoined...` and
 `TwoActiveNodes...`; `test_stop_keeps_locks_beside_a_silent_majority`.

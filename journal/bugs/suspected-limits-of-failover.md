@@ -5,7 +5,7 @@
 | Suspicion | Verdict |
 |---|---|
 | Each recovery master that fails in turn postpones a release by 3 s | Refuted. `MasterFailureTest.SuccessiveMasterFailuresPostponeNoDeathBeyond15Seconds` fails eight of nine nodes, 1 to 4 s apart, each the next to evict. Commits wait meanwhile, which P4 allows |
-| A request whose interim answer is lost in a takeover goes behind later ones | Shown on four nodes, by dropping the packets from the master to the requester and then killing the master. Open, and against P3: `test_request_keeps_its_order_although_its_interim_answer_is_lost`. The origins' clocks could put it before a waiter that had its interim answer before the request was sent, but that excludes a fix only for requests within the clocks' error. For the others, the new master would need a position between two existing ones, which versions do not offer. Not tried |
+| A request whose interim answer is lost in a takeover goes behind later ones | Shown on four nodes, by dropping the packets from the master to the requester and then killing the master. [A limit](../limits-of-failover.md#request-order-counts-from-the-interim-answer). The origins' clocks could put it before a waiter that had its interim answer before the request was sent, but that excludes a fix only for requests within the clocks' error. For the others, the new master would need a position between two existing ones, which versions do not offer. Not tried |
 | A delegate grants ahead of a request that its silent master has not queued | Shown with a paused master: 2,071 grants in 0.21 s, and then the request was granted. [A limit](../limits-of-failover.md). A migrated record does the same, so removing delegations would not fix it. A requester without an answer would have to ask every node to stop granting. Not tried. The takeover ends the delegation |
 | An absent node's unanswered request is overtaken | No fix is possible. The others cannot know of it, and P3 forbids waiting for that node. It obtains nothing until it is active, which P1 needs |
 | Two nodes that fail together, or one of two, block their buckets; a directory's rename waits for a lease's end | P4 allows these waits, and P1 needs them: nobody else knows those nodes' grants or paths. [Releases and moves](stop-beside-two-silent-nodes.md) wait only for the leases' end. With paused processes they took at most 4.0 s for two of five nodes and 3.3 s for one of two. Beside a failing agent, the rename took 3.3 s and the clearing of delete-pending 2.8 s |

@@ -2,12 +2,12 @@
 
 import json
 import subprocess
+import time
 import uuid
 
 import pytest
 
 from local_cluster import get_program_path, wait_until
-from smb.drain_helpers import run_set_up
 
 # The agent only stores each request, and succeeds when the test has carried it out.
 AGENT_SCRIPT = """
@@ -116,13 +116,19 @@ def test_all_nodes_return_after_a_power_loss(start_hosts, host_type):
         assert handle.read(0, 10) == b"saved"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each machine may be a clone")
 @pytest.mark.parametrize("node_count, agent_script", [
     (3, AGENT_SCRIPT.replace('<action name="reboot"/>', "")), (1, AGENT_SCRIPT)],
     ids=["agent_without_reboot", "one_node"])
-def test_virtual_machines_return_without_a_power_cycle(start_hosts, node_count, agent_script):
-    with run_set_up():
-        hosts = start_hosts(node_count, "virtual", agent_script)
+def test_virtual_machines_without_a_power_cycle_await_their_death_files(
+        start_hosts, node_count, agent_script):
+    """Each may be a clone whose original is only paused."""
+    hosts = start_hosts(node_count, "virtual", agent_script)
     hosts.power_off(*hosts.node_ids)
+    host_paths = list(hosts.cluster.share_directory.parent.glob("cluster/incarnations/*.host"))
     hosts.power_on(*hosts.node_ids)
+    time.sleep(10)  # Beyond the timeout of a takeover.
+    assert not hosts.cluster.run_cli("--timeout", 1, "status", "--json", check=False).stdout
+    for path in host_paths:
+        path.with_suffix(".dead").touch()
     hosts.wait_until_active(30)
+    assert not hosts.fenced_ids

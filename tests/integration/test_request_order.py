@@ -1,4 +1,4 @@
-"""The order of requests whose master fails. The expected failures are known issues."""
+"""The order of requests whose master fails."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -56,19 +56,20 @@ def is_granted(request):
     return True
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="no survivor knows a position of the earlier request")
 @pytest.mark.parametrize("link", [(MASTER_ID, 0), (0, MASTER_ID)], ids=["answer", "request"])
-def test_request_keeps_its_order_although_its_interim_answer_is_lost(hosts, handles, link):
+def test_order_counts_from_the_interim_answer(hosts, handles, link):
     earlier, holder, later = handles
     holder.lock(0, 1)
     hosts.drop_tcp_packets(*link)
     earlier_request = earlier.lock_async(0, 1, timeout=15)
     time.sleep(REQUEST_INTERVAL)
-    if not later.lock_async(0, 1).wait_until_queued(10):
-        raise RuntimeError("the later request was not queued")
+    later_request = later.lock_async(0, 1)
+    assert later_request.wait_until_queued(10)
     hosts.set_link_state(MASTER_ID, "down")
     holder.unlock(0, 1)
+    assert is_granted(later_request)
+    assert not earlier_request.done()
+    later.unlock(0, 1)
     assert is_granted(earlier_request)
 
 

@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 
 import godwit
 import pytest
@@ -184,8 +185,7 @@ def test_the_agent_has_systemd_replace_a_fenced_mount(ceph, mount_client, tmp_pa
         f"systemctl start {mount_point}"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a member's mount is fenced")
-def test_a_silent_reader_of_the_cluster_directory_delays_no_release(
+def test_a_silent_reader_of_the_cluster_directory_only_delays_a_release(
         start_ceph_cluster, ceph, connect, tmp_path, exit_stack):
     cluster = start_ceph_cluster(3)
     _, _, request = queue_waiter(cluster, connect, 1)
@@ -197,4 +197,7 @@ def test_a_silent_reader_of_the_cluster_directory_delays_no_release(
     os.kill(ceph.get_client_pid(client), signal.SIGSTOP)
     exit_stack.callback(os.kill, ceph.get_client_pid(client), signal.SIGCONT)
     cluster.kill_node(1)
-    wait_until(request.done, LOCK_RELEASE_TIMEOUT, "the release")
+    time.sleep(8)
+    assert not request.done(), "a lock was released without a log entry"
+    os.kill(ceph.get_client_pid(client), signal.SIGCONT)
+    request.result(LOCK_RELEASE_TIMEOUT)

@@ -40,6 +40,7 @@ godwit_add_executable(godwit-bench
     workloads/logon_storm.cc
     workloads/noisy_neighbor.cc
     workloads/office_peak.cc
+    workloads/overload.cc
     workloads/persistent.cc
     workloads/replay.cc
     workloads/rolling_restart.cc

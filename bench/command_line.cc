@@ -39,6 +39,8 @@ constexpr Parameter kHeldRanges{"--held-ranges", &Options::held_range_count, 0, 
                                 "Locks that stay held, in total"};
 constexpr Parameter kRate{"--rate", &Options::requests_per_second, 1, kMaxCount,
                           "Requests per second, in total"};
+constexpr Parameter kSurgeRate{"--surge-rate", &Options::surge_requests_per_second, 1, kMaxCount,
+                               "Requests per second during --duration, in total"};
 constexpr Parameter kServers{"--servers", &Options::server_count, 1, 512, "Server processes"};
 constexpr Parameter kQueueDepth{"--queue-depth", &Options::queue_depth, 1, 64,
                                 "Outstanding requests per client"};
@@ -83,6 +85,8 @@ std::vector<WorkloadDefinition> GetWorkloadDefinitions() {
   auto noisy_neighbor = office;
   noisy_neighbor.insert(noisy_neighbor.end(),
                         {{kNeighborClients, 1}, {kNeighborFiles, 1'000'000}, {kQueueDepth, 64}});
+  auto overload = office;
+  overload.emplace_back(kSurgeRate, 1'200'000);
   // clang-format off
   return {
       {"office-peak", "An office's mix of requests, at a fixed rate", MakeOfficePeak, office_peak},
@@ -91,6 +95,8 @@ std::vector<WorkloadDefinition> GetWorkloadDefinitions() {
        recovery},
       {"noisy-neighbor", "One user overloads a node during the second half of office-peak",
        MakeNoisyNeighbor, noisy_neighbor, 20s},
+      {"overload", "The desktops of office-peak ask for more than the cluster can serve",
+       MakeOverload, overload, 60s},
       {"logon-storm", "All desktops log on at once, or those of nodes that crash", StormCommand{},
        office, 15s},
       {"rolling-restart", "All nodes restart in turn during office-peak", RestartCommand{}, office,

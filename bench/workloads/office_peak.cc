@@ -121,6 +121,10 @@ class OfficePeak : public TimedWorkload {
     ClientState& state = states_[client.GetIndex()];
     PoissonSchedule schedule({start_time, GetEndTime(start_time)}, GetRatePerClient(),
                              state.random);
+    if (options_.surge_requests_per_second > 0) {
+      schedule.SetSurge({GetMeasuredInterval(start_time),
+                         1.0 * options_.surge_requests_per_second / options_.requests_per_second});
+    }
     while (schedule.Advance()) {
       if (schedule.IsAbandoned()) {
         client.RecordUnsentRequest(kActionKinds[ChooseAction(state)], schedule.GetTime());

@@ -23,6 +23,7 @@ struct WorkloadOptions {
   std::uint32_t hot_client_count = 0;
   std::uint32_t held_range_count = 0;
   std::uint32_t requests_per_second = 0;
+  std::uint32_t surge_requests_per_second = 0;  // See Surge.
   std::uint32_t server_count = 0;
   std::uint32_t queue_depth = 0;
   std::uint32_t record_count = 0;

@@ -26,6 +26,7 @@ std::unique_ptr<Workload> MakePersistent(const WorkloadOptions& options);
 // The office, and the user who runs beside it.
 std::unique_ptr<Workload> MakeNoisyNeighbor(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeNoise(const WorkloadOptions& options);
+std::unique_ptr<Workload> MakeOverload(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeReplay(Trace trace);
 std::unique_ptr<Workload> MakeHold(std::uint32_t record_count, std::uint32_t node_count);
 

@@ -174,9 +174,7 @@ DirectoryDescriptors::Entry* DirectoryDescriptors::FindEntry(const Tree& tree,
 }
 
 OwnedDescriptor DirectoryDescriptors::MarkUsed(Entry& entry) {
-  entry.use_time = scheduler_.GetTime();
-  entry.unlink();
-  use_order_.push_back(entry);
+  use_order_.MarkUsed(entry, scheduler_.GetTime());
   return OwnedDescriptor(entry.descriptor);
 }
 
@@ -206,7 +204,7 @@ OwnedDescriptor DirectoryDescriptors::AddEntry(const Tree& tree, const std::stri
   entry.device = device;
   entry.root = tree.root;
   OwnedDescriptor alias = MarkUsed(entry);
-  if (entries_.size() > capacity_) entries_.erase(entries_.find(*use_order_.front().path));
+  SetCapacity(capacity_);
   if (!sweep_timer_.IsPending()) {
     sweep_timer_.Start(kSweepInterval, [this] { DiscardUnusedDescriptors(); });
   }
@@ -215,19 +213,19 @@ OwnedDescriptor DirectoryDescriptors::AddEntry(const Tree& tree, const std::stri
 
 void DirectoryDescriptors::SetCapacity(std::size_t capacity) {
   capacity_ = capacity;
-  while (entries_.size() > capacity_) entries_.erase(entries_.find(*use_order_.front().path));
+  while (entries_.size() > capacity_)
+    entries_.erase(entries_.find(*use_order_.SelectVictim(capacity_).path));
 }
 
 // A volume cannot be unmounted while one of its directories is open.
 void DirectoryDescriptors::DiscardUnusedDescriptors() {
   const Time limit = scheduler_.GetTime() - kMaxIdleTime;
-  for (auto next = use_order_.begin(); next != use_order_.end();) {
-    const Entry& entry = *next++;
+  use_order_.VisitItems([&](const Entry& entry) {
     const std::shared_ptr<const ShareRoot> root = entry.root.lock();
-    if (entry.use_time < limit || !root || root->device != entry.device) {
+    if (entry.GetUseTime() < limit || !root || root->device != entry.device) {
       entries_.erase(entries_.find(*entry.path));
     }
-  }
+  });
   if (!entries_.empty()) sweep_timer_.Start(kSweepInterval, [this] { DiscardUnusedDescriptors(); });
 }
 

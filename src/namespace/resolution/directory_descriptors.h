@@ -6,9 +6,9 @@
 #include <tuple>
 #include <vector>
 
-#include <boost/intrusive/list.hpp>
 #include <boost/unordered/unordered_map.hpp>
 
+#include "base/segmented_lru.h"
 #include "effects/call_groups.h"
 #include "file_store/location.h"
 #include "file_store/tree.h"
@@ -42,14 +42,12 @@ class DirectoryDescriptors {
   void DiscardAllDescriptors() { entries_.clear(); }
 
  private:
-  struct Entry : boost::intrusive::list_base_hook<
-                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  struct Entry : SegmentedLruHook {
     const std::string* path = nullptr;
     std::shared_ptr<const OwnedDescriptor> descriptor;
     FileIdentity identity;
     std::uint64_t device = 0;  // Differs from the root's once the volume is mounted again.
     std::weak_ptr<const ShareRoot> root;
-    Time use_time;
   };
 
   struct PathSegment;
@@ -71,7 +69,7 @@ class DirectoryDescriptors {
   DescriptorCloser& closer_;
   std::size_t capacity_;
   boost::unordered_map<std::string, Entry> entries_;
-  boost::intrusive::list<Entry, boost::intrusive::constant_time_size<false>> use_order_;
+  SegmentedLru<Entry> use_order_;
   std::set<std::string> opening_paths_;
   WaitQueue open_completion_;
   // By the tree's root, and the directory's path and inode number.

@@ -84,7 +84,8 @@ Task<Result<PathEntryPointer>> PathCache::RunLoad(Slot& slot, const Tree& tree,
   }
   slot.is_loading = false;
   slot.load_completion.NotifyAll();
-  while (slots_.size() > capacity_ && !use_order_.empty()) DiscardEntry(use_order_.front());
+  while (slots_.size() > capacity_ && !use_order_.IsEmpty())
+    DiscardEntry(use_order_.SelectVictim(capacity_));
   co_return *load->result;
 }
 
@@ -108,16 +109,14 @@ bool PathCache::IsUsable(const Slot& slot, std::string_view name, Duration max_a
 }
 
 void PathCache::MarkUsed(Slot& slot) {
-  slot.use_time = environment_.scheduler.GetTime();
-  slot.unlink();
-  use_order_.push_back(slot);
+  use_order_.MarkUsed(slot, environment_.scheduler.GetTime());
   if (!idle_timer_.IsPending()) idle_timer_.Start(kMaxIdleTime, [this] { DiscardIdleEntries(); });
 }
 
 void PathCache::DiscardEntry(Slot& slot) {
   slot.entry = nullptr;
   slot.is_recalled = true;
-  slot.unlink();
+  slot.LeaveLru();
   ReleaseSlot(slot);
 }
 
@@ -129,10 +128,9 @@ void PathCache::ReleaseSlot(Slot& slot) {
 
 void PathCache::DiscardIdleEntries() {
   const Time limit = environment_.scheduler.GetTime() - kMaxIdleTime;
-  while (!use_order_.empty() && use_order_.front().use_time <= limit) {
-    DiscardEntry(use_order_.front());
-  }
-  if (!use_order_.empty()) idle_timer_.Start(kIdleCheckInterval, [this] { DiscardIdleEntries(); });
+  while (Slot* slot = use_order_.FindIdleItem(limit)) DiscardEntry(*slot);
+  if (!use_order_.IsEmpty())
+    idle_timer_.Start(kIdleCheckInterval, [this] { DiscardIdleEntries(); });
 }
 
 }  // namespace godwit::files

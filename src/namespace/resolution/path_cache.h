@@ -5,9 +5,9 @@
 #include <utility>
 
 #include <absl/container/flat_hash_set.h>
-#include <boost/intrusive/list.hpp>
 #include <boost/unordered/unordered_map.hpp>
 
+#include "base/segmented_lru.h"
 #include "namespace/resolution/name_lookup.h"
 
 namespace godwit::files {
@@ -48,8 +48,7 @@ class PathCache {
   };
 
   // A slot has one load at a time. Otherwise one load could release the hold that another has got.
-  struct Slot : boost::intrusive::list_base_hook<
-                    boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  struct Slot : SegmentedLruHook {
     explicit Slot(Scheduler& scheduler) : load_completion(scheduler) {}
 
     const Key* key = nullptr;
@@ -57,7 +56,6 @@ class PathCache {
     names::Stamp stamp;
     // The spelling that was looked up. If it is not the stored one, no other name is equivalent.
     std::string requested_name;
-    Time use_time;
     std::shared_ptr<Load> latest_load;
     std::size_t task_count = 0;  // The tasks that load, or wait for a load.
     bool is_loading = false;
@@ -80,8 +78,7 @@ class PathCache {
   NameLookup& lookup_;
   std::size_t capacity_;
   boost::unordered_map<Key, Slot> slots_;
-  // The slots with an entry, the least recently used first.
-  boost::intrusive::list<Slot, boost::intrusive::constant_time_size<false>> use_order_;
+  SegmentedLru<Slot> use_order_;  // The slots with an entry.
   Timer idle_timer_;
 };
 

@@ -1,9 +1,11 @@
 #pragma once
 
-#include <condition_variable>
+#include <atomic>
 #include <cstddef>
 #include <list>
 #include <mutex>
+
+#include "platform/runtime/thread_signal.h"
 
 // The equivalents of WaitQueue and Semaphore for threads. Unlike the standard library's, they serve
 // threads in FIFO order, so one that makes many calls starves no other.
@@ -12,30 +14,28 @@ namespace godwit::platform {
 // All calls require one and the same mutex.
 class ThreadQueue {
  public:
-  void Wait(std::unique_lock<std::mutex>& lock) {
-    Waiter waiter;
-    waiters_.push_back(&waiter);
-    waiter.wakeup.wait(lock, [&] { return waiter.is_notified; });
+  // Returns with `lock` unlocked.
+  template <typename Mutex>
+  void Wait(std::unique_lock<Mutex>& lock) {
+    ThreadSignal wakeup;
+    waiters_.push_back(&wakeup);
+    lock.unlock();
+    wakeup.Wait();
   }
 
   void NotifyOne() {
     if (waiters_.empty()) return;
-    waiters_.front()->is_notified = true;
-    waiters_.front()->wakeup.notify_one();
+    waiters_.front()->Notify();
     waiters_.pop_front();
   }
 
   bool IsEmpty() const { return waiters_.empty(); }
 
  private:
-  struct Waiter {
-    std::condition_variable wakeup;
-    bool is_notified = false;
-  };
-
-  std::list<Waiter*> waiters_;
+  std::list<ThreadSignal*> waiters_;
 };
 
+// While it has a free permit, a call costs two atomic operations.
 class ThreadSemaphore {
  public:
   explicit ThreadSemaphore(std::size_t permit_count) : permit_count_(permit_count) {}
@@ -48,21 +48,31 @@ class ThreadSemaphore {
  private:
   struct Permit {
     explicit Permit(ThreadSemaphore& owner) : semaphore(owner) {
-      std::unique_lock lock(semaphore.mutex_);
-      if (++semaphore.thread_count_ > semaphore.permit_count_) semaphore.waiters_.Wait(lock);
+      if (++semaphore.thread_count_ > semaphore.permit_count_) semaphore.WaitForPermit();
     }
     ~Permit() {
-      const std::lock_guard lock(semaphore.mutex_);
-      --semaphore.thread_count_;
-      semaphore.waiters_.NotifyOne();
+      if (semaphore.thread_count_-- > semaphore.permit_count_) semaphore.TransferPermit();
     }
 
     ThreadSemaphore& semaphore;
   };
 
+  void WaitForPermit() {
+    std::unique_lock lock(mutex_);
+    if (early_permit_count_ == 0) return waiters_.Wait(lock);
+    --early_permit_count_;
+  }
+
+  void TransferPermit() {
+    const std::lock_guard lock(mutex_);
+    if (!waiters_.IsEmpty()) return waiters_.NotifyOne();
+    ++early_permit_count_;
+  }
+
   const std::size_t permit_count_;
-  std::mutex mutex_;              // Guards the members below.
-  std::size_t thread_count_ = 0;  // Running and waiting.
+  std::atomic<std::size_t> thread_count_ = 0;  // Running and waiting.
+  AdaptiveMutex mutex_;                        // Guards the members below.
+  std::size_t early_permit_count_ = 0;         // Transferred before their recipients have queued.
   ThreadQueue waiters_;
 };
 

@@ -1,7 +1,6 @@
 #include "platform/storage/thread_pool_storage.h"
 
 #include <algorithm>
-#include <latch>
 #include <thread>
 
 #include <boost/container/static_vector.hpp>
@@ -26,21 +25,22 @@ constexpr std::size_t kThreadsPerHelper = 8;
 // The calls of one FileSystem::RunConcurrently. A helper can start after all have completed.
 struct CallGroup {
   CallGroup(std::size_t count, FileSystem::IndexedCall indexed_call)
-      : call_count(count), call(indexed_call), completion(static_cast<std::ptrdiff_t>(count)) {}
+      : call_count(count), call(indexed_call), pending_count(count) {}
 
   // Returns false if all calls have started.
   bool RunNextCall(FileSystem& file_system) {
     const std::size_t index = next_index++;
     if (index >= call_count) return false;
     call(file_system, index);
-    completion.count_down();
+    if (--pending_count == 0) completion.Notify();
     return true;
   }
 
   const std::size_t call_count;
   const FileSystem::IndexedCall call;
   std::atomic<std::size_t> next_index = 0;
-  std::latch completion;
+  std::atomic<std::size_t> pending_count;
+  ThreadSignal completion;
 };
 
 }  // namespace
@@ -48,8 +48,10 @@ struct CallGroup {
 ThreadPoolStorage::~ThreadPoolStorage() {
   std::unique_lock lock(mutex_);
   is_stopping_ = true;
-  for (const auto& thread : idle_threads_) thread->wakeup.notify_one();
-  thread_exit_.wait(lock, [this] { return thread_count_ == 0; });
+  if (thread_count_ == 0) return;
+  EndIdleThreads(idle_threads_.size());
+  lock.unlock();
+  last_exit_.Wait();
 }
 
 void ThreadPoolStorage::Submit(Job job, Callback completion) {
@@ -70,20 +72,21 @@ void ThreadPoolStorage::HandleFlush() {
   }
   WakeThreadsAndUnlock(lock, 1);  // A wake-up costs its caller, and the loop is the bottleneck.
   submitted_work_.clear();
+  if (!expiry_timer_.IsPending())
+    expiry_timer_.Start(kIdleTimeout, [this] { ExpireIdleThreads(); });
 }
 
-void ThreadPoolStorage::WakeThreadsAndUnlock(std::unique_lock<std::mutex>& lock,
-                                             std::size_t max_count) {
+void ThreadPoolStorage::WakeThreadsAndUnlock(Lock& lock, std::size_t max_count) {
   // Null stands for a new thread.
-  boost::container::static_vector<std::shared_ptr<IdleThread>, kFanOut> threads;
+  boost::container::static_vector<IdleThread*, kFanOut> threads;
   while (threads.size() < max_count &&
          waking_count_ < std::min(GetQueuedCount(), kMaxWakingCount)) {
     if (!idle_threads_.empty()) {
-      threads.push_back(std::move(idle_threads_.back()));
+      threads.push_back(idle_threads_.back());
       idle_threads_.pop_back();
-      threads.back()->is_woken = true;
+      min_idle_count_ = std::min(min_idle_count_, idle_threads_.size());
     } else if (thread_count_ < max_thread_count_ + helper_count_) {
-      threads.emplace_back();
+      threads.push_back(nullptr);
       ++thread_count_;
     } else {
       break;
@@ -91,7 +94,7 @@ void ThreadPoolStorage::WakeThreadsAndUnlock(std::unique_lock<std::mutex>& lock,
     ++waking_count_;
   }
   lock.unlock();
-  for (const auto& thread : threads) thread ? thread->wakeup.notify_one() : StartThread();
+  for (IdleThread* thread : threads) thread != nullptr ? thread->wakeup.Notify() : StartThread();
 }
 
 void ThreadPoolStorage::StartThread() {
@@ -114,10 +117,9 @@ void ThreadPoolStorage::RunThread() {
   file_system->SetCredentials(daemon_credentials);
   file_system->SetDispatcher(
       std::bind_front(&ThreadPoolStorage::DispatchCalls, this, std::ref(*file_system)));
-  const auto self = std::make_shared<IdleThread>();
   std::unique_lock lock(mutex_);
   --waking_count_;
-  while (WaitForWork(lock, self)) {
+  while (WaitForWork(lock)) {
     auto& queue = short_queue_.empty() ? long_queue_ : short_queue_;
     std::unique_ptr<Work> work = std::move(queue.front());
     queue.pop_front();
@@ -130,8 +132,10 @@ void ThreadPoolStorage::RunThread() {
     lock.lock();
     helper_count_ -= is_helper ? 1 : 0;
   }
-  --thread_count_;
-  thread_exit_.notify_one();
+  const bool is_last = --thread_count_ == 0 && is_stopping_;
+  // A job that arrived after this thread's expiry may have met the thread limit.
+  WakeThreadsAndUnlock(lock, is_stopping_ ? 0 : 1);
+  if (is_last) last_exit_.Notify();
 }
 
 void ThreadPoolStorage::DispatchCalls(FileSystem& file_system, std::size_t call_count,
@@ -159,26 +163,36 @@ void ThreadPoolStorage::DispatchCalls(FileSystem& file_system, std::size_t call_
   }
   while (group->RunNextCall(file_system)) {
   }
-  group->completion.wait();
+  if (call_count > 0) group->completion.Wait();
 }
 
-bool ThreadPoolStorage::WaitForWork(std::unique_lock<std::mutex>& lock,
-                                    const std::shared_ptr<IdleThread>& self) {
-  const auto is_needed = [&] { return self->is_woken || is_stopping_; };
+bool ThreadPoolStorage::WaitForWork(Lock& lock) {
   while (GetQueuedCount() == 0 && !is_stopping_) {
-    idle_threads_.push_back(self);
-    const auto deadline = std::chrono::steady_clock::now() + kIdleTimeout;
-    // A timed wait arms a kernel timer, so only the thread that has been idle longest makes one.
-    self->wakeup.wait(lock, [&] { return is_needed() || idle_threads_.front() == self; });
-    self->wakeup.wait_until(lock, deadline, is_needed);
-    if (!std::exchange(self->is_woken, false)) {
-      std::erase(idle_threads_, self);
-      if (!idle_threads_.empty()) idle_threads_.front()->wakeup.notify_one();
-      return false;
-    }
+    IdleThread self;
+    idle_threads_.push_back(&self);
+    lock.unlock();
+    self.wakeup.Wait();
+    lock.lock();
+    if (self.should_exit) return false;
     --waking_count_;
   }
   return !is_stopping_;
+}
+
+// A timed wait in each thread would arm a kernel timer per job.
+void ThreadPoolStorage::ExpireIdleThreads() {
+  const std::lock_guard lock(mutex_);
+  if (thread_count_ > 0) expiry_timer_.Start(kIdleTimeout, [this] { ExpireIdleThreads(); });
+  EndIdleThreads(min_idle_count_);
+  min_idle_count_ = idle_threads_.size();
+}
+
+void ThreadPoolStorage::EndIdleThreads(std::size_t count) {
+  for (std::size_t index = 0; index < count; ++index) {
+    idle_threads_[index]->should_exit = true;
+    idle_threads_[index]->wakeup.Notify();
+  }
+  idle_threads_.erase(idle_threads_.begin(), idle_threads_.begin() + std::ptrdiff_t(count));
 }
 
 }  // namespace godwit::platform

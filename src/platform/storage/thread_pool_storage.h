@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <condition_variable>
 #include <deque>
 #include <memory>
 #include <mutex>
@@ -10,6 +9,7 @@
 
 #include "effects/storage.h"
 #include "platform/runtime/event_loop.h"
+#include "platform/runtime/thread_signal.h"
 #include "platform/storage/call_limiter.h"
 #include "platform/storage/lease_guard.h"
 
@@ -48,38 +48,46 @@ class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
   };
 
   struct IdleThread {
-    std::condition_variable wakeup;
-    bool is_woken = false;
+    ThreadSignal wakeup;
+    bool should_exit = false;
   };
+
+  using Lock = std::unique_lock<AdaptiveMutex>;
 
   // Hands the jobs of one iteration of the loop to the threads.
   void HandleFlush() override;
   std::size_t GetQueuedCount() const { return short_queue_.size() + long_queue_.size(); }
-  void WakeThreadsAndUnlock(std::unique_lock<std::mutex>& lock, std::size_t max_count);
+  void WakeThreadsAndUnlock(Lock& lock, std::size_t max_count);
   void StartThread();
   void RunThread();
   void DispatchCalls(FileSystem& file_system, std::size_t call_count, FileSystem::IndexedCall call);
   // Returns false if the thread is to exit.
-  bool WaitForWork(std::unique_lock<std::mutex>& lock, const std::shared_ptr<IdleThread>& self);
+  bool WaitForWork(Lock& lock);
+  // Ends the threads that have been idle since the previous call.
+  void ExpireIdleThreads();
+  // Ends the `count` threads that have been idle longest. Requires: `mutex_` is locked.
+  void EndIdleThreads(std::size_t count);
 
   EventLoop& loop_;
   LeaseGuard* const lease_guard_;
   CallLimiter* const limiter_;
   const std::size_t max_thread_count_;
   std::vector<std::unique_ptr<Work>> submitted_work_;
+  Timer expiry_timer_{loop_};
   std::atomic<Duration> call_duration_{};  // A moving average of those in DispatchCalls.
 
-  std::mutex mutex_;  // Guards the members below.
+  alignas(64) AdaptiveMutex mutex_;  // Guards the members below.
   std::deque<std::unique_ptr<Work>> short_queue_;
   std::deque<std::unique_ptr<Work>> long_queue_;
   // A stack, so that the thread with the most recent cache contents runs and the surplus expires.
-  std::vector<std::shared_ptr<IdleThread>> idle_threads_;
+  std::vector<IdleThread*> idle_threads_;
+  std::size_t min_idle_count_ = 0;  // Since the latest ExpireIdleThreads.
   std::size_t thread_count_ = 0;
   // Queued or running. Each raises the thread limit, so that blocked ones take no job's thread.
   std::size_t helper_count_ = 0;
   std::size_t waking_count_ = 0;  // Threads that were woken or started, and have not run yet.
   bool is_stopping_ = false;
-  std::condition_variable thread_exit_;
+  ThreadSignal last_exit_;  // Notified only while stopping.
 };
 
 }  // namespace godwit::platform

@@ -42,6 +42,7 @@ godwit_add_library(platform
     host/open_files.cc
     host/thread_activity.cc
     network/peer_mesh.cc
+    network/split_transport.cc
     network/tcp_datagram_transport.cc
     network/tcp_reliable_transport.cc
     runtime/async_log.cc

@@ -14,8 +14,8 @@
 #include "node/node.h"
 #include "platform/network/public_addresses.h"
 #include "platform/network/socket.h"
+#include "platform/network/split_transport.h"
 #include "platform/network/tcp_datagram_transport.h"
-#include "platform/network/tcp_reliable_transport.h"
 #include "platform/runtime/allocator.h"
 #include "platform/runtime/async_log.h"
 #include "platform/runtime/io_thread_pool.h"
@@ -32,8 +32,6 @@ namespace godwit::daemon {
 namespace {
 
 constexpr int kRestartSignal = SIGUSR1;  // From the record loop; see `should_restart_`.
-// With fewer I/O threads, the node has no core left for the thread switches of short storage jobs.
-constexpr std::size_t kMinOffloadingThreadCount = 3;
 constexpr Duration kCleanExitTimeout = 1500ms;
 // By then the peers have acknowledged a recovery's messages, and its backlog has drained.
 constexpr Duration kMemoryReleaseDelay = 2s;
@@ -102,11 +100,11 @@ class Daemon {
         descriptor_key_(configuration.node.membership.cluster_directory, /*can_create=*/true),
         control_(self_, log_.GetControlLogger(), nullptr),
         record_(self_, log_.GetLogger(), &lease_guard_, budget.job_count, call_limiter_.get()),
-        io_threads_(
-            record_.events, configuration.io_thread_count,
-            [this, count = configuration.io_thread_count](bool are_running) {
-              record_.storage.SetOffloading(are_running && count >= kMinOffloadingThreadCount);
-            }),
+        io_threads_(record_.events, configuration.io_thread_count,
+                    [this](platform::IoThreadPool::Relief relief) {
+                      record_.storage.SetOffloading(relief.should_offload_jobs);
+                      record_.storage.SetDispatchLoop(relief.polling_loop);
+                    }),
         host_(configuration.host, control_.events,
               {record_.events, lease_guard_, record_.storage.GetLoopThreadId()}, log_),
         active_directory_(record_.events, record_.environment),
@@ -115,7 +113,7 @@ class Daemon {
             {configuration.cluster_name, credentials.control_tls, configuration.control_endpoints},
             [this](NodeId peer) { node_.HandleConnectionLoss(peer); }),
         reliable_transport_(
-            record_.environment, record_.events,
+            record_.environment, io_threads_.GetPeerLoop(),
             {configuration.cluster_name, credentials.peer_tls, configuration.peer_endpoints},
             [this](NodeId peer, bool is_stalled) { HandleLinkStall(peer, is_stalled); }),
         address_backend_(CreateAddressBackend(configuration)),
@@ -322,7 +320,7 @@ class Daemon {
   platform::LinuxHost host_;
   domain::ActiveDirectory active_directory_;
   platform::TcpDatagramTransport datagram_transport_;
-  platform::TcpReliableTransport reliable_transport_;
+  platform::SplitTransport reliable_transport_;
   platform::ConnectionRegistry connection_registry_;
   // Separate, so that an address does not expire while its renewal queues behind file I/O.
   platform::ThreadPoolStorage address_workers_{record_.events, nullptr};

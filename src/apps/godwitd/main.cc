@@ -132,8 +132,8 @@ int RunCommand(const Arguments& arguments) {
         "a supervisor as the parent",
         kUsageExitStatus);
   }
-  const auto budget =
-      ComputeDescriptorBudget(RaiseDescriptorLimit(), configuration->peer_endpoints.size());
+  const auto budget = ComputeDescriptorBudget(
+      RaiseDescriptorLimit(), configuration->peer_endpoints.size(), configuration->io_thread_count);
   if (!budget) return ReportError(budget.error(), kUsageExitStatus);
   if (const auto dropped = platform::DropQuotaExemption(); !dropped) {
     return ReportError(

@@ -20,6 +20,7 @@ constexpr std::size_t kMaxUsedDescriptorCount = 100'000;
 constexpr std::size_t kMinClientDescriptorCount = 256;
 // For the event loops, the cluster log, the replica and unauthenticated peer connections.
 constexpr std::size_t kFixedDescriptorCount = 128;
+constexpr std::size_t kDescriptorCountPerIoThread = 4;  // Two event loops.
 // Two connections, their replacements, and the node's files in the cluster directory.
 constexpr std::size_t kDescriptorCountPerNode = 6;
 constexpr std::size_t kDescriptorCountPerJob = 3;
@@ -34,8 +35,10 @@ void PreallocateDescriptorTable() {
 }  // namespace
 
 Result<DescriptorBudget, std::string> ComputeDescriptorBudget(std::size_t descriptor_limit,
-                                                              std::size_t node_count) {
-  const std::size_t reserved_count = kFixedDescriptorCount + kDescriptorCountPerNode * node_count;
+                                                              std::size_t node_count,
+                                                              std::size_t io_thread_count) {
+  const std::size_t reserved_count = kFixedDescriptorCount + kDescriptorCountPerNode * node_count +
+                                     kDescriptorCountPerIoThread * io_thread_count;
   if (descriptor_limit < reserved_count + kMinClientDescriptorCount) {
     return Fail(fmt::format("the hard limit on open files (ulimit -Hn) is {}; expected at least {}",
                             descriptor_limit, reserved_count + kMinClientDescriptorCount));

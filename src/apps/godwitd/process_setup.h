@@ -20,7 +20,8 @@ struct DescriptorBudget {
 
 // Divides `descriptor_limit`, or fails if it is too low for a cluster of `node_count` nodes.
 Result<DescriptorBudget, std::string> ComputeDescriptorBudget(std::size_t descriptor_limit,
-                                                              std::size_t node_count);
+                                                              std::size_t node_count,
+                                                              std::size_t io_thread_count);
 
 // Raises RLIMIT_NOFILE to its hard limit, and returns it.
 std::size_t RaiseDescriptorLimit();

@@ -13,7 +13,7 @@ inline std::size_t GetCoreCount() {
   return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
-// Each takes two of the daemon's reserved descriptors. One record thread cannot keep more busy.
+// One record thread cannot keep more busy.
 inline constexpr std::size_t kMaxIoThreadCount = 16;
 
 // Returns the default io_thread_count for each of `node_count` nodes on this host. The threads

@@ -78,9 +78,31 @@ void EventLoop::RunReadyWork() {
 bool EventLoop::EndIteration() {
   const CurrentLoopScope scope(*this);
   RunFlushes();
+  RunNestedLoops();
   RunBackgroundWork();
   busy_time_.store(GetBusyTime() + (GetTime() - iteration_start_), std::memory_order_relaxed);
   return !std::exchange(is_stopping_, false);
+}
+
+void EventLoop::AddNestedLoop(EventLoop& nested) {
+  nested.outer_loop_ = this;
+  nested_loops_.push_back(&nested);
+  WatchDescriptor(*nested.epoll_, EPOLLIN, nested.nesting_watcher_);
+}
+
+void EventLoop::RemoveNestedLoop(EventLoop& nested) {
+  UnwatchDescriptor(*nested.epoll_);
+  std::erase(nested_loops_, &nested);
+  nested.outer_loop_ = &nested;
+}
+
+void EventLoop::RunNestedLoops() {
+  if (nested_loops_.empty()) return;
+  const Time now = GetTime();
+  for (EventLoop* nested : nested_loops_) {
+    if (nested->HasRemoteCallbacks() || nested->GetNextWorkTime() <= now)
+      nested->RunNestedIteration(/*is_descriptor_readable=*/false);
+  }
 }
 
 void EventLoop::RunNestedIteration(bool is_descriptor_readable) {
@@ -96,7 +118,17 @@ Time EventLoop::GetNextWorkTime() const {
       !background_queue_.empty()) {
     return Time::min();
   }
-  return timers_.empty() ? Time::max() : timers_.begin()->first.deadline;
+  Time work_time = timers_.empty() ? Time::max() : timers_.begin()->first.deadline;
+  for (const EventLoop* nested : nested_loops_)
+    work_time = std::min(work_time, nested->GetNextWorkTime());
+  return work_time;
+}
+
+bool EventLoop::HasRemoteCallbacks() const {
+  const auto has_callbacks = [](const EventLoop* loop) {
+    return !loop->remote_callbacks_.IsEmpty();
+  };
+  return has_callbacks(this) || std::ranges::any_of(nested_loops_, has_callbacks);
 }
 
 void EventLoop::Stop() {
@@ -113,7 +145,10 @@ void EventLoop::Post(Callback callback) {
     return;
   }
   remote_callbacks_.Push(new RemoteCallback{std::move(callback)});
-  if (is_sleeping_.exchange(false)) eventfd_write(*wakeup_event_, 1);
+  // A loop that nests this one later finds the callback before it sleeps.
+  EventLoop& outer = *outer_loop_;
+  if (outer.is_sleeping_ && outer.is_sleeping_.exchange(false))
+    eventfd_write(*outer.wakeup_event_, 1);
 }
 
 Scheduler::TimerId EventLoop::StartTimer(Time deadline, Callback callback) {
@@ -176,7 +211,7 @@ bool EventLoop::BusyPoll(Time start_time) {
   const Time deadline = std::min(start_time + kBusyPollDuration, GetNextWorkTime());
   for (Time now = start_time; now < deadline;) {
     WaitForEvents(0s);
-    if (!pending_events_.empty() || !remote_callbacks_.IsEmpty()) return true;
+    if (!pending_events_.empty() || HasRemoteCallbacks()) return true;
     std::this_thread::yield();
     const Time previous_time = std::exchange(now, GetTime());
     if (now - previous_time > kContendedPollDuration) next_busy_poll_time_ = now + kBusyPollBackoff;
@@ -185,10 +220,11 @@ bool EventLoop::BusyPoll(Time start_time) {
 }
 
 void EventLoop::WaitForEvents(Duration timeout) {
-  if (timeout > 0s) {
+  const bool may_sleep = timeout > 0s;
+  if (may_sleep) {
     // Post accesses these two members in the opposite order, so one of the threads sees the other.
     is_sleeping_ = true;
-    if (!remote_callbacks_.IsEmpty()) timeout = 0s;
+    if (HasRemoteCallbacks()) timeout = 0s;
   }
   int event_count = 0;
   // SIGCONT interrupts the wait. Input that arrived during the pause must precede the timers.
@@ -198,7 +234,7 @@ void EventLoop::WaitForEvents(Duration timeout) {
                                static_cast<int>(event_buffer_.size()), &remaining, nullptr);
   } while (event_count < 0 && errno == EINTR);
   GODWIT_CHECK(event_count >= 0, "epoll_pwait2 failed: {}", DescribeErrno());
-  is_sleeping_.store(false, std::memory_order_relaxed);
+  if (may_sleep) is_sleeping_.store(false, std::memory_order_relaxed);
   pending_events_ = std::span(event_buffer_).first(event_count);
 }
 

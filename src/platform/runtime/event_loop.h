@@ -63,18 +63,23 @@ class EventLoop final : public Scheduler {
   void BeginIteration();
   void RunPostedCallbacks();
   bool EndIteration();
-  // These three let another loop run this one. It calls RunNestedIteration when the descriptor is
-  // readable, at the next work time, and after it has posted a callback.
-  int GetDescriptor() const { return *epoll_; }
-  Time GetNextWorkTime() const;
+  // From now on, this loop's iterations include those of `nested`, which is not running and has no
+  // nested loop itself. Its descriptors, timers and posts wake this loop.
+  void AddNestedLoop(EventLoop& nested);
+  // Requires: the call comes from no callback of a nested loop.
+  void RemoveNestedLoop(EventLoop& nested);
+  // Runs one iteration without waiting. Events are polled only if `is_descriptor_readable`.
   void RunNestedIteration(bool is_descriptor_readable);
   // The current or next Run returns once the callbacks posted so far have run.
   void Stop();
 
-  // From now on, while work arrives in short intervals, the loop polls for that long before it
+  // While it is set and work arrives in short intervals, the loop polls for that long before it
   // sleeps. This saves wake-ups at the cost of a core; see journal/io-threads.md.
-  void EnableBusyPolling() { next_busy_poll_time_ = Time::min(); }
-  // Returns the total duration of the finished iterations, except nested ones, without their waits.
+  void SetBusyPolling(bool is_enabled) {
+    next_busy_poll_time_ = is_enabled ? Time::min() : Time::max();
+  }
+  // Returns the total duration of the finished iterations without their waits. That of a nested
+  // iteration counts for the outer loop.
   Duration GetBusyTime() const { return busy_time_.load(std::memory_order_relaxed); }
   // Each event, timer, posted callback and flush counts as a step. A callback that handles several
   // requests counts each with CountStep.
@@ -109,6 +114,17 @@ class EventLoop final : public Scheduler {
     RemoteCallback* next = nullptr;
   };
 
+  // Watches the loop's epoll descriptor in the outer loop.
+  struct NestingWatcher final : Watcher {
+    explicit NestingWatcher(EventLoop& nested) : loop(nested) {}
+    void HandleEvents(std::uint32_t /*events*/) override { loop.RunNestedIteration(true); }
+
+    EventLoop& loop;
+  };
+
+  // These two include the nested loops.
+  Time GetNextWorkTime() const;
+  bool HasRemoteCallbacks() const;
   Duration GetPollTimeout() const;
   void WaitForWork();
   // Returns true if there is work.
@@ -119,6 +135,7 @@ class EventLoop final : public Scheduler {
   void TakeRemoteCallbacks();
   void RunExpiredTimers();
   void RunFlushes();
+  void RunNestedLoops();
   void RunBackgroundWork();
 
   UniqueDescriptor epoll_;
@@ -137,12 +154,16 @@ class EventLoop final : public Scheduler {
   bool is_stopping_ = false;
   bool was_wait_short_ = false;
   Time next_busy_poll_time_ = Time::max();
-
-  // Shared with other threads.
-  AtomicStack<RemoteCallback> remote_callbacks_;  // Owns its nodes.
-  std::atomic<bool> is_sleeping_ = false;
+  std::vector<EventLoop*> nested_loops_;
+  NestingWatcher nesting_watcher_{*this};
+  // Other threads rarely read these two.
   std::atomic<Duration> busy_time_{};
   std::atomic<std::uint64_t> step_count_ = 0;
+
+  // Every Post of another thread uses these, so no other member shares their cache line.
+  alignas(64) AtomicStack<RemoteCallback> remote_callbacks_;  // Owns its nodes.
+  std::atomic<EventLoop*> outer_loop_ = this;                 // Itself, unless it is nested.
+  std::atomic<bool> is_sleeping_ = false;
 };
 
 }  // namespace godwit::platform

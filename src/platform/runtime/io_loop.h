@@ -1,10 +1,6 @@
 #pragma once
 
-#include <condition_variable>
 #include <cstddef>
-#include <cstdint>
-#include <mutex>
-#include <thread>
 #include <vector>
 
 #include "base/function.h"
@@ -25,6 +21,9 @@ class IoLoop {
   virtual void Post(Callback callback) = 0;
   // Called on this loop; runs `callback` on the owner loop.
   virtual void PostToOwner(Callback callback) = 0;
+  // Posted callbacks leave in their loop's next flush, or in these calls.
+  virtual void FlushPosts() {}
+  virtual void FlushPostsToOwner() {}
 
   // These three are called on the owner loop.
   std::size_t GetSocketCount() const { return socket_count_; }
@@ -46,59 +45,51 @@ class LocalIoLoop final : public IoLoop {
   void PostToOwner(Callback callback) override { GetOwnerLoop().Post(std::move(callback)); }
 };
 
-// A loop that runs either on a thread of its own or, as it does at first, nested in the owner loop.
-// Only the thread changes: its sockets, timers and queues stay as they are.
-class ThreadedIoLoop final : public IoLoop, private EventLoop::Watcher {
+// A loop that is nested in the owner loop, as it is at first, or in that of another thread. Only
+// the thread changes: its sockets, timers and queues stay as they are.
+class MovableIoLoop final : public IoLoop {
  public:
-  // `on_nested_input` runs on the owner loop, after each nested iteration with socket events.
-  ThreadedIoLoop(EventLoop& owner, Callback on_nested_input);
-  ~ThreadedIoLoop() override;
+  // `input_observer` runs on the owner loop, after each batch of callbacks from this one.
+  MovableIoLoop(EventLoop& owner, Callback input_observer);
+  // Requires: the outer loop is not running.
+  ~MovableIoLoop() override;
 
   EventLoop& GetEventLoop() override { return loop_; }
-  void Post(Callback callback) override;
-  void PostToOwner(Callback callback) override;
+  void Post(Callback callback) override { output_.AddCallback(std::move(callback)); }
+  void PostToOwner(Callback callback) override { input_.AddCallback(std::move(callback)); }
+  void FlushPosts() override { output_.HandleFlush(); }
+  void FlushPostsToOwner() override { input_.HandleFlush(); }
 
-  // Called on the owner loop, and never waits for the thread.
-  void SetThreadRunning(bool should_run);
+  // Called on the owner loop, and never waits for another thread.
+  void MoveTo(EventLoop& outer_loop);
 
  private:
-  enum class State : std::uint8_t { kNested, kOnThread, kLeavingThread };
+  // Callbacks that share one Post to the other loop, and at most one wake-up. Aligned, so that the
+  // two threads write to different cache lines.
+  class alignas(64) Channel final : public EventLoop::Watcher {
+   public:
+    // `observer`, if any, outlives the channel.
+    Channel(EventLoop& source, EventLoop& destination, Callback* observer)
+        : source_(source), destination_(destination), observer_(observer) {}
 
-  // Callbacks that share one Post to the other loop, and at most one wake-up.
-  using Batch = std::vector<Callback>;
-
-  // Aligned, so that the two threads write to different cache lines.
-  struct alignas(64) Input final : EventLoop::Watcher {
-    explicit Input(ThreadedIoLoop& owner) : loop(owner) {}
+    void AddCallback(Callback callback);
     void HandleFlush() override;
 
-    ThreadedIoLoop& loop;
-    Batch batch;
+   private:
+    EventLoop& source_;
+    EventLoop& destination_;
+    Callback* const observer_;
+    std::vector<Callback> batch_;
   };
 
-  void FlushOutput();
-  void HandleEvents(std::uint32_t events) override;
-  void HandleFlush() override;
-  void StartNesting();
-  void RunNestedIteration(bool is_descriptor_readable);
-  void RunThread(const std::stop_token& stop_token);
-
-  // These two belong to the thread that runs the loop.
-  alignas(64) EventLoop loop_;
-  Input input_{*this};
+  EventLoop loop_;
+  Channel input_{loop_, GetOwnerLoop(), &input_observer_};
 
   // These belong to the owner loop.
-  Batch output_;
-  Callback on_nested_input_;
-  State state_ = State::kNested;
-  bool should_thread_run_ = false;
-  Timer work_timer_;
-  Time work_time_;  // The deadline of `work_timer_`.
-
-  std::mutex mutex_;
-  std::condition_variable_any start_signal_;
-  bool is_start_requested_ = false;  // Guarded by `mutex_`.
-  std::jthread thread_;
+  Channel output_{GetOwnerLoop(), loop_, nullptr};
+  Callback input_observer_;
+  EventLoop* outer_loop_ = &GetOwnerLoop();
+  EventLoop* next_outer_loop_ = nullptr;  // Null unless the loop is leaving `outer_loop_`.
 };
 
 }  // namespace godwit::platform

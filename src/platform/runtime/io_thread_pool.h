@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <list>
 #include <memory>
+#include <thread>
 #include <vector>
 
 #include "effects/wait_queue.h"
@@ -11,26 +12,47 @@
 
 namespace godwit::platform {
 
-// The event loops that serve client sockets for one owner loop, and their threads.
+// Fractions of one thread's time.
+struct IoLoad {
+  double owner = 0;
+  double max_thread = 0;
+  double thread_sum = 0;
+};
+
+// Returns how many of `thread_count` threads should be active, if `active_count` had `load`.
+std::size_t ChooseActiveThreadCount(std::size_t thread_count, std::size_t active_count,
+                                    IoLoad load);
+
+// The event loops that serve the sockets of one owner loop, and their threads.
 //
-// A thread switch takes longer than a small request. So the owner's thread runs all loops itself
-// until it is nearly always busy, and again once one thread could do the work of all. See
-// journal/io-threads.md.
+// A thread switch takes longer than a small request, and a thread with little work sleeps between
+// requests. So the loops share as few threads as keep up: first the owner's, then one of the pool,
+// then twice as many in each step. See journal/io-threads.md.
 //
 // All calls are made on the owner loop. The pool is destroyed after that loop's last iteration.
 class IoThreadPool {
  public:
+  // What the owner can hand to other threads at present.
+  struct Relief {
+    // The loop of a thread that usually polls, so that a Post to it costs no wake-up; or null.
+    EventLoop* polling_loop = nullptr;
+    // The owner is saturated even without the sockets, and there are spare cores.
+    bool should_offload_jobs = false;
+  };
+
   // Without threads, the owner loop itself serves the sockets.
-  // `observer`, if any, learns whether the threads are running.
   IoThreadPool(EventLoop& owner, std::size_t thread_count,
-               Function<void(bool are_running)> observer = nullptr);
+               Function<void(Relief)> observer = nullptr);
+  ~IoThreadPool();
 
-  // Returns the loop with the fewest sockets.
+  // Returns the clients' loop with the fewest sockets.
   IoLoop& SelectLoop();
+  // Returns a loop that serves no client.
+  IoLoop& GetPeerLoop();
 
-  bool AreThreadsRunning() const { return are_threads_running_; }
-  // Starts or stops the threads, until the load decides otherwise.
-  void SetThreadsRunning(bool are_running);
+  std::size_t GetActiveThreadCount() const { return active_count_; }
+  // Distributes the loops over `count` threads, until the load decides otherwise.
+  void SetActiveThreadCount(std::size_t count);
 
   // Completes once a client that had begun to connect has had its turns for the handshake and the
   // logon. That takes microseconds without a backlog. A timeout of clients awaits it before it
@@ -47,21 +69,31 @@ class IoThreadPool {
     IoLoop& loop;
   };
 
-  // Returns the fraction of one thread's time that the loops have used since the previous call.
-  double TakeLoad();
-  void CheckForOverload();
+  struct Thread {
+    Thread();
+
+    EventLoop loop;
+    Duration sampled_busy_time{};
+    std::jthread thread;
+  };
+
+  // Measures the load since the previous call, and acts on it.
+  void AdaptToLoad();
 
   EventLoop& owner_;
-  Function<void(bool)> observer_;
+  Function<void(Relief)> observer_;
   LocalIoLoop local_loop_{owner_};
   std::list<BacklogProbe> probes_;  // They outlive the threads.
   std::size_t pending_probe_count_ = 0;
   WaitQueue round_end_{owner_};
-  std::vector<std::unique_ptr<ThreadedIoLoop>> loops_;
-  bool are_threads_running_ = false;
+  std::vector<std::unique_ptr<Thread>> threads_;
+  std::vector<std::unique_ptr<MovableIoLoop>> client_loops_;
+  std::unique_ptr<MovableIoLoop> peer_loop_;  // Null without threads.
+  std::size_t active_count_ = 0;
+  bool should_offload_jobs_ = false;
   Time sample_time_;
   Duration sampled_busy_time_{};
-  Timer underload_timer_{owner_};
+  Timer sample_timer_{owner_};
 };
 
 }  // namespace godwit::platform

@@ -41,6 +41,7 @@ class InlineStorage final : public Storage {
 
   // While it is set, the pool gets all jobs: the loop is saturated, and there are idle cores.
   void SetOffloading(bool is_offloading) { is_offloading_ = is_offloading; }
+  void SetDispatchLoop(EventLoop* loop) { pool_.SetDispatchLoop(loop); }
 
   void Submit(Job job, Callback completion) override;
   void SubmitShort(Job job, Callback completion) override;

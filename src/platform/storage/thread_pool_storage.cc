@@ -66,14 +66,19 @@ void ThreadPoolStorage::SubmitShort(Job job, Callback completion) {
 }
 
 void ThreadPoolStorage::HandleFlush() {
-  std::unique_lock lock(mutex_);
-  for (std::unique_ptr<Work>& work : submitted_work_) {
-    (work->length == JobLength::kShort ? short_queue_ : long_queue_).push_back(std::move(work));
-  }
-  WakeThreadsAndUnlock(lock, 1);  // A wake-up costs its caller, and the loop is the bottleneck.
-  submitted_work_.clear();
   if (!expiry_timer_.IsPending())
     expiry_timer_.Start(kIdleTimeout, [this] { ExpireIdleThreads(); });
+  auto batch = std::exchange(submitted_work_, {});
+  if (dispatch_loop_ == nullptr) return QueueWork(std::move(batch));
+  dispatch_loop_->Post([this, batch = std::move(batch)]() mutable { QueueWork(std::move(batch)); });
+}
+
+void ThreadPoolStorage::QueueWork(std::vector<std::unique_ptr<Work>> batch) {
+  std::unique_lock lock(mutex_);
+  for (std::unique_ptr<Work>& work : batch) {
+    (work->length == JobLength::kShort ? short_queue_ : long_queue_).push_back(std::move(work));
+  }
+  WakeThreadsAndUnlock(lock, 1);  // A wake-up costs its caller, and the loops are the bottleneck.
 }
 
 void ThreadPoolStorage::WakeThreadsAndUnlock(Lock& lock, std::size_t max_count) {

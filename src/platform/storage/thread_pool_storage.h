@@ -40,6 +40,10 @@ class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
   void Submit(Job job, Callback completion) override;
   void SubmitShort(Job job, Callback completion) override;
 
+  // Unless `loop` is null, it queues the jobs and wakes their threads, which takes about 10 us per
+  // batch from this storage's own loop. It does not run after the storage's destruction.
+  void SetDispatchLoop(EventLoop* loop) { dispatch_loop_ = loop; }
+
  private:
   struct Work {
     Job job;
@@ -56,6 +60,7 @@ class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
 
   // Hands the jobs of one iteration of the loop to the threads.
   void HandleFlush() override;
+  void QueueWork(std::vector<std::unique_ptr<Work>> batch);
   std::size_t GetQueuedCount() const { return short_queue_.size() + long_queue_.size(); }
   void WakeThreadsAndUnlock(Lock& lock, std::size_t max_count);
   void StartThread();
@@ -73,8 +78,10 @@ class ThreadPoolStorage final : public Storage, private EventLoop::Watcher {
   CallLimiter* const limiter_;
   const std::size_t max_thread_count_;
   std::vector<std::unique_ptr<Work>> submitted_work_;
+  EventLoop* dispatch_loop_ = nullptr;
   Timer expiry_timer_{loop_};
-  std::atomic<Duration> call_duration_{};  // A moving average of those in DispatchCalls.
+  alignas(
+      64) std::atomic<Duration> call_duration_{};  // A moving average of those in DispatchCalls.
 
   alignas(64) AdaptiveMutex mutex_;  // Guards the members below.
   std::deque<std::unique_ptr<Work>> short_queue_;

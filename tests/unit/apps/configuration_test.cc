@@ -187,12 +187,12 @@ TEST_F(ConfigurationTest, RejectsAShortClusterSecret) {
 
 TEST(DescriptorBudgetTest, LeavesDescriptorsForTheCluster) {
   for (const std::size_t limit : {1024, 20'000, 1 << 30}) {
-    const DescriptorBudget budget = ComputeDescriptorBudget(limit, 24).value();
+    const DescriptorBudget budget = ComputeDescriptorBudget(limit, 24, 16).value();
     EXPECT_LT(budget.connection_count + budget.idle_file_count + budget.operation_count,
               limit - 256);
   }
-  EXPECT_GT(ComputeDescriptorBudget(20'000, 3).value().connection_count, 30'000 / 3);
-  EXPECT_FALSE(ComputeDescriptorBudget(256, 3));
+  EXPECT_GT(ComputeDescriptorBudget(20'000, 3, 16).value().connection_count, 30'000 / 3);
+  EXPECT_FALSE(ComputeDescriptorBudget(256, 3, 0));
 }
 
 }  // namespace

@@ -59,7 +59,7 @@ class ClientSocketTest : public testing::TestWithParam<std::size_t> {
 
   // Keeps moving the I/O loops between their threads and the owner's.
   void SwitchThreads() {
-    pool.SetThreadsRunning(!pool.AreThreadsRunning());
+    pool.SetActiveThreadCount((pool.GetActiveThreadCount() + 1) % (GetParam() + 1));
     switch_timer.Start(700us, [this] { SwitchThreads(); });
   }
 

@@ -169,7 +169,7 @@ TEST(EventLoopTest, PollsDescriptorsBetweenStepsOfBackgroundWork) {
 TEST(BusyPollingTest, MissesNoTimerOrPostAndSleepsWhenIdle) {
   constexpr int kRoundCount = 2000;
   EventLoop loop;
-  loop.EnableBusyPolling();
+  loop.SetBusyPolling(true);
   EventLoop other_loop;
   std::jthread thread([&] { other_loop.Run(); });
   Timer timer(loop);

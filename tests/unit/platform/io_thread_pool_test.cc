@@ -1,5 +1,6 @@
 #include "platform/runtime/io_thread_pool.h"
 
+#include <set>
 #include <thread>
 
 #include <gtest/gtest.h>
@@ -19,18 +20,20 @@ struct BusyWatcher final : EventLoop::Watcher {
 
 class IoThreadPoolTest : public testing::Test {
  protected:
-  // Returns true if a timer of the I/O loop runs on the owner's thread.
-  bool IsNested() {
+  // Returns the thread on which a timer of `loop` runs.
+  std::thread::id GetThreadId(IoLoop& loop) {
     std::optional<std::thread::id> thread_id;
-    io_loop.Post([&] {
-      EventLoop& events = io_loop.GetEventLoop();
+    loop.Post([&] {
+      EventLoop& events = loop.GetEventLoop();
       events.StartTimer(events.GetTime() + 2ms, [&] {
-        io_loop.PostToOwner([&, id = std::this_thread::get_id()] { thread_id = id; });
+        loop.PostToOwner([&, id = std::this_thread::get_id()] { thread_id = id; });
       });
     });
     EXPECT_TRUE(RunUntil(owner, [&] { return thread_id.has_value(); }));
-    return thread_id == std::this_thread::get_id();
+    return thread_id.value_or(std::thread::id());
   }
+
+  bool IsNested() { return GetThreadId(io_loop) == std::this_thread::get_id(); }
 
   BusyWatcher watcher;
   EventLoop owner;
@@ -68,7 +71,7 @@ TEST_F(IoThreadPoolTest, UsesItsThreadsOnlyUnderLoad) {
   while (IsNested()) {
   }
   io_loop.Post([&] { io_loop.GetEventLoop().UnwatchDescriptor(descriptor); });
-  ASSERT_TRUE(RunUntil(owner, [&] { return !pool.AreThreadsRunning(); }));
+  ASSERT_TRUE(RunUntil(owner, [&] { return pool.GetActiveThreadCount() == 0; }));
   while (!IsNested()) {
   }
 }
@@ -79,7 +82,7 @@ TEST_F(IoThreadPoolTest, KeepsTheOrderOfCallbacksWhileTheThreadChanges) {
   int returned_count = 0;
   int io_count = 0;  // ThreadSanitizer reports it if two threads run the loop at once.
   for (int round = 0; posted_count < kCallbackCount; ++round) {
-    pool.SetThreadsRunning(round % 3 == 0);
+    pool.SetActiveThreadCount(round % 3);
     for (int index = 0; index < round % 50; ++index) {
       io_loop.Post([&, number = posted_count++] {
         EXPECT_EQ(io_count++, number);
@@ -91,7 +94,7 @@ TEST_F(IoThreadPoolTest, KeepsTheOrderOfCallbacksWhileTheThreadChanges) {
   EXPECT_TRUE(RunUntil(owner, [&] { return returned_count == posted_count; }));
 }
 
-TEST_F(IoThreadPoolTest, OwnerRunsOtherWorkDuringABacklogOfInput) {
+TEST_F(IoThreadPoolTest, ABacklogOfSlowInputYieldsToTimers) {
   constexpr int kInputCount = 1000;
   int input_count = 0;
   std::optional<int> count_at_timer;
@@ -104,6 +107,46 @@ TEST_F(IoThreadPoolTest, OwnerRunsOtherWorkDuringABacklogOfInput) {
   });
   ASSERT_TRUE(RunUntil(owner, [&] { return input_count == kInputCount && count_at_timer; }));
   EXPECT_LT(count_at_timer, 100);
+}
+
+TEST_F(IoThreadPoolTest, LoopsShareTheActiveThreads) {
+  io_loop.AddSocket();
+  IoLoop& other_loop = pool.SelectLoop();
+  for (const std::size_t thread_count : {1, 2, 1}) {
+    // The load is low, so each round must restore the count. The moves take a few iterations.
+    ASSERT_TRUE(RunUntil(owner, [&] {
+      pool.SetActiveThreadCount(thread_count);
+      const std::set ids{GetThreadId(io_loop), GetThreadId(other_loop),
+                         GetThreadId(pool.GetPeerLoop())};
+      return ids.size() == thread_count && !ids.contains(std::this_thread::get_id());
+    }));
+  }
+}
+
+TEST(ChooseActiveThreadCountTest, UsesAsFewThreadsAsKeepUp) {
+  struct TestCase {
+    const char* name;
+    std::size_t thread_count;
+    std::size_t active_count;
+    IoLoad load;
+    std::size_t expected;
+  };
+  constexpr TestCase kTestCases[] = {
+      {"light load", 7, 0, {0.5, 0, 0}, 0},
+      {"spare cores", 7, 0, {0.8, 0, 0}, 1},
+      {"no spare core", 1, 0, {0.8, 0, 0}, 0},
+      {"saturated owner", 1, 0, {0.95, 0, 0}, 1},
+      {"one thread keeps up", 7, 1, {1, 0.8, 0.8}, 1},
+      {"saturated thread", 7, 1, {0.2, 0.95, 0.95}, 2},
+      {"limit", 7, 4, {0.2, 0.95, 3}, 7},
+      {"half would be saturated", 7, 4, {1, 0.5, 1.8}, 4},
+      {"one busy loop", 7, 4, {0.2, 0.8, 0.9}, 4},
+      {"half suffice", 7, 7, {1, 0.3, 2}, 4},
+      {"owner suffices", 7, 1, {0.3, 0.2, 0.2}, 0},
+      {"owner suffices without spare cores", 1, 1, {0.6, 0.3, 0.3}, 0},
+  };
+  for (const auto& [name, thread_count, active_count, load, expected] : kTestCases)
+    EXPECT_EQ(ChooseActiveThreadCount(thread_count, active_count, load), expected) << name;
 }
 
 TEST_F(IoThreadPoolTest, SelectsTheLoopWithTheFewestSockets) {

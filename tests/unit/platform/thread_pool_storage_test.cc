@@ -2,6 +2,7 @@
 
 #include <future>
 #include <latch>
+#include <thread>
 
 #include <gtest/gtest.h>
 
@@ -35,6 +36,21 @@ TEST_F(ThreadPoolStorageTest, RunsEveryJobOnce) {
     if (index % 7 == 0) RunFor(loop, 0s);
   }
   ASSERT_TRUE(WaitForCompletions(kJobCount));
+  EXPECT_EQ(std::ranges::count(run_counts, 1), kJobCount);
+}
+
+TEST_F(ThreadPoolStorageTest, RunsEveryJobOnceWhileItsDispatchLoopChanges) {
+  constexpr int kJobCount = 5000;
+  EventLoop dispatch_loop;
+  std::jthread thread([&] { dispatch_loop.Run(); });
+  std::vector<int> run_counts(kJobCount);
+  for (int index = 0; index < kJobCount; ++index) {
+    storage.SetDispatchLoop(index % 3 == 0 ? nullptr : &dispatch_loop);
+    Submit([&, index](FileSystem&) { ++run_counts[index]; });
+    if (index % 7 == 0) RunFor(loop, 0s);
+  }
+  EXPECT_TRUE(WaitForCompletions(kJobCount));
+  dispatch_loop.Stop();
   EXPECT_EQ(std::ranges::count(run_counts, 1), kJobCount);
 }
 

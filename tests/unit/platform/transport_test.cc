@@ -5,8 +5,10 @@
 #include <spdlog/sinks/ostream_sink.h>
 
 #include "platform/network/socket.h"
+#include "platform/network/split_transport.h"
 #include "platform/network/tcp_datagram_transport.h"
 #include "platform/network/tcp_reliable_transport.h"
+#include "platform/runtime/io_thread_pool.h"
 #include "platform/tls/random.h"
 #include "unit/platform/fixtures.h"
 
@@ -279,6 +281,102 @@ TEST_F(TransportTest, ABacklogOfMessagesYieldsToTimers) {
     first.transport.Send(second.self, "x");
   ASSERT_TRUE(RunUntil(loop, [&] { return message_count == kMessageCount && !timer.IsPending(); }));
   EXPECT_LT(count_at_timer, kMessageCount);
+}
+
+// The first node is split. The parameter is its number of I/O threads.
+class SplitTransportTest : public TransportTest, public testing::WithParamInterface<std::size_t> {
+ protected:
+  SplitTransportTest() {
+    transport.SetReceiver([this](Member sender, std::string_view payload) {
+      EXPECT_EQ(std::this_thread::get_id(), thread_id);
+      EXPECT_EQ(sender, second.self);
+      messages.emplace_back(payload);
+      if (on_message) on_message();
+    });
+    EXPECT_TRUE(transport.Start());
+    SwitchThreads();
+  }
+  ~SplitTransportTest() override {
+    switch_timer.Cancel();
+    pool.SetActiveThreadCount(0);
+    bool is_nested = false;
+    IoLoop& peer_loop = pool.GetPeerLoop();
+    for (bool has_answer = false; !is_nested; has_answer = false) {
+      peer_loop.Post([&] {
+        peer_loop.PostToOwner([&, id = std::this_thread::get_id()] {
+          is_nested = id == thread_id;
+          has_answer = true;
+        });
+      });
+      EXPECT_TRUE(RunUntil(loop, [&] { return has_answer; }));
+    }
+  }
+
+  // Keeps moving the transport between the I/O thread and the owner's.
+  void SwitchThreads() {
+    pool.SetActiveThreadCount(1 - pool.GetActiveThreadCount());
+    switch_timer.Start(700us, [this] { SwitchThreads(); });
+  }
+
+  const std::thread::id thread_id = std::this_thread::get_id();
+  const Member self{kFirst, Incarnation{1}};
+  Counters counters;
+  spdlog::logger logger{"first"};
+  IoThreadPool pool{loop, GetParam()};
+  SplitTransport transport{{self, loop, counters, logger},
+                           pool.GetPeerLoop(),
+                           GetOptions(kFirst),
+                           [](NodeId /*peer*/, bool /*is_stalled*/) {}};
+  ReliablePeer second{loop, kSecond, GetOptions(kSecond)};
+  Timer switch_timer{loop};
+  std::vector<std::string> messages;
+  Callback on_message;
+};
+
+INSTANTIATE_TEST_SUITE_P(, SplitTransportTest, testing::Values(0, 1));
+
+TEST_P(SplitTransportTest, DeliversExactlyOnceAndInOrderAcrossLostConnections) {
+  std::mt19937 random(1);
+  std::vector<std::string> expected;
+  for (int round = 0; round < 5; ++round) {
+    for (int index = 0; index < 200; ++index) {
+      const std::size_t size = random() % (index % 20 == 0 ? 200'000 : 300);
+      expected.push_back(std::to_string(expected.size()) + std::string(size, 'x'));
+      transport.Send(second.self, expected.back());
+      second.transport.Send(self, expected.back());
+    }
+    ASSERT_TRUE(WaitForMessages(second, expected.size() - 150));
+    BreakConnection();
+  }
+  ASSERT_TRUE(RunUntil(loop, [&] {
+    return messages.size() >= expected.size() && second.messages.size() >= expected.size();
+  }));
+  EXPECT_TRUE(messages == expected);
+  EXPECT_TRUE(second.messages == expected);
+  EXPECT_GT(counters.GetCount("transport.connection_established"), 1);
+}
+
+TEST_P(SplitTransportTest, ABacklogOfMessagesYieldsToTimersAndKeepsItsOrder) {
+  const std::vector<std::string> expected{"a", "b", "c", "d", "e", "f"};
+  Timer timer(loop);
+  std::size_t count_at_timer = 0;
+  on_message = [&] {
+    if (messages.size() == 1) timer.Start(0s, [&] { count_at_timer = messages.size(); });
+    std::this_thread::sleep_for(EventLoop::kBacklogTimeLimit);
+  };
+  for (const std::string& message : expected) second.transport.Send(self, message);
+  ASSERT_TRUE(RunUntil(loop, [&] { return messages.size() >= expected.size() && count_at_timer; }));
+  EXPECT_EQ(messages, expected);
+  EXPECT_LE(count_at_timer, 2);
+}
+
+TEST_P(SplitTransportTest, DisconnectDiscardsTheMessagesOfItsOwnIteration) {
+  transport.Send(second.self, "discarded");
+  transport.Disconnect(second.self);
+  second.transport.Send(self, "connected");
+  ASSERT_TRUE(RunUntil(loop, [&] { return !messages.empty(); }));
+  RunFor(loop, 20ms);
+  EXPECT_THAT(second.messages, ElementsAre());
 }
 
 }  // namespace

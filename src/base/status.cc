@@ -46,6 +46,8 @@ std::string_view GetStatusName(Status status) {
       return "RANGE_NOT_LOCKED";
     case Status::kDiskFull:
       return "DISK_FULL";
+    case Status::kFileSystemLimitation:
+      return "FILE_SYSTEM_LIMITATION";
     case Status::kInsufficientResources:
       return "INSUFFICIENT_RESOURCES";
     case Status::kFileIsADirectory:

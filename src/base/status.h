@@ -31,6 +31,7 @@ enum class [[nodiscard]] Status : std::uint32_t {
   kLogonFailure = 0xC000006D,
   kRangeNotLocked = 0xC000007E,
   kDiskFull = 0xC000007F,
+  kFileSystemLimitation = 0xC0000427,
   kInsufficientResources = 0xC000009A,
   kFileIsADirectory = 0xC00000BA,
   kNotSupported = 0xC00000BB,

@@ -23,7 +23,8 @@ bool IsReservedKey(std::string_view key) {
     return boost::istarts_with(key, prefix);
   };
   return boost::iequals(key, kUnprivilegedNtaclKey) || boost::iequals(key, kDosAttributeKey) ||
-         has_prefix(kStreamKeyPrefix) || has_prefix("user.godwit.") || has_prefix("user.SAMBA_");
+         has_prefix(kStreamKeyPrefix) || has_prefix(kStreamExtentKeyPrefix) ||
+         has_prefix("user.godwit.") || has_prefix("user.SAMBA_");
 }
 
 // Clients see an attribute only if they could have set it.

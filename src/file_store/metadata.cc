@@ -65,6 +65,8 @@ Status ToStatus(std::errc error) {
     case EFBIG:
     case ENOSPC:
       return Status::kDiskFull;
+    case E2BIG:
+      return Status::kFileSystemLimitation;
     case EMFILE:
     case EMLINK:
     case ENFILE:

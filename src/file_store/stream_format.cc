@@ -1,7 +1,9 @@
 #include "file_store/stream_format.h"
 
 #include <boost/algorithm/string/predicate.hpp>
+#include <fmt/format.h>
 
+#include "base/parse_integer.h"
 #include "file_store/names.h"
 
 namespace godwit::files {
@@ -11,8 +13,86 @@ constexpr std::string_view kDataType = ":$DATA";
 constexpr std::size_t kMaxStreamNameSize =
     kMaxExtendedAttributeKeySize - kStreamKeyPrefix.size() - kDataType.size();
 
+// The first attribute of a stream, without the byte that counts the extents.
+struct Anchor {
+  // An extent is as large as the whole anchor, unless it is the last.
+  std::uint64_t GetExtentSize() const { return data.size() + 1; }
+
+  std::string data;
+  std::size_t extent_count = 0;
+};
+
 std::string MakeKey(std::string_view name) {
   return std::string(kStreamKeyPrefix).append(name).append(kDataType);
+}
+
+// Extents count from 1.
+std::string MakeExtentKey(std::string_view name, std::size_t number) {
+  return fmt::format("{}{}.{}{}", kStreamExtentKeyPrefix, number, name, kDataType);
+}
+
+SystemResult<std::string> ReadPart(const ExtendedAttributes& file, const std::string& key) {
+  return file.ReadValue(key.c_str()).map([](std::optional<std::string> value) {
+    return std::move(value).value_or("");
+  });
+}
+
+SystemResult<Anchor> ReadAnchor(const ExtendedAttributes& file, std::string_view name) {
+  return ReadPart(file, MakeKey(name)).map([](std::string value) {
+    if (value.empty()) return Anchor();
+    const auto extent_count = static_cast<unsigned char>(value.back());
+    value.pop_back();
+    return Anchor{std::move(value), extent_count};
+  });
+}
+
+std::size_t CountExtents(std::string_view data) { return data.size() / kMaxExtendedAttributeSize; }
+
+std::string_view GetExtent(std::string_view data, std::size_t number) {
+  const std::size_t offset = std::min(number * kMaxExtendedAttributeSize - 1, data.size());
+  return data.substr(offset, kMaxExtendedAttributeSize);
+}
+
+// Removes the extents above `count`. Requires: `file` lists them.
+SystemResult<> RemoveExtents(const ExtendedAttributes& file, std::string_view name,
+                             std::size_t count) {
+  const std::string suffix = fmt::format(".{}{}", name, kDataType);
+  for (const std::string& key : file.GetKeys()) {
+    if (!key.starts_with(kStreamExtentKeyPrefix) || !key.ends_with(suffix)) continue;
+    const std::string_view rest = std::string_view(key).substr(kStreamExtentKeyPrefix.size());
+    const std::string_view number = rest.substr(0, rest.size() - suffix.size());
+    if (ParseInteger<std::size_t>(number).value_or(0) <= count) continue;
+    if (const SystemResult<> removed = file.RemoveValue(key.c_str()); !removed) return removed;
+  }
+  return {};
+}
+
+// The storage limits a file's attributes, and then gives the error of a full volume.
+std::errc ClassifyWriteError(const ExtendedAttributes& file, std::errc error) {
+  constexpr std::uint64_t kMinAvailableBytes = std::uint64_t{1} << 20;
+  if (error == std::errc::result_out_of_range) return kFileSystemLimitError;
+  if (error != std::errc::no_space_on_device) return error;
+  const auto usage = file.GetFileSystem().GetSpaceUsage(file.GetFile());
+  return usage && usage->available_bytes >= kMinAvailableBytes ? kFileSystemLimitError : error;
+}
+
+SystemResult<> WriteParts(const ExtendedAttributes& file, std::string_view name,
+                          std::string_view data, std::string_view previous_data) {
+  const std::size_t count = CountExtents(data);
+  const auto write_anchor = [&] {
+    std::string anchor(data.substr(0, kMaxExtendedAttributeSize - 1));
+    anchor.push_back(static_cast<char>(count));
+    return file.WriteValue(MakeKey(name).c_str(), anchor);
+  };
+  // No anchor counts an extent that follows a short one.
+  const bool is_shortened = count < CountExtents(previous_data);
+  SystemResult<> written = is_shortened ? write_anchor() : SystemResult<>();
+  // The new ones come first, so a stream that exceeds a limit stays as it is.
+  for (std::size_t number = count; number > 0 && written; --number) {
+    if (GetExtent(data, number) != GetExtent(previous_data, number))
+      written = file.WriteValue(MakeExtentKey(name, number).c_str(), GetExtent(data, number));
+  }
+  return is_shortened ? written : written.and_then(write_anchor);
 }
 
 }  // namespace
@@ -54,29 +134,76 @@ std::optional<std::string> FindStream(const ExtendedAttributes& file, std::strin
 SystemResult<std::vector<StreamInfo>> ListStreams(const ExtendedAttributes& file) {
   std::vector<StreamInfo> streams;
   for (const std::string_view name : GetStreamNames(file)) {
-    const auto data = ReadStream(file, name);
-    if (!data) return Fail(data.error());
-    streams.push_back({std::string(name), data->size()});
+    const auto size = ReadStreamSize(file, name);
+    if (!size) return Fail(size.error());
+    streams.push_back({std::string(name), *size});
   }
   return streams;
 }
 
-SystemResult<std::string> ReadStream(const ExtendedAttributes& file, std::string_view name) {
-  return file.ReadValue(MakeKey(name).c_str()).map([](std::optional<std::string> value) {
-    if (!value || value->empty()) return std::string();
-    value->pop_back();
-    return *std::move(value);
-  });
+SystemResult<std::string> ReadStream(const ExtendedAttributes& file, std::string_view name,
+                                     locking::ByteRange range) {
+  const auto anchor = ReadAnchor(file, name);
+  if (!anchor) return Fail(anchor.error());
+  std::string data;
+  const auto append_part = [&](std::string_view part, std::uint64_t offset) {
+    part.remove_prefix(
+        std::min<std::uint64_t>(std::max(range.offset, offset) - offset, part.size()));
+    data.append(part.substr(0, range.length - data.size()));
+  };
+  append_part(anchor->data, 0);
+  const std::uint64_t extent_size = anchor->GetExtentSize();
+  for (std::size_t number = 1; number <= anchor->extent_count && data.size() < range.length;
+       ++number) {
+    const std::uint64_t offset = number * extent_size - 1;
+    if (offset + extent_size <= range.offset) continue;
+    const auto extent = ReadPart(file, MakeExtentKey(name, number));
+    if (!extent) return extent;
+    append_part(*extent, offset);
+    if (extent->size() < extent_size) break;
+  }
+  return data;
+}
+
+SystemResult<std::uint64_t> ReadStreamSize(const ExtendedAttributes& file, std::string_view name) {
+  const auto anchor = ReadAnchor(file, name);
+  if (!anchor) return Fail(anchor.error());
+  // Samba's interrupted write can leave fewer extents than its anchor counts.
+  for (std::size_t number = anchor->extent_count; number > 0; --number) {
+    const auto extent = ReadPart(file, MakeExtentKey(name, number));
+    if (!extent) return Fail(extent.error());
+    if (!extent->empty()) return number * anchor->GetExtentSize() - 1 + extent->size();
+  }
+  return anchor->data.size();
 }
 
 SystemResult<> WriteStream(const ExtendedAttributes& file, std::string_view name,
-                           std::string data) {
-  data.push_back('\0');
-  return file.WriteValue(MakeKey(name).c_str(), data);
+                           std::string_view data, std::string_view previous_data) {
+  const std::size_t previous_count = CountExtents(previous_data);
+  if (!data.empty() && file.HasKey(MakeExtentKey(name, 1))) {
+    const auto anchor = ReadAnchor(file, name);
+    if (!anchor) return Fail(anchor.error());
+    // Samba can be configured for other sizes, whose conversion a crash could interrupt.
+    if (anchor->extent_count > 0 && anchor->GetExtentSize() != kMaxExtendedAttributeSize)
+      return Fail(kFileSystemLimitError);
+  }
+  const SystemResult<> written = WriteParts(file, name, data, previous_data);
+  if (written) return RemoveExtents(file, name, CountExtents(data));
+  // An error can follow the effect, so only the stored anchor shows which extents are unused.
+  if (CountExtents(data) > previous_count) {
+    std::ignore = file.ListAgain().and_then([&](const ExtendedAttributes& current) {
+      return ReadAnchor(current, name).and_then([&](const Anchor& anchor) {
+        return RemoveExtents(current, name, anchor.extent_count);
+      });
+    });
+  }
+  return Fail(ClassifyWriteError(file, written.error()));
 }
 
 SystemResult<> RemoveStream(const ExtendedAttributes& file, std::string_view name) {
-  return file.RemoveValue(MakeKey(name).c_str());
+  return file.RemoveValue(MakeKey(name).c_str()).and_then([&] {
+    return RemoveExtents(file, name, 0);
+  });
 }
 
 SystemResult<> RemoveAllStreams(const ExtendedAttributes& file) {

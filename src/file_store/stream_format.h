@@ -1,7 +1,8 @@
 #pragma once
 
 // Named streams in the format of Samba's streams_xattr module: the extended attribute
-// "user.DosStream.NAME:$DATA" has the stream's data and a zero byte. The functions with an
+// "user.DosStream.NAME:$DATA" has the start of the stream's data, and one byte that counts the
+// *extents* "user.DosStreamExt.N.NAME:$DATA" with the rest. The functions with an
 // ExtendedAttributes run inside a Storage job.
 
 #include <cstddef>
@@ -16,7 +17,10 @@
 namespace godwit::files {
 
 inline constexpr std::string_view kStreamKeyPrefix = "user.DosStream.";
-inline constexpr std::size_t kMaxStreamSize = kMaxExtendedAttributeSize - 1;
+inline constexpr std::string_view kStreamExtentKeyPrefix = "user.DosStreamExt.";
+inline constexpr std::size_t kMaxStreamSize = 256 * kMaxExtendedAttributeSize - 1;
+
+inline constexpr std::errc kFileSystemLimitError = std::errc::argument_list_too_long;
 
 // A client's name of a file or of one of its streams.
 struct StreamPath {
@@ -34,8 +38,14 @@ std::vector<std::string_view> GetStreamNames(const ExtendedAttributes& file);
 SystemResult<std::vector<StreamInfo>> ListStreams(const ExtendedAttributes& file);
 
 // An absent stream is empty.
-SystemResult<std::string> ReadStream(const ExtendedAttributes& file, std::string_view name);
-SystemResult<> WriteStream(const ExtendedAttributes& file, std::string_view name, std::string data);
+SystemResult<std::string> ReadStream(const ExtendedAttributes& file, std::string_view name,
+                                     locking::ByteRange range);
+SystemResult<std::uint64_t> ReadStreamSize(const ExtendedAttributes& file, std::string_view name);
+// Writes only the parts that differ from `previous_data`, which is the whole stream, or can be
+// empty if `data` is. Fails with kFileSystemLimitError if the file has no room on a volume that
+// has.
+SystemResult<> WriteStream(const ExtendedAttributes& file, std::string_view name,
+                           std::string_view data, std::string_view previous_data = {});
 SystemResult<> RemoveStream(const ExtendedAttributes& file, std::string_view name);
 SystemResult<> RemoveAllStreams(const ExtendedAttributes& file);
 

@@ -128,7 +128,7 @@ struct OpenOptions {
   const records::LeaseRequest* lease = nullptr;
   records::LeaseTag parent_lease{};
   records::BreakWait* break_wait = nullptr;
-  // Opens this named stream of the file, without a lease; see ParseStreamPath.
+  // Opens this named stream of the file; see ParseStreamPath.
   std::string_view stream_name;
   std::optional<VersionTime> version_time;  // Opens the file in that snapshot instead.
 };

@@ -41,4 +41,5 @@ godwit_add_library(files
     streams/stream_closer.cc
     streams/stream_data.cc
     streams/stream_opener.cc
+    streams/stream_renamer.cc
   DEPENDS godwit::namespace godwit::notification godwit::volumes)

@@ -43,6 +43,7 @@
 #include "files/streams/stream_closer.h"
 #include "files/streams/stream_data.h"
 #include "files/streams/stream_opener.h"
+#include "files/streams/stream_renamer.h"
 #include "intent_log/intent_log.h"
 #include "namespace/intents/intent_replayer.h"
 #include "namespace/intents/intents.h"
@@ -219,6 +220,8 @@ struct Context {
                     existing_files, creator};
   StreamOpener stream_opener{locks,   handles,  abandoned,      descriptors,   retries,
                              remover, reporter, attribute_jobs, handle_closer, opener};
+  StreamRenamer stream_renamer{locks,    handles, descriptors,   remover,
+                               reporter, syncer,  attribute_jobs};
   PathSnapshots snapshots{environment, storage, locks, gate, profiler, filler, resolver};
   SecurityDescriptors permissions{storage, locks,    handles,       entry_locks, resolver,
                                   volumes, locator,  lost_writes,   descriptors, modifications,

@@ -105,6 +105,7 @@ class RangeTable {
   bool MayHaveGrantedConflict(RangeLock lock) const {
     return !unindexed_.empty() || granted_.HasForeignConflict({.lock = lock});
   }
+  bool HasWaiter() const { return queue_ && queue_->GetSize() > 0; }
   bool Contains(const RangeEntry& entry) const { return granted_.Contains(entry); }
   std::size_t GetSize() const;
   std::vector<RangeEntry> GetGranted() const;

@@ -22,7 +22,7 @@ Result<records::Caching> ClientCaches::AcknowledgeBreak(HandleId handle_id,
                                                         records::Caching retained) {
   const files::Handle* handle = handles_.Find(handle_id);
   if (handle == nullptr) return Fail(Status::kFileClosed);
-  return GetLeases().Acknowledge(*handle->claim, retained);
+  return GetLeases().Acknowledge(GetDataClaim(*handle), retained);
 }
 
 Task<Result<LostFile>> ClientCaches::InspectLostFile(TreeId tree_id, std::string_view path,

@@ -56,7 +56,8 @@ Task<Status> CheckReconnectionPath(files::FileService& files, const files::Tree&
 Task<Result<OpenedFile>> DurableOpener::Open(TreeId tree_id, std::string_view path,
                                              files::OpenOptions options, DurableRequest request) {
   // All guests have the empty SID, so one could take another's handle.
-  if (session_.user.sid.empty()) co_return co_await opener_.Open(tree_id, path, options);
+  if (session_.user.sid.empty() || !options.stream_name.empty())
+    co_return co_await opener_.Open(tree_id, path, options);
   if (!request.application_instance_id.empty()) {
     // MS-SMB2 3.3.5.9.13: only a user who can read the file closes another's handle.
     const auto file = co_await operations_.CallOnTree(tree_id, &files::FileService::CheckPathAccess,

@@ -142,9 +142,9 @@ Task<Status> HandleCloser::ForceClose(HandleId handle_id) {
   }
   // The lease ends with its last handle, and the client has not asked for that.
   if (const files::Handle* handle = handles_.Find(handle_id)) {
-    std::optional<records::LeaseState> lease = records::LeaseTable::GetState(*handle->claim);
+    std::optional<records::LeaseState> lease = records::LeaseTable::GetState(GetDataClaim(*handle));
     if (lease && lease->caching != Caching::kNone &&
-        records::LeaseTable::GetHandles(*handle->claim).size() == 1) {
+        records::LeaseTable::GetHandles(GetDataClaim(*handle)).size() == 1) {
       lease->is_breaking = false;
       if (lease->epoch) ++*lease->epoch;
       if (ClientLink* const link = session_.attachment.link)
@@ -266,7 +266,7 @@ Task<Status> HandleCloser::ReleaseAll(CloseMode mode, DurableHandles durable_han
   session_.has_ended = true;
   trees_.Clear();
   for (const auto& [handle_id, entry] : handles_.GetEntries())
-    files_.GetLockService().GetLeases().RepeatBreak(*entry.handle->claim);
+    files_.GetLockService().GetLeases().RepeatBreak(GetDataClaim(*entry.handle));
   // The release follows the requests in progress, which must therefore wait for no other client.
   records::LeaseBreaker& breaker = files_.GetLockService().GetLeaseBreaker();
   breaker.SetSessionEnding(session_.id, true);

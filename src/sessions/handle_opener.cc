@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "file_store/access_rules.h"
+#include "files/directories/directory_leases.h"
 #include "files/handles/handle.h"
 #include "files/io/cache_owners.h"
 #include "files/open/open_rules.h"
@@ -28,6 +29,22 @@ std::string DescribeBackupOpen(files::AccessMask access, files::CreateAction act
       fmt::format("access:{:#x}", ToInteger(access & ~files::AccessMask::kBackupIntent));
   if (action == files::CreateAction::kOpened) return detail;
   return detail + (action == files::CreateAction::kCreated ? " created" : " overwritten");
+}
+
+bool RequestsDirectoryLease(const files::Handle& handle, const records::LeaseRequest* request) {
+  return handle.is_directory && !handle.stream && handle.claim->awaits_lease &&
+         HasAny(request->caching, records::Caching::kRead);
+}
+
+// The client caches the directory's times, so they are read again once changes are reported.
+Task<files::DirectoryLeases::Period> PrepareDirectoryLease(files::FileService& files,
+                                                           files::OpenResult& opened) {
+  const auto period = co_await files.GetDirectoryLeases().PrepareGrant(*opened.handle);
+  if (period == files::DirectoryLeases::Period()) co_return period;
+  const auto info = co_await files.QueryInfo(*opened.handle);
+  if (!info) co_return files::DirectoryLeases::Period();
+  opened.info = *info;
+  co_return period;
 }
 
 }  // namespace
@@ -63,6 +80,7 @@ Task<Result<OpenedFile>> HandleOpener::Open(TreeId tree_id, std::string_view pat
     if (options.is_delete_on_close) deletion->detail = "on close";
   }
   Result<files::OpenResult> opened;
+  files::DirectoryLeases::Period directory_period{};
   {
     ShareStatistics::Operation operation = trees_.StartOperation(tree_id, options.break_wait);
     const RequestWithdrawer::Condition is_cancelled = [&] {
@@ -72,6 +90,9 @@ Task<Result<OpenedFile>> HandleOpener::Open(TreeId tree_id, std::string_view pat
     Interruption interruption = withdrawer_.MakeInterruption(is_cancelled);
     opened = co_await files_.Open(**tree, path, options).WithInterruption(&interruption);
     if (IsWithdrawn(opened) && is_cancelled()) opened = Fail(Status::kCancelled);
+    if (opened && RequestsDirectoryLease(*opened->handle, options.lease))
+      directory_period =
+          co_await PrepareDirectoryLease(files_, *opened).WithInterruption(&interruption);
     operation.Complete();
   }
   if (opened && backup_open) {
@@ -155,7 +176,14 @@ Task<Result<OpenedFile>> HandleOpener::Open(TreeId tree_id, std::string_view pat
   if (options.lease != nullptr) {
     const bool needs_lease =
         opened->handle->claim->awaits_lease && lease.lost_cache != records::LostCache::kNone;
-    file.lease = leases.Grant({opened->handle->claim, ToInteger(file.handle_id)}, lease);
+    lease.file_size = opened->info.size;
+    if (opened->handle->is_directory && !opened->handle->stream) {
+      const bool is_watched =
+          files_.GetDirectoryLeases().ConfirmGrant(*opened->handle, directory_period);
+      lease.caching =
+          is_watched ? lease.caching - records::Caching::kWrite : records::Caching::kNone;
+    }
+    file.lease = leases.Grant({&GetDataClaim(*opened->handle), ToInteger(file.handle_id)}, lease);
     durable_table_.StoreBackups(*opened->handle->claim);
     // Only a lease can refuse the writes that the client has cached under the lost one.
     if (needs_lease && !file.lease) {

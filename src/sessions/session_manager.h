@@ -55,6 +55,7 @@ class SessionManager {
   MovableConnections* GetMovableConnections() const { return movable_connections_; }
 
   const Environment& GetEnvironment() const { return context_.environment; }
+  files::FileService& GetFiles() const { return context_.files; }
   AccessPolicy& GetPolicy() const { return context_.policy; }
   const Limits& GetLimits() const { return context_.limits; }
   const std::shared_ptr<NodeBudget>& GetBudget() const { return context_.budget; }

@@ -86,6 +86,7 @@ godwit_patch_sources(next_release_sources next_release
     persistent/batch.cc
     persistent/batch_builder.cc)
 godwit_patch_sources(defective_sources defects
+    files/directories/directory_leases.cc
     files/io/data_cache.cc
     files/io/modification_claims.cc
     files/open/file_validator.cc

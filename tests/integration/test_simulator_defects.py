@@ -10,6 +10,8 @@ from local_cluster import run_program
 @pytest.mark.parametrize("defect, violation", [
     ("unbroken-write-lease", "an open broke no write lease"),
     ("unbroken-read-lease", "a change broke no read lease"),
+    ("unbroken-directory-lease", "a change broke no directory lease"),
+    ("unreported-write", "a change broke no directory lease"),
     ("outdated-backup", "a handle has other locks than its client"),
     ("unordered-writes", "a write landed after a later one"),
     ("unordered-locked-writes", "a write landed after a later one"),

@@ -4,6 +4,7 @@
 
 #include "base/progress.h"
 #include "effects/interruption.h"
+#include "godwit/proto/handover.pb.h"
 #include "records/leases/lease_table.h"
 
 namespace godwit::files {
@@ -51,7 +52,7 @@ void DirectoryLeases::LimitLifetime(const RecordKey& directory, Time expiry_time
 }
 
 void DirectoryLeases::ExportLease(const RecordKey& directory,
-                                  names::wire::LeaseRegistration& message) {
+                                  proto::handover::LeaseRegistration& message) {
   Registration* const registration = FindRegistration(directory);
   if (registration == nullptr || registration->unverified_import_count > 0) return;
   message.set_epoch(ToInteger(names_.GetEpoch()));
@@ -62,7 +63,7 @@ void DirectoryLeases::ExportLease(const RecordKey& directory,
 }
 
 void DirectoryLeases::ImportLease(const RecordKey& directory,
-                                  const names::wire::LeaseRegistration& message) {
+                                  const proto::handover::LeaseRegistration& message) {
   const LeaseVersion version{message.version()};
   if (version == LeaseVersion() || message.epoch() != ToInteger(names_.GetEpoch()))
     return EndRegistration(directory);

@@ -9,6 +9,10 @@
 #include "files/handles/handle.h"
 #include "records/directories/name_service.h"
 
+namespace godwit::proto::handover {
+class LeaseRegistration;
+}  // namespace godwit::proto::handover
+
 namespace godwit::files {
 
 // Breaks this node's SMB leases on directories when their clients' listings become outdated; see
@@ -38,9 +42,10 @@ class DirectoryLeases final : names::LeaseListener {
 
   // For a lease that moves with its connection. The first is the source's last step, and the second
   // follows LeaseTable::CompleteLiveLease. It breaks the lease if the source has missed a change.
-  void ExportLease(const records::RecordKey& directory, names::wire::LeaseRegistration& message);
+  void ExportLease(const records::RecordKey& directory,
+                   proto::handover::LeaseRegistration& message);
   void ImportLease(const records::RecordKey& directory,
-                   const names::wire::LeaseRegistration& message);
+                   const proto::handover::LeaseRegistration& message);
 
   void BreakAllLeases() override;
 

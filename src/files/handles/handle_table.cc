@@ -114,7 +114,8 @@ Task<> HandleTable::BreakLeasesBelow(std::string_view directory, std::uint64_t i
     // A client does not cache a handle that has locks.
     are_all_cached &= lease && HasAny(lease->caching, records::Caching::kHandle) &&
                       !(claim.ranges && claim.ranges->HasLocks());
-    files.insert(claim.file->key);
+    // The break of a file extends to its streams.
+    files.insert(records::MakeFileKey(claim.file->key.file_system_id, claim.file->key.inode));
     return are_all_cached;
   });
   if (are_all_cached) co_await locks_.GetLeaseBreaker().BreakOwnHandleLeases(std::move(files));
@@ -130,7 +131,7 @@ void HandleTable::VisitUsesBelow(
     for (const Handle& handle : entry->second->handles) {
       const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
       const bool has_opened_path = !handle.is_opening && (link == nullptr || link->names.empty());
-      if (has_opened_path && !visitor(*handle.claim, PathUse::kOpen)) return;
+      if (has_opened_path && !visitor(GetDataClaim(handle), PathUse::kOpen)) return;
     }
   }
   const auto is_below = [&](const locking::LinkName& name) {

@@ -64,6 +64,7 @@ void HandleTransfer::ExportHandle(const Handle& handle, wire::HandleState& state
   state.set_has_unconfirmed_rename(handle.has_unconfirmed_rename);
   state.set_has_unflushed_changes(handle.has_unflushed_changes);
   state.set_is_name_durable(handle.is_name_durable);
+  state.set_parent_lease(ToInteger(handle.parent_lease));
   if (handle.fixed_modification_time) {
     const SplitTime time = SplitFileTime(*handle.fixed_modification_time);
     state.set_fixed_modification_time(time.nanoseconds);
@@ -115,6 +116,7 @@ Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::HandleState& 
   handle.has_unconfirmed_rename = state.has_unconfirmed_rename();
   handle.has_unflushed_changes = state.has_unflushed_changes();
   handle.is_name_durable = state.is_name_durable();
+  handle.parent_lease = records::LeaseTag{state.parent_lease()};
   ImportFixedTime(state, handle);
   if (state.has_stream()) {
     const wire::HandleState::Stream& stream = state.stream();

@@ -281,6 +281,34 @@ Task<Status> DataJobs::PunchHole(CachedDescriptor& entry, locking::ByteRange ran
   co_return status == Status::kSuccess && !is_supported ? Status::kNotSupported : status;
 }
 
+Task<Status> DataJobs::UpdateChangeTime(CachedDescriptor& entry) {
+  const auto set_same_time = [&entry](FileSystem& file_system) {
+    // A daemon without privileges may do that only to its own files.
+    std::ignore = file_system.GetMetadata(*entry.descriptor).and_then([&](const auto& metadata) {
+      return file_system.SetTimes(*entry.descriptor, metadata.access_time, std::nullopt);
+    });
+    return Status::kSuccess;
+  };
+  const auto update = [this, &entry, set_same_time](EffectToken /*token*/) {
+    return storage_.Run(GetJobKey(entry.handle), JobLength::kShort, set_same_time);
+  };
+  return modifications_.RunChange(entry.handle, Modification::kWrite, update);
+}
+
+Task<Status> DataJobs::RefreshFixedTime(CachedDescriptor& entry) {
+  const auto& fixed_time = entry.handle.fixed_modification_time;
+  if (!fixed_time) co_return Status::kSuccess;
+  const FileTime previous_time = *fixed_time;
+  const auto info = co_await storage_.Run(
+      GetJobKey(entry.handle), JobLength::kShort, [&](FileSystem& file_system) {
+        return ExtendedAttributes::PrefetchInfo(file_system, *entry.descriptor)
+            .and_then(ReadFileInfo);
+      });
+  // Its client can have set another time meanwhile.
+  if (info && fixed_time && *fixed_time == previous_time) *fixed_time = info->modification_time;
+  co_return ToStatus(info);
+}
+
 Task<Status> DataJobs::TruncateData(CachedDescriptor& entry, std::uint64_t size) {
   const auto truncate = [this, &entry, size](EffectToken token) -> Task<Status> {
     co_return ToStatus(co_await RunTruncationJob(token, entry, size));

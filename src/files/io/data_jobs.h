@@ -35,6 +35,11 @@ class DataJobs {
   // Fails with kNotSupported, and changes no data, if the storage has no holes.
   Task<Status> PunchHole(CachedDescriptor& entry, locking::ByteRange range);
   Task<Status> TruncateData(CachedDescriptor& entry, std::uint64_t size);
+  Task<Status> UpdateChangeTime(CachedDescriptor& entry);
+
+  // Makes the handle's fixed modification time the file's current one, which another handle can
+  // have changed. Requires: the handle has no other change in progress.
+  Task<Status> RefreshFixedTime(CachedDescriptor& entry);
 
  private:
   Task<SystemResult<std::size_t>> RunReadJob(CachedDescriptor& entry, std::uint64_t offset,

@@ -48,9 +48,14 @@ class FileWriter::DataChange {
     {
       // Locks do not restrict the size, but a client that changes it under a lock relies on that.
       const HandleTable::Call io(owner_.handles_, handle_, HandleTable::Call::Kind::kIo);
-      WriteOrder::Entry entry(owner_.write_order_, handle_, range);
+      // A fixed time means that its changes leave the time as it is (MS-FSA 2.1.4.17).
+      const bool refreshes_time = handle_.fixed_modification_time && !handle_.stream &&
+                                  HasAny(handle_.share, locking::Access::kWrite);
+      WriteOrder::Entry entry(owner_.write_order_, handle_,
+                              refreshes_time ? MakeUnboundedRange(0) : range);
       if (!entry.HasPredecessor() || co_await entry.WaitForPredecessors())
         status = co_await owner_.replaced_files_.CheckFileIsNamed(handle_);
+      if (status == Status::kSuccess && refreshes_time) status = co_await RefreshFixedTime();
       if (status == Status::kSuccess) status = co_await change;
       transfer_.reset();
       pin_.reset();
@@ -130,7 +135,7 @@ class FileWriter::DataChange {
     co_return Status::kSuccess;
   }
 
-  // Without `can_extend`, a file that is not longer than `size` remains as it is. As in Windows,
+  // Without `can_extend`, a file that is not longer than `size` keeps its data. As in Windows,
   // that ends other clients' caching even so.
   Task<Status> Resize(std::uint64_t size, bool can_extend) {
     Status status = co_await Reserve({MakeUnboundedRange(size), RangeMode::kResize});
@@ -139,7 +144,7 @@ class FileWriter::DataChange {
     if (!can_extend) {
       const auto current_size = co_await owner_.data_jobs_.ReadSize(*pin_);
       if (!current_size) co_return current_size.error();
-      if (*current_size <= size) co_return Status::kSuccess;
+      if (*current_size <= size) co_return co_await owner_.data_jobs_.UpdateChangeTime(*pin_);
     }
     has_started_job_ = true;
     status = co_await owner_.data_jobs_.TruncateData(*pin_, size);
@@ -164,6 +169,11 @@ class FileWriter::DataChange {
     if (!pin) co_return pin.error();
     pin_ = *std::move(pin);
     co_return Status::kSuccess;
+  }
+
+  Task<Status> RefreshFixedTime() {
+    const auto pin = co_await owner_.descriptors_.AcquireDescriptor(handle_);
+    co_return pin ? co_await owner_.data_jobs_.RefreshFixedTime(**pin) : pin.error();
   }
 
   Task<Result<std::uint64_t>> QuerySize() {

@@ -334,9 +334,13 @@ class ExistingFileOpener::Open {
         });
     if (!keys) co_return ToStatus(keys);
     for (const std::string_view name : GetStreamNames(*keys)) {
-      const Status status = co_await owner_.locks_.ProbeOpen(
-          GetStreamKey(handle, name), {.mode = {Access::kAll, Access::kNone}});
-      if (status == Status::kRetry || status == Status::kWithdrawn)
+      const records::RecordKey key = GetStreamKey(handle, name);
+      const records::OpenRequest request{.mode = {Access::kAll, Access::kNone}};
+      Status status = co_await owner_.locks_.ProbeOpen(key, request);
+      if (status == Status::kSharingViolation)
+        status =
+            co_await owner_.locks_.BreakCachedBlockers(key, request, *attempt_.options.break_wait);
+      if (status == Status::kRetry || status == Status::kWithdrawn || status == Status::kCancelled)
         co_return attempt_.attempts.HandleRecordStatus(status);
       if (status != Status::kSuccess) co_return Status::kSharingViolation;
       stream_names_.emplace_back(name);

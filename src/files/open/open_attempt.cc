@@ -14,7 +14,19 @@ JobKey OpenAttempt::GetJobKey() const {
 
 records::OpenRequest OpenAttempt::MakeRecordRequest(locking::Access access) {
   records::LeaseOptions lease = MakeLeaseOptions(options);
-  if (IsDirectory(*location.metadata)) lease = {.wait = lease.wait};
+  const records::LeaseRequest* request = lease.request;
+  if (IsDirectory(*location.metadata)) {
+    lease = {.wait = lease.wait};
+    // A directory gets only a lease of version 2, and no write caching (MS-SMB2 3.3.5.9.11).
+    if (request != nullptr && !request->epoch) request = nullptr;
+  }
+  if (request != nullptr) {
+    lease_request = *request;
+    lease_request.file_size = IsTruncating(options.disposition) ? 0 : location.metadata->size;
+    if (IsDirectory(*location.metadata))
+      lease_request.caching = request->caching - records::Caching::kWrite;
+    lease.request = &lease_request;
+  }
   return {.mode = {access, options.share},
           .name = location.GetLinkHash(*location.metadata),
           .needs_versions = options.needs_versions,

@@ -13,6 +13,7 @@
 #include "files/streams/stream_data.h"
 #include "namespace/resolution/entry_claims.h"
 #include "namespace/transactions/stream_deleter.h"
+#include "records/leases/lease_table.h"
 #include "records/lock_service.h"
 
 namespace godwit::files {
@@ -53,6 +54,7 @@ Task<Status> StreamCloser::CloseStream(Handle& handle) {
   }
   if (status == Status::kSuccess) status = handle.sync_status;
   descriptors_.RemoveStream(handle);
+  locks_.GetLeases().NoteStreamClose(*handle.claim, *stream.claim);
   const std::unique_ptr<StreamState> closing = std::move(handle.stream);
   const Status removal_status = co_await locks_.Close(
       *closing->claim,
@@ -63,6 +65,8 @@ Task<Status> StreamCloser::CloseStream(Handle& handle) {
 Task<Status> StreamCloser::SetStreamDeletePending(Handle& handle, bool is_delete_pending) {
   if (!HasAny(handle.stream->access, AccessMask::kDelete)) co_return Status::kAccessDenied;
   const HandleTable::Call call(handles_, handle);
+  // A rename replaces the stream's claim.
+  if (handle.is_unlocking && !co_await handles_.WaitForUnlock(handle)) co_return Status::kWithdrawn;
   if (!is_delete_pending) {
     // A handle that deletes on close has not synced its changes.
     const Status status = co_await deleter_.CancelStreamDeletion(handle);

@@ -25,9 +25,9 @@ bool HasStreamAccess(const Handle& handle, Access classes) {
 
 }  // namespace
 
-Task<Result<std::string>> StreamData::ReadWholeStream(Handle& handle) {
-  return attribute_jobs_.RunAttributeJob(handle, [&handle](const ExtendedAttributes& file) {
-    return ReadStream(file, handle.stream->name);
+Task<Result<std::string>> StreamData::ReadRange(Handle& handle, locking::ByteRange range) {
+  return attribute_jobs_.RunAttributeJob(handle, [&handle, range](const ExtendedAttributes& file) {
+    return ReadStream(file, handle.stream->name, range);
   });
 }
 
@@ -38,14 +38,15 @@ Task<Status> StreamData::ChangeStream(Handle& handle, Change change) {
   {
     const auto lock = co_await AwaitInterruptibly(attribute_jobs_.LockAttributes(handle));
     if (!lock) co_return lock.error();
-    auto data = co_await ReadWholeStream(handle);
-    if (!data) co_return data.error();
-    const Result<records::ScopedLock> reservation = co_await change(*data);
+    const auto previous_data = co_await ReadRange(handle, locking::MakeUnboundedRange(0));
+    if (!previous_data) co_return previous_data.error();
+    std::string data = *previous_data;
+    const Result<records::ScopedLock> reservation = co_await change(data);
     if (!reservation) co_return reservation.error();
     bool has_set_archive = false;
     descriptors_.MarkStreamWritten(handle);  // A loss can be reported before the job has ended.
     const auto written = co_await attribute_jobs_.RunAttributeChange(handle, [&](const auto& file) {
-      return WriteStream(file, handle.stream->name, *std::move(data)).map([&] {
+      return WriteStream(file, handle.stream->name, data, *previous_data).map([&] {
         // Any error would deny that the stream has changed.
         has_set_archive = SetArchiveAttribute(file).value_or(true);
       });
@@ -71,10 +72,10 @@ Task<Result<std::size_t>> StreamData::ReadStreamData(Handle& handle, std::uint64
   const auto reservation =
       co_await locks_.ReserveRange(*handle.stream->claim, {range, RangeMode::kRead});
   if (!reservation) co_return Fail(reservation.error());
-  const auto data = co_await ReadWholeStream(handle);
+  const auto data = co_await ReadRange(handle, range);
   if (!data) co_return Fail(data.error());
-  if (offset >= data->size()) co_return Fail(Status::kEndOfFile);
-  co_return data->copy(buffer.data(), buffer.size(), offset);
+  if (data->empty()) co_return Fail(Status::kEndOfFile);
+  co_return data->copy(buffer.data(), buffer.size());
 }
 
 Task<Status> StreamData::WriteStreamData(Handle& handle, std::uint64_t offset,
@@ -87,7 +88,7 @@ Task<Status> StreamData::WriteStreamData(Handle& handle, std::uint64_t offset,
         !(CanRepeatData(handle) && data.starts_with(content.substr(offset, data.size()))))
       co_return Fail(Status::kAccessDenied);
     if (offset > kMaxStreamSize || data.size() > kMaxStreamSize - offset)
-      co_return Fail(Status::kDiskFull);
+      co_return Fail(Status::kFileSystemLimitation);
     content.resize(std::max(content.size(), offset + data.size()));
     content.replace(offset, data.size(), data);
     co_return co_await locks_.ReserveRange(*handle.stream->claim,
@@ -116,23 +117,23 @@ Task<Status> StreamData::SetStreamSize(Handle& handle, std::uint64_t size, bool 
     if (!info) co_return info.error();
     if (info->size <= size) co_return Status::kSuccess;
   }
-  if (size > kMaxStreamSize) co_return Status::kDiskFull;
-  const auto resize = [=](std::string& content) -> Task<Result<records::ScopedLock>> {
+  if (size > kMaxStreamSize) co_return Status::kFileSystemLimitation;
+  const auto resize = [&](std::string& content) -> Task<Result<records::ScopedLock>> {
     if (can_extend || size < content.size()) content.resize(size);
-    co_return records::ScopedLock();
+    co_return co_await locks_.ReserveRange(*handle.stream->claim,
+                                           {locking::MakeUnboundedRange(size), RangeMode::kResize});
   };
   co_return co_await ChangeStream(handle, resize);
 }
 
 Task<Result<FileInfo>> StreamData::QueryStreamInfo(Handle& handle) {
   const HandleTable::Call call(handles_, handle);
-  co_return co_await attribute_jobs_.RunAttributeJob(
-      handle, [&handle](const ExtendedAttributes& file) {
-        return ReadStream(file, handle.stream->name).and_then([&](const std::string& data) {
-          return ReadFileInfo(file).map(
-              [&](const FileInfo& info) { return ToStreamInfo(info, data.size()); });
-        });
-      });
+  co_return co_await attribute_jobs_.RunAttributeJob(handle, [&handle](
+                                                                 const ExtendedAttributes& file) {
+    return ReadStreamSize(file, handle.stream->name).and_then([&](std::uint64_t size) {
+      return ReadFileInfo(file).map([&](const FileInfo& info) { return ToStreamInfo(info, size); });
+    });
+  });
 }
 
 HandleInfo StreamData::AddStreamInfo(const Handle& handle, HandleInfo info) {

@@ -58,7 +58,7 @@ class StreamData {
   Task<Result<std::vector<StreamInfo>>> ListStreams(Handle& handle);
 
  private:
-  Task<Result<std::string>> ReadWholeStream(Handle& handle);
+  Task<Result<std::string>> ReadRange(Handle& handle, locking::ByteRange range);
   template <typename Change>
   Task<Status> ChangeStream(Handle& handle, Change change);
 

@@ -9,10 +9,12 @@
 #include "files/handles/handle_closer.h"
 #include "files/handles/handle_table.h"
 #include "files/open/file_opener.h"
+#include "files/open/lease_options.h"
 #include "files/open/open_rules.h"
 #include "files/streams/stream_data.h"
 #include "namespace/transactions/attempt_sequence.h"
 #include "namespace/transactions/link_remover.h"
+#include "records/leases/lease_table.h"
 #include "records/lock_service.h"
 
 namespace godwit::files {
@@ -42,6 +44,7 @@ OpenOptions MakeFileOptions(const OpenOptions& options) {
       .can_modify_stream = options.disposition != Disposition::kOpen ||
                            HasAny(options.access, kStreamModifyingRights),
       .session = options.session,
+      .parent_lease = options.parent_lease,
       .break_wait = options.break_wait};
   // MS-FSA 2.1.5.1.2.1
   if (GetInitialAccess(options) != Access::kNone && !HasAny(options.share, Access::kDelete)) {
@@ -87,10 +90,11 @@ class StreamOpener::Attempt {
 
     const Access initial_access = GetInitialAccess(options_);
     const records::OpenRequest request{.mode = {initial_access, options_.share},
-                                       .session = options_.session};
+                                       .session = options_.session,
+                                       .lease = MakeLeaseOptions(options_)};
     const records::RecordKey key = GetStreamKey(handle_, options_.stream_name);
     const auto grant = co_await owner_.locks_.Open(key, request);
-    if (!grant) co_return Fail(grant.error());
+    if (!grant) co_return Fail(attempts_.HandleRecordStatus(grant.error()));
     // The grant can have followed the loss of the stream's deletion.
     if (const Status status = attempts_.CheckRecovery({GetFileKey(handle_)});
         status != Status::kSuccess) {
@@ -109,11 +113,16 @@ class StreamOpener::Attempt {
       if (const auto token = co_await BeginEffect(); !token) co_return Fail(token.error());
     }
     if (action != CreateAction::kOpened) {
+      const auto reservation = co_await owner_.locks_.ReserveRange(
+          *grant->claim, {locking::MakeUnboundedRange(0), locking::RangeMode::kResize});
+      if (!reservation) co_return Fail(reservation.error());
       if (const Status status = co_await StoreEmptyStream(); status != Status::kSuccess)
         co_return Fail(status);
     }
     if (const Access access = GetAccessClasses(options_.access); access != initial_access)
       co_await owner_.locks_.ReduceAccess(*grant->claim, access);
+    if (grant->claim->awaits_lease)
+      co_await owner_.locks_.GetLeases().WaitForClaim(GetFileKey(handle_));
     handle_.stream->is_delete_on_close = options_.is_delete_on_close;
     handle_.is_write_through = options_.is_write_through;
     co_return OpenResult{
@@ -131,8 +140,8 @@ class StreamOpener::Attempt {
             return Fail(std::errc::operation_not_supported);
           const auto name = FindStream(file, options_.stream_name);
           if (!name) return std::nullopt;
-          return ReadStream(file, *name).map([&](const std::string& data) {
-            return StreamInfo{*name, data.size()};
+          return ReadStreamSize(file, *name).map([&](std::uint64_t size) {
+            return StreamInfo{*name, size};
           });
         });
     if (!found) co_return found.error();
@@ -183,7 +192,8 @@ Task<Result<OpenResult>> StreamOpener::OpenStreamOfFile(const OpenResult& file,
   }
 
   const HandleTable::Call call(handles_, handle);
-  for (AttemptSequence attempts(retries_);; co_await attempts.WaitForNextAttempt()) {
+  for (AttemptSequence attempts(retries_, options.break_wait);;
+       co_await attempts.WaitForNextAttempt()) {
     const bool has_abandoned_handle = abandoned_.HasHandle(GetFileKey(handle));
     auto opened = co_await Attempt(*this, attempts, file, options, usable).Run();
     // The cause can be a handle that no client holds.

@@ -65,6 +65,13 @@ std::optional<records::LeaseRequest> ParseLeaseRequest(OplockLevel level, std::s
   return request;
 }
 
+records::LeaseTag ParseParentLease(std::string_view context) {
+  if (context.size() != sizeof(LeaseContext)) return {};
+  const LeaseContext lease = ReadLeaseContext(context);
+  if ((lease.flags & LeaseContext::kHasParentKey) == 0) return {};
+  return records::MakeLeaseTag(lease.parent_key);
+}
+
 bool IsValidLeaseContext(std::string_view context) {
   return context.size() == kVersion1Size || context.size() == sizeof(LeaseContext);
 }

@@ -141,8 +141,9 @@ class LinkRenamer::Attempt {
     const auto pin = co_await services_.pinner.PinDirectory(tree_, target_.parent);
     if (!pin) co_return pin.error();
     services_.modifications.ReleaseClaims(handle_);  // It would overlap that of the source's lock.
-    NameTransaction transaction(services_.transactions, tree_,
-                                {&source_, &target_, handle_.is_directory});
+    NameTransaction transaction(
+        services_.transactions, tree_,
+        {&source_, &target_, handle_.is_directory, request_.is_hard_link, handle_.parent_lease});
     transaction_ = &transaction;
     status = co_await transaction.Acquire();
     if (status == Status::kSuccess) status = co_await ReadEntries();
@@ -181,8 +182,8 @@ class LinkRenamer::Attempt {
     if (status == Status::kSuccess && !IsTargetSameFile()) {
       status = IsCycle() ? Status::kAccessDenied : CheckTarget();
       if (status == Status::kSuccess)
-        status = attempts_.HandleRecordStatus(
-            co_await ProbeNewName(services_.transactions.locks, target_.parent));
+        status = attempts_.HandleRecordStatus(co_await ProbeNewName(
+            services_.transactions.locks, target_.parent, attempts_.GetBreakWait()));
     }
     if (status != Status::kSuccess) co_return status;
     co_return co_await services_.directory_locks.WaitUntilUnused(
@@ -450,7 +451,7 @@ Task<Status> LinkRenamer::AddName(Handle& handle, Request request) {
     const auto usage = co_await services_.attributes.GetSpaceUsage(*handle.tree);
     if (usage && usage->available_bytes == 0) co_return Status::kDiskFull;
   }
-  if (!request.is_hard_link && !handle.is_directory) {
+  if (!request.is_hard_link) {
     const Status status = co_await services_.transactions.locks.BreakHandleLeases(*handle.claim);
     if (status != Status::kSuccess) co_return status;
   }

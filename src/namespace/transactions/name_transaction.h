@@ -18,7 +18,7 @@ class LinkLocator;
 // Returns the status of the open with which Windows accesses the directory of a rename or hard
 // link. With `wait`, a conflict first breaks the handles that a client only caches.
 Task<Status> ProbeNewName(records::LockService& locks, const Directory& directory,
-                          records::BreakWait* wait = nullptr);
+                          records::BreakWait* wait);
 
 // One creation, hard link, rename or unlink. Its owner calls the methods in the order of their
 // declaration, and checks access and the files' records between the reads and Prepare. A step that

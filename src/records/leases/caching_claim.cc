@@ -5,17 +5,17 @@
 
 namespace godwit::records {
 
-void CachingClaim::Request(Caching caching, ResultHandler handler) {
-  SubmitRequest(caching, nullptr, std::move(handler));
+void CachingClaim::Request(Caching caching, std::uint64_t file_size, ResultHandler handler) {
+  SubmitRequest(caching, file_size, nullptr, std::move(handler));
 }
 
 void CachingClaim::RequestAdoption(Caching caching, const AdoptedHandles& handles,
                                    ResultHandler handler) {
-  SubmitRequest(caching, &handles, std::move(handler));
+  SubmitRequest(caching, UINT64_MAX, &handles, std::move(handler));
 }
 
-void CachingClaim::SubmitRequest(Caching caching, const AdoptedHandles* adopted,
-                                 ResultHandler handler) {
+void CachingClaim::SubmitRequest(Caching caching, std::uint64_t file_size,
+                                 const AdoptedHandles* adopted, ResultHandler handler) {
   if (claim_ == nullptr) {
     claim_ = &claims_.AddHandle(key_);
     claim_->open.link = locking::kCachingLink;
@@ -26,6 +26,7 @@ void CachingClaim::SubmitRequest(Caching caching, const AdoptedHandles* adopted,
   wire::Operation::Caching& request = *operation.mutable_acquire_caching();
   request.set_id(ToInteger(claim_->open.id));
   request.set_caching(ToInteger(caching));
+  if (file_size != UINT64_MAX) request.set_file_size(file_size);
   if (adopted != nullptr) {
     request.set_is_adoption(true);
     request.set_has_data_open(adopted->has_data_open);

@@ -36,7 +36,7 @@ class CachingClaim {
 
   // Asks the data master for `caching`. `handler` can run inside this call, and may destroy this
   // object. Requires: no request is pending.
-  void Request(Caching caching, ResultHandler handler);
+  void Request(Caching caching, std::uint64_t file_size, ResultHandler handler);
   // Does the same for another node's lease, and makes nothing available to others.
   void RequestAdoption(Caching caching, const AdoptedHandles& handles, ResultHandler handler);
 
@@ -49,7 +49,8 @@ class CachingClaim {
   void Retain(Caching retained);
 
  private:
-  void SubmitRequest(Caching caching, const AdoptedHandles* adopted, ResultHandler handler);
+  void SubmitRequest(Caching caching, std::uint64_t file_size, const AdoptedHandles* adopted,
+                     ResultHandler handler);
   void RemoveUnusedClaim();
 
   ClaimTable& claims_;

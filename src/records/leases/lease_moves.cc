@@ -79,7 +79,8 @@ void LeaseTable::CompleteLiveLease(const HandleClaim& handle, const LiveLease& m
   }
   ChangeLease(entry, [&](FileLease& lease) {
     lease = FileLease(message);
-    return std::nullopt;
+    // A stream's file has no claim for it on this node.
+    return entry.file.key.name_hash != 0 ? lease.Revoke(kHandle) : std::nullopt;
   });
   UpdateFile(entry.file);
 }

@@ -17,9 +17,20 @@ constexpr std::size_t kMaxHandleCountPerLease = 1024;
 // A client can delay its acknowledgement until its own write completes, which may wait in turn.
 constexpr Duration kMaxReadBreakDelay = 1s;
 
+constexpr Revocation kHandleRevocation{.revoked = kHandle, .cause = kHandle};
+
+bool IsStream(const RecordKey& key) { return key.name_hash != 0; }
+RecordKey GetFileKey(const RecordKey& stream) {
+  return MakeFileKey(stream.file_system_id, stream.inode);
+}
+
 // Linux keeps the pages of a lost lease until its last close, and would use them again.
 bool CanUpgrade(const FileLease& lease, const LeaseRequest& request) {
   return !request.is_key_of_inode || lease.GetState().caching != kNone;
+}
+
+bool AwaitsStreamClose(const LeasedFile& file, const Revocation& revocation) {
+  return HasAny(revocation.cause, kHandle) && !file.closing_stream_handles.empty();
 }
 
 bool IsAffected(const LeaseEntry& entry, const Revocation& revocation) {
@@ -68,17 +79,19 @@ void LeaseTable::PrepareGrant(HandleClaim& handle, const LeaseRequest& request, 
   const Time now = environment_.scheduler.GetTime();
   if (is_delegated) RetainClaim(file);
   const Caching requested = request.caching;
+  if (IsStream(key) && HasAny(requested, kHandle)) SetStreamCached(key, true);
   if (!HasAny(requested, kRead) || HasAll(file.claim.GetAvailable(), requested) ||
       file.claim.IsRequestPending() || history_.IsContended(key, now) ||
       (is_delegated && now < file.next_request_time)) {
     return;
   }
-  file.claim.Request(requested, [this, &file, requested](const wire::OperationResult& result) {
-    if (result.caching() != ToInteger(requested)) {
-      file.next_request_time = environment_.scheduler.GetTime() + kRefusedRequestInterval;
-    }
-    UpdateFile(file);
-  });
+  file.claim.Request(
+      requested, request.file_size, [this, &file, requested](const wire::OperationResult& result) {
+        if (result.caching() != ToInteger(requested)) {
+          file.next_request_time = environment_.scheduler.GetTime() + kRefusedRequestInterval;
+        }
+        UpdateFile(file);
+      });
 }
 
 HandleClaim* LeaseTable::FindReadCachingClaim(const HandleClaim& handle) const {
@@ -94,6 +107,40 @@ Task<> LeaseTable::WaitForClaim(RecordKey key) {
        file = FindFile(key)) {
     co_await file->change.Wait();
   }
+}
+
+bool LeaseTable::CanCacheStreamHandle(const RecordKey& stream) const {
+  const LeasedFile* file = FindFile(GetFileKey(stream));
+  const FileClaims* claims = claims_.Find(GetFileKey(stream));
+  return file != nullptr && HasAny(file->claim.GetAvailable(), kHandle) &&
+         std::ranges::none_of(claims->links, [](const LinkClaim& link) {
+           return link.state.NeedsUnlink() || link.state.names.size() > 1;
+         });
+}
+
+std::vector<RecordKey> LeaseTable::ListAffectedStreams(const RecordKey& key,
+                                                       const Revocation& revocation) const {
+  // A stream's share mode denies only the deletion of its file.
+  if (!HasAny(revocation.cause, kHandle) ||
+      (revocation.mode && !HasAny(revocation.mode->access, locking::Access::kDelete))) {
+    return {};
+  }
+  const LeasedFile* file = FindFile(key);
+  if (file == nullptr) return {};
+  return {file->cached_streams.begin(), file->cached_streams.end()};
+}
+
+void LeaseTable::SetStreamCached(const RecordKey& stream, bool is_cached) {
+  if (!is_cached) {
+    LeasedFile* file = FindFile(GetFileKey(stream));
+    if (file != nullptr && file->cached_streams.erase(stream) > 0) UpdateFile(*file);
+    return;
+  }
+  LeasedFile& file = FindOrCreateFile(GetFileKey(stream));
+  file.cached_streams.insert(stream);
+  if (HasAny(file.claim.GetAvailable(), kHandle) || file.claim.IsRequestPending()) return;
+  file.claim.Request(kHandle, /*file_size=*/0,
+                     [this, &file](const wire::OperationResult& /*result*/) { UpdateFile(file); });
 }
 
 std::optional<LeaseKey> LeaseTable::FindTruncationKey(const HandleClaim& handle) const {
@@ -168,12 +215,21 @@ Caching LeaseTable::GetAllowedCaching(LeasedFile& file, const HandleClaim& handl
   const Caching own_caching = own_entry != nullptr ? own_entry->lease.GetEnforcedCaching() : kNone;
   if (file.may_have_locks)
     file.may_have_locks = std::ranges::any_of(claims.handles, &HandleClaim::HasLocks);
-  if (file.may_have_locks || claims.change_count > 0 || handle.has_missed_change ||
+  const auto prevents_caching = [range =
+                                     GetCachedRange(request.file_size)](const HandleClaim& other) {
+    return other.pending_request_count > 0 ||
+           (other.ranges && range.length > 0 &&
+            other.ranges->HasLockConflict({}, {range, locking::RangeMode::kExclusive}));
+  };
+  if ((file.may_have_locks && std::ranges::any_of(claims.handles, prevents_caching)) ||
+      claims.change_count > 0 || handle.has_missed_change ||
       HasAny(file.GetEnforcedCaching() - own_caching, kWrite) ||
       history_.IsContended(file.key, environment_.scheduler.GetTime())) {
     return kNone;
   }
   Caching allowed = file.claim.GetAvailable();
+  if (file.may_have_locks) allowed = allowed - kWrite;
+  if (IsStream(file.key) && !CanCacheStreamHandle(file.key)) allowed = allowed - kHandle;
   const auto excludes_write_caching = [&](const HandleClaim& other) {
     if (&other == &handle || (own_entry != nullptr && other.lease == own_entry)) return false;
     return other.intent != OpenIntent::kAttributes ||
@@ -255,7 +311,17 @@ std::optional<RecordKey> LeaseTable::FindFileKey(const LeaseKey& key) const {
   return handle->file->key;
 }
 
+void LeaseTable::NoteStreamClose(const HandleClaim& handle, const HandleClaim& stream) {
+  if (stream.lease == nullptr || !HasAny(stream.lease->lease.GetEnforcedCaching(), kHandle)) return;
+  FindOrCreateFile(handle.file->key).closing_stream_handles.insert(&handle);
+  ++closing_stream_count_;
+}
+
 void LeaseTable::RemoveHandle(HandleClaim& handle) {
+  if (LeasedFile* file = closing_stream_count_ > 0 ? FindFile(handle.file->key) : nullptr) {
+    closing_stream_count_ -= file->closing_stream_handles.erase(&handle);
+    UpdateFile(*file);
+  }
   if (!handle.awaits_lease && handle.lease == nullptr) return;
   LeasedFile& file = *FindFile(handle.file->key);
   if (std::exchange(handle.awaits_lease, false)) --file.request_count;
@@ -308,7 +374,11 @@ void LeaseTable::WithholdCaching(const RecordKey& key) {
 }
 
 bool LeaseTable::HasConflict(const RecordKey& key, const Revocation& revocation) const {
+  for (const RecordKey& stream : ListAffectedStreams(key, revocation)) {
+    if (HasConflict(stream, kHandleRevocation)) return true;
+  }
   const LeasedFile* file = FindFile(key);
+  if (file != nullptr && AwaitsStreamClose(*file, revocation)) return true;
   if (file == nullptr || !HasAny(file->GetEnforcedCaching(), revocation.cause)) return false;
   return std::ranges::any_of(
       file->leases, [&](const LeaseEntry& entry) { return MustRevoke(entry, revocation); });
@@ -316,6 +386,8 @@ bool LeaseTable::HasConflict(const RecordKey& key, const Revocation& revocation)
 
 Task<> LeaseTable::Revoke(RecordKey key, Revocation revocation, bool is_remote) {
   co_await StartBreaks(key, revocation, is_remote);
+  for (const RecordKey& stream : ListAffectedStreams(key, revocation))
+    co_await StartBreaks(stream, kHandleRevocation, /*is_remote=*/false);
   // A lease normally has one break at a time (MS-SMB2 3.3.4.7), and its client reads from its cache
   // until the last one.
   while (revocation.cause == kRead && HasConflict(key, revocation)) {
@@ -397,11 +469,15 @@ Task<> LeaseTable::StartBreaks(RecordKey key, Revocation revocation, bool is_rem
 }
 
 Task<> LeaseTable::WaitForAcknowledgements(RecordKey key, Revocation revocation) {
+  for (const RecordKey& stream : ListAffectedStreams(key, revocation))
+    co_await WaitForAcknowledgements(stream, kHandleRevocation);
   const auto is_awaited = [&](const LeaseEntry& entry) {
     return entry.lease.GetState().is_breaking && IsAffected(entry, revocation);
   };
   for (LeasedFile* file = FindFile(key);
-       file != nullptr && std::ranges::any_of(file->leases, is_awaited); file = FindFile(key)) {
+       file != nullptr &&
+       (std::ranges::any_of(file->leases, is_awaited) || AwaitsStreamClose(*file, revocation));
+       file = FindFile(key)) {
     co_await file->change.Wait();
   }
 }
@@ -466,9 +542,13 @@ void LeaseTable::UpdateFile(LeasedFile& file) {
   if (file.request_count > 0) needed = needed | file.claim.GetAvailable();
   if (is_retained) needed = needed | (file.claim.GetAvailable() - kWrite);
   if (file.placeholder_count > 0) needed = needed | kPlaceholder;
+  const bool has_stream = !file.cached_streams.empty() || !file.closing_stream_handles.empty();
+  if (has_stream) needed = needed | kHandle;
   file.claim.Retain(needed);
   file.change.NotifyAll();
-  if (file.leases.empty() && file.request_count == 0 && !is_retained &&
+  if (IsStream(file.key) && file.request_count == 0 && !HasAny(file.GetEnforcedCaching(), kHandle))
+    SetStreamCached(file.key, false);
+  if (file.leases.empty() && !has_stream && file.request_count == 0 && !is_retained &&
       !file.claim.IsRequestPending()) {
     files_.erase(RecordKey(file.key));
   }

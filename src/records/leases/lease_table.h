@@ -61,6 +61,10 @@ struct LeasedFile {
   int placeholder_count = 0;
   int request_count = 0;  // The opens in progress that will ask for a lease.
   std::map<const HandleClaim*, LeaseKey> truncation_keys;  // Of those opens that truncate.
+  // The file's streams whose handles a client may cache. Those keep the file open, so its claim has
+  // handle caching for them, and its breaks of that extend to them.
+  std::set<RecordKey> cached_streams;
+  std::set<const HandleClaim*> closing_stream_handles;  // Whose streams were among those.
   bool may_have_locks = true;  // False only if no handle of this node has or awaits a lock.
   // An open under a delegation takes no message, so the claim is kept for the next one until then.
   Time retention_end;
@@ -208,6 +212,8 @@ class LeaseTable {
   std::optional<LeaseKey> FindTruncationKey(const HandleClaim& handle) const;
   // Ends the handle's request or its share in a lease. Does nothing if it has neither.
   void RemoveHandle(HandleClaim& handle);
+  // Precedes the close of `stream`. Breaks of its file then also wait for RemoveHandle of `handle`.
+  void NoteStreamClose(const HandleClaim& handle, const HandleClaim& stream);
   void NoteLockRequest(const RecordKey& key);
   // The opens in progress may have read the file's size before the change that `changer` has made.
   void NoteCompletedChange(FileClaims& claims, locking::EntryId changer);
@@ -233,6 +239,12 @@ class LeaseTable {
   LeasedFile& FindOrCreateFile(const RecordKey& key);
   LeaseEntry& AddLease(LeasedFile& file, const FileLease& lease);
   Task<> StartBreaks(RecordKey key, Revocation revocation, bool is_remote);
+  bool CanCacheStreamHandle(const RecordKey& stream) const;
+  // Returns those of the file's streams that must lose their handle caching too.
+  std::vector<RecordKey> ListAffectedStreams(const RecordKey& key,
+                                             const Revocation& revocation) const;
+  // Updates LeasedFile::cached_streams of the stream's file.
+  void SetStreamCached(const RecordKey& stream, bool is_cached);
   void ScheduleReadBreak(LeaseEntry& entry);
   // Returns true if `revocation` must wait for the client of a disconnected handle.
   bool IsReconnectionExpected(const LeasedFile& file, const Revocation& revocation);
@@ -263,6 +275,7 @@ class LeaseTable {
     return false;
   };
   BreakHistory history_;
+  std::size_t closing_stream_count_ = 0;
   boost::unordered_flat_map<RecordKey, std::unique_ptr<LeasedFile>> files_;
   // A key has several leases only if moves have united connections of one client.
   absl::btree_multimap<LeaseKey, LeaseEntry*> leases_by_key_;

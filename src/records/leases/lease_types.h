@@ -9,6 +9,7 @@
 
 #include "base/function.h"
 #include "base/ids.h"
+#include "locking/byte_range.h"
 #include "locking/caching.h"
 #include "locking/entry_id.h"
 
@@ -54,7 +55,16 @@ struct LeaseRequest {
   // That of the replaced handle, if it had write access; see files::CacheOwners::PrepareGrant.
   std::optional<std::uint32_t> lost_grant_id;
   LostCache lost_cache = LostCache::kNone;
+  // At the open. Locks beyond its last page do not prevent read caching.
+  std::uint64_t file_size = UINT64_MAX;
 };
+
+// Returns the range that a client with read caching may ask for, since it reads whole pages.
+constexpr locking::ByteRange GetCachedRange(std::uint64_t file_size) {
+  constexpr std::uint64_t kPageMask = 4095;
+  return {0,
+          file_size > UINT64_MAX - kPageMask ? UINT64_MAX : (file_size + kPageMask) & ~kPageMask};
+}
 
 struct LeaseState {
   std::optional<LeaseKey> key;

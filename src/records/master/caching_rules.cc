@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "records/codec.h"
+#include "records/leases/lease_types.h"
 #include "records/protocol/entry_origin.h"
 #include "records/protocol/operation_scope.h"
 
@@ -29,7 +30,8 @@ bool MayHaveSoleWriter(const Record& record) {
 
 // Returns true if a range or a delegation lets the file's data change without a further operation.
 // `ignored_node` knows what it has granted under its own delegations.
-bool HasWritableRange(Record& record, std::optional<NodeId> ignored_node) {
+bool HasWritableRange(Record& record, std::optional<NodeId> ignored_node,
+                      bool ignores_locks = false) {
   std::vector<locking::EntryId> delegations;
   if (record.delegations) record.delegations->scopes.AppendConflicts({&kWholeFile, 1}, delegations);
   const auto is_foreign = [&](locking::EntryId id) {
@@ -37,11 +39,28 @@ bool HasWritableRange(Record& record, std::optional<NodeId> ignored_node) {
   };
   if (std::ranges::any_of(delegations, is_foreign)) return true;
   const bool has_ranges = record.table.GetSize() > record.table.GetOpens().GetSize();
-  if (!has_ranges) return false;
+  if (!has_ranges || ignores_locks) return false;
   const locking::RangeTable& ranges = record.table.GetRanges();
   const bool has_resize =
       !ranges.IsUncontended({kWholeFile.range, locking::RangeMode::kLockedWrite});
   return has_resize || !ranges.IsUncontended(kWholeFile);
+}
+
+// Returns the delegations under which other nodes write in their locks without an operation.
+std::vector<locking::EntryId> FindLockedWriters(const Record& record, NodeId node) {
+  if (!record.delegations) return {};
+  return record.delegations->scopes.FindHeldByOthers(node, locking::RangeMode::kLockedWrite);
+}
+
+// Returns true if all locks of a record are beyond the requester's end of the file, and each write
+// under them breaks the lease. A waiter could get its lock by a hand-off, which breaks nothing.
+bool HasOnlyLocksBeyondEnd(Record& record, const wire::Operation::Caching& request) {
+  using enum locking::RangeMode;
+  const locking::RangeTable& ranges = record.table.GetRanges();
+  return request.has_file_size() && !ranges.HasWaiter() &&
+         ranges.IsUncontended({kWholeFile.range, kResize}) &&
+         (request.file_size() == 0 ||
+          ranges.IsUncontended({GetCachedRange(request.file_size()), kShared}));
 }
 
 bool ConflictsWithReadCaching(Record& record, const wire::Operation::Caching& request) {
@@ -49,8 +68,11 @@ bool ConflictsWithReadCaching(Record& record, const wire::Operation::Caching& re
   if (request.has_data_open() && HasAny(static_cast<Caching>(request.caching()), Caching::kWrite))
     return false;
   const NodeId node = GetOrigin(locking::EntryId{request.id()});
-  return (!request.has_data_open() && MayHaveSoleWriter(record) && HasOtherOpener(record, node)) ||
-         HasWritableRange(record, node);
+  if (!request.has_data_open() && MayHaveSoleWriter(record) && HasOtherOpener(record, node))
+    return true;
+  return HasWritableRange(record, node) &&
+         (HasWritableRange(record, node, /*ignores_locks=*/true) ||
+          !HasOnlyLocksBeyondEnd(record, request) || !FindLockedWriters(record, node).empty());
 }
 
 // Returns true if another handle than those of the moving lease may be changing or locking the
@@ -214,13 +236,19 @@ void DescribeCachingConflicts(Record& record, const wire::Operation& operation,
 }
 
 std::vector<locking::EntryId> FindDelegationsAgainstCaching(
-    const Record& record, const wire::Operation::Caching& request) {
+    Record& record, const wire::Operation::Caching& request) {
   const locking::DelegationSet& scopes = record.delegations->scopes;
   std::vector<locking::EntryId> ids;
   if (request.is_adoption() && HasAny(static_cast<Caching>(request.caching()), Caching::kWrite)) {
     ids = scopes.ListIds();
   } else if (HasAny(static_cast<Caching>(request.caching()), Caching::kRead)) {
     scopes.AppendConflicts({&kWholeFile, 1}, ids);
+    if (record.table.GetSize() > record.table.GetOpens().GetSize() &&
+        record.table.GetRanges().MayHaveGrantedConflict(kWholeFile) &&
+        HasOnlyLocksBeyondEnd(record, request)) {
+      std::ranges::copy(FindLockedWriters(record, GetOrigin(locking::EntryId{request.id()})),
+                        std::back_inserter(ids));
+    }
   }
   std::erase_if(ids, [&](locking::EntryId id) {
     return scopes.GetHolder(id) == GetOrigin(locking::EntryId{request.id()});

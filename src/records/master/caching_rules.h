@@ -29,7 +29,7 @@ void DescribeCachingConflicts(Record& record, const wire::Operation& operation,
 // adoption from getting all of its caching and from seeing all opens. Requires: the record has
 // delegations.
 std::vector<locking::EntryId> FindDelegationsAgainstCaching(
-    const Record& record, const wire::Operation::Caching& request);
+    Record& record, const wire::Operation::Caching& request);
 
 // Returns false if a grant under `scope` would have to break a lease on a node other than `node`.
 bool IsCompatibleWithCaching(const Record& record, NodeId node,

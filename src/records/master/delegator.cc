@@ -12,7 +12,7 @@ using locking::EntryId;
 constexpr std::size_t kMaxDelegationCount = 4096;
 
 // Returns the delegations on whose grants the result of `operation` can depend.
-std::vector<EntryId> FindConflicts(const Record& record, const wire::Operation& operation) {
+std::vector<EntryId> FindConflicts(Record& record, const wire::Operation& operation) {
   const locking::DelegationSet& delegations = record.delegations->scopes;
   std::vector<EntryId> ids;
   switch (operation.kind_case()) {
@@ -59,8 +59,7 @@ std::vector<EntryId> FindConflicts(const Record& record, const wire::Operation& 
 
 // Returns the delegations that would deny later leases or delay a new writer, and for which
 // `operation` does not wait.
-std::vector<EntryId> FindObsoleteDelegations(const Record& record,
-                                             const wire::Operation& operation) {
+std::vector<EntryId> FindObsoleteDelegations(Record& record, const wire::Operation& operation) {
   // A new file can get the inode number at once.
   if (operation.update_link().is_delete_pending() || operation.open().is_replacing()) {
     return record.delegations->scopes.ListIds();

@@ -46,9 +46,13 @@ void AddAdoptedEntries(const wire::Operation::Adopt& adopt, Scope& scope) {
 
 bool PrecedesLockedWrites(const wire::Operation& operation) {
   if (!operation.has_acquire()) return false;
-  const RangeMode mode = Decode(operation.acquire().entries(0)).lock.mode;
+  // Office, SQLite and FoxPro signal by locks above this, where nobody writes. A delegation would
+  // deny other nodes their leases; a first write there obtains it.
+  constexpr std::uint64_t kMinSignalOffset = std::uint64_t{1} << 30;
+  const auto [range, mode] = Decode(operation.acquire().entries(0)).lock;
   const bool is_name_lock = operation.acquire().session() == 0;
-  return mode == RangeMode::kLockedWrite || (mode == RangeMode::kExclusive && !is_name_lock);
+  return mode == RangeMode::kLockedWrite ||
+         (mode == RangeMode::kExclusive && !is_name_lock && range.offset < kMinSignalOffset);
 }
 
 Scope GetScope(const wire::Operation& operation) {

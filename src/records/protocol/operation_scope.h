@@ -7,9 +7,9 @@
 // Relates operations to scopes, which bound what a silent node may hold.
 namespace godwit::records {
 
-// The lock of a kLockedWrite has already done so.
+// That includes kLockedWrite, because a lease can follow a lock beyond the end of the file.
 constexpr bool BreaksReadCaching(locking::RangeMode mode) {
-  return mode != locking::RangeMode::kRead && mode != locking::RangeMode::kLockedWrite;
+  return mode != locking::RangeMode::kRead;
 }
 
 // Returns true for a client's exclusive lock, or a write under one. Its node then gets the right to

@@ -47,7 +47,8 @@ bool DurableHandle::IsRestorable() const {
   }
   if (handle == nullptr) return true;
   const records::LinkClaim* link = claim->file->FindLink(claim->open.link);
-  return !DeletesFile() && handle->sync_status == Status::kSuccess &&
+  // The break of a directory's lease cannot wait for the withdrawal of a backup.
+  return !handle->is_directory && !DeletesFile() && handle->sync_status == Status::kSuccess &&
          !handle->has_unconfirmed_rename && (link == nullptr || !link->state.NeedsUnlink());
 }
 

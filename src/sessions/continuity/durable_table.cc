@@ -247,6 +247,8 @@ Result<std::vector<DurableHandlePointer>> DurableTable::ImportHandles(
   const records::RecordKey key = GetFileKey(set);
   std::optional<records::LeaseState> lease;
   if (set.has_lease()) lease = DecodeLease(set.lease());
+  // Only the previous node was told of the directory's changes.
+  if (lease && set.handles(0).is_directory()) lease = records::RemoveCaching(*lease);
   if (lease && !GetLeases().CanImportLease(key, *lease)) {
     if (const Status status = CheckCachingCanEnd(set); status != Status::kSuccess)
       return Fail(status);

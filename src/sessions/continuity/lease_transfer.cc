@@ -2,6 +2,7 @@
 
 #include "base/progress.h"
 #include "effects/concurrent_tasks.h"
+#include "files/directories/directory_leases.h"
 #include "files/handles/handle.h"
 
 namespace godwit::sessions {
@@ -14,7 +15,7 @@ LeaseTransfer::Leases LeaseTransfer::BeginExport(std::span<const SessionPointer>
   for (const SessionPointer& session : sessions) {
     for (const auto& [id, open] : session->GetHandles().GetEntries()) {
       CountBulkStep();
-      const records::HandleClaim& claim = *open.handle->claim;
+      const records::HandleClaim& claim = GetDataClaim(*open.handle);
       if (claim.lease == nullptr) continue;
       Leases::Entry*& entry = entries[claim.lease];
       if (entry == nullptr) {
@@ -51,6 +52,11 @@ void LeaseTransfer::FinishExport(Leases& leases) {
     table_.SendDeferredBreak(claim);
     entry.clear_state();
     table_.ExportLease(claim, *entry.mutable_state());
+    const files::Handle& open = GetHandle(entry.handles(0));
+    if (open.is_directory && !open.stream &&
+        HasAny(claim.lease->lease.GetEnforcedCaching(), records::Caching::kRead))
+      sessions_.GetFiles().GetDirectoryLeases().ExportLease(claim.file->key,
+                                                            *entry.mutable_registration());
   }
 }
 
@@ -78,13 +84,21 @@ Task<std::vector<std::uint32_t>> LeaseTransfer::Adopt(const Leases& leases) {
 }
 
 void LeaseTransfer::CompleteImport(const Leases& leases) {
-  for (const Leases::Entry& entry : leases.entries())
-    table_.CompleteLiveLease(GetClaim(entry.handles(0)), entry.state());
+  for (const Leases::Entry& entry : leases.entries()) {
+    const records::HandleClaim& claim = GetClaim(entry.handles(0));
+    table_.CompleteLiveLease(claim, entry.state());
+    if (entry.has_registration())
+      sessions_.GetFiles().GetDirectoryLeases().ImportLease(claim.file->key, entry.registration());
+  }
 }
 
 records::HandleClaim& LeaseTransfer::GetClaim(const Leases::Handle& handle) const {
+  return GetDataClaim(GetHandle(handle));
+}
+
+const files::Handle& LeaseTransfer::GetHandle(const Leases::Handle& handle) const {
   Session& session = *sessions_.FindSession(SessionId{handle.session_id()});
-  return *session.GetHandles().GetEntry(HandleId{handle.handle_id()}).handle->claim;
+  return *session.GetHandles().GetEntry(HandleId{handle.handle_id()}).handle;
 }
 
 }  // namespace godwit::sessions

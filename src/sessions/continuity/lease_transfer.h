@@ -34,6 +34,7 @@ class LeaseTransfer {
   void CompleteImport(const Leases& leases);
 
  private:
+  const files::Handle& GetHandle(const Leases::Handle& handle) const;
   records::HandleClaim& GetClaim(const Leases::Handle& handle) const;
 
   const SessionManager& sessions_;

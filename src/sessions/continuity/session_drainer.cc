@@ -29,7 +29,7 @@ bool IsResentAfterRestart(const DurableHandlePointer& handle) {
 }
 
 bool HasLocks(const files::Handle& handle) {
-  const records::HandleClaim& claim = handle.stream ? *handle.stream->claim : *handle.claim;
+  const records::HandleClaim& claim = GetDataClaim(handle);
   return claim.ranges && claim.ranges->HasLocks();
 }
 
@@ -47,10 +47,10 @@ bool SessionDrainer::PrepareDisconnections(bool can_release_locks) {
       const files::Handle& handle = *entry.handle;
       if (entry.durable && entry.durable->CanReconnect()) continue;
       has_lock |= HasLocks(handle);
-      has_write_caching |= HasWriteCaching(*handle.claim);
-      if (HasWriteCaching(*handle.claim) &&
-          !records::LeaseTable::GetState(*handle.claim)->is_breaking)
-        cached_files.insert(handle.claim->file->key);
+      const records::HandleClaim& claim = GetDataClaim(handle);
+      has_write_caching |= HasWriteCaching(claim);
+      if (HasWriteCaching(claim) && !records::LeaseTable::GetState(claim)->is_breaking)
+        cached_files.insert(claim.file->key);
     }
   });
   if (now < *deadline_) {
@@ -69,7 +69,7 @@ bool SessionDrainer::PrepareExit() {
   std::set<records::RecordKey> cached_files;
   manager_.VisitSessions([&](const Session& session) {
     for (const auto& [id, entry] : session.handles_.GetEntries()) {
-      const records::HandleClaim& claim = *entry.handle->claim;
+      const records::HandleClaim& claim = GetDataClaim(*entry.handle);
       if (!HasWriteCaching(claim) || IsResentAfterRestart(entry.durable)) continue;
       is_complete = false;
       if (!records::LeaseTable::GetState(claim)->is_breaking) cached_files.insert(claim.file->key);
@@ -103,7 +103,7 @@ bool SessionDrainer::ShouldDelayLock(const Session& session, HandleId handle_id)
   if (now >= deadline_.value_or(now) || session.GetLockCount() > 0) return false;
   const files::Handle* const handle = session.GetHandles().Find(handle_id);
   const DurableHandlePointer durable = session.GetHandles().FindDurable(handle_id);
-  return handle != nullptr && !HasWriteCaching(*handle->claim) &&
+  return handle != nullptr && !HasWriteCaching(GetDataClaim(*handle)) &&
          !(durable && durable->CanReconnect());
 }
 

@@ -208,7 +208,7 @@ void SessionTransfer::DiscardSession(Session& session, const std::string& new_se
   for (const auto& [id, entry] : session.handles_.GetEntries()) {
     if (entry.durable && entry.durable->claim != nullptr) GetDurableTable().Remove(*entry.durable);
     records::LeaseTable::SetProvisional(*entry.handle->claim, false);
-    GetLeases().RemoveMovedHandle(*entry.handle->claim);
+    GetLeases().RemoveMovedHandle(GetDataClaim(*entry.handle));
   }
   for (const HandleId id : session.GetHandles().ListIds()) {
     CountBulkStep();
@@ -325,7 +325,7 @@ Task<bool> SessionTransfer::AdoptSession(SessionPointer session) {
 void SessionTransfer::StartSession(Session& session) {
   for (const auto& [id, entry] : session.handles_.GetEntries()) {
     files::HandleTransfer::CompleteAdoption(*entry.handle);
-    if (entry.lock_count > 0) GetLeases().NoteLockRequest(entry.handle->claim->file->key);
+    if (entry.lock_count > 0) GetLeases().NoteLockRequest(GetDataClaim(*entry.handle).file->key);
   }
   SetQuiesced(session, false);
 }

@@ -111,6 +111,17 @@ insert_code(records/leases/lease_breaker.cc
   "if (result.caching_nodes().empty()) return;"
   [[if (HasDefect("unbroken-read-lease")) return;]])
 
+insert_code(files/io/modification_claims.cc
+  "names_.ReportChange(entry->second, handle.parent_lease);"
+  [[if (HasDefect("unreported-write")) {
+      entry = unreported_writes_.erase(entry);
+      continue;
+    }]])
+
+insert_code(files/directories/directory_leases.cc
+  "registration->period = Period{++last_id_};"
+  [[if (HasDefect("unbroken-directory-lease")) return;]])
+
 insert_code(sessions/continuity/backup_sender.cc
   "Store(*handle);"
   [[if (HasDefect("outdated-backup")) co_return;]])

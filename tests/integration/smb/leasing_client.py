@@ -4,8 +4,8 @@ import os
 import struct
 from collections import deque, namedtuple
 
-from smb.raw_client import (ACCESS_BITS, EMPTY_BODY, HEADER, SHARE_BITS, Command, RawClient, Status,
-                            decode_contexts, encode_contexts, encode_text)
+from smb.raw_client import (ACCESS_BITS, EMPTY_BODY, HEADER, SHARE_BITS, Command, RawClient,
+                            SigningClient, Status, decode_contexts, encode_contexts, encode_text)
 
 OPLOCK_BREAK = 0x12
 BATCH_OPLOCK, LEASE = 0x9, 0xFF
@@ -46,11 +46,17 @@ class LeasingClient(RawClient):
         breaks, self._breaks = list(self._breaks), deque()
         return breaks
 
+    def get_received_breaks(self):
+        """Returns the notifications that have preceded the latest response."""
+        return list(self._breaks)
+
+    def encode_lease(self, key, caching, parent_key):
+        return struct.pack("<16sI12x", key, encode_caching(caching))
+
     def send_open(self, path, caching="RHW", access="rw", share="rwd", disposition=3, key=None,
-                  oplock_level=LEASE, flags=0, **contexts):
+                  oplock_level=LEASE, flags=0, parent_key=None, **contexts):
         if oplock_level == LEASE:
-            lease = struct.pack("<16sI12x", key or os.urandom(16), encode_caching(caching))
-            contexts["RqLs"] = lease
+            contexts["RqLs"] = self.encode_lease(key or os.urandom(16), caching, parent_key)
         name = encode_text(path.replace("/", "\\"))
         padded_name = name + bytes(-len(name) % 8)
         encoded = encode_contexts(contexts)
@@ -106,6 +112,27 @@ class LeasingClient(RawClient):
             self._breaks.append(
                 Break(key, decode_caching(previous), decode_caching(retained), bool(flags & 1)))
         return True
+
+
+class DirectoryClient(LeasingClient, SigningClient):
+    """Requests leases of version 2, which a directory can have."""
+
+    def encode_lease(self, key, caching, parent_key):
+        return struct.pack("<16sII8x16s4x", key, encode_caching(caching), 0x4 if parent_key else 0,
+                           parent_key or b"")
+
+    def open_directory(self, path, caching="RHW", **options):
+        return self.open_leased(path, caching, access="r", disposition=1, **options)
+
+    def list_names(self, file_id):
+        """Returns the names of the first page, without "." and ".."."""
+        body = struct.pack("<HBB4x16sHHI", 33, 12, 0x1, file_id, 96, 2, 65536) + encode_text("*")
+        entries, names = self.execute_request(Command.QUERY_DIRECTORY, body).body[8:], []
+        while entries:
+            next_offset, size = struct.unpack_from("<I4xI", entries)
+            names.append(entries[12:12 + size].decode("utf-16-le"))
+            entries = entries[next_offset or len(entries):]
+        return names[2:]
 
 
 class LinuxClient(LeasingClient):

@@ -13,7 +13,7 @@ import pytest
 
 from local_cluster import run_cluster, wait_until
 from namespace_cluster import NamespaceCluster
-from smb.leasing_client import BATCH_OPLOCK, LeasingClient
+from smb.leasing_client import BATCH_OPLOCK, Break, DirectoryClient, LeasingClient
 from smb.raw_client import (EMPTY_BODY, EXCLUSIVE, UNLOCK, Command, SigningClient, Status,
                             encode_close, encode_create, encode_lock, encode_read, encode_text,
                             encode_write)
@@ -294,6 +294,30 @@ def test_listing_continues(cluster, moving, client, path):
         names.append(response.body[20:30].decode("utf-16-le") or response.status)
         moving.move()
     assert (sorted(names[:2]), names[2]) == (["a.txt", "b.txt"], Status.NO_MORE_FILES)
+
+
+def test_directory_lease_moves_and_is_broken_there(cluster, moving, connect_smb, other, path):
+    (cluster.share_directory / path).mkdir()
+    client = connect_smb(cluster, 1, DirectoryClient)
+    handle = client.open_directory(path)
+    assert handle.caching == "RH"
+    file_id = client.open_leased(f"{path}/own", parent_key=handle.key).file_id
+    moving.move()
+    assert client.write_data(file_id, 0, b"x") == client.close_file(file_id) == Status.SUCCESS
+    assert client.open_directory(path, key=handle.key).caching == "RH"
+    assert client.take_breaks() == []
+    other.open_file(f"{path}/new")
+    assert client.receive_break() == Break(handle.key, "RH", "", True)
+
+
+def test_stream_lease_moves_without_handle_caching(moving, client, other, path):
+    handle = client.open_leased(f"{path}:notes")
+    moving.move()
+    notification = client.receive_break()
+    assert notification == Break(handle.key, "RHW", "RW", True)
+    client.acknowledge_break(notification)
+    other.send_open(f"{path}:notes")
+    assert client.receive_break() == Break(handle.key, "RW", "R", True)
 
 
 def test_pending_deletion_completes_at_the_close(cluster, moving, client, path):

@@ -104,8 +104,25 @@ def test_change_ends_read_caching_without_waiting(holder, other, path, change, s
     assert holder.take_breaks() == [Break(handle.key, "RH", "", True)]
 
 
+@pytest.mark.parametrize("offset", [4096, 0x7FFFFF93, 2**40])
+def test_lock_beyond_the_end_allows_read_caching_until_a_write(holder, other, path, offset):
+    file_id = other.open_file(path)
+    assert other.write_data(file_id, 0, b"data") == Status.SUCCESS
+    assert other.lock_range(file_id, offset) == Status.SUCCESS
+    if offset < 2**30:
+        # This open recalls the right to write under that lock without a message.
+        holder.close_file(holder.open_leased(path).file_id)
+        time.sleep(0.2)
+    handle = holder.open_leased(path)
+    assert handle.caching == "RH"
+    assert other.write_data(file_id, offset, b"x") == Status.SUCCESS
+    assert holder.take_breaks() == [Break(handle.key, "RH", "", True)]
+    assert other.set_info(file_id, END_OF_FILE, bytes(8)) == Status.SUCCESS
+
+
 def test_lock_ends_and_prevents_read_caching(holder, other, path):
     handle = holder.open_leased(path, "R")
+    assert holder.write_data(handle.file_id, 0, b"data") == Status.SUCCESS
     assert other.lock_range(other.open_file(path)) == Status.SUCCESS
     assert holder.receive_break() == Break(handle.key, "R", "", False)
     assert holder.open_leased(path).caching == ""

@@ -55,11 +55,11 @@ def test_stream_has_its_own_share_mode_and_locks(cluster, connect_smb, path):
     assert second.write_data(second.open_file(f"{path}:c"), 0, b"x") == Status.SUCCESS
 
 
-def test_stream_gets_no_lease_and_leaves_that_of_its_file(cluster, connect_leasing, path):
+def test_stream_gets_its_own_lease_and_leaves_that_of_its_file(cluster, connect_leasing, path):
     holder, other = connect_leasing(cluster, 0), connect_leasing(cluster, 1)
     assert holder.open_leased(path).caching == "RHW"
     stream = other.open_leased(f"{path}:a", DHnQ=bytes(16))
-    assert (stream.status, stream.caching, stream.is_durable) == (Status.SUCCESS, "", False)
+    assert (stream.status, stream.caching, stream.is_durable) == (Status.SUCCESS, "RW", False)
     assert other.write_data(stream.file_id, 0, b"x") == Status.SUCCESS
     assert holder.take_breaks() == []
 

@@ -14,10 +14,12 @@ godwit_add_library(cluster_simulation
     document_workload.cc
     fault_generator.cc
     fault_history.cc
+    listing_workload.cc
     lock_history.cc
     lock_workload.cc
     movable_sockets.cc
     name_workload.cc
+    node_client.cc
     overwrite_workload.cc
     part_workload.cc
     queue_workload.cc

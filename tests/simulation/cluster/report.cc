@@ -45,6 +45,8 @@ constexpr std::string_view kRequiredCounters[] = {
     "host.kill_timer_expiry",
     "leases.break_requests",
     "leases.break_timeouts",
+    "leases.refused_directories",
+    "leases.registered_directories",
     "leases.waits",
     "membership.fence_agent_failure",
     "membership.fence_agent_success",

@@ -35,6 +35,7 @@ class Run {
         cluster_(simulation, is_about_moves ? DrawMoveScenario(random_) : DrawScenario(random_)) {
     if (is_about_moves) {
       workloads_.push_back(CreateCacheWorkload(cluster_));
+      if (random_.DrawBool(0.4)) workloads_.push_back(CreateListingWorkload(cluster_));
       return;
     }
     if (random_.DrawBool(0.1)) {
@@ -42,8 +43,8 @@ class Run {
       return;
     }
     for (const auto create_workload :
-         {CreateCacheWorkload, CreateLockWorkload, CreateCounterWorkload, CreateDocumentWorkload,
-          CreateNameWorkload, CreateOverwriteWorkload, CreatePartWorkload,
+         {CreateCacheWorkload, CreateListingWorkload, CreateLockWorkload, CreateCounterWorkload,
+          CreateDocumentWorkload, CreateNameWorkload, CreateOverwriteWorkload, CreatePartWorkload,
           CreateTransactionWorkload, CreateTreeWorkload, CreateWatchWorkload}) {
       if (random_.DrawBool(0.4)) workloads_.push_back(create_workload(cluster_));
     }

@@ -57,6 +57,9 @@ std::unique_ptr<Workload> CreateWatchWorkload(Cluster& cluster);
 // Clients cache reads and writes under leases, beside clients without. See CacheModel.
 std::unique_ptr<Workload> CreateCacheWorkload(Cluster& cluster);
 
+// Clients cache a directory's listing under leases, while others change its entries.
+std::unique_ptr<Workload> CreateListingWorkload(Cluster& cluster);
+
 // A counter in two persistent keys. A commit is atomic, applied once, and visible on every node.
 std::unique_ptr<Workload> CreateTransactionWorkload(Cluster& cluster);
 

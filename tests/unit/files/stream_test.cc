@@ -53,9 +53,41 @@ TEST_F(StreamTest, DispositionAppliesToTheStreamAndLeavesTheFile) {
   EXPECT_EQ(second.TryOpen("file", MakeStreamOptions("r", "rwd", kCreate)), kObjectNameCollision);
   EXPECT_EQ(second.TryOpen("file", MakeStreamOptions("w", "rwd", kOverwrite)), kSuccess);
   EXPECT_EQ(GetStatus(stream.Read()), kEndOfFile);
-  EXPECT_EQ(stream.Write("x", kMaxStreamSize), kDiskFull);
+  EXPECT_EQ(stream.Write("x", kMaxStreamSize), kFileSystemLimitation);
   EXPECT_EQ(stream.Close(), kSuccess);
   EXPECT_EQ(volume.ReadFile("/share/file"), "old");
+}
+
+TEST_F(StreamTest, LargeStreamHasTheExtentsOfSambasFormat) {
+  constexpr std::size_t kExtentSize = 65536;
+  const auto& values = volume.FindInode("/share/file")->extended_attributes;
+  const auto count_extents = [&values] {
+    return std::ranges::count_if(
+        values, [](const auto& entry) { return entry.first.starts_with("user.DosStreamExt."); });
+  };
+  std::string data(3 * kExtentSize, '\0');
+  for (std::size_t index = 0; index < data.size(); ++index)
+    data[index] = static_cast<char>(index % 251);
+  OpenFile stream = first.Open("file", MakeStreamOptions("rwd"));
+  ASSERT_EQ(stream.Write(data.substr(0, 70000), 0), kSuccess);
+  ASSERT_EQ(stream.Write(data.substr(70000), 70000), kSuccess);
+  EXPECT_EQ(GetStoredValue(), data.substr(0, kExtentSize - 1) + '\3');
+  EXPECT_EQ(values.at("user.DosStreamExt.3.notes:$DATA"), data.substr(data.size() - 1));
+
+  OpenFile reader = second.Open("file", MakeStreamOptions("r"));
+  for (const std::size_t size :
+       {3 * kExtentSize, 2 * kExtentSize - 1, kExtentSize, kExtentSize - 1}) {
+    ASSERT_EQ(simulation.RunTask(stream.service.SetSize(stream.handle, size)), kSuccess);
+    EXPECT_EQ(count_extents(), size / kExtentSize);
+    EXPECT_EQ(simulation.RunTask(reader.service.QueryInfo(reader.handle))->size, size);
+    for (const std::size_t offset : {std::size_t{0}, kExtentSize - 2, size - 1})
+      EXPECT_EQ(reader.Read(offset, 100000),
+                data.substr(offset, std::min<std::size_t>(100000, size - offset)));
+  }
+  ASSERT_EQ(stream.Write("x", kMaxStreamSize - 1), kSuccess);
+  EXPECT_EQ(count_extents(), 255);
+  EXPECT_EQ(second.TryOpen("file", MakeStreamOptions("w", "rwd", kOverwrite)), kSuccess);
+  EXPECT_EQ(count_extents(), 0);
 }
 
 TEST_F(StreamTest, ConcurrentWritesOfTwoNodesAreAllKept) {

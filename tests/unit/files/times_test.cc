@@ -37,6 +37,16 @@ class WriteTimeTest : public FileClusterTest {
   OpenFile file = first.Open("file", "wt");
 };
 
+TEST_F(WriteTimeTest, WriteOfTheHandleThatSetItKeepsThatOfAnotherHandlesWrite) {
+  ASSERT_EQ(SetAttributes({.modification_time = FromWindowsTime(1000)}), Status::kSuccess);
+  ASSERT_EQ(second.Open("file", "w").Write("other"), Status::kSuccess);
+  const std::uint64_t time = GetModificationTime();
+  ASSERT_NE(time, 1000);
+  simulation.RunFor(1s);
+  ASSERT_EQ(file.Write("own"), Status::kSuccess);
+  EXPECT_EQ(GetModificationTime(), time);
+}
+
 TEST_F(WriteTimeTest, SurvivesTheWritesAndTheCloseOfTheHandleThatSetIt) {
   EXPECT_EQ(SetAttributes({.modification_time = FromWindowsTime(kMaxWindowsTime)}),
             Status::kSuccess);

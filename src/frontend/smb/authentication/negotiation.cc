@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::uint32_t kDfsCapability = 0x1;
 constexpr std::uint32_t kLeasingCapability = 0x2;
+constexpr std::uint32_t kDirectoryLeasingCapability = 0x20;
 constexpr std::uint32_t kLargeMtuCapability = 0x4;
 constexpr std::uint32_t kPersistentHandlesCapability = 0x10;
 constexpr std::uint32_t kEncryptionCapability = 0x40;  // Of SMB 3.0 and 3.0.2.
@@ -278,6 +279,7 @@ SessionKeys Negotiation::DeriveSessionKeys(std::uint64_t session_id, const KeyMa
 std::uint32_t Negotiation::GetCapabilities() const {
   if (dialect_ == Dialect::kSmb202) return kDfsCapability;
   return kDfsCapability | kLargeMtuCapability | (has_leases_ ? kLeasingCapability : 0) |
+         (has_leases_ && dialect_ >= Dialect::kSmb300 ? kDirectoryLeasingCapability : 0) |
          (OffersContinuousAvailability() ? kPersistentHandlesCapability : 0) |
          (CanEncrypt() && dialect_ != Dialect::kSmb311 ? kEncryptionCapability : 0);
 }

@@ -27,7 +27,7 @@ std::optional<CachedWrites::Owner> FindCacheOwner(const Exchange& exchange) {
   const sessions::HandleId handle_id = *exchange.chain.handle_id;
   const files::Handle* handle = exchange.GetCoreSession().GetHandles().Find(handle_id);
   const auto lease =
-      handle != nullptr ? records::LeaseTable::GetState(*handle->claim) : std::nullopt;
+      handle != nullptr ? records::LeaseTable::GetState(GetDataClaim(*handle)) : std::nullopt;
   if (!lease || !HasAny(lease->caching, records::Caching::kWrite)) return std::nullopt;
   return lease->key ? CachedWrites::Owner(*lease->key) : handle_id;
 }

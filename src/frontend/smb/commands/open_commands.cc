@@ -141,6 +141,7 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
   const CreateContexts& contexts = extras.contexts;
   if (contexts.descriptor) options->descriptor = &*contexts.descriptor;
   options->client_attributes = contexts.attributes;
+  if (extras.lease && extras.lease->epoch) options->parent_lease = ParseParentLease(contexts.lease);
   options->version_time = contexts.version_time;
   options->needs_maximal_access = contexts.queries_maximal_access;
   if (!path) co_return Fail(Status::kObjectNameInvalid);

@@ -116,6 +116,17 @@ Task<Result<sessions::OpenedFile>> OpenAfterBreak(Exchange& exchange, files::Ope
   co_return co_await open(options);
 }
 
+// Linux asks for only read caching, but keeps the handle until a break. With handle caching, a
+// rename or deletion waits for that close.
+Task<Result<sessions::OpenedFile>> OpenDirectory(files::OpenOptions options,
+                                                 records::LeaseRequest& lease, OpenFunction open) {
+  if (lease.caching != Caching::kNone) lease.caching = Caching::kRead | Caching::kHandle;
+  auto file = co_await open(options);
+  // Before version 6.3, it takes any lease in the response for read caching.
+  if (file && file->lease && file->lease->caching == Caching::kNone) file->lease.reset();
+  co_return file;
+}
+
 }  // namespace
 
 Task<Status> DecideReplacement(Exchange& exchange, std::string path,
@@ -165,6 +176,10 @@ Task<Result<sessions::OpenedFile>> OpenLinuxHandle(Exchange& exchange, std::stri
                                                    const sessions::DurableRequest* durable,
                                                    OpenFunction open) {
   ReconnectionState& state = exchange.connection.GetReconnectionState();
+  // The protection of a lost handle's cached writes covers only a file's own data.
+  if (lease && !options.stream_name.empty()) lease->caching = Caching::kNone;
+  if (lease && options.kind == files::FileKind::kDirectory)
+    co_return co_await OpenDirectory(options, *lease, open);
   // Linux 6.12 has the key in the compound of a rename, deletion or truncation, so that it spares
   // its own lease. That open carries no pages, and the client would acknowledge no break for it.
   if (state.has_predecessor && lease && lease->key && lease->caching == Caching::kNone &&
@@ -186,8 +201,7 @@ Task<Result<sessions::OpenedFile>> OpenLinuxHandle(Exchange& exchange, std::stri
       state.replacements, [&key](const auto& entry) { return entry.second.key == key; });
   if (replacement != state.replacements.end())
     co_return co_await ReplaceLostHandle(exchange, replacement->first, options, lease, open);
-  if (!key.lease_key || options.kind == files::FileKind::kDirectory ||
-      !exchange.connection.GetNegotiation().OffersContinuousAvailability() ||
+  if (!key.lease_key || !exchange.connection.GetNegotiation().OffersContinuousAvailability() ||
       exchange.GetCoreSession().GetClientCaches().KnowsCache(*key.lease_key)) {
     co_return co_await open(options);
   }

@@ -92,3 +92,19 @@ room for about one peer message per request, not three.
 
 - **That wake-ups explain the difference from a saturated core's 69 us.** At the firm's load the nodes are saturated too. That core had no peers.
 - **That the allocator's samples are cache misses on free blocks.** With free lists, `operator new` still took 4%, and the total did not change.
+
+## Cache misses on the record thread
+
+On this virtual machine a miss of the second-level cache costs 170 to 250 ns, and the profile of the record thread is a list of first accesses. These
+changes were made together. Each figure is its function's share of that thread's samples before the change, and so an upper bound of its gain.
+
+| Change | Share |
+|---|--:|
+| A directory whose path is known to be locked skips the search of each level's use lock | 1.7% |
+| Names and UTF-16 text that are plain ASCII are converted without decoding | 1.3% |
+| The descriptors of a file are found through 2,048 small trees, not one | 0.7% |
+| SHA-256 is fetched once, not for each digest of POSIX permissions | 0.8% on tmpfs |
+
+Together they saved 1 to 3% of the nodes' time (local, two nodes at 12,500 requests/s: 191 to 189 us without I/O threads, and 340 to 329 with them).
+No function is left whose removal would save over 3%. The periodic checks for idle locks, records and registrations each stall the loop for 2 to 4 ms
+every 5 s, which is below the 99th percentile.

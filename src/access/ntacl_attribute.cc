@@ -1,7 +1,8 @@
 #include "access/ntacl_attribute.h"
 
-#include <openssl/sha.h>
+#include <openssl/evp.h>
 
+#include "base/check.h"
 #include "base/wire_structure.h"
 
 namespace godwit::access {
@@ -88,7 +89,11 @@ PosixDigest ComputePosixDigest(const PosixPermissions& permissions) {
                                                      : std::vector<PosixAclEntry>());
   }
   PosixDigest digest;
-  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data());
+  // SHA256() looks the algorithm up in each call, under a lock, which takes longer than the digest.
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  GODWIT_CHECK(
+      EVP_Digest(bytes.data(), bytes.size(), digest.data(), nullptr, algorithm, nullptr) == 1,
+      "OpenSSL cannot compute SHA-256");
   return digest;
 }
 

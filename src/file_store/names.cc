@@ -37,6 +37,13 @@ constexpr std::array<CodePoint, 0x80> kEscapedAscii = [] {
 
 bool IsEscape(CodePoint code_point) { return (code_point & ~0xFF) == kEscapeBase; }
 
+// Returns true for printable ASCII that needs no escape, which most names consist of.
+bool IsPlainText(std::string_view text) {
+  return std::ranges::all_of(text, [](unsigned char byte) {
+    return byte < kEscapedAscii.size() && kEscapedAscii[byte] == byte;
+  });
+}
+
 // Removes one code point from `text`, or one byte that does not start one, and returns it escaped.
 CodePoint TakeCodePoint(std::string_view& text) {
   const auto byte = static_cast<unsigned char>(text.front());
@@ -76,6 +83,13 @@ std::u32string DecodeFolded(std::string_view text, std::string_view wildcards = 
 template <typename Buffer>
 Buffer MapCodePoints(std::string_view name, auto map_code_point) {
   Buffer mapped;
+  if (IsPlainText(name)) {
+    mapped.resize(name.size());
+    std::ranges::transform(name, mapped.data(), [&](char byte) {
+      return static_cast<char>(map_code_point(byte & 0x7F));
+    });
+    return mapped;
+  }
   while (!name.empty()) {
     const CodePoint code_point = map_code_point(TakeCodePoint(name));
     if (code_point < 0x80) {
@@ -118,6 +132,7 @@ std::size_t GetUnescapedSize(std::string_view name) {
 
 bool IsValidName(std::string_view name) {
   if (name.empty() || !IsValidPattern(name)) return false;
+  if (IsPlainText(name)) return name.find('/') == std::string_view::npos;
   while (!name.empty()) {
     const std::size_t remaining_size = name.size();
     const CodePoint code_point = TakeCodePoint(name);

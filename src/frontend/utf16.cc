@@ -1,5 +1,7 @@
 #include "frontend/utf16.h"
 
+#include <algorithm>
+
 #include <boost/endian/conversion.hpp>
 #include <boost/locale/encoding_utf.hpp>
 
@@ -12,8 +14,13 @@ std::optional<std::string> DecodeUtf16(std::string_view bytes) {
   if (bytes.size() % 2 != 0) return std::nullopt;
   const auto* code_unit = reinterpret_cast<const Le16*>(bytes.data());
   const Le16* const end = code_unit + bytes.size() / 2;
-  std::string text;
-  text.reserve(bytes.size() / 2);
+  // Most texts are ASCII throughout.
+  const Le16* const ascii_end =
+      std::find_if(code_unit, end, [](Le16 unit) { return unit >= 0x80; });
+  std::string text(static_cast<std::size_t>(ascii_end - code_unit), '\0');
+  std::transform(code_unit, ascii_end, text.begin(),
+                 [](Le16 unit) { return static_cast<char>(unit.value()); });
+  code_unit = ascii_end;
   while (code_unit != end) {
     const utf::code_point code_point = utf::utf_traits<char16_t>::decode(code_unit, end);
     if (code_point == utf::illegal || code_point == utf::incomplete) return std::nullopt;

@@ -35,4 +35,4 @@ godwit_add_library(namespace
     transactions/removed_names.cc
     transactions/stream_deleter.cc
     transactions/tunnel_cache.cc
-  DEPENDS godwit::files godwit::notification godwit::volumes)
+  DEPENDS godwit::files godwit::notification godwit::volumes PkgConfig::xxhash)

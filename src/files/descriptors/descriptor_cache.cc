@@ -26,7 +26,8 @@ DescriptorCache::Pin DescriptorCache::AddDescriptor(Handle& handle, Location& lo
   if (!handle.cached_descriptor) {
     handle.cached_descriptor = std::make_unique<CachedDescriptor>(
         handle, std::move(location.descriptor), location.metadata->device, GetFileKey(handle));
-    if (!handle.tree->root->mount.info.is_local) entries_by_file_.insert(*handle.cached_descriptor);
+    if (!handle.tree->root->mount.info.is_local)
+      GetIndex(handle.cached_descriptor->file).insert(*handle.cached_descriptor);
     handle.cached_descriptor->has_set_id_bit = HasSetIdBit(*location.metadata);
     idle_entries_.push_back(*handle.cached_descriptor);
     if (!handle.cached_descriptor->descriptor.IsAlias()) budget_.AddUsage(1);
@@ -102,7 +103,7 @@ Task<records::ScopedLock> DescriptorCache::SuspendFile(records::RecordKey file) 
   });
   const Time deadline = environment_.scheduler.GetTime() + kMaxUnpinTime;
   while (true) {
-    const auto [begin, end] = entries_by_file_.equal_range(file);
+    const auto [begin, end] = GetIndex(file).equal_range(file);
     const auto entry =
         std::find_if(begin, end, [](const CachedDescriptor& each) { return each.pin_count == 0; });
     if (entry != end) {
@@ -150,13 +151,13 @@ void DescriptorCache::EndWrite(CachedDescriptor& entry) {
 
 void DescriptorCache::MarkWritten(CachedDescriptor& entry) {
   ++entry.write_count;
-  if (!entry.index_hook.is_linked()) entries_by_file_.insert(entry);
+  if (!entry.index_hook.is_linked()) GetIndex(entry.file).insert(entry);
   entry.handle.is_modified = true;
   if (!entry.handle.is_write_through) entry.handle.has_unflushed_changes = true;
 }
 
 void DescriptorCache::FailWriters(records::RecordKey file, Status status) {
-  for (auto [entry, end] = entries_by_file_.equal_range(file); entry != end; ++entry) {
+  for (auto [entry, end] = GetIndex(file).equal_range(file); entry != end; ++entry) {
     if (entry->IsDirty()) lost_writes_.AddHandle(entry->handle, status);
   }
   for (auto [entry, end] = streams_.equal_range(file); entry != end; ++entry) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <vector>
 
 #include "effects/environment.h"
 #include "files/descriptors/shared_descriptors.h"
@@ -107,10 +108,18 @@ class DescriptorCache {
     const type& operator()(const CachedDescriptor& entry) const { return entry.file; }
   };
 
+  using Index = boost::intrusive::multiset<
+      CachedDescriptor,
+      boost::intrusive::member_hook<CachedDescriptor, decltype(CachedDescriptor::index_hook),
+                                    &CachedDescriptor::index_hook>,
+      boost::intrusive::key_of_value<FileOfEntry>, boost::intrusive::constant_time_size<false>>;
+
+  static constexpr std::size_t kIndexCount = 2048;
   static constexpr std::size_t kMaxEvictingFileCount = 64;
   static constexpr Duration kEvictionDelay = 1ms;
   static constexpr Duration kMaxUnpinTime = 1s;
 
+  Index& GetIndex(records::RecordKey file) { return indexes_[hash_value(file) % kIndexCount]; }
   Pin PinDescriptor(CachedDescriptor& entry);
   void EvictIdleDescriptors();
   void CloseUnusedDescriptors();
@@ -127,13 +136,9 @@ class DescriptorCache {
   LostWrites& lost_writes_;
   SharedDescriptors& shared_;
   std::size_t max_idle_count_;
-  // The entries that have been written, and all on network storage.
-  boost::intrusive::multiset<
-      CachedDescriptor,
-      boost::intrusive::member_hook<CachedDescriptor, decltype(CachedDescriptor::index_hook),
-                                    &CachedDescriptor::index_hook>,
-      boost::intrusive::key_of_value<FileOfEntry>, boost::intrusive::constant_time_size<false>>
-      entries_by_file_;
+  // The entries that have been written, and all on network storage, by the hash of their file. In
+  // one tree, each open and close would miss the processor's cache at every level.
+  std::vector<Index> indexes_ = std::vector<Index>(kIndexCount);
   boost::intrusive::list<CachedDescriptor> idle_entries_;  // Least recently used first.
   // The number of running EvictDirtyDescriptor calls, by file system ID and inode.
   std::map<std::uint32_t, std::map<std::uint64_t, std::size_t>> evictions_by_volume_;

@@ -5,6 +5,7 @@
 #include <span>
 
 #include <absl/container/inlined_vector.h>
+#include <xxhash.h>
 
 #include "file_store/names.h"
 #include "volumes/share_roots.h"
@@ -30,6 +31,12 @@ Levels ListLevels(std::uint32_t file_system_id, std::string_view path,
 
 Levels ListLevels(const Directory& directory) {
   return ListLevels(directory.file_system_id, directory.path, directory.ancestors);
+}
+
+std::uint64_t HashLevels(const Directory& directory) {
+  const std::span ancestors(directory.ancestors.data(), directory.ancestors.size());
+  return XXH3_64bits_withSeed(directory.path.data(), directory.path.size(),
+                              XXH3_64bits(ancestors.data(), ancestors.size_bytes()));
 }
 
 }  // namespace
@@ -65,13 +72,21 @@ Task<> UsedDirectories::LockParents(std::uint32_t file_system_id, const locking:
 }
 
 void UsedDirectories::StartLocking(const Directory& directory) {
-  if (GetRecallDelay(directory) > Duration()) return;
+  if (IsKnownAsVerified(directory) || GetRecallDelay(directory) > Duration()) return;
   for (const Level& level : ListLevels(directory)) FindOrLock(level);
 }
 
 bool UsedDirectories::IsVerified(const Directory& directory) {
-  return std::ranges::all_of(ListLevels(directory),
-                             [this](const Level& level) { return FindOrLock(level).is_verified; });
+  if (IsKnownAsVerified(directory)) return true;
+  const bool is_verified = std::ranges::all_of(
+      ListLevels(directory), [this](const Level& level) { return FindOrLock(level).is_verified; });
+  if (is_verified) verified_directories_[directory.GetKey()] = HashLevels(directory);
+  return is_verified;
+}
+
+bool UsedDirectories::IsKnownAsVerified(const Directory& directory) const {
+  const auto entry = verified_directories_.find(directory.GetKey());
+  return entry != verified_directories_.end() && entry->second == HashLevels(directory);
 }
 
 void UsedDirectories::MarkVerified(const Directory& directory) {
@@ -88,6 +103,7 @@ std::vector<std::string> UsedDirectories::ListPaths(records::RecordKey directory
 }
 
 PathUse UsedDirectories::RecallDirectory(records::RecordKey directory, Duration delay) {
+  verified_directories_.clear();
   PathUse result = PathUse::kNone;
   for (const std::string& path : ListPaths(directory)) {
     const auto entry = uses_.find(Level(directory, path));
@@ -159,6 +175,7 @@ PathUse UsedDirectories::FindUse(const Key& key, const Use& use) {
 }
 
 void UsedDirectories::ReleaseIdleLocks() {
+  verified_directories_.clear();
   for (auto entry = uses_.begin(); entry != uses_.end();) {
     auto& [key, use] = *entry;
     const bool is_idle =

@@ -6,6 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "effects/environment.h"
 #include "file_store/location.h"
 #include "files/handles/handle_table.h"
@@ -88,6 +90,7 @@ class UsedDirectories {
     bool is_recent = true;  // Since the last idle check.
   };
 
+  bool IsKnownAsVerified(const Directory& directory) const;
   // Requests the lock if the directory is not in use yet.
   Use& FindOrLock(const KeyOrder::View& level);
   Task<> AcquireLock(records::RecordKey directory, Use& use);
@@ -99,6 +102,9 @@ class UsedDirectories {
   const HandleTable& handles_;
   const RecoveryGate& gate_;
   std::map<Key, Use, KeyOrder> uses_;
+  // The directories for which IsVerified has been true since the last release or idle check, with a
+  // hash of their paths and ancestors. It saves a search of `uses_` for each level.
+  boost::unordered_flat_map<records::RecordKey, std::uint64_t> verified_directories_;
   std::multimap<std::string, PathUse> pins_;
   std::map<std::weak_ptr<const ShareRoot>, std::vector<Key>, std::owner_less<>> roots_;
   std::map<records::RecordKey, Time> recall_deadlines_;

@@ -33,6 +33,15 @@ TEST_F(DirectoryUseTest, RenameAsksOnlyTheNodesThatHaveUsedTheDirectory) {
   EXPECT_EQ(third.GetCount("files.use_lock_recalls"), 0);
 }
 
+TEST_F(DirectoryUseTest, DirectoryThatReturnsToItsPathIsLockedAgain) {
+  for (int count = 0; count < 2; ++count)
+    EXPECT_EQ(second.TryOpen("directory/inner/file"), kSuccess);
+  EXPECT_EQ(first.Rename("directory", "moved"), kSuccess);
+  EXPECT_EQ(first.Rename("moved", "directory"), kSuccess);
+  second.Open("directory/inner/file", "r");
+  EXPECT_EQ(first.Rename("directory", "moved"), kAccessDenied);
+}
+
 TEST_F(DirectoryUseTest, IdleLockEndsButThatOfAHandleStays) {
   EXPECT_EQ(second.TryOpen("directory/inner/file"), kSuccess);
   OpenFile file = third.Open("directory/inner/file", "");

@@ -13,22 +13,34 @@ DelayQueue::DelayQueue(bool is_polled) {
 
 void DelayQueue::RunDueCallbacks() {
   if (thread_.joinable()) return;
-  std::unique_lock lock(mutex_);
-  while (!entries_.empty() && entries_.front().deadline <= Clock::now()) {
-    Callback callback = std::move(entries_.front().callback);
-    entries_.pop_front();
+  while (true) {
+    // One thread wins the first entry, and the others see no deadline until it has taken that.
+    Clock::time_point deadline = next_deadline_;
+    if (deadline > Clock::now() ||
+        !next_deadline_.compare_exchange_strong(deadline, Clock::time_point::max())) {
+      return;
+    }
+    Callback callback;
+    std::unique_lock lock(mutex_);
+    if (!entries_.empty() && entries_.front().deadline <= Clock::now()) {
+      callback = std::move(entries_.front().callback);
+      entries_.pop_front();
+    }
+    if (!entries_.empty()) next_deadline_ = entries_.front().deadline;
     lock.unlock();
-    callback();
-    lock.lock();
+    if (callback) callback();
   }
 }
 
 void DelayQueue::AddCallback(Clock::time_point deadline, Callback callback) {
   {
     const std::lock_guard lock(mutex_);
-    entries_.push_back({deadline, std::move(callback)});
+    auto position = entries_.end();
+    while (position != entries_.begin() && std::prev(position)->deadline > deadline) --position;
+    if (position == entries_.begin()) next_deadline_ = deadline;
+    entries_.insert(position, {deadline, std::move(callback)});
   }
-  has_entries_.notify_one();
+  if (thread_.joinable()) has_entries_.notify_one();
 }
 
 void DelayQueue::RunCallbacks(const std::stop_token& stop_token) {

@@ -112,7 +112,8 @@ UniqueDescriptor MountFileSystem(const Options& options) {
   Server server(MountFileSystem(options), std::move(backing_directory));
   std::deque<DelayQueue> queues;
   for (std::size_t index = 0; index < options.thread_count; ++index) {
-    if (options.is_polling || index % kReadersPerDelayQueue == 0)
+    // Polling threads share one queue, so that a preempted one withholds no replies.
+    if (options.is_polling ? index == 0 : index % kReadersPerDelayQueue == 0)
       queues.emplace_back(options.is_polling);
     std::thread(&Server::ServeRequests, &server, std::ref(queues.back())).detach();
   }

@@ -2,6 +2,7 @@
 
 #include <cerrno>
 #include <span>
+#include <thread>
 #include <vector>
 
 #include <sys/uio.h>
@@ -27,10 +28,10 @@ void Server::ServeRequests(DelayQueue& replies) {
     } else if (errno == ENODEV) {
       return;
     } else if (errno == EAGAIN) {
-      // A read takes the lock with which callers queue their requests.
-      for (const auto end = DelayQueue::Clock::now() + kPollInterval;
-           DelayQueue::Clock::now() < end;) {
-      }
+      // A read takes the lock with which callers queue their requests. A thread that the kernel
+      // has woken on this core would otherwise wait for the end of a time slice.
+      const auto end_time = DelayQueue::Clock::now() + kPollInterval;
+      while (DelayQueue::Clock::now() < end_time) std::this_thread::yield();
     } else {
       // ENOENT means that the caller withdrew the request.
       GODWIT_CHECK(errno == EINTR || errno == ENOENT, "cannot read /dev/fuse: {}",

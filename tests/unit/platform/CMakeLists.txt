@@ -1,5 +1,6 @@
 godwit_add_test(network
-  SOURCES aead_test.cc certificates_test.cc client_socket_test.cc connection_test.cc
+  SOURCES aead_test.cc block_cache_test.cc
+          certificates_test.cc client_socket_test.cc connection_test.cc
           endpoint_test.cc event_loop_test.cc io_thread_pool_test.cc tls_record_layer_test.cc
           tls_session_test.cc
   DEPENDS godwit::network)

@@ -75,6 +75,12 @@ Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user
   }
   if (request.has_finalize_upgrade())
     co_return co_await cluster_.FinalizeUpgrade(request.finalize_upgrade().is_forced());
+  if (request.has_share_set()) {
+    if (auto checked = co_await maintenance_.CheckSnapshotSchedule(request.share_set()); !checked)
+      co_return checked;
+  }
+  if (request.has_quota_set()) co_return co_await maintenance_.SetQuota(request.quota_set());
+  if (request.has_quota_list()) co_return co_await maintenance_.ListQuotas(request.quota_list());
   if (identity::IsIdentityRequest(request)) co_return co_await identities_.ExecuteRequest(request);
   if (request.has_dfs()) {
     auto options = co_await AuthorizeShare(user, request.dfs().share());

@@ -7,6 +7,7 @@
 #include "inspection/inspector.h"
 #include "node/cluster_administration.h"
 #include "node/cluster_settings.h"
+#include "node/share_maintenance.h"
 #include "persistent/administration.h"
 #include "sessions/access_policy.h"
 
@@ -19,7 +20,7 @@ class AccessControl final : public sessions::AccessPolicy {
   // `inspector` may still be under construction.
   AccessControl(identity::IdentityService& identities, audit::AuditLog& audit_log,
                 persistent::Administration& databases, ClusterAdministration& cluster,
-                ClusterSettings& settings, files::FileService& files,
+                ClusterSettings& settings, files::FileService& files, ShareMaintenance& maintenance,
                 inspection::Inspector* inspector)
       : identities_(identities),
         audit_log_(audit_log),
@@ -27,6 +28,7 @@ class AccessControl final : public sessions::AccessPolicy {
         cluster_(cluster),
         settings_(settings),
         files_(files),
+        maintenance_(maintenance),
         inspector_(inspector) {
     settings.SetPrincipalLookup(identities.GetPrincipalLookup());
   }
@@ -65,6 +67,7 @@ class AccessControl final : public sessions::AccessPolicy {
   ClusterAdministration& cluster_;
   ClusterSettings& settings_;
   files::FileService& files_;
+  ShareMaintenance& maintenance_;
   inspection::Inspector* inspector_;
 };
 

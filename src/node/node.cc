@@ -108,8 +108,10 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
       settings_(databases_, record_loop.cryptography, administration_, daemon_),
       audit_log_(environment_, record_loop.storage, options.membership.cluster_directory,
                  options.audit),
+      share_maintenance_(environment_, record_loop.storage, identities_, files_,
+                         record_loop.project_quotas),
       access_control_(identities_, audit_log_, database_administration_, administration_, settings_,
-                      files_, &inspector_),
+                      files_, share_maintenance_, &inspector_),
       sessions_(
           {environment_, lease_, files_, access_control_, options.sessions, &client_lease_marker_},
           {.generate_random_bytes = std::bind_front(&identity::Cryptography::GenerateRandomBytes,
@@ -138,6 +140,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
   databases_.SetReservedChangeHandler([this] {
     settings_.HandleReservedChange();
     sessions_.HandleIdentityChange();
+    share_maintenance_.HandleShareChange();
     identities_.GetVolumes().HandleChange();
   });
   sessions_.GetBudget()->GetScheduler().SetLimitFinder([this](const identity::User& user) {
@@ -208,6 +211,7 @@ void Node::HandleView(const cluster_log::View& view) {
   databases_.HandleView(view);
   files_.HandleView(view);
   audit_log_.HandleView(view);
+  share_maintenance_.HandleView(view);
   inspector_.HandleView(view);
   sessions_.HandleView(view);
   handover_.HandleView(view);

@@ -55,6 +55,7 @@ struct RecordLoop {
   addresses::Backend* address_backend = nullptr;  // Required if there are public addresses.
   identity::DomainBackend* domain_backend = nullptr;
   // These can be null.
+  ProjectQuotas* project_quotas = nullptr;
   inspection::HostDiagnoser diagnose_host;
   std::function<void()> handle_recovery;
   DaemonControl* daemon = nullptr;  // May still be under construction.
@@ -148,6 +149,7 @@ class Node {
   ClusterAdministration administration_;
   ClusterSettings settings_;
   audit::AuditLog audit_log_;
+  ShareMaintenance share_maintenance_;
   AccessControl access_control_;
   sessions::SessionManager sessions_;
   inspection::Inspector inspector_;

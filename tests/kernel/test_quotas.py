@@ -1,5 +1,7 @@
 """Quotas on the kernel's file systems."""
 
+import json
+
 import pytest
 
 from mounts import STORAGE_MOUNT_POINT, mount_cephfs, mount_nfs, start_nfs_server
@@ -57,3 +59,34 @@ def test_writes_stop_at_the_quota_on_cephfs(start_guests, start_guest_cluster, c
         '{STORAGE_MOUNT_POINT}/data', 'ceph.quota.max_bytes', b'{4 * MIB}')" """)
     assert get_space(cluster, "limited") == (4 * MIB, 4 * MIB)
     assert 0 < fill_share(cluster, connect, "limited") <= 4 * MIB
+
+
+@pytest.mark.parametrize("type_name", ["ext4", "xfs"])
+def test_command_sets_a_project_quota(start_guests, start_guest_cluster, connect, type_name):
+    (guest,) = start_guests(1)
+    options = "-O quota,project" if type_name == "ext4" else ""
+    guest.run(f"""
+        modprobe -a loop quota_v2 {type_name}
+        mkdir -p {STORAGE_MOUNT_POINT}
+        truncate -s 320M /srv/image
+        mkfs.{type_name} -q {options} /srv/image
+        mount -o loop,prjquota /srv/image {STORAGE_MOUNT_POINT}
+    """)
+    cluster = start_writable_cluster(start_guest_cluster, guest)
+    session = connect(cluster)
+    for directory in ("old", "inner"):
+        session.mkdir("data", directory)
+        with session.open("data", f"{directory}/plan", "w", disposition="create") as file:
+            file.write(0, bytes(MIB))
+    for path, size in [("data/inner", "2M"), ("data", "8M"), ("data", "5M")]:
+        cluster.run_cli("quota", "set", path, size)
+    quotas = json.loads(cluster.run_cli("quota", "list", "--json").stdout)
+    assert [(quota["path"], quota["limit_bytes"], quota["used_bytes"] // MIB)
+            for quota in quotas] == [("", 5 * MIB, 1), ("inner", 2 * MIB, 1)]
+
+    # No link leaves a project, so it has its own recycle bin.
+    cluster.run_cli("share", "set", "data", "--recycle-days", 1)
+    session.delete("data", "inner/plan")
+    assert guest.run(f"find {STORAGE_MOUNT_POINT}/data/inner/#recycle -name plan").strip()
+    assert 0 < fill_share(cluster, connect, "limited") <= 4 * MIB
+    assert get_space(cluster, "limited")[0] == 5 * MIB

@@ -1,11 +1,12 @@
 """A directory quota of CephFS, through ceph-fuse."""
 
+import json
 import os
 
 import pytest
 
 from local_cluster import wait_until
-from quota_checks import MIB, add_writer, fill_share, get_space
+from quota_checks import MIB, PASSWORD, add_writer, fill_share, get_space
 
 
 @pytest.mark.parametrize("share_mode", ["", "rw"], ids=["buffered", "direct"])
@@ -17,3 +18,25 @@ def test_writes_stop_at_the_quota_of_the_share(start_ceph_cluster, connect, shar
     assert get_space(cluster, "limited") == (4 * MIB, 4 * MIB)
     assert 0 < fill_share(cluster, connect, "limited", share_mode) <= 4 * MIB
     wait_until(lambda: get_space(cluster, "limited")[1] <= MIB)
+
+
+def test_quota_of_a_home_directory_holds_after_its_node_has_died(start_ceph_cluster, connect):
+    cluster = start_ceph_cluster(2)
+    cluster.run_cli("share", "remove", "data")
+    cluster.run_cli("share", "add", "data", cluster.share_directory, "--home-directories")
+    add_writer(cluster, "limited", 20001)
+    assert connect(cluster, user="limited", password=PASSWORD).listdir("data") == []
+    cluster.run_cli("--node", 1, "quota", "set", "data/LIMITED", "4MiB")
+    cluster.kill_node(1)
+    wait_until(lambda: cluster.get_active_node_ids() == {0})
+    assert get_space(cluster, "limited") == (4 * MIB, 4 * MIB)
+    assert 0 < fill_share(cluster, connect, "limited") <= 4 * MIB
+
+    def list_quotas():
+        return json.loads(cluster.run_cli("quota", "list", "--json").stdout)
+
+    wait_until(lambda: list_quotas()[0]["used_bytes"] >= 3 * MIB)
+    assert [(quota["share"], quota["path"], quota["limit_bytes"]) for quota in list_quotas()] == [
+        ("data", "limited", 4 * MIB)]
+    cluster.run_cli("quota", "set", "data/limited", "none")
+    assert list_quotas() == []

@@ -50,6 +50,7 @@ godwit_add_executable(godwit
     process.cc
     process_tree.cc
     progress_line.cc
+    quota_commands.cc
     remote_directory.cc
     remote_path.cc
     session_commands.cc

@@ -27,6 +27,7 @@ void AddIdMapCommands(Command root);
 void AddIdMapImportCommand(Command id_map);
 void AddShareCommands(Command root);
 void AddDfsCommands(Command root);
+void AddQuotaCommands(Command root);
 void AddMigrationCommands(Command root);
 void AddDatabaseCommands(Command root);
 void AddBackupCommands(Command database);

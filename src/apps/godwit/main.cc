@@ -25,6 +25,7 @@ void AddCommands(Command root) {
   AddIdMapCommands(root);
   AddShareCommands(root);
   AddDfsCommands(root);
+  AddQuotaCommands(root);
   AddMigrationCommands(root);
   AddDatabaseCommands(root);
 }

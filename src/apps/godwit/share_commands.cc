@@ -36,6 +36,8 @@ struct SetArguments {
   std::optional<std::string> continuously_available;
   std::optional<std::string> blocked_names;
   std::optional<std::uint32_t> recycle_days;
+  std::optional<std::uint32_t> hourly_snapshots;
+  std::optional<std::uint32_t> daily_snapshots;
 };
 
 struct AccessArguments {
@@ -88,6 +90,8 @@ CommandTask SetShare(Context& context, const SetArguments& arguments) {
   }
   if (arguments.blocked_names) share.set_blocked_names(*arguments.blocked_names);
   if (arguments.recycle_days) share.set_recycle_days(*arguments.recycle_days);
+  if (arguments.hourly_snapshots) share.set_hourly_snapshots(*arguments.hourly_snapshots);
+  if (arguments.daily_snapshots) share.set_daily_snapshots(*arguments.daily_snapshots);
   if (arguments.guests) {
     share.set_allows_guest_writes(absl::EqualsIgnoreCase(*arguments.guests, "write"));
     bool allows_guests = true;
@@ -189,6 +193,8 @@ CommandTask ListShares(Context& context) {
                       {"home_directories", share.has_home_directories()},
                       {"block_names", boost::json::array(patterns.begin(), patterns.end())},
                       {"recycle_days", share.recycle_days()},
+                      {"hourly_snapshots", share.hourly_snapshots()},
+                      {"daily_snapshots", share.daily_snapshots()},
                       {"write_list", boost::json::array(writers.begin(), writers.end())},
                       {"read_list", boost::json::array(readers.begin(), readers.end())}});
     table.push_back({share.name(), share.path(), fmt::to_string(share.file_system_id()),
@@ -251,6 +257,9 @@ void AddShareCommands(Command root) {
   Command set =
       share.AddCommand("set", "Change a share's options", "godwit share set cad --gid 2000");
   SetArguments& set_arguments = SetShareAction(set);
+  set.AddOption("--hourly-snapshots N", set_arguments.hourly_snapshots,
+                "On CephFS: take a snapshot each hour, and keep the latest N (initially 0)");
+  set.AddOption("--daily-snapshots N", set_arguments.daily_snapshots, "Likewise each day");
   set.AddFlag("--adopt-directory", set_arguments.should_adopt_directory,
               "Accept the directory that is now at its path, and the volumes mounted inside it");
   set.AddOption("--file-system-id ID", set_arguments.file_system_id,

@@ -67,6 +67,11 @@ bool IsCancellable(const RequestFrame& frame, const Request& request) {
          IsBlockingLock(frame, request);
 }
 
+// A READ does so on a named pipe.
+bool MayWaitForOutput(Command command) {
+  return command == Command::kChangeNotify || command == Command::kRead;
+}
+
 bool IsRename(const RequestFrame& frame, const Request& request) {
   const auto body = ReadBody<SetInfoRequest>(frame, request);
   return request.header.GetCommand() == Command::kSetInfo && body &&
@@ -164,8 +169,7 @@ class Compound final : public FrameGate::StartedFrame {
       return chain_.session->core->GetLocks().IsQueued(
           sessions::RequestId{header.message_id.value()});
     is_interrupted_ = true;
-    if (header.GetCommand() == Command::kChangeNotify)
-      connection_.InterruptRequest(header.message_id);
+    if (MayWaitForOutput(header.GetCommand())) connection_.InterruptRequest(header.message_id);
     return false;
   }
 
@@ -259,7 +263,7 @@ class Compound final : public FrameGate::StartedFrame {
  private:
   // Returns true if a move may have ended the request's wait, and the request has had no effect.
   bool MustRepeat(const Request& request, Status status) const {
-    if (request.header.GetCommand() == Command::kChangeNotify)
+    if (MayWaitForOutput(request.header.GetCommand()))
       return status == Status::kCancelled && !connection_.IsCancelled(request.header.message_id);
     return status == Status::kRetry &&
            (request.header.GetCommand() == Command::kCreate || IsRename(frame_, request));

@@ -8,6 +8,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "effects/poll_timer.h"
 #include "effects/semaphore.h"
 #include "files/directories/directory_watch.h"
 #include "frontend/rpc/pipe.h"
@@ -59,6 +60,7 @@ struct OpenPipe {
 
   sessions::TreeId tree_id;
   rpc::Pipe pipe;
+  std::weak_ptr<PollTimer> reader;  // Of the READ that waits, which a move repeats.
   sessions::ResourceCharge charge;
 };
 

@@ -2,10 +2,12 @@
 
 import datetime
 import os
+import subprocess
 
 import pytest
 
 import godwit
+from local_cluster import wait_until
 from permissions.share_site import GID, PASSWORD, SOURCE, UIDS, Site
 from permissions.windows_client import DELETE, READ
 from smb.raw_client import Status
@@ -148,3 +150,32 @@ def test_file_is_kept_if_its_node_dies_before_the_close(restricted_root_cluster,
     assert path.split("/")[2] <= str(datetime.datetime.now(datetime.timezone.utc).date())
     with session.open(site.share, path) as kept_file:
         assert kept_file.read(0, 100) == b"content"
+
+
+def move_to_date(bin_directory, user, age_days):
+    """Returns the new path of today's directory."""
+    [directory] = sorted((bin_directory / get_user_path(user)).iterdir())[-1:]
+    date = datetime.date.fromisoformat(directory.name) - datetime.timedelta(days=age_days)
+    return directory.rename(directory.with_name(str(date)))
+
+
+def test_expiry_spares_recent_files_and_reaches_a_nested_volume(root_site, exit_stack):
+    site, volume = root_site, root_site.directory / "volume"
+    volume.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=777", "none", volume], check=True)
+    exit_stack.callback(subprocess.run, ["umount", "--lazy", volume], check=True)
+    exit_stack.callback(site.cluster.run_cli, "share", "remove", site.share)
+    site.cluster.run_cli("share", "set", site.share, "--recycle-days", 30)
+    site.sessions["hanna"].mkdir(site.share, "cad")
+    for user, path in [("hanna", "cad/plan"), ("hanna", "volume/plan"), ("erik", "budget")]:
+        site.create_file(user, path)
+        site.sessions[user].delete(site.share, path)
+    site.create_file("hanna", "cad/live")
+    old_directories = [move_to_date(path, "hanna", 9) for path in (site.directory, volume)]
+    recent_directory = move_to_date(site.directory, "erik", 6)
+    assert (old_directories[1] / "plan").exists()
+    (old_directories[0] / "link").symlink_to(site.directory / "cad")
+    site.cluster.run_cli("share", "refresh", site.share)
+    enable_bin(site)
+    wait_until(lambda: not any(directory.exists() for directory in old_directories))
+    assert (recent_directory / "budget").exists() and (site.directory / "cad/live").exists()

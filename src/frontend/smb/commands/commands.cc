@@ -64,7 +64,7 @@ Task<Status> ExecuteRequest(Exchange& exchange) {
     case kClose:
       return CallHandler(exchange, kTree, is_ipc ? ExecutePipeClose : ExecuteClose);
     case kFlush:
-      return CallHandler(exchange, kTree, ExecuteFlush);
+      return CallHandler(exchange, kTree, is_ipc ? ExecutePipeFlush : ExecuteFlush);
     case kRead:
       return CallHandler(exchange, kTree, is_ipc ? ExecutePipeRead : ExecuteRead);
     case kWrite:

@@ -33,11 +33,14 @@ Task<Status> ExecuteLeaseAcknowledgement(Exchange& exchange, LeaseAcknowledgemen
 // These replace the handlers above in IPC$.
 Task<Status> ExecutePipeCreate(Exchange& exchange, CreateRequest request);
 Task<Status> ExecutePipeClose(Exchange& exchange, CloseRequest request);
+Task<Status> ExecutePipeFlush(Exchange& exchange, FlushRequest request);
 Task<Status> ExecutePipeRead(Exchange& exchange, ReadRequest request);
 Task<Status> ExecutePipeWrite(Exchange& exchange, WriteRequest request);
 Task<Status> ExecutePipeQueryInfo(Exchange& exchange, QueryInfoRequest request);
 Task<Status> ExecutePipeSetInfo(Exchange& exchange, SetInfoRequest request);
-// Requires: the chain's handle is a pipe.
+Status FindPipeName(std::string_view input);  // FSCTL_PIPE_WAIT
+// These two require that the chain's handle is a pipe.
+Status PeekPipe(Exchange& exchange, IoctlRequest request);
 Task<Status> ExecutePipeTransceive(Exchange& exchange, IoctlRequest request);
 
 }  // namespace godwit::frontend::smb

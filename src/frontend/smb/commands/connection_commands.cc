@@ -11,6 +11,7 @@ enum class ControlCode : std::uint32_t {
   kGetDfsReferrals = 0x00060194,
   kGetDfsReferralsEx = 0x000601B0,
   kWaitForPipe = 0x00110018,
+  kPeekPipe = 0x0011400C,
   kTransceivePipe = 0x0011C017,
   kQueryNetworkInterfaces = 0x001401FC,
   kValidateNegotiateInfo = 0x00140204,
@@ -88,7 +89,9 @@ Task<Status> ExecuteIoctl(Exchange& exchange, IoctlRequest request) {
     case ControlCode::kQueryNetworkInterfaces:
       co_return kFsDriverRequired;
     case ControlCode::kWaitForPipe:
-      co_return Status::kObjectNameNotFound;
+      AppendResponse(exchange, request, "");
+      co_return FindPipeName(*input);
+    case ControlCode::kPeekPipe:
     case ControlCode::kTransceivePipe:
       break;
   }
@@ -97,6 +100,8 @@ Task<Status> ExecuteIoctl(Exchange& exchange, IoctlRequest request) {
   if (!exchange.chain.session->pipes.contains(*exchange.chain.handle_id)) {
     co_return co_await ControlFile(exchange, request, *input);
   }
+  if (ControlCode{request.control_code.value()} == ControlCode::kPeekPipe)
+    co_return PeekPipe(exchange, request);
   if (ControlCode{request.control_code.value()} != ControlCode::kTransceivePipe) {
     co_return Status::kInvalidDeviceRequest;
   }

@@ -13,7 +13,7 @@ std::vector<double> ListServedRates(const Measurement& measurement, Interval int
   for (const Operation& request : measurement.GetRequests()) {
     const auto index = (request.end_time - interval.start) / kPeriod;
     if (request.end_time >= interval.start && index < std::ssize(rates))
-      rates[index] += 1.0s / kPeriod;
+      rates[index] += 1.0 * 1s / kPeriod;
   }
   return rates;
 }
@@ -58,7 +58,7 @@ class Overload : public OfficeExtension {
     const Timestamp settled_time = surge.interval.end + Surge::kTrailDuration / 2;
     report["normal_latency_ms"] = {
         {"before", SummarizeLatencies(measurement, {measurement.interval.start, surge.rise_time})},
-        {"first_5_s", SummarizeLatencies(measurement, {surge.interval.end, settled_time})},
+        {"recovery", SummarizeLatencies(measurement, {surge.interval.end, settled_time})},
         {"after", SummarizeLatencies(measurement, {settled_time, measurement.interval.end})}};
   }
 };

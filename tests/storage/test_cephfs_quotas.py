@@ -23,7 +23,8 @@ def test_writes_stop_at_the_quota_of_the_share(start_ceph_cluster, connect, shar
 def test_quota_of_a_home_directory_holds_after_its_node_has_died(start_ceph_cluster, connect):
     cluster = start_ceph_cluster(2)
     cluster.run_cli("share", "remove", "data")
-    cluster.run_cli("share", "add", "data", cluster.share_directory, "--home-directories")
+    cluster.run_cli("share", "add", "data", cluster.directory / "storage/data",
+                    "--home-directories")
     add_writer(cluster, "limited", 20001)
     assert connect(cluster, user="limited", password=PASSWORD).listdir("data") == []
     cluster.run_cli("--node", 1, "quota", "set", "data/LIMITED", "4MiB")

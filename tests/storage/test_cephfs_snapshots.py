@@ -23,6 +23,7 @@ def test_schedule_continues_after_its_node_has_died(start_ceph_cluster, connect)
 
     master_id = cluster.get_status()["recovery_master"]
     cluster.kill_node(master_id)
+    directory = cluster.storage_directories[1 - master_id] / "data/.snap"
     wait_until(lambda: cluster.get_active_node_ids() == {1 - master_id})
     cluster.run_cli("share", "set", "data", "--daily-snapshots", 1)
     wait_until(lambda: any(name.startswith("godwit-daily-") for name in os.listdir(directory)))

@@ -181,14 +181,14 @@ CommandTask QueryLog(Context& context, const Arguments& arguments) {
 }  // namespace
 
 void AddAuditCommand(Command root) {
-  Command audit = root.AddCommand(
-      "audit", "Show who has logged on, deleted, renamed, or changed permissions or settings",
-      "godwit audit data/hr/plan.txt\n"
-      "godwit audit --user 'CORP\\alice' --type delete --since 24h");
+  Command audit =
+      root.AddCommand("audit", "Show who has logged on, or changed files, permissions or settings",
+                      "godwit audit data/hr/plan.txt\n"
+                      "godwit audit --user 'CORP\\alice' --type delete --since 24h");
   Arguments& arguments = audit.SetAction(QueryLog);
   audit.AddOption("PATH", arguments.path, "SHARE/PATH, and everything below it");
   audit.AddOption("--user NAME", arguments.user, "A user's name or SID");
-  audit.AddOption("--type TYPE", arguments.type, "Such as logon, delete, rename or set_acl");
+  audit.AddOption("--type TYPE", arguments.type, "Such as logon, write, delete, rename or set_acl");
   audit.AddOption("--since TIME", arguments.since, "An age such as 48h, or YYYY-MM-DD [HH:MM]");
   audit.AddOption("--until TIME", arguments.until, "Likewise");
   audit.AddOption("--limit COUNT", arguments.max_count, "Show the newest COUNT (default: 1000)");

@@ -73,10 +73,14 @@ std::string JoinNames(const std::vector<migration::ListEntry>& entries) {
   return fmt::to_string(fmt::join(names, ","));
 }
 
+std::string DescribePath(const SharePlan& share) {
+  return share.path + (share.has_home_directories ? "/%U" : "");
+}
+
 void PrintPlan(const Plan& plan) {
   Table shares = {{"SHARE", "PATH", "GROUP", "GUESTS", "HIDES", "WRITE", "READ"}};
   for (const SharePlan& share : plan.shares) {
-    shares.push_back({share.header.section, share.path, share.group,
+    shares.push_back({share.header.section, DescribePath(share), share.group,
                       GetGuestAccessName(share.guest_access),
                       share.hides_unreadable_entries ? "unreadable" : "",
                       JoinNames(share.write_list), JoinNames(share.read_list)});
@@ -135,7 +139,8 @@ class Applier {
     const auto shares = co_await FetchShares(context_);
     if (!shares) co_return Fail(shares.error());
     for (const proto::ShareEntry& share : shares->share_list().shares()) {
-      share_paths_[identity::FoldName(share.name())] = share.path();
+      share_paths_[identity::FoldName(share.name())] =
+          share.path() + (share.has_home_directories() ? "/%U" : "");
     }
     const auto groups = co_await FetchGroups(context_);
     if (!groups) co_return Fail(groups.error());
@@ -160,17 +165,20 @@ class Applier {
     if (existing == share_paths_.end()) {
       fields.set_create(true);
       fields.set_path(share.path);
+      fields.set_has_home_directories(share.has_home_directories);
+      fields.set_recycle_days(share.recycle_days);
       // By default every user would get the directory's group, which Samba gives only its members.
       fields.set_gid(identity::kAnonymousId);
       fields.set_checks_traversal(true);  // As Samba does.
     } else if (std::filesystem::path(existing->second) / "" !=
-               (std::filesystem::path(share.path) / "").lexically_normal()) {
+               (std::filesystem::path(DescribePath(share)) / "").lexically_normal()) {
       Omit(header, fmt::format("a share with this name has path={:?}", existing->second));
       co_return false;
     }
     fields.set_allows_guests(share.guest_access != GuestAccess::kNone);
     fields.set_allows_guest_writes(share.guest_access == GuestAccess::kWrite);
     if (share.is_continuously_available) fields.set_is_continuously_available(true);
+    if (!share.blocked_names.empty()) fields.set_blocked_names(share.blocked_names);
     if (share.is_dfs_root) fields.set_is_dfs_root(true);
     if (share.hides_unreadable_entries) fields.set_hides_unreadable_entries(true);
     if (const auto gid = gids_.find(identity::FoldName(share.group)); gid != gids_.end()) {

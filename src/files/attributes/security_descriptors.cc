@@ -124,9 +124,17 @@ Task<Result<access::DescriptorPointer>> SecurityDescriptors::QueryPathDescriptor
     co_return co_await QueryPathDescriptor(*nested->tree, nested->path);
   }
   if (!location) co_return Fail(location.error());
-  co_return GrantAccess(tree, *location, AccessMask::kReadPermissions).map([&](AccessMask) {
-    return GetVisibleDescriptor(tree, location->permissions.value());
-  });
+  const auto granted = GrantAccess(tree, *location, AccessMask::kReadPermissions);
+  if (!granted) co_return Fail(granted.error());
+  const FilePermissions& permissions = location->permissions.value();
+  const access::DescriptorPointer visible = GetVisibleDescriptor(tree, permissions);
+  // With backup intent, a copy of a directory can be given its limit.
+  constexpr std::uint16_t kLimit = access::SecurityDescriptor::kDaclLimitsDescendants;
+  if (!tree.token->GetOptions().has_backup_intent || !permissions.descriptor->HasControl(kLimit))
+    co_return visible;
+  const auto descriptor = std::make_shared<access::SecurityDescriptor>(*visible);
+  descriptor->control |= kLimit;
+  co_return descriptor;
 }
 
 Task<Result<MoveCounts>> SecurityDescriptors::CountMoves(const Tree& tree, std::string_view path) {

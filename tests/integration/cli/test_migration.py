@@ -253,3 +253,26 @@ def test_apply_leaves_another_share_with_the_same_name(cluster):
     assert result.returncode == 9 and "a share with this name has path=" in result.stdout
     shares = json.loads(cluster.run_cli("share", "list", "--json").stdout)
     assert not next(share for share in shares if share["name"] == "data")["allows_guests"]
+
+
+@pytest.mark.parametrize("text, expected", [
+    ("[homes]|path = /h/%S|valid users = %S, %D%w%S|read only = no", ("/h/%U", "*", "")),
+    ("[profiles]|path = /h/%u/|valid users = @staff", ("/h/%U", "", "staff")),
+    ("[other]|path = /h/%S", None), ("[homes]|path = /h", None), ("[homes]|path = /%D/%U", None)])
+def test_path_with_the_name_of_the_user_gives_home_directories(text, expected):
+    shares = parse_shares(run_plan(text.replace("|", "\n")).stdout).values()
+    assert [(share["PATH"], share["WRITE"], share["READ"]) for share in shares] == (
+        [expected] if expected else [])
+
+
+def test_homes_recycle_bin_and_veto_files_are_carried_over(start_cluster):
+    cluster = start_cluster(1)
+    settings = (f"path = {cluster.share_directory}/%U\nvfs objects = acl_xattr recycle\n"
+                "veto files = /*.locky/a,b/\n")
+    for _ in range(2):
+        run_apply(cluster, "--ignore", "veto files", input="[homes]\n" + settings)
+    shares = json.loads(cluster.run_cli("share", "list", "--json").stdout)
+    assert [(share["home_directories"], share["recycle_days"], share["block_names"])
+            for share in shares] == [(False, 0, []), (True, 3650, ["*.locky", "a?b"])]
+    result = run_apply(cluster, "--ignore", "veto files", check=False, input="[data]\n" + settings)
+    assert result.returncode == 9 and "a share with this name has path=" in result.stdout

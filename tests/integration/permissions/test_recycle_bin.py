@@ -9,6 +9,7 @@ import pytest
 import godwit
 from local_cluster import wait_until
 from permissions.share_site import GID, PASSWORD, SOURCE, UIDS, Site
+from permissions.test_directory_saves import PRIVATE, create_directories, swap_directories
 from permissions.windows_client import DELETE, READ
 from smb.raw_client import Status
 
@@ -65,6 +66,16 @@ def test_restored_tree_has_its_permissions(site):
     assert "NT_STATUS" not in site.run_smbclient("hanna", f"rename {directory} hr")
     assert [session.get_acl(site.share, path) for path in ("hr", "hr/plan")] == acls
     assert site.list_readers("hr/plan") == ["hanna", "lena"]
+
+
+def test_restored_tree_keeps_the_limit_of_its_save(root_site):
+    site = enable_bin(root_site)
+    create_directories(site, *PRIVATE)
+    swap_directories(site)
+    assert "NT_STATUS" not in site.run_smbclient("hanna", "deltree document")
+    path = list_kept_files(site, "hanna")["document/images/logo"]
+    site.sessions["hanna"].rename(site.share, path.removesuffix("/images/logo"), "restored")
+    assert site.list_readers("restored/images/logo") == ["hanna"]
 
 
 def test_other_users_learn_no_name_and_no_content(site, connect_user):

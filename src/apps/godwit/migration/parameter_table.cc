@@ -64,7 +64,9 @@ constexpr std::pair<KeyList, std::string_view> kExplanations[] = {
      "a share can hide only what a user cannot read; see --access-based-enumeration"},
     {"hostsallow hostsdeny", "limit the hosts with a firewall"},
     {"invalidusers", "a share has no list of exclusions; deny those users in its ACL"},
-    {"vetofiles dontdescend", "Godwit serves all names; deny access in their ACLs"},
+    {"vetofiles",
+     "--block-names only refuses new files; deny access to existing ones in their ACLs"},
+    {"dontdescend", "Godwit serves all names; deny access in their ACLs"},
     {"createmask createmode directorymask directorymode forcecreatemode forcedirectorymode "
      "inheritpermissions inheritacls",
      "new files inherit their directory's ACL, or else its permission bits"},
@@ -86,6 +88,10 @@ std::string_view ResolveSynonym(std::string_view key) {
     if (HasKey(synonyms, key)) return usual_key;
   }
   return key;
+}
+
+bool HasModule(const std::string& modules, std::string_view name) {
+  return std::ranges::count(SplitList(modules), name, GetModuleName) > 0;
 }
 
 bool IsShareParameter(std::string_view key) {
@@ -147,10 +153,16 @@ bool ProtectsData(const Parameter& parameter) {
 }
 
 std::string_view ExplainOmission(const Parameter& parameter) {
+  if (parameter.key.starts_with("recycle:") ||
+      (ResolveSynonym(parameter.key) == "vfsobjects" && HasModule(parameter.value, "recycle"))) {
+    return "Godwit has no modules; `recycle` becomes --recycle-days 3650, in the directory "
+           "#recycle";
+  }
   for (const auto& [keys, explanation] : kExplanations) {
     if (HasKey(keys, ResolveSynonym(parameter.key))) return explanation;
   }
-  if (parameter.key.starts_with("shadow:")) return "see smb.snapshot_directory";
+  if (parameter.key.starts_with("shadow:"))
+    return "set smb.snapshot_directory; any name of a snapshot is accepted";
   if (parameter.key.starts_with("full_audit:")) return "see `godwit audit`, which has fixed events";
   return "Godwit has no such setting";
 }

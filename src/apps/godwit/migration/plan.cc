@@ -5,6 +5,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -17,6 +18,8 @@ namespace godwit::cli::migration {
 namespace {
 
 constexpr std::string_view kIdMapPrefix = "idmapconfig";
+constexpr std::string_view kIgnoredVetoKey = "ignored vetofiles";
+constexpr std::uint32_t kRecycleDays = 3650;  // Samba's bin never expires.
 
 tl::unexpected<Error> FailValue(const Parameter& parameter, std::string_view expected) {
   return FailUsage(fmt::format("{}: {}={:?} is invalid; expected {}", parameter.location,
@@ -53,6 +56,34 @@ bool GetFlag(const ShareParameters& parameters, std::string_view key, bool defau
   return ParseBoolean(*parameter) != is_inverted;
 }
 
+// In [homes], the share has its user's name.
+bool IsUserVariable(std::string_view text, bool is_homes_section) {
+  return text == "%U" || text == "%u" || (is_homes_section && text == "%S");
+}
+
+// Returns the parent of a path that ends in the user's name.
+std::optional<std::string> FindHomeParent(std::string path, bool is_homes_section) {
+  if (path.ends_with('/')) path.pop_back();
+  const std::size_t end = path.rfind('/');
+  if (end == std::string::npos || !IsUserVariable(path.substr(end + 1), is_homes_section))
+    return std::nullopt;
+  return path.substr(0, end);
+}
+
+// `valid users = %S` admits each user to its own directory.
+bool AdmitsOwner(const std::string& valid_users, bool is_homes_section) {
+  return std::ranges::any_of(SplitList(valid_users), [&](std::string_view element) {
+    if (element.starts_with("%D%w")) element.remove_prefix(4);
+    return IsUserVariable(element, is_homes_section);
+  });
+}
+
+// A comma separates Godwit's patterns, so any character matches in its place.
+std::string ConvertVetoPatterns(std::string patterns) {
+  std::ranges::replace(patterns, ',', '?');
+  return absl::StrJoin(absl::StrSplit(patterns, '/', absl::SkipWhitespace()), ",");
+}
+
 class Planner {
  public:
   explicit Planner(const Options& options) : options_(options) {}
@@ -68,7 +99,11 @@ class Planner {
     if (is_flag && !ParseBoolean(parameter).has_value()) return FailValue(parameter, "yes or no");
 
     if (options_.ignored_keys.contains(key)) {
-      Omit(parameter, "ignored as requested");
+      const bool is_veto = key == "vetofiles";
+      if (is_veto) parameters[std::string(kIgnoredVetoKey)] = &parameter;
+      Omit(parameter, is_veto
+                          ? "ignored as requested; --block-names refuses new files with these names"
+                          : "ignored as requested");
     } else if (IsShareParameter(key)) {
       parameters[key] = &parameter;
     } else if (key == "copy" && !is_global) {
@@ -159,7 +194,7 @@ class Planner {
 
   const Parameter* FindRestriction(const ShareParameters& parameters) const {
     for (const auto& [key, parameter] : parameters) {
-      if (RestrictsAccess(*parameter)) return parameter;
+      if (key != kIgnoredVetoKey && RestrictsAccess(*parameter)) return parameter;
     }
     for (const auto& [key, parameter] : globals_) {
       if (AppliesToServer(key) && RestrictsAccess(*parameter)) return parameter;
@@ -168,9 +203,11 @@ class Planner {
   }
 
   void PlanShare(const Share& share, const NameRules& rules) {
-    const auto& [header, parameters] = share;
+    auto [header, parameters] = share;
     const std::string name = identity::FoldName(header->section);
-    const std::string path = GetValue(parameters, "path");
+    const bool is_homes_section = name == "homes";
+    const auto home_parent = FindHomeParent(GetValue(parameters, "path"), is_homes_section);
+    const std::string path = home_parent.value_or(GetValue(parameters, "path"));
     if (name == "ipc$") return Omit(*header, "not needed: Godwit provides it");
     if (name == "printers" || GetFlag(parameters, "printable", false)) {
       return Omit(*header, "Godwit serves no printers");
@@ -178,10 +215,10 @@ class Planner {
     if (!GetFlag(parameters, "available", true) || !GetFlag(parameters, "-valid", true)) {
       return Omit(*header, "it is not available");
     }
-    if (name == "homes" || absl::StrContains(path, '%')) {
+    if ((is_homes_section && !home_parent) || absl::StrContains(path, '%')) {
       return Omit(*header,
-                  "a share has one fixed path; export the parent directory, and protect each "
-                  "subdirectory with an ACL",
+                  "a share's path is fixed, apart from the user's name at its end; set `path = "
+                  "DIRECTORY/%U`, or see `godwit share add --home-directories`",
                   /*needs_action=*/true);
     }
     if (!path.starts_with('/')) return Omit(*header, "it has no absolute path", true);
@@ -200,6 +237,11 @@ class Planner {
     }
 
     SharePlan& plan = plan_.shares.emplace_back(SharePlan{.header = *header, .path = path});
+    plan.has_home_directories = home_parent.has_value();
+    if (home_parent && AdmitsOwner(GetValue(parameters, "validusers"), is_homes_section))
+      parameters.erase("validusers");
+    if (HasModule(GetValue(parameters, "vfsobjects"), "recycle")) plan.recycle_days = kRecycleDays;
+    plan.blocked_names = ConvertVetoPatterns(GetValue(parameters, kIgnoredVetoKey));
     PlanShareLists(parameters, GetFlag(parameters, "readonly", true), rules, plan, plan_.omissions);
     plan.is_dfs_root = GetFlag(parameters, "msdfsroot", false);
     plan.is_continuously_available = GetFlag(parameters, "continuousavailability", false);

@@ -33,6 +33,9 @@ struct SharePlan {
   std::string group;  // Empty to keep the default.
   bool hides_unreadable_entries = false;
   bool is_dfs_root = false;
+  bool has_home_directories = false;
+  std::uint32_t recycle_days = 0;
+  std::string blocked_names;
   bool is_continuously_available = false;
 };
 

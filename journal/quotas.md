@@ -1,0 +1,27 @@
+# Quotas of directories
+
+## Problem
+
+The storage's quotas applied, but an administrator had to set them with each storage's own tools, and had no report.
+
+## Enforcement
+
+Counting usage in the cluster would add a message to every write that extends a file, and miss direct changes. So the
+storage enforces: `ceph.quota.max_bytes` on CephFS, and project quotas on XFS and ext4. No request pays anything.
+
+A project must be assigned to every existing file. Directories come before their entries, so that new files inherit it,
+and the limit comes last, so that a repeated command completes an interrupted one. ext4 can count a project without
+enforcing it, so the command asks for the enforcement flag, and not whether a limit can be stored.
+
+## Listing
+
+No storage lists quotas by path.
+
+| Option | Result |
+|---|---|
+| Walk the share | Too slow for 400 TB |
+| Paths in the share's record | 30,000 home directories exceed a record, and each change authorizes every session again |
+| A hidden directory of symbolic links in the share's root | Chosen. An entry is created atomically, and follows a restore of the share |
+
+It has only paths. Limits and usage are read from the storage, so it cannot show a wrong one. A renamed directory is
+missing from the list until its quota is set again.

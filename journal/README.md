@@ -95,6 +95,10 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [Password verifiers](password-verifiers.md)
 - [Active Directory](active-directory.md)
 - [The audit log](audit-log.md)
+- [The audit of writes, and blocked names](write-audit.md)
+- [The recycle bin](recycle-bin.md)
+- [Quotas of directories](quotas.md)
+- [Previous versions under any name, and scheduled snapshots](previous-versions.md)
 
 ## Administration
 

@@ -21,3 +21,11 @@ The tree connect creates the directory through the ordinary create, with a descr
 that has backup intent. So users need no right to the share's root, and cannot take each other's names. A node
 that dies in between leaves an empty directory of root, which the next connect completes. Another account's
 directory is refused, because a name can be reused.
+
+## What the first version missed
+
+- The audit log and `who` showed `homes/plan` for every user's `plan`. They now show `homes/alice/plan`, also
+  through the share `alice`. `who` could not even locate a private file, because it looked as root without backup intent.
+- On storage without extended attributes, such as NFSv3, the create with a descriptor failed with `NOT_SUPPORTED`.
+  The directory now has the mark that limits its descendants. For that mark the storage code already falls back to
+  the mode, and it also hides a public file that is moved into the directory.

@@ -99,6 +99,14 @@ void EntryTable::MergeNames(const std::string& start_key, const wire::Request::S
 
   for (int index = 0; index < names.keys_size();) {
     const std::string& key = names.keys(index);
+    // Nearly all names of a repeated scan are known.
+    if (entry != candidates_.end() && entry->first == key && entry->second.spellings.size() == 1 &&
+        entry->second.spellings.front() == names.spellings(index) &&
+        (index + 1 == names.keys_size() || names.keys(index + 1) != key)) {
+      ++index;
+      ++entry;
+      continue;
+    }
     Spellings spellings;
     for (; index < names.keys_size() && names.keys(index) == key; ++index) {
       spellings.push_back(names.spellings(index));
@@ -116,9 +124,9 @@ void EntryTable::MergeNames(const std::string& start_key, const wire::Request::S
       if (is_replaced) known = std::move(spellings);
     }
     ++entry;
-    has_seen_entry_ = true;
   }
 
+  has_seen_entry_ |= !names.keys().empty();
   absence_suppliers_.insert(supplier);
   if (!names.is_last()) return;
   erase_entries_before(nullptr);

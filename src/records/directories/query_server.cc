@@ -51,7 +51,8 @@ void QueryServer::LookUpName(const Query& query) {
 
   // A rename that changes the case after the requester's reply defeats its read. That rename's
   // claim advances the entry's stamp, and the requester then reads again.
-  const bool is_read_absent = entries.IsUnchanged(key, lookup.absence_stamp());
+  const bool is_read_absent =
+      lookup.absence_stamp() != 0 && entries.IsUnchanged(key, lookup.absence_stamp());
   if (is_read_absent && !record.IsClaimed(key)) entries.SetSpellings(key, {}, query.sender);
   const EntryTable::Candidate* candidate = is_read_absent ? nullptr : entries.FindCandidate(key);
 

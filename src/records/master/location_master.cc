@@ -21,6 +21,13 @@ bool IsRefusedByRecord(Record& record, const wire::Operation& operation) {
          record.table.GetRanges().FindConflictingLock(Decode(operation.acquire()));
 }
 
+// Returns true for the probe of a stat, which only a link's state can refuse.
+bool IsProbeWithoutAccess(const wire::Operation& operation) {
+  const wire::Operation::Open& probe = operation.probe();
+  return operation.has_probe() && probe.id() == 0 && probe.access() == 0 && !probe.is_replacing() &&
+         probe.conflicting_caching() == 0;
+}
+
 }  // namespace
 
 LocationMaster::LocationMaster(Environment environment, const Options& options,
@@ -334,6 +341,18 @@ void LocationMaster::HandleRequest(NodeId requester, const RecordKey& key,
   if (!buckets_.IsActive(requester)) {
     inactive_batches_.emplace_back(key, RemoteBatch{requester, request});
     return;
+  }
+  // A record that is absent, or at a user without link state in its scope, has no such state.
+  const auto may_have_link_state = [&] {
+    const auto migration = migrations_.find(key);
+    return store_.Contains(key) || !IsServing(key) || IsPinned(key) || HasDeferredWork(key) ||
+           (migration != migrations_.end() && migration->second.scope.has_link_state);
+  };
+  if (std::ranges::all_of(request.operations(), IsProbeWithoutAccess) && !may_have_link_state()) {
+    wire::BatchReply& reply = *outbox_.GetMessage(requester).add_replies();
+    *reply.mutable_key() = request.key();
+    for (int index = 0; index < request.operations_size(); ++index) reply.add_results();
+    return environment_.counters.Increment("records.probes_without_record");
   }
   Record* record = PrepareRecord(key, std::ranges::any_of(request.operations(), IsWaiter));
   if (record == nullptr) {

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include <absl/container/btree_set.h>
-#include <boost/intrusive/list.hpp>
 
+#include "base/segmented_lru.h"
 #include "records/directories/entry_table.h"
 #include "records/directories/refresh_state.h"
 
@@ -46,8 +46,7 @@ struct ScanState {
 };
 
 // One directory at its master.
-struct DirectoryRecord
-    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+struct DirectoryRecord : SegmentedLruHook {
   DirectoryRecord(Storage& storage, Scheduler& scheduler, DirectoryId directory,
                   std::uint64_t stamp)
       : id(directory), entries(storage, stamp), scan_timer(scheduler) {}
@@ -90,7 +89,6 @@ struct DirectoryRecord
   ScanState scan;
   Timer scan_timer;
   RefreshState refresh;
-  Time use_time;
   std::size_t counted_byte_count = 0;
 };
 

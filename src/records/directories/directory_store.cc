@@ -41,12 +41,10 @@ void DirectoryStore::MarkUsed(DirectoryRecord& record) {
   const std::size_t size = std::min(sizeof record + record.entries.GetByteCount(),
                                     max_byte_count_ / kMinDirectoryCapacity);
   byte_count_ += size - std::exchange(record.counted_byte_count, size);
-  record.use_time = Time(Duration(last_stamp_));
-  record.unlink();
-  use_order_.push_back(record);
+  use_order_.MarkUsed(record, Time(Duration(last_stamp_)), size);
   while (byte_count_ > max_byte_count_) {
     environment_.counters.Increment("names.evictions");
-    EvictRecord(use_order_.front());
+    EvictRecord(use_order_.SelectVictim(max_byte_count_));
   }
   if (!idle_timer_.IsPending()) idle_timer_.Start(kMaxIdleTime, [this] { EvictIdleRecords(); });
 }
@@ -70,16 +68,14 @@ void DirectoryStore::EvictRecord(DirectoryRecord& record) {
   if (record.users.empty() && record.lease_nodes.empty() && record.scan.waiters.empty())
     return EraseRecord(record);
   byte_count_ -= std::exchange(record.counted_byte_count, 0);
-  record.unlink();
+  record.LeaveLru();
   if (record.scan.waiters.empty()) record.ClearEntries(TakeStamp());
 }
 
 void DirectoryStore::EvictIdleRecords() {
   const Time limit = environment_.scheduler.GetTime() - kMaxIdleTime;
-  while (!use_order_.empty() && use_order_.front().use_time <= limit) {
-    EvictRecord(use_order_.front());
-  }
-  if (!use_order_.empty()) idle_timer_.Start(kIdleCheckInterval, [this] { EvictIdleRecords(); });
+  while (DirectoryRecord* record = use_order_.FindIdleItem(limit)) EvictRecord(*record);
+  if (!use_order_.IsEmpty()) idle_timer_.Start(kIdleCheckInterval, [this] { EvictIdleRecords(); });
 }
 
 }  // namespace godwit::names

@@ -10,8 +10,8 @@
 
 namespace godwit::names {
 
-// A master's records, within a memory limit. It discards the entries of the least recently used
-// ones, and a record itself once it has no claim, hold or waiter either.
+// A master's records, within a memory limit. It discards the entries of the victims of a
+// SegmentedLru, and a record itself once it has no claim, hold or waiter either.
 class DirectoryStore {
  public:
   DirectoryStore(Environment environment, Storage& storage, std::size_t max_byte_count);
@@ -40,8 +40,7 @@ class DirectoryStore {
   std::size_t byte_count_ = 0;
   std::uint64_t last_stamp_ = 0;
   boost::unordered_flat_map<records::RecordKey, std::unique_ptr<DirectoryRecord>> records_;
-  // The records with counted bytes, the least recently used first.
-  boost::intrusive::list<DirectoryRecord, boost::intrusive::constant_time_size<false>> use_order_;
+  SegmentedLru<DirectoryRecord> use_order_;  // The records with counted bytes.
   Timer idle_timer_;
 };
 

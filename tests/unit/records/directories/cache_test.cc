@@ -182,6 +182,18 @@ class MemoryLimitTest : public NameClusterTest {
   MemoryLimitTest() : NameClusterTest({.max_cache_byte_count = kLimit}) {}
 };
 
+TEST_F(MemoryLimitTest, ScanEvictsNoDirectoryInRepeatedUse) {
+  const DirectoryId first = directory;
+  CacheValue(1, "a", "old");
+  simulation.RunFor(2s);
+  const std::string state = GetState(2, "a");
+  ASSERT_NE(state, "unknown");
+  for (directory.key.inode = 1000; directory.key.inode < 1400; ++directory.key.inode)
+    CacheValue(1, "a", "other");
+  directory = first;
+  EXPECT_EQ(GetState(2, "a"), state);
+}
+
 TEST_F(MemoryLimitTest, EvictsValuesButNoClaim) {
   const DirectoryId first = directory;
   CacheValue(1, "a", "old");

@@ -74,3 +74,18 @@ half of it in socket calls. Lowering the tail would take a limit on the commit r
 | Decide and answer 16 transactions per iteration | 2.9-3.0 | 6.7-9.2 |
 | No fast bins in glibc's allocator | 3.6-3.9 | 6.3-9.4 |
 | Serialize a prepare once for all members; on a noisier host | 3.9-5.0 | 8.2-9.8 |
+
+## A firm of 100,000 users
+
+The import of 100,000 users without passwords, each in 10 of 20,000 groups, exceeded the 64 MiB of the reserved database. Both limits are now 256 MiB. Three nodes on tmpfs, one run on a busy host:
+
+| Step | Result |
+|---|---|
+| The import | 38 s, almost all processor time of one node, and linear: 40,000 users took 17 s |
+| The backup | 49 MB in 0.4 s; by the ratio at the old limit, about 75 MiB of the limit |
+| Its restore; then a node's restart | 1.7 s; 2.3 s. A node had up to 480 MB of memory |
+
+Nothing was measured at 256 MiB itself.
+
+**Shares do not scale as well.** `share add` probes every share of its file system, so it took 9 ms for the first 250 and about 45 ms at 1,800, where the run was ended. Each other node spends 5 ms on such a change,
+and a node's first connect to a share 3.5 ms. By extrapolation, 5,000 shares take 5 minutes to add, and 10 ms per first connect. That was not changed.

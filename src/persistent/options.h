@@ -9,7 +9,7 @@ namespace godwit::persistent {
 
 struct Options {
   // Bounds the ordinary databases together, and the reserved database by itself; see GetEntrySize.
-  std::size_t max_data_size = std::size_t{64} << 20;
+  std::size_t max_data_size = std::size_t{256} << 20;
   // The master writes a snapshot at the latest when the log has grown by this many bytes.
   std::uint64_t max_compaction_interval = std::uint64_t{32} << 20;
   // Batches are written to the replica together, this long after the first of them was applied.

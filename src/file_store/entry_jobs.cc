@@ -54,7 +54,8 @@ bool IsNfsTemporaryName(const MountInfo& mount, std::string_view name) {
 
 SystemResult<bool> RefersToFile(FileSystem& file_system, const EntryName& entry,
                                 FileIdentity file) {
-  const auto metadata = file_system.GetMetadataAt(entry.directory, entry.name);
+  const auto metadata =
+      file_system.GetMetadataAt(entry.directory, entry.name, GetIdentityCoherence(file));
   if (metadata) return GetIdentity(*metadata) == file;
   if (metadata.error() != errc::no_such_file_or_directory) return Fail(metadata.error());
   // A fenced ceph-fuse mount gives that error for every stat, also for that of the directory.

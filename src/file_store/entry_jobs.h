@@ -42,6 +42,11 @@ inline bool HidesOtherLinksOfReplacedFiles(const MountInfo& mount) {
   return mount.type == "fuse.ceph-fuse";
 }
 
+// A lookup returns the inode number, so only a birth time needs a second request.
+inline Coherence GetIdentityCoherence(FileIdentity file) {
+  return file.birth_time == WallTime() ? Coherence::kSkipped : Coherence::kEnforced;
+}
+
 // Returns false if `entry` is absent or refers to another file.
 SystemResult<bool> RefersToFile(FileSystem& file_system, const EntryName& entry, FileIdentity file);
 

@@ -459,6 +459,12 @@ bool HasSameDescriptor(FileSystem& file_system, Descriptor file, const FileMetad
   return descriptor && *descriptor == *permissions.descriptor;
 }
 
+bool HasSamePosixPermissions(FileSystem& file_system, Descriptor file, const FileMetadata& metadata,
+                             const FilePermissions& permissions) {
+  return ExtendedAttributes::List(file_system, file, "", metadata).and_then(ReadPosixPermissions) ==
+         permissions.posix;
+}
+
 SystemResult<bool> AdoptDescriptor(const ExtendedAttributes& file) {
   if (file.HasKey(kNtaclKey)) return false;
   auto posix = ReadPosixPermissions(file);

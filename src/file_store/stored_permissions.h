@@ -50,6 +50,9 @@ bool TryCompleteNewPermissions(FileSystem& file_system, Descriptor file,
 // still has none. False proves nothing.
 bool HasSameDescriptor(FileSystem& file_system, Descriptor file, const FileMetadata& metadata,
                        const FilePermissions& permissions);
+// The same for the owner, group and mode of `metadata`, and the file's POSIX ACLs.
+bool HasSamePosixPermissions(FileSystem& file_system, Descriptor file, const FileMetadata& metadata,
+                             const FilePermissions& permissions);
 
 // Makes a daemon that runs as root trust the file's kUnprivilegedNtaclKey. Returns false if the
 // file has no such attribute that could apply. Requires: the caller runs as root.

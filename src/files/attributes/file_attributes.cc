@@ -110,6 +110,12 @@ Task<Result<FileInfo>> FileAttributes::QueryInfo(Handle& handle) {
 
 Task<Result<FileInfo>> FileAttributes::QueryFinalInfo(Handle& handle) {
   const HandleTable::Call call(handles_, handle);
+  if (!handle.stream && handle.cached_descriptor && modifications_.NeedsCompletion(handle)) {
+    const auto pin = co_await descriptors_.AcquireDescriptor(handle);
+    if (!pin) co_return Fail(pin.error());
+    if (const auto info = co_await modifications_.ReadInfo(handle, *(*pin)->descriptor))
+      co_return *info;
+  }
   // A modified file has no cached value, and a local call costs less than a message.
   if (!handle.stream && !handle.is_modified && !handle.tree->root->mount.info.is_local) {
     if (const auto location = co_await locator_.LookUpLink(handle))

@@ -9,7 +9,6 @@
 #include "files/handles/handle_table.h"
 #include "files/io/handle_syncer.h"
 #include "files/io/lost_writes.h"
-#include "files/io/modification_claims.h"
 #include "files/io/replaced_files.h"
 #include "files/streams/stream_closer.h"
 #include "namespace/resolution/used_directories.h"
@@ -50,11 +49,16 @@ Task<Result<FileMetadata>> HandleCloser::ReadMetadata(Handle& handle) {
   co_return *metadata;
 }
 
-// One call here saves the next reader of the entry several.
 Task<Status> HandleCloser::CompleteEntryValue(Handle& handle) {
-  const auto metadata = co_await ReadMetadata(handle);
-  if (metadata) modifications_.SetMetadata(handle, *metadata);
+  if (const auto pin = co_await descriptors_.AcquireDescriptor(handle))
+    co_await modifications_.CompleteValue(handle, *(*pin)->descriptor);
   co_return Status::kSuccess;
+}
+
+Task<> HandleCloser::ReleaseIdleClaim(Handle& handle) {
+  const HandleTable::Call call(handles_, handle);
+  std::ignore = co_await CompleteEntryValue(handle);
+  modifications_.ReleaseIfIdle(handle);
 }
 
 // Returns true if the handle's close is going to leave its file without a name, so that its writes
@@ -78,7 +82,7 @@ Task<Status> HandleCloser::SyncBeforeClose(Handle& handle) {
   const bool is_dirty = handle.cached_descriptor && handle.cached_descriptor->IsDirty();
   std::vector<Task<Status>> tasks;
   tasks.push_back(syncer_.SyncHandle(handle));
-  if (modifications_.NeedsMetadata(handle)) tasks.push_back(CompleteEntryValue(handle));
+  if (modifications_.NeedsCompletion(handle)) tasks.push_back(CompleteEntryValue(handle));
   const Status status =
       (co_await RunConcurrently(environment_.scheduler, std::move(tasks))).front();
   if (status != Status::kSuccess || !(is_dirty || handle.has_unflushed_changes)) co_return status;

@@ -4,6 +4,7 @@
 #include "effects/environment.h"
 #include "effects/storage.h"
 #include "files/handles/handle.h"
+#include "files/io/modification_claims.h"
 
 namespace godwit::files {
 
@@ -16,7 +17,6 @@ class HandleTable;
 class LinkDeleter;
 class LinkRemover;
 class LostWrites;
-class ModificationClaims;
 class UsedDirectories;
 class ReplacedFiles;
 class StreamCloser;
@@ -45,7 +45,10 @@ class HandleCloser {
         reporter_(reporter),
         replaced_files_(replaced_files),
         syncer_(syncer),
-        stream_closer_(stream_closer) {}
+        stream_closer_(stream_closer) {
+    modifications_.SetIdleHandler(
+        [this](Handle& handle) { tasks_.Spawn(ReleaseIdleClaim(handle)); });
+  }
 
   Task<Status> Close(Handle& handle, Interruption* interruption = nullptr,
                      bool is_withdrawable = false);
@@ -56,6 +59,7 @@ class HandleCloser {
   Task<Status> WaitForAbsentOpeners(const Handle& handle);
   Task<Result<FileMetadata>> ReadMetadata(Handle& handle);
   Task<Status> CompleteEntryValue(Handle& handle);
+  Task<> ReleaseIdleClaim(Handle& handle);
   Task<bool> IsBeingDeleted(Handle& handle);
   Task<Status> SyncBeforeClose(Handle& handle);
   Task<Status> CloseClaim(std::unique_ptr<Handle> handle, bool is_deleted);
@@ -76,6 +80,7 @@ class HandleCloser {
   ReplacedFiles& replaced_files_;
   HandleSyncer& syncer_;
   StreamCloser& stream_closer_;
+  TaskScope tasks_;
 };
 
 }  // namespace godwit::files

@@ -28,22 +28,68 @@ void ModificationClaims::AdoptClaim(const Handle& handle, EntryClaim claim,
   // A link state can name other entries, so a handle that has one claims again.
   state.is_claimed = true;
   state.value = std::move(value);
-  state.is_metadata_current = true;
+  state.value_state = ValueState::kComplete;
   MarkIdle(state);
   if (handle.is_directory || !HasAccess(handle, locking::Access::kWrite)) ReleaseClaims(handle);
 }
 
-bool ModificationClaims::NeedsMetadata(const Handle& handle) const {
+bool ModificationClaims::NeedsCompletion(const Handle& handle) const {
   const auto entry = states_.find(&handle);
-  return entry != states_.end() && entry->second.value && !entry->second.is_metadata_current;
+  return entry != states_.end() && entry->second.value && entry->second.modification_count == 0 &&
+         entry->second.value_state != ValueState::kComplete;
 }
 
-void ModificationClaims::SetMetadata(const Handle& handle, const FileMetadata& metadata) {
-  if (!NeedsMetadata(handle)) return;
-  State& state = states_.at(&handle);
+Task<std::optional<FileInfo>> ModificationClaims::ReadInfo(const Handle& handle, Descriptor file) {
+  const std::uint64_t number = states_.at(&handle).modification_number;
+  const auto metadata =
+      co_await storage_.Run(GetJobKey(handle), JobLength::kShort,
+                            [&](FileSystem& file_system) { return file_system.GetMetadata(file); });
+  State* const state = FindUnmodifiedState(handle, number);
+  if (!metadata || state == nullptr) co_return std::nullopt;
+  EntryValue& value = *state->value;
   // A write clears the set-ID bits, which are part of the permissions.
-  state.is_metadata_current = metadata.mode == state.value->metadata.mode;
-  state.value->metadata = metadata;
+  if (metadata->mode != value.metadata.mode) {
+    RecordAttributeChange(handle);
+    co_return std::nullopt;
+  }
+  value.metadata = *metadata;
+  state->value_state = value.permissions && !handle.tree->options.is_storage_exclusive
+                           ? ValueState::kHasMetadata
+                           : ValueState::kComplete;
+  co_return ToFileInfo(value.metadata, value.attributes);
+}
+
+Task<> ModificationClaims::CompleteValue(const Handle& handle, Descriptor file) {
+  if (!NeedsCompletion(handle)) co_return;
+  const std::uint64_t number = states_.at(&handle).modification_number;
+  if (states_.at(&handle).value_state == ValueState::kOutdated) co_await ReadInfo(handle, file);
+  State* state = FindUnmodifiedState(handle, number);
+  if (state == nullptr || state->value_state != ValueState::kHasMetadata) co_return;
+  const EntryValue value = *state->value;
+  const bool is_unchanged =
+      co_await storage_.Run(GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
+        return HasSamePosixPermissions(file_system, file, value.metadata, *value.permissions);
+      });
+  state = FindUnmodifiedState(handle, number);
+  if (state == nullptr || !is_unchanged) co_return;
+  state->value = value;
+  state->value_state = ValueState::kComplete;
+}
+
+ModificationClaims::State* ModificationClaims::FindUnmodifiedState(
+    const Handle& handle, std::uint64_t modification_number) {
+  const auto entry = states_.find(&handle);
+  const bool is_unmodified = entry != states_.end() && entry->second.value &&
+                             entry->second.modification_number == modification_number;
+  return is_unmodified ? &entry->second : nullptr;
+}
+
+void ModificationClaims::ReleaseIfIdle(const Handle& handle) {
+  const auto entry = states_.find(&handle);
+  if (entry == states_.end() || entry->second.is_linked() || entry->second.modification_count > 0)
+    return;
+  // Its sync can still fail and change the size, so only the close may store a value.
+  handle.is_closing ? MarkIdle(entry->second) : ReleaseClaims(handle);
 }
 
 void ModificationClaims::ReleaseClaims(const Handle& handle) {
@@ -51,7 +97,8 @@ void ModificationClaims::ReleaseClaims(const Handle& handle) {
   if (entry == states_.end() || entry->second.modification_count > 0) return;
   State& state = entry->second;
   // A failed sync can have changed the size since it was read.
-  const bool is_current = state.is_metadata_current && handle.sync_status == Status::kSuccess;
+  const bool is_current =
+      state.value_state == ValueState::kComplete && handle.sync_status == Status::kSuccess;
   if (state.value && is_current && HasCurrentClaims(state))
     state.claims.front().SetValue(*state.value);
   states_.erase(entry);
@@ -72,7 +119,8 @@ ModificationClaims::State& ModificationClaims::BeginModification(const Handle& h
   state.unlink();
   state.handle = &handle;
   ++state.modification_count;
-  state.is_metadata_current = false;
+  state.modification_number = ++modification_count_;
+  state.value_state = ValueState::kOutdated;
   if (modification != Modification::kData && modification != Modification::kWrite)
     RecordAttributeChange(handle);
   if (handle.is_directory && modification == Modification::kPermissions)
@@ -181,13 +229,12 @@ void ModificationClaims::ReleaseIdleClaims() {
       return idle_timer_.Start(std::max(remaining_time, kMinPeriod),
                                [this] { ReleaseIdleClaims(); });
     }
-    State& state = idle_states_.front();
-    if (state.handle->is_closing) {
-      // Its sync can still fail and change the size, so only the close may store a value.
-      state.unlink();
-      MarkIdle(state);
+    const Handle& handle = *idle_states_.front().handle;
+    idle_states_.pop_front();
+    if (!handle.is_closing && handle.cached_descriptor && NeedsCompletion(handle)) {
+      idle_handler_(handle.cached_descriptor->handle);
     } else {
-      ReleaseClaims(*state.handle);
+      ReleaseIfIdle(handle);
     }
   }
 }

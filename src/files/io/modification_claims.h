@@ -66,10 +66,17 @@ class ModificationClaims {
   // Takes the claim under which the handle's open has created or truncated its file.
   void AdoptClaim(const Handle& handle, EntryClaim claim, std::optional<EntryValue> value);
 
-  // Returns true if the file's metadata would complete a value for the release to store.
-  bool NeedsMetadata(const Handle& handle) const;
-  // Requires: no modification of the handle has overlapped the read of `metadata`, or follows it.
-  void SetMetadata(const Handle& handle, const FileMetadata& metadata);
+  // Returns true if the release could store a value after CompleteValue.
+  bool NeedsCompletion(const Handle& handle) const;
+  // Reads what the modifications have changed of that value from the handle's `file`. A few calls
+  // here save the entry's next reader more.
+  Task<> CompleteValue(const Handle& handle, Descriptor file);
+  // Makes the first call of CompleteValue, and returns its result. Requires: NeedsCompletion.
+  Task<std::optional<FileInfo>> ReadInfo(const Handle& handle, Descriptor file);
+
+  // `handler` gets each idle handle that NeedsCompletion, and ends with ReleaseIfIdle.
+  void SetIdleHandler(Function<void(Handle&)> handler) { idle_handler_ = std::move(handler); }
+  void ReleaseIfIdle(const Handle& handle);
 
   // Does nothing during a modification.
   void ReleaseClaims(const Handle& handle);
@@ -78,6 +85,10 @@ class ModificationClaims {
   void RemoveHandle(const Handle& handle);
 
  private:
+  // A new change time hides a direct change of the permissions from the opens, so they are compared
+  // after it has been read. An open compares a recently changed file's descriptor itself.
+  enum class ValueState : std::uint8_t { kOutdated, kHasMetadata, kComplete };
+
   struct State : boost::intrusive::list_base_hook<
                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     const Handle* handle = nullptr;
@@ -89,7 +100,8 @@ class ModificationClaims {
     bool is_claimed = false;
     bool is_claiming = false;
     std::optional<EntryValue> value;  // Of the only claim, if only its metadata can have changed.
-    bool is_metadata_current = false;
+    ValueState value_state = ValueState::kOutdated;
+    std::uint64_t modification_number = 0;  // Of the latest, among those of all handles.
     bool has_changed_attributes = false;
     std::size_t modification_count = 0;
     Time idle_time;
@@ -98,6 +110,8 @@ class ModificationClaims {
   State& BeginModification(const Handle& handle, Modification modification);
   void ReportModification(State& state, Modification modification);
   void EndModification(State& state);
+  // Returns the state if it has a value, and no modification has followed or overlaps that one.
+  State* FindUnmodifiedState(const Handle& handle, std::uint64_t modification_number);
   Version GetLinkVersion(const Handle& handle) const;
   bool HasCurrentClaims(const State& state) const;
   Task<> ClaimNames(State& state);
@@ -114,6 +128,8 @@ class ModificationClaims {
   boost::intrusive::list<State, boost::intrusive::constant_time_size<false>> idle_states_;
   // The directories that may have had leases during a handle's writes.
   absl::btree_set<std::pair<const Handle*, records::RecordKey>> unreported_writes_;
+  std::uint64_t modification_count_ = 0;
+  Function<void(Handle&)> idle_handler_;
   WaitQueue progress_;
   Timer idle_timer_;
 };

@@ -102,30 +102,37 @@ SystemResult<> LinkAndReplaceTarget(FileSystem& file_system, NamingJob& job) {
   return result;
 }
 
-SystemResult<> VerifyEntry(FileSystem& file_system, const Location& location) {
+// Returns the entry's change time.
+SystemResult<WallTime> VerifyEntry(FileSystem& file_system, const Location& location,
+                                   Coherence coherence) {
   const EntryName entry = GetEntryName(location);
-  const auto current = file_system.GetMetadataAt(entry.directory, entry.name);
+  const auto current = file_system.GetMetadataAt(entry.directory, entry.name, coherence);
   if (!location.metadata) {
     if (current) return Fail(errc::file_exists);
-    return IsRemovalError(current.error()) ? SystemResult<>() : Fail(current.error());
+    if (IsRemovalError(current.error())) return WallTime();
   }
   if (!current) return Fail(current.error());
   const FileMetadata& expected = *location.metadata;
   if (GetIdentity(*current) == GetIdentity(expected) && current->mode == expected.mode &&
       current->uid == expected.uid && current->link_count == expected.link_count) {
-    return {};
+    return current->change_time;
   }
   return Fail(errc::no_such_file_or_directory);
 }
 
 // The lookups can predate a direct change. Without this check, the job could then move another
-// file, or replace one whose permissions and handles were not checked.
-SystemResult<> VerifyEntries(FileSystem& file_system, const NamingJob& job) {
-  if (!job.can_replace) return VerifyEntry(file_system, job.source);
+// file, or replace one whose permissions and handles were not checked. Returns the source's change
+// time.
+SystemResult<WallTime> VerifyEntries(FileSystem& file_system, const NamingJob& job) {
+  if (!job.can_replace) {
+    return VerifyEntry(file_system, job.source,
+                       GetIdentityCoherence(GetIdentity(*job.source.metadata)));
+  }
   const auto [source, target] = CallConcurrently(
-      file_system, [&](FileSystem& own) { return VerifyEntry(own, job.source); },
-      [&](FileSystem& own) { return VerifyEntry(own, job.target); });
-  return source ? target : source;
+      file_system,
+      [&](FileSystem& own) { return VerifyEntry(own, job.source, Coherence::kEnforced); },
+      [&](FileSystem& own) { return VerifyEntry(own, job.target, Coherence::kEnforced); });
+  return source && !target ? target : source;
 }
 
 // Precedes a rename's link and unlink.
@@ -187,6 +194,8 @@ std::optional<EntryValue> NamingJob::CompleteEntry(FileSystem& file_system,
                                                    std::optional<EntryValue> value) const {
   const Descriptor directory = *target.parent.descriptor;
   const FileIdentity file = GetIdentity(*source.metadata);
+  // The new change time would hide a direct change that the value lacks.
+  if (value && value->metadata.change_time != source_change_time) value.reset();
   if (!creation_time) {
     if (!value) return std::nullopt;
     const auto metadata = file_system.GetMetadataAt(directory, new_name);
@@ -219,7 +228,8 @@ bool NamingJob::NeedsIntent(bool splits_renames) const {
 }
 
 SystemResult<> NamingJob::Run(FileSystem& file_system) {
-  return VerifyEntries(file_system, *this).and_then([&] {
+  return VerifyEntries(file_system, *this).and_then([&](WallTime change_time) {
+    source_change_time = change_time;
     return ChangeEntries(file_system, *this);
   });
 }

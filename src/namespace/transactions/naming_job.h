@@ -55,6 +55,7 @@ struct NamingJob {
   bool lacks_intent = false;
   // Set by Run; see WriteDurablePermissions.
   SystemResult<> sync_result;
+  WallTime source_change_time;  // Set by Run, to that before its changes.
 };
 
 }  // namespace godwit::files

@@ -1,5 +1,6 @@
 // What the directory records answer on network storage, and what they must not.
 
+#include "access/posix_acl.h"
 #include "file_store/extended_attributes.h"
 #include "unit/access/fixtures.h"
 #include "unit/files/file_cluster.h"
@@ -111,6 +112,62 @@ TEST_F(CachedEntriesTest, EachWriteIsVisibleAlsoAfterIdlenessAndRenames) {
       path = new_path;
     }
     EXPECT_EQ(GetInfo(second, path).size, size);
+  }
+}
+
+TEST_F(CachedEntriesTest, IdleWriterLeavesItsEntryCached) {
+  OpenFile file = first.Open("directory/file", "w");
+  // Only the first write changes the stored attributes.
+  for (std::uint64_t size = 4; size < 7; ++size) {
+    EXPECT_EQ(file.Write("x", size - 1), kSuccess);
+    simulation.RunFor(1s);
+    call_count = 0;
+    EXPECT_EQ(GetInfo(second).size, size);
+    if (size > 4) EXPECT_EQ(call_count, 0);
+  }
+}
+
+TEST_F(CachedEntriesTest, WriteDuringTheReadOfAnIdleWritersValueIsVisible) {
+  OpenFile file = first.Open("directory/file", "w");
+  for (std::uint64_t size = 4; size < 200; ++size) {
+    EXPECT_EQ(file.Write("x", size - 1), kSuccess);
+    // The next write starts after each event of that read in turn.
+    call_count = 0;
+    std::ignore = simulation.RunUntil([&] { return call_count > 0; }, 1s);
+    std::uint64_t event_count = size % 8;
+    ASSERT_TRUE(simulation.RunUntil([&] { return event_count-- == 0; }));
+    EXPECT_EQ(file.Write("x", size++), kSuccess);
+    simulation.RunFor(1s);
+    ASSERT_EQ(GetInfo(second).size, size);
+  }
+}
+
+TEST_F(CachedEntriesTest, ChangeThroughTheClusterHidesNoDirectChangeOfThePermissions) {
+  // The POSIX ACL refuses the user, and leaves the mode as it is.
+  access::PosixAcl acl = access::PosixAcl::FromMode(0644);
+  acl.named_entries[{access::UnixIdType::kUser, 7}] = 0;
+  acl.mask = acl.group;
+  Client user = Connect(2, {.root_path = "/share", .credentials = Credentials{7, 7}});
+  for (const std::string name : {"close", "idle", "rename"}) {
+    std::string path = "directory/" + name;
+    OpenFile file = first.Open(path, MakeOptions("wd", "rwd", Disposition::kCreate));
+    const auto inode = volume.FindInode("/share/" + path);
+    inode->metadata.mode = 0644;
+    RunUntilIdle();
+    simulation.RunFor(1s);
+    ASSERT_EQ(user.TryOpen(path, MakeOptions("r")), kSuccess);
+    ASSERT_EQ(user.Stat(path), kSuccess);
+    simulation.RunFor(1s);
+    inode->extended_attributes[kAccessAclKey] = access::EncodePosixAcl(acl);
+    inode->metadata.change_time += 500ms;
+    if (name == "rename") {
+      ASSERT_EQ(file.Rename(path += "d"), kSuccess);
+    } else {
+      ASSERT_EQ(file.Write("new"), kSuccess);
+    }
+    if (name == "close") ASSERT_EQ(file.Close(), kSuccess);
+    simulation.RunFor(1s);
+    EXPECT_EQ(user.TryOpen(path, MakeOptions("r")), kAccessDenied) << name;
   }
 }
 

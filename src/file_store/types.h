@@ -121,6 +121,9 @@ struct OpenOptions {
   // For a file that the open creates or truncates. The caller keeps them alive.
   std::span<const ClientAttribute> client_attributes;
   bool needs_maximal_access = false;
+  // The handle serves at most one request before its close, and both have arrived with the open.
+  // If that request deletes, it is answered only after the close.
+  bool is_for_one_request = false;
   bool is_for_stream = false;        // The handle is going to have a named stream.
   bool can_modify_stream = false;    // It can change that stream.
   std::optional<SessionId> session;  // See records::OpenRequest.

@@ -36,6 +36,22 @@ void SharedDescriptors::AddDescriptor(const Tree& tree, Location& location) {
   entries_by_file_.emplace(file, entry);
 }
 
+void SharedDescriptors::SetStamp(const Location& location) {
+  const auto position = entries_by_file_.find(location.GetFileKey());
+  if (position == entries_by_file_.end() ||
+      *position->second->content.descriptor != *location.descriptor)
+    return;
+  position->second->name = location.GetNameHash();
+  position->second->stamp = location.stamp;
+}
+
+names::Stamp SharedDescriptors::FindStamp(const Location& location) const {
+  const auto position = entries_by_file_.find(location.GetFileKey());
+  const bool has_stamp =
+      position != entries_by_file_.end() && position->second->name == location.GetNameHash();
+  return has_stamp ? position->second->stamp : names::Stamp();
+}
+
 OwnedDescriptor SharedDescriptors::FindDescriptor(const Tree& tree, const Location& location) {
   const auto position = entries_by_file_.find(location.GetFileKey());
   if (position == entries_by_file_.end()) return {};

@@ -37,6 +37,11 @@ class SharedDescriptors {
   // user of `tree`. The caller verifies that it is still that of the entry.
   OwnedDescriptor FindDescriptor(const Tree& tree, const Location& location);
 
+  // The file's current descriptor has been compared with the entry since `location.stamp`.
+  void SetStamp(const Location& location);
+  // Returns the latest such stamp of that entry, or none.
+  names::Stamp FindStamp(const Location& location) const;
+
   // The file's current descriptor is not found again, and not retained.
   void DiscardDescriptor(records::RecordKey file);
 
@@ -54,6 +59,8 @@ class SharedDescriptors {
     // Without a stored security descriptor, the storage has admitted only this user, at this time.
     std::optional<Credentials> credentials;
     std::optional<WallTime> change_time;
+    locking::NameHash name{};  // Of `stamp`.
+    names::Stamp stamp;
     std::weak_ptr<const OwnedDescriptor> aliases;
     bool is_retained = false;
     Time expiry_time;

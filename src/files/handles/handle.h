@@ -42,6 +42,9 @@ struct Handle : boost::intrusive::list_base_hook<> {
   // The modification time that its client has set, and that its writes must not change.
   std::unique_ptr<FileTime> fixed_modification_time;
   std::unique_ptr<StreamState> stream;
+  // When its open began to compare the path on the storage, if `is_for_one_request`. A move
+  // does not copy it, which only repeats that comparison.
+  Time path_check_time = Time::min();
   records::LeaseTag parent_lease{};
   AccessMask access = AccessMask::kNone;
   Status sync_status = Status::kSuccess;  // The first failure; see LostWrites.
@@ -70,12 +73,20 @@ struct Handle : boost::intrusive::list_base_hook<> {
   // Its client has changed data since its last flush or rename. The daemon may have synced that.
   bool has_unflushed_changes : 1 = false;
   bool has_created_file : 1 = false;
+  bool is_for_one_request : 1 = false;  // See OpenOptions. A move does not copy it either.
   // With both of these, its changes need no CacheOwners::PrepareChange.
   bool has_checked_cache_owners : 1 = false;
   bool has_prepared_attributes : 1 = false;  // See DependsOnModificationTime.
 };
 
-static_assert(sizeof(Handle) <= 120);
+static_assert(sizeof(Handle) <= 128);
+
+// For Handle::opened_path.
+inline std::unique_ptr<char[]> CopyPath(std::string_view path) {
+  auto copy = std::make_unique<char[]>(path.size() + 1);
+  path.copy(copy.get(), path.size());
+  return copy;
+}
 
 constexpr locking::Access GetAccessClasses(AccessMask mask) {
   using enum AccessMask;

@@ -70,8 +70,7 @@ Handle& HandleTable::AddHandle(const Tree& tree, std::string_view path, std::uin
   auto handle = std::make_unique<Handle>();
   handle->tree = &tree;
   handle->claim = &claim;
-  handle->opened_path = std::make_unique<char[]>(path.size() + 1);
-  std::ranges::copy(path, handle->opened_path.get());
+  handle->opened_path = CopyPath(path);
   handle->group = entry->second.get();
   entry->second->handles.push_back(*handle.release());
   ++handle_count_;

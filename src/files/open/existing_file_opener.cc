@@ -74,11 +74,13 @@ class ExistingFileOpener::Open {
     // A refusal counts only if the file still has the path.
     const Status status = co_await WaitForPathCheck();
     if (status != Status::kSuccess) co_return Fail(status);
+    if (result && options.is_for_one_request) result->handle->path_check_time = path_check_time_;
     co_return result;
   }
 
  private:
   Task<> VerifyPath(Directory parent) {
+    path_check_time_ = owner_.environment_.scheduler.GetTime();
     path_status_ = co_await owner_.resolver_.VerifyDirectory(tree_, parent);
     path_completion_.NotifyAll();
   }
@@ -356,6 +358,16 @@ class ExistingFileOpener::Open {
     if (mode == OpenMode::kPath && co_await owner_.resolver_.IsUnchanged(location_))
       co_return Status::kSuccess;
 
+    // The storage answers sooner than a master that may be silent.
+    if (mode == OpenMode::kRead && tree_.options.is_storage_exclusive &&
+        !owner_.locks_.HasAbsentNode()) {
+      const DataCache::Observation observation = owner_.data_cache_.BeginObservation(handle);
+      if (co_await owner_.validator_.TryReuseDescriptor(tree_, owner_.resolver_, location_)) {
+        owner_.data_cache_.RecordOpen(handle, location_, observation);
+        co_return Status::kSuccess;
+      }
+    }
+
     const FileMetadata expected = *location_.metadata;
     const Checks checks{.name = true, .descriptor = CanChangeTimeHideChange()};
     bool has_read_permissions = false;
@@ -433,6 +445,7 @@ class ExistingFileOpener::Open {
   std::vector<std::string> stream_names_;  // Of the streams that an overwrite removes.
   // It overlaps the record's grant and the file's validation.
   TaskScope path_check_;
+  Time path_check_time_ = Time::min();
   Status path_status_ = Status::kSuccess;
   WaitQueue path_completion_{owner_.environment_.scheduler};
 };

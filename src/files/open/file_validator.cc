@@ -2,6 +2,8 @@
 
 #include "files/descriptors/shared_descriptors.h"
 #include "namespace/resolution/entry_reader.h"
+#include "namespace/resolution/path_resolver.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 namespace {
@@ -38,9 +40,30 @@ Task<Result<bool>> FileValidator::ValidateFile(const Tree& tree, OpenMode mode, 
   location.lookup_descriptor = {};
   // The daemon can have opened it as itself, for permissions that the file no longer has.
   if (result && mode == OpenMode::kRead && !is_open &&
-      was_stored == location.permissions->is_stored)
+      was_stored == location.permissions->is_stored) {
     shared_descriptors_.AddDescriptor(tree, location);
+    if (tree.options.is_storage_exclusive) shared_descriptors_.SetStamp(location);
+  }
   co_return result;
+}
+
+Task<bool> FileValidator::TryReuseDescriptor(const Tree& tree, PathResolver& resolver,
+                                             Location& location) {
+  OwnedDescriptor file = shared_descriptors_.FindDescriptor(tree, location);
+  if (!file.IsOpen()) co_return false;
+  // That stamp can be the later one, and so both must hold.
+  const names::Stamp stamp = shared_descriptors_.FindStamp(location);
+  if (stamp.epoch != location.stamp.epoch) co_return false;
+  Location entry{.path = location.path,
+                 .parent = location.parent.CopyAddress(),
+                 .metadata = location.metadata,
+                 .stamp = {stamp.epoch, std::min(stamp.time, location.stamp.time)}};
+  if (!co_await resolver.IsUnchanged(entry)) co_return false;
+  environment_.counters.Increment("files.shared_descriptors");
+  location.metadata->device = tree.root->device;
+  location.descriptor = std::move(file);
+  location.lookup_descriptor = {};
+  co_return true;
 }
 
 // Fails after any change of the attributes, which can also change whom the storage admits.
@@ -63,6 +86,7 @@ Task<bool> FileValidator::TryShareDescriptor(const Tree& tree, Checks checks, Lo
   location.metadata = result->metadata;
   location.descriptor = std::move(file);
   location.lookup_descriptor = {};
+  if (tree.options.is_storage_exclusive) shared_descriptors_.SetStamp(location);
   co_return true;
 }
 

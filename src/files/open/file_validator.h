@@ -8,6 +8,7 @@
 namespace godwit::files {
 
 class EntryReader;
+class PathResolver;
 class SharedDescriptors;
 
 // Gives an open its descriptor and the file's current state, whatever its lookup has found in a
@@ -30,6 +31,10 @@ class FileValidator {
   // Requires: the parent is open, and the caller has a permit for the file's descriptor.
   Task<Result<bool>> ValidateFile(const Tree& tree, OpenMode mode, Checks checks,
                                   Location& location);
+
+  // Gives a reader the file's shared descriptor without a call, if no client has claimed the entry
+  // since that was validated. Requires: the share's storage access is exclusive.
+  Task<bool> TryReuseDescriptor(const Tree& tree, PathResolver& resolver, Location& location);
 
  private:
   // The descriptor, the name and the security descriptor that are compared.

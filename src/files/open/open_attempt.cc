@@ -51,6 +51,7 @@ void OpenAttempt::CompleteHandle(Handle& handle, CreateAction action) {
   handle.access = options.access;
   handle.share = options.share;
   handle.is_delete_on_close = options.is_delete_on_close;
+  handle.is_for_one_request = options.is_for_one_request;
   handle.is_write_through = options.is_write_through;
   handle.has_checked_cache_owners = !location.attributes || !location.attributes->has_cache_owners;
   handle.has_prepared_attributes =

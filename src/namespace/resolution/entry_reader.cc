@@ -198,6 +198,33 @@ Task<Result<std::vector<std::vector<StoredEntry>>>> EntryReader::ReadEntries(
   co_return results;
 }
 
+Task<bool> EntryReader::UpdateTimes(const Tree& tree, const Directory& directory,
+                                    StoredEntry& entry) {
+  const bool is_own_entry = entry.name == kOwnEntryName;
+  const std::string path = is_own_entry ? directory.path : JoinPath(directory.path, entry.name);
+  if (volumes_.get_root_paths().nested_volumes.contains(path)) co_return false;
+  const auto parent = co_await descriptors_.AcquireDescriptor(tree, directory);
+  if (!parent) co_return false;
+  const auto current =
+      co_await storage_.Run(MakePathJobKey(directory.file_system_id, path), JobLength::kShort,
+                            [&](FileSystem& file_system) {
+                              return is_own_entry ? file_system.GetMetadata(**parent)
+                                                  : file_system.GetMetadataAt(**parent, entry.name);
+                            });
+  FileMetadata& cached = entry.value.metadata;
+  // A change of the entries sets both times, and any other only the change time.
+  if (!current || !IsDirectory(*current) || GetIdentity(*current) != GetIdentity(cached) ||
+      (current->is_mount_point && !is_own_entry) || !tree.root->HasDevice(current->device) ||
+      current->mode != cached.mode || current->uid != cached.uid || current->gid != cached.gid ||
+      (current->change_time != cached.change_time &&
+       current->change_time != current->modification_time.ToWallTime())) {
+    co_return false;
+  }
+  cached = *current;
+  cached.is_mount_point = false;
+  co_return true;
+}
+
 Task<Result<std::vector<names::ScannedName>>> EntryReader::ScanDirectory(const Tree& tree,
                                                                          const Directory& directory,
                                                                          int scan_count) {

@@ -40,6 +40,10 @@ class EntryReader {
       const Tree& tree, const Directory& directory,
       std::span<const names::Spellings* const> entries, bool needs_permissions);
 
+  // Gives the cached `entry` of a subdirectory its current times. Returns false, and leaves it as
+  // it is, if more than its entries may have changed.
+  Task<bool> UpdateTimes(const Tree& tree, const Directory& directory, StoredEntry& entry);
+
   // Returns the sorted union of `scan_count` scans.
   Task<Result<std::vector<names::ScannedName>>> ScanDirectory(const Tree& tree,
                                                               const Directory& directory,

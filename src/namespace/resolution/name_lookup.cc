@@ -82,6 +82,15 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
       co_return result;
     }
 
+    if (entry.value && !options.bypasses_cache && !options.requests_hold && lock == nullptr) {
+      StoredEntry cached{entry.spellings.front(), decoder_.DecodeValue(*entry.value)};
+      if (IsDirectory(cached.value.metadata) && cached.value.permissions &&
+          co_await reader_.UpdateTimes(tree, directory, cached)) {
+        result.entry = std::move(cached);
+        co_return result;
+      }
+    }
+
     auto found = co_await reader_.ReadEntry(
         tree, directory, entry.spellings, options.keeps_descriptor ? &result.descriptor : nullptr);
     if (!found) co_return Fail(found.error());

@@ -252,9 +252,13 @@ Task<Status> LinkDeleter::DeleteOnClose(Handle& handle) {
 
 Task<Status> LinkDeleter::SetDeletePending(Handle& handle, bool is_delete_pending) {
   if (is_delete_pending) {
+    // The end of a session starts a deletion on close early, and that close can be late.
+    const auto acknowledgement = handle.is_for_one_request && !handle.is_delete_on_close
+                                     ? DeletionAcknowledgement::kAfterClose
+                                     : DeletionAcknowledgement::kImmediate;
     Task<Status> deletion = handle.stream ? services_.stream_closer.SetStreamDeletePending(
                                                 handle, /*is_delete_pending=*/true)
-                                          : DeleteLink(handle, DeletionAcknowledgement::kImmediate);
+                                          : DeleteLink(handle, acknowledgement);
     co_return co_await AwaitDeletionStep(handle, std::move(deletion));
   }
   if (handle.stream)

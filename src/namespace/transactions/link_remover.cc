@@ -60,10 +60,9 @@ Task<Status> LinkRemover::AcquireUnlessReused(NameTransaction& transaction,
 // file, for which NFS would keep a name.
 Task<Result<bool>> LinkRemover::UnlinkEntry(const Handle& handle, Location& location) {
   location.CloseDescriptors();
-  NameTransaction transaction(services_.transactions, *handle.tree,
-                              {.source = &location,
-                               .is_source_directory = handle.is_directory,
-                               .spared_lease = handle.parent_lease});
+  NameTransaction transaction(
+      services_.transactions, *handle.tree,
+      {.source = &location, .handle = &handle, .spared_lease = handle.parent_lease});
   Status status = co_await AcquireUnlessReused(transaction, location);
   if (status == Status::kSuccess) status = co_await transaction.Prepare();
   if (status == Status::kRetry) co_return false;
@@ -206,6 +205,10 @@ Task<Status> LinkRemover::RemoveNames(const Handle& handle, const locking::LinkS
   Handle deleted;
   SetRemovedFile(deleted, handle.tree, handle.identity.inode, target);
   deleted.is_only_deleter = handle.is_only_deleter;
+  if (handle.opened_path) {
+    deleted.opened_path = CopyPath(handle.opened_path.get());
+    deleted.path_check_time = handle.path_check_time;
+  }
   // A client expects no break only if it has both requested the deletion and closed the last
   // handle.
   if (handle.is_delete_on_close || handle.has_set_delete_pending)

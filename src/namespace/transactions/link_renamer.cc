@@ -143,7 +143,7 @@ class LinkRenamer::Attempt {
     services_.modifications.ReleaseClaims(handle_);  // It would overlap that of the source's lock.
     NameTransaction transaction(
         services_.transactions, tree_,
-        {&source_, &target_, handle_.is_directory, request_.is_hard_link, handle_.parent_lease});
+        {&source_, &target_, &handle_, request_.is_hard_link, handle_.parent_lease});
     transaction_ = &transaction;
     status = co_await transaction.Acquire();
     if (status == Status::kSuccess) status = co_await ReadEntries();

@@ -6,6 +6,7 @@
 #include "file_store/entry_jobs.h"
 #include "files/handles/link_locator.h"
 #include "namespace/transactions/attempt_sequence.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 
@@ -35,13 +36,26 @@ Task<Status> NameTransaction::Acquire() {
   Interruption* const interruption = co_await GetInterruption();
   std::vector<Task<Status>> steps;
   steps.push_back(LockEntries().WithInterruption(interruption));
-  steps.push_back(services_.resolver.VerifyDirectory(tree_, GetMainDirectory()));
+  steps.push_back(VerifyDirectory(GetMainDirectory()));
   if (entries_.source != nullptr && entries_.target != nullptr)
     steps.push_back(StoreDirectoryStatus().WithInterruption(interruption));
   for (const Status status : co_await RunConcurrently(services_.scheduler, std::move(steps))) {
     if (status != Status::kSuccess) co_return status;
   }
   co_return Status::kSuccess;
+}
+
+// A request can use any comparison that began after its arrival. After a long wait it makes
+// another.
+Task<Status> NameTransaction::VerifyDirectory(const Directory& directory) {
+  constexpr Duration kMaxPathCheckAge = 100ms;
+  const Handle* const handle = entries_.handle;
+  if (handle != nullptr &&
+      handle->path_check_time > services_.scheduler.GetTime() - kMaxPathCheckAge &&
+      GetParentPath(handle->tree->root->path + handle->opened_path.get()) == directory.path) {
+    co_return Status::kSuccess;
+  }
+  co_return co_await services_.resolver.VerifyDirectory(tree_, directory);
 }
 
 Task<Status> NameTransaction::LockEntries() {
@@ -56,7 +70,7 @@ Task<Status> NameTransaction::LockEntries() {
   }
   if (source != nullptr) {
     requests.push_back({source->parent, source->GetName(), LockMode::kExclusive,
-                        entries_.is_source_directory ? ClaimKind::kDirectory : ClaimKind::kEntry});
+                        entries_.handle->is_directory ? ClaimKind::kDirectory : ClaimKind::kEntry});
     if (target != nullptr && source->GetNameKey() == target->GetNameKey())
       requests.front().kind = requests.back().kind;
   }
@@ -121,7 +135,7 @@ Task<Status> NameTransaction::Prepare() {
     status = co_await resolver.OpenDirectory(tree_, GetMainDirectory());
   if (status == Status::kSuccess && source != nullptr && target != nullptr) {
     if (source->parent.GetKey() != target->parent.GetKey())
-      status = co_await resolver.VerifyDirectory(tree_, source->parent);
+      status = co_await VerifyDirectory(source->parent);
     if (status == Status::kSuccess) status = co_await resolver.OpenDirectory(tree_, source->parent);
   }
   if (status == Status::kSuccess) state_ = State::kPrepared;

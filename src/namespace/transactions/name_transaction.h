@@ -39,9 +39,9 @@ class NameTransaction {
   // Only the paths of the two locations and the inode numbers of their parents are required. The
   // target has the spelling that it is going to get.
   struct Entries {
-    Location* source = nullptr;  // The existing name. Null for a creation.
-    Location* target = nullptr;  // The new name. Null for an unlink.
-    bool is_source_directory = false;
+    Location* source = nullptr;      // The existing name. Null for a creation.
+    Location* target = nullptr;      // The new name. Null for an unlink.
+    const Handle* handle = nullptr;  // Of the source.
     bool is_hard_link = false;
     records::LeaseTag spared_lease{};
   };
@@ -85,6 +85,7 @@ class NameTransaction {
  private:
   enum class State : std::uint8_t { kAcquiring, kPrepared, kApplying, kDone, kInDoubt };
 
+  Task<Status> VerifyDirectory(const Directory& directory);
   Task<Status> LockEntries();
   void BreakDirectoryLeases();
   Task<Status> StoreDirectoryStatus();

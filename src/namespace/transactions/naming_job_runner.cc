@@ -45,11 +45,9 @@ bool CanHideFiles(const NamingJob& job) {
 
 }  // namespace
 
-// A rename that does not replace can consist of a link and an unlink of the source.
+// Requires: the job replaces its target, or renames by a link and an unlink of the source.
 Task<records::ScopedLock> NamingJobRunner::CloseDescriptorsOfRemovedName(const NamingJob& job) {
-  const bool removes_name = job.is_replacing || !(job.can_replace || job.is_hard_link ||
-                                                  IsDirectory(*job.source.metadata));
-  if (!removes_name || !RenamesOpenFiles(job.tree.root->mount.info)) co_return {};
+  if (!RenamesOpenFiles(job.tree.root->mount.info)) co_return {};
   records::ScopedLock suspension = co_await services_.descriptors.SuspendFile(
       (job.is_replacing ? job.target : job.source).GetFileKey());
   co_await services_.closer.WaitForEarlierCloses();
@@ -71,6 +69,8 @@ Task<SystemResult<>> NamingJobRunner::RunWithIntent(JobKey key, NamingJob& job,
     if (!job.lacks_intent || changed == Fail(std::errc::io_error)) co_return changed;
     volumes_with_split_renames_.insert(volume);
   }
+  records::ScopedLock suspension;
+  if (!job.is_replacing) suspension = co_await CloseDescriptorsOfRemovedName(job);
   const intent_log::Intent intent{services_.intent_log.AllocateId(intent_log::IntentKind::kRename),
                                   MakeRenameIntent(job).SerializeAsString()};
   const SystemResult<> appended = co_await services_.intent_log.AppendIntent(intent);
@@ -133,7 +133,8 @@ Task<Status> NamingJobRunner::ApplyJob(NameTransaction& transaction, Handle& han
   if (CanHideFiles(job)) move = services_.moves.StartMove(job.target.path);
   status = co_await transaction.Prepare();
   if (status != Status::kSuccess) co_return status;
-  const records::ScopedLock suspension = co_await CloseDescriptorsOfRemovedName(job);
+  records::ScopedLock suspension;
+  if (job.is_replacing) suspension = co_await CloseDescriptorsOfRemovedName(job);
 
   const auto get_descriptor = [&](const Location& file) {
     return file.permissions ? GetLimitedDescriptor(*handle.tree, *file.permissions) : nullptr;

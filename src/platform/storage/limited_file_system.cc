@@ -51,6 +51,8 @@ class LimitedFileSystem final : public FileSystem {
     const FileKind kind = GetKind(file);
     cluster_descriptors_.erase(file);
     limiter_.ExtractDeferredOpen(file);
+    // That close makes no request.
+    if ((fcntl(ToInteger(file), F_GETFL) & O_PATH) != 0) return base_->CloseFile(file);
     const bool has_unsynced_writes = limiter_.RemoveUnsyncedDescriptor(file);
     const SystemResult<> earlier_closes = limiter_.ExtractCloseError(file);
     if (!IsLimited(file)) return base_->CloseFile(file);

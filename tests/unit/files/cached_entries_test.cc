@@ -220,6 +220,27 @@ TEST_F(CachedEntriesTest, OpenForDataSeesDirectChangesAtOnce) {
   }
 }
 
+TEST_F(CachedEntriesTest, DirectoryHasItsCurrentTimesWithoutARereadOfItsPermissions) {
+  const auto inode = volume.FindInode("/share/directory");
+  int directory_call_count = 0;
+  volume.SetFaultInjector([&](const FileCall& call) {
+    directory_call_count += call.path == "/share/directory";
+    return std::nullopt;
+  });
+  simulation.RunFor(1s);
+  ASSERT_EQ(first.Create("directory/new"), kSuccess);
+  directory_call_count = 0;
+  EXPECT_EQ(GetInfo(second, "directory").modification_time, inode->metadata.modification_time);
+  EXPECT_EQ(directory_call_count, 1);
+
+  Client user = Connect(2, {.root_path = "/share", .credentials = Credentials{7, 7}});
+  ASSERT_EQ(user.TryOpen("directory", MakeOptions("r")), kSuccess);
+  inode->extended_attributes[kNtaclKey] = "undecodable";
+  inode->metadata.change_time += 1s;
+  EXPECT_EQ(user.TryOpen("directory", MakeOptions("r")), kAccessDenied);
+  volume.SetFaultInjector(nullptr);
+}
+
 TEST_F(CachedEntriesTest, FinalQueryOfAReaderUsesTheRecord) {
   OpenFile reader = first.Open("directory/file", "r");
   const auto query_size = [&] {
@@ -230,6 +251,30 @@ TEST_F(CachedEntriesTest, FinalQueryOfAReaderUsesTheRecord) {
   EXPECT_EQ(call_count, 0);
   EXPECT_EQ(second.Open("directory/file", "w").Write("longer"), kSuccess);
   EXPECT_EQ(query_size(), 6);
+}
+
+TEST_F(CachedEntriesTest, ExclusiveShareOpensAFileAgainWithoutACallUntilAClientChangesIt) {
+  Client reader = Connect(2, {.root_path = "/share", .is_storage_exclusive = true});
+  const auto read_file = [&] {
+    OpenFile file = reader.Open("directory/file", "r", "r");
+    const std::string content = file.Read().value();
+    EXPECT_EQ(file.Close(), kSuccess);
+    return content;
+  };
+  EXPECT_EQ(read_file(), "old");
+  for (const std::string_view content : {"longer", "replaced", "recreated"}) {
+    if (content == "recreated") ASSERT_EQ(first.Delete("directory/file"), kSuccess);
+    const char* const path = content == "replaced" ? "directory/new" : "directory/file";
+    OpenFile file = first.Open(path, MakeOptions("w", "", Disposition::kOpenIf));
+    ASSERT_EQ(file.Write(content), kSuccess);
+    ASSERT_EQ(file.Close(), kSuccess);
+    if (content == "replaced") ASSERT_EQ(first.Rename(path, "directory/file", true), kSuccess);
+    RunUntilIdle();
+    EXPECT_EQ(read_file(), content);
+    call_count = 0;
+    EXPECT_EQ(read_file(), content);
+    EXPECT_EQ(call_count, 0) << content;
+  }
 }
 
 TEST_F(CachedEntriesTest, OpenOfAnOldFileDoesNotReadItsDescriptorAgain) {

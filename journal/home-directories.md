@@ -29,3 +29,6 @@ directory is refused, because a name can be reused.
 - On storage without extended attributes, such as NFSv3, the create with a descriptor failed with `NOT_SUPPORTED`.
   The directory now has the mark that limits its descendants. For that mark the storage code already falls back to
   the mode, and it also hides a public file that is moved into the directory.
+
+Among 30,000 directories on local storage, a user's first connect took 3 ms, and a later one 1 ms. The first of all
+took 44 ms. These are single measurements on a busy host.

@@ -21,6 +21,10 @@ its link by the file ID, and adds no second one.
 
 On a full volume the deletion proceeds without the link, because otherwise nobody could free space.
 
+The price is a second name transaction. On uncached FUSE storage, a native deletion two directories deep took 9 calls
+without the bin and 67 with it, of which 1 and 4 were syncs (means of 50). A user's first one of all took 240. A share
+without a bin pays nothing.
+
 ## Privacy
 
 The file keeps its own permissions, and shares do not check traversal. So a private directory around it would not
@@ -37,7 +41,9 @@ Clients cannot add names to a bin. Expiry ignores permissions, so it would delet
 ## Expiry
 
 A directory per date makes expiry a comparison of names, and changes no time of the file. The recovery master runs it
-once a day, through ordinary deletions, so caches and watches stay right.
+once a day, through ordinary deletions, so caches and watches stay right. For 30,000 home directories on local
+storage it took 7 s, and 17 s of processor time on two nodes of a busy host. At first a user could keep a file forever by
+making it read-only.
 
 No link crosses a volume or leaves for another project's quota. The file then goes to the bin of the highest directory
 that takes it. Finding those bins would need a walk of the share, or a registry. But the failed attempt has already

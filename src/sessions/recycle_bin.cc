@@ -103,14 +103,26 @@ class Expiry {
     for (const files::ListEntry& entry : co_await ListEntries(path)) {
       const std::string entry_path = JoinPath(path, entry.name);
       if (!IsDirectory(entry)) {
-        RecordStatus(co_await files_.DeletePath(tree_, entry_path));
+        RecordStatus(co_await DeleteEntry(entry_path));
         continue;
       }
       const std::string original = JoinPath(original_path, entry.name);
       if (visited_paths_.insert(original).second) std::ignore = co_await ExpireBin(original);
       co_await DeleteTree(entry_path, original);
     }
-    RecordStatus(co_await files_.DeletePath(tree_, path));
+    RecordStatus(co_await DeleteEntry(path));
+  }
+
+  // The read-only attribute of a file with another link is not the bin's to clear.
+  Task<Status> DeleteEntry(const std::string& path) {
+    const Status status = co_await files_.DeletePath(tree_, path);
+    if (status != Status::kCannotDelete) co_return status;
+    const auto opened = co_await files_.Open(tree_, path, {.access = kWriteAttributes});
+    if (!opened) co_return opened.error();
+    if (opened->info.is_directory || opened->info.link_count == 1)
+      std::ignore = co_await files_.SetAttributes(*opened->handle, {.is_read_only = false});
+    std::ignore = co_await files_.Close(*opened->handle);
+    co_return co_await files_.DeletePath(tree_, path);
   }
 
   files::FileService& files_;

@@ -6,10 +6,10 @@ import struct
 import pytest
 
 import godwit
-from local_cluster import wait_until
+from local_cluster import get_program_path, wait_until
 from smb.raw_client import RawClient, Status
 from smb.samba_programs import get_credentials, get_smb_address, run_smbclient
-from test_audit import query_log, wait_for_events
+from test_audit import PASSWORD, query_log, wait_for_events
 
 BASIC_CLASS, ALLOCATION_CLASS, END_OF_FILE_CLASS = 4, 19, 20
 
@@ -90,3 +90,19 @@ def test_rate_of_changes_runs_the_hook_once(start_cluster, connect, tmp_path):
     wait_until(lambda: "change_rate" in output.read_text())
     assert [line for line in output.read_text().splitlines() if "change_rate" in line] == [
         f"change_rate admin {event['client']} data"]
+
+
+def test_hook_disables_the_user(start_cluster, tmp_path):
+    config_path = tmp_path / "client.toml"
+    script = (f'if [ "$1" = change_rate ]; then {get_program_path("godwit")} '
+              f'--config "$(readlink {config_path})" user disable -- "$2"; fi')
+    hook = json.dumps(["/bin/sh", "-c", script, "hook"])
+    cluster = start_cluster(2, arguments=[
+        "--set", f"hooks.event={hook}", "--set", "audit.max_changes_per_minute=5"])
+    config_path.symlink_to(cluster.config_path)
+    cluster.share_directory.chmod(0o777)
+    cluster.run_cli("user", "add", "ada", input=PASSWORD)
+    cluster.run_cli("share", "access", "data", "ada", "write")
+    run_smbclient(cluster, "put /etc/passwd plan;" * 6, credentials=("ada", PASSWORD))
+    wait_until(lambda: "NT_STATUS" in run_smbclient(cluster, "ls", credentials=("ada", PASSWORD),
+                                                    address=get_smb_address(cluster, 1)))

@@ -1,8 +1,10 @@
 """A share with --recycle-days keeps deleted files for the users who deleted them."""
 
+import contextlib
 import datetime
 import os
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -163,6 +165,44 @@ def test_file_is_kept_if_its_node_dies_before_the_close(restricted_root_cluster,
         assert kept_file.read(0, 100) == b"content"
 
 
+def test_concurrent_deletions_lose_no_file_in_a_crash(restricted_root_cluster, exit_stack):
+    cluster = restricted_root_cluster
+    site = enable_bin(Site(cluster, exit_stack, 0, GID))
+    paths = [f"{index // 8}/cad/{index}" for index in range(160)]
+    for path in paths:
+        (site.directory / path).parent.mkdir(parents=True, exist_ok=True)
+        (site.directory / path).parent.chmod(0o777)
+        (site.directory / path).write_text(path)
+    cluster.run_cli("share", "refresh", site.share)
+
+    def delete_files(index):
+        """Returns the paths whose deletion was acknowledged."""
+        deleted_paths = []
+        with contextlib.suppress(godwit.SessionLost):
+            for path in paths[index::8]:
+                sessions[index].delete(site.share, path)
+                deleted_paths.append(path)
+        return deleted_paths
+
+    sessions = [exit_stack.enter_context(cluster.connect(node_id, user="hanna", password=PASSWORD))
+                for node_id in [0, 1] * 4]
+    with ThreadPoolExecutor(8) as executor:
+        results = executor.map(delete_files, range(8))
+        wait_until(lambda: not (site.directory / paths[17]).exists())
+        cluster.kill_node(1)
+        deleted_paths = {path for result in results for path in result}
+    kept_files = list_kept_files(site, "hanna")
+    assert set(paths[::2]) <= deleted_paths <= set(kept_files)
+    assert all(path in kept_files or (site.directory / path).exists() for path in paths)
+    session = sessions[0]
+    for path in paths:
+        with contextlib.suppress(godwit.NotFound):
+            session.delete(site.share, path)
+    site.sessions["hanna"] = session
+    assert {path: read_file(site, "hanna", kept_path).decode() for path, kept_path
+            in list_kept_files(site, "hanna").items()} == {path: path for path in paths}
+
+
 def move_to_date(bin_directory, user, age_days):
     """Returns the new path of today's directory."""
     [directory] = sorted((bin_directory / get_user_path(user)).iterdir())[-1:]
@@ -182,6 +222,9 @@ def test_expiry_spares_recent_files_and_reaches_a_nested_volume(root_site, exit_
         site.create_file(user, path)
         site.sessions[user].delete(site.share, path)
     site.create_file("hanna", "cad/live")
+    kept_path = list_kept_files(site, "hanna")["cad/plan"]
+    for path in (kept_path, os.path.dirname(kept_path)):
+        assert "NT_STATUS" not in site.run_smbclient("hanna", f"setmode {path} +r")
     old_directories = [move_to_date(path, "hanna", 9) for path in (site.directory, volume)]
     recent_directory = move_to_date(site.directory, "erik", 6)
     assert (old_directories[1] / "plan").exists()

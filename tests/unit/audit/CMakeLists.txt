@@ -1,1 +1,2 @@
-godwit_add_test(audit SOURCES audit_log_test.cc DEPENDS godwit::audit godwit::simulation)
+godwit_add_test(audit SOURCES audit_log_test.cc change_monitor_test.cc
+  DEPENDS godwit::audit godwit::simulation)

@@ -136,7 +136,10 @@ SystemResult<std::vector<StreamInfo>> ListStreams(const ExtendedAttributes& file
   for (const std::string_view name : GetStreamNames(file)) {
     const auto size = ReadStreamSize(file, name);
     if (!size) return Fail(size.error());
-    streams.push_back({std::string(name), *size});
+    // Samba can store such names. FindStream accepts the escaped form.
+    const bool needs_escape = std::ranges::any_of(
+        name, [](unsigned char byte) { return byte == ':' || byte == '\\' || byte >= 0x80; });
+    streams.push_back({needs_escape ? EscapeName(name) : std::string(name), *size});
   }
   return streams;
 }

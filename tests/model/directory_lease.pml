@@ -265,8 +265,7 @@ proctype Client() {
        host = 1;
        if
        :: !has_lease
-       :: has_lease && (imported_version == 0 || exported_epoch != known_epoch[1]) ->
-          end_registration(1)
+       :: has_lease && imported_version == 0 -> end_registration(1)
        :: else ->
           if
           :: MUTATION == IMPORT_VERIFIED_LOCALLY && registration[1] == ACTIVE &&

@@ -55,7 +55,6 @@ void DirectoryLeases::ExportLease(const RecordKey& directory,
                                   proto::handover::LeaseRegistration& message) {
   Registration* const registration = FindRegistration(directory);
   if (registration == nullptr || registration->unverified_import_count > 0) return;
-  message.set_epoch(ToInteger(names_.GetEpoch()));
   message.set_version(ToInteger(registration->version));
   message.set_remaining_time(
       (registration->expiry_time - environment_.scheduler.GetTime()).count());
@@ -65,8 +64,7 @@ void DirectoryLeases::ExportLease(const RecordKey& directory,
 void DirectoryLeases::ImportLease(const RecordKey& directory,
                                   const proto::handover::LeaseRegistration& message) {
   const LeaseVersion version{message.version()};
-  if (version == LeaseVersion() || message.epoch() != ToInteger(names_.GetEpoch()))
-    return EndRegistration(directory);
+  if (version == LeaseVersion()) return EndRegistration(directory);
   Registration& registration = FindOrRegister(directory);
   ++registration.unverified_import_count;
   tasks_.Spawn(VerifyImport(directory, registration.id, version));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "files/handles/handle.h"
 #include "frontend/smb/compound.h"
 #include "frontend/smb/leases.h"
 #include "godwit/proto/smb_connection.pb.h"
@@ -14,6 +15,7 @@ constexpr std::size_t kMaxFrameSize = std::size_t{2} * kMaxPayloadSize;
 // Enough to overlap storage with the network. More buffers only cost cache misses and page faults.
 constexpr std::size_t kMaxRequestBytes = std::size_t{3} * kMaxPayloadSize;
 // For a drained connection. Its address cannot move meanwhile.
+constexpr Duration kMaxBreakDelay = 100ms;
 constexpr Duration kCloseTimeout = 1s;
 
 }  // namespace
@@ -40,7 +42,8 @@ ClientConnection::ClientConnection(ServerContext& server, ConnectionId id,
       reconnection_state_(server.environment.scheduler),
       negotiation_(server.options, server.sessions.GetMaxTicketSize() > 0),
       request_window_(server.sessions.GetSlowRequestMonitor(),
-                      server.sessions.GetLimits().max_request_count, kMaxRequestBytes) {
+                      server.sessions.GetLimits().max_request_count, kMaxRequestBytes),
+      break_timer_(server.environment.scheduler) {
   if (move_count_ == 0) LimitUnauthenticatedFrames();
   AwaitAuthentication();
 }
@@ -142,7 +145,23 @@ void ClientConnection::SendLeaseBreak(SessionId session_id, sessions::HandleId h
   std::string message =
       is_oplock ? EncodeOplockBreak(notification, session->id, session->GetFileId(handle_id))
                 : EncodeLeaseBreak(notification);
+  const files::Handle* handle = session->core->GetHandles().Find(handle_id);
+  if (change_count_ > 0 && handle != nullptr && handle->is_directory && !handle->stream &&
+      notification.retained == records::Caching::kNone) {
+    // The request can be waiting for this acknowledgement, or be an unrelated slow one.
+    if (deferred_breaks_.empty()) ScheduleDeferredBreaks(kMaxBreakDelay);
+    return deferred_breaks_.push_back(std::move(message));
+  }
   SendResponses(message, is_oplock && session->requires_encryption ? session->id : 0);
+}
+
+void ClientConnection::ScheduleDeferredBreaks(Duration delay) {
+  break_timer_.Start(delay, [this] { SendDeferredBreaks(); });
+}
+
+void ClientConnection::SendDeferredBreaks() {
+  for (std::string& message : std::exchange(deferred_breaks_, {}))
+    SendResponses(message, /*encrypting_session_id=*/0);
 }
 
 void ClientConnection::UpdateFlowControl() {
@@ -201,6 +220,7 @@ void ClientConnection::HandleDrained(Callback on_closed) {
 
 void ClientConnection::Detach(Function<void(platform::DetachedSocket)> on_detached,
                               Callback on_closed) {
+  SendDeferredBreaks();
   ReleaseHeldFrame();
   on_closed_ = std::move(on_closed);
   transport_->GetSocket().Detach(

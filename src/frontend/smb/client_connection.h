@@ -61,6 +61,24 @@ class ClientConnection final
     Callback send_responses_;
   };
 
+  // For a request that can change a directory. As in Windows, the breaks of this connection's
+  // directory leases then follow its response.
+  class ChangeScope {
+   public:
+    explicit ChangeScope(ClientConnection& connection) : connection_(connection) {
+      ++connection_.change_count_;
+    }
+    ChangeScope(const ChangeScope&) = delete;
+    ChangeScope& operator=(const ChangeScope&) = delete;
+    ~ChangeScope() {
+      --connection_.change_count_;
+      if (!connection_.deferred_breaks_.empty()) connection_.ScheduleDeferredBreaks(Duration());
+    }
+
+   private:
+    ClientConnection& connection_;
+  };
+
   // With `imported_keys`, ConnectionState::Import follows.
   ClientConnection(ServerContext& server, ConnectionId id, SocketFactory create_socket,
                    std::unique_ptr<FrameCodec> imported_keys = nullptr);
@@ -129,6 +147,8 @@ class ClientConnection final
   void ReleaseHeldFrame();
   void StartFrame(std::unique_ptr<RequestFrame> frame, std::unique_ptr<FrameProgress> progress);
   void HandleSmb1Message(std::string_view message);
+  void ScheduleDeferredBreaks(Duration delay);
+  void SendDeferredBreaks();
   void LimitUnauthenticatedFrames();
   void AwaitAuthentication();
   Task<> HandleAuthenticationTimeout();
@@ -155,6 +175,9 @@ class ClientConnection final
   boost::unordered_flat_map<std::uint64_t, Callback> cancel_callbacks_;  // By MessageId.
   boost::unordered_flat_map<std::uint64_t, bool> cancel_flags_;          // Likewise.
   boost::intrusive::list<UnsentGrant, boost::intrusive::constant_time_size<false>> unsent_grants_;
+  std::uint32_t change_count_ = 0;  // Of the ChangeScopes.
+  std::vector<std::string> deferred_breaks_;
+  Timer break_timer_;
 };
 
 using ClientConnectionPointer = boost::intrusive_ptr<ClientConnection>;

@@ -85,6 +85,12 @@ struct Exchange {
     if (chain.snapshot) co_return chain.snapshot->info;
     co_return co_await CallOnHandle(&files::FileService::QueryInfo);
   }
+  // Linux lists a directory from its cache unless the break precedes the response.
+  std::optional<ClientConnection::ChangeScope> BeginChange() const {
+    if (IsFromLinux()) return std::nullopt;
+    return std::optional<ClientConnection::ChangeScope>(std::in_place, connection);
+  }
+
   Result<files::HandleInfo> GetHandleInfo() const {
     if (chain.snapshot) return chain.snapshot->handle;
     return GetCoreSession().GetHandles().GetInfo(*chain.handle_id);

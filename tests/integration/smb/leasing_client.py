@@ -54,14 +54,14 @@ class LeasingClient(RawClient):
         return struct.pack("<16sI12x", key, encode_caching(caching))
 
     def send_open(self, path, caching="RHW", access="rw", share="rwd", disposition=3, key=None,
-                  oplock_level=LEASE, flags=0, parent_key=None, **contexts):
+                  oplock_level=LEASE, flags=0, parent_key=None, options=0, **contexts):
         if oplock_level == LEASE:
             contexts["RqLs"] = self.encode_lease(key or os.urandom(16), caching, parent_key)
         name = encode_text(path.replace("/", "\\"))
         padded_name = name + bytes(-len(name) % 8)
         encoded = encode_contexts(contexts)
         masks = sum(map(ACCESS_BITS.get, access)), sum(map(SHARE_BITS.get, share))
-        body = struct.pack("<HxB20xI4xII4xHHII", 57, oplock_level, *masks, disposition, 120,
+        body = struct.pack("<HxB20xI4xIIIHHII", 57, oplock_level, *masks, disposition, options, 120,
                            len(name), 120 + len(padded_name), len(encoded))
         self.send_frame(
             self.encode_request(Command.CREATE, body + padded_name + encoded, flags=flags))
@@ -121,8 +121,8 @@ class DirectoryClient(LeasingClient, SigningClient):
         return struct.pack("<16sII8x16s4x", key, encode_caching(caching), 0x4 if parent_key else 0,
                            parent_key or b"")
 
-    def open_directory(self, path, caching="RHW", **options):
-        return self.open_leased(path, caching, access="r", disposition=1, **options)
+    def open_directory(self, path, caching="RHW", key=None):
+        return self.open_leased(path, caching, access="r", disposition=1, key=key, options=0x1)
 
     def list_names(self, file_id):
         """Returns the names of the first page, without "." and ".."."""

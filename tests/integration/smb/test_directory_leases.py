@@ -8,13 +8,17 @@ import time
 import pytest
 
 from local_cluster import wait_until
-from smb.leasing_client import Break, DirectoryClient
+from smb.leasing_client import Break, DirectoryClient, LinuxClient
 from smb.raw_client import Status
 from smb.test_leases import DISPOSITION, END_OF_FILE, RENAME, encode_rename, send_set_info
 
 BASIC, LINK = 4, 11
 OPEN, CREATE, OVERWRITE = 1, 2, 4
 HIDDEN = struct.pack("<32xI4x", 0x2)
+
+
+class LinuxDirectoryClient(LinuxClient, DirectoryClient):
+    pass
 
 
 @pytest.fixture
@@ -88,11 +92,12 @@ def test_change_of_an_entry_breaks_all_leases_but_that_of_its_parent_key(
 
 
 @pytest.mark.parametrize("change", CHANGES)
-def test_break_of_the_changers_own_lease_precedes_the_answer(holder, directory, change):
-    """Linux names no parent key, and lists the directory from its cache."""
+def test_break_of_linuxs_own_lease_precedes_the_answer(cluster, connect_smb, directory, change):
+    """It names no parent key, and lists the directory from its cache."""
+    holder = connect_smb(cluster, 0, LinuxDirectoryClient)
     handle = lease_directory(holder, directory, "R")
     change_entry(holder, directory, change)
-    assert holder.get_received_breaks() == [Break(handle.key, "R", "", False)]
+    assert holder.get_received_breaks() == [Break(handle.key, "RH", "", True)]
 
 
 def test_native_change_breaks_a_lease(holder, shared_session, directory):

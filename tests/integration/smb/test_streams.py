@@ -64,6 +64,18 @@ def test_stream_gets_its_own_lease_and_leaves_that_of_its_file(cluster, connect_
     assert holder.take_breaks() == []
 
 
+@pytest.mark.parametrize("stored_name, listed_name", [
+    (b"com.apple.metadata:tags", "com.apple.metadata\uf022tags"), (b"a\\b", "a\uf026b"),
+    (b"\xff", "\uf0ff"), (b"a*b", "a*b")])
+def test_listed_stream_opens(cluster, connect_smb, path, stored_name, listed_name):
+    (cluster.share_directory / path).touch()
+    os.setxattr(cluster.share_directory / path, b"user.DosStream.%s:$DATA" % stored_name, b"x\0")
+    client = connect_smb(cluster)
+    listing = client.query_info(client.open_file(path, "r"), 22)
+    assert listing.endswith(f":{listed_name}:$DATA".encode("utf-16-le"))
+    assert client.try_open(f"{path}:{listed_name}:$DATA", "r", disposition=1) == Status.SUCCESS
+
+
 def test_overwrite_removes_the_streams(cluster, connect_smb, path):
     first, second = connect_smb(cluster, 0), connect_smb(cluster, 1)
     first.close_file(first.open_file(f"{path}:a"))

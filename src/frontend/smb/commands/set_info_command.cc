@@ -105,6 +105,7 @@ Task<Status> ExecuteSetInfo(Exchange& exchange, SetInfoRequest request) {
   const auto input = ReadBytes(exchange.message, request.input_offset, request.input_size);
   if (!input || !exchange.IsPayloadSizeValid(input->size())) co_return Status::kInvalidParameter;
   AppendStructure(exchange.output, SetInfoResponse{});
+  const auto change = exchange.BeginChange();
   if (request.info_type == InfoType::kSecurity) {
     co_return co_await SetSecurityInformation(exchange, request.additional_information, *input);
   }

@@ -79,6 +79,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [The SMB front end](smb-front-end.md)
 - [NTLMv2 without GSSAPI](smb-authentication.md)
 - [File leases](file-leases.md)
+- [Directory leases](directory-leases.md)
 - [Durable handles](durable-handles.md)
 - [A disconnected handle stays in its record](disconnected-handles.md)
 - [Linux's lost handles](linux-lost-handles.md)

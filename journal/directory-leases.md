@@ -34,14 +34,20 @@ break it as they do for a file.
 The default makes a forgotten call cost a late break, not a missing one: a replayed intent, a failed creation and
 a DFS link needed no code.
 
+For a client's own change, smbtorture expects Windows' order: the response, then the break. So a break on the
+connection that has requested a rename, link or close follows that response, by 100 ms at most. Linux gets it first.
+
 ## No change waits
 
 A write of a file waits until the holder's node has sent the break. For directories that would let one silent node
 delay every save in every directory that its clients have listed, until its death. It would gain nothing, because a
-silent node tells its clients nothing either way. Instead **a lease is valid in one epoch in which all nodes are
+silent node tells its clients nothing either way. Instead **a lease is valid only while all nodes stay
 present**. A suspicion, a death, a join or a takeover breaks them all, so nothing is reported to a new master, and a
 report that died with its node does not matter. The price is that a failure ends all directory caching until the
 node has returned or is dead. Breaking only the moved buckets at a join was not built: most leases last under 10 s anyway.
+
+**Wrong guess:** that a lease can end with its epoch. A drain appends a view, so it broke every lease that it was about
+to move. Only a change of a node's presence can lose a report, and only that now ends them.
 
 ## Direct changes
 

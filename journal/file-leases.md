@@ -53,9 +53,27 @@ to any sole user. The stricter variant was not measured.
 Linux now needs 11 requests for that read, 9 for 2,000 small writes, and 6 for the reopens. The simulator's cache model
 found no fault in leases in its first 2,500 seeds, and detects each of two inserted ones within seconds.
 
-## Not built
+## Locks beyond the end
 
-- Windows ignores locks beyond the allocated size when it grants or breaks read caching. Here every lock counts, so a
-  compound document that is locked beyond its end gets no read caching while it is shared. The master would need the size.
-- Directory leases. On watches, each leased directory costs a broadcast to start and another to end, and a change
-  must carry its handle's parent lease key.
+Office keeps a lock at 2 GiB on each open document, so its second user got no lease, and with that no durable handle.
+
+| Option | Why not |
+|---|---|
+| A lock beyond the end breaks no lease either | The master would need the current size. And smbtorture's `lease.lock1` expects a lock on an empty file to break them |
+| The opener tells each lock's node to reserve its writes | A new protocol, and the open would wait for a silent node |
+| Exempt only the 256 bytes that compound documents lock | It fixes one program |
+| **The request carries the size that the open has seen, and a locked write breaks leases** | Chosen |
+
+The size need not be exact. A new lease has cached nothing, and its client cannot read a locked range, so it is
+coherent beside any existing lock; the size only keeps a client's reads of whole pages from failing. What matters is
+the write under the lock, which used to rely on the lock's own break. Those writes were already granted by a delegation,
+so the lease is refused while another node has that. A lock above 1 GiB no longer brings it, or Office would gain nothing.
+
+## Streams
+
+A stream has its own record, so its leases needed little. Handle caching did: a cached stream handle keeps its file open,
+and Explorer reads `Zone.Identifier` just before it deletes a file. Listing a file's streams at each deletion or rename would
+cost a storage call. Instead the node also takes handle caching in the file's entry, and passes that break on.
+
+**What went wrong:** the break was complete when the stream's claim was closed, but the file's claim is closed after that.
+The waiting request was then refused in 3 of 10 test cases. A break now waits for both.

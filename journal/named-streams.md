@@ -28,7 +28,17 @@ Samba's `streams_xattr`, so that a tree can come from Samba and go back. Each wr
 under the file's attribute lock. Files in a hidden directory would lift the 64 KiB limit, but would not follow a
 direct rename, a backup or a snapshot of the file.
 
-## Left out
+## Large streams
 
-Renaming a stream needs its other handles and locks to change their record. Refusing the rename of a file with an
-open stream would cost every rename a probe.
+| Option | Verdict |
+|---|---|
+| Files in a hidden directory | Any size on any storage. But each deletion, replacement and restore must then remove or copy them, a snapshot or `cp -a` would point at the live data, and directory quotas would miss them. Not built |
+| **Samba's extents: further attributes of 64 KiB** (chosen) | They follow the file everywhere, and reading only the first attribute had silently truncated such a stream of Samba's. ext4 without `ea_inode`, and CephFS by default, still limit the total |
+
+Extents are written last to first, and the first attribute, which counts them, after those. So a write that exceeds the
+storage's limit changes nothing, and no crash moves data to another offset.
+
+## Renames
+
+Another handle or a lock would have to change its record, so only a stream's sole handle renames it, without locks. It
+copies, syncs and removes. Refusing the rename of a file with an open stream would cost every rename a probe, so that is allowed.

@@ -84,23 +84,19 @@ handling and to rescans of directories, and a fifth to sessions, SMB and the net
 
 ## smbtorture 4.25
 
-One run of smbtorture 4.25.4 against three nodes of release 0.2.0 on ext4, with one share per test and signing
-required, passes 431 of 465 tests. These 465 are the tests that Samba 4.25 passes, without those
+One run of smbtorture 4.25.4 against three nodes on ext4, with one share per test and signing required, passes
+450 of 465 tests; release 0.2.0 passed 431. These 465 are the tests that Samba 4.25 passes, without those
 that need multichannel, compression, snapshots, special share settings or Samba's test builds.
-`scripts/test` does not run this version. The 34 failures:
+`scripts/test` does not run this version. The failures:
 
 | Test in `smb2` | Cause |
 |---|---|
-| `dirlease.*` (18 tests) | Directories get no lease |
-| `lease.request`, `oplock.batch26` | Named streams get no lease or oplock |
-| `lease.lock2`, `lease.lock3` | Any byte-range lock prevents read caching (inferred) |
+| `dirlease.unlink_different_*_and_close` (2 tests) | The break precedes the response of the close |
+| `create.aclfile`, `create.acldir`, `acls-with-sysacl.SDFLAGSVSCHOWN` | The test's user lacks the privilege to give a file to another owner |
+| `durable-open.lock-noW-lease`, `durable-v2-open.lock-noW-lease` | A disconnected handle keeps its locks without write caching, deliberately |
 | `lease.v2_complex1` | A break goes to the connection of the lease's handle, not to the client's oldest |
 | `lease.v2_rename_target_overwrite`, `notify.mask` | A rename replaces an open target whose handles share delete access |
-| `replay.channel-sequence` | Channel sequence numbers are ignored |
 | `getinfo.getinfo_access`, `name-mangling.mangle` | No generated short names |
-| `streams.rename` | A named stream cannot be renamed |
 | `streams.attributes1` | Basic information is returned without `FILE_READ_ATTRIBUTES`, [deliberately](bugs/attributes-read-without-right.md) |
-| `rw.append` | A handle with only append access writes at the end, whatever the offset |
+| `rw.append` | A handle with only append access never overwrites |
 | `session-id` | The test truncates the 64-bit session ID to 32 bits |
-| `timestamps.modern_write_time_update-1` | A handle that set the write time restores it after another handle's write (inferred) |
-| `timestamps.modern_write_time_update-2` | The change time cannot be set or suspended (inferred) |

@@ -254,8 +254,9 @@ void DirectoryMaster::RegisterLeases(DirectoryRecord& record, NodeId sender,
       return claim.is_granted && !claim.knows_leases;
     });
   };
-  if (records::Epoch{request.epoch()} != buckets_.GetEpoch() || buckets_.HasAbsentNode() ||
-      record.is_provisional || std::ranges::any_of(record.users, has_unreported_claim)) {
+  if (!buckets_.HasSamePresence(sender, records::Epoch{request.epoch()}) ||
+      buckets_.HasAbsentNode() || record.is_provisional ||
+      std::ranges::any_of(record.users, has_unreported_claim)) {
     return;
   }
   if (record.lease_nodes.empty()) record.lease_version = LeaseVersion{store_.TakeStamp()};
@@ -320,7 +321,8 @@ void DirectoryMaster::HandleBucketChange(std::span<const NodeId> dead_nodes) {
       store_.EraseRecord(*record);
       continue;
     }
-    record->lease_nodes.clear();  // Each node ends its leases in a new epoch.
+    // Each node then ends its leases.
+    if (buckets_.GetLastMoveEpoch() == buckets_.GetEpoch()) record->lease_nodes.clear();
     if (has_lost_peers) {
       record->is_provisional = true;
       record->ClearEntries(store_.TakeStamp());

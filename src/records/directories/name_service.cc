@@ -96,7 +96,9 @@ void NameService::HandleMessage(NodeId sender, const wire::NamesMessage& message
 
 void NameService::HandleBucketChange(std::span<const NodeId> dead_nodes) {
   master_.HandleBucketChange(dead_nodes);
-  if (lease_listener_ != nullptr) lease_listener_->BreakAllLeases();
+  // A view that changes no node's presence, as that of a drain, loses no report.
+  if (lease_listener_ != nullptr && buckets_.GetLastMoveEpoch() == buckets_.GetEpoch())
+    lease_listener_->BreakAllLeases();
   Outbox::Report report;
   locks_.HandleBucketChange(report);
   for (auto& [id, claim] : claims_) {
@@ -254,7 +256,8 @@ Task<Result<Grant>> NameService::TryLock(DirectoryId directory, LockRequest requ
 Task<LeaseVersion> NameService::RegisterLeases(records::RecordKey directory) {
   const Answer answer = co_await SendRequest(
       {directory}, "", [](wire::Request& request) { request.set_register_leases(true); });
-  co_return answer.stamp.epoch == buckets_.GetEpoch() ? answer.lease_version : LeaseVersion();
+  co_return answer.stamp.epoch >= buckets_.GetLastMoveEpoch() ? answer.lease_version
+                                                              : LeaseVersion();
 }
 
 void NameService::UnregisterLeases(const records::RecordKey& directory) {

@@ -62,6 +62,12 @@ class NamespaceCluster(LocalCluster):
         self._cleanup.enter_context(process)
         self._cleanup.callback(process.kill)
 
+    def attach_link(self, process_id, name):
+        """Moves the link `name` from the namespace of a process to the bridge."""
+        subprocess.run(["nsenter", "--target", str(process_id), "--net",
+                        "ip", "link", "set", name, "netns", self._namespace], check=True)
+        run_ip(f"-n {self._namespace} link set {name} master eth0 up")
+
     def set_link_state(self, node_id, state):
         run_ip(f"-n {self._namespace} link set port{node_id} {state}")
 

@@ -20,8 +20,6 @@ from smb.test_controls import copy_chunks
 from smb.test_ended_sessions import OPEN_IF, OVERWRITE_IF, read_file, save_file
 from test_request_order import create_file_of_master, hosts  # noqa: F401
 
-pytestmark = pytest.mark.usefixtures("without_connection_moves")
-
 END_OF_FILE_CLASS, HIDDEN, BATCH_OPLOCK = 20, 2, 9
 SAVE_TIME = 2  # In seconds. It suffices for a save that does not wait.
 
@@ -96,6 +94,7 @@ def test_blocked_change_does_not_replace_a_later_save(
 
 
 @pytest.mark.parametrize("end", ["disconnection", "logoff", "forced_drain"])
+@pytest.mark.usefixtures("without_connection_moves")  # Its client must be disconnected.
 def test_blocked_write_does_not_replace_another_clients_save(mounted_cluster, connect_smb, end):
     cluster, storage = mounted_cluster
     old_client, client = connect_smb(cluster, 0), connect_smb(cluster, 1)

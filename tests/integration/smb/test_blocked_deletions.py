@@ -10,8 +10,6 @@ from local_cluster import wait_until
 from smb.raw_client import Command, Status, encode_create
 from smb.test_ended_sessions import OPEN, OVERWRITE_IF, encode_deleting_open, read_file, save_file
 
-pytestmark = pytest.mark.usefixtures("without_connection_moves")
-
 STREAM_CLASS = 22
 
 

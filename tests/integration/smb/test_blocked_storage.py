@@ -11,8 +11,6 @@ from smb.raw_client import (
     encode_read, encode_write
 )
 
-pytestmark = pytest.mark.usefixtures("without_connection_moves")
-
 MIB = 1 << 20
 RELATED_FILE_ID = b"\xff" * 16
 
@@ -132,6 +130,7 @@ def test_tree_connect_to_a_blocked_share_fails_before_clients_time_out(slow_clus
     assert client.connect_tree("archive") == Status.SUCCESS
 
 
+@pytest.mark.usefixtures("without_connection_moves")  # Its client must be disconnected.
 def test_blocked_close_keeps_no_other_sessions_durable_handle_from_its_handover(
         start_slow_cluster, connect_leasing):
     cluster, storage = start_slow_cluster(3)

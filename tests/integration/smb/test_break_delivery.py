@@ -12,8 +12,6 @@ from smb.raw_client import (EMPTY_BODY, EXCLUSIVE, FAIL_IMMEDIATELY, UNLOCK, Com
                             encode_create, encode_lock, encode_write)
 from smb.samba_programs import get_credentials, get_smb_address
 
-pytestmark = pytest.mark.usefixtures("without_connection_moves")
-
 
 @pytest.mark.parametrize("node_id", [0, 1])
 @pytest.mark.parametrize("command", [Command.WRITE, Command.LOCK], ids=["write", "lock"])

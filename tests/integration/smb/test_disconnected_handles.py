@@ -9,8 +9,6 @@ from smb.drain_helpers import RANGE, drain_node, stop_node
 from smb.leasing_client import LinuxClient
 from smb.raw_client import UNLOCK, Status
 
-pytestmark = pytest.mark.usefixtures("without_connection_moves")
-
 REQUEST_RESILIENCY = 0x1401D4
 GRACE_SECONDS = 14
 
@@ -91,6 +89,7 @@ def test_share_mode_stays_after_a_refused_open(
 
 
 @pytest.mark.parametrize("vacate_node", [stop_node, drain_node])
+@pytest.mark.usefixtures("without_connection_moves")  # Its client must be disconnected.
 def test_refused_open_gives_no_writer_the_file_after_a_drain(
         fresh_cluster, connect_leasing, vacate_node):
     old_client, other = connect_leasing(fresh_cluster, 1), connect_leasing(fresh_cluster, 0)
@@ -118,6 +117,7 @@ def test_refused_open_costs_no_handle_in_a_crash(fresh_cluster, connect_leasing)
 
 @pytest.mark.parametrize("caching", ["RH", "RHW"])
 @pytest.mark.parametrize("vacate_node", [stop_node, drain_node])
+@pytest.mark.usefixtures("without_connection_moves")  # Its client must be disconnected.
 def test_conflicting_open_waits_for_a_drained_client(
         fresh_cluster, connect_leasing, vacate_node, caching):
     old_client, other = connect_leasing(fresh_cluster, 1), connect_leasing(fresh_cluster, 0)
@@ -132,6 +132,7 @@ def test_conflicting_open_waits_for_a_drained_client(
     assert other.receive_open().status == Status.SHARING_VIOLATION
 
 
+@pytest.mark.usefixtures("without_connection_moves")  # Its client must be disconnected.
 def test_write_ends_only_the_caching_of_a_drained_reader(fresh_cluster, connect_leasing):
     old_client, other = connect_leasing(fresh_cluster, 1), connect_leasing(fresh_cluster, 0)
     handle = old_client.open_durable("file", "RH", access="r")
@@ -142,6 +143,7 @@ def test_write_ends_only_the_caching_of_a_drained_reader(fresh_cluster, connect_
     assert (reconnected.status, reconnected.caching) == (Status.SUCCESS, "")
 
 
+@pytest.mark.usefixtures("without_connection_moves")  # Its client must be disconnected.
 def test_drained_node_can_be_switched_off(fresh_cluster, connect_leasing):
     old_client, other = connect_leasing(fresh_cluster, 1), connect_leasing(fresh_cluster, 0)
     handle, other_file_id = open_and_share(old_client, other, "file")

@@ -7,8 +7,6 @@ import pytest
 from smb.leasing_client import BATCH_OPLOCK, LEASE, Break, LeasingClient
 from smb.raw_client import EXCLUSIVE, FAIL_IMMEDIATELY, UNLOCK, Command, Status, encode_read
 
-pytestmark = pytest.mark.usefixtures("without_connection_moves")
-
 REQUEST_RESILIENCY = 0x1401D4
 # With so many files, each node is the location master of some.
 PATHS = [f"file-{index}" for index in range(24)]
@@ -117,6 +115,7 @@ def test_durability_needs_handle_caching_but_resiliency_does_not(
 
 
 @pytest.mark.parametrize("failure", ["kill_node", "terminate_node"])
+@pytest.mark.usefixtures("without_connection_moves")  # Its client must be disconnected.
 def test_handles_survive_their_node(fresh_cluster, connect_leasing, failure):
     old_client = connect_leasing(fresh_cluster, 0)
     handles = {path: open_and_lock(old_client, path, share="") for path in PATHS}

@@ -9,8 +9,6 @@ import pytest
 from local_cluster import wait_until
 from smb.raw_client import EMPTY_BODY, UNLOCK, Command, Status, encode_text, encode_write
 
-pytestmark = pytest.mark.usefixtures("without_connection_moves")
-
 BASIC_CLASS, RENAME_CLASS, DISPOSITION_CLASS = 4, 10, 13
 WINDOWS_TIME, UNIX_TIME = 130000000000000000, 1355526400
 # With so many files, each node is the location master of some.
@@ -182,6 +180,7 @@ def test_unlock_of_two_ranges_completes_after_its_connection_is_lost(
 
 
 @pytest.mark.parametrize("is_connected", [True, False])
+@pytest.mark.usefixtures("without_connection_moves")  # Its client must be disconnected.
 def test_changed_handle_that_shares_nothing_survives_a_stop(
         start_slow_cluster, connect_leasing, is_connected):
     cluster, _ = start_slow_cluster(3)

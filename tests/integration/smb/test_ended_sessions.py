@@ -13,8 +13,6 @@ from smb.leasing_client import LeasingClient
 from smb.raw_client import (EMPTY_BODY, Command, SigningClient, Status, encode_create, encode_read,
                             encode_text, encode_write)
 
-pytestmark = pytest.mark.usefixtures("without_connection_moves")
-
 OPEN, CREATE, OPEN_IF, OVERWRITE_IF = 1, 2, 3, 5
 DELETE_ON_CLOSE, RENAME_CLASS, ALLOCATION_CLASS = 0x1000, 10, 19
 REPLAY_FLAG = 0x20000000

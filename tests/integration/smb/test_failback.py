@@ -3,14 +3,10 @@
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from local_cluster import wait_until
 from smb.drain_helpers import connect_at_public_address
 from smb.raw_client import RawClient, Status
 from smb.samba_programs import get_credentials, get_smb_address
-
-pytestmark = pytest.mark.usefixtures("without_connection_moves")
 
 
 def is_redirecting(cluster, address):

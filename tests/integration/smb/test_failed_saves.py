@@ -13,8 +13,6 @@ from local_cluster import wait_until
 from name_helpers import get_status, list_intents, read_file, write_file
 from smb.raw_client import Command, Control, Status, encode_close, encode_text
 
-pytestmark = pytest.mark.usefixtures("without_connection_moves")
-
 RENAME_CLASS, DISPOSITION_CLASS = 10, 13
 
 

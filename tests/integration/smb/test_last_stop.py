@@ -13,8 +13,6 @@ from smb.leasing_client import LeasingClient
 from smb.raw_client import Command, Status, encode_write
 from smb.samba_programs import get_credentials, get_smb_address
 
-pytestmark = pytest.mark.usefixtures("without_connection_moves")
-
 DATA = b"cached"
 
 
@@ -72,6 +70,7 @@ def test_stop_of_all_nodes_breaks_write_caching(fresh_cluster, connect_leasing):
         assert (fresh_cluster.share_directory / f"file{index}").read_bytes() == DATA
 
 
+@pytest.mark.usefixtures("without_connection_moves")  # Its client must be disconnected.
 def test_last_node_awaits_a_durable_handle_of_the_previous_one(start_cluster, connect_leasing):
     cluster = start_cluster(2)
     handle = connect_leasing(cluster, 1).open_durable("file")
@@ -87,6 +86,7 @@ def test_last_node_awaits_a_durable_handle_of_the_previous_one(start_cluster, co
     assert (cluster.share_directory / "file").read_bytes() == DATA
 
 
+@pytest.mark.usefixtures("without_connection_moves")  # Its client must be disconnected.
 def test_timeout_of_the_last_stop_starts_after_the_addresses_have_moved(
         start_cluster, connect_leasing, exit_stack):
     """An unanswered break keeps node 1's address for 5 s of its stop. Node 0 is drained, so it

@@ -12,8 +12,6 @@ from smb.raw_client import EMPTY_BODY, Command, Status, encode_close, encode_cre
 from smb.test_ended_sessions import (OPEN, OVERWRITE_IF, ReplayingClient, encode_deleting_open,
                                      read_file, save_file)
 
-pytestmark = pytest.mark.usefixtures("without_connection_moves")
-
 DISPOSITION_CLASS = 13
 
 

@@ -15,6 +15,7 @@ from smb.leasing_client import Break, LeasingClient, LinuxClient
 from smb.raw_client import UNLOCK, Control, SigningClient, Status, encode_text
 from test_stale_names import ext4_directory, is_inode_free  # noqa: F401
 
+# A stop must take the handles away from their clients, and a move would keep them.
 pytestmark = pytest.mark.usefixtures("without_connection_moves")
 
 PERSISTENT_FLAG, OPEN, OVERWRITE_IF, BATCH_OPLOCK, RENAME_CLASS = 0x2, 1, 5, 9, 10

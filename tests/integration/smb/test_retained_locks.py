@@ -20,6 +20,7 @@ from smb.raw_client import (EMPTY_BODY, EXCLUSIVE, UNLOCK, Command, Status, enco
                             encode_read, encode_write)
 from smb.samba_programs import get_credentials, get_smb_address
 
+# Each test needs a stop or a drain that disconnects its client.
 pytestmark = pytest.mark.usefixtures("without_connection_moves")
 
 

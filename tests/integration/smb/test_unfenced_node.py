@@ -6,8 +6,6 @@ from administration.helpers import make_set_arguments, open_file
 from local_cluster import wait_until
 from smb.raw_client import UNLOCK, Command, Status, encode_close
 
-pytestmark = pytest.mark.usefixtures("without_connection_moves")
-
 # With so many files, the silent node is the master of some, and has the backups of some.
 PATHS = [f"file-{index}" for index in range(24)]
 
@@ -45,6 +43,7 @@ def test_unlock_does_not_wait_for_the_node_with_the_backup(client, handles):
         assert client.lock_range(handle.file_id, flags=UNLOCK) == Status.SUCCESS
 
 
+@pytest.mark.usefixtures("without_connection_moves")  # Its client must be disconnected.
 def test_handles_survive_a_stop(unfenceable_cluster, connect_leasing, handles):
     unfenceable_cluster.terminate_node(1)
     successor = connect_leasing(unfenceable_cluster, 0)
@@ -75,6 +74,7 @@ def open_durable_handle_without_backup(client):
 
 
 @pytest.mark.parametrize("is_closing", [False, True], ids=["open", "closing"])
+@pytest.mark.usefixtures("without_connection_moves")  # Its client must be disconnected.
 def test_stop_hands_over_handles_beside_a_close_that_waits_for_the_fence(
         unfenceable_cluster, client, connect, connect_leasing, exit_stack, is_closing):
     cluster = unfenceable_cluster

@@ -1,30 +1,51 @@
 #include "frontend/smb/connection_mover.h"
 
+#include <thread>
+
+#include <absl/functional/function_ref.h>
+
 #include "base/progress.h"
 #include "frontend/smb/connection_state.h"
 #include "platform/network/tcp_repair.h"
 
 namespace godwit::frontend::smb {
+namespace {
+
+// A socket takes about 20 system calls, and a client whose segment is dropped for 200 ms waits for
+// 600 ms. So several threads share the sockets, while this one waits.
+void RunForEachSocket(std::size_t socket_count, absl::FunctionRef<void(std::size_t index)> run) {
+  constexpr std::size_t kSocketsPerThread = 64;
+  constexpr std::size_t kMaxThreadCount = 8;
+  const std::size_t thread_count = std::min(socket_count / kSocketsPerThread + 1, kMaxThreadCount);
+  std::vector<std::jthread> threads;
+  for (std::size_t first = 0; first < thread_count; ++first) {
+    threads.emplace_back([=] {
+      for (std::size_t index = first; index < socket_count; index += thread_count) run(index);
+    });
+  }
+}
+
+struct MovingConnection {
+  std::string client_address;
+  Result<platform::DetachedSocket, std::string> socket;
+  proto::smb::Connection state;
+};
+
+}  // namespace
 
 class ConnectionMover::ImportedConnections final : public Arrival {
  public:
-  ImportedConnections(ConnectionMover& mover, std::string address)
-      : mover_(mover), address_(std::move(address)) {}
-
-  void AddConnection(proto::smb::Connection state) {
-    const std::string client_address = state.socket().remote_endpoint();
-    auto socket = platform::ImportSocket(std::move(*state.mutable_socket()));
-    if (!socket) return mover_.ReportLoss(client_address, socket.error());
-    connections_.emplace_back(*std::move(socket), std::move(state));
-  }
+  ImportedConnections(ConnectionMover& mover, std::string address,
+                      std::vector<MovingConnection> connections)
+      : mover_(mover), address_(std::move(address)), connections_(std::move(connections)) {}
 
   void Attach() override {
     mover_.Freeze(address_);
-    for (auto& [socket, state] : connections_) {
+    for (auto& [client_address, socket, state] : connections_) {
       CountBulkStep();
-      platform::StartImportedSocket(socket);
+      platform::StartImportedSocket(*socket);
       const ClientConnectionPointer connection =
-          mover_.create_connection_(std::move(socket), ConnectionState::CreateCodec(state));
+          mover_.create_connection_(*std::move(socket), ConnectionState::CreateCodec(state));
       ConnectionState::Import(state, *connection);
       mover_.server_.environment.counters.Increment("smb.imported_connections");
     }
@@ -33,7 +54,7 @@ class ConnectionMover::ImportedConnections final : public Arrival {
  private:
   ConnectionMover& mover_;
   std::string address_;
-  std::vector<std::pair<platform::DetachedSocket, proto::smb::Connection>> connections_;
+  std::vector<MovingConnection> connections_;
 };
 
 void ConnectionMover::ApplyPhase(ClientConnection& connection) const {
@@ -56,7 +77,7 @@ void ConnectionMover::Freeze(const std::string& address) {
 }
 
 Task<> ConnectionMover::ExportConnections(std::string address, ExportHandler handler) {
-  std::vector<std::string> states;
+  std::vector<MovingConnection> connections;
   std::size_t pending_count = 0;
   WaitQueue completion(server_.environment.scheduler);
   for (const ClientConnectionPointer& connection : ListConnections(address)) {
@@ -66,12 +87,9 @@ Task<> ConnectionMover::ExportConnections(std::string address, ExportHandler han
     connection->Detach(
         [&, connection,
          state = ConnectionState::Export(*connection)](platform::DetachedSocket socket) mutable {
-          auto exported = platform::ExportSocket(std::move(socket));
-          if (!exported)
-            return ReportLoss(connection->GetAttachment().client_address, exported.error());
-          *state.mutable_socket() = *std::move(exported);
           connection->GetFrameGate().ExportHeldFrames(state);
-          states.push_back(state.SerializeAsString());
+          connections.push_back(
+              {connection->GetAttachment().client_address, std::move(socket), std::move(state)});
         },
         [&] {
           if (--pending_count == 0) completion.NotifyAll();
@@ -79,6 +97,22 @@ Task<> ConnectionMover::ExportConnections(std::string address, ExportHandler han
   }
   while (pending_count > 0) co_await completion.Wait();
   phases_.erase(address);
+  std::vector<Result<std::string, std::string>> results(connections.size());
+  RunForEachSocket(connections.size(), [&](std::size_t index) {
+    auto& [client_address, socket, state] = connections[index];
+    results[index] = platform::ExportSocket(*std::move(socket)).map([&](proto::TcpSocket exported) {
+      *state.mutable_socket() = std::move(exported);
+      return state.SerializeAsString();
+    });
+  });
+  std::vector<std::string> states;
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    if (results[index]) {
+      states.push_back(*std::move(results[index]));
+    } else {
+      ReportLoss(connections[index].client_address, results[index].error());
+    }
+  }
   handler(std::move(states));
 }
 
@@ -89,14 +123,19 @@ void ConnectionMover::Reset(const std::string& address) {
 
 std::unique_ptr<ConnectionMover::Arrival> ConnectionMover::Import(std::string address,
                                                                   std::vector<std::string> states) {
-  auto arrival = std::make_unique<ImportedConnections>(*this, std::move(address));
-  for (const std::string& encoded : states) {
-    CountBulkStep();
-    proto::smb::Connection state;
-    GODWIT_CHECK(state.ParseFromString(encoded), "a peer has sent an invalid connection state");
-    arrival->AddConnection(std::move(state));
-  }
-  return arrival;
+  std::vector<MovingConnection> connections(states.size());
+  RunForEachSocket(states.size(), [&](std::size_t index) {
+    auto& [client_address, socket, state] = connections[index];
+    GODWIT_CHECK(state.ParseFromString(states[index]),
+                 "a peer has sent an invalid connection state");
+    client_address = state.socket().remote_endpoint();
+    socket = platform::ImportSocket(std::move(*state.mutable_socket()));
+  });
+  std::erase_if(connections, [this](const MovingConnection& connection) {
+    if (!connection.socket) ReportLoss(connection.client_address, connection.socket.error());
+    return !connection.socket;
+  });
+  return std::make_unique<ImportedConnections>(*this, std::move(address), std::move(connections));
 }
 
 void ConnectionMover::Resume(const std::string& address) {

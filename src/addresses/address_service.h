@@ -5,6 +5,7 @@
 
 #include "addresses/assigner.h"
 #include "addresses/holder.h"
+#include "effects/wait_queue.h"
 
 namespace godwit::addresses {
 
@@ -29,6 +30,10 @@ class AddressService {
     holder_.PublishConnection(address, connection);
   }
 
+  // Has the master balance the clients as evenly as it can, for 2 s. Returns its answer, which is
+  // empty after a timeout.
+  Task<proto::BalanceStatus> RequestBalancing();
+
   // The steps of an address that moves with its connections.
   Holder& GetHolder() { return holder_; }
 
@@ -48,10 +53,14 @@ class AddressService {
   }
 
  private:
+  Scheduler& scheduler_;
   Options options_;
   PeerSender<proto::AddressesMessage> send_;
   Holder holder_;
   Assigner assigner_;
+  NodeId recovery_master_{};
+  proto::BalanceStatus balance_status_;
+  WaitQueue balance_status_arrival_{scheduler_};
 };
 
 }  // namespace godwit::addresses

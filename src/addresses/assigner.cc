@@ -10,6 +10,10 @@ namespace {
 using cluster_log::ClusterLog;
 
 constexpr Duration kPollInterval = 500ms;
+// The nodes report at different times, so while many clients log on, they only seem to differ.
+constexpr Duration kStabilizationDelay = 2s;
+constexpr std::int64_t kStableFractionDivisor = 10;
+constexpr Duration kExactBalancingDuration = 2s;  // The requester repeats its request.
 
 // Without this wait the first node would take every address, and clients would pin them there.
 constexpr Duration kColdStartDelay = 3s;
@@ -65,7 +69,32 @@ void Assigner::HandleView(const cluster_log::View& view) {
 
 void Assigner::HandleReport(NodeId sender, const proto::AddressReport& report) {
   reports_[sender] = report;
+  for (const auto& load : report.loads()) {
+    const std::int64_t previous =
+        std::exchange(client_counts_[load.address()], load.client_count());
+    if (std::abs(load.client_count() - previous) > 1 + previous / kStableFractionDivisor)
+      stable_time_ = environment_.scheduler.GetTime() + kStabilizationDelay;
+  }
   poll_timer_.Expire();
+}
+
+void Assigner::HandleBalanceRequest(NodeId sender) {
+  if (view_.recovery_master != environment_.self.id) return;
+  exact_balancing_deadline_ = environment_.scheduler.GetTime() + kExactBalancingDuration;
+  poll_timer_.Expire();
+  proto::AddressesMessage message;
+  proto::BalanceStatus& status = *message.mutable_balance_status();
+  status.set_is_complete(options_.home_nodes.empty() || (IsIdle() && !IsMovingClients()));
+  for (const NodeId id : GetEligibleNodes()) {
+    proto::BalanceStatus::Node& node = *status.add_nodes();
+    node.set_id(ToInteger(id));
+    for (const auto& [address, holder] : state_.addresses) {
+      if (holder.id != id) continue;
+      node.set_address_count(node.address_count() + 1);
+      node.set_client_count(node.client_count() + client_counts_[address]);
+    }
+  }
+  send_(sender, std::move(message));
 }
 
 bool Assigner::IsIdle() const {
@@ -78,7 +107,7 @@ bool Assigner::IsIdle() const {
     return holder && holder->id == entry.second.holder;
   };
   return is_state_current_ && std::ranges::all_of(view_.members, has_reported) &&
-         std::ranges::all_of(PlanMoves(), is_in_place);
+         std::ranges::all_of(PlanMoves(/*is_paused=*/false), is_in_place);
 }
 
 Task<> Assigner::AssignAddresses() {
@@ -101,7 +130,7 @@ Task<> Assigner::AdvanceMoves() {
   if (HasUnansweredRequest()) co_return;
   cluster_log::AddressAssignment assignment;
   std::map<NodeId, proto::AddressesMessage> requests;
-  for (const auto& [address, placement] : PlanMoves()) {
+  for (const auto& [address, placement] : PlanMoves(IsMovingClients())) {
     if (const std::optional<Member> holder = FindHolder(address)) {
       assignment[address] = *holder;
       if (placement.holder == holder->id) continue;
@@ -151,11 +180,21 @@ Task<> Assigner::AdoptState(cluster_log::LogResult<cluster_log::ClusterState> st
   poll_timer_.Expire();
 }
 
-Placements Assigner::PlanMoves() const {
+std::set<NodeId> Assigner::GetEligibleNodes() const {
   std::set<NodeId> eligible_nodes = view_.GetServingNodes();
   for (const auto& [node, report] : reports_) {
     if (!report.is_eligible()) eligible_nodes.erase(node);
   }
+  return eligible_nodes;
+}
+
+bool Assigner::IsMovingClients() const {
+  return std::ranges::any_of(reports_, [this](const auto& entry) {
+    return view_.HasNode(entry.first) && entry.second.is_moving_clients();
+  });
+}
+
+Placements Assigner::PlanMoves(bool is_paused) const {
   Placements placements;
   for (const auto& [address, home] : options_.home_nodes) {
     if (const std::optional<Member> holder = FindHolder(address)) {
@@ -170,7 +209,14 @@ Placements Assigner::PlanMoves() const {
       placements[address] = {home};
     }
   }
-  return PlanPlacements(std::move(placements), eligible_nodes);
+  for (const auto& [address, count] : client_counts_) {
+    if (placements.contains(address)) placements[address].client_count = count;
+  }
+  const Time now = environment_.scheduler.GetTime();
+  Balancing balancing = now < stable_time_ ? Balancing::kHomeOnly : Balancing::kTolerant;
+  if (now < exact_balancing_deadline_) balancing = Balancing::kExact;
+  return PlanPlacements(std::move(placements), GetEligibleNodes(),
+                        is_paused ? Balancing::kPaused : balancing);
 }
 
 std::optional<Member> Assigner::FindHolder(const std::string& address) const {

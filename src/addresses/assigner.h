@@ -25,6 +25,7 @@ class Assigner {
 
   void HandleView(const cluster_log::View& view);
   void HandleReport(NodeId sender, const proto::AddressReport& report);
+  void HandleBalanceRequest(NodeId sender);
 
   // Leaves the addresses of an added node unassigned until it joins.
   void AwaitNode(NodeId home) { added_nodes_.insert(home); }
@@ -37,7 +38,9 @@ class Assigner {
   Task<> AdvanceMoves();
   Task<> AdoptState(cluster_log::LogResult<cluster_log::ClusterState> state);
 
-  Placements PlanMoves() const;
+  std::set<NodeId> GetEligibleNodes() const;
+  bool IsMovingClients() const;
+  Placements PlanMoves(bool is_paused) const;
   // Returns nullopt if no incarnation can be holding `address`.
   std::optional<Member> FindHolder(const std::string& address) const;
   // Returns the member to which the holder of `address` has moved its connections.
@@ -54,6 +57,10 @@ class Assigner {
   cluster_log::ClusterState state_;
   bool is_state_current_ = false;  // `state_` is the log's latest, and its view is `view_`.
   std::map<NodeId, proto::AddressReport> reports_;
+  // The latest report of each address. Its clients return to it after its holder's failure.
+  std::map<std::string, std::int64_t> client_counts_;
+  Time stable_time_ = Time::min();  // From then on, those counts can be compared.
+  Time exact_balancing_deadline_ = Time::min();
   std::set<NodeId> requested_nodes_;  // Sent a release request for `state_`.
   std::set<NodeId> awaited_nodes_;    // Home nodes that have not joined since a cold start.
   std::set<NodeId> added_nodes_;      // Home nodes that have not joined since they were added.

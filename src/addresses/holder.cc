@@ -231,7 +231,15 @@ void Holder::SendReportIfChanged() {
     successor.set_node_id(ToInteger(member.id));
     successor.set_incarnation(ToInteger(member.incarnation));
   }
+  std::map<std::string, std::int64_t> client_counts = clients_.CountClients();
+  report.set_is_moving_clients(!successors_.empty() ||
+                               std::ranges::any_of(client_counts, [this](const auto& entry) {
+                                 return clients_.IsMoving(entry.first);
+                               }));
   for (const auto& [address, held] : held_addresses_) {
+    proto::AddressReport::Load& load = *report.add_loads();
+    load.set_address(address);
+    load.set_client_count(client_counts[address]);
     if (clients_.IsPinned(address) && !HasLinkBeenDownFor(kForcedReleaseDelay)) {
       report.add_used_addresses(address);
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <optional>
 #include <set>
@@ -12,13 +13,28 @@ namespace godwit::addresses {
 struct Placement {
   NodeId home{};
   std::optional<NodeId> holder;
-  bool is_pinned = false;  // It must stay with `holder`.
+  bool is_pinned = false;         // It must stay with `holder`.
+  std::int64_t client_count = 0;  // Of the clients that would move with it.
 };
 
 using Placements = std::map<std::string, Placement>;
 
-// Returns `placements` with new holders. An address that is not pinned goes to its home node if
-// that is eligible; the others are spread evenly over the eligible nodes with the fewest moves.
-Placements PlanPlacements(Placements placements, const std::set<NodeId>& eligible_nodes);
+// When an address with clients leaves an eligible holder.
+enum class Balancing : std::uint8_t {
+  kPaused,    // Never, because another address is moving.
+  kHomeOnly,  // For its home.
+  kTolerant,  // Also if a node's clients differ from the mean by more than 15%.
+  kExact,     // Whenever that makes two nodes more even.
+};
+
+// Returns `placements` with new holders, none of them for a pinned address.
+//
+// An address without clients goes to its home if that is eligible, and the others are spread evenly
+// with the fewest moves. One with clients and without an eligible holder goes to a node with the
+// fewest clients. Otherwise at most one address with clients moves. Repeated plans converge, and
+// none undoes an earlier move unless two nodes' difference has changed by 2.5% of the mean and
+// by 4.
+Placements PlanPlacements(Placements placements, const std::set<NodeId>& eligible_nodes,
+                          Balancing balancing = Balancing::kTolerant);
 
 }  // namespace godwit::addresses

@@ -73,6 +73,7 @@ Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user
     if (response) settings_.RecordModeChange();
     co_return response;
   }
+  if (request.has_rebalance()) co_return co_await cluster_.RebalanceClients();
   if (request.has_finalize_upgrade())
     co_return co_await cluster_.FinalizeUpgrade(request.finalize_upgrade().is_forced());
   if (request.has_share_set()) {

@@ -165,4 +165,17 @@ Task<sessions::AdminResult> ClusterAdministration::FinalizeUpgrade(bool is_force
   }
 }
 
+Task<sessions::AdminResult> ClusterAdministration::RebalanceClients() {
+  const proto::BalanceStatus status = co_await addresses_.RequestBalancing();
+  proto::AdminResponse response;
+  response.mutable_rebalance()->set_is_complete(status.is_complete());
+  for (const proto::BalanceStatus::Node& load : status.nodes()) {
+    proto::RebalanceResponse::Node& node = *response.mutable_rebalance()->add_nodes();
+    node.set_id(load.id());
+    node.set_address_count(load.address_count());
+    node.set_client_count(load.client_count());
+  }
+  co_return response;
+}
+
 }  // namespace godwit::node

@@ -18,9 +18,8 @@ struct SmbEndpoints {
 class ClusterAdministration {
  public:
   ClusterAdministration(Scheduler& record_scheduler, Scheduler& control_scheduler,
-                        membership::Membership& membership,
-                        const addresses::AddressService& addresses, const files::FileService& files,
-                        SmbEndpoints smb)
+                        membership::Membership& membership, addresses::AddressService& addresses,
+                        const files::FileService& files, SmbEndpoints smb)
       : record_scheduler_(record_scheduler),
         control_scheduler_(control_scheduler),
         membership_(membership),
@@ -36,6 +35,7 @@ class ClusterAdministration {
   Task<sessions::AdminResult> SetNodeMode(const proto::NodeModeRequest& request);
   // Completes when a view has the new version, and returns the status.
   Task<sessions::AdminResult> FinalizeUpgrade(bool is_forced);
+  Task<sessions::AdminResult> RebalanceClients();
 
   // These call Membership from the record loop.
   Task<persistent::RequestResult<>> TestFenceAgent(NodeId id);
@@ -51,7 +51,7 @@ class ClusterAdministration {
   Scheduler& record_scheduler_;
   Scheduler& control_scheduler_;
   membership::Membership& membership_;
-  const addresses::AddressService& addresses_;
+  addresses::AddressService& addresses_;
   const files::FileService& files_;
   SmbEndpoints smb_;
 };

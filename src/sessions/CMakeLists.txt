@@ -12,9 +12,11 @@ godwit_add_library(sessions
     continuity/handover/connection_import.cc
     continuity/handover/destination.cc
     continuity/handover/handover_service.cc
+    continuity/handover/node_drainer.cc
     continuity/handover/placement.cc
     continuity/handover/root_checker.cc
     continuity/handover/session_locator.cc
+    continuity/handover/session_mover.cc
     continuity/handover/source.cc
     continuity/lease_transfer.cc
     continuity/session_drainer.cc

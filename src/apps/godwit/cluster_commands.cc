@@ -5,6 +5,7 @@
 #include "apps/godwit/cluster/local_cluster.h"
 #include "apps/godwit/commands.h"
 #include "apps/godwit/output.h"
+#include "platform/runtime/clock.h"
 
 namespace godwit::cli {
 namespace {
@@ -110,6 +111,37 @@ CommandResult ExtendCluster(const Arguments& arguments) {
       });
 }
 
+void PrintLoads(const Context& context, const proto::RebalanceResponse& response) {
+  boost::json::array nodes;
+  Table table{{"NODE", "ADDRESSES", "SMB CLIENTS"}};
+  for (const proto::RebalanceResponse::Node& node : response.nodes()) {
+    nodes.push_back({{"id", node.id()},
+                     {"address_count", node.address_count()},
+                     {"client_count", node.client_count()}});
+    table.push_back({fmt::to_string(node.id()), fmt::to_string(node.address_count()),
+                     fmt::to_string(node.client_count())});
+  }
+  context.is_json ? PrintJson(nodes) : PrintTable(std::move(table));
+}
+
+CommandTask RebalanceCluster(Context& context) {
+  constexpr Duration kPollInterval = 100ms;
+  proto::AdminRequest request;
+  request.mutable_rebalance();
+  const Time deadline = platform::ReadBootClock() + context.timeout;
+  while (platform::ReadBootClock() < deadline) {
+    const auto response = co_await context.session.SendAdminRequest(request);
+    if (!response) co_return Fail(response.error());
+    if (response->rebalance().is_complete()) {
+      PrintLoads(context, response->rebalance());
+      co_return {};
+    }
+    co_await SleepFor(context.session.GetLoop(), kPollInterval);
+  }
+  co_return FailLocally(fmt::format("after --timeout {:g}, public addresses are still moving",
+                                    ToMilliseconds(context.timeout) / 1000));
+}
+
 Arguments& SetClusterAction(Command command, CommandResult (*run)(const Arguments&)) {
   Arguments& arguments = command.SetLocalAction(run);
   command.AddRequired("--dir DIRECTORY", arguments.directory, "The cluster's directory");
@@ -166,6 +198,10 @@ void AddClusterCommands(Command root) {
   start_node.AddRequired("ID", SetClusterAction(start_node, StartNode).node_id, "The node");
   AddCreateCommand(cluster);
   AddExtendCommand(cluster);
+  cluster
+      .AddCommand("rebalance", "Move public addresses until the nodes' SMB clients are even",
+                  "godwit cluster rebalance")
+      .SetAction(RebalanceCluster);
   AddUpgradeCommand(cluster);
 }
 

@@ -59,6 +59,8 @@ struct TestNode final : Backend, Clients {
     co_return;
   }
   bool IsPinned(const std::string& address) const override { return connections.contains(address); }
+  bool IsMoving(const std::string& /*address*/) const override { return false; }
+  std::map<std::string, std::int64_t> CountClients() const override { return {}; }
   bool DrainAddress(const std::string& address, NodeId /*destination*/) override {
     return !IsPinned(address);
   }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <string>
 
 #include "membership/cluster_status.h"
@@ -10,12 +9,14 @@
 #include "sessions/continuity/handover/placement.h"
 #include "sessions/continuity/handover/root_checker.h"
 #include "sessions/continuity/handover/session_locator.h"
+#include "sessions/continuity/handover/session_mover.h"
 #include "sessions/continuity/handover/source.h"
 
 namespace godwit::handover {
 
-// Carries out planned moves, so that a drain, a stop or the move of a public address costs no
-// session. Runs on the record loop.
+// Runs this node's planned moves one at a time, so that a drain, a stop or the move of a public
+// address costs no session, and tells other modules where its clients belong. Runs on the record
+// loop.
 class HandoverService final : public addresses::Clients, public sessions::RedirectResolver {
  public:
   struct Dependencies {
@@ -52,6 +53,10 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   void PrepareToStop(Callback completion);
 
   bool IsPinned(const std::string& address) const override;
+  bool IsMoving(const std::string& address) const override {
+    return address_mover_.IsMoving(address);
+  }
+  std::map<std::string, std::int64_t> CountClients() const override;
   bool DrainAddress(const std::string& address, NodeId destination) override;
 
   NodeId GetHomeNode(std::string_view server_address) const override;
@@ -63,40 +68,13 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   std::string GetClientAddress(NodeId node) const override;
 
  private:
-  struct Plan {
-    Moves moves;                    // Of the next round.
-    bool has_busy_session = false;  // Its move is postponed.
-  };
-
   // Lets the sessions return soon, if a node has joined since the last call.
   void ScheduleFailback();
   Task<> RunMoves();
-  bool IsMovePostponed(sessions::Session& session) const;
-  Plan PlanMoves();
-  // Returns `preferred`, or another node if that has refused a session that must leave this one.
-  NodeId AvoidRefusingNodes(const sessions::Session& session, NodeId preferred);
-  // Returns true if every session has moved.
-  Task<bool> ExecuteMoves(Moves moves);
   // Returns a public address whose connections can move now.
   std::optional<std::string> FindDueAddress();
-  bool IsForced() const;
-  bool CanReleaseLocks() const;
-  // Returns true if a forced drain or a stop may close handles of a session that cannot move.
-  bool CanClose(const sessions::Session& session) const;
   // Returns true if an SMB session keeps the public address `host` on this node.
   bool IsPinnedBySmb(const std::string& host) const;
-  Task<> EnforceStopTimeout();
-  // Returns true if this node stops, and the view lets it serve only if no other member can.
-  bool IsStopInView() const;
-  // Returns true if the session's public address leaves this node without waiting for it.
-  bool MustYieldAddress(const sessions::Session& session) const;
-  // Closes the handles that keep other nodes from accepting the session.
-  void CloseRefusedHandles(const sessions::SessionPointer& session);
-  Task<> CloseHandle(sessions::SessionPointer session, sessions::HandleId handle_id);
-  Task<> CloseSession(sessions::SessionPointer session);
-  // Calls `completion` once the sessions that have already ended have closed their handles, and so
-  // made their deletions on close, or after a timeout.
-  Task<> CompleteStop(Callback completion);
   void RequestOwnMode();
   // Returns true if nothing remains to be done in this generation.
   bool ReportProgress(bool has_sessions_to_move);
@@ -109,20 +87,13 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   RootChecker root_checker_;
   SessionLocator locator_;
   AddressMover address_mover_;
-  std::map<NodeId, std::size_t> planned_counts_;  // Of sessions, since this node was last idle.
-  std::optional<Time> join_start_time_;           // Until the thaw.
+  NodeDrainer drainer_;
+  SessionMover session_mover_;
+  std::optional<Time> join_start_time_;  // Until the thaw.
   Time failback_time_ = Time::min();
-  std::optional<Time> force_start_time_;          // While IsForced.
-  std::set<std::string> disconnected_addresses_;  // Of the SMB sessions that must leave since.
   bool is_healthy_ = true;
-  bool is_stopping_ = false;
-  bool is_cluster_stop_ = false;   // All members were stopping at once, which ends every lock.
-  bool is_exit_prepared_ = false;  // See SessionDrainer::PrepareExit.
-  Callback stop_completion_;
-  std::size_t close_count_ = 0;  // Of sessions and handles, in progress.
   PollTimer poll_timer_;
   TaskScope tasks_;
-  TaskScope stop_tasks_;  // An empty `tasks_` means that RunMoves has not started.
 };
 
 }  // namespace godwit::handover

@@ -1,6 +1,7 @@
 # Durable handles
 
-The move below now serves only a dead node's handles. A live node's [stay open](disconnected-handles.md).
+The first sections describe a design that is gone. A live node's handles [stay open](disconnected-handles.md), and a dead
+node's become [orphans](#orphans-instead-of-placeholders).
 
 ## Problem
 
@@ -48,3 +49,31 @@ each of them.
 
 3,000 seeds had 7,607 reconnections, of which about 4,200 moved a lease, and 472 leases restored after a death. 28 more were
 rightly or needlessly refused. The cost of the backups under the headline load was not measured.
+
+## Orphans instead of placeholders
+
+In `logon-storm`, clients reclaimed 67% of their handles after a crash of 1 node of 3, 46% after 4 of 12, and 4-6% after 8 of 24.
+The causes were found by reading, because the refusals had no counters. `durable.lost.*` now counts them by reason.
+
+| Cause | Fix |
+|---|---|
+| A placeholder was a lease, so a handle needed caching, and write caching if it had a lock | A guard compares the orphan's share mode and locks with the record |
+| The master stopped watching a record that migrated, whose bucket moved, or after a further death | A guarded record stays, and its guards move with the master's report |
+| The only backup died with its handle's node, for 30% of the handles when 8 of 24 crash | Three copies, once the handle has not changed for 3 s. Short-lived handles send no further message |
+| A break withdrew the backup until the next change | It only removes the backup's caching |
+
+| Rejected | Why |
+|---|---|
+| Restoring from the FileId alone | Nothing proves that no conflicting open came and went |
+| A log on the storage | A synced write for each open and lock |
+| Real entries for an orphan | No node claims them, so a takeover drops them, and a durable handle must delay nobody |
+| Suspending an open that conflicts with an enforced guard | The record has no queue of opens. `kRetry` exists |
+| Persistence against the crash of all nodes | It needs that log. P3 also leaves only 15 s, in which no cluster restarts |
+
+A persistent handle is the same orphan with an enforced guard. P3 releases a dead node's locks within 15 s of its failure, so the
+12 s count from the node's last backup message, not from the view that declares it dead.
+
+Spin refuted the first design of a move, in which the destination stored its backup before the yield: if it then died, and the source
+closed the handle, that backup restored a closed handle. So the source's backup names the destination instead.
+
+The witness service is off by default, because it needs port 135 and has not been tried with Windows.

@@ -73,7 +73,7 @@ struct DurabilityRequest {
                         .data_size = sizeof(DurabilityRequest) - sizeof(CreateContext),
                         .padded_name = {"DH2Q"}};
   Le32 timeout_ms;  // Zero selects the server's default.
-  Le32 flags;
+  Le32 flags = 2;   // Persistent, if the share is continuously available.
   smb::Le64 reserved;
   smb::Guid create_guid;
 };

@@ -120,8 +120,9 @@ struct Context {
                           options.operation_descriptor_count};
   DescriptorCloser closer{environment.scheduler, storage, budget};
   SharedDescriptors shared_descriptors{environment.scheduler, budget};
-  ShareRoots roots{environment,         storage,        closer, poll, handles, locks.GetLeases(),
-                   options.admit_mount, options.volumes};
+  ShareRoots roots{
+      environment,         storage,        closer, poll, handles, locks.GetOrphanGuards(),
+      options.admit_mount, options.volumes};
   HandleTable handles{environment.scheduler, locks};
   AbandonedHandles abandoned{environment.scheduler};
   DelayedDeletions delayed_deletions{environment, poll};

@@ -11,9 +11,6 @@ enum class Caching : std::uint8_t {
   kHandle = 2,  // A handle that its application has closed.
   kWrite = 4,   // Writes and byte-range locks.
   kAll = 7,
-  // Only in a record: the entry's node has a disconnected handle whose share mode is not in the
-  // record, so every open that is granted must have that node compare the modes.
-  kPlaceholder = 16,
 };
 
 constexpr Caching operator|(Caching left, Caching right) {

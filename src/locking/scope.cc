@@ -47,7 +47,7 @@ void CoalesceRanges(Scope& scope, RangeMode mode) {
 }  // namespace
 
 Scope Scope::MakeUnlimited() {
-  Scope scope{.has_link_state = true, .caching = Caching::kAll | Caching::kPlaceholder};
+  Scope scope{.has_link_state = true, .caching = Caching::kAll};
   scope.AddOpen({Access::kAll | Access::kStream, Access::kNone});
   scope.AddAllRanges();
   return scope;

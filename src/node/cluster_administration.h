@@ -29,6 +29,8 @@ class ClusterAdministration {
 
   void SetSmbAddress(NodeId id, const std::string& address) { smb_.fixed_addresses[id] = address; }
 
+  const std::map<NodeId, std::string>& GetSmbAddresses() const { return smb_.fixed_addresses; }
+
   Task<sessions::AdminResult> GetClusterStatus();
   Task<sessions::AdminResult> ConfirmDeath(std::uint32_t node_id);
   // Completes when a view has the mode; the moves follow.

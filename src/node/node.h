@@ -105,6 +105,13 @@ class Node {
   Statistics GetStatistics();
   const cluster_log::View& GetView() const { return inspector_.GetView(); }
 
+  const cluster_log::AddressAssignment& GetPublicAddresses() {
+    return addresses_.GetHolder().GetAssignment();
+  }
+  const std::map<NodeId, std::string>& GetSmbAddresses() const {
+    return administration_.GetSmbAddresses();
+  }
+
   // The generation of the latest completed recovery; zero until the node has joined.
   Generation GetThawedGeneration() const { return thawed_generation_; }
 

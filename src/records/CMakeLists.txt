@@ -5,7 +5,6 @@ godwit_add_library(records
     lease_conflicts.cc
     leases/caching_claim.cc
     leases/file_lease.cc
-    leases/lease_adopter.cc
     leases/lease_breaker.cc
     leases/lease_codec.cc
     leases/lease_durability.cc

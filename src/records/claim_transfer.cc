@@ -112,6 +112,17 @@ Task<Status> LockService::Adopt(HandleClaim& handle) {
 
 void LockService::CompleteAdoption(HandleClaim& handle) { handle.transfer.reset(); }
 
+// The adoption of a handle by itself changes nothing, and shows whether the record still has it.
+Task<Status> LockService::Reclaim(HandleClaim& handle) {
+  wire::Operation operation;
+  operation.mutable_adopt()->set_previous_id(ToInteger(handle.open.id));
+  Encode(handle.open, *operation.mutable_adopt()->mutable_open());
+  return router_.Execute(handle.file->key, std::move(operation),
+                         [&handle](const wire::OperationResult& result) {
+                           if (Status{result.status()} == Status::kSuccess) handle.transfer.reset();
+                         });
+}
+
 // After an adoption the record has none of the entries, and ignores these operations.
 void LockService::DiscardClaim(HandleClaim& handle) {
   handle.EndGuard();

@@ -79,17 +79,6 @@ Status LockService::BreakConflictingLeases(const RecordKey& key, const OpenReque
              : Status::kCancelled;
 }
 
-Task<> LockService::BreakPlaceholders(RecordKey key, OpenRequest request,
-                                      std::vector<NodeId> nodes) {
-  // A reconnection has this intent too, and must not discard its own placeholder.
-  if (request.lease.intent == OpenIntent::kAttributes) co_return;
-  BreakWait wait;
-  const Caching caching = kHandle | kWrite;  // Each placeholder has one of these.
-  breaker_.StartBreak(key, {.revoked = caching, .cause = caching, .mode = request.mode}, nodes,
-                      &wait);
-  std::ignore = co_await breaker_.WaitForBreak(wait);
-}
-
 Task<Result<void>> LockService::BreakReadCaching(RecordKey key, Revocation revocation) {
   if (leases_.HasConflict(key, revocation))
     co_await leases_.Revoke(key, revocation, /*is_remote=*/false);

@@ -82,7 +82,6 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
   }
   if (delegation_version) {
     if (handle.awaits_lease) co_await leases_.WaitForClaim(key);
-    if (leases_.HasPlaceholder(key)) co_await BreakPlaceholders(key, request, {});
     co_return grant;
   }
 
@@ -94,7 +93,6 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
   Epoch epoch{};
   bool has_link_state = false;
   bool is_confirmation_delayed = false;
-  std::vector<NodeId> placeholder_nodes;
   verifier_.AddPendingRequest(handle.open.id, 1);
   const Status execution_status = co_await router_.ExecuteInterruptibly(
       key, std::move(operation), [&](const wire::OperationResult& result) {
@@ -113,8 +111,6 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
           return;
         }
         breaker_.StartReadBreak(key, result);
-        for (const std::uint32_t node : result.placeholder_nodes())
-          placeholder_nodes.push_back(static_cast<NodeId>(node));
         const Version version = GetVersion(result);
         if (handle.needs_versions) grant.version = version;
         grant.may_have_other_open = result.may_have_other_open();
@@ -142,16 +138,13 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
     verifier_.RemovePendingRequest(handle.open.id);
   }
   const std::optional<Epoch> link_epoch = has_link_state ? std::optional(epoch) : std::nullopt;
-  const Status status =
-      co_await CompleteOpen(handle, request, link_epoch, std::move(placeholder_nodes));
+  const Status status = co_await CompleteOpen(handle, link_epoch);
   if (status == Status::kSuccess) co_return grant;
   co_await AbandonOpen(handle);
   co_return Fail(status);
 }
 
-Task<Status> LockService::CompleteOpen(HandleClaim& handle, OpenRequest request,
-                                       std::optional<Epoch> link_epoch,
-                                       std::vector<NodeId> placeholder_nodes) {
+Task<Status> LockService::CompleteOpen(HandleClaim& handle, std::optional<Epoch> link_epoch) {
   const RecordKey key = handle.file->key;
   if (link_epoch) {
     const auto is_propagated =
@@ -168,10 +161,7 @@ Task<Status> LockService::CompleteOpen(HandleClaim& handle, OpenRequest request,
     const Status status = co_await deletions_.LogLink(key, handle.open.link);
     if (status != Status::kSuccess && !FindLinkState(handle)->is_delete_pending) co_return status;
   }
-  if (placeholder_nodes.empty() && !leases_.HasPlaceholder(key)) co_return Status::kSuccess;
-  const auto broken =
-      co_await AwaitInterruptibly(BreakPlaceholders(key, request, std::move(placeholder_nodes)));
-  co_return broken ? Status::kSuccess : broken.error();
+  co_return Status::kSuccess;
 }
 
 Task<> LockService::AbandonOpen(HandleClaim& handle) {

@@ -41,11 +41,11 @@ class ClaimTable;
 class Delegate;
 class DeletionLogger;
 class DeletionStore;
-class LeaseAdopter;
 class LeaseBreaker;
 class LeaseTable;
 class LinkPathObserver;
 class LinkPropagator;
+class OrphanGuards;
 class RangeRequests;
 class RefusalVerifier;
 class Router;
@@ -106,7 +106,7 @@ class LockService {
  public:
   LockService(Router& router, Delegate& delegate, ClaimTable& claims, RangeRequests& ranges,
               LinkPropagator& links, DeletionLogger& deletions, RefusalVerifier& verifier,
-              LeaseTable& leases, LeaseBreaker& breaker, LeaseAdopter& adopter)
+              LeaseTable& leases, LeaseBreaker& breaker, OrphanGuards& guards)
       : router_(router),
         delegate_(delegate),
         claims_(claims),
@@ -116,7 +116,7 @@ class LockService {
         verifier_(verifier),
         leases_(leases),
         breaker_(breaker),
-        adopter_(adopter) {}
+        guards_(guards) {}
 
   // Fails with kDeletePending, kSharingViolation, or as OpenRequest::is_replacing and LeaseOptions
   // describe. A lease key that belongs to another file gives kInvalidParameter.
@@ -184,7 +184,7 @@ class LockService {
   // For Interruption::abandoned_tasks. Requires: SetOrphanRemover was called.
   TaskScope& GetBackgroundTasks() { return *orphan_tasks_; }
   LeaseTable& GetLeases() { return leases_; }
-  LeaseAdopter& GetLeaseAdopter() { return adopter_; }
+  OrphanGuards& GetOrphanGuards() const { return guards_; }
   LeaseBreaker& GetLeaseBreaker() { return breaker_; }
 
   // Waits for the name lock `key`, from MakeNameKey.
@@ -259,13 +259,14 @@ class LockService {
   void DiscardClaim(HandleClaim& handle);
   // At the destination, once the source has discarded its claim or is dead. The handle can be used.
   static void CompleteAdoption(HandleClaim& handle);
+  // Undoes YieldClaim after the destination's death. Fails with kFileClosed if that had adopted it.
+  Task<Status> Reclaim(HandleClaim& handle);
 
  private:
   Task<Status> ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUpdate update,
                                  bool precedes_close, bool* is_only_open = nullptr);
   // The steps of Open after the grant. `link_epoch` is that of the grant, if it had a link state.
-  Task<Status> CompleteOpen(HandleClaim& handle, OpenRequest request,
-                            std::optional<Epoch> link_epoch, std::vector<NodeId> placeholder_nodes);
+  Task<Status> CompleteOpen(HandleClaim& handle, std::optional<Epoch> link_epoch);
   // Closes a granted open whose request is withdrawn.
   Task<> AbandonOpen(HandleClaim& handle);
   // The steps of Close for an entry that the record has retained.
@@ -294,8 +295,6 @@ class LockService {
   // Returns the status of the refused open, which is kRetry if a break may remove the cause.
   Status BreakConflictingLeases(const RecordKey& key, const OpenRequest& request,
                                 const proto::records::OperationResult& refusal);
-  // Follows a grant. Discards the placeholders, here and on `nodes`, that conflict with its mode.
-  Task<> BreakPlaceholders(RecordKey key, OpenRequest request, std::vector<NodeId> nodes);
   // Completes when every other lease of the file has been sent the break of its read caching.
   Task<Result<void>> BreakReadCaching(RecordKey key, Revocation revocation);
   // Does not wait, because a rename holds its entry locks. It reaches the leases that were granted
@@ -314,7 +313,7 @@ class LockService {
   RefusalVerifier& verifier_;
   LeaseTable& leases_;
   LeaseBreaker& breaker_;
-  LeaseAdopter& adopter_;
+  OrphanGuards& guards_;
   OrphanRemover remove_orphan_;
   OrphanPinner pin_orphan_;
   TaskScope* orphan_tasks_ = nullptr;

@@ -16,8 +16,7 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
       data_master_(environment, options, claims_, buckets_, outbox_,
                    {std::bind_front(&RangeRequests::HandleResolution, &ranges_),
                     std::bind_front(&WithheldGrants::AddGrant, &withheld_grants_),
-                    std::bind_front(&LocationMaster::ResumeWork, &location_master_),
-                    std::bind_front(&LeaseAdopter::ObserveRecord, &adopter_)}),
+                    std::bind_front(&LocationMaster::ResumeWork, &location_master_)}),
       bounds_(environment.self.id, buckets_),
       registrations_(environment, options.registration_idle_time, claims_, buckets_, outbox_,
                      bounds_),
@@ -30,13 +29,11 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
       verifier_(environment, claims_, buckets_, outbox_, registrations_),
       leases_(environment, options, claims_, router_),
       breaker_(environment, leases_, router_, outbox_, buckets_),
-      adopter_(environment.self.id, leases_, buckets_,
-               std::bind_front(&LocationMaster::HasBound, &location_master_)),
       ranges_(environment, router_, outbox_, delegate_, claims_, verifier_, breaker_, buckets_),
       deletions_(environment.scheduler, claims_),
       links_(environment, claims_, deletions_, buckets_, outbox_),
       lock_service_(router_, delegate_, claims_, ranges_, links_, deletions_, verifier_, leases_,
-                    breaker_, adopter_) {}
+                    breaker_, guards_) {}
 
 void RecordManager::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
   if (!buckets_.IsFromMember(sender, Generation{message.generation()})) return;
@@ -110,8 +107,7 @@ void RecordManager::HandleChange(const BucketMap::Change& change) {
   ranges_.HandleChange();
   links_.HandleChange();
   breaker_.HandleDeadNodes(dead_nodes);
-  guards_.HandleChange(change);
-  adopter_.HandleDeadNodes(dead_nodes);  // Before any operation that the deaths release.
+  guards_.HandleChange(change);  // Before any operation that the deaths release.
   if (!dead_nodes.empty()) RepeatPropagations(deletions);
 }
 

@@ -4,7 +4,6 @@
 
 #include "effects/environment.h"
 #include "effects/transport.h"
-#include "records/leases/lease_adopter.h"
 #include "records/leases/lease_breaker.h"
 #include "records/lock_service.h"
 #include "records/master/location_master.h"
@@ -80,7 +79,6 @@ class RecordManager {
   RefusalVerifier verifier_;
   LeaseTable leases_;
   LeaseBreaker breaker_;
-  LeaseAdopter adopter_;
   RangeRequests ranges_;
   DeletionLogger deletions_;
   LinkPropagator links_;

@@ -25,6 +25,18 @@ Result<records::Caching> ClientCaches::AcknowledgeBreak(HandleId handle_id,
   return GetLeases().Acknowledge(GetDataClaim(*handle), retained);
 }
 
+Task<> ClientCaches::PrepareAcknowledgement(records::LeaseKey key, records::Caching retained) {
+  const records::HandleClaim* claim = GetLeases().FindHandle(key);
+  if (claim != nullptr && !HasAny(retained, records::Caching::kWrite))
+    co_await durable_table_.PrepareAcknowledgement(*claim);
+}
+
+Task<> ClientCaches::PrepareAcknowledgement(HandleId handle_id, records::Caching retained) {
+  const files::Handle* handle = handles_.Find(handle_id);
+  if (handle != nullptr && !HasAny(retained, records::Caching::kWrite))
+    co_await durable_table_.PrepareAcknowledgement(GetDataClaim(*handle));
+}
+
 Task<Result<LostFile>> ClientCaches::InspectLostFile(TreeId tree_id, std::string_view path,
                                                      std::optional<files::VersionTime> version_time,
                                                      std::optional<records::LeaseKey> key,

@@ -28,6 +28,9 @@ class ClientCaches {
   Result<records::Caching> AcknowledgeBreak(const records::LeaseKey& key,
                                             records::Caching retained);
   Result<records::Caching> AcknowledgeBreak(HandleId handle_id, records::Caching retained);
+  // One of these directly precedes each acknowledgement.
+  Task<> PrepareAcknowledgement(records::LeaseKey key, records::Caching retained);
+  Task<> PrepareAcknowledgement(HandleId handle_id, records::Caching retained);
 
   // These four are for a Linux client; see files::CacheOwners.
 

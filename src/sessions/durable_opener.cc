@@ -83,10 +83,16 @@ Task<Result<OpenedFile>> DurableOpener::ExecuteOpen(TreeId tree_id, std::string_
                                                     DurableRequest request) {
   DurableTable& table = GetDurableTable();
   const bool can_be_replayed = !request.create_id.empty();
+  Result<files::TreePointer> tree = Fail(Status::kNotSupported);
+  if (request.is_persistent) tree = co_await trees_.Find(tree_id);
   // The session's end removes its trees.
   if (!trees_.Contains(tree_id)) co_return Fail(Status::kNetworkNameDeleted);
   Durability durability;
   durability.set_share(trees_.GetShareName(tree_id));
+  const bool may_persist = request.is_persistent && !options.is_delete_on_close && tree &&
+                           (*tree)->options.is_continuously_available;
+  // Its client does not repeat a write that a node has acknowledged before its crash.
+  options.is_write_through |= may_persist;
   records::LeaseRequest lease;
   if (can_be_replayed && options.lease != nullptr) {
     lease = *options.lease;
@@ -103,16 +109,22 @@ Task<Result<OpenedFile>> DurableOpener::ExecuteOpen(TreeId tree_id, std::string_
   if (can_be_replayed) table.CancelCreate(request.create_id);
   if (!opened) co_return opened;
 
-  if (HasHandleCaching(opened->lease)) opened->durable_timeout = SelectTimeout(request.timeout);
+  opened->is_persistent = may_persist;
+  if (HasHandleCaching(opened->lease) || may_persist)
+    opened->durable_timeout = SelectTimeout(request.timeout);
   if (!opened->durable_timeout && !can_be_replayed && !request.is_always_reconnected)
     co_return opened;
   durability.set_is_creator(opened->action == files::CreateAction::kCreated);
+  durability.set_is_persistent(may_persist);
+  durability.set_is_resilient(may_persist);
   durability.set_is_always_reconnected(request.is_always_reconnected);
   durability.set_timeout(opened->durable_timeout.value_or(Duration{}).count());
   if (can_be_replayed) durability.set_replay_action(ToInteger(opened->action));
   durability.set_application_instance_id(std::move(request.application_instance_id));
   durability.set_create_id(std::move(request.create_id));
   AddDurableHandle(opened->handle_id, std::move(durability));
+  if (may_persist && !session_.has_ended)
+    co_await AwaitBackup(handles_.GetEntry(opened->handle_id).durable);
   if (!session_.has_ended) co_return opened;
   std::vector<HandleId> handle_ids{opened->handle_id};
   std::ignore = co_await closer_.CloseOrphanedHandles(
@@ -128,7 +140,7 @@ Task<Result<OpenedFile>> DurableOpener::Reconnect(TreeId tree_id, std::string_vi
   DurableService::Message::Locate query;
   query.set_id(ToInteger(request.handle_id));
   query.set_user_sid(session_.user.sid);
-  const auto handle = co_await durable_service_.GetMover().AcquireHandle(query);
+  const auto handle = co_await AcquireHandle(tree_id, std::move(query));
   if (!handle) {
     co_await lease_.WaitUntilValid();
     co_return Fail(handle.error() == kHandleAttached ? Status::kObjectNameNotFound
@@ -176,6 +188,21 @@ void DurableOpener::EndReplay(HandleId handle_id) {
   }
 }
 
+Task<Result<DurableHandlePointer>> DurableOpener::AcquireHandle(
+    TreeId tree_id, proto::durable::Message_Locate query) {
+  const auto tree = co_await trees_.Find(tree_id);
+  if (!tree) co_return Fail(tree.error());
+  HandleMover::Target target{*tree, trees_.GetShareName(tree_id)};
+  co_return co_await durable_service_.GetMover().AcquireHandle(std::move(query), std::move(target));
+}
+
+Task<> DurableOpener::AwaitBackup(DurableHandlePointer handle) {
+  handle->is_opening = true;
+  co_await GetDurableTable().GetBackups().Synchronize(handle);
+  co_await lease_.WaitUntilValid();
+  handle->is_opening = false;
+}
+
 DurableTable& DurableOpener::GetDurableTable() const { return durable_service_.GetTable(); }
 
 void DurableOpener::AddDurableHandle(HandleId handle_id, Durability durability) {
@@ -212,7 +239,7 @@ Task<Result<OpenedFile>> DurableOpener::ReplayCreate(TreeId tree_id,
     query.set_create_id(create_id);
     query.set_awaits_create(awaits_create);
     query.set_user_sid(session_.user.sid);
-    const auto acquired = co_await durable_service_.GetMover().AcquireHandle(std::move(query));
+    const auto acquired = co_await AcquireHandle(tree_id, std::move(query));
     if (!acquired) {
       co_return Fail(acquired.error() == kHandleAttached ? Status::kDuplicateObjectId
                                                          : acquired.error());
@@ -224,6 +251,7 @@ Task<Result<OpenedFile>> DurableOpener::ReplayCreate(TreeId tree_id,
   session_.environment.counters.Increment("durable.replayed_creates");
   file->action = static_cast<files::CreateAction>(handle->durability.replay_action());
   file->maximal_access = handle->handle->access;
+  file->is_persistent = handle->durability.is_persistent();
   if (handle->durability.timeout() != 0)
     file->durable_timeout = Duration(handle->durability.timeout());
   co_return file;
@@ -243,9 +271,7 @@ Task<Result<OpenedFile>> DurableOpener::ConnectHandle(TreeId tree_id, DurableHan
   }
   Result<files::FileInfo> info = Fail(Status::kObjectNameNotFound);
   if (status == Status::kSuccess) {
-    if (handle->handle == nullptr) {
-      co_await table.Reopen(*handle, **tree, session_.id);
-    } else if (handle->has_moved) {
+    if (handle->has_moved) {
       status = co_await files_.CheckHandleAccess(*handle->handle, **tree,
                                                  handle->durability.is_creator());
       handle->is_discarded |= status == Status::kAccessDenied;
@@ -254,6 +280,8 @@ Task<Result<OpenedFile>> DurableOpener::ConnectHandle(TreeId tree_id, DurableHan
       info = co_await files_.QueryInfo(*handle->handle);
     if (!info) status = Status::kObjectNameNotFound;
   }
+  if (status == Status::kSuccess && handle->durability.is_persistent())
+    co_await table.GetBackups().Synchronize(handle);
   co_await lease_.WaitUntilValid();
   if (status == Status::kSuccess && !trees_.Contains(tree_id)) status = Status::kNetworkNameDeleted;
   if (status == Status::kSuccess && !table.Attach(handle, session_.id))

@@ -11,6 +11,10 @@ namespace godwit::proto::handover {
 class Durability;
 }  // namespace godwit::proto::handover
 
+namespace godwit::proto::durable {
+class Message_Locate;
+}  // namespace godwit::proto::durable
+
 namespace godwit::sessions {
 
 class DurableService;
@@ -47,6 +51,9 @@ class DurableOpener {
 
  private:
   DurableTable& GetDurableTable() const;
+  Task<Result<std::shared_ptr<DurableHandle>>> AcquireHandle(TreeId tree_id,
+                                                             proto::durable::Message_Locate query);
+  Task<> AwaitBackup(std::shared_ptr<DurableHandle> handle);
   void AddDurableHandle(HandleId handle_id, proto::handover::Durability durability);
   Task<Result<OpenedFile>> ReplayCreate(TreeId tree_id, const files::OpenOptions& options,
                                         const std::string& create_id, bool awaits_create);

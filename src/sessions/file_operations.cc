@@ -22,7 +22,7 @@ Task<Status> FileOperations::SetDeletePending(HandleId handle_id, bool is_delete
   // The deletion has withdrawn the backups.
   if (const files::Handle* handle = handles_.Find(handle_id);
       handle != nullptr && !is_delete_pending && status == Status::kSuccess)
-    co_await durable_table_.SynchronizeBackups(*handle->claim);
+    co_await durable_table_.SynchronizeBackups(*handle->claim, handles_.FindDurable(handle_id));
   co_return status;
 }
 
@@ -92,7 +92,7 @@ Task<Status> FileOperations::AddName(HandleId handle_id, NewName name) {
   // Other handles of its lease can be durable, although this one is not.
   if (const files::Handle* handle = handles_.Find(handle_id);
       handle != nullptr && !IsWithdrawn(status))
-    co_await durable_table_.UpdateBackups(*handle->claim);
+    co_await durable_table_.UpdateBackups(*handle->claim, handles_.FindDurable(handle_id));
   co_return reported_status;
 }
 
@@ -154,10 +154,9 @@ Task<Status> FileOperations::RunDurableChange(DurableHandlePointer handle, Task<
   if (CanLoseWrites(*handle->handle)) handle->has_volatile_writes = true;
   // The backup may exist until the change is acknowledged, since the client would repeat that.
   const Status status = co_await std::move(change);
-  const bool is_outdated = handle->claim != nullptr && !handle->backup_nodes.empty() &&
-                           (handle->has_volatile_writes || !handle->IsRestorable());
-  if (is_outdated) co_await backups.Withdraw(handle);
-  if (handle->claim != nullptr) co_await durable_table_.UpdateBackups(*handle->claim);
+  if (handle->claim != nullptr && handle->HasBackup() && !handle->IsRestorable())
+    co_await backups.Withdraw(handle);
+  if (handle->claim != nullptr) co_await durable_table_.UpdateBackups(*handle->claim, handle);
   co_return status;
 }
 

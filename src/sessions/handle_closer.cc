@@ -98,6 +98,11 @@ Task<Status> CloseHandlesInOrder(Scheduler& scheduler, files::FileService& files
 Task<Status> HandleCloser::Close(HandleId handle_id, bool is_withdrawable) {
   while (session_.is_quiesced)
     co_await session_.change.Wait();  // An administrator can call at any time.
+  // Its backup would be enforced after a crash, against those who get its locks next.
+  if (const DurableHandlePointer durable = handles_.FindDurable(handle_id);
+      durable && durable->durability.is_persistent()) {
+    co_await durable_table_.GetBackups().Withdraw(durable);
+  }
   if (!handles_.Contains(handle_id)) co_return Status::kFileClosed;
   if (const DurableHandlePointer durable = handles_.GetEntry(handle_id).durable)
     durable_table_.Remove(*durable);

@@ -19,6 +19,7 @@ struct OpenedFile {
   std::optional<records::LeaseState> lease;  // If OpenOptions requests one, and it is a file.
   std::optional<Duration> durable_timeout;   // If the open has made the handle durable.
   std::uint32_t grant_id = files::kInvalidGrantId;  // See files::CacheOwners::PrepareGrant.
+  bool is_persistent = false;
 };
 
 // The options of an open that only the native protocol has.

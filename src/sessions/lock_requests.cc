@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "effects/concurrent_tasks.h"
 #include "effects/work_quota.h"
 #include "sessions/continuity/durable_table.h"
 
@@ -21,6 +22,43 @@ Task<> UndoLocks(files::FileService& files, files::Handle& handle,
   std::ignore = co_await files.ChangeLocks(handle, unlocks);
 }
 
+// Returns true if a backup can show the request as successful from its start, so that the two share
+// a round trip. A client that has had no answer cannot tell when its request took effect.
+bool CanAnnounce(const DurableHandle& handle, const LockChange& change) {
+  if (handle.backup_nodes.empty() || !handle.answered_locks) return false;
+  if (change.IsUnlock()) return true;
+  // A refused request would end a persistent handle in a crash.
+  if (handle.durability.is_persistent() || handle.unsequenced_request_count > 1 ||
+      change.elements.size() != 1) {
+    return false;
+  }
+  using files::LockElement;
+  const auto& [range, flags, prefers_shared] = change.elements.front();
+  const bool is_shared = flags == (LockElement::kShared | LockElement::kFailImmediately);
+  const locking::RangeLock lock{
+      range, is_shared ? locking::RangeMode::kShared : locking::RangeMode::kExclusive};
+  const records::HandleClaim& claim = *handle.claim;
+  return (is_shared || flags == (LockElement::kExclusive | LockElement::kFailImmediately)) &&
+         range.IsValid() && HasAny(claim.open.mode.access, locking::kDataAccess) &&
+         !(claim.ranges && claim.ranges->HasLockConflict(claim.open.id, lock));
+}
+
+Task<Result<Version>> RunWithBackup(Scheduler& scheduler, BackupSender& backups,
+                                    DurableHandlePointer handle, Task<Result<Version>> change) {
+  // The backup of a persistent handle has no lock that another client can have.
+  if (handle->durability.is_persistent()) {
+    co_await backups.Synchronize(handle);
+    co_return co_await std::move(change);
+  }
+  std::vector<Task<Result<Version>>> tasks;
+  tasks.push_back([](Task<> update) -> Task<Result<Version>> {
+    co_await std::move(update);
+    co_return Version{};
+  }(backups.Synchronize(handle)));
+  tasks.push_back(std::move(change));
+  co_return (co_await RunConcurrently(scheduler, std::move(tasks))).back();
+}
+
 }  // namespace
 
 Task<Result<Version>> LockRequests::ChangeLocks(HandleId handle_id,
@@ -30,15 +68,12 @@ Task<Result<Version>> LockRequests::ChangeLocks(HandleId handle_id,
   const bool is_imported = wait_options && HasImportedRequest(wait_options->request_id);
   const bool is_unlock =
       !elements.empty() && (elements[0].flags & files::LockElement::kUnlock) != 0;
-  const bool is_immediate_lock = !is_unlock && !wait_options;
   Task<Result<Version>> change = is_imported ? TakeOutcome(wait_options->request_id)
                                  : is_unlock ? Unlock(handle_id, elements)
                                              : Lock(handle_id, elements, std::move(wait_options));
   auto* const entry = handles_.FindEntry(handle_id);
   if (entry == nullptr || !entry->durable) return change;
-  // See DurableHandle::IsRestorable. A handle keeps its backup while it waits for a lock.
-  if (is_immediate_lock && !entry->durable->HasCaching(records::Caching::kWrite))
-    durable_table_.GetBackups().WithdrawDuringLockRequest(entry->durable);
+  if (entry->durable->durability.timeout() == 0) sequence = {};
   return ChangeDurableLocks(entry->durable, std::move(change), elements, sequence);
 }
 
@@ -47,6 +82,10 @@ Task<Result<Version>> LockRequests::Lock(HandleId handle_id,
                                          std::optional<WaitOptions> wait_options) {
   auto* const entry = handles_.FindEntry(handle_id);
   if (entry == nullptr) co_return Fail(Status::kFileClosed);
+  if (entry->durable && entry->durable->durability.is_persistent() &&
+      entry->lock_count + elements.size() > kMaxPersistentLockCount) {
+    co_return Fail(Status::kInsufficientResources);
+  }
   if (elements.size() > session_.limits.max_range_count ||
       handles_.GetLockCount() + elements.size() > session_.limits.max_lock_count ||
       !session_.charge.CheckAvailable(Resource::kLocks, elements.size()) ||
@@ -141,7 +180,7 @@ Task<Result<Version>> LockRequests::ChangeDurableLocks(DurableHandlePointer hand
                                                        std::span<const files::LockElement> elements,
                                                        LockSequence sequence) {
   auto& sequences = *handle->durability.mutable_lock_sequences();
-  const bool has_sequence = sequence.index != 0 && handle->durability.timeout() != 0;
+  const bool has_sequence = sequence.index != 0;
   if (const auto latest = sequences.find(sequence.index);
       has_sequence && latest != sequences.end()) {
     if (latest->second == sequence.number) {
@@ -151,23 +190,42 @@ Task<Result<Version>> LockRequests::ChangeDurableLocks(DurableHandlePointer hand
     }
     sequences.erase(latest);
   }
+  BackupSender& backups = durable_table_.GetBackups();
+  const LockChange request{elements, sequence};
   ++handle->running_lock_request_count;
+  if (handle->unsequenced_request_count == 0 && handle->IsRestorable())
+    handle->answered_locks = handle->ListLocks();
   ++handle->unsequenced_request_count;
-  const Result<Version> version = co_await std::move(change);
-  --handle->unsequenced_request_count;
-  if (has_sequence && version) sequences[sequence.index] = sequence.number;
-  // A failed unlock can have released some of its ranges. Without a backup, none is outdated.
-  if (version != Fail(Status::kLockNotGranted) && !handle->backup_nodes.empty()) {
-    co_await durable_table_.GetBackups().Synchronize(handle);
-    co_await lease_.WaitUntilValid();
-  } else {
-    durable_table_.GetBackups().Store(*handle);  // The request can have prevented an update.
+  const bool is_announced = CanAnnounce(*handle, request);
+  if (is_announced) handle->announced_changes.push_back(&request);
+  const Result<Version> version =
+      co_await (is_announced ? RunWithBackup(session_.environment.scheduler, backups, handle,
+                                             std::move(change))
+                             : std::move(change));
+  std::erase(handle->announced_changes, &request);
+  if (--handle->unsequenced_request_count == 0 || handle->claim == nullptr) {
+    handle->answered_locks.reset();
+  } else if (handle->answered_locks && version) {
+    request.ApplyTo(*handle->answered_locks);
+  } else if (handle->answered_locks && request.IsUnlock()) {
+    // It can have released some of its ranges.
+    const std::vector<locking::RangeLock> locks = handle->ListLocks();
+    std::erase_if(*handle->answered_locks,
+                  [&](locking::RangeLock lock) { return std::ranges::count(locks, lock) == 0; });
   }
+  if (has_sequence && version) sequences[sequence.index] = sequence.number;
+  const bool is_outdated = is_announced ? !version : version != Fail(Status::kLockNotGranted);
+  if (is_outdated && (handle->HasBackup() || handle->durability.is_persistent())) {
+    co_await backups.Synchronize(handle);
+  } else if (handle->backup_nodes.empty()) {
+    backups.Store(*handle);
+  }
+  if (!lease_.CanAnswerAtOnce()) co_await lease_.WaitUntilValid();
   // The client cannot receive this grant, and its repeated request would conflict with it.
   if (version && !has_sequence && session_.attachment.link == nullptr && handle->claim != nullptr &&
       elements.front().flags != files::LockElement::kUnlock) {
     co_await UndoLocks(files_, *handle->handle, elements);
-    co_await durable_table_.GetBackups().Synchronize(handle);
+    co_await backups.Synchronize(handle);
   }
   --handle->running_lock_request_count;
   co_return version;

@@ -43,9 +43,11 @@ SessionManager::SessionManager(const Context& context, Dependencies dependencies
   context_.durable_service = durable_service_.get();
   context_.files.GetLockService().GetLeases().SetHandlers(
       {.send_break = std::bind_front(&SessionManager::SendLeaseBreak, this),
-       .withdraw_backup = [this](const records::LeaseHandle& handle) {
-         durable_service_->GetTable().StartWithdrawal(HandleId{handle.id});
-       }});
+       .withdraw_backup =
+           [this](const records::LeaseHandle& handle) {
+             durable_service_->GetTable().StartCachingWithdrawal(HandleId{handle.id});
+           },
+       .check_backups = [this] { durable_service_->GetTable().CheckBackups(); }});
 }
 
 SessionManager::~SessionManager() = default;

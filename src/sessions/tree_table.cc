@@ -59,6 +59,12 @@ bool TreeTable::IsDfsRoot(TreeId tree_id) const {
   return entry != trees_.end() && entry->second.tree && entry->second.tree->options.is_dfs_root;
 }
 
+bool TreeTable::IsContinuouslyAvailable(TreeId tree_id) const {
+  const auto entry = trees_.find(tree_id);
+  return entry != trees_.end() && entry->second.tree &&
+         entry->second.tree->options.is_continuously_available;
+}
+
 bool TreeTable::HidesUnreadableEntries(TreeId tree_id) const {
   const auto entry = trees_.find(tree_id);
   return entry != trees_.end() && entry->second.tree &&

@@ -50,6 +50,7 @@ class TreeTable {
   // As of the tree's last use. False for an unknown tree.
   bool IsWritable(TreeId tree_id) const;
   bool IsDfsRoot(TreeId tree_id) const;
+  bool IsContinuouslyAvailable(TreeId tree_id) const;
   bool HidesUnreadableEntries(TreeId tree_id) const;
 
   ShareStatistics::Operation StartOperation(TreeId tree_id,

@@ -71,14 +71,14 @@ struct ShareRoot {
 class ShareRoots {
  public:
   ShareRoots(Environment environment, Storage& storage, DescriptorCloser& closer, MemberPoll& poll,
-             const HandleTable& handles, const records::LeaseTable& leases, MountGuard admit_mount,
-             const VolumeCallbacks& callbacks)
+             const HandleTable& handles, const records::OrphanGuards& orphan_guards,
+             MountGuard admit_mount, const VolumeCallbacks& callbacks)
       : environment_(environment),
         storage_(storage),
         closer_(closer),
         poll_(poll),
         handles_(handles),
-        leases_(leases),
+        orphan_guards_(orphan_guards),
         admit_mount_(std::move(admit_mount)),
         callbacks_(callbacks),
         protected_paths_(callbacks),
@@ -137,12 +137,12 @@ class ShareRoots {
   DescriptorCloser& closer_;
   MemberPoll& poll_;
   const HandleTable& handles_;
-  const records::LeaseTable& leases_;
+  const records::OrphanGuards& orphan_guards_;
   MountGuard admit_mount_;
   const VolumeCallbacks& callbacks_;
   ProtectedPaths protected_paths_;
   VolumeVerifier verifier_;
-  VolumeUsers users_{storage_, closer_, poll_, handles_, leases_};
+  VolumeUsers users_{storage_, closer_, poll_, handles_, orphan_guards_};
   std::map<EntryKey, Entry> entries_;  // Never erased: one exists per configured share.
   std::pair<std::string, std::string> registration_error_;  // The latest, with its path.
   Timer registration_error_timer_{environment_.scheduler};

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "records/leases/lease_table.h"
+#include "records/master/orphan_guards.h"
 #include "volumes/copy_detector.h"
 #include "volumes/share_roots.h"
 
@@ -59,8 +59,7 @@ Task<> VolumeUsers::AnswerQuery(Member sender, proto::FilesMessage request) {
   };
   MemberPoll::Response response;
   auto& answer = *response.mutable_volume_use();
-  for (const std::uint32_t id : leases_.ListPlaceholderFileSystemIds())
-    answer.add_placeholder_ids(id);
+  for (const std::uint32_t id : orphan_guards_.ListFileSystemIds()) answer.add_placeholder_ids(id);
   if (std::ranges::any_of(roots_, is_relevant)) {
     const ShareAddress address{.path = query.path(),
                                .volume = {query.volume_id(), query.colocated_path()}};

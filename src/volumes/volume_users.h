@@ -8,7 +8,7 @@
 #include "volumes/share_directory.h"
 
 namespace godwit::records {
-class LeaseTable;
+class OrphanGuards;
 }  // namespace godwit::records
 
 namespace godwit::files {
@@ -21,8 +21,12 @@ struct ShareRoot;
 class VolumeUsers {
  public:
   VolumeUsers(Storage& storage, DescriptorCloser& closer, MemberPoll& poll,
-              const HandleTable& handles, const records::LeaseTable& leases)
-      : storage_(storage), closer_(closer), poll_(poll), handles_(handles), leases_(leases) {}
+              const HandleTable& handles, const records::OrphanGuards& orphan_guards)
+      : storage_(storage),
+        closer_(closer),
+        poll_(poll),
+        handles_(handles),
+        orphan_guards_(orphan_guards) {}
 
   void AddRoot(const std::shared_ptr<const ShareRoot>& root, std::uint32_t file_system_id);
 
@@ -40,7 +44,7 @@ class VolumeUsers {
   DescriptorCloser& closer_;
   MemberPoll& poll_;
   const HandleTable& handles_;
-  const records::LeaseTable& leases_;
+  const records::OrphanGuards& orphan_guards_;
   std::vector<std::pair<std::weak_ptr<const ShareRoot>, std::uint32_t>> roots_;
   TaskScope tasks_;
 };

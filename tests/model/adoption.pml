@@ -7,7 +7,8 @@
  *
  * Checked: at most one node has the handle; its lock is granted to another client only after its
  * close or a death, and the handle is not used afterwards; no write takes effect beside its lease;
- * and no takeover restores a closed handle.
+ * no takeover or orphan restores a closed handle; and a death alone does not lose it. The protocol
+ * of a connection move has the same rules for the backups.
  *
  * Each value of MUTATION removes one rule, and must make the check fail.
  */
@@ -16,11 +17,17 @@
 #define COMMIT_IGNORES_BREAK 2
 #define COMMIT_BEFORE_ENTRY 3
 #define ENTRY_IGNORES_WRITE 4
-#define COMMIT_BEFORE_WITHDRAWAL 5
+#define BACKUP_WITHDRAWN_AT_COMMIT 5
 #define FAILED_ADOPTION_IGNORED 6
 #define SERVED_BEFORE_RELEASE 7
 #define RELEASE_BEFORE_ADOPTION 8
 #define SOURCE_CONTINUES 9
+#define NO_DESTINATION_BACKUP 10
+#define SOURCE_DISCARDS 11
+#define ORPHAN_NOT_REMOVED 12
+#define ORPHAN_RESTORED_BESIDE_COPY 13
+#define DESTINATION_BACKUP_BEFORE_YIELD 14
+#define BACKUP_NAMES_NO_DESTINATION 15
 #ifndef MUTATION
 #define MUTATION 0
 #endif
@@ -36,8 +43,8 @@ bool has_lease[NODE_COUNT];
 bool has_entry[NODE_COUNT];    /* The node's caching entry in the record. */
 byte owner = 0;                /* Of the open and its lock in the record. */
 byte reservation_count;
-bool has_backup = true;        /* Of node 0. */
-bool is_withdrawal_sent;
+bool has_backup[NODE_COUNT];
+bool has_orphan;
 byte dead_node = NOBODY;
 bool is_restored, is_closed, is_lock_granted, is_written;
 
@@ -48,6 +55,7 @@ inline discard_handle(node) {
   handle[node] = ABSENT;
   has_lease[node] = false;
   has_entry[node] = false;
+  has_backup[node] = false;
   owner = (owner == node -> NOBODY : owner)
 }
 
@@ -74,6 +82,7 @@ inline start_handle() {
     :: handle[node] == ADOPTED ->
       assert(!HOLDS(0) && !HOLDS(1) && !HOLDS(2) && !is_restored && !is_lock_granted);
       assert(!has_lease[node] || !is_written);
+      has_orphan = has_orphan && MUTATION == ORPHAN_NOT_REMOVED;
       handle[node] = HELD
     :: else
     fi
@@ -93,17 +102,15 @@ inline run_move() {
 #if MUTATION != COMMIT_BEFORE_ENTRY
   add_entry();
 #endif
-  if  /* Commit */
-  :: source == 0 ->
-    is_withdrawal_sent = true;
-    !has_backup || dead_node == 0 || MUTATION == COMMIT_BEFORE_WITHDRAWAL
-  :: else
-  fi;
-  atomic {
+#if MUTATION == DESTINATION_BACKUP_BEFORE_YIELD
+  has_backup[node] = true;
+#endif
+  atomic {  /* Commit */
     if
     :: (HOLDS(source) || (MUTATION == YIELDED_HANDLE_COMMITTED && handle[source] == YIELDED)) &&
        (has_lease[source] == had_lease || MUTATION == COMMIT_IGNORES_BREAK) ->
       handle[source] = YIELDED;
+      has_backup[source] = has_backup[source] && MUTATION != BACKUP_WITHDRAWN_AT_COMMIT;
       destination[source] = node
     :: else -> discard_handle(node); is_refused = true
     fi
@@ -121,6 +128,7 @@ inline run_move() {
     :: else -> assert(dead_node != NOBODY); discard_handle(node)
     fi
   }
+  has_backup[node] = handle[node] == ADOPTED && MUTATION != NO_DESTINATION_BACKUP;
 #if MUTATION == SERVED_BEFORE_RELEASE
   start_handle();
 #endif
@@ -172,9 +180,38 @@ end:
   }
 }
 
-proctype DeliverWithdrawal() {
+/* The source keeps a handle that its dead destination had not adopted. */
+proctype Reclaim() {
+  byte node;
 end:
-  atomic { is_withdrawal_sent && dead_node != 0 -> has_backup = false }
+  atomic {
+    if
+    :: handle[0] == YIELDED && destination[0] == dead_node -> node = 0
+    :: handle[1] == YIELDED && destination[1] == dead_node -> node = 1
+    :: handle[2] == YIELDED && destination[2] == dead_node -> node = 2
+    fi;
+    if
+    :: (owner == node && MUTATION != SOURCE_DISCARDS) || MUTATION == SOURCE_CONTINUES ->
+      handle[node] = ADOPTED;
+      start_handle()
+    :: else ->
+      /* The guard has found the source's entries in the record. */
+      has_orphan = has_orphan && owner != node;
+      discard_handle(node)
+    fi
+  }
+}
+
+/* restoration.pml has the rules of the orphan's guard. */
+proctype Restore() {
+end:
+  atomic {
+    has_orphan && !is_lock_granted &&
+    (handle[0] == ABSENT && handle[1] == ABSENT && handle[2] == ABSENT ||
+     MUTATION == ORPHAN_RESTORED_BESIDE_COPY) ->
+    assert(!is_closed);
+    is_restored = true
+  }
 }
 
 /* A yielded claim counts unless its destination is dead or reports the adoption. */
@@ -193,25 +230,18 @@ proctype TakeOver() {
   }
 }
 
-/* restoration.pml has the steps of a restoration. */
 proctype Fail() {
   byte node;
   atomic {
     select (node : 0 .. NODE_COUNT - 1);
     dead_node = node;
-    discard_handle(dead_node);
-    is_restored = dead_node == 0 && has_backup;
-    assert(!is_restored || (!HOLDS(1) && !HOLDS(2)));
+    has_orphan = has_backup[dead_node];
+    /* The backup of a yielded handle counts for its destination too. */
     for (node : 0 .. NODE_COUNT - 1) {
-      if
-      :: handle[node] == YIELDED && destination[node] == dead_node ->
-        if
-        :: MUTATION == SOURCE_CONTINUES -> handle[node] = HELD
-        :: else -> discard_handle(node)
-        fi
-      :: else
-      fi
+      has_orphan = has_orphan || (handle[node] == YIELDED && destination[node] == dead_node &&
+                                  has_backup[node] && MUTATION != BACKUP_NAMES_NO_DESTINATION)
     }
+    discard_handle(dead_node)
   }
 }
 
@@ -220,13 +250,20 @@ init {
     handle[0] = HELD;
     has_lease[0] = true;
     has_entry[0] = true;
+    has_backup[0] = true;
     run Adopt(1);
     run Adopt(2);
     run Write();
-    run Lock();
+    if
+    :: run Lock()
+    :: skip
+    fi;
     run Close();
-    run DeliverWithdrawal();
+    run Reclaim();
+    run Restore();
     run TakeOver();
     run Fail()
   }
+  timeout;
+  assert(HOLDS(0) || HOLDS(1) || HOLDS(2) || is_restored || is_closed || is_lock_granted)
 }

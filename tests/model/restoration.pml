@@ -1,198 +1,207 @@
-/* The restoration of a durable handle after its node's death, and the move of such a handle, of which
- * only the lease is in the record (src/records/leases/lease_adopter.h).
+/* The restoration of a durable or persistent handle after its node's death
+ * (src/records/master/orphan_guards.h).
  *
- * Node 0 holds the lease of a disconnected client, and node 2, the record's master, has its backup.
- * The client reconnects through node 1, possibly twice at once, since node 2 tries too. Other
- * clients write, through a fourth node or through node 0 itself. Node 0 can die at any step. Its
- * messages are then lost, and the master restores the backup, while other operations can overtake
- * that. A write stands for every operation that conflicts with the lease. One atomic step is one
- * callback.
+ * The origin's client opens a file, locks a range and unlocks it. Its backup is on master 0. Another
+ * client takes the same lock, as a waiter or at once, or reads the range under a delegation. The
+ * origin can die at any step, and its messages are then lost. So can the other client's node. The
+ * bucket can move to master 1, with master 0's report or while that is absent, and return. The
+ * client reconnects, possibly twice at once. A lock stands for every entry that conflicts. One
+ * atomic step is one callback.
  *
- * Checked: no write takes effect while a node has the unbroken lease, no node obtains the lease
- * after a write, and at most one live node has it.
+ * Checked:
+ * - The two clients never have the lock together.
+ * - A restored handle has its lock if its client does, and nobody else has had that meanwhile.
+ * - It lacks the lock if its client has been told so, and is restored at most once.
+ * - A reconnection is refused only after a conflict or a master's absence, or if a handle that is
+ *   not persistent had no backup yet. Nothing conflicts with a persistent handle before the end of
+ *   its enforcement, and a waiter is granted after that.
  *
  * Each value of MUTATION removes one rule, and must make the check fail.
  */
 
-#define NO_COMMIT 1
-#define COMMIT_BEFORE_ENTRY 2
-#define COMMIT_IGNORES_BREAK 3
-#define ENTRY_IGNORES_WRITE 4
-#define BREAK_BEFORE_WITHDRAWAL 5
-#define COMMIT_BEFORE_WITHDRAWAL 6
-#define NO_WATCH 7
+#define NO_EXAMINATION 1
+#define NO_EXAMINATION_AT_DEATH 2
+#define GUARDED_RECORD_DELEGATES 3
+#define GUARD_SURVIVES_ABSENCE 4
+#define GUARD_NOT_REPORTED 5
+#define GUARD_SURVIVES_RESTORATION 6
+#define LOCK_ANSWERED_BEFORE_BACKUP 7
+#define UNLOCK_ANSWERED_BEFORE_BACKUP 8
+#define OPEN_ANSWERED_BEFORE_BACKUP 9
+#define RELEASE_BEFORE_BACKUP 10
+#define NO_BARRIER 11
+#define ENFORCED_FOR_EVER 12
+#define INACTIVE_MASTER_GUARDS 13
 #ifndef MUTATION
 #define MUTATION 0
 #endif
 
-#define NODE_COUNT 3
-#define ORIGIN 0
-#define MASTER 2
+mtype = { NONE, OPEN, LOCKED, UNKNOWN };
 
-mtype = { NONE, PROVISIONAL, HELD, BROKEN };
-
-mtype lease[NODE_COUNT];
-bool has_entry[NODE_COUNT];  /* In the record. */
-byte reservation_count;      /* In the record. */
-bool has_backup = true;      /* On the master. */
-bool is_withdrawal_sent;
+bool is_persistent;
+mtype client_state = NONE;  /* What the client has been told. UNKNOWN during a lock request. */
+mtype backup = NONE;        /* On master 0. */
+mtype message = NONE;       /* A backup on its way. */
 bool is_origin_alive = true;
-bool is_restoring;
-bool is_watching;
-bool has_watched_conflict;
-bool is_written;
 
-#define IS_ALIVE(node) (node != ORIGIN || is_origin_alive)
-#define HOLDS(node) (IS_ALIVE(node) && lease[node] == HELD)
+/* The record, which a takeover rebuilds. */
+bool has_own_lock, has_other_lock, has_delegation;
 
-inline observe_record() {
-  has_watched_conflict = has_watched_conflict || (is_watching && reservation_count > 0)
-}
+byte master;
+mtype guard[2];
+bool is_enforced, has_enforcement_ended;
+bool was_absent, is_inactive;  /* Master 0. */
 
-inline confirm_lease(node) {
-  assert(!is_written && !HOLDS(0) && !HOLDS(1) && !HOLDS(2));
-  lease[node] = HELD
-}
+bool has_conflicted;      /* Since the death. */
+bool had_backup;          /* At the death. */
+byte restoration_count;
 
-/* Blocks until the master has no backup, or the origin is dead. */
-inline withdraw_backup(skips_wait) {
-  is_withdrawal_sent = true;
-  skips_wait || !has_backup || !is_origin_alive
-}
+#define IS_BLOCKED (has_own_lock || (is_enforced && guard[master] == LOCKED && MUTATION != NO_BARRIER))
 
-inline break_lease(node) {
+inline examine_record() {
   if
-  :: node == ORIGIN -> withdraw_backup(MUTATION == BREAK_BEFORE_WITHDRAWAL)
+  :: guard[master] == LOCKED && has_other_lock -> guard[master] = NONE
   :: else
-  fi;
-  d_step { lease[node] = (lease[node] == NONE -> NONE : BROKEN) }
-}
-
-inline add_entry(node, is_granted) {
-  d_step {
-    observe_record();
-    is_granted = reservation_count == 0 || MUTATION == ENTRY_IGNORES_WRITE;
-    has_entry[node] = has_entry[node] || is_granted
-  }
-}
-
-inline commit_lease(holder, is_committed) {
-  if
-  :: holder == ORIGIN -> withdraw_backup(MUTATION == COMMIT_BEFORE_WITHDRAWAL)
-  :: else
-  fi;
-  d_step {
-    is_committed = HOLDS(holder) ||
-        (MUTATION == COMMIT_IGNORES_BREAK && IS_ALIVE(holder) && lease[holder] == BROKEN);
-    if
-    :: IS_ALIVE(holder) && lease[holder] != PROVISIONAL ->
-      lease[holder] = NONE;
-      has_entry[holder] = false
-    :: else
-    fi
-  }
-}
-
-inline finish_adoption(node, is_valid) {
-  if
-  :: is_valid && lease[node] == PROVISIONAL -> confirm_lease(node)
-  :: else -> lease[node] = NONE; has_entry[node] = false
   fi
 }
 
-proctype Reconnect(byte node) {
-  byte holder;
-  bool is_granted, is_committed;
-end:
-  atomic {
-    if  /* Locate */
-    :: lease[node] == NONE && HOLDS(ORIGIN) -> holder = ORIGIN
-    :: lease[node] == NONE && node != MASTER && HOLDS(MASTER) -> holder = MASTER
-    fi
-  }
-  atomic {
-    if
-    :: lease[node] == NONE && !(node == MASTER && is_restoring) -> lease[node] = PROVISIONAL
-    :: else -> goto done
-    fi
-  }
-#if MUTATION == COMMIT_BEFORE_ENTRY
-  commit_lease(holder, is_committed);
-  add_entry(node, is_granted);
-#else
-  add_entry(node, is_granted);
+inline begin_operation() {
   if
-  :: is_granted && MUTATION != NO_COMMIT -> commit_lease(holder, is_committed)
-  :: else -> is_committed = true
-  fi;
-#endif
-  atomic { finish_adoption(node, is_granted && is_committed) }
-done:
+  :: MUTATION != NO_EXAMINATION -> examine_record()
+  :: else
+  fi
 }
 
-/* A local write finds the lease without the record, and dies with its node. */
-proctype Write(bool is_local) {
-  bool must_break[NODE_COUNT];
-  byte node;
-  d_step {
-    observe_record();
-    reservation_count++;
-    for (node : 0 .. NODE_COUNT - 1) { must_break[node] = has_entry[node] }
-    must_break[ORIGIN] = must_break[ORIGIN] || is_local
-  }
-  for (node : 0 .. NODE_COUNT - 1) {
-    if
-    :: must_break[node] -> break_lease(node)
-    :: else
-    fi
-  }
-  atomic {
-    if
-    :: is_local && !is_origin_alive
-    :: else -> assert(!HOLDS(0) && !HOLDS(1) && !HOLDS(2)); is_written = true
-    fi
-  }
-  d_step { observe_record(); reservation_count-- }
+inline note_conflict() {
+  assert(!has_own_lock);
+  assert(!(is_persistent && client_state == LOCKED && !has_enforcement_ended && !was_absent));
+  has_conflicted = has_conflicted || !is_origin_alive
 }
 
-proctype DeliverWithdrawal() {
+/* One step of the origin, which ends it if it is dead. */
+#define STEP(condition, action) \
+  atomic { (condition) || !is_origin_alive; if :: is_origin_alive -> action :: else -> goto dead fi }
+#define IS_STORED(mutation) (message == NONE || MUTATION == mutation)
+
+proctype Origin() {
+  STEP(true, message = OPEN);
+  STEP(IS_STORED(OPEN_ANSWERED_BEFORE_BACKUP) || !is_persistent, client_state = OPEN);
+
+  /* An ordinary handle sends the backup with the request, so that both share a round trip. */
+  STEP(!has_other_lock && !has_delegation || !is_persistent,
+       client_state = UNKNOWN; if :: !is_persistent -> message = LOCKED :: else fi);
+  STEP(!has_other_lock && !has_delegation, has_own_lock = true);
+  STEP(true, if :: is_persistent -> message = LOCKED :: else fi);
+  STEP(IS_STORED(LOCK_ANSWERED_BEFORE_BACKUP), client_state = LOCKED);
+
+  STEP(true, client_state = UNKNOWN; message = OPEN);
+  STEP(IS_STORED(RELEASE_BEFORE_BACKUP) || !is_persistent, has_own_lock = false);
+  STEP(IS_STORED(UNLOCK_ANSWERED_BEFORE_BACKUP), client_state = OPEN);
+dead:
+}
+
+proctype DeliverBackups() {
 end:
-  atomic { is_withdrawal_sent && is_origin_alive -> has_backup = false }
+  do
+  :: d_step { message != NONE && is_origin_alive -> backup = message; message = NONE }
+  od
 }
 
 proctype FailOrigin() {
-  bool is_granted;
   atomic {
     is_origin_alive = false;
-    has_entry[ORIGIN] = false;
+    has_own_lock = false;
+    had_backup = backup != NONE;
+    /* A persistent handle's backup has no lock that another client can have. */
+    assert(!(is_persistent && backup == LOCKED && has_other_lock));
+    has_conflicted = has_other_lock || has_delegation;
     if
-    :: has_backup && lease[MASTER] == NONE ->
-      lease[MASTER] = PROVISIONAL;
-      is_restoring = true;
-      is_watching = MUTATION != NO_WATCH
-    :: else -> goto done
+    :: (master == 0 || was_absent) && (!is_inactive || MUTATION == INACTIVE_MASTER_GUARDS) ->
+      guard[0] = (backup == LOCKED && has_delegation -> NONE : backup);
+      is_enforced = is_persistent
+    :: else -> was_absent = true
     fi
   }
-  add_entry(MASTER, is_granted);
+  d_step { is_enforced = is_enforced && MUTATION == ENFORCED_FOR_EVER; has_enforcement_ended = true }
+}
+
+proctype Other() {
+end:
+  if
+  :: d_step { !IS_BLOCKED -> begin_operation(); note_conflict(); has_other_lock = true }
+    if
+    :: d_step { begin_operation(); has_other_lock = false }
+    :: d_step {  /* Its node dies. */
+        if
+        :: MUTATION != NO_EXAMINATION_AT_DEATH -> examine_record()
+        :: else
+        fi;
+        has_other_lock = false
+      }
+    fi
+  :: d_step {
+      !IS_BLOCKED && (guard[master] == NONE || MUTATION == GUARDED_RECORD_DELEGATES) ->
+      has_delegation = true
+    }
+    d_step { note_conflict(); has_delegation = false }
+  fi
+}
+
+proctype MoveBucket() {
+  if
+  :: d_step {  /* A node joins, and awaits the report. */
+      examine_record();
+      master = 1;
+      guard[1] = (MUTATION == GUARD_NOT_REPORTED -> NONE : guard[0]);
+      guard[0] = NONE
+    }
+  :: d_step { master = 1; was_absent = true }
+    /* Master 0 learns of its absence, and later becomes active. */
+    d_step { guard[0] = (MUTATION == GUARD_SURVIVES_ABSENCE -> guard[0] : NONE); is_inactive = true }
+    d_step { master = 0; is_inactive = false }
+  :: skip
+  fi
+}
+
+proctype Reconnect() {
+end:
   atomic {
-    finish_adoption(MASTER, is_granted && !has_watched_conflict);
-    is_watching = false;
-    is_restoring = false
+    !is_origin_alive && client_state != NONE;
+    begin_operation();
+    if
+    :: guard[master] != NONE ->
+      restoration_count++;
+      assert(restoration_count == 1);
+      assert(client_state == UNKNOWN || client_state == guard[master]);
+      has_own_lock = guard[master] == LOCKED;
+      assert(!(has_own_lock && (has_other_lock || has_delegation)));
+      assert(!(client_state == LOCKED && has_conflicted));
+      guard[master] = (MUTATION == GUARD_SURVIVES_RESTORATION -> guard[master] : NONE)
+    :: else ->
+      assert(restoration_count > 0 || was_absent || (backup == LOCKED && has_conflicted) ||
+             (!had_backup && !is_persistent))
+    fi
   }
-done:
 }
 
 init {
   atomic {
-    lease[ORIGIN] = HELD;
-    lease[1] = NONE;
-    lease[MASTER] = NONE;
-    has_entry[ORIGIN] = true;
-    run Reconnect(1);
-    run Reconnect(MASTER);
-    run Write(false);
-    run Write(true);
-    run DeliverWithdrawal();
-    run FailOrigin()
+    if
+    :: is_persistent = true
+    :: skip
+    fi;
+    guard[0] = NONE;
+    guard[1] = NONE;
+    run Origin();
+    run DeliverBackups();
+    run FailOrigin();
+    run Other();
+    run MoveBucket();
+    if
+    :: run Reconnect(); run Reconnect()
+    :: skip
+    fi
   }
+  timeout;
+  assert(!IS_BLOCKED || restoration_count > 0)
 }

@@ -5,7 +5,9 @@
   remover     An acknowledged deletion, cancellation of one, or rename survives any crash.
   saver       A private document never becomes readable in a save of several steps.
   locker      A stop without --force releases no lock, even of a handle that is not durable.
-  editor      A durable handle's share mode and lock stay in force through a reset or planned stop.
+  editor      A durable handle's share mode and lock stay in force through a reset or planned stop,
+              and a persistent handle's through one node's failure too. That ends no other durable
+              handle that nobody has needed.
 
 With --moves, SMB clients use the public addresses, and only a failure may end their sessions. These
 roles then replace the last two:
@@ -129,6 +131,7 @@ def prepare_share(cluster, roles):
         run_cli("user", "add", user, input=continuity_load.PASSWORD)
         run_cli("share", "access", "data", user, "write")
     run_cli("acl", "set", "data", "allow:Everyone:full")
+    run_cli("share", "set", "data", "--continuously-available", "yes")
     for role in roles:
         run_cli("mkdir", f"data/{role}")
 

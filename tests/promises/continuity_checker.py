@@ -4,11 +4,12 @@ operations of one round in the order of their transmission, and that round's sto
 import collections
 
 from continuity_load import CELL_COUNT, CELL_SIZE, VALUE_SIZE
-from office_checker import GRACE_PERIOD, HANDLE_CACHING
+from office_checker import BACKUP_DELAY, GRACE_PERIOD, HANDLE_CACHING
 from promise_checker import INFINITY, REACTION_TIME, Report
 from promise_mutations import apply_mutation
 
 SAVE_WINDOW = 90.0  # docs/permissions.md
+ENFORCEMENT_PERIOD = 11.0  # From its node's failure; docs/smb-caching.md
 UNKNOWN_OUTCOMES = (None, "UNEXPECTED_IO_ERROR")
 
 
@@ -116,7 +117,9 @@ def classify_disconnection(reconnection, operations, faults):
     is_drained = any(node_ids & set(fault.smb_node_ids) for fault in concurrent)
     if any(is_drained or node_id in node_ids
            for fault in concurrent for node_id in fault.lethal_node_ids):
-        return "failure"
+        is_single = len(concurrent) == len(concurrent[0].lethal_node_ids) == 1
+        is_prompt = reconnection.answered < session.last_alive + ENFORCEMENT_PERIOD
+        return "single failure" if is_single and is_prompt else "failure"
     if reconnection.sent > (session.lost or session.last_alive) + GRACE_PERIOD:
         return "late reconnection"
     return "reset" if session.loss_reason == "reset by the client" else "planned stop"
@@ -127,10 +130,20 @@ def is_closed_by_first_break(reconnection, operations):
     handle = reconnection.reconnects
     opens = [each for each in operations if each.kind == "open" and hasattr(each, "is_conflicting")]
     return (
-        handle.guard == "share_mode" and handle.caching & HANDLE_CACHING
+        handle.guard == "share_mode" and not handle.is_persistent
+        and handle.caching & HANDLE_CACHING
         and any(each.sent < reconnection.answered for each in opens)
         and not any(each.status == "SHARING_VIOLATION" and each.answered < handle.session.lost
                     for each in opens))
+
+
+def may_end_in_failure(reconnection, operations):
+    """A handle that is not persistent needs its backup, and yields to another client's open."""
+    handle = reconnection.reconnects
+    start = handle.session.last_alive - BACKUP_DELAY
+    return not handle.is_persistent and (handle.answered > start or any(
+        hasattr(each, "is_conflicting") and each.sent < reconnection.answered
+        and (each.answered or INFINITY) > start for each in operations))
 
 
 def check_durable_handles(operations, files, faults, report):
@@ -154,10 +167,13 @@ def check_durable_handles(operations, files, faults, report):
         if not each.reconnects or each.status is None:
             continue
         cause = classify_disconnection(each, own, faults)
-        report.counts[f"reconnections of a {guard} after a {cause} with {each.status}"] += 1
-        if each.status == "SUCCESS" or cause not in ("reset", "planned stop"):
+        kind = f"persistent {guard}" if each.is_persistent else guard
+        report.counts[f"reconnections of a {kind} after a {cause} with {each.status}"] += 1
+        if each.status == "SUCCESS" or cause not in ("reset", "planned stop", "single failure"):
             continue
-        if cause == "reset" and is_closed_by_first_break(each, operations):
+        if cause == "single failure" and may_end_in_failure(each, operations):
+            report.counts["handles that another client needed after a failure"] += 1
+        elif cause == "reset" and is_closed_by_first_break(each, operations):
             report.counts["unlocked handles that their first break closed after a reset"] += 1
         else:
             report.add_violation(f"handle_lost_in_{cause.replace(' ', '_')}", each.reconnects, each)
@@ -250,6 +266,8 @@ MUTATIONS = [
     ("durable_grant_not_enforced", "editor",
      change_each(lambda each: getattr(each, "is_conflicting", False), status="SUCCESS")),
     ("handle_lost_in_planned_stop", "editor",
+     change_each(lambda each: each.reconnects and each.status, status="NAME_NOT_FOUND")),
+    ("handle_lost_in_single_failure", "editor",
      change_each(lambda each: each.reconnects and each.status, status="NAME_NOT_FOUND")),
     ("handle_lost_in_reset", "editor",
      change_each(lambda each: each.reconnects and each.status, status="NAME_NOT_FOUND")),

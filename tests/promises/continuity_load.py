@@ -465,13 +465,14 @@ class Client:
 
         kind, is_editing, colleague = self.random.choice(["share_mode", "lock"]), True, None
         fields = dict(path=self.target, access=READ_WRITE, lease_key=os.urandom(16),
-                      share=READ if kind == "share_mode" else ALL_ACCESS, guard=kind)
+                      share=READ if kind == "share_mode" else ALL_ACCESS, guard=kind,
+                      is_persistent=self.draw_chance(0.5))
         await self.create_file(self.target, self.make_value())
         session = await connect_editor()
         try:
             handle = await self.require_success(
                 session, "open", expects=("SUCCESS", "SHARING_VIOLATION"), **fields)
-            if not handle.caching & HANDLE_CACHING:
+            if not (handle.is_persistent or handle.caching & HANDLE_CACHING):
                 return  # It is not durable.
             if kind == "lock":
                 await self.require_success(session, "lock", handle, ranges=LOCKED_RANGES)

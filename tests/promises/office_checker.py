@@ -9,6 +9,7 @@ from types import SimpleNamespace
 INFINITY = float("inf")
 READ_CACHING, HANDLE_CACHING, WRITE_CACHING = 1, 2, 4
 GRACE_PERIOD = 14.0
+BACKUP_DELAY = 0.2  # Nothing awaits a durable handle's first backup.
 REACTION_TIME = 3.5  # An eviction can follow the end of a fault by one lease.
 
 
@@ -168,21 +169,21 @@ def explain_refusal(reconnection, operations, faults):
 
     recent = [each for each in faults if each.start < end and each.end + REACTION_TIME > start]
     if any(fault.lethal_node_ids for fault in recent):
-        attempts = [each for each in operations if each.reconnects is handle]
-        has_moved = len(attempts) > 1 or any(fault.is_handover for fault in recent)
         node_ids = {node_id for fault in recent for node_id in fault.lethal_node_ids}
-        # A move's destination can die too.
-        if has_moved or len(node_ids) > 1 or reconnection.session.node_id in node_ids:
-            return "death during a move, or of two nodes"
+        if len(node_ids) > 1 or len(recent) > 1:
+            return "death beside another fault"
         if session.uses_public_address or session.node_id in node_ids:
-            is_lock_possible = has_lock or changes and changes[-1].status is None
-            if not caching & (WRITE_CACHING | (0 if is_lock_possible else HANDLE_CACHING)):
-                return "death without a backup"
-            # Any request can move the record, which ends the proof that none has conflicted.
-            if has_conflict or find_conflicts(handle, WRITE_CACHING, start, end, operations):
-                return "death and another client's request"
-            if len(recent) > 1:
-                return "death beside another fault"
+            # A break of write caching withdraws the backup until its acknowledgement.
+            backup_time = max([handle.answered] + [time for time, _ in handle.acknowledgements])
+            if backup_time > recent[0].start - BACKUP_DELAY:
+                return "death before the backup"
+            if has_conflict or changes and any(
+                each.kind == "read" and each.sent < end
+                and (each.answered or each.session.max_end) > start
+                and get_lease_key(each) != handle.lease_key
+                for each in operations
+            ):
+                return "death and a conflict"
     is_drained = session.causes and not session.logoff and not session.fault.lethal_node_ids
     can_yield = caching & HANDLE_CACHING and not has_lock
     return "conflict" if has_conflict and can_yield and not is_drained else None

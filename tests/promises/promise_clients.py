@@ -77,6 +77,7 @@ class Operation:
     replace = False
     lease_key = reconnects = token = None
     is_oplock = False  # A batch oplock instead of a lease; `lease_key` only identifies it.
+    is_persistent = False  # Needs a continuously available share.
     changes = observes = expects = ()  # See office_checker.py.
 
     def __repr__(self):
@@ -683,7 +684,10 @@ class SmbSession(Session):
                 durable = (
                     (b"DH2C", operation.reconnects.wire_handle + operation.lease_key + bytes(4))
                     if (operation.reconnects)
-                    else (b"DH2Q", bytes(16) + operation.lease_key)
+                    else (
+                        b"DH2Q",
+                        struct.pack("<4xI8x", 2 * operation.is_persistent) + operation.lease_key,
+                    )
                 )
                 lease = struct.pack(
                     "<IHH2xHI8s16sI36x", 80, 16, 4, 24, 52, b"RqLs", operation.lease_key, 7

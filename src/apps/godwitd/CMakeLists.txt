@@ -12,5 +12,5 @@ godwit_add_executable(godwitd
   SOURCES daemon.cc main.cc
   DEPENDS godwit::daemon_monitoring godwit::domain
           godwit::native_frontend godwit::openssl_cryptography godwit::public_addresses
-          godwit::smb_frontend godwit::sqlite_replica CLI11::CLI11)
+          godwit::smb_frontend godwit::sqlite_replica godwit::witness CLI11::CLI11)
 target_compile_definitions(godwitd PRIVATE GODWIT_VERSION="${PROJECT_VERSION}")

@@ -194,6 +194,11 @@ void ReadSmb(const Setting& table, Configuration& configuration) {
   if (const Setting leases = table["leases"]; leases.IsPresent()) {
     configuration.smb.has_leases = leases.GetBoolean();
   }
+  if (const Setting setting = table["witness_port"]; setting.IsPresent()) {
+    const auto port = static_cast<std::uint16_t>(setting.GetInteger(1, 65535));
+    if (configuration.smb_ports.contains(port)) setting.ReportError("a port that SMB does not use");
+    configuration.smb.witness_port = port;
+  }
   if (const Setting moves = table["connection_moves"]; moves.IsPresent()) {
     configuration.smb.has_connection_moves = moves.GetBoolean();
   }

@@ -11,6 +11,7 @@
 #include "file_store/descriptor_signature.h"
 #include "frontend/native/server.h"
 #include "frontend/smb/server.h"
+#include "frontend/witness/server.h"
 #include "node/node.h"
 #include "platform/network/public_addresses.h"
 #include "platform/network/socket.h"
@@ -23,6 +24,7 @@
 #include "platform/storage/descriptor_key_file.h"
 #include "platform/storage/inline_storage.h"
 #include "platform/storage/limited_file_system.h"
+#include "platform/storage/linux_project_quotas.h"
 #include "platform/storage/sqlite_replica.h"
 #include "platform/storage/thread_pool_storage.h"
 #include "platform/tls/openssl_cryptography.h"
@@ -131,6 +133,7 @@ class Daemon {
                .cryptography = cryptography_,
                .address_backend = address_backend_.get(),
                .domain_backend = &active_directory_,
+               .project_quotas = &platform::GetLinuxProjectQuotas(),
                .diagnose_host = [this] { return DiagnoseHost(); },
                .handle_recovery = [this] { HandleRecovery(); },
                .daemon = &reconfigurator_},
@@ -142,6 +145,9 @@ class Daemon {
                        {.max_connection_count = budget.connection_count}),
         smb_server_(record_.events, io_threads_, node_.GetSessionManager(), connection_registry_,
                     GetSmbOptions(configuration, budget)),
+        witness_server_(record_.events, node_.GetSessionManager(),
+                        {node_.GetView(), node_.GetPublicAddresses(), node_.GetSmbAddresses()}),
+        witness_port_(configuration.smb.witness_port),
         smb_ports_(configuration.smb_ports),
         client_endpoint_(configuration.client_endpoints.at(self_.id)),
         reconfigurator_(record_.environment, record_.events, record_.storage, cryptography_,
@@ -157,6 +163,7 @@ class Daemon {
         std::bind_front(&Hooks::HandleAddressChange, &monitoring_.GetHooks()));
     StartServer(native_server_, client_endpoint_.GetPort());
     for (const std::uint16_t port : smb_ports_) StartServer(smb_server_, port);
+    if (witness_port_) StartServer(witness_server_, *witness_port_);
     log_.GetControlLogger().info("started: version={} pid={} incarnation={}", GODWIT_VERSION,
                                  getpid(), self_.incarnation);
     // A cluster without a key gets one now, which ends the trust in new
@@ -331,6 +338,8 @@ class Daemon {
   Monitoring monitoring_;
   frontend::native::Server native_server_;
   frontend::smb::Server smb_server_;
+  frontend::witness::Server witness_server_;
+  const std::optional<std::uint16_t> witness_port_;
   const std::set<std::uint16_t> smb_ports_;
   const platform::Endpoint client_endpoint_;
   Reconfigurator reconfigurator_;

@@ -60,7 +60,7 @@ Task<> LostWrites::WaitForTrackedCalls(records::RecordKey file) {
 void LostWrites::AddHandle(Handle& handle, Status status) {
   if (handle.sync_status == Status::kSuccess) handle.sync_status = status;
   // A durable handle that is restored after this node's death would not know of the loss.
-  locks_.GetLeases().WithdrawBackup(*handle.claim);
+  locks_.GetLeases().CheckBackups();
   const auto [entry, is_new] = local_files_.try_emplace(GetFileKey(handle), LocalFile{status});
   entry->second.handles.insert(&handle);
   if (is_new) PublishStatus(entry->first, status);

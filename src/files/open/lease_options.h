@@ -9,7 +9,6 @@ namespace godwit::files {
 inline records::LeaseOptions MakeLeaseOptions(const OpenOptions& options) {
   using enum AccessMask;
   using records::OpenIntent;
-  if (options.lease != nullptr && options.lease->is_reconnection) return {};
   // A lease covers only the unnamed stream (MS-FSA 2.1.1.5).
   if (options.is_for_stream) return {.wait = options.break_wait};
   const AccessMask access =

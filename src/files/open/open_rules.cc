@@ -61,8 +61,7 @@ Result<AccessMask> CheckExistingFile(const Tree& tree, const Location& location,
       (options.kind == FileKind::kRegular || IsTruncating(options.disposition))) {
     return Fail(Status::kFileIsADirectory);
   }
-  const auto access = GrantAccess(tree, location, options.access,
-                                  options.lease != nullptr && options.lease->is_reconnection);
+  const auto access = GrantAccess(tree, location, options.access);
   if (!access ||
       (IsTruncating(options.disposition) && !GrantAccess(tree, location, AccessMask::kWriteData)) ||
       (options.is_delete_on_close && (location.is_root || tree.root->IsShareRoot(location.path)))) {

@@ -17,7 +17,14 @@ class Pipe;
 
 namespace godwit::frontend::rpc {
 
-enum class Service : std::uint8_t { kSrvsvc, kLsarpc, kDssetup, kWkssvc };
+enum class Service : std::uint8_t {
+  kSrvsvc,
+  kLsarpc,
+  kDssetup,
+  kWkssvc,
+  kEndpointMapper,
+  kWitness
+};
 
 // Returns the first service of the pipe `name`, which is in any letter case.
 std::optional<Service> FindService(std::string_view name);

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 
@@ -24,6 +25,10 @@ struct Options {
   bool has_leases = true;
   // A planned move takes a public address's connections along, if the daemon has the privilege.
   bool has_connection_moves = true;
+  // The witness service, which tells a client at once that its node has failed. It is off because
+  // it needs a further port, and a public address resets its clients anyway. Turn it on for Windows
+  // servers that use a continuously available share. See journal/durable-handles.md.
+  std::optional<std::uint16_t> witness_port;
 
   std::size_t max_connection_count = 12'000;  // Includes the native connections.
   std::size_t max_session_count = 256;        // Of one connection.

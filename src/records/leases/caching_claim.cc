@@ -30,7 +30,7 @@ void CachingClaim::SubmitRequest(Caching caching, std::uint64_t file_size,
   if (adopted != nullptr) {
     request.set_is_adoption(true);
     request.set_has_data_open(adopted->has_data_open);
-    EncodeShareMode(adopted->placeholder_mode, request);
+    request.mutable_orphan_ids()->Assign(adopted->orphan_ids.begin(), adopted->orphan_ids.end());
     for (const locking::EntryId id : adopted->live_open_ids)
       request.add_live_open_ids(ToInteger(id));
   }

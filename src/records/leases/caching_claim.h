@@ -16,9 +16,9 @@ class CachingClaim {
  public:
   // The handles whose lease an adoption adds; see the message Operation.Caching.
   struct AdoptedHandles {
-    locking::ShareMode placeholder_mode;
     bool has_data_open = false;
     std::vector<locking::EntryId> live_open_ids;
+    std::vector<std::uint64_t> orphan_ids;
   };
 
   CachingClaim(ClaimTable& claims, Router& router, const RecordKey& key)

@@ -6,13 +6,7 @@
 
 namespace godwit::records {
 
-namespace {
-
 using enum Caching;
-
-bool IsPlaceholder(const HandleClaim& handle) { return handle.open.link == locking::kCachingLink; }
-
-}  // namespace
 
 LeaseState RemoveCaching(LeaseState state) {
   if (state.epoch) ++*state.epoch;
@@ -57,72 +51,27 @@ void LeaseTable::ImportLease(LeaseHandle handle, const LeaseState& state,
                                    : &AddLease(FindOrCreateFile(claim.file->key), FileLease(state));
   claim.lease->is_provisional |= sibling == nullptr;
   claim.lease->handles.push_back(handle);
-  claim.lease->file.placeholder_count += int{IsPlaceholder(claim)};
-}
-
-HandleClaim& LeaseTable::CreatePlaceholder(const RecordKey& key, locking::ShareMode mode) {
-  HandleClaim& placeholder = claims_.AddHandle(key);
-  placeholder.open.link = locking::kCachingLink;
-  placeholder.open.mode = mode;
-  return placeholder;
-}
-
-locking::ShareMode LeaseTable::GetPlaceholderMode(const HandleClaim& handle) {
-  locking::ShareMode mode;
-  for (const LeaseHandle& member : GetHandles(handle)) {
-    const locking::OpenEntry& open = member.claim->open;
-    if (!IsPlaceholder(*member.claim) || open.mode.access == locking::Access::kNone) continue;
-    mode = {mode.access | open.mode.access, mode.share & open.mode.share};
-  }
-  return mode;
-}
-
-bool LeaseTable::HasPlaceholder(const RecordKey& key) const {
-  const LeasedFile* file = FindFile(key);
-  return file != nullptr && file->placeholder_count > 0;
-}
-
-std::set<std::uint32_t> LeaseTable::ListPlaceholderFileSystemIds() const {
-  std::set<std::uint32_t> ids;
-  for (const auto& [key, file] : files_) {
-    if (file->placeholder_count > 0) ids.insert(key.file_system_id);
-  }
-  return ids;
 }
 
 Task<bool> LeaseTable::AdoptCaching(HandleClaim& handle) {
   LeaseEntry& entry = *handle.lease;
   LeasedFile& file = entry.file;
   while (file.claim.IsRequestPending()) co_await file.change.Wait();
-  Caching caching = entry.lease.GetState().caching;
-  const bool has_placeholder = std::ranges::any_of(
-      entry.handles, [](const LeaseHandle& member) { return IsPlaceholder(*member.claim); });
-  if (has_placeholder) {
-    caching = caching | kPlaceholder;
-  } else if (caching == kNone || !entry.is_provisional) {
-    co_return true;
+  const Caching caching = entry.lease.GetState().caching;
+  if (caching == kNone || !entry.is_provisional) co_return true;
+  CachingClaim::AdoptedHandles adopted;
+  for (const LeaseHandle& member : entry.handles) {
+    adopted.has_data_open |= HasAny(member.claim->open.mode.access, locking::kDataAccess);
+    if (member.claim->transfer && member.claim->transfer->orphan_id != 0)
+      adopted.orphan_ids.push_back(member.claim->transfer->orphan_id);
   }
-  const bool has_data_open = std::ranges::any_of(entry.handles, [](const LeaseHandle& member) {
-    return !IsPlaceholder(*member.claim) &&
-           HasAny(member.claim->open.mode.access, locking::kDataAccess);
-  });
   std::optional<bool> is_granted;
-  file.claim.RequestAdoption(caching, {GetPlaceholderMode(handle), has_data_open},
-                             [&](const wire::OperationResult& result) {
-                               is_granted = result.caching() == ToInteger(caching);
-                               UpdateFile(file);
-                             });
+  file.claim.RequestAdoption(caching, adopted, [&](const wire::OperationResult& result) {
+    is_granted = result.caching() == ToInteger(caching);
+    UpdateFile(file);
+  });
   while (!is_granted.has_value()) co_await file.change.Wait();
   co_return *is_granted;
-}
-
-void LeaseTable::ReplacePlaceholder(HandleClaim& placeholder, HandleClaim& handle) {
-  handle.lease = std::exchange(placeholder.lease, nullptr);
-  handle.intent = OpenIntent::kData;
-  std::ranges::find(handle.lease->handles, &placeholder, &LeaseHandle::claim)->claim = &handle;
-  claims_.RemoveHandle(placeholder);
-  --handle.lease->file.placeholder_count;
-  UpdateFile(handle.lease->file);
 }
 
 void LeaseTable::RemoveMovedHandle(HandleClaim& handle) {
@@ -130,9 +79,7 @@ void LeaseTable::RemoveMovedHandle(HandleClaim& handle) {
   // Another node may have adopted the lease beside this node's claim. What that has obtained for an
   // open in progress was kept from the open only by this handle.
   handle.lease->file.claim.Withhold(kAll);
-  handle.lease->file.placeholder_count -= int{IsPlaceholder(handle)};
   RemoveHandle(handle);
-  if (IsPlaceholder(handle)) claims_.RemoveHandle(handle);
 }
 
 void LeaseTable::EndCaching(const HandleClaim& handle) {
@@ -146,11 +93,18 @@ void LeaseTable::EndCaching(const HandleClaim& handle) {
   UpdateFile(entry.file);
 }
 
-void LeaseTable::SetBackedUp(const HandleClaim& handle, bool is_backed_up) {
+void LeaseTable::SetBackedUp(const HandleClaim& handle, bool has_backup, bool has_caching) {
   LeaseEntry& entry = *handle.lease;
-  bool& flag = std::ranges::find(entry.handles, &handle, &LeaseHandle::claim)->is_backed_up;
-  entry.file.backup_count += int{is_backed_up} - int{std::exchange(flag, is_backed_up)};
-  if (!is_backed_up) entry.file.change.NotifyAll();
+  LeaseHandle& member = *std::ranges::find(entry.handles, &handle, &LeaseHandle::claim);
+  member.has_backup = has_backup;
+  entry.file.backup_count +=
+      int{has_caching} - int{std::exchange(member.is_backed_up, has_caching)};
+  if (!has_caching) entry.file.change.NotifyAll();
+}
+
+bool LeaseTable::IsBackedUp(const HandleClaim& handle) {
+  return handle.lease != nullptr &&
+         std::ranges::find(handle.lease->handles, &handle, &LeaseHandle::claim)->is_backed_up;
 }
 
 void LeaseTable::WithdrawBreak(const HandleClaim& handle) {
@@ -166,11 +120,8 @@ void LeaseTable::WithdrawBreak(const HandleClaim& handle) {
   UpdateFile(entry.file);
 }
 
-void LeaseTable::WithdrawBackup(const HandleClaim& handle) {
-  if (handle.lease == nullptr) return;
-  const LeaseHandle& member =
-      *std::ranges::find(handle.lease->handles, &handle, &LeaseHandle::claim);
-  if (member.is_backed_up) handlers_.withdraw_backup(member);
+void LeaseTable::CheckBackups() {
+  if (handlers_.check_backups) handlers_.check_backups();
 }
 
 bool LeaseTable::WithdrawBackups(const RecordKey& key, const Revocation& revocation) {

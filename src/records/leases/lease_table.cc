@@ -239,7 +239,7 @@ Caching LeaseTable::GetAllowedCaching(LeasedFile& file, const HandleClaim& handl
     allowed = allowed - kWrite;
   }
   // A backup would restore the lease without protecting its cached writes.
-  if (own_entry != nullptr && std::ranges::any_of(own_entry->handles, &LeaseHandle::is_backed_up)) {
+  if (own_entry != nullptr && std::ranges::any_of(own_entry->handles, &LeaseHandle::has_backup)) {
     allowed = allowed - kWrite;
   }
   // An earlier handle's file ID names no grant, and its flush may be on record.
@@ -528,6 +528,14 @@ void LeaseTable::StartBreakTimeout(LeaseEntry& entry, Duration timeout) {
 }
 
 void LeaseTable::ExpireLease(LeaseEntry& entry) {
+  // A backup would restore the handle with writes that another client's can now precede.
+  if (HasAny(entry.lease.GetState().caching, kWrite) &&
+      std::ranges::any_of(entry.handles, &LeaseHandle::has_backup)) {
+    for (const LeaseHandle& handle : entry.handles) {
+      if (handle.has_backup) handlers_.withdraw_backup(handle);
+    }
+    return entry.timeout->Start(kReconnectionPollInterval, [this, &entry] { ExpireLease(entry); });
+  }
   environment_.counters.Increment("leases.break_timeouts");
   ChangeLease(entry, [](FileLease& lease) {
     lease.Expire();
@@ -541,7 +549,6 @@ void LeaseTable::UpdateFile(LeasedFile& file) {
   Caching needed = file.GetEnforcedCaching();
   if (file.request_count > 0) needed = needed | file.claim.GetAvailable();
   if (is_retained) needed = needed | (file.claim.GetAvailable() - kWrite);
-  if (file.placeholder_count > 0) needed = needed | kPlaceholder;
   const bool has_stream = !file.cached_streams.empty() || !file.closing_stream_handles.empty();
   if (has_stream) needed = needed | kHandle;
   file.claim.Retain(needed);

@@ -26,7 +26,8 @@ struct LeaseHandle {
 
   HandleClaim* claim = nullptr;
   std::uint64_t id = 0;       // Opaque here.
-  bool is_backed_up = false;  // Another node may have a copy from which it restores the lease.
+  bool has_backup = false;    // Another node may have a copy of the handle.
+  bool is_backed_up = false;  // It may restore the lease's caching from that.
 };
 
 struct LeasedFile;
@@ -58,8 +59,7 @@ struct LeasedFile {
   std::array<int, 3> counts{};  // Of the leases that enforce each kind of caching.
   int oplock_count = 0;         // Of those with any caching.
   int backup_count = 0;         // Of the handles that are backed up.
-  int placeholder_count = 0;
-  int request_count = 0;  // The opens in progress that will ask for a lease.
+  int request_count = 0;        // The opens in progress that will ask for a lease.
   std::map<const HandleClaim*, LeaseKey> truncation_keys;  // Of those opens that truncate.
   // The file's streams whose handles a client may cache. Those keep the file open, so its claim has
   // handle caching for them, and its breaks of that extend to them.
@@ -99,6 +99,8 @@ class LeaseTable {
     Function<void(std::span<const LeaseHandle> handles, const LeaseBreak&)> send_break;
     // Starts what ends with SetBackedUp. It can be repeated meanwhile.
     Function<void(const LeaseHandle&)> withdraw_backup;
+    // Starts to withdraw the backups of the handles that have lost a write.
+    Function<void()> check_backups;
   };
 
   LeaseTable(Environment environment, const Options& options, ClaimTable& claims, Router& router)
@@ -131,9 +133,7 @@ class LeaseTable {
   // Ignores a deleted or replaced file, because a client derives its keys from paths.
   std::optional<RecordKey> FindFileKey(const LeaseKey& key) const;
 
-  // The methods for durable handles, in lease_durability.cc. A *placeholder* keeps the lease of a
-  // dead node's handle. It is a claim that no record has, so its share mode counts only through
-  // Caching::kPlaceholder.
+  // The methods for durable handles, in lease_durability.cc.
 
   static std::span<const LeaseHandle> GetHandles(const HandleClaim& handle);
   // Returns any handle of the lease, or null.
@@ -143,28 +143,22 @@ class LeaseTable {
   // Adds a handle of another node to the lease of `sibling`, which can be null, or to this node's
   // lease with that key, or to a new and provisional one. Requires: CanImportLease.
   void ImportLease(LeaseHandle handle, const LeaseState& state, const HandleClaim* sibling);
-  // ImportLease follows.
-  HandleClaim& CreatePlaceholder(const RecordKey& key, locking::ShareMode mode);
-  // Returns all access, and the least sharing, of the placeholders of the handle's lease.
-  static locking::ShareMode GetPlaceholderMode(const HandleClaim& handle);
   // Adds an imported lease to this node's caching entry, beside that of its previous node. Returns
-  // false if the record conflicts with it. See LeaseAdopter.
+  // false if the record conflicts with it, or has done so since that node's death.
   Task<bool> AdoptCaching(HandleClaim& handle);
   static void SetProvisional(const HandleClaim& handle, bool is_provisional) {
     if (handle.lease != nullptr) handle.lease->is_provisional = is_provisional;
   }
-  // Requires: `handle` has no lease.
-  void ReplacePlaceholder(HandleClaim& placeholder, HandleClaim& handle);
-  // RemoveHandle for one whose lease may continue on another node. It destroys a placeholder.
+  // RemoveHandle for one whose lease may continue on another node.
   void RemoveMovedHandle(HandleClaim& handle);
   // Ends the caching and the break of a lease whose client has no connection and no cached writes.
   void EndCaching(const HandleClaim& handle);
-  static void SetBackedUp(const HandleClaim& handle, bool is_backed_up);
+  static void SetBackedUp(const HandleClaim& handle, bool has_backup, bool has_caching);
+  static bool IsBackedUp(const HandleClaim& handle);
   // For a lease that is about to lose its connections; see FileLease::WithdrawBreak. The requests
   // that waited for the break start another.
   void WithdrawBreak(const HandleClaim& handle);
-  // Starts to withdraw the backup of `handle`, if it has one.
-  void WithdrawBackup(const HandleClaim& handle);
+  void CheckBackups();  // See Handlers.
   // Returns true if Grant could add write caching to an existing lease, once it has no backup.
   bool MayGainWriteCaching(const HandleClaim& handle, const LeaseRequest& request) const;
 
@@ -217,8 +211,6 @@ class LeaseTable {
   void NoteLockRequest(const RecordKey& key);
   // The opens in progress may have read the file's size before the change that `changer` has made.
   void NoteCompletedChange(FileClaims& claims, locking::EntryId changer);
-  bool HasPlaceholder(const RecordKey& key) const;
-  std::set<std::uint32_t> ListPlaceholderFileSystemIds() const;
   // For a handle that has moved to another node. Only its claim kept this node from granting all
   // that the caching entry has.
   void WithholdCaching(const RecordKey& key);

@@ -41,8 +41,6 @@ struct LeaseRequest {
   std::optional<LeaseKey> key;  // Absent for an oplock.
   Caching caching = Caching::kNone;
   std::optional<std::uint16_t> epoch;  // Present if the client counts the lease's changes.
-  // The open replaces a placeholder of a lease that exists, so it breaks and requests nothing.
-  bool is_reconnection = false;
   // The key names one file even after that is replaced, so the open may truncate no other.
   bool is_key_of_inode = false;
   // The open is durable and can be replayed, so it completes even after its connection is lost.

@@ -139,22 +139,6 @@ void DescribeCachedBlockers(const Record& record, locking::EntryId blocker,
   }
 }
 
-bool MayHaveConflictingOpen(const Record& record, locking::ShareMode mode) {
-  if (mode.access == Access::kNone) return false;
-  std::vector<locking::EntryId> delegations;
-  if (record.delegations) record.delegations->scopes.AppendConflicts(mode, delegations);
-  return !delegations.empty() || record.table.GetOpens().HasShareConflict(mode);
-}
-
-void DescribePlaceholders(const Record& record, const wire::Operation::Open& open,
-                          wire::OperationResult& result) {
-  if (DecodeShareMode(open).access == Access::kNone) return;
-  for (const locking::CachingEntry& entry : record.table.GetOpens().GetCachingEntries()) {
-    if (HasAny(entry.caching, Caching::kPlaceholder))
-      result.add_placeholder_nodes(ToInteger(GetOrigin(entry.id)));
-  }
-}
-
 }  // namespace
 
 Caching AcquireCaching(Record& record, const wire::Operation::Caching& request) {
@@ -166,10 +150,7 @@ Caching AcquireCaching(Record& record, const wire::Operation::Caching& request) 
     return granted;
   }
   const bool is_lease = HasAny(granted, Caching::kAll);
-  if (is_lease && (ConflictsWithReadCaching(record, request) ||
-                   MayHaveConflictingOpen(record, DecodeShareMode(request)))) {
-    return Caching::kNone;
-  }
+  if (is_lease && ConflictsWithReadCaching(record, request)) return Caching::kNone;
   if (is_lease && !request.is_adoption()) {
     if (HasOtherCaching(record, node, Caching::kWrite)) return Caching::kNone;
     if (HasAny(granted, Caching::kWrite) && HasOtherDataUser(record, node))
@@ -179,29 +160,6 @@ Caching AcquireCaching(Record& record, const wire::Operation::Caching& request) 
   if (HasOtherDelegate(record, node)) granted = granted - Caching::kWrite;
   record.table.GetOpens().AddCaching(id, granted);
   return granted;
-}
-
-bool ConflictsWithOrphanedLease(Record& record, NodeId adopter, Caching caching,
-                                locking::ShareMode mode) {
-  if (MayHaveConflictingOpen(record, mode)) return true;
-  const locking::OpenTable& opens = record.table.GetOpens();
-  // An entry without any handle is that of an interrupted move of this lease, and covers no other.
-  const auto has_conflicting_lease = [&](const locking::CachingEntry& entry) {
-    const NodeId node = GetOrigin(entry.id);
-    return node != adopter &&
-           HasAny(entry.caching,
-                  HasAny(caching, Caching::kWrite) ? Caching::kAll : Caching::kWrite) &&
-           (HasOpener(record, node) || record.delegations ||
-            HasAny(entry.caching, Caching::kPlaceholder));
-  };
-  if (std::ranges::any_of(opens.GetCachingEntries(), has_conflicting_lease)) return true;
-  if (MayHaveSoleWriter(record) || HasWritableRange(record, std::nullopt) ||
-      std::ranges::any_of(opens.GetLinkStates(), &locking::LinkState::NeedsUnlink)) {
-    return true;
-  }
-  // An open that shares nothing conflicts with every open that has any access.
-  return HasAny(caching, Caching::kWrite) &&
-         (record.delegations || opens.HasShareConflict({Access::kRead, Access::kNone}));
 }
 
 bool HasLeaseConflict(const Record& record, const wire::Operation::Open& open) {
@@ -221,7 +179,6 @@ void DescribeCachingConflicts(Record& record, const wire::Operation& operation,
     DescribeCachedBlockers(record, locking::EntryId{result.blocker()}, result);
   } else if (operation.has_open()) {
     add_other_nodes(operation.open().id(), GetConflictingCaching(operation.open(), status));
-    if (status == Status::kSuccess) DescribePlaceholders(record, operation.open(), result);
   } else if (!operation.acquire_caching().live_open_ids().empty()) {
     result.set_may_have_read_break(MayHaveReadBreak(record, operation.acquire_caching()));
   } else if (operation.has_probe()) {
@@ -253,8 +210,6 @@ std::vector<locking::EntryId> FindDelegationsAgainstCaching(
   std::erase_if(ids, [&](locking::EntryId id) {
     return scopes.GetHolder(id) == GetOrigin(locking::EntryId{request.id()});
   });
-  if (DecodeShareMode(request).access != Access::kNone)
-    scopes.AppendConflicts(DecodeShareMode(request), ids);
   return ids;
 }
 
@@ -263,8 +218,6 @@ bool IsCompatibleWithCaching(const Record& record, NodeId node,
   const auto* lock = std::get_if<locking::RangeLock>(&scope);
   const bool allows_change =
       lock != nullptr && HasModeConflict(lock->mode, kWholeFile.mode, /*is_same_owner=*/false);
-  // The adoption of a placeholder has recalled the open delegations that conflict with it.
-  if (lock == nullptr && HasOtherCaching(record, node, Caching::kPlaceholder)) return false;
   return !HasOtherCaching(record, node, allows_change ? Caching::kAll : Caching::kWrite);
 }
 

@@ -13,11 +13,6 @@ namespace godwit::records {
 // that.
 locking::Caching AcquireCaching(Record& record, const wire::Operation::Caching& request);
 
-// Returns true if an entry of the record would have broken a lease with `caching`, whose handles
-// have `mode`, had the lease's node not died.
-bool ConflictsWithOrphanedLease(Record& record, NodeId adopter, locking::Caching caching,
-                                locking::ShareMode mode);
-
 // Returns true if `open` must follow a lease break, unless its share mode is refused anyway.
 bool HasLeaseConflict(const Record& record, const wire::Operation::Open& open);
 
@@ -26,8 +21,7 @@ void DescribeCachingConflicts(Record& record, const wire::Operation& operation,
                               wire::OperationResult& result);
 
 // Returns the other nodes' delegations that keep `request` from getting read caching, or an
-// adoption from getting all of its caching and from seeing all opens. Requires: the record has
-// delegations.
+// adoption from getting all of its caching. Requires: the record has delegations.
 std::vector<locking::EntryId> FindDelegationsAgainstCaching(
     Record& record, const wire::Operation::Caching& request);
 

@@ -36,7 +36,6 @@ DataMaster::DataMaster(Environment environment, const Options& options, const Cl
 
 wire::OperationResult DataMaster::ExecuteOperation(const RecordKey& key, Record& record,
                                                    const wire::Operation& operation) {
-  handlers_.on_use(key, &record);
   std::vector<locking::Resolution> resolutions;
   record.IncrementSequenceNumber();
   wire::OperationResult result =
@@ -74,7 +73,6 @@ Record& DataMaster::ImportRecord(const wire::Record& message) {
 }
 
 void DataMaster::ExportRecord(const RecordKey& key, wire::Record& message) {
-  handlers_.on_use(key, nullptr);
   const Record& record = store_.FindOrCreate(key);
   Encode(key, *message.mutable_key());
   if (record.table.GetSize() > 0) {

@@ -23,8 +23,6 @@ class DataMaster {
     Function<void(const RecordKey&, locking::Resolution, Version)> on_withheld_grant;
     // Receives the key of a record whose table has become complete.
     Function<void(const RecordKey&)> on_completion;
-    // Receives a record before each operation on it, or null when it leaves this node.
-    Function<void(const RecordKey&, Record*)> on_use;
   };
 
   DataMaster(Environment environment, const Options& options, const ClaimTable& claims,

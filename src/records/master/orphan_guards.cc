@@ -72,11 +72,11 @@ wire::OperationResult MakeResult(Status status) {
 
 }  // namespace
 
-std::vector<NodeId> OrphanGuards::ListBackupNodes(const RecordKey& key,
+std::vector<NodeId> OrphanGuards::ListBackupNodes(const RecordKey& key, NodeId node,
                                                   std::size_t max_count) const {
   const NodeId master = buckets_.GetMaster(key);
-  if (max_count == 1 && master != environment_.self.id) return {master};
-  return buckets_.ListSuccessors(key, environment_.self.id, max_count);
+  if (max_count == 1 && master != node) return {master};
+  return buckets_.ListSuccessors(key, node, max_count);
 }
 
 bool OrphanGuards::AddGuard(const RecordKey& key, OrphanGuard guard) {
@@ -128,6 +128,15 @@ void OrphanGuards::RemoveGuards(const RecordKey& key) {
   while (HasGuard(key)) RemoveGuard(key, files_.at(key).begin()->first);
 }
 
+bool OrphanGuards::MayHaveGuard(const RecordKey& key, std::uint64_t id) {
+  // It can be on its way back to this node.
+  if (buckets_.GetMaster(key) != environment_.self.id || !location_master_.IsServing(key))
+    return true;
+  Record* const record = data_master_.GetStore().Find(key);
+  if (record != nullptr && record->table.IsComplete()) ExamineRecord(key, *record);
+  return HasGuard(key) && files_.at(key).contains(id);
+}
+
 std::set<std::uint32_t> OrphanGuards::ListFileSystemIds() const {
   std::set<std::uint32_t> ids;
   for (const auto& [key, entries] : files_) ids.insert(key.file_system_id);
@@ -140,7 +149,7 @@ bool OrphanGuards::MustWait(const RecordKey& key, Record& record,
   if (operation.adopt().orphan_id() != 0) return record.table.HasWork();
   if (!operation.has_update_link()) return false;
   const Entries* entries = ExamineRecord(key, record);
-  return entries != nullptr && HasEnforcedConflict(*entries, record, operation);
+  return entries != nullptr && HasEnforcedConflict(*entries, operation);
 }
 
 std::optional<wire::OperationResult> OrphanGuards::InterceptOperation(
@@ -163,11 +172,12 @@ std::optional<wire::OperationResult> OrphanGuards::InterceptOperation(
   }
   if (entries == nullptr) return std::nullopt;
   // An open that waited here would keep the lease from moving to its node.
-  if ((operation.has_open() || operation.has_probe()) &&
-      HasEnforcedConflict(*entries, record, operation)) {
+  if ((operation.has_open() || operation.has_probe()) && HasEnforcedConflict(*entries, operation)) {
     environment_.counters.Increment("durable.enforced");
     return MakeResult(Status::kRetry);
   }
+  // The replacement of a file that nobody has open leaves no trace in the record.
+  if (operation.open().is_replacing()) RemoveGuards(key);
   if (!operation.has_acquire_caching() || operation.acquire_caching().is_adoption() ||
       location_master_.HasBound(key)) {
     return std::nullopt;
@@ -181,9 +191,14 @@ std::optional<wire::OperationResult> OrphanGuards::InterceptOperation(
 wire::OperationResult OrphanGuards::RestoreHandle(const RecordKey& key, Record& record,
                                                   Entries* entries,
                                                   const wire::Operation::Adopt& adopt) {
-  if (entries == nullptr || !entries->contains(adopt.orphan_id()))
-    return MakeResult(Status::kFileClosed);
   const locking::OpenEntry open = Decode(adopt.open());
+  std::vector<locking::RangeEntry> ranges = Decode(adopt.previous_ranges());
+  // Both nodes of a move can die, and leave different backups.
+  if (entries == nullptr || !entries->contains(adopt.orphan_id()) ||
+      !std::ranges::equal(entries->at(adopt.orphan_id()).locks, ranges, {}, {},
+                          &locking::RangeEntry::lock)) {
+    return MakeResult(Status::kFileClosed);
+  }
   wire::Operation operation;
   operation.mutable_open()->set_id(ToInteger(open.id));
   operation.mutable_open()->set_name(ToInteger(open.link));
@@ -195,12 +210,12 @@ wire::OperationResult OrphanGuards::RestoreHandle(const RecordKey& key, Record& 
   RemoveGuard(key, adopt.orphan_id());
   if (Status{result.status()} != Status::kSuccess) return MakeResult(Status::kFileClosed);
   std::uint64_t id = adopt.first_range_id();
-  for (locking::RangeEntry range : Decode(adopt.previous_ranges())) {
+  for (locking::RangeEntry& range : ranges) {
     range.id = locking::EntryId{id++};
     range.owner = open.id;
     record.table.GetRanges().Restore({&range, 1});
   }
-  if (id == adopt.first_range_id()) return result;
+  if (ranges.empty()) return result;
   // Other clients can have got leases while the record had no lock.
   result.clear_caching_nodes();
   for (const locking::CachingEntry& entry : record.table.GetOpens().GetCachingEntries()) {
@@ -300,14 +315,14 @@ OrphanGuards::Entries* OrphanGuards::ExamineRecord(const RecordKey& key, Record&
   return nullptr;
 }
 
-bool OrphanGuards::HasEnforcedConflict(const Entries& entries, const Record& record,
-                                       const wire::Operation& operation) {
+bool OrphanGuards::HasEnforcedConflict(const Entries& entries, const wire::Operation& operation) {
   return std::ranges::any_of(entries, [&](const auto& item) {
     const Entry& entry = item.second;
     if (!entry.is_enforced) return false;
     const locking::Scope scope{
         .mode = entry.mode, .has_open = true, .caching = entry.caching & Caching::kWrite};
-    return HasBoundConflict(scope, operation, record.table.GetOpens());
+    // The restoration learns the state of the link, so an open need not pass that on.
+    return HasBoundConflict(scope, operation, locking::OpenTable());
   });
 }
 

@@ -50,8 +50,9 @@ class OrphanGuards {
 
   // The methods for the owner of the backups.
 
-  // Returns the other nodes that would be the key's location master after failures, in that order.
-  std::vector<NodeId> ListBackupNodes(const RecordKey& key, std::size_t max_count) const;
+  // Returns the key's location master after the death of `node`, and after further ones.
+  std::vector<NodeId> ListBackupNodes(const RecordKey& key, NodeId node,
+                                      std::size_t max_count) const;
   // `handler` runs whenever that may have changed, and before any operation that the deaths of
   // `dead_nodes` have released.
   void SetChangeHandler(ChangeHandler handler) { handle_change_ = std::move(handler); }
@@ -61,6 +62,8 @@ class OrphanGuards {
   // These two do nothing if the guard has ended or moved.
   void EnforceGuard(const RecordKey& key, std::uint64_t id, Time enforcement_end);
   void RemoveGuard(const RecordKey& key, std::uint64_t id);
+  // Returns false if the guard is known to have ended.
+  bool MayHaveGuard(const RecordKey& key, std::uint64_t id);
   std::set<std::uint32_t> ListFileSystemIds() const;
 
   // The methods for the LocationMaster.
@@ -98,8 +101,7 @@ class OrphanGuards {
   // Ends the guards, or their caching, with which an entry of the record conflicts. Returns the
   // others, or null.
   Entries* ExamineRecord(const RecordKey& key, Record& record);
-  static bool HasEnforcedConflict(const Entries& entries, const Record& record,
-                                  const wire::Operation& operation);
+  static bool HasEnforcedConflict(const Entries& entries, const wire::Operation& operation);
   wire::OperationResult RestoreHandle(const RecordKey& key, Record& record, Entries* entries,
                                       const wire::Operation::Adopt& adopt);
   void ScheduleExpiry(Time time);

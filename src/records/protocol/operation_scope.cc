@@ -20,7 +20,6 @@ bool HasOpenConflict(const Scope& bound, const wire::Operation::Open& open,
   return HasModeConflict(mode, bound.mode) || bound.has_link_state ||
          (involves_all_openers && bound.has_open) ||
          HasAny(bound.caching, static_cast<Caching>(open.conflicting_caching())) ||
-         (mode.access != Access::kNone && HasAny(bound.caching, Caching::kPlaceholder)) ||
          (is_sole_writer && HasAny(bound.caching, Caching::kRead));
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <map>
+#include <set>
 
 #include "membership/member_poll.h"
 #include "sessions/continuity/durable_handle.h"
@@ -8,9 +10,10 @@
 namespace godwit::sessions {
 
 using DurablePoll = membership::MemberPoll<proto::durable::Message>;
-using BackupChange = proto::durable::Message::Backups::Change;
 
-// Keeps a copy of each restorable handle on the node that could restore it if this node died.
+// Keeps a copy of each restorable handle on the node that would be its record's master if this node
+// died. A handle that has not changed for some seconds gets further copies, on that node's
+// successors.
 //
 // A new copy is sent without waiting: if it is lost, so is only the handle. An outdated copy could
 // restore too much, so whatever outdates it waits until it is replaced or withdrawn.
@@ -21,48 +24,72 @@ class BackupSender {
 
   // Does nothing unless the handle can have a backup.
   void Store(DurableHandle& handle);
-  // Does the same if the backup is not on the right node.
+  // Does the same if the copies are not on the right nodes.
   void Relocate(DurableHandle& handle);
   // Updates the backup of a handle whose create can no longer be replayed.
   void EndReplay(DurableHandle& handle);
-  // For a lock request whose grant would end the backup: withdraws that while the request is in
-  // progress, so that the two share a round trip. A refusal brings it back.
-  void WithdrawDuringLockRequest(DurableHandlePointer handle);
   // Completes when no node has an older copy than the handle's present state.
   Task<> Synchronize(DurableHandlePointer handle);
+  // Completes when no node has a copy from which it would restore the lease's caching. A persistent
+  // handle's keeps its write caching until DurableTable::PrepareAcknowledgement, or the timeout.
+  Task<> WithdrawCaching(DurableHandlePointer handle);
   // Completes when no node has a copy.
   Task<> Withdraw(DurableHandlePointer handle);
   // Does not wait, for a handle that its client closes.
   void Abandon(DurableHandle& handle);
-  // Returns true if the handle's present state may be restored.
-  static bool CanRestore(const DurableHandle& handle);
 
-  // The methods for handles that move with their connections, in their order.
+  // The steps of a move, in their order. Each takes one message per node, and leaves the backups
+  // suspended. The source's copies first become orphans at either node's death.
+  void StoreForDestination(std::span<const DurableHandlePointer> handles, NodeId destination);
+  // Completes when the nodes have applied all changes so far.
+  Task<> ConfirmChanges(std::span<const DurableHandlePointer> handles);
+  // At the destination, after the adoption, and then at the source. Both confirm their changes.
+  Task<> StoreAndSuspend(std::vector<DurableHandlePointer> handles);
+  Task<> WithdrawAndSuspend(std::vector<DurableHandlePointer> handles);
 
-  // At the source: adds a copy on `destination`, which thus learns of each break before it is sent.
-  void StoreOnDestination(DurableHandle& handle, NodeId destination);
-  // At the source, after the adoption. Completes when only `destination` can have copies.
-  Task<> WithdrawFromOtherNodes(std::vector<DurableHandlePointer> handles, NodeId destination);
-  // At the destination: makes the source's copies its own backups. Completes when they are stored.
-  Task<> StoreCopies(std::vector<BackupChange> copies, std::vector<DurableHandlePointer> handles);
+  // While there are any, the members get a heartbeat, from which their enforcement is timed.
+  void AdjustPersistentHandleCount(int amount);
+  // The successor of a dead node has its ID, but not its copies.
+  void DiscardBatch(NodeId dead_node) { batches_.erase(dead_node); }
 
  private:
-  static bool CanStore(const DurableHandle& handle) {
-    return !handle.is_moving && handle.withdrawal_count == 0 && CanRestore(handle);
-  }
-  void SendBackup(DurableHandle& handle, NodeId node);
-  std::optional<NodeId> FindBackupNode(const DurableHandle& handle) const;
-  // The changes of one iteration of the event loop share a message.
-  BackupChange& AddChange(NodeId node, HandleId id);
-  Task<> WaitForNodes(std::vector<NodeId> nodes);
-  Task<> WithdrawAndStore(DurableHandlePointer handle);
-  void SendBatches();
+  using Change = proto::durable::Message::Backups::Change;
+
+  struct Replication {
+    Time time;
+    std::weak_ptr<DurableHandle> handle;
+    std::uint32_t backup_version = 0;
+  };
+
+  static bool CanStore(const DurableHandle& handle);
+  std::vector<NodeId> ListBackupNodes(const DurableHandle& handle, std::size_t max_count) const;
+  // Returns false if the handle gets no copy.
+  bool SendFirstCopy(DurableHandle& handle);
+  void AddCopies(DurableHandle& handle, std::span<const NodeId> nodes,
+                 std::optional<NodeId> destination = std::nullopt);
+  void RemoveCopies(DurableHandle& handle);
+  Task<> ConfirmChanges(DurableHandle& handle);
+  void ScheduleReplication(DurableHandle& handle);
+  void ReplicateHandles();
+  void SendHeartbeats();
+
+  // A change waits for the next message to `node`, for a limited time.
+  Change& AddChange(NodeId node, HandleId id);
+  // Sends the changes for `node` at the end of this iteration of the event loop.
+  void ScheduleBatch(NodeId node);
+  proto::durable::Message TakeBatch(NodeId node);
+  Task<> WaitForNodes(std::set<NodeId> nodes);
 
   Environment environment_;
   files::FileService& files_;
   DurablePoll& poll_;
   std::map<NodeId, proto::durable::Message> batches_;
-  TaskScope tasks_;
+  std::vector<NodeId> scheduled_nodes_;
+  std::deque<Replication> replications_;  // In time order.
+  int persistent_handle_count_ = 0;
+  Timer batch_timer_{environment_.scheduler};
+  Timer replication_timer_{environment_.scheduler};
+  Timer heartbeat_timer_{environment_.scheduler};
 };
 
 }  // namespace godwit::sessions

@@ -1,19 +1,30 @@
 #include "sessions/continuity/backup_store.h"
 
 #include "base/check.h"
-#include "records/leases/lease_adopter.h"
+#include "base/wire_structure.h"
+#include "sessions/continuity/durable_request.h"
 
 namespace godwit::sessions {
 namespace {
 
-constexpr Duration kMovePollInterval = 1ms;
+constexpr Duration kExpectedReconnectionTimeout = 5s;
+constexpr Duration kExpiryInterval = 10s;  // The guards expire on time.
 
 }  // namespace
 
 void BackupStore::ApplyChanges(NodeId origin, const proto::durable::Message::Backups& batch) {
-  Backups& backups = backups_[origin];
+  auto& [backups, message_time, moves] = origins_[origin];
+  message_time = environment_.scheduler.GetTime();
   for (const auto& change : batch.changes()) {
     const HandleId id{change.id()};
+    if (!change.ends_replay()) moves.erase(id);
+    if (change.has_destination())
+      moves[id] = {static_cast<NodeId>(change.destination()), message_time};
+    // The source has kept a handle whose destination has died.
+    if (const auto orphan = orphans_.find(id);
+        orphan != orphans_.end() && orphan->second.source == origin && !change.ends_replay()) {
+      RemoveOrphan(id);
+    }
     const auto previous = backups.find(id);
     if (previous != backups.end()) EndReplay(previous->second);
     if (!change.backup().empty()) {
@@ -25,54 +36,156 @@ void BackupStore::ApplyChanges(NodeId origin, const proto::durable::Message::Bac
   }
 }
 
-bool BackupStore::HasBackup(const proto::durable::Message::Locate& query) const {
+bool BackupStore::HasBackup(const Locate& query) const {
   if (query.id() == 0) return create_counts_.contains(query.create_id());
-  return std::ranges::any_of(
-      backups_, [&](const auto& entry) { return entry.second.contains(HandleId{query.id()}); });
-}
-
-std::optional<BackupChange> BackupStore::FindBackup(NodeId origin, HandleId id) const {
-  const auto backups = backups_.find(origin);
-  if (backups == backups_.end()) return std::nullopt;
-  const auto entry = backups->second.find(id);
-  if (entry == backups->second.end()) return std::nullopt;
-  BackupChange change;
-  change.set_id(ToInteger(id));
-  change.set_backup(entry->second.encoding);
-  change.set_create_id(entry->second.create_id);
-  return change;
+  return std::ranges::any_of(origins_, [&](const auto& entry) {
+    return entry.second.backups.contains(HandleId{query.id()});
+  });
 }
 
 void BackupStore::DiscardBackups(HandleFilter filter) {
-  for (auto& [origin, backups] : backups_) {
-    boost::unordered::erase_if(backups, [&](auto& entry) {
+  for (auto& [node, origin] : origins_) {
+    boost::unordered::erase_if(origin.backups, [&](auto& entry) {
       if (!filter(entry.second.Decode().handles(0).durability())) return false;
       EndReplay(entry.second);
       return true;
     });
   }
+  RemoveOrphans([&](const HandleState& state) { return filter(state.durability()); });
 }
 
 void BackupStore::HandleDeadNodes(std::span<const NodeId> dead_nodes) {
   for (const NodeId node : dead_nodes) {
-    const auto backups = backups_.extract(node);
-    if (!backups) continue;
-    std::map<std::string, HandleSet> shared_leases;  // By key.
-    for (auto& [id, stored] : backups.mapped()) {
-      HandleSet backup = stored.Decode();
-      EndReplay(stored);
-      if (backup.lease().key().empty()) {
-        tasks_.Spawn(RestoreHandles(std::move(backup)));
-      } else if (const auto [entry, is_new] =
-                     shared_leases.try_emplace(backup.lease().key(), backup);
-                 !is_new) {
-        // A key can have passed to another file while the removal of this backup was under way.
-        if (GetFileKey(entry->second) == GetFileKey(backup))
-          *entry->second.add_handles() = backup.handles(0);
-      }
+    const auto origin = origins_.extract(node);
+    if (!origin) continue;
+    for (auto& [id, backup] : origin.mapped().backups) {
+      AddOrphan(backup.Decode(), origin.mapped().message_time, std::nullopt);
+      EndReplay(backup);
     }
-    for (auto& [key, backup] : shared_leases) tasks_.Spawn(RestoreHandles(std::move(backup)));
   }
+  for (auto& [source, origin] : origins_) {
+    std::erase_if(origin.moves, [&](const auto& entry) {
+      if (std::ranges::count(dead_nodes, entry.second.destination) == 0) return false;
+      if (auto backup = origin.backups.find(entry.first); backup != origin.backups.end()) {
+        // The source is about to withdraw its copy if the destination has stored its own.
+        if (!orphans_.contains(entry.first))
+          AddOrphan(backup->second.Decode(), entry.second.start_time, source);
+        EndReplay(backup->second);
+        origin.backups.erase(backup);
+      }
+      return true;
+    });
+  }
+}
+
+void BackupStore::AddOrphan(HandleSet set, Time message_time, std::optional<NodeId> source) {
+  const HandleState& state = set.handles(0);
+  const Durability& durability = state.durability();
+  const HandleId id{state.id()};
+  RemoveOrphan(id);
+  const Time now = environment_.scheduler.GetTime();
+  records::OrphanGuard guard{
+      .id = state.id(),
+      .mode = GetShareMode(state),
+      .caching = DecodeLease(set.lease()).caching,
+      .enforcement_end = durability.is_persistent() ? message_time + kEnforcementPeriod : now,
+      .expiry_time = now + Duration(durability.timeout() - state.disconnected_duration())};
+  for (const auto& lock : state.claim().ranges())
+    guard.locks.push_back(records::Decode(lock.range()).lock);
+  if (!guards_.AddGuard(GetFileKey(set), guard)) return;
+  environment_.counters.Increment("durable.orphans");
+  if (durability.has_replay_action()) orphans_by_create_[durability.create_id()] = id;
+  if (!set.lease().key().empty()) orphans_by_lease_.emplace(set.lease().key(), id);
+  AwaitReconnection(set);
+  orphans_[id] = {std::move(set), guard.enforcement_end, guard.expiry_time, source};
+  if (!expiry_timer_.IsPending()) expiry_timer_.Start(kExpiryInterval, [this] { ExpireOrphans(); });
+}
+
+std::optional<HandleSet> BackupStore::FindOrphans(const Locate& query) {
+  const auto create = orphans_by_create_.find(query.create_id());
+  const HandleId id = create != orphans_by_create_.end() ? create->second : HandleId{query.id()};
+  const Orphan* const orphan = FindOrphan(id);
+  if (orphan == nullptr) return std::nullopt;
+  HandleSet set = orphan->set;
+  set.set_is_orphaned(true);
+  const std::string& key = set.lease().key();
+  const Durability& durability = orphan->set.handles(0).durability();
+  for (auto next = orphans_by_lease_.lower_bound({key, HandleId{}});
+       next != orphans_by_lease_.end() && next->first == key;) {
+    const HandleId sibling_id = next++->second;
+    const Orphan* const sibling = sibling_id != id ? FindOrphan(sibling_id) : nullptr;
+    // A key can have passed to another file while the removal of a backup was under way.
+    if (sibling != nullptr && GetFileKey(sibling->set) == GetFileKey(set) &&
+        sibling->set.lease().caching() == set.lease().caching() &&
+        sibling->set.handles(0).durability().user_sid() == durability.user_sid() &&
+        sibling->set.handles(0).durability().share() == durability.share()) {
+      *set.add_handles() = sibling->set.handles(0);
+    }
+  }
+  return set;
+}
+
+const BackupStore::Orphan* BackupStore::FindOrphan(HandleId id) {
+  const auto orphan = orphans_.find(id);
+  if (orphan == orphans_.end()) return nullptr;
+  if (guards_.MayHaveGuard(GetFileKey(orphan->second.set), ToInteger(id))) return &orphan->second;
+  RemoveOrphan(id);
+  return nullptr;
+}
+
+void BackupStore::RemoveOrphan(HandleId id) {
+  const auto orphan = orphans_.extract(id);
+  if (!orphan) return;
+  const HandleSet& set = orphan.mapped().set;
+  guards_.RemoveGuard(GetFileKey(set), ToInteger(id));
+  orphans_by_create_.erase(set.handles(0).durability().create_id());
+  orphans_by_lease_.erase({set.lease().key(), id});
+}
+
+void BackupStore::RemoveOrphans(absl::FunctionRef<bool(const HandleState&)> is_selected) {
+  for (auto next = orphans_.begin(); next != orphans_.end();) {
+    const auto& [id, orphan] = *next++;
+    if (is_selected(orphan.set.handles(0))) RemoveOrphan(id);
+  }
+}
+
+bool BackupStore::IsEnforcingOrphans() const {
+  const Time now = environment_.scheduler.GetTime();
+  return std::ranges::any_of(
+      orphans_, [now](const auto& entry) { return now < entry.second.enforcement_end; });
+}
+
+void BackupStore::ExpectReconnections(const std::string& client) {
+  const Time now = environment_.scheduler.GetTime();
+  std::erase_if(reconnection_deadlines_, [now](const auto& entry) { return entry.second <= now; });
+  reconnection_deadlines_[client] = now + kExpectedReconnectionTimeout;
+  const std::string guid = client.substr(0, sizeof(records::Guid));
+  for (auto entry = orphans_by_lease_.lower_bound({guid, HandleId{}});
+       entry != orphans_by_lease_.end() && entry->first.starts_with(guid); ++entry) {
+    AwaitReconnection(orphans_.at(entry->second).set);
+  }
+}
+
+Time BackupStore::GetReconnectionDeadline(const records::LeaseKey& key,
+                                          const std::string& user_sid) const {
+  const auto entry = reconnection_deadlines_.find(std::string(GetBytes(key.client)) + user_sid);
+  return entry == reconnection_deadlines_.end() ? Time() : entry->second;
+}
+
+void BackupStore::AwaitReconnection(const HandleSet& set) {
+  const records::LeaseState lease = DecodeLease(set.lease());
+  if (!lease.key || !HasAny(lease.caching, records::Caching::kWrite)) return;
+  const Time deadline = GetReconnectionDeadline(*lease.key, set.handles(0).durability().user_sid());
+  if (environment_.scheduler.GetTime() < deadline)
+    guards_.EnforceGuard(GetFileKey(set), set.handles(0).id(), deadline);
+}
+
+void BackupStore::ExpireOrphans() {
+  const Time now = environment_.scheduler.GetTime();
+  RemoveOrphans([&](const HandleState& state) {
+    return orphans_.at(HandleId{state.id()}).expiry_time <= now;
+  });
+  if (!orphans_.empty()) expiry_timer_.Start(kExpiryInterval, [this] { ExpireOrphans(); });
 }
 
 HandleSet BackupStore::Backup::Decode() const {
@@ -87,40 +200,6 @@ void BackupStore::EndReplay(Backup& backup) {
   if (backup.create_id.empty()) return;
   const auto count = create_counts_.find(std::exchange(backup.create_id, {}));
   if (--count->second == 0) create_counts_.erase(count);
-}
-
-Task<> BackupStore::RestoreHandles(HandleSet backup) {
-  locking::ShareMode mode;
-  for (HandleState& state : *backup.mutable_handles()) {
-    state.set_is_placeholder(true);
-    state.mutable_durability()->clear_is_drained();
-    if (const locking::ShareMode own = GetShareMode(state); own.access != locking::Access::kNone)
-      mode = {mode.access | own.access, mode.share & own.share};
-    if (const auto copy = table_.Find(HandleId{state.id()}); copy && copy->is_moving)
-      copy->restored_state = std::make_unique<HandleState>(state);
-  }
-  std::vector<DurableHandlePointer> handles;
-  const bool is_adopted = co_await files_.GetLockService().GetLeaseAdopter().AdoptFromDeadNode(
-      GetFileKey(backup), DecodeLease(backup.lease()).caching, mode,
-      ImportHandles(backup, handles));
-  environment_.counters.Increment(is_adopted ? "durable.restored" : "durable.not_restored");
-  for (const DurableHandlePointer& handle : handles) handle->is_discarded |= !is_adopted;
-  table_.CompleteImport(handles);
-}
-
-// If this node has survived a move of the handles, it restores or discards its own copies first.
-Task<records::HandleClaim*> BackupStore::ImportHandles(const HandleSet& backup,
-                                                       std::vector<DurableHandlePointer>& handles) {
-  const auto is_moving = [this](const HandleState& state) {
-    const DurableHandlePointer copy = table_.Find(HandleId{state.id()});
-    return copy && copy->is_moving;
-  };
-  while (std::ranges::any_of(backup.handles(), is_moving))
-    co_await SleepFor(environment_.scheduler, kMovePollInterval);
-  auto imported = table_.ImportHandles(backup, /*trees=*/{});
-  if (!imported) co_return nullptr;
-  handles = *std::move(imported);
-  co_return handles.front()->claim;
 }
 
 }  // namespace godwit::sessions

@@ -1,29 +1,46 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include <absl/container/flat_hash_map.h>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "sessions/continuity/durable_table.h"
+#include "records/master/orphan_guards.h"
+#include "sessions/continuity/durable_handle.h"
 
 namespace godwit::sessions {
 
-// The backups that other nodes keep here. When such a node dies, its handles become disconnected
-// handles of this one, except those that a request has needed first.
+// The backups that other nodes keep here. When such a node dies, those whose records this node can
+// guard become *orphans*, which the node of a reconnection fetches and restores.
 class BackupStore {
  public:
-  BackupStore(Environment environment, files::FileService& files, DurableTable& table)
-      : environment_(environment), files_(files), table_(table) {}
+  using Locate = proto::durable::Message::Locate;
+
+  BackupStore(Environment environment, records::OrphanGuards& guards)
+      : environment_(environment), guards_(guards) {}
 
   void ApplyChanges(NodeId origin, const proto::durable::Message::Backups& batch);
-  bool HasBackup(const proto::durable::Message::Locate& query) const;
-  // Returns the change that stores the same backup, if `origin` has one of the handle here.
-  std::optional<BackupChange> FindBackup(NodeId origin, HandleId id) const;
+  // Returns true if a node that is not declared dead has such a backup here.
+  bool HasBackup(const Locate& query) const;
+  // Also discards the orphans that `filter` selects.
   void DiscardBackups(HandleFilter filter);
-  // See records::LeaseAdopter::ChangeHandler.
+  // See records::OrphanGuards::ChangeHandler.
   void HandleDeadNodes(std::span<const NodeId> dead_nodes);
+
+  // Returns the orphan, followed by the others of its lease, user and share.
+  std::optional<HandleSet> FindOrphans(const Locate& query);
+  void RemoveOrphan(HandleId id);
+  void RemoveOrphans(absl::FunctionRef<bool(const HandleState&)> is_selected);
+  // Returns true while the clients of persistent orphans are awaited.
+  bool IsEnforcingOrphans() const;
+
+  // `client` is as in Message::returning_client. Its write caching is not broken for 5 s, or until
+  // it has reconnected the handle.
+  void ExpectReconnections(const std::string& client);
+  // Returns the end of that time, which can be in the past.
+  Time GetReconnectionDeadline(const records::LeaseKey& key, const std::string& user_sid) const;
 
  private:
   struct Backup {
@@ -32,20 +49,43 @@ class BackupStore {
     std::string encoding;
     std::string create_id;  // Empty unless its create can be replayed.
   };
-  using Backups = boost::unordered_flat_map<HandleId, Backup>;
+
+  struct Move {
+    NodeId destination{};
+    Time start_time;
+  };
+
+  struct Origin {
+    boost::unordered_flat_map<HandleId, Backup> backups;
+    Time message_time;  // Of its latest batch.
+    // The backups that also count for the node to which their handles move.
+    std::map<HandleId, Move> moves;
+  };
+
+  struct Orphan {
+    HandleSet set;  // With one handle.
+    Time enforcement_end;
+    Time expiry_time;
+    std::optional<NodeId> source;  // Of a move whose destination has died.
+  };
 
   void EndReplay(Backup& backup);
-  Task<> RestoreHandles(HandleSet backup);
-  Task<records::HandleClaim*> ImportHandles(const HandleSet& backup,
-                                            std::vector<DurableHandlePointer>& handles);
+  void AddOrphan(HandleSet set, Time message_time, std::optional<NodeId> source);
+  // Returns null, and removes the orphan, if its guard has ended.
+  const Orphan* FindOrphan(HandleId id);
+  void AwaitReconnection(const HandleSet& set);
+  void ExpireOrphans();
 
   Environment environment_;
-  files::FileService& files_;
-  DurableTable& table_;
-  // By origin, because a handle that moves has a backup from each of two nodes for a moment.
-  std::map<NodeId, Backups> backups_;
+  records::OrphanGuards& guards_;
+  // A handle that moves has a backup from each of two nodes for a moment.
+  std::map<NodeId, Origin> origins_;
   absl::flat_hash_map<std::string, int> create_counts_;  // Never iterated: its hash is seeded.
-  TaskScope tasks_;
+  std::map<HandleId, Orphan> orphans_;
+  std::map<std::string, HandleId> orphans_by_create_;
+  std::set<std::pair<std::string, HandleId>> orphans_by_lease_;
+  std::map<std::string, Time> reconnection_deadlines_;  // By client.
+  Timer expiry_timer_{environment_.scheduler};
 };
 
 }  // namespace godwit::sessions

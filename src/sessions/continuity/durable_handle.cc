@@ -2,7 +2,6 @@
 
 #include "files/handles/handle_transfer.h"
 #include "records/codec.h"
-#include "sessions/continuity/durable_request.h"
 #include "volumes/share_roots.h"
 
 namespace godwit::sessions {
@@ -17,6 +16,19 @@ std::optional<FileTime> GetFixedTime(const files::Handle& handle) {
 
 }  // namespace
 
+void LockChange::ApplyTo(std::vector<locking::RangeLock>& locks) const {
+  using enum locking::RangeMode;
+  for (const auto& [range, flags, prefers_shared] : elements) {
+    if (!IsUnlock()) {
+      locks.push_back({range, (flags & files::LockElement::kShared) != 0 ? kShared : kExclusive});
+      continue;
+    }
+    auto lock = std::ranges::find(locks, locking::RangeLock{range, kExclusive});
+    if (lock == locks.end()) lock = std::ranges::find(locks, locking::RangeLock{range, kShared});
+    if (lock != locks.end()) locks.erase(lock);
+  }
+}
+
 bool DurableHandle::HasCaching(Caching kinds) const {
   const std::optional<records::LeaseState> lease = GetLease();
   return lease && HasAny(lease->caching, kinds);
@@ -24,7 +36,6 @@ bool DurableHandle::HasCaching(Caching kinds) const {
 
 bool DurableHandle::CanReconnect() const {
   if (is_discarded) return false;
-  if (handle == nullptr) return HasCaching(Caching::kHandle | Caching::kWrite);
   if (handle->stream) return false;
   // After the timeout of a break, the client's cached writes could replace another client's.
   if (claim->lease != nullptr && claim->lease->lease.MayHaveCachedWrites() &&
@@ -38,17 +49,21 @@ bool DurableHandle::IsKept() const {
   return CanReconnect() && (durability.is_drained() || !DeletesFile());
 }
 
-// A dead node's locks must not delay anybody, so a placeholder is closed by each conflict.
 bool DurableHandle::IsRestorable() const {
-  if (!CanReconnect() || durability.timeout() == 0 ||
-      !HasCaching(HasLocks() ? Caching::kWrite : Caching::kHandle | Caching::kWrite) ||
-      GetLease()->is_breaking) {
+  if (!CanReconnect() || durability.timeout() == 0 || has_volatile_writes) return false;
+  // The client that breaks write caching would end any other handle after a crash.
+  if (HasCaching(Caching::kWrite) && (GetLease()->is_breaking || caching_withdrawal_count > 0) &&
+      (!durability.is_persistent() || claim->lease->is_arriving)) {
     return false;
   }
-  if (handle == nullptr) return true;
+  if (unsequenced_request_count > 0
+          ? !answered_locks
+          : claim->ranges && claim->ranges->GetSize() > GetMaxLockCount() &&
+                !durability.is_persistent()) {
+    return false;
+  }
   const records::LinkClaim* link = claim->file->FindLink(claim->open.link);
-  // The break of a directory's lease cannot wait for the withdrawal of a backup.
-  return !handle->is_directory && !DeletesFile() && handle->sync_status == Status::kSuccess &&
+  return !DeletesFile() && handle->sync_status == Status::kSuccess &&
          !handle->has_unconfirmed_rename && (link == nullptr || !link->state.NeedsUnlink());
 }
 
@@ -57,8 +72,7 @@ bool DurableHandle::IsAwaited(Time now) const {
   if (!durability.is_drained() && !HasLocks() && CanYieldToConflicts()) return false;
   if (!disconnection_time) return true;
   // Write caching cannot end without its client, which may have cached writes and locks.
-  if (handle != nullptr && durability.is_resilient() && HasCaching(Caching::kWrite))
-    return now < GetExpiryTime();
+  if (durability.is_resilient() && HasCaching(Caching::kWrite)) return now < GetExpiryTime();
   return now < *disconnection_time + GetGracePeriod();
 }
 
@@ -69,13 +83,12 @@ Time DurableHandle::GetExpiryTime() const {
 }
 
 bool DurableHandle::DeletesFile() const {
-  return handle != nullptr && (handle->is_delete_on_close || handle->has_set_delete_pending);
+  return handle->is_delete_on_close || handle->has_set_delete_pending;
 }
 
 bool DurableHandle::CanYieldToConflicts() const {
-  return handle == nullptr ||
-         (!durability.is_resilient() && !DeletesFile() && HasCaching(Caching::kHandle) &&
-          (!HasLocks() || HasCaching(Caching::kWrite)));
+  return !durability.is_resilient() && !DeletesFile() && HasCaching(Caching::kHandle) &&
+         (!HasLocks() || HasCaching(Caching::kWrite));
 }
 
 Duration DurableHandle::GetGracePeriod() const {
@@ -84,25 +97,56 @@ Duration DurableHandle::GetGracePeriod() const {
 }
 
 void DurableHandle::UpdatePaths(const files::FileService& files) {
-  if (handle == nullptr) return;
   durability.set_path(files.GetHandleInfo(*handle).path);
 }
 
 void DurableHandle::ExportState(files::FileService& files, Time now, HandleState& state) {
   UpdatePaths(files);
-  if (handle == nullptr) {
-    state = *restored_state;
-  } else {
-    files::HandleTransfer(files).ExportHandle(*handle, state);
-    exported_fixed_time = GetFixedTime(*handle);
-  }
+  files::HandleTransfer(files).ExportHandle(*handle, state);
+  exported_fixed_time = GetFixedTime(*handle);
   state.set_id(ToInteger(id));
   *state.mutable_durability() = durability;
   state.set_disconnected_duration((now - disconnection_time.value_or(now)).count());
 }
 
+std::vector<locking::RangeLock> DurableHandle::ListLocks() const {
+  std::vector<locking::RangeEntry> entries;
+  if (claim->transfer) entries = claim->transfer->previous_ranges;
+  if (claim->ranges) claim->ranges->AppendEntries(entries);
+  std::vector<locking::RangeLock> locks;
+  for (const locking::RangeEntry& entry : entries) {
+    if (!IsReservation(entry.lock.mode)) locks.push_back(entry.lock);
+  }
+  return locks;
+}
+
+void DurableHandle::ExportBackup(files::FileService& files, Time now, HandleSet& backup) {
+  if (const std::optional<records::LeaseState> lease = GetLease()) {
+    // Write caching ends only with its client's help, and its break is sent again after a
+    // restoration. Other caching can be broken by an arriving lease's previous node, and a
+    // directory's is valid only on this node.
+    const bool caches_writes = HasCaching(Caching::kWrite) && acknowledgement_count == 0;
+    const bool may_be_broken =
+        handle->is_directory ||
+        (!caches_writes &&
+         (lease->is_breaking || claim->lease->is_arriving || caching_withdrawal_count > 0));
+    records::EncodeLease(may_be_broken ? records::RemoveCaching(*lease) : *lease,
+                         *backup.mutable_lease());
+  }
+  HandleState& state = *backup.add_handles();
+  ExportState(files, now, state);
+  std::vector<locking::RangeLock> locks = answered_locks ? *answered_locks : ListLocks();
+  for (const LockChange* change : announced_changes) {
+    change->ApplyTo(locks);
+    if (const auto [index, number] = change->sequence; index != 0)
+      (*state.mutable_durability()->mutable_lock_sequences())[index] = number;
+  }
+  state.mutable_claim()->clear_ranges();
+  for (const locking::RangeLock lock : locks)
+    records::Encode({.lock = lock}, *state.mutable_claim()->add_ranges()->mutable_range());
+}
+
 bool DurableHandle::IsExportOutdated(const files::FileService& files) const {
-  if (handle == nullptr) return false;
   const bool may_be_renamed = claim->file->FindLink(claim->open.link) != nullptr;
   return exported_fixed_time != GetFixedTime(*handle) ||
          (may_be_renamed && files.GetHandleInfo(*handle).path != durability.path());
@@ -113,10 +157,8 @@ void EncodeLease(const records::HandleClaim& handle, proto::handover::Lease& mes
 }
 
 Status CheckCachingCanEnd(const HandleSet& set) {
-  if (HasAny(DecodeLease(set.lease()).caching, Caching::kWrite)) return Status::kPending;
-  return std::ranges::any_of(set.handles(), &HandleState::is_placeholder)
-             ? Status::kObjectNameNotFound
-             : Status::kSuccess;
+  return HasAny(DecodeLease(set.lease()).caching, Caching::kWrite) ? Status::kPending
+                                                                   : Status::kSuccess;
 }
 
 records::RecordKey GetFileKey(const HandleSet& set) {

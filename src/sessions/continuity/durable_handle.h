@@ -10,6 +10,7 @@
 #include "godwit/proto/durable.pb.h"
 #include "records/leases/lease_codec.h"
 #include "records/leases/lease_table.h"
+#include "sessions/continuity/durable_request.h"
 #include "sessions/handle_extension.h"
 #include "sessions/ids.h"
 #include "sessions/requests/node_budget.h"
@@ -21,11 +22,23 @@ using proto::handover::Durability;
 using proto::handover::HandleState;
 using records::DecodeLease;
 
+// A lock request of a durable handle.
+struct LockChange {
+  bool IsUnlock() const {
+    return !elements.empty() && (elements[0].flags & files::LockElement::kUnlock) != 0;
+  }
+  // Adds its ranges to `locks`, or removes those that are there.
+  void ApplyTo(std::vector<locking::RangeLock>& locks) const;
+
+  std::span<const files::LockElement> elements;
+  LockSequence sequence;
+};
+
 // A handle that outlives its connection, or whose create can be replayed.
 //
 // A disconnection changes nothing in its file's record, whatever its lease is. Only its node's
-// death does: its backup then becomes a *placeholder*, which has a lease but is not open.
-struct DurableHandle {
+// death does: its backup then becomes an orphan (see BackupStore).
+struct DurableHandle : std::enable_shared_from_this<DurableHandle> {
   enum class Phase : std::uint8_t {
     kAttached,  // To a session.
     kDisconnected,
@@ -41,7 +54,7 @@ struct DurableHandle {
   // Returns true if its client follows a failed reconnection with a new open, through which it
   // sends what it has cached.
   bool MayResendCachedWrites() const {
-    return durability.is_always_reconnected() && claim != nullptr && handle != nullptr &&
+    return durability.is_always_reconnected() && claim != nullptr &&
            HasAny(claim->open.mode.access, locking::Access::kWrite);
   }
 
@@ -56,35 +69,51 @@ struct DurableHandle {
   // Requires: `disconnection_time` is set.
   Time GetExpiryTime() const;
   bool HasRequests() const {
-    return handle != nullptr && (handle->call_count > 0 || claim->pending_request_count > 0 ||
-                                 running_lock_request_count > 0);
+    return handle->call_count > 0 || claim->pending_request_count > 0 ||
+           running_lock_request_count > 0;
   }
+  bool HasBackup() const { return !backup_nodes.empty() || !outdated_nodes.empty(); }
+  std::size_t GetMaxLockCount() const {
+    return durability.is_persistent() ? kMaxPersistentLockCount : kMaxDurableLockCount;
+  }
+  // Returns the locks of its claim, or those that an adoption is going to give that.
+  std::vector<locking::RangeLock> ListLocks() const;
 
   // Copies the present paths of `handle` to `durability`.
   void UpdatePaths(const files::FileService& files);
   void ExportState(files::FileService& files, Time now, HandleState& state);
+  // Has the answered and the announced lock requests, and the caching that no break can have ended.
+  void ExportBackup(files::FileService& files, Time now, HandleSet& backup);
   // Returns true if the path or the fixed time has changed since ExportState.
   bool IsExportOutdated(const files::FileService& files) const;
 
   HandleId id{};
   Durability durability;
-  files::Handle* handle = nullptr;  // Null in a placeholder.
-  // In a placeholder, and in a moving handle whose backup was here when its other node died.
-  std::unique_ptr<HandleState> restored_state;
+  files::Handle* handle = nullptr;              // Null once it is closed.
   records::HandleClaim* claim = nullptr;        // Null once it is removed.
   std::optional<FileTime> exported_fixed_time;  // See files::Handle::fixed_modification_time.
   Phase phase = Phase::kAttached;
   bool is_discarded = false;  // The server is closing it.
-  bool is_moving = false;     // With its connection. Its backups can only be withdrawn meanwhile.
+  bool is_moving = false;     // With its connection.
+  bool is_opening = false;    // No break may precede the answer to its create.
   // This host's cache may have acknowledged writes, so no backup may restore the handle.
   bool has_volatile_writes = false;
   // The handle cannot reconnect until these have stored their sequence numbers, or are undone.
   int running_lock_request_count = 0;
-  // Those of them whose effect on the locks may be ahead of `durability.lock_sequences`.
+  // Those of them whose effect on the claim may be ahead of `durability.lock_sequences`.
   int unsequenced_request_count = 0;
+  // During those: the locks that agree with the sequences. Absent if they are too many.
+  std::optional<std::vector<locking::RangeLock>> answered_locks;
+  // Those that a backup shows as successful, although they are in progress.
+  std::vector<const LockChange*> announced_changes;
 
-  std::vector<NodeId> backup_nodes;  // Those that may have a copy. The last has the current one.
+  std::vector<NodeId> backup_nodes;    // Those that have been sent its latest copy, by rank.
+  std::vector<NodeId> outdated_nodes;  // Those that have not confirmed the removal of theirs.
+  std::uint32_t backup_version = 0;
   int withdrawal_count = 0;          // In progress.
+  int caching_withdrawal_count = 0;  // In progress.
+  int acknowledgement_count = 0;     // In progress. Its client has sent its cached writes.
+  bool is_backup_suspended = false;  // During a move, its copies can only be withdrawn.
 
   // These exist while it has no connection.
   std::optional<Time> disconnection_time;  // Absent until its session's changes have ended.
@@ -111,8 +140,7 @@ using HandleFilter = absl::FunctionRef<bool(const Durability&)>;
 void EncodeLease(const records::HandleClaim& handle, proto::handover::Lease& message);
 
 // For a lease that cannot continue on another node. Returns kSuccess if the handles can move
-// without its caching, kPending if its write caching must await the end of a conflict, and
-// otherwise kObjectNameNotFound.
+// without its caching, and kPending if its write caching must await the end of a conflict.
 Status CheckCachingCanEnd(const HandleSet& set);
 
 // Requires: `set` has a handle.

@@ -14,8 +14,16 @@ inline constexpr Duration kMaxDurableTimeout = 300s;
 // For which other clients wait for a disconnected handle's client. A dead node's locks can last as
 // long.
 inline constexpr Duration kGracePeriod = 14s;
+// For which a persistent handle is enforced after its node's last heartbeat. That leaves 3 s of the
+// time within which a dead node's locks are released.
+inline constexpr Duration kEnforcementPeriod = 12s;
+// Each change of a lock sends all of them to the backup. A durable handle with more has none, and a
+// persistent one gets no more.
+inline constexpr std::size_t kMaxDurableLockCount = 256;
+inline constexpr std::size_t kMaxPersistentLockCount = 4096;
 
-// Asks that a handle outlive its connection. It gets that only with handle caching.
+// Asks that a handle outlive its connection. It gets that only with handle caching, or if it
+// becomes persistent.
 struct DurableRequest {
   // Unique to one create of one client, so that it can be replayed. Can be empty.
   std::string create_id;
@@ -23,7 +31,8 @@ struct DurableRequest {
   std::string application_instance_id;
   Duration timeout{};  // Zero selects the default.
   bool is_replay = false;
-  // The handle is only durable, but its client reconnects it as soon as it has a new connection.
+  // Its client reconnects it as soon as it has a new connection. It becomes persistent only on a
+  // continuously available share.
   bool is_persistent = false;
   // Its client attempts a reconnection even if the handle has not become durable.
   bool is_always_reconnected = false;

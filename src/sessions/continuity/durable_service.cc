@@ -3,7 +3,6 @@
 #include "base/wire_structure.h"
 #include "files/io/cache_owners.h"
 #include "identity/names.h"
-#include "records/leases/lease_adopter.h"
 
 namespace godwit::sessions {
 namespace {
@@ -27,14 +26,15 @@ DurableService::DurableService(Environment environment, files::FileService& file
       poll_(environment.scheduler, std::move(send)),
       table_(environment, files, poll_, std::move(is_session_open)),
       mover_(environment, files, identities, table_, store_, poll_) {
-  files.GetLockService().GetLeaseAdopter().SetChangeHandler(
+  files.GetLockService().GetOrphanGuards().SetChangeHandler(
       [this](std::span<const NodeId> dead_nodes) {
         table_.HandleChange(dead_nodes);
         store_.HandleDeadNodes(dead_nodes);
       });
   files.GetLockService().GetLeases().SetReconnectionPredicate(
       [this](const records::LeaseHandle& handle) {
-        return table_.IsReconnectionExpected(HandleId{handle.id});
+        return table_.IsReconnectionExpected(
+            HandleId{handle.id}, std::bind_front(&BackupStore::GetReconnectionDeadline, &store_));
       });
 }
 
@@ -46,19 +46,26 @@ Task<> DurableService::CloseInstance(const DurableRequest& request, std::string 
   instance.set_share(std::move(share));
   instance.set_inode(file.inode);
   instance.set_client(request.create_id.substr(0, sizeof(records::Guid)));
-  std::ignore = co_await poll_.AskMembers(std::move(message));
+  // A node that dies instead of answering leaves orphans on nodes that have answered.
+  for (std::size_t count = SIZE_MAX, answer_count = 0; answer_count < count;) {
+    count = poll_.GetLiveMembers().size();
+    answer_count = (co_await poll_.AskMembers(message)).size();
+  }
 }
 
 Task<> DurableService::ServeCloseInstance(NodeId sender, Message request) {
   const Message::CloseInstance& instance = request.close_instance();
+  const auto is_selected = [&](const Durability& durability, std::uint64_t inode) {
+    return durability.application_instance_id() == instance.id() && inode == instance.inode() &&
+           !durability.create_id().starts_with(instance.client()) &&
+           identity::FoldName(durability.share()) == identity::FoldName(instance.share());
+  };
+  store_.RemoveOrphans([&](const HandleState& state) {
+    return is_selected(state.durability(), state.claim().key().inode());
+  });
   for (const HandleId id : table_.ListHandleIds()) {
     const DurableHandlePointer handle = table_.Find(id);
-    if (!handle || handle->durability.application_instance_id() != instance.id() ||
-        handle->claim->file->key.inode != instance.inode() ||
-        handle->durability.create_id().starts_with(instance.client()) ||
-        identity::FoldName(handle->durability.share()) != identity::FoldName(instance.share())) {
-      continue;
-    }
+    if (!handle || !is_selected(handle->durability, handle->claim->file->key.inode)) continue;
     handle->is_discarded = true;
     table_.Discard(id);
     if (handle->phase == Phase::kAttached) {
@@ -102,7 +109,7 @@ void DurableService::HandleMessage(NodeId sender, const Message& message) {
   if (mover_.HandleRequest(sender, message)) return;
   if (message.has_close_instance()) return tasks_.Spawn(ServeCloseInstance(sender, message));
   if (message.has_backups()) store_.ApplyChanges(sender, message.backups());
-  if (message.has_returning_client()) table_.ExpectReconnections(message.returning_client());
+  if (message.has_returning_client()) store_.ExpectReconnections(message.returning_client());
   poll_.SendResponse(sender, message.request_id(), {});
 }
 

@@ -27,7 +27,7 @@ class DurableService {
   Task<> CloseInstance(const DurableRequest& request, std::string share,
                        const files::FileInfo& file);
 
-  // Calls DurableTable::ExpectReconnections on all members. A silent one delays it only briefly.
+  // Calls BackupStore::ExpectReconnections on all members. A silent one delays it only briefly.
   Task<> AnnounceClient(records::Guid client, std::string user_sid);
 
   // See HandleMover::HandOverHandles.
@@ -61,7 +61,7 @@ class DurableService {
   HandleCloser close_handle_;
   DurablePoll poll_;
   DurableTable table_;
-  BackupStore store_{environment_, files_, table_};
+  BackupStore store_{environment_, files_.GetLockService().GetOrphanGuards()};
   HandleMover mover_;
   bool is_exiting_ = false;
   int recording_count_ = 0;  // Of RecordLossAtExit, in progress.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/wire_structure.h"
 #include "effects/work_quota.h"
 #include "files/handles/handle.h"
 #include "files/handles/handle_transfer.h"
@@ -19,14 +18,13 @@ using Phase = DurableHandle::Phase;
 
 constexpr Duration kIdlePollInterval = 1ms;
 constexpr Duration kBreakPollInterval = 10ms;
-constexpr Duration kExpectedReconnectionTimeout = 5s;
-constexpr std::size_t kRelocationBatchSize = 1024;
+constexpr std::size_t kVisitBatchSize = 1024;
 
 // After its grace period, a resilient handle loses only its read and handle caching.
 bool SurvivesBreak(const DurableHandle& handle, Time now) {
   return handle.IsAwaited(now) ||
-         (handle.phase != Phase::kAttached && handle.handle != nullptr && handle.IsKept() &&
-          handle.durability.is_resilient() && !handle.HasCaching(Caching::kWrite));
+         (handle.phase != Phase::kAttached && handle.IsKept() && handle.durability.is_resilient() &&
+          !handle.HasCaching(Caching::kWrite));
 }
 
 }  // namespace
@@ -78,7 +76,8 @@ DurableHandlePointer DurableTable::AddHandle(HandleId id, Durability durability,
   DurableHandlePointer durable = Insert(id, std::move(durability), *handle.claim);
   durable->handle = &handle;
   durable->has_volatile_writes = handle.is_modified && CanLoseWrites(handle);
-  backups_.Store(*durable);
+  // The creator of a persistent handle awaits its backup.
+  if (!durable->durability.is_persistent()) backups_.Store(*durable);
   return durable;
 }
 
@@ -86,62 +85,67 @@ DurableHandlePointer DurableTable::ImportLiveHandle(HandleId id, Durability dura
                                                     files::Handle& handle) {
   DurableHandlePointer durable = Insert(id, std::move(durability), *handle.claim);
   durable->handle = &handle;
-  durable->is_moving = true;
+  durable->is_moving = durable->is_backup_suspended = true;
   return durable;
 }
 
 void DurableTable::EndMove(DurableHandle& handle) {
-  handle.restored_state.reset();
-  if (std::exchange(handle.is_moving, false)) backups_.Store(handle);
-}
-
-DurableHandlePointer DurableTable::ReplaceWithPlaceholder(DurableHandle& handle,
-                                                          HandleState state) {
-  records::HandleClaim& claim =
-      GetLeases().CreatePlaceholder(handle.claim->file->key, GetShareMode(state));
-  GetLeases().ImportLease({&claim, state.id()}, *handle.GetLease(), handle.claim);
-  claim.lease->is_arriving = false;
-  handle.claim->open.state = locking::OpenState::kClosing;
-  Remove(handle);
-  DurableHandlePointer placeholder = Insert(handle.id, state.durability(), claim);
-  placeholder->phase = Phase::kImported;
-  placeholder->disconnection_time = environment_.scheduler.GetTime();
-  placeholder->restored_state = std::make_unique<HandleState>(std::move(state));
-  return placeholder;
+  handle.is_moving = handle.is_backup_suspended = false;
+  backups_.Store(handle);
 }
 
 void DurableTable::StoreBackups(const records::HandleClaim& claim) {
   for (const records::LeaseHandle& member : LeaseTable::GetHandles(claim)) {
     const DurableHandlePointer handle = Find(HandleId{member.id});
-    if (handle && !member.is_backed_up) backups_.Store(*handle);
+    if (handle && !member.is_backed_up &&
+        (handle->backup_nodes.empty() || handle->HasCaching(Caching::kAll))) {
+      backups_.Store(*handle);
+    }
   }
-}
-
-Task<> DurableTable::SynchronizeBackups(const records::HandleClaim& claim) {
-  std::vector<DurableHandlePointer> handles;
-  for (const records::LeaseHandle& member : LeaseTable::GetHandles(claim)) {
-    DurableHandlePointer handle = Find(HandleId{member.id});
-    if (handle && !member.is_backed_up) handles.push_back(std::move(handle));
-  }
-  for (const DurableHandlePointer& handle : handles) co_await backups_.Synchronize(handle);
 }
 
 Task<> DurableTable::WithdrawBackups(const records::HandleClaim& claim) {
-  std::vector<DurableHandlePointer> handles;
-  for (const records::LeaseHandle& member : LeaseTable::GetHandles(claim)) {
-    if (member.is_backed_up) handles.push_back(Find(HandleId{member.id}));
-  }
+  const std::vector<DurableHandlePointer> handles = ListRelatedHandles(claim, nullptr);
+  if (std::ranges::any_of(handles,
+                          [](const auto& each) { return each->durability.is_persistent(); }))
+    co_return;
   for (const DurableHandlePointer& handle : handles) co_await backups_.Withdraw(handle);
 }
 
-Task<> DurableTable::UpdateBackups(const records::HandleClaim& claim) {
-  std::vector<DurableHandlePointer> handles;
-  for (const records::LeaseHandle& member : LeaseTable::GetHandles(claim)) {
-    if (!member.is_backed_up) continue;
-    DurableHandlePointer handle = Find(HandleId{member.id});
-    if (handle->IsExportOutdated(files_)) handles.push_back(std::move(handle));
+Task<> DurableTable::SynchronizeBackups(const records::HandleClaim& claim,
+                                        DurableHandlePointer handle) {
+  for (const DurableHandlePointer& member : ListRelatedHandles(claim, handle)) {
+    if (member->backup_nodes.empty()) co_await backups_.Synchronize(member);
   }
+}
+
+Task<> DurableTable::UpdateBackups(const records::HandleClaim& claim, DurableHandlePointer handle) {
+  for (const DurableHandlePointer& member : ListRelatedHandles(claim, handle)) {
+    if (member->claim != nullptr && member->HasBackup() && member->IsExportOutdated(files_))
+      co_await backups_.Synchronize(member);
+  }
+}
+
+Task<> DurableTable::PrepareAcknowledgement(const records::HandleClaim& claim) {
+  std::vector<DurableHandlePointer> handles = ListRelatedHandles(claim, nullptr);
+  std::erase_if(handles, [](const DurableHandlePointer& handle) {
+    return !handle->durability.is_persistent() || !handle->HasCaching(Caching::kWrite) ||
+           !handle->GetLease()->is_breaking;
+  });
+  for (const DurableHandlePointer& handle : handles) ++handle->acknowledgement_count;
   for (const DurableHandlePointer& handle : handles) co_await backups_.Synchronize(handle);
+  for (const DurableHandlePointer& handle : handles) --handle->acknowledgement_count;
+}
+
+std::vector<DurableHandlePointer> DurableTable::ListRelatedHandles(
+    const records::HandleClaim& claim, const DurableHandlePointer& handle) const {
+  std::vector<DurableHandlePointer> handles;
+  if (handle && claim.lease == nullptr) handles.push_back(handle);
+  for (const records::LeaseHandle& member : LeaseTable::GetHandles(claim)) {
+    if (DurableHandlePointer sibling = Find(HandleId{member.id}))
+      handles.push_back(std::move(sibling));
+  }
+  return handles;
 }
 
 bool DurableTable::Disconnect(const DurableHandlePointer& handle, bool is_drained) {
@@ -158,6 +162,7 @@ void DurableTable::Remove(DurableHandle& handle) {
   handle.claim = nullptr;
   handle.timeout.reset();
   handles_.erase(handle.id);
+  if (handle.durability.is_persistent()) backups_.AdjustPersistentHandleCount(-1);
 }
 
 void DurableTable::Settle(const DurableHandlePointer& handle) {
@@ -172,46 +177,6 @@ Task<Status> DurableTable::SyncAndSettle(DurableHandlePointer handle) {
   if (status == Status::kSuccess) handle->has_volatile_writes = false;
   Settle(handle);
   co_return status;
-}
-
-Task<> DurableTable::Reopen(DurableHandle& handle, const files::Tree& tree, SessionId session) {
-  const HandleState& state = *handle.restored_state;
-  const records::LeaseRequest lease{.is_reconnection = true};
-  // An inherited ACL rarely grants these, but a creator has them if it requested them.
-  using enum files::AccessMask;
-  const files::AccessMask access{state.access()};
-  const files::AccessMask creator_rights =
-      handle.durability.is_creator() ? access & (kWritePermissions | kWriteOwner | kDeleteChild)
-                                     : kNone;
-  const auto opened = co_await files_.Open(tree, handle.durability.path(),
-                                           {.access = access & ~creator_rights,
-                                            .share = GetShareMode(state).share,
-                                            .kind = files::FileKind::kRegular,
-                                            .is_write_through = state.is_write_through(),
-                                            .session = session,
-                                            .lease = &lease});
-  if (!opened) {
-    handle.is_discarded = true;
-    co_return;
-  }
-  files::Handle& open = *opened->handle;
-  if (GetFileKey(open) != handle.claim->file->key ||
-      open.identity.birth_time.time_since_epoch().count() != state.birth_time()) {
-    handle.is_discarded = true;
-    std::ignore = co_await files_.Close(open);
-    co_return;
-  }
-  if (!tree.options.is_read_only) open.access |= creator_rights;
-  files::HandleTransfer::ImportFixedTime(state, open);
-  GetLeases().ReplacePlaceholder(*handle.claim, *open.claim);
-  handle.claim = open.claim;
-  handle.handle = &open;
-  // The writes of the dead node can still be unsynced.
-  if (!co_await RestoreLocks(open, state) || (HasAccess(open, locking::Access::kWrite) &&
-                                              co_await files_.Flush(open) != Status::kSuccess)) {
-    handle.is_discarded = true;
-  }
-  handle.restored_state.reset();
 }
 
 bool DurableTable::Attach(const DurableHandlePointer& handle, SessionId session) {
@@ -233,7 +198,7 @@ bool DurableTable::Attach(const DurableHandlePointer& handle, SessionId session)
 void DurableTable::Yield(DurableHandle& handle, NodeId destination) {
   handle.phase = Phase::kYielded;
   LeaseTable::SetProvisional(*handle.claim, true);
-  if (handle.handle != nullptr) files::HandleTransfer::YieldHandle(*handle.handle, destination);
+  files::HandleTransfer::YieldHandle(*handle.handle, destination);
 }
 
 Result<std::vector<DurableHandlePointer>> DurableTable::ImportHandles(
@@ -249,6 +214,13 @@ Result<std::vector<DurableHandlePointer>> DurableTable::ImportHandles(
   if (set.has_lease()) lease = DecodeLease(set.lease());
   // Only the previous node was told of the directory's changes.
   if (lease && set.handles(0).is_directory()) lease = records::RemoveCaching(*lease);
+  // The record names no conflict with a lease of this node.
+  if (set.is_orphaned() &&
+      GetLeases().HasConflict(key, {.revoked = Caching::kWrite,
+                                    .cause = Caching::kWrite,
+                                    .own_key = lease ? lease->key : std::nullopt})) {
+    return Fail(Status::kObjectNameNotFound);
+  }
   if (lease && !GetLeases().CanImportLease(key, *lease)) {
     if (const Status status = CheckCachingCanEnd(set); status != Status::kSuccess)
       return Fail(status);
@@ -258,11 +230,9 @@ Result<std::vector<DurableHandlePointer>> DurableTable::ImportHandles(
 
   std::vector<DurableHandlePointer> handles;
   for (const HandleState& state : set.handles()) {
-    files::Handle* const open = state.is_placeholder()
-                                    ? nullptr
-                                    : &transfer.ImportHandle(*trees[state.options_index()], state);
-    records::HandleClaim& claim =
-        open != nullptr ? *open->claim : GetLeases().CreatePlaceholder(key, GetShareMode(state));
+    files::Handle& open = transfer.ImportHandle(*trees[state.options_index()], state);
+    records::HandleClaim& claim = *open.claim;
+    if (set.is_orphaned()) claim.transfer->orphan_id = state.id();
     if (lease) {
       GetLeases().ImportLease({&claim, state.id()}, *lease,
                               handles.empty() ? nullptr : handles.front()->claim);
@@ -270,9 +240,9 @@ Result<std::vector<DurableHandlePointer>> DurableTable::ImportHandles(
     DurableHandle& handle =
         *handles.emplace_back(Insert(HandleId{state.id()}, state.durability(), claim));
     handle.phase = Phase::kImported;
-    handle.handle = open;
-    handle.has_imported_locks = open != nullptr && !state.claim().ranges().empty();
-    if (open == nullptr) handle.restored_state = std::make_unique<HandleState>(state);
+    handle.handle = &open;
+    handle.is_backup_suspended = true;
+    handle.has_imported_locks = !state.claim().ranges().empty();
     handle.disconnection_time =
         environment_.scheduler.GetTime() - Duration(state.disconnected_duration());
   }
@@ -284,7 +254,7 @@ void DurableTable::CompleteImport(std::span<const DurableHandlePointer> handles)
     handle->phase = Phase::kBusy;
     handle->has_imported_locks = false;
     if (!handle->is_discarded) LeaseTable::SetProvisional(*handle->claim, false);
-    if (handle->handle == nullptr) continue;
+    handle->is_backup_suspended = false;
     files::HandleTransfer::CompleteAdoption(*handle->handle);
     GetLeases().NoteLockRequest(handle->claim->file->key);
   }
@@ -299,8 +269,7 @@ void DurableTable::DiscardCopies(std::span<const DurableHandlePointer> handles) 
     GetLeases().RemoveMovedHandle(claim);
   }
   for (const DurableHandlePointer& handle : handles) {
-    if (handle->handle != nullptr)
-      files::HandleTransfer(files_).DiscardHandle(*std::exchange(handle->handle, nullptr));
+    files::HandleTransfer(files_).DiscardHandle(*std::exchange(handle->handle, nullptr));
   }
 }
 
@@ -327,37 +296,48 @@ void DurableTable::DiscardHandles(HandleFilter filter) {
   }
 }
 
-void DurableTable::ExpectReconnections(const std::string& client) {
-  const Time now = environment_.scheduler.GetTime();
-  absl::erase_if(reconnection_deadlines_, [now](const auto& entry) { return entry.second <= now; });
-  reconnection_deadlines_[client] = now + kExpectedReconnectionTimeout;
-}
-
-bool DurableTable::IsReconnectionExpected(HandleId id) const {
+bool DurableTable::IsReconnectionExpected(
+    HandleId id,
+    absl::FunctionRef<Time(const records::LeaseKey&, const std::string&)> client_deadline) const {
   const DurableHandlePointer handle = Find(id);
   if (!handle || handle->phase == Phase::kAttached || !handle->IsKept()) return false;
-  if (handle->IsAwaited(environment_.scheduler.GetTime())) return true;
+  const Time now = environment_.scheduler.GetTime();
   const std::optional<records::LeaseKey> key = handle->GetLease()->key;
-  if (!key || !handle->HasCaching(Caching::kWrite)) return false;
-  const auto deadline = reconnection_deadlines_.find(std::string(GetBytes(key->client)) +
-                                                     handle->durability.user_sid());
-  return deadline != reconnection_deadlines_.end() &&
-         deadline->second > environment_.scheduler.GetTime();
+  return handle->IsAwaited(now) || (key && handle->HasCaching(Caching::kWrite) &&
+                                    now < client_deadline(*key, handle->durability.user_sid()));
 }
 
-void DurableTable::StartWithdrawal(HandleId id) {
+void DurableTable::StartCachingWithdrawal(HandleId id) {
   const DurableHandlePointer handle = Find(id);
-  if (handle->withdrawal_count == 0) tasks_.Spawn(backups_.Withdraw(handle));
+  const records::LeaseEntry& lease = *handle->claim->lease;
+  if (lease.timeout && environment_.scheduler.GetTime() >= lease.break_deadline) {
+    if (handle->withdrawal_count == 0) tasks_.Spawn(backups_.Withdraw(handle));
+  } else if (handle->caching_withdrawal_count == 0) {
+    tasks_.Spawn(backups_.WithdrawCaching(handle));
+  }
+}
+
+void DurableTable::CheckBackups() {
+  if (std::exchange(is_backup_check_scheduled_, true)) return;
+  environment_.scheduler.Post([this] {
+    is_backup_check_scheduled_ = false;
+    tasks_.Spawn(VisitHandles([this](const DurableHandlePointer& handle) {
+      if (!handle->backup_nodes.empty() && !handle->IsRestorable())
+        tasks_.Spawn(backups_.Withdraw(handle));
+    }));
+  });
 }
 
 void DurableTable::HandleChange(std::span<const NodeId> dead_nodes) {
-  tasks_.Spawn(RelocateBackups());
-  if (dead_nodes.empty()) return;
-  // The successor of a dead node has its ID, but not its backups.
+  for (const NodeId node : dead_nodes) backups_.DiscardBatch(node);
   const auto is_dead = [&](NodeId node) { return std::ranges::count(dead_nodes, node) > 0; };
-  for (const auto& [id, handle] : handles_) {
-    if (std::erase_if(handle->backup_nodes, is_dead) > 0) backups_.Store(*handle);
+  for (auto entry = handles_.begin(); !dead_nodes.empty() && entry != handles_.end(); ++entry) {
+    DurableHandle& handle = *entry->second;
+    std::erase_if(handle.outdated_nodes, is_dead);
+    if (std::erase_if(handle.backup_nodes, is_dead) > 0) backups_.Store(handle);
   }
+  tasks_.Spawn(
+      VisitHandles([this](const DurableHandlePointer& handle) { backups_.Relocate(*handle); }));
 }
 
 DurableHandlePointer DurableTable::Insert(HandleId id, Durability durability,
@@ -367,6 +347,7 @@ DurableHandlePointer DurableTable::Insert(HandleId id, Durability durability,
   handle->durability = std::move(durability);
   handle->claim = &claim;
   handles_.emplace(id, handle);
+  if (handle->durability.is_persistent()) backups_.AdjustPersistentHandleCount(1);
   if (handle->durability.has_replay_action()) creates_[handle->durability.create_id()] = id;
   return handle;
 }
@@ -429,9 +410,7 @@ Task<> DurableTable::CloseHandle(DurableHandlePointer handle) {
   co_await backups_.Withdraw(handle);
   if (handle->MayResendCachedWrites() && !handle->HasRequests())
     co_await files_.GetCacheOwners().RecordLoss(*handle->handle);
-  records::HandleClaim& claim = *handle->claim;
   Remove(*handle);
-  if (handle->handle == nullptr) co_return GetLeases().RemoveMovedHandle(claim);
   files::Handle& open = *handle->handle;
   handle->extension.reset();
   files_.AbandonHandle(open);
@@ -442,28 +421,11 @@ Task<> DurableTable::CloseHandle(DurableHandlePointer handle) {
   handle->handle = nullptr;
 }
 
-Task<bool> DurableTable::RestoreLocks(files::Handle& handle, const HandleState& state) {
-  using files::LockElement;
-  using locking::RangeMode;
-  // A handle's shared lock may overlap its exclusive one only if it is taken later.
-  for (const RangeMode mode : {RangeMode::kExclusive, RangeMode::kShared}) {
-    const std::uint32_t flags =
-        (mode == RangeMode::kShared ? LockElement::kShared : LockElement::kExclusive) |
-        LockElement::kFailImmediately;
-    for (const auto& entry : state.claim().ranges()) {
-      const locking::RangeLock lock = records::Decode(entry.range()).lock;
-      const LockElement element{lock.range, flags};
-      if (lock.mode == mode && !co_await files_.ChangeLocks(handle, {&element, 1})) co_return false;
-    }
-  }
-  co_return true;
-}
-
-Task<> DurableTable::RelocateBackups() {
-  WorkQuota quota(environment_.scheduler, kRelocationBatchSize);
+Task<> DurableTable::VisitHandles(Function<void(const DurableHandlePointer&)> visitor) {
+  WorkQuota quota(environment_.scheduler, kVisitBatchSize);
   for (auto entry = handles_.begin(); entry != handles_.end();) {
     const HandleId id = entry->first;
-    backups_.Relocate(*entry->second);
+    visitor(entry->second);
     if (quota.Consume()) co_await quota.Yield();
     entry = handles_.upper_bound(id);
   }

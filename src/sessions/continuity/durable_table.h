@@ -43,16 +43,17 @@ class DurableTable {
   // For a handle that arrives with its connection. It is moving until EndMove.
   DurableHandlePointer ImportLiveHandle(HandleId id, Durability durability, files::Handle& handle);
   void EndMove(DurableHandle& handle);
-  // For a moving handle whose other node has died. Returns an imported placeholder of its lease
-  // with `state`. The caller discards the session of `handle`.
-  DurableHandlePointer ReplaceWithPlaceholder(DurableHandle& handle, HandleState state);
   // Stores the backups of the lease's handles, after a change of the lease.
   void StoreBackups(const records::HandleClaim& claim);
-  // The same, but completes when they have arrived.
-  Task<> SynchronizeBackups(const records::HandleClaim& claim);
+  // Lets the lease gain write caching, unless it has a persistent handle.
   Task<> WithdrawBackups(const records::HandleClaim& claim);
-  // Completes when the backups of the lease's handles have their paths and fixed times.
-  Task<> UpdateBackups(const records::HandleClaim& claim);
+  // These two concern `handle`, which can be null, and the other handles of the lease of `claim`.
+  // Completes when those that had no backup have one.
+  Task<> SynchronizeBackups(const records::HandleClaim& claim, DurableHandlePointer handle);
+  // Completes when their backups have their paths and fixed times.
+  Task<> UpdateBackups(const records::HandleClaim& claim, DurableHandlePointer handle);
+  // Directly precedes an acknowledgement that gives write caching up.
+  Task<> PrepareAcknowledgement(const records::HandleClaim& claim);
   // Makes it busy, or returns false if it must be closed with its session.
   bool Disconnect(const DurableHandlePointer& handle, bool is_drained);
   // For a close that the client has requested. Any other follows BackupSender::Withdraw.
@@ -64,19 +65,17 @@ class DurableTable {
   void Settle(const DurableHandlePointer& handle);
   // First makes its data and name durable, as a close would, and returns the status of that.
   Task<Status> SyncAndSettle(DurableHandlePointer handle);
-  // Opens a placeholder's file again, with its locks. Discards the handle if that fails.
-  Task<> Reopen(DurableHandle& handle, const files::Tree& tree, SessionId session);
   // Returns false if it must be settled instead.
   bool Attach(const DurableHandlePointer& handle, SessionId session);
   static void Yield(DurableHandle& handle, NodeId destination);
 
-  // The methods for the handles of another node; see HandleMover and BackupStore.
+  // The methods for the handles of another node; see HandleMover.
 
-  // `trees` are those of `set.tree_options`. The result holds nothing yet. Fails with kPending, or
-  // as CheckCachingCanEnd does.
+  // `trees` are those of the handles' `options_index`. The result holds nothing yet. Fails with
+  // kPending, or with kObjectNameNotFound.
   Result<std::vector<DurableHandlePointer>> ImportHandles(
       const HandleSet& set, std::span<const files::TreePointer> trees);
-  // Settles the handles, which no other node has any more.
+  // Settles the handles, which no other node has any more. Also for reclaimed ones.
   void CompleteImport(std::span<const DurableHandlePointer> handles);
   // For imported or yielded handles. Releases whatever the record still has of them.
   void DiscardCopies(std::span<const DurableHandlePointer> handles);
@@ -87,12 +86,14 @@ class DurableTable {
   void HandleBreak(HandleId id);
   // Keeps the handles that `filter` selects from reconnecting.
   void DiscardHandles(HandleFilter filter);
-  // `client` is as in Message::returning_client. Its write caching is not broken for 5 s, or until
-  // it has reconnected the handle.
-  void ExpectReconnections(const std::string& client);
-  bool IsReconnectionExpected(HandleId id) const;
-  void StartWithdrawal(HandleId id);
-  // See records::LeaseAdopter::ChangeHandler.
+  // `client_deadline` is BackupStore::GetReconnectionDeadline.
+  bool IsReconnectionExpected(
+      HandleId id,
+      absl::FunctionRef<Time(const records::LeaseKey&, const std::string&)> client_deadline) const;
+  // For records::LeaseTable::Handlers.
+  void StartCachingWithdrawal(HandleId id);
+  void CheckBackups();
+  // See records::OrphanGuards::ChangeHandler.
   void HandleChange(std::span<const NodeId> dead_nodes);
 
  private:
@@ -106,8 +107,9 @@ class DurableTable {
   Task<> WaitUntilIdle(const DurableHandle& handle);
   Task<> SettleHandle(DurableHandlePointer handle);
   Task<> CloseHandle(DurableHandlePointer handle);
-  Task<bool> RestoreLocks(files::Handle& handle, const HandleState& state);
-  Task<> RelocateBackups();
+  std::vector<DurableHandlePointer> ListRelatedHandles(const records::HandleClaim& claim,
+                                                       const DurableHandlePointer& handle) const;
+  Task<> VisitHandles(Function<void(const DurableHandlePointer&)> visitor);
 
   Environment environment_;
   files::FileService& files_;
@@ -115,7 +117,7 @@ class DurableTable {
   BackupSender backups_;
   absl::btree_map<HandleId, DurableHandlePointer> handles_;
   absl::flat_hash_map<std::string, HandleId> creates_;  // Never iterated: its hash is seeded.
-  absl::btree_map<std::string, Time> reconnection_deadlines_;  // By client.
+  bool is_backup_check_scheduled_ = false;
   TaskScope tasks_;
 };
 

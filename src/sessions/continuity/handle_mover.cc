@@ -2,6 +2,8 @@
 
 #include "effects/concurrent_tasks.h"
 #include "files/handles/handle_transfer.h"
+#include "identity/names.h"
+#include "records/codec.h"
 #include "sessions/continuity/tree_options_codec.h"
 
 namespace godwit::sessions {
@@ -32,14 +34,38 @@ Status CheckAvailable(const DurableHandle& handle, const std::string& user_sid) 
   return handle.phase == Phase::kBusy ? Status::kPending : Status::kSuccess;
 }
 
+proto::durable::Message MakeOrphanRemoval(std::span<const DurableHandlePointer> handles) {
+  proto::durable::Message message;
+  auto& removal = *message.mutable_remove_orphans();
+  for (const DurableHandlePointer& handle : handles) removal.add_ids(ToInteger(handle->id));
+  return message;
+}
+
+// Gives an orphan the present name of its file, from the state of another handle of that.
+void PrepareRestoration(const HandleState& current, HandleState& state) {
+  state.set_opened_path(current.opened_path());
+  state.set_parent_inode(current.parent_inode());
+  *state.mutable_ancestors() = current.ancestors();
+  auto& claim = *state.mutable_claim();
+  claim.mutable_open()->set_link(
+      current.claim().has_link()
+          ? ToInteger(records::Decode(current.claim().link()).ListVisibleNames().front().hash)
+          : current.claim().open().link());
+  claim.mutable_open()->clear_id();
+  claim.clear_link();
+  state.mutable_durability()->clear_is_drained();
+  state.clear_disconnected_duration();  // Its client has returned.
+}
+
 }  // namespace
 
-Task<Result<DurableHandlePointer>> HandleMover::AcquireHandle(Message::Locate query) {
+Task<Result<DurableHandlePointer>> HandleMover::AcquireHandle(Message::Locate query,
+                                                              Target target) {
   const Time deadline = environment_.scheduler.GetTime() + kAcquisitionTimeout;
   for (Duration interval = 250us; environment_.scheduler.GetTime() < deadline;) {
     const DurableHandlePointer handle = FindHandle(query);
     const Status status =
-        handle ? CheckAvailable(*handle, query.user_sid()) : co_await FetchHandle(query);
+        handle ? CheckAvailable(*handle, query.user_sid()) : co_await FetchHandle(query, target);
     if (status == Status::kPending) {
       co_await SleepFor(environment_.scheduler, interval);
       interval = std::min(2 * interval, kMaxRetryInterval);
@@ -53,68 +79,22 @@ Task<Result<DurableHandlePointer>> HandleMover::AcquireHandle(Message::Locate qu
   co_return Fail(Status::kObjectNameNotFound);
 }
 
-Task<> HandleMover::TakeOverBackups(NodeId source, std::vector<DurableHandlePointer> handles) {
-  std::vector<BackupChange> copies;
-  std::erase_if(handles, [&](const DurableHandlePointer& handle) {
-    std::optional<BackupChange> copy = backups_.FindBackup(source, handle->id);
-    if (copy) copies.push_back(*std::move(copy));
-    return !copy;
-  });
-  return table_.GetBackups().StoreCopies(std::move(copies), std::move(handles));
-}
-
-// This node's caching entry has covered each lease since before the death. The source knows all
-// breaks. The destination knows that there was none if it still had the source's backup.
-Task<> HandleMover::RestoreMovingHandles(std::vector<DurableHandlePointer> handles, bool is_source,
-                                         Callback discard_sessions) {
-  Scheduler& scheduler = environment_.scheduler;
-  co_await table_.GetBackups().WithdrawFromOtherNodes(handles, environment_.self.id);
-  std::erase_if(handles, [](const auto& handle) { return !BackupSender::CanRestore(*handle); });
-  std::vector<Task<bool>> queries;
-  for (const DurableHandlePointer& handle : handles) queries.push_back(IsRestoredElsewhere(handle));
-  const std::vector<bool> is_restored = co_await RunConcurrently(scheduler, std::move(queries));
-
-  std::vector<DurableHandlePointer> placeholders;
+Task<> HandleMover::ReclaimClaims(std::span<const DurableHandlePointer> handles) {
+  std::vector<Task<Status>> requests;
+  for (const DurableHandlePointer& handle : handles)
+    requests.push_back(files_.GetLockService().Reclaim(*handle->claim));
+  const auto statuses = co_await RunConcurrently(environment_.scheduler, std::move(requests));
   for (std::size_t index = 0; index < handles.size(); ++index) {
-    DurableHandle& handle = *handles[index];
-    if (is_restored[index] || !BackupSender::CanRestore(handle)) continue;
-    if (!is_source && !handle.restored_state) continue;
-    HandleState state = is_source ? HandleState() : *handle.restored_state;
-    if (is_source) handle.ExportState(files_, scheduler.GetTime(), state);
-    placeholders.push_back(table_.ReplaceWithPlaceholder(handle, std::move(state)));
+    if (statuses[index] == Status::kSuccess) continue;
+    handles[index]->is_discarded = true;
+    handles[index]->backup_nodes.clear();  // Their copies have become orphans.
   }
-  discard_sessions();
-  std::vector<Task<bool>> adoptions;
-  for (const DurableHandlePointer& placeholder : placeholders) {
-    LeaseTable::SetProvisional(*placeholder->claim, true);
-    adoptions.push_back(files_.GetLockService().GetLeases().AdoptCaching(*placeholder->claim));
-  }
-  const std::vector<bool> is_adopted = co_await RunConcurrently(scheduler, std::move(adoptions));
-  for (std::size_t index = 0; index < placeholders.size(); ++index) {
-    environment_.counters.Increment(is_adopted[index] ? "durable.restored_in_move"
-                                                      : "durable.not_restored");
-    placeholders[index]->is_discarded |= !is_adopted[index];
-  }
-  table_.CompleteImport(placeholders);
 }
 
-Task<bool> HandleMover::IsRestoredElsewhere(DurableHandlePointer handle) {
-  Message request;
-  request.mutable_locate()->set_id(ToInteger(handle->id));
-  request.mutable_locate()->set_user_sid(handle->durability.user_sid());
-  for (Duration interval = 1ms;; interval = std::min(2 * interval, kMaxRetryInterval)) {
-    DurablePoll::Outcome outcome = co_await poll_.AskMembers([&request](NodeId) { return request; },
-                                                             std::nullopt, /*needs_lease=*/true);
-    outcome.responses.erase(environment_.self.id);
-    bool is_pending = backups_.HasBackup(request.locate());
-    for (const auto& [node, response] : outcome.responses) {
-      const Status refusal{response.refusal()};
-      if (response.has_handle_set() || refusal == kHandleAttached) co_return true;
-      is_pending |= refusal == Status::kPending;
-    }
-    if (!is_pending) co_return false;
-    co_await SleepFor(environment_.scheduler, interval);
-  }
+Task<> HandleMover::RemoveOrphans(std::span<const DurableHandlePointer> handles) {
+  const Message request = MakeOrphanRemoval(handles);
+  std::ignore = co_await poll_.AskMembers([&request](NodeId) { return request; }, std::nullopt,
+                                          /*needs_lease=*/true);
 }
 
 bool HandleMover::HandleRequest(NodeId sender, const Message& request) {
@@ -123,8 +103,10 @@ bool HandleMover::HandleRequest(NodeId sender, const Message& request) {
   } else if (request.has_commit()) {
     tasks_.Spawn(ServeCommit(sender, request));
   } else if (request.has_release()) {
-    if (const auto yield = yields_.extract(HandleId{request.release()}))
-      table_.DiscardCopies(yield.mapped().handles);
+    tasks_.Spawn(ServeRelease(sender, request));
+  } else if (request.has_remove_orphans()) {
+    for (const std::uint64_t id : request.remove_orphans().ids())
+      backups_.RemoveOrphan(HandleId{id});
     poll_.SendResponse(sender, request.request_id(), {});
   } else if (request.has_adopt()) {
     tasks_.Spawn(ServeAdoption(sender, request));
@@ -138,7 +120,7 @@ void HandleMover::HandleView() {
   std::erase_if(yields_, [this](const auto& entry) {
     if (poll_.IsLive(entry.second.destination)) return false;
     environment_.counters.Increment("durable.destination_lost");
-    table_.DiscardCopies(entry.second.handles);
+    tasks_.Spawn(ReclaimHandles(entry.second.handles));
     return true;
   });
 }
@@ -148,16 +130,22 @@ DurableHandlePointer HandleMover::FindHandle(const Message::Locate& query) const
                                      : table_.FindCreate(query.create_id()).value_or(HandleId{}));
 }
 
-Task<Status> HandleMover::FetchHandle(const Message::Locate& query) {
+Task<Status> HandleMover::FetchHandle(const Message::Locate& query, const Target& target) {
   Message request;
   *request.mutable_locate() = query;
   // If an evicted node has a handle that can be restored, the node with the backup says so.
   DurablePoll::Outcome outcome = co_await poll_.AskMembers([&request](NodeId) { return request; },
                                                            kLocateTimeout, /*needs_lease=*/true);
+  // A silent member can have survived a move of the orphan.
+  const auto is_orphan = [](const auto& entry) { return entry.second.handle_set().is_orphaned(); };
+  if (!outcome.silent_members.empty() && std::ranges::any_of(outcome.responses, is_orphan)) {
+    outcome = co_await poll_.AskMembers([&request](NodeId) { return request; }, std::nullopt,
+                                        /*needs_lease=*/true);
+  }
   if (FindHandle(query)) co_return Status::kSuccess;
-  bool is_pending = !outcome.silent_members.empty();
+  bool is_pending = false;
   for (auto& [node, response] : outcome.responses) {
-    if (response.has_handle_set())
+    if (response.has_handle_set() && !response.handle_set().is_orphaned())
       co_return co_await MoveHandles(node, std::move(*response.mutable_handle_set()));
   }
   for (const auto& [node, response] : outcome.responses) {
@@ -165,7 +153,12 @@ Task<Status> HandleMover::FetchHandle(const Message::Locate& query) {
     if (refusal != Status::kSuccess && refusal != Status::kPending) co_return refusal;
     is_pending |= refusal == Status::kPending;
   }
-  co_return is_pending ? Status::kPending : Status::kObjectNameNotFound;
+  if (is_pending) co_return Status::kPending;
+  for (auto& [node, response] : outcome.responses) {
+    if (response.has_handle_set())
+      co_return co_await RestoreOrphans(node, std::move(*response.mutable_handle_set()), target);
+  }
+  co_return outcome.silent_members.empty() ? Status::kObjectNameNotFound : Status::kPending;
 }
 
 Task<Status> HandleMover::MoveHandles(NodeId holder, HandleSet set) {
@@ -177,16 +170,90 @@ Task<Status> HandleMover::MoveHandles(NodeId holder, HandleSet set) {
   }
   const auto handles = table_.ImportHandles(set, trees);
   if (!handles) co_return handles.error();
-  records::HandleClaim& claim = *handles->front()->claim;
-  LeaseTable& leases = files_.GetLockService().GetLeases();
-  if (claim.lease != nullptr && !co_await leases.AdoptCaching(claim)) {
-    if (const Status status = CheckCachingCanEnd(set); status != Status::kSuccess) {
-      table_.DiscardCopies(*handles);
-      co_return status;
-    }
-    leases.EndCaching(claim);
+  if (!co_await AdoptLease(set, *handles->front()->claim)) {
+    table_.DiscardCopies(*handles);
+    co_return Status::kPending;
   }
   co_return co_await AdoptHandles(holder, std::move(set), *handles);
+}
+
+Task<Status> HandleMover::RestoreOrphans(NodeId holder, HandleSet set, const Target& target) {
+  if (!target.tree ||
+      identity::FoldName(target.share) != identity::FoldName(set.handles(0).durability().share())) {
+    co_return Status::kObjectNameNotFound;
+  }
+  // An open without access finds each file, and keeps its directories in use meanwhile.
+  std::vector<files::Handle*> opens;
+  std::vector<files::TreePointer> trees;
+  Status status = Status::kSuccess;
+  for (HandleState& state : *set.mutable_handles()) {
+    const auto intent = files::AccessMask{state.access()} & files::AccessMask::kBackupIntent;
+    const auto opened =
+        co_await files_.Open(*target.tree, state.durability().path(), {.access = intent});
+    HandleState current;
+    if (opened) {
+      opens.push_back(opened->handle);
+      files::HandleTransfer(files_).ExportHandle(*opened->handle, current);
+    }
+    if (!opened || GetFileKey(*opened->handle) != GetFileKey(set) ||
+        current.birth_time() != state.birth_time()) {
+      environment_.counters.Increment("durable.lost.path");
+      status = opened == Fail(Status::kRetry) ? Status::kPending : Status::kObjectNameNotFound;
+      break;
+    }
+    PrepareRestoration(current, state);
+    state.set_options_index(static_cast<std::uint32_t>(trees.size()));
+    trees.push_back(opened->handle->tree);
+  }
+  if (status == Status::kSuccess) status = co_await AdoptOrphans(holder, set, trees);
+  for (files::Handle* open : opens) std::ignore = co_await files_.Close(*open);
+  co_return status;
+}
+
+Task<Status> HandleMover::AdoptOrphans(NodeId holder, const HandleSet& set,
+                                       std::span<const files::TreePointer> trees) {
+  const auto handles = table_.ImportHandles(set, trees);
+  if (!handles) co_return handles.error();
+  std::vector<Status> statuses(handles->size(), Status::kFileClosed);
+  if (co_await AdoptLease(set, *handles->front()->claim)) statuses = co_await AdoptClaims(*handles);
+  std::vector<DurableHandlePointer> restored;
+  for (std::size_t index = 0; index < handles->size(); ++index) {
+    const DurableHandlePointer& handle = (*handles)[index];
+    if (statuses[index] == Status::kSuccess) {
+      restored.push_back(handle);
+    } else {
+      environment_.counters.Increment("durable.not_restored");
+      table_.DiscardCopies({&handle, 1});
+    }
+  }
+  if (restored.empty()) co_return Status::kObjectNameNotFound;
+  std::ignore = co_await poll_.AskMember(holder, MakeOrphanRemoval(restored), /*needs_lease=*/true);
+  for (const DurableHandlePointer& handle : restored) {
+    environment_.counters.Increment("durable.restored");
+    // The writes of the dead node can still be unsynced.
+    files::Handle& open = *handle->handle;
+    if (!open.is_directory && HasAccess(open, locking::Access::kWrite))
+      handle->is_discarded |= co_await files_.Flush(open) != Status::kSuccess;
+    handle->has_moved = true;
+  }
+  table_.CompleteImport(restored);
+  co_return statuses.front() == Status::kSuccess ? Status::kSuccess : Status::kObjectNameNotFound;
+}
+
+Task<bool> HandleMover::AdoptLease(const HandleSet& set, records::HandleClaim& claim) {
+  LeaseTable& leases = files_.GetLockService().GetLeases();
+  if (claim.lease == nullptr || co_await leases.AdoptCaching(claim)) co_return true;
+  if (CheckCachingCanEnd(set) != Status::kSuccess) co_return false;
+  leases.EndCaching(claim);
+  co_return true;
+}
+
+Task<std::vector<Status>> HandleMover::AdoptClaims(std::span<const DurableHandlePointer> handles) {
+  files::HandleTransfer transfer(files_);
+  std::vector<Task<Status>> adoptions;
+  for (const DurableHandlePointer& handle : handles)
+    adoptions.push_back(transfer.AdoptHandle(*handle->handle));
+  co_return co_await RunConcurrently(environment_.scheduler, std::move(adoptions));
 }
 
 Task<Status> HandleMover::AdoptHandles(NodeId holder, HandleSet set,
@@ -197,21 +264,16 @@ Task<Status> HandleMover::AdoptHandles(NodeId holder, HandleSet set,
   const auto response = co_await poll_.AskMember(holder, std::move(request));
   bool is_adopted = response && response->is_yielded();
   if (is_adopted) {
-    std::vector<Task<Status>> adoptions;
-    files::HandleTransfer transfer(files_);
-    for (const DurableHandlePointer& handle : handles) {
-      if (handle->handle != nullptr) adoptions.push_back(transfer.AdoptHandle(*handle->handle));
-    }
-    for (const Status status :
-         co_await RunConcurrently(environment_.scheduler, std::move(adoptions))) {
+    for (const Status status : co_await AdoptClaims(handles))
       is_adopted &= status == Status::kSuccess;
-    }
+    if (is_adopted) co_await table_.GetBackups().StoreAndSuspend(handles);
     Message release;
     release.set_release(ToInteger(handles.front()->id));
-    std::ignore = co_await poll_.AskMember(holder, std::move(release));
+    if (!co_await poll_.AskMember(holder, std::move(release)) && is_adopted)
+      co_await RemoveOrphans(handles);
   }
   if (!is_adopted) {
-    // If the holder has died before the commit, its backup may still restore the handle.
+    // If the holder has died, its backup may still restore the handle.
     table_.DiscardCopies(handles);
     co_return Status::kPending;
   }
@@ -229,7 +291,15 @@ HandleMover::Message::Response HandleMover::ServeLocate(NodeId sender,
   if (!handle) {
     const bool is_expected = backups_.HasBackup(query) ||
                              (query.awaits_create() && table_.FindCreate(query.create_id()));
-    if (!is_expected) return response;
+    if (!is_expected) {
+      std::optional<HandleSet> orphans = backups_.FindOrphans(query);
+      if (orphans && orphans->handles(0).durability().user_sid() != query.user_sid()) {
+        response.set_refusal(ToInteger(Status::kAccessDenied));
+      } else if (orphans) {
+        *response.mutable_handle_set() = *std::move(orphans);
+      }
+      return response;
+    }
   } else if (sender != environment_.self.id && !handle->is_discarded) {
     const Status status = CheckAvailable(*handle, query.user_sid());
     handles = status == Status::kSuccess ? PrepareExport(handle) : Fail(status);
@@ -243,8 +313,6 @@ HandleMover::Message::Response HandleMover::ServeLocate(NodeId sender,
   for (const DurableHandlePointer& member : *handles) {
     HandleState& state = *set.add_handles();
     member->ExportState(files_, environment_.scheduler.GetTime(), state);
-    state.set_is_placeholder(member->handle == nullptr);
-    if (state.is_placeholder()) continue;
     state.set_options_index(set.tree_options_size());
     EncodeTreeOptions(files::HandleTransfer::GetTreeOptions(*member->handle),
                       *set.add_tree_options());
@@ -259,9 +327,8 @@ Result<std::vector<DurableHandlePointer>> HandleMover::PrepareExport(
   std::vector<DurableHandlePointer> handles = table_.ListLeaseHandles(handle);
   bool is_ready = !handle->GetLease() || !handle->GetLease()->is_breaking;
   for (const DurableHandlePointer& member : handles) {
-    is_ready &=
-        member && member->phase == Phase::kDisconnected &&
-        (member->handle == nullptr || files::HandleTransfer(files_).PrepareExport(*member->handle));
+    is_ready &= member && member->phase == Phase::kDisconnected &&
+                files::HandleTransfer(files_).PrepareExport(*member->handle);
   }
   if (!is_ready) return Fail(Status::kPending);
   return handles;
@@ -276,14 +343,39 @@ Task<> HandleMover::ServeCommit(NodeId sender, Message request) {
   Message::Response response;
   if (handles && destination != members.end() && IsUnchanged(set, *handles)) {
     for (const DurableHandlePointer& handle : *handles) handle->phase = Phase::kBusy;
-    for (const DurableHandlePointer& handle : *handles)
-      co_await table_.GetBackups().Withdraw(handle);
+    table_.GetBackups().StoreForDestination(*handles, sender);
+    co_await table_.GetBackups().ConfirmChanges(*handles);
     response.set_is_yielded(IsUnchanged(set, *handles) && poll_.IsLive(*destination));
-    for (const DurableHandlePointer& handle : *handles)
-      response.is_yielded() ? DurableTable::Yield(*handle, sender) : table_.Settle(handle);
+    for (const DurableHandlePointer& handle : *handles) {
+      if (response.is_yielded()) {
+        DurableTable::Yield(*handle, sender);
+      } else {
+        table_.EndMove(*handle);
+        table_.Settle(handle);
+      }
+    }
     if (response.is_yielded()) yields_[first_handle->id] = {*destination, *handles};
   }
   poll_.SendResponse(sender, request.request_id(), std::move(response));
+}
+
+Task<> HandleMover::ServeRelease(NodeId sender, Message request) {
+  if (const auto yield = yields_.extract(HandleId{request.release()})) {
+    co_await table_.GetBackups().WithdrawAndSuspend(yield.mapped().handles);
+    table_.DiscardCopies(yield.mapped().handles);
+  }
+  poll_.SendResponse(sender, request.request_id(), {});
+}
+
+Task<> HandleMover::ReclaimHandles(std::vector<DurableHandlePointer> handles) {
+  co_await ReclaimClaims(handles);
+  std::erase_if(handles, [this](const DurableHandlePointer& handle) {
+    if (!handle->claim->transfer) return false;
+    table_.DiscardCopies({&handle, 1});
+    return true;
+  });
+  for (const DurableHandlePointer& handle : handles) table_.EndMove(*handle);
+  table_.CompleteImport(handles);
 }
 
 bool HandleMover::IsUnchanged(const HandleSet& set, std::span<const DurableHandlePointer> handles) {
@@ -293,7 +385,6 @@ bool HandleMover::IsUnchanged(const HandleSet& set, std::span<const DurableHandl
         handle->durability.connection_count() != state.durability().connection_count()) {
       return false;
     }
-    if (handle->handle == nullptr) return true;
     // A handle that has moved away and back has other entries, and a sync can have failed.
     return handle->claim->open.id == locking::EntryId{state.claim().open().id()} &&
            handle->handle->sync_status == Status{state.sync_status()};
@@ -307,10 +398,12 @@ Task<> HandleMover::HandOverHandles(std::vector<NodeId> peers, bool is_stopping)
   is_stopping_ |= is_stopping;
   for (auto& [peer, adopter] : adopters_) adopter.offered_ids.clear();
   Scheduler& scheduler = environment_.scheduler;
-  const Time deadline = scheduler.GetTime() + kHandOverTimeout;
   const auto is_awaited = [&](HandleId id) {
     return table_.Find(id)->IsAwaited(scheduler.GetTime());
   };
+  while (is_stopping && !peers.empty() && backups_.IsEnforcingOrphans())
+    co_await SleepFor(scheduler, kMaxRetryInterval);
+  const Time deadline = scheduler.GetTime() + kHandOverTimeout;
   while (!OfferHandles(peers) || served_adoption_count_ > 0) {
     if (scheduler.GetTime() >= deadline && std::ranges::none_of(table_.ListHandleIds(), is_awaited))
       break;
@@ -367,7 +460,7 @@ Task<> HandleMover::ServeAdoption(NodeId sender, Message request) {
   // Without an answer, the sender waits until it has seen this node's mode, and asks another.
   if (is_stopping_) co_return;
   ++served_adoption_count_;
-  if (const auto handle = co_await AcquireHandle(request.adopt())) table_.Settle(*handle);
+  if (const auto handle = co_await AcquireHandle(request.adopt(), {})) table_.Settle(*handle);
   --served_adoption_count_;
   poll_.SendResponse(sender, request.request_id(), {});
 }

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "sessions/continuity/backup_store.h"
+#include "sessions/continuity/durable_table.h"
 
 namespace godwit::sessions {
 
@@ -13,18 +14,28 @@ namespace godwit::sessions {
 // 1. Locate: the holder syncs the handles, and sends their states.
 // 2. Import: this node adds the lease to its caching entry, so that each later conflict finds it.
 //    If the record refuses that, a lease without write caching loses its caching.
-// 3. Commit: the holder yields the handles, unless they or their lease have changed.
-// 4. Adopt: one operation per handle makes its entries in the record this node's.
-// 5. Release: the holder discards the handles. Only then can they be used here.
+// 3. Commit: the holder yields the handles, unless they or their lease have changed. From now
+//    on, its backups also count for this node's death.
+// 4. Adopt: one operation per handle makes its entries in the record this node's. Its own backups
+//    follow.
+// 5. Release: the holder withdraws its backups, and discards the handles. Only then
+//    can they be used here.
 //
-// A placeholder has no entries, so it omits step 4.
+// The holder of an orphan is the node that had its backup. Step 3 is then omitted, since the
+// record's master lets only one node adopt it (see records::OrphanGuards).
 class HandleMover {
  public:
   using Message = proto::durable::Message;
 
+  // The tree connect of a reconnection, without which no orphan is restored.
+  struct Target {
+    files::TreePointer tree;
+    std::string share;
+  };
+
   HandleMover(Environment environment, files::FileService& files,
-              const access::IdentityMap& identities, DurableTable& table,
-              const BackupStore& backups, DurablePoll& poll)
+              const access::IdentityMap& identities, DurableTable& table, BackupStore& backups,
+              DurablePoll& poll)
       : environment_(environment),
         files_(files),
         identities_(identities),
@@ -34,25 +45,22 @@ class HandleMover {
 
   // Returns the handle, busy and on this node. Fails with kObjectNameNotFound, with kAccessDenied
   // if it is another user's, with kHandleAttached, or as FileService::ConnectTree does.
-  Task<Result<DurableHandlePointer>> AcquireHandle(Message::Locate query);
+  Task<Result<DurableHandlePointer>> AcquireHandle(Message::Locate query, Target target);
 
   // Has `peers` adopt the disconnected handles of this node, which is drained. It waits for a busy
   // handle for a limited time, or until the end of that one's grace period. With `is_stopping`,
   // this node adopts no handle afterwards.
   Task<> HandOverHandles(std::vector<NodeId> peers, bool is_stopping);
 
-  // The methods for handles that move with their connections.
-
-  // At the destination, once the source sends no more breaks. See BackupSender::StoreCopies.
-  Task<> TakeOverBackups(NodeId source, std::vector<DurableHandlePointer> handles);
-  // At the survivor of a move whose other node has died after the yield. Turns the handles into
-  // placeholders, except those that a backup has restored. Calls `discard_sessions` once.
-  Task<> RestoreMovingHandles(std::vector<DurableHandlePointer> handles, bool is_source,
-                              Callback discard_sessions);
+  // These two are for the survivor of a move whose other node has died after the yield. The first
+  // is for its source, and marks the handles as discarded that the record no longer has.
+  Task<> ReclaimClaims(std::span<const DurableHandlePointer> handles);
+  // For its destination: ends the orphans that the source has left of `handles`.
+  Task<> RemoveOrphans(std::span<const DurableHandlePointer> handles);
 
   // Returns false if `request` is none of a move.
   bool HandleRequest(NodeId sender, const Message& request);
-  // Discards the handles that were yielded to a node that is now dead.
+  // Reclaims the handles that were yielded to a node that is now dead.
   void HandleView();
 
  private:
@@ -69,21 +77,26 @@ class HandleMover {
 
   DurableHandlePointer FindHandle(const Message::Locate& query) const;
 
-  // Completes when no node has a backup of the handle, or is restoring one.
-  Task<bool> IsRestoredElsewhere(DurableHandlePointer handle);
-
-  // The new node's steps. The first three return kSuccess if the handle may be here now, and
+  // The new node's steps. The first five return kSuccess if the handle may be here now, and
   // kPending if the attempt must be repeated.
-  Task<Status> FetchHandle(const Message::Locate& query);
+  Task<Status> FetchHandle(const Message::Locate& query, const Target& target);
   Task<Status> MoveHandles(NodeId holder, HandleSet set);
+  Task<Status> RestoreOrphans(NodeId holder, HandleSet set, const Target& target);
+  Task<Status> AdoptOrphans(NodeId holder, const HandleSet& set,
+                            std::span<const files::TreePointer> trees);
   Task<Status> AdoptHandles(NodeId holder, HandleSet set,
                             std::vector<DurableHandlePointer> handles);
+  // Returns false if the lease has write caching that the record refuses.
+  Task<bool> AdoptLease(const HandleSet& set, records::HandleClaim& claim);
+  Task<std::vector<Status>> AdoptClaims(std::span<const DurableHandlePointer> handles);
 
   // The holder's steps.
   Message::Response ServeLocate(NodeId sender, const Message::Locate& query);
   // Fails with kPending until all handles of the lease are disconnected and synced.
   Result<std::vector<DurableHandlePointer>> PrepareExport(const DurableHandlePointer& handle);
   Task<> ServeCommit(NodeId sender, Message request);
+  Task<> ServeRelease(NodeId sender, Message request);
+  Task<> ReclaimHandles(std::vector<DurableHandlePointer> handles);
   // Returns true if `set` has the present state of `handles`.
   static bool IsUnchanged(const HandleSet& set, std::span<const DurableHandlePointer> handles);
 
@@ -96,7 +109,7 @@ class HandleMover {
   files::FileService& files_;
   const access::IdentityMap& identities_;
   DurableTable& table_;
-  const BackupStore& backups_;
+  BackupStore& backups_;
   DurablePoll& poll_;
   std::map<HandleId, Yield> yields_;  // By the first handle.
   std::map<NodeId, Adopter> adopters_;

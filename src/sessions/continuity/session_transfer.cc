@@ -206,7 +206,7 @@ void SessionTransfer::YieldSession(Session& session, NodeId destination) {
 
 void SessionTransfer::DiscardSession(Session& session, const std::string& new_server_address) {
   for (const auto& [id, entry] : session.handles_.GetEntries()) {
-    if (entry.durable && entry.durable->claim != nullptr) GetDurableTable().Remove(*entry.durable);
+    if (entry.durable) GetDurableTable().Remove(*entry.durable);
     records::LeaseTable::SetProvisional(*entry.handle->claim, false);
     GetLeases().RemoveMovedHandle(GetDataClaim(*entry.handle));
   }
@@ -347,13 +347,41 @@ std::vector<DurableHandlePointer> SessionTransfer::ListDurableHandles(
   return handles;
 }
 
-Task<> SessionTransfer::DiscardInterruptedSessions(std::vector<SessionPointer> sessions,
-                                                   bool is_source) {
-  co_await manager_.GetDurableService().GetMover().RestoreMovingHandles(
-      ListDurableHandles(sessions), is_source, [&] {
-        for (const SessionPointer& session : sessions)
-          DiscardSession(*session, /*new_server_address=*/"");
-      });
+Task<> SessionTransfer::DisconnectInterruptedSessions(std::vector<SessionPointer> sessions,
+                                                      bool is_source) {
+  HandleMover& mover = manager_.GetDurableService().GetMover();
+  std::vector<DurableHandlePointer> handles = ListDurableHandles(sessions);
+  std::erase_if(handles,
+                [](const DurableHandlePointer& handle) { return !handle->CanReconnect(); });
+  for (const DurableHandlePointer& handle : handles) {
+    const std::optional<records::LeaseState> lease = handle->GetLease();
+    if (is_source || !lease) continue;
+    // The source can have sent breaks that the destination does not know. None has ended write
+    // caching, unless it had begun before the commit.
+    if (HasAny(lease->caching, records::Caching::kWrite)) {
+      handle->is_discarded = lease->is_breaking;
+    } else if (lease->caching != records::Caching::kNone) {
+      GetLeases().EndCaching(*handle->claim);
+    }
+  }
+  if (is_source) co_await mover.ReclaimClaims(handles);
+  std::erase_if(handles, [](const DurableHandlePointer& handle) { return handle->is_discarded; });
+  if (!is_source) co_await mover.RemoveOrphans(handles);
+  for (const SessionPointer& session : sessions) {
+    if (ClientLink* const link = std::exchange(session->state_.attachment.link, nullptr))
+      link->HandleMoved(/*new_server_address=*/"");
+    for (const HandleId id : session->GetHandles().ListIds()) {
+      const HandleTable::Entry& entry = session->handles_.GetEntry(id);
+      records::LeaseTable::SetProvisional(*entry.handle->claim, false);
+      if (entry.durable && entry.durable->CanReconnect()) continue;
+      if (entry.durable) GetDurableTable().Remove(*entry.durable);
+      GetLeases().RemoveMovedHandle(GetDataClaim(*entry.handle));
+      handles_.DiscardHandle(session->handles_.Remove(id));
+    }
+    DisconnectSession(*session);
+    StartSession(*session);
+    StoreBackups(*session);
+  }
 }
 
 void SessionTransfer::StoreBackups(Session& session) {

@@ -75,9 +75,10 @@ class SessionTransfer {
 
   static std::vector<DurableHandlePointer> ListDurableHandles(
       std::span<const SessionPointer> sessions);
-  // Discards sessions that were moving with their connections when the other node died. Their
-  // durable handles remain as after a crash.
-  Task<> DiscardInterruptedSessions(std::vector<SessionPointer> sessions, bool is_source);
+  // For sessions that were moving with their connections when the other node died. The durable
+  // handles that the record has as this node's stay here, and that node has left orphans of the
+  // rest.
+  Task<> DisconnectInterruptedSessions(std::vector<SessionPointer> sessions, bool is_source);
 
   // Ends a move on the node that keeps the session.
   void StoreBackups(Session& session);

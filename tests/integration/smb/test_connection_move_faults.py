@@ -75,7 +75,8 @@ def test_durable_handle_survives_a_crash_during_its_move(
         check_restored(client, path, handle)
     for path, handle in readers.items():
         restored = client.reconnect_handle(path, handle)
-        assert (restored.status, restored.caching) == (Status.SUCCESS, "RH")
+        # Only the source knows of a break during the move, so the reader's caching can end.
+        assert restored.status == Status.SUCCESS and restored.caching in ("RH", "")
         # Only one node has restored it.
         assert client.close_file(restored.file_id) == Status.SUCCESS
         assert client.reconnect_handle(path, handle).status == Status.OBJECT_NAME_NOT_FOUND

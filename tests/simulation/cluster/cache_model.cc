@@ -64,6 +64,20 @@ void CacheModel::CheckOpen(const ClientCache* opener, Duration request_time) {
   }
 }
 
+records::ScopedLock CacheModel::TrackRequest(ClientCache& cache) {
+  ++cache.request_count;
+  return records::ScopedLock([this, &cache] {
+    --cache.request_count;
+    cache.request_end_time = GetTime();
+  });
+}
+
+bool CacheModel::HasOtherRequestSince(const ClientCache& cache, Duration time) const {
+  return std::ranges::any_of(caches_, [&](const ClientCache& other) {
+    return &other != &cache && (other.request_count > 0 || other.request_end_time >= time);
+  });
+}
+
 void CacheModel::CheckLock(const ClientCache& cache) {
   if (cache.is_lock_bypassed && cache.IsProtected(GetTime()))
     cluster_.ReportViolation(fmt::format("a read has bypassed a handle's lock: path={}", path_));

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "locking/caching.h"
+#include "records/lock_service.h"
 #include "simulation/cluster/cluster.h"
 
 namespace godwit::simulation {
@@ -22,6 +23,8 @@ struct ClientCache {
   // From the answer to a lock request until the client requests its unlock or close.
   std::optional<std::uint64_t> lock_offset;
   std::uint64_t lock_count = 0;   // Of such periods.
+  int request_count = 0;          // In progress.
+  Duration request_end_time{};    // Of the latest.
   bool is_lock_bypassed = false;  // Another client has read its range in one of them.
 };
 
@@ -39,6 +42,12 @@ class CacheModel {
   ClientCache& AddCache() { return caches_.emplace_back(); }
   // Returns those with a lock, except `excluded`.
   std::vector<ClientCache*> ListLockHolders(const ClientCache& excluded);
+
+  // Counts a request on the file as in progress until the result is destroyed.
+  records::ScopedLock TrackRequest(ClientCache& cache);
+  // For the requests of the clients that have no cache.
+  records::ScopedLock TrackRequest() { return TrackRequest(caches_.front()); }
+  bool HasOtherRequestSince(const ClientCache& cache, Duration time) const;
 
   // Returns the write's index. A truncation is a write too. `writer` is null without a lease.
   std::size_t StartWrite(const ClientCache* writer, bool is_cached);
@@ -72,7 +81,7 @@ class CacheModel {
 
   Cluster& cluster_;
   std::string path_;
-  std::deque<ClientCache> caches_;
+  std::deque<ClientCache> caches_{1};
   std::deque<Write> writes_;
   Duration last_open_time_{};
 };

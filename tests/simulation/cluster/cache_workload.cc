@@ -20,6 +20,7 @@ class CacheWorkload final : public Workload {
   }
 
   Task<> RunIteration(ClientSession& session) override {
+    if (!std::exchange(has_changed_share_, true)) return MakeShareAvailable(session);
     CacheModel& model = random_.DrawElement(models_);
     if (random_.DrawBool(0.02)) return ChangeCase(session, model);
     if (random_.DrawBool(0.3)) return AccessWithoutLease(session, model);
@@ -36,13 +37,22 @@ class CacheWorkload final : public Workload {
   }
 
  private:
-  Task<> ChangeCase(ClientSession& session, const CacheModel& model) {
+  static Task<> MakeShareAvailable(ClientSession& session) {
+    proto::AdminRequest request;
+    request.mutable_share_set()->set_name(kShareName);
+    request.mutable_share_set()->set_is_continuously_available(true);
+    std::ignore = co_await session.Administer(request);
+  }
+
+  Task<> ChangeCase(ClientSession& session, CacheModel& model) {
+    const records::ScopedLock request = model.TrackRequest();
     const std::string& path = model.GetPath();
     std::ignore = co_await session.RenamePath(
         path, random_.DrawBool(0.5) ? path : absl::AsciiStrToUpper(path), /*can_replace=*/false);
   }
 
   Task<> AccessWithoutLease(ClientSession& session, CacheModel& model) {
+    const records::ScopedLock request = model.TrackRequest();
     const Duration open_time = simulation_.GetTime();
     auto handle = co_await session.Open({.path = model.GetPath()});
     if (!handle) co_return;
@@ -69,6 +79,7 @@ class CacheWorkload final : public Workload {
   Cluster& cluster_;
   Simulation& simulation_;
   Random& random_;
+  bool has_changed_share_ = random_.DrawBool(0.3);
   std::deque<CacheModel> models_;
   std::deque<CachingClient> clients_;
 };

@@ -135,6 +135,7 @@ Task<Status> CachingClient::CallOnNode(Call call) {
   co_await WaitForMove();
   if (!IsConnected()) co_return Status::kSessionLost;
   has_request_ = true;
+  const records::ScopedLock request = model_.TrackRequest(cache_);
   Process& process = daemon_->GetProcess();
   const auto status = std::make_shared<std::optional<Status>>();
   const auto run = [](Call body, auto result, WaitQueue& completion) -> Task<> {
@@ -197,18 +198,24 @@ Task<Status> CachingClient::Open() {
       .lease = &request_};
   return CallOnNode([=, this]() -> Task<Status> {
     const std::size_t truncation = is_truncating ? model_.StartWrite(&cache_, false) : 0;
+    presence_ = daemon_->GetNode().GetRecordManager().GetBuckets().GetPresence();
+    open_time_ = simulation_.GetTime();
+    sessions::DurableRequest durability;
+    if (random_.DrawBool(0.4))
+      durability = {.timeout = sessions::kGracePeriod, .is_persistent = true};
     const auto opened =
-        co_await session_->GetDurableOpener().Open(kTreeId, model_.GetPath(), options, {});
+        co_await session_->GetDurableOpener().Open(kTreeId, model_.GetPath(), options, durability);
     if (!opened) co_return opened.error();
     cache_.daemon = daemon_;
     is_durable_ = opened->durable_timeout.has_value();
+    is_resilient_ = is_persistent_ = opened->is_persistent;
     handle_id_ = opened->handle_id;
     cache_.grant_time = simulation_.GetTime();
     StoreCaching(opened->lease ? opened->lease->caching : Caching::kNone);
     model_.CheckOpen(&cache_, simulation_.GetTime());
     if (request_.is_key_of_inode && can_write_ && HasAny(cache_.caching, Caching::kWrite))
       grant_id_ = opened->grant_id;
-    if (random_.DrawBool(0.2)) {
+    if (!is_persistent_ && random_.DrawBool(0.2)) {
       is_resilient_ = co_await session_->GetDurableOpener().MakeResilient(
                           handle_id_, sessions::kGracePeriod) == Status::kSuccess;
     }
@@ -228,11 +235,16 @@ Task<bool> CachingClient::Reconnect() {
   const Status status = co_await CallOnNode([this]() -> Task<Status> {
     const auto opened = co_await session_->GetDurableOpener().Reconnect(
         kTreeId, model_.GetPath(), {.handle_id = handle_id_, .lease_key = request_.key});
-    if (opened == Fail(Status::kObjectNameNotFound) && MustReconnect())
+    if (opened == Fail(Status::kObjectNameNotFound) && (MustReconnect() || MustSurviveFailure()))
       cluster_.ReportViolation(fmt::format("a handle was lost without a cause: client={}", index_));
     if (!opened) co_return opened.error();
     if (!IsConnected()) co_return Status::kSessionLost;
     if (MustReconnect()) cluster_.RecordEvent("client.required_reconnection", daemon_->GetId());
+    if (MustSurviveFailure()) {
+      cluster_.RecordEvent(
+          is_persistent_ ? "client.required_persistence" : "client.required_restoration",
+          daemon_->GetId());
+    }
     const bool can_lose_caching =
         IsAwaited() || daemon_ != previous_daemon_ || !is_lock_request_answered_;
     is_drained_ = false;
@@ -240,7 +252,10 @@ Task<bool> CachingClient::Reconnect() {
     const Caching caching = opened->lease ? opened->lease->caching : Caching::kNone;
     const bool is_unchanged = caching == cache_.caching &&
                               (cache_.break_time == kNever || HasAny(caching, Caching::kWrite));
-    if (!is_unchanged &&
+    // A persistent handle keeps its backup during a break, and its client sends no cached write
+    // after it has acknowledged that.
+    const bool is_unacknowledged = is_persistent_ && cache_.break_time != kNever;
+    if (!is_unchanged && !is_unacknowledged &&
         (!can_lose_caching || caching != Caching::kNone || HasAny(cache_.caching, Caching::kWrite)))
       cluster_.ReportViolation(fmt::format("a reconnection changed a lease: client={}", index_));
     StoreCaching(caching);
@@ -295,6 +310,39 @@ bool CachingClient::MustReconnect() const {
          std::ranges::none_of(cluster_.GetDaemons(), has_failed) &&
          std::ranges::any_of(cluster_.GetRunningDaemons(), is_enabled) &&
          !cluster_.GetShareFaults().HasErrorSince({});
+}
+
+bool CachingClient::HasSingleFailure() const {
+  std::vector<NodeId> failed_nodes;
+  for (Daemon& daemon : cluster_.GetDaemons()) {
+    const DaemonHistory& history = daemon.GetHistory();
+    if (history.death_time < open_time_) continue;
+    if (history.is_stopping) return false;
+    if (std::min({history.eviction_time, history.stop_time, history.death_time}) != kNever)
+      failed_nodes.push_back(daemon.GetId());
+  }
+  const std::vector<Daemon*> daemons = cluster_.GetRunningDaemons();
+  const auto is_present = [this](NodeId node) { return presence_.IsPresent(node); };
+  return failed_nodes.size() == 1 && cluster_.GetNodeIds().size() > 1 &&
+         std::ranges::all_of(cluster_.GetNodeIds(), is_present) &&
+         std::ranges::all_of(daemons, [&](Daemon* daemon) {
+           const auto& presence = daemon->GetNode().GetRecordManager().GetBuckets().GetPresence();
+           const std::vector<NodeId> nodes = presence.ListAdvancedNodes(presence_);
+           return nodes.empty() || nodes == failed_nodes;
+         });
+}
+
+// The backup of a handle that is not persistent can be on its way.
+bool CachingClient::MustSurviveFailure() const {
+  constexpr Duration kMaxMessageDelay = 2500ms;
+  const Duration now = simulation_.GetTime();
+  if (now >= loss_time_ + 10s || (cache_.break_time != kNever && now >= cache_.break_time + 10s) ||
+      !HasSingleFailure() || cluster_.GetShareFaults().HasErrorSince({})) {
+    return false;
+  }
+  return is_persistent_ ||
+         (cache_.break_time == kNever && backup_time_ + kMaxMessageDelay < loss_time_ &&
+          !model_.HasOtherRequestSince(cache_, loss_time_ - kMaxMessageDelay));
 }
 
 Task<Status> CachingClient::ChangeLock(std::uint64_t offset, std::uint32_t flags) {
@@ -431,6 +479,7 @@ Task<> CachingClient::AnswerBreak() {
   co_await Flush();
   std::ignore = co_await CallOnNode([this, retained]() -> Task<Status> {
     StoreCaching(retained & unanswered_break_.value_or(Caching::kAll));
+    co_await session_->GetClientCaches().PrepareAcknowledgement(handle_id_, retained);
     cache_.break_time = kNever;
     if (request_.is_key_of_inode) {
       if (!co_await session_->GetClientCaches().AcknowledgeFlush(*request_.key, retained))
@@ -449,6 +498,7 @@ void CachingClient::StoreCaching(Caching caching) {
   cluster_.GetLogger().debug("caching client {}: path={} caching={}", index_, model_.GetPath(),
                              ToInteger(caching));
   cache_.caching = caching;
+  backup_time_ = simulation_.GetTime();
   if (!HasAny(caching, Caching::kRead)) cache_.value.reset();
 }
 

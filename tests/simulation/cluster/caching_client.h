@@ -45,6 +45,9 @@ class CachingClient final : sessions::ClientLink, MovableSocket {
   bool IsAwaited() const;
   // Returns true if neither a conflict, a timeout nor a failure can have closed its handle.
   bool MustReconnect() const;
+  // Returns true if one node has failed since its open, and nothing else has changed the masters.
+  bool HasSingleFailure() const;
+  bool MustSurviveFailure() const;
   Task<Status> ChangeLock(std::uint64_t offset, std::uint32_t flags);
   Task<> ToggleLock();
   Task<> RunOperation();
@@ -69,6 +72,10 @@ class CachingClient final : sessions::ClientLink, MovableSocket {
   records::LeaseRequest request_;
   bool is_durable_ = false;
   bool is_resilient_ = false;
+  bool is_persistent_ = false;
+  records::Presence presence_;  // Before its open.
+  Duration open_time_{};
+  Duration backup_time_{};   // Of the latest change that has sent a backup without waiting.
   bool is_drained_ = false;  // From a forced drain until the reconnection.
   bool has_request_ = false;
   bool has_moving_handle_ =

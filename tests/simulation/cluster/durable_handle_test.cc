@@ -127,8 +127,8 @@ TEST_F(DurableHandleTest, RestoredHandleCanReplayAnUnlockThatOverlappedABackup) 
   EXPECT_EQ(restored_count, files.size());
 }
 
-// A lock request withdraws the backup of such a handle before its outcome is known.
-TEST_F(DurableHandleTest, HandleWithoutWriteCachingIsRestoredOnlyIfItHasNoLock) {
+// The backup shows a lock request as granted before its outcome is known.
+TEST_F(DurableHandleTest, HandleWithoutWriteCachingIsRestoredWithExactlyItsLocks) {
   enum Outcome : std::uint8_t { kGranted, kRefused, kUnlocked, kOutcomeCount };
   simulation_.RunFor(10s);
   const std::vector<Daemon*> daemons = cluster_.GetRunningDaemons();
@@ -166,8 +166,32 @@ TEST_F(DurableHandleTest, HandleWithoutWriteCachingIsRestoredOnlyIfItHasNoLock) 
   }
   simulation_.RunFor(15s);
 
-  for (int index = 0; const File& file : files)
-    EXPECT_EQ(Reconnect(*other, file), index++ % kOutcomeCount != kGranted) << file.path;
+  for (int index = 0; File & file : files) {
+    ASSERT_TRUE(Reconnect(*other, file)) << file.path;
+    simulation_.RunTask(ChangeLock(*other, file, LockElement::kUnlock, 3));
+    EXPECT_EQ(file.statuses.back(),
+              index++ % kOutcomeCount == kGranted ? Status::kSuccess : Status::kRangeNotLocked);
+  }
+}
+
+TEST_F(DurableHandleTest, HandlesSurviveTheCrashOfThreeNodesAtOnce) {
+  simulation_.RunFor(10s);
+  const std::vector<Daemon*> daemons = cluster_.GetRunningDaemons();
+  std::array<File, 26> files;  // Each node is the master of some.
+  for (char name = 'a'; File & file : files) file.path = file.lease.key->key[0] = name++;
+  for (const sessions::SessionPointer session = Connect(*daemons[0]); File & file : files) {
+    file.handle_id = OpenDurable(*session, file).value().handle_id;
+    simulation_.RunTask(ChangeLock(*session, file, kLock, 1));
+  }
+  simulation_.RunFor(4s);
+  for (Daemon* daemon : std::span(daemons).first(3)) daemon->Kill();
+  simulation_.RunFor(15s);
+
+  for (const sessions::SessionPointer session = Connect(*daemons[4]); File & file : files) {
+    ASSERT_TRUE(Reconnect(*session, file)) << file.path;
+    simulation_.RunTask(ChangeLock(*session, file, LockElement::kUnlock, 2));
+    EXPECT_EQ(file.statuses.back(), Status::kSuccess);
+  }
 }
 
 TEST_F(DurableHandleTest, CreateIsReplayedAfterACrashOnlyIfItsHandleWasNotUsed) {

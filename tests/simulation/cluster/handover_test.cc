@@ -5,7 +5,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "files/handles/handle.h"
-#include "records/leases/lease_adopter.h"
+#include "records/master/orphan_guards.h"
 #include "sessions/session_manager.h"
 #include "simulation/cluster/clients.h"
 
@@ -220,9 +220,11 @@ TEST_F(HandoverTest, RetainedHandleCanRepeatALockRequestThatAwaitedABreak) {
           .GetNode()
           .GetRecordManager()
           .GetLockService()
-          .GetLeaseAdopter()
-          .FindBackupNode(
-              holders[0].session->GetHandles().Find(holders[0].handle_id)->claim->file->key);
+          .GetOrphanGuards()
+          .ListBackupNodes(
+              holders[0].session->GetHandles().Find(holders[0].handle_id)->claim->file->key,
+              kSource, 1)
+          .front();
   const NodeId reader_node = backup_node == kThirdNode ? kFourthNode : kThirdNode;
   tasks_.Spawn(open_file(GetDaemon(reader_node).GetNode().GetSessionManager(), reader));
   simulation_.RunFor(1s);

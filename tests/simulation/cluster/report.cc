@@ -13,6 +13,7 @@ constexpr std::string_view kRequiredCounters[] = {
     "client.followed",
     "client.lost_during_move",
     "client.outlived_source",
+    "client.required_persistence",
     "durable.adopted",
     "durable.not_restored",
     "durable.restored",

@@ -280,7 +280,7 @@ std::uint32_t Negotiation::GetCapabilities() const {
   if (dialect_ == Dialect::kSmb202) return kDfsCapability;
   return kDfsCapability | kLargeMtuCapability | (has_leases_ ? kLeasingCapability : 0) |
          (has_leases_ && dialect_ >= Dialect::kSmb300 ? kDirectoryLeasingCapability : 0) |
-         (OffersContinuousAvailability() ? kPersistentHandlesCapability : 0) |
+         (dialect_ >= Dialect::kSmb300 ? kPersistentHandlesCapability : 0) |
          (CanEncrypt() && dialect_ != Dialect::kSmb311 ? kEncryptionCapability : 0);
 }
 

@@ -7,8 +7,9 @@ namespace godwit::frontend::smb {
 namespace {
 
 // Returns false if the session has ended meanwhile, which can have cancelled those writes.
-Task<bool> WaitForCachedWrites(const Exchange& exchange, CachedWrites::Owner owner) {
+Task<bool> WaitForCachedWrites(const Exchange& exchange, auto owner, records::Caching retained) {
   co_await exchange.connection.GetServer().cached_writes.WaitForEarlierWrites(owner);
+  co_await exchange.GetCoreSession().GetClientCaches().PrepareAcknowledgement(owner, retained);
   co_return !exchange.GetCoreSession().HasEnded();
 }
 
@@ -19,7 +20,7 @@ using records::Caching;
 Task<Status> ExecuteOplockAcknowledgement(Exchange& exchange, OplockBreak request) {
   const std::optional<Caching> retained = ToCaching(request.level);
   if (!retained || HasAny(*retained, Caching::kWrite)) co_return Status::kInvalidParameter;
-  if (!co_await WaitForCachedWrites(exchange, *exchange.chain.handle_id))
+  if (!co_await WaitForCachedWrites(exchange, *exchange.chain.handle_id, *retained))
     co_return Status::kSessionLost;
   const auto caching = exchange.GetCoreSession().GetClientCaches().AcknowledgeBreak(
       *exchange.chain.handle_id, *retained);
@@ -33,7 +34,7 @@ Task<Status> ExecuteLeaseAcknowledgement(Exchange& exchange, LeaseAcknowledgemen
   if (request.state > ToInteger(Caching::kAll)) co_return Status::kRequestNotAccepted;
   const records::LeaseKey key{exchange.connection.GetNegotiation().GetClientGuid(), request.key};
   const auto retained = static_cast<Caching>(request.state.value());
-  if (!co_await WaitForCachedWrites(exchange, key)) co_return Status::kSessionLost;
+  if (!co_await WaitForCachedWrites(exchange, key, retained)) co_return Status::kSessionLost;
   sessions::Session& session = exchange.GetCoreSession();
   auto caching = exchange.IsFromLinux()
                      ? co_await session.GetClientCaches().AcknowledgeFlush(key, retained)

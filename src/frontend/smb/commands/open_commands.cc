@@ -182,7 +182,8 @@ void LimitReplayedGrant(const std::optional<records::LeaseRequest>& request,
   file.lease->key.reset();
   file.lease->caching =
       file.lease->caching & (request ? request->caching : records::Caching::kNone);
-  if (!HasAny(file.lease->caching, records::Caching::kHandle)) file.durable_timeout.reset();
+  if (!HasAny(file.lease->caching, records::Caching::kHandle) && !file.is_persistent)
+    file.durable_timeout.reset();
 }
 
 void AppendDiskId(const Exchange& exchange, CreateContextWriter& writer) {
@@ -226,7 +227,7 @@ Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
     writer.AppendContext("RqLs", EncodeLeaseContext(*opened->lease, contexts.lease));
   }
   if (durable != nullptr && opened->durable_timeout) {
-    AppendDurableContext(*durable, *opened->durable_timeout, writer);
+    AppendDurableContext(*durable, *opened->durable_timeout, opened->is_persistent, writer);
   }
   const std::string& encoded_contexts = writer.GetBytes();
   if (!encoded_contexts.empty())

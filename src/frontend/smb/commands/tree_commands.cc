@@ -13,6 +13,7 @@ constexpr Duration kTreeConnectTimeout = 20s;
 constexpr std::uint32_t kAccessBasedEnumerationFlag = 0x800;
 constexpr std::uint32_t kDfsRootFlags = 0x3;
 constexpr std::uint32_t kDfsCapability = 0x8;
+constexpr std::uint32_t kClusterCapability = 0x40;  // Its client registers with a witness.
 
 struct TreeConnectAttempt {
   explicit TreeConnectAttempt(Scheduler& scheduler) : completion(scheduler) {}
@@ -60,14 +61,14 @@ Task<Status> ExecuteTreeConnect(Exchange& exchange, TreeConnectRequest request) 
   const sessions::TreeId tree_id = session.AllocateTreeId();
   const bool is_ipc = files::FoldName(share) == "IPC$";
   const Negotiation& negotiation = exchange.connection.GetNegotiation();
-  const bool is_continuous = !is_ipc && negotiation.OffersContinuousAvailability();
   if (!is_ipc) {
     const Status status = co_await ConnectTreeWithTimeout(exchange, tree_id, share);
     if (status != Status::kSuccess) co_return status;
     exchange.connection.MarkAuthenticated(session.core->GetUser());
   }
   // The client's programs can take locks from its leases before it has reconnected the handles.
-  if (is_continuous)
+  const bool reconnects_at_once = !is_ipc && negotiation.OffersContinuousAvailability();
+  if (reconnects_at_once)
     co_await session.core->GetDurableOpener().AnnounceReconnections(negotiation.GetClientGuid());
   exchange.connection.GetReconnectionState().has_predecessor |= session.has_predecessor;
   session.trees.emplace(tree_id, is_ipc ? TreeKind::kIpc : TreeKind::kShare);
@@ -77,6 +78,11 @@ Task<Status> ExecuteTreeConnect(Exchange& exchange, TreeConnectRequest request) 
   // Linux forgets the session's flag while it logs on again, but not that of the share.
   const bool repeats_encryption = session.requires_encryption && exchange.IsFromLinux();
   const bool is_dfs_root = session.core->GetTrees().IsDfsRoot(tree_id);
+  const bool is_continuous =
+      reconnects_at_once || (negotiation.GetDialect() >= Dialect::kSmb300 &&
+                             session.core->GetTrees().IsContinuouslyAvailable(tree_id));
+  const bool has_witness = exchange.connection.GetServer().options.witness_port && is_continuous &&
+                           session.core->GetTrees().IsContinuouslyAvailable(tree_id);
   const TreeConnectResponse response{
       .share_type = is_ipc ? TreeConnectResponse::kPipe : TreeConnectResponse::kDisk,
       .flags =
@@ -84,7 +90,7 @@ Task<Status> ExecuteTreeConnect(Exchange& exchange, TreeConnectRequest request) 
           (repeats_encryption ? TreeConnectResponse::kEncryptData : 0) |
           (session.core->GetTrees().HidesUnreadableEntries(tree_id) ? kAccessBasedEnumerationFlag
                                                                     : 0),
-      .capabilities = (is_dfs_root ? kDfsCapability : 0) |
+      .capabilities = (is_dfs_root ? kDfsCapability : 0) | (has_witness ? kClusterCapability : 0) |
                       (is_continuous ? TreeConnectResponse::kContinuousAvailability : 0),
       .maximal_access = ToInteger(is_writable ? kFileAll : kFileRead | kFileExecute)};
   AppendStructure(exchange.output, response);

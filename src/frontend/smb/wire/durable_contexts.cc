@@ -6,9 +6,8 @@
 namespace godwit::frontend::smb {
 namespace {
 
-constexpr std::uint32_t kPersistentFlag = 0x2;  // Of RequestV2::flags.
+constexpr std::uint32_t kPersistentFlag = 0x2;
 
-// A request for a persistent handle gets a durable one, so no response has a flag.
 struct RequestV2 {
   Le32 timeout_ms;
   Le32 flags;
@@ -98,9 +97,10 @@ Result<Durability> ParseDurability(DurableContexts contexts, const Header& heade
 }
 
 void AppendDurableContext(const sessions::DurableRequest& request, Duration timeout,
-                          CreateContextWriter& writer) {
+                          bool is_persistent, CreateContextWriter& writer) {
   if (request.create_id.empty()) return writer.AppendContext("DHnQ", GetBytes(Le64(0)));
-  writer.AppendContext("DH2Q", GetBytes(ResponseV2{.timeout_ms = ToLe32(timeout / 1ms)}));
+  writer.AppendContext(
+      "DH2Q", GetBytes(ResponseV2{ToLe32(timeout / 1ms), is_persistent ? kPersistentFlag : 0}));
 }
 
 }  // namespace godwit::frontend::smb

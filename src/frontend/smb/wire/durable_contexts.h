@@ -35,6 +35,6 @@ Result<Durability> ParseDurability(DurableContexts contexts, const Header& heade
                                    const Guid& client_guid);
 
 void AppendDurableContext(const sessions::DurableRequest& request, Duration timeout,
-                          CreateContextWriter& writer);
+                          bool is_persistent, CreateContextWriter& writer);
 
 }  // namespace godwit::frontend::smb

@@ -91,8 +91,8 @@ Task<bool> ConnectionExport::QuiesceRequests(Time deadline) {
 }
 
 void ConnectionExport::AddToCommit(Message::Commit& commit, NodeId destination) {
-  for (const auto& handle : sessions::SessionTransfer::ListDurableHandles(sessions_))
-    GetBackups().StoreOnDestination(*handle, destination);
+  manager_.GetDurableService().GetTable().GetBackups().StoreForDestination(
+      sessions::SessionTransfer::ListDurableHandles(sessions_), destination);
   leases_ = lease_transfer_.BeginExport(sessions_);
   commit.set_address(address_);
   *commit.mutable_leases() = leases_;
@@ -110,13 +110,9 @@ void ConnectionExport::Reset() {
   holder_.SetAdmission(address_, Admission::kAll);
 }
 
-sessions::BackupSender& ConnectionExport::GetBackups() const {
-  return manager_.GetDurableService().GetTable().GetBackups();
-}
-
-Task<> ConnectionExport::HandleAdoption(const Message::Adopted& adopted, NodeId destination) {
-  co_await GetBackups().WithdrawFromOtherNodes(
-      sessions::SessionTransfer::ListDurableHandles(sessions_), destination);
+Task<> ConnectionExport::HandleAdoption(const Message::Adopted& adopted) {
+  co_await manager_.GetDurableService().GetTable().GetBackups().WithdrawAndSuspend(
+      sessions::SessionTransfer::ListDurableHandles(sessions_));
   const auto& indexes = adopted.contended_lease_indexes();
   co_await lease_transfer_.BreakContendedLeases(leases_, {indexes.begin(), indexes.end()});
 }

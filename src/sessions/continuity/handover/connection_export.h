@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "addresses/holder.h"
-#include "sessions/continuity/backup_sender.h"
 #include "sessions/continuity/handover/context.h"
 #include "sessions/continuity/lease_transfer.h"
 
@@ -34,15 +33,15 @@ class ConnectionExport {
   // Ends it afterwards, if the destination has failed.
   void Reset();
 
-  // Leaves the backups to `destination` alone, and breaks the contended leases.
-  Task<> HandleAdoption(const Message::Adopted& adopted, NodeId destination);
+  // Withdraws the backups, of which the destination now has its own, and breaks the contended
+  // leases.
+  Task<> HandleAdoption(const Message::Adopted& adopted);
   // Returns the connections' states, and fills `final_leases`.
   Task<std::vector<std::string>> Export(proto::handover::Leases& final_leases);
   // Without a `successor`, the address stays here.
   void HandOverAddress(std::optional<Member> successor);
 
  private:
-  sessions::BackupSender& GetBackups() const;
   Task<> SyncFiles();
   Task<bool> QuiesceRequests(Time deadline);
 

@@ -30,22 +30,28 @@ void ConnectionImport::DescribeAdoption(Message::Adopted& adopted) const {
                                                     contended_lease_indexes_.end());
 }
 
-void ConnectionImport::DiscardContendedHandles() {
-  for (const std::uint32_t index : contended_lease_indexes_) {
-    for (const auto& handle : leases_.entries(static_cast<int>(index)).handles()) {
-      const sessions::HandleId id{handle.handle_id()};
-      if (const auto durable = manager_.GetDurableService().GetTable().Find(id))
-        durable->is_discarded = true;
-    }
-  }
-}
-
 void ConnectionImport::RestoreConnections(const proto::handover::Leases& final_leases) {
   leases_ = final_leases;
   arrival_ = manager_.GetMovableConnections()->Import(address_, std::move(states_));
   // On the source's host, these listeners would reset a connection that is not restored yet.
   holder_.ExpectAddress(address_);
   manager_.GetEnvironment().counters.Increment("handover.connections_restored");
+}
+
+Task<> ConnectionImport::WithdrawBrokenLeases() {
+  sessions::DurableTable& table = manager_.GetDurableService().GetTable();
+  std::vector<sessions::DurableHandlePointer> handles;
+  for (const auto& entry : leases_.entries()) {
+    const auto caching = static_cast<records::Caching>(entry.state().lease().caching());
+    if (HasAny(caching, records::Caching::kWrite) && !entry.state().has_remaining_break_time())
+      continue;
+    for (const auto& member : entry.handles()) {
+      const sessions::DurableHandlePointer handle =
+          table.Find(sessions::HandleId{member.handle_id()});
+      if (handle && records::LeaseTable::IsBackedUp(*handle->claim)) handles.push_back(handle);
+    }
+  }
+  return table.GetBackups().WithdrawAndSuspend(std::move(handles));
 }
 
 Task<> ConnectionImport::StartSessions(SessionList sessions) {

@@ -23,11 +23,13 @@ class ConnectionImport {
   // Precedes the adoption of the handles.
   Task<> AdoptLeases();
   void DescribeAdoption(Message::Adopted& adopted) const;
-  // If the source dies instead of the next steps, it may not have broken those leases.
-  void DiscardContendedHandles();
   void AddConnection(std::string state) { states_.push_back(std::move(state)); }
   // From now on, the source can stop answering for the address.
   void RestoreConnections(const proto::handover::Leases& final_leases);
+  // Completes when no backup has write caching whose break the clients can now acknowledge.
+  Task<> WithdrawBrokenLeases();
+  // Replaces the steps from RestoreConnections on if the source has died.
+  void CompleteLeases() { lease_transfer_.CompleteImport(leases_); }
   // Starts the sessions once this node serves the address. If another node gets that, or their
   // connections are lost, it ends them as a forced drain does.
   Task<> StartSessions(SessionList sessions);

@@ -117,6 +117,10 @@ Task<> Destination::AdoptSessions(NodeId source) {
     context_.transfer.DiscardSession(*sessions[index], /*new_server_address=*/"");
     std::erase(transfer->imported_sessions, sessions[index]);
   }
+  if (transfer->connections) {
+    co_await sessions_.GetDurableService().GetTable().GetBackups().StoreAndSuspend(
+        sessions::SessionTransfer::ListDurableHandles(sessions));
+  }
   transfer->phase = Phase::kAdopted;
   if (transfer->is_released) co_return SettleSessions(*transfer);
   // The source is dead, and the next view ends the transfer.
@@ -134,8 +138,7 @@ Task<> Destination::ReceiveConnections(NodeId source, const proto::handover::Lea
   ConnectionImport& connections = *transfer->connections;
   const auto position = awaited_addresses_.insert(connections.GetAddress());
   connections.RestoreConnections(final_leases);
-  co_await sessions_.GetDurableService().GetMover().TakeOverBackups(
-      source, sessions::SessionTransfer::ListDurableHandles(transfer->imported_sessions));
+  co_await connections.WithdrawBrokenLeases();
   Message response;
   response.mutable_connected();
   if (!transfer->is_released) context_.SendMessage(source, transfer->id, std::move(response));
@@ -170,9 +173,9 @@ void Destination::EndTransfer(NodeId source) {
 
 void Destination::SettleSessions(const Transfer& transfer) {
   if (transfer.phase == Phase::kAdopted && transfer.connections) {
-    transfer.connections->DiscardContendedHandles();
-    return tasks_.Spawn(context_.transfer.DiscardInterruptedSessions(transfer.imported_sessions,
-                                                                     /*is_source=*/false));
+    transfer.connections->CompleteLeases();
+    return tasks_.Spawn(context_.transfer.DisconnectInterruptedSessions(transfer.imported_sessions,
+                                                                        /*is_source=*/false));
   }
   for (const sessions::SessionPointer& session : transfer.imported_sessions) {
     if (transfer.phase == Phase::kAdopted) {

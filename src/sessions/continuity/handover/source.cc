@@ -119,7 +119,7 @@ Task<ConnectionOutcome> Source::MoveConnections(ConnectionExport& connections, N
 
 Task<bool> Source::SendConnections(NodeId destination, ConnectionExport& connections) {
   Transfer& transfer = transfers_.at(destination);
-  co_await connections.HandleAdoption(transfer.adoption, destination);
+  co_await connections.HandleAdoption(transfer.adoption);
   Message leases;
   const std::vector<std::string> states =
       co_await connections.Export(*leases.mutable_final_leases());
@@ -339,7 +339,7 @@ void Source::HandleView() {
       if (!context_.view.GetServingNodes().contains(destination)) AbortTransfer(destination);
     } else if (state == State::kYielded && !context_.IsLive(transfer.destination)) {
       context_.counters.Increment("handover.destination_lost");
-      transfer.has_connections ? DiscardInterruptedSessions(destination)
+      transfer.has_connections ? DisconnectInterruptedSessions(destination)
                                : CompleteTransfer(destination);
     }
   }
@@ -439,11 +439,11 @@ void Source::CompleteTransfer(NodeId destination) {
   context_.counters.Increment("handover.completed");
 }
 
-void Source::DiscardInterruptedSessions(NodeId destination) {
+void Source::DisconnectInterruptedSessions(NodeId destination) {
   Transfer transfer = std::move(transfers_.extract(destination).mapped());
   if (transfer.connections != nullptr) transfer.connections->Reset();
-  tasks_.Spawn(context_.transfer.DiscardInterruptedSessions(std::move(transfer.sessions),
-                                                            /*is_source=*/true));
+  tasks_.Spawn(context_.transfer.DisconnectInterruptedSessions(std::move(transfer.sessions),
+                                                               /*is_source=*/true));
 }
 
 void Source::AbortTransfer(NodeId destination) {

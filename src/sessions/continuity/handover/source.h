@@ -106,7 +106,7 @@ class Source {
   void CommitTransfer(NodeId destination, Transfer& transfer);
   void YieldSessions(NodeId destination);
   void CompleteTransfer(NodeId destination);
-  void DiscardInterruptedSessions(NodeId destination);
+  void DisconnectInterruptedSessions(NodeId destination);
   void AbortTransfer(NodeId destination);
   void ContinueSessions(const SessionList& sessions);
   std::vector<NodeId> ListDestinations() const;

@@ -49,6 +49,21 @@ class PromiseScenario:
         return result.stdout.splitlines()[-1], problems
 
 
+class ContinuityScenario(PromiseScenario):
+    def run_check(self, directory, seed, _settings):
+        command = [sys.executable, "tests/promises/check_continuity.py", directory / "run"]
+        environment = os.environ | {"GODWIT_BUILD": str(PROGRAM_DIRECTORY.parent)}
+        options = {"check": False, "timeout": 1800, "cwd": REPOSITORY_DIRECTORY, "env": environment}
+        result = run_command(*command, f"--seed={seed}", *self.arguments, **options)
+        report = result.stdout + result.stderr
+        (directory / "report.txt").write_text(report)
+        problems = report.splitlines()[-3:] if result.returncode != 0 else []
+        problems += [f"no persistent {name} has survived a failure"
+                     for name in ("lock", "share_mode")
+                     if f"persistent {name} after a single failure with SUCCESS" not in report]
+        return report.splitlines()[-1], problems
+
+
 RESTARTS = ("--episodes", "kill", "restart", "total_outage", "--packet-loss-probability=0")
 
 for scenario in (
@@ -74,6 +89,11 @@ for scenario in (
         "promises-fuse",
         "The same faults on network storage, and those of a fence agent and of the cluster log.",
         ("--fuse", "--fencing=command"),
+    ),
+    ContinuityScenario(
+        "promises-persistent",
+        "Kills, silent hosts and restarts under persistent handles, whose locks a colleague wants.",
+        ("--episodes", "kill", "silent_host", "long_pause", "restart", "kill_during_handover"),
     ),
     PromiseScenario("promises-streams", "The same faults, on named streams.", stream_name="stream"),
 ):

@@ -1,5 +1,4 @@
 #include "godwit/proto/handover.pb.h"
-#include "records/leases/lease_adopter.h"
 #include "unit/records/recovery/record_cluster.h"
 
 namespace godwit::recovery {
@@ -191,24 +190,27 @@ TEST_F(LeaseTest, BreakThatOvertakesTheGrantPreventsTheLease) {
   EXPECT_EQ(records::LeaseTable::GetState(*opening.GetResult())->caching, kNone);
 }
 
-records::HandleClaim& ImportPlaceholder(records::LeaseTable& leases, const records::RecordKey& key,
-                                        records::Caching caching) {
-  records::HandleClaim& placeholder = leases.CreatePlaceholder(key, {});
-  leases.ImportLease({&placeholder}, {.caching = caching}, /*sibling=*/nullptr);
-  return placeholder;
+// Returns the copy of a handle whose lease has `caching`.
+records::HandleClaim& ImportLease(records::LockService& service, const records::RecordKey& key,
+                                  records::Caching caching) {
+  proto::handover::Claim state;
+  records::Encode(key, *state.mutable_key());
+  records::HandleClaim& claim = service.ImportClaim(state);
+  service.GetLeases().ImportLease({&claim}, {.caching = caching}, /*sibling=*/nullptr);
+  return claim;
 }
 
 TEST_F(LeaseTest, OpenInProgressGetsNoWriteCachingBesideAnAdoptedLease) {
   const Handle holder = OpenLeased(1, kRead);
-  records::HandleClaim& placeholder = GetLeases(1).CreatePlaceholder(key, {});
-  GetLeases(1).ImportLease({&placeholder}, {}, &holder.claim);
+  // Its lease keeps write caching from node 1's clients, and its open is no longer in the record.
+  records::HandleClaim& moving = ImportLease(holder.service, key, kRead);
   Close(holder);
   const records::LeaseRequest request{.caching = kAll};
   const auto grant = simulation.RunTask(holder.service.Open(
       key, {.mode = kShareAll, .lease = {records::OpenIntent::kData, &request}}));
-  records::HandleClaim& adopted = ImportPlaceholder(GetLeases(2), key, kRead);
+  records::HandleClaim& adopted = ImportLease(GetRecords(2).GetLockService(), key, kRead);
   EXPECT_TRUE(simulation.RunTask(GetLeases(2).AdoptCaching(adopted)));
-  GetLeases(1).RemoveMovedHandle(placeholder);
+  GetLeases(1).RemoveMovedHandle(moving);
   EXPECT_FALSE(HasAny(GetLeases(1).Grant({grant->claim}, request)->caching, kWrite));
 }
 
@@ -226,17 +228,9 @@ TEST_F(LeaseDelegationTest, AdoptionOfWriteCachingRecallsAnotherNodesOpenDelegat
   Close(Open(1));
   const records::Record& record = *GetRecords(kLocationMaster).GetStore().Find(key);
   ASSERT_NE(record.delegations, nullptr);
-  records::HandleClaim& adopted = ImportPlaceholder(GetLeases(2), key, kAll);
+  records::HandleClaim& adopted = ImportLease(GetRecords(2).GetLockService(), key, kAll);
   EXPECT_TRUE(simulation.RunTask(GetLeases(2).AdoptCaching(adopted)));
   EXPECT_EQ(record.delegations, nullptr);
-}
-
-TEST_F(LeaseTest, LeaseOfADeadNodeIsNotRestoredBesideWriteCaching) {
-  OpenLeased(2, kAll);
-  records::HandleClaim& placeholder = ImportPlaceholder(GetLeases(kLocationMaster), key, kRead);
-  records::LeaseAdopter& adopter = GetRecords(kLocationMaster).GetLockService().GetLeaseAdopter();
-  const auto import = [&]() -> Task<records::HandleClaim*> { co_return &placeholder; };
-  EXPECT_FALSE(simulation.RunTask(adopter.AdoptFromDeadNode(key, kRead, {}, import())));
 }
 
 }  // namespace

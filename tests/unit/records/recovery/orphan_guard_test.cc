@@ -24,6 +24,8 @@ class OrphanGuardTest : public RecordCluster {
                    int holder = kLocationMaster) {
     const Handle handle = Open(kOrigin, mode);
     ASSERT_TRUE(TryLock(handle));
+    durable.emplace(handle);
+    backup_.Clear();
     handle.service.ExportClaim(handle.claim, backup_);
     records::OrphanGuards& guards = GetRecords(holder).GetOrphanGuards();
     guards.SetChangeHandler([=, this, &guards](std::span<const NodeId> dead_nodes) {
@@ -53,6 +55,8 @@ class OrphanGuardTest : public RecordCluster {
     records::LockService::CompleteAdoption(claim);
     return Handle{service, claim};
   }
+
+  std::optional<Handle> durable;
 
  private:
   proto::handover::Claim backup_;
@@ -100,6 +104,19 @@ TEST_F(OrphanGuardTest, OnlyAConflictingLockPreventsRestoration) {
   }
 }
 
+// The client's close has overtaken the removal of its backup.
+TEST_F(OrphanGuardTest, HandleIsNotRestoredBesideWriteCaching) {
+  OpenDurable(kShareAll);
+  Close(*durable);
+  records::LockService& service = GetRecords(3).GetLockService();
+  const records::LeaseRequest request{.caching = locking::Caching::kAll};
+  const auto grant = simulation.RunTask(
+      service.Open(key, {.mode = kShareAll, .lease = {records::OpenIntent::kData, &request}}));
+  ASSERT_EQ(service.GetLeases().Grant({grant->claim}, request)->caching, locking::Caching::kAll);
+  KillNode(kOrigin);
+  EXPECT_FALSE(Restore(2));
+}
+
 TEST_F(OrphanGuardTest, WaiterIsGrantedAtOnceAndPreventsRestoration) {
   OpenDurable(kShareAll);
   Waiter& waiter = StartWaiter(Open(3));
@@ -128,7 +145,8 @@ TEST_F(OrphanGuardTest, ConflictOfANodeThatHasDiedPreventsRestoration) {
 TEST_F(OrphanGuardTest, GuardFollowsItsBucketToTheRestartedNode) {
   for (const bool is_death_separate : {true, false}) {
     SelectKeyOf(kOrigin);
-    const NodeId holder = GetRecords(kOrigin).GetOrphanGuards().ListBackupNodes(key, 1).front();
+    const NodeId holder =
+        GetRecords(kOrigin).GetOrphanGuards().ListBackupNodes(key, NodeId{kOrigin}, 1).front();
     OpenDurable(kDenyWrite, 10s, ToInteger(holder));
     is_death_separate ? KillNode(kOrigin) : CrashNode(kOrigin);
     StartNode(kOrigin);

@@ -1,0 +1,160 @@
+"""A persistent handle survives its node's crash with its locks and share mode, without a lease."""
+
+import os
+import re
+import struct
+import time
+
+import pytest
+
+from local_cluster import wait_until
+from smb.leasing_client import Handle, LeasingClient
+from smb.raw_client import (EXCLUSIVE, FAIL_IMMEDIATELY, UNLOCK, Command, SigningClient, Status,
+                            decode_contexts, encode_lock, encode_text)
+from smb.samba_programs import run_samba_program
+from smb.test_durable_handles import read_data, send_sequenced_lock
+
+PERSISTENT, REPLAY = 0x2, 0x20000000
+CONTINUOUS_AVAILABILITY, SCALEOUT = 0x10, 0x20
+# With so many files, each node is the location master of some.
+PATHS = [f"file-{index}" for index in range(12)]
+
+
+class PersistentClient(SigningClient, LeasingClient):
+    def open_persistent(self, path, caching="", guid=None, **options):
+        """Returns the handle, whose key is its create GUID, and whether it is persistent."""
+        guid = guid or os.urandom(16)
+        self.send_open(path, caching, key=guid, oplock_level=0xFF if caching else 0,
+                       DH2Q=struct.pack("<II8x16s", 0, PERSISTENT, guid), **options)
+        response = self.receive_final_response()
+        assert response.status == Status.SUCCESS
+        granted = decode_contexts(response.body[88:]).get("DH2Q", bytes(8))
+        body = response.body
+        return (Handle(response.status, body[64:80], guid, caching, body[2], True),
+                struct.unpack("<4xI", granted) == (PERSISTENT,))
+
+    def reconnect_persistent(self, path, handle):
+        self.send_open(path, key=handle.key, oplock_level=handle.oplock_level,
+                       DH2C=handle.file_id + handle.key + struct.pack("<I", PERSISTENT))
+        return self.receive_open()
+
+
+@pytest.fixture
+def available_cluster(fresh_cluster):
+    fresh_cluster.run_cli("share", "set", "data", "--continuously-available", "yes")
+    return fresh_cluster
+
+
+@pytest.fixture
+def connect_persistent(connect_smb):
+    return lambda cluster, node_id: connect_smb(cluster, node_id, PersistentClient)
+
+
+def open_and_lock(client, path, caching="", share="r"):
+    handle, is_persistent = client.open_persistent(path, caching, share=share)
+    assert is_persistent
+    assert client.write_data(handle.file_id, 0, b"written") == Status.SUCCESS
+    assert send_sequenced_lock(client, handle.file_id, EXCLUSIVE | FAIL_IMMEDIATELY, 1) == 0
+    return handle
+
+
+def get_share_capabilities(client):
+    path = encode_text(r"\\server\data")
+    body = struct.pack("<H2xHH", 9, 72, len(path)) + path
+    return struct.unpack_from("<8xI", client.execute_request(Command.TREE_CONNECT, body).body)[0]
+
+
+def test_only_a_continuously_available_share_grants_them(fresh_cluster, connect_persistent):
+    client = connect_persistent(fresh_cluster, 1)
+    for value in ("no", "yes", "no"):
+        fresh_cluster.run_cli("share", "set", "data", "--continuously-available", value)
+        assert get_share_capabilities(client) & (CONTINUOUS_AVAILABILITY | SCALEOUT) == (
+            CONTINUOUS_AVAILABILITY if value == "yes" else 0)
+        assert client.open_persistent("file")[1] == (value == "yes")
+    refusal = fresh_cluster.run_cli("share", "set", "data", "--continuously-available", "maybe",
+                                    check=False)
+    assert refusal.returncode != 0 and "expected yes or no" in refusal.stderr
+
+
+@pytest.mark.parametrize("caching", ["", "RHW"])
+def test_locks_and_share_modes_stay_in_force_through_a_crash(
+        available_cluster, connect_persistent, caching):
+    old_client = connect_persistent(available_cluster, 0)
+    handles = {path: open_and_lock(old_client, path, caching) for path in PATHS}
+    writer = connect_persistent(available_cluster, 2)
+    for path in PATHS[:6] if caching else ():  # The crash interrupts these breaks.
+        writer.send_open(path, oplock_level=0, access="r")
+        old_client.receive_break()
+    available_cluster.kill_node(0)
+    for path in PATHS[6:] if caching else PATHS:
+        writer.send_open(path, oplock_level=0)
+    wait_until(lambda: len(available_cluster.get_active_node_ids()) == 2)
+    time.sleep(0.5)
+
+    for index, (path, handle) in enumerate(handles.items()):
+        client = connect_persistent(available_cluster, 1 + index % 2)
+        restored = client.reconnect_persistent(path, handle)
+        assert (restored.status, restored.caching) == (Status.SUCCESS, caching)
+        if caching:
+            client.acknowledge_break(client.receive_break())
+        assert read_data(client, restored.file_id) == b"written"
+        # It is a replay, which must not add a second lock.
+        assert send_sequenced_lock(client, restored.file_id, EXCLUSIVE | FAIL_IMMEDIATELY, 1) == 0
+        assert send_sequenced_lock(client, restored.file_id, UNLOCK, 2) == Status.SUCCESS
+        assert send_sequenced_lock(client, restored.file_id, UNLOCK, 3) == Status.RANGE_NOT_LOCKED
+    statuses = [writer.receive_open().status for _ in PATHS]
+    assert statuses.count(Status.SHARING_VIOLATION) == (6 if caching else len(PATHS))
+
+
+def test_waiters_get_the_locks_of_a_client_that_does_not_return(
+        available_cluster, connect_persistent):
+    old_client = connect_persistent(available_cluster, 0)
+    handles = {path: open_and_lock(old_client, path, share="rw") for path in PATHS}
+    other = connect_persistent(available_cluster, 2)
+    file_ids = [other.open_file(path) for path in PATHS]
+    for file_id in file_ids[:6]:
+        other.send_request(Command.LOCK, encode_lock(file_id, 0, 10, EXCLUSIVE))
+        assert other.receive_response().status == Status.PENDING
+    crash_time = time.monotonic()
+    available_cluster.kill_node(0)
+    for file_id in file_ids[6:]:
+        assert other.lock_range(file_id) == Status.LOCK_NOT_GRANTED
+        assert other.lock_range(file_id, offset=100) == Status.SUCCESS
+    other.socket.settimeout(30)
+    assert [other.receive_final_response().status for _ in range(6)] == [Status.SUCCESS] * 6
+    assert 11 < time.monotonic() - crash_time < 15
+    # Nobody has needed the other handles.
+    client = connect_persistent(available_cluster, 1)
+    assert [client.reconnect_persistent(*entry).status for entry in handles.items()] == (
+        [Status.OBJECT_NAME_NOT_FOUND] * 6 + [Status.SUCCESS] * 6)
+    assert {other.lock_range(file_id) for file_id in file_ids[6:]} == {Status.LOCK_NOT_GRANTED}
+
+
+def test_closed_handle_delays_nobody_after_a_crash(available_cluster, connect_persistent):
+    old_client = connect_persistent(available_cluster, 0)
+    for path in PATHS:
+        assert old_client.close_file(open_and_lock(old_client, path).file_id) == Status.SUCCESS
+    available_cluster.kill_node(0)
+    other = connect_persistent(available_cluster, 2)
+    assert {other.lock_range(other.open_file(path, share="")) for path in PATHS} == {Status.SUCCESS}
+
+
+def test_create_is_replayed_after_a_crash(available_cluster, connect_persistent):
+    old_client = connect_persistent(available_cluster, 0)
+    handles = {path: old_client.open_persistent(path, disposition=2, share="")[0] for path in PATHS}
+    available_cluster.kill_node(0)
+    client = connect_persistent(available_cluster, 1)
+    for path, handle in handles.items():
+        replayed, is_persistent = client.open_persistent(
+            path, guid=handle.key, disposition=2, share="", flags=REPLAY)
+        assert is_persistent and replayed.file_id[:8] == handle.file_id[:8]
+
+
+def test_smbtorture_gets_persistent_handles_and_replays_them(available_cluster, tmp_path):
+    tests = ["durable-v2-open.persistent-open-oplock", "durable-v2-open.persistent-open-lease",
+             "replay.replay5", "replay.replay6", "replay.replay-commands",
+             "replay.replay-dhv2-lease1", "replay.replay-dhv2-oplock1", "replay.channel-sequence"]
+    output = run_samba_program("smbtorture", available_cluster, f"--basedir={tmp_path}",
+                               *(f"smb2.{test}" for test in tests)).stdout
+    assert re.findall(r"^(success|failure|error|skip): ", output, re.MULTILINE) == (
+        ["success"] * len(tests)), output

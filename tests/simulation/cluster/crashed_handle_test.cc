@@ -1,0 +1,231 @@
+#include <gmock/gmock.h>
+
+#include "godwit/proto/admin.pb.h"
+#include "sessions/session_manager.h"
+#include "simulation/cluster/clients.h"
+
+namespace godwit::simulation {
+namespace {
+
+using files::AccessMask;
+using files::LockElement;
+using records::Caching;
+
+constexpr sessions::TreeId kTreeId{1};
+constexpr std::uint32_t kLock = LockElement::kExclusive | LockElement::kFailImmediately;
+constexpr std::uint32_t kUnlock = LockElement::kUnlock;
+constexpr int kNodeCount = 4;  // The last has the other client.
+
+Scenario CreateScenario() {
+  Scenario scenario;
+  node::Options& options = scenario.node_options;
+  options.membership.cluster_directory = options.addresses.cluster_directory = kClusterDirectory;
+  options.membership.node_ids = {NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}};
+  options.bootstrap = {kUserName, kPassword, {{kShareName, std::string(kShareDirectory)}}};
+  scenario.max_network_latency = 2ms;
+  scenario.max_storage_latency = 100us;
+  return scenario;
+}
+
+struct Parameters {
+  bool is_persistent = false;
+  Caching caching = Caching::kNone;
+};
+
+// A client takes and releases locks through nodes 0 and 1, while one node crashes. It repeats the
+// request that the crash has interrupted.
+class CrashRun : sessions::ClientLink {
+ public:
+  CrashRun(Parameters parameters, int index)
+      : parameters_(parameters), path_(fmt::to_string(index)) {
+    simulation_.RunFor(2s);
+    daemons_ = cluster_.GetRunningDaemons();
+    proto::AdminRequest request;
+    request.mutable_share_set()->set_name(kShareName);
+    request.mutable_share_set()->set_is_continuously_available(true);
+    other_ = Connect(kNodeCount - 1);
+    EXPECT_TRUE(simulation_.RunTask(other_->Administer(request)));
+    // Files that precede it give it another inode number, and so another master.
+    for (int count = 0; count <= index % 7; ++count)
+      simulation_.GetVolume().WriteFile(GetStoragePath(fmt::to_string(index - count)), "");
+    session_ = Connect(node_);
+  }
+
+  // Returns false if the client has finished before the crash.
+  bool Run(int victim, Duration crash_delay) {
+    if (!parameters_.is_persistent) {
+      Open();
+      simulation_.RunFor(5ms);  // Nothing awaits its first backup.
+    }
+    simulation_.Schedule(crash_delay, [this, victim] {
+      has_crashed_ = true;
+      daemons_[victim]->Kill();
+    });
+    if (parameters_.is_persistent) Open();
+    EXPECT_EQ(ChangeLock(0, kLock, 1), Status::kSuccess);
+    if (parameters_.is_persistent) BreakWriteCaching();
+    EXPECT_EQ(ChangeLock(1, kLock, 1), Status::kSuccess);
+    has_last_lock_ = true;
+    if (IsConnected()) daemons_[node_]->GetNode().GetSessionManager().AbandonSession(*session_);
+    Reconnect();
+    EXPECT_EQ(ChangeLock(0, kUnlock, 2), Status::kSuccess);
+    const bool has_crashed = has_crashed_;
+    simulation_.RunFor(crash_delay + 100ms);
+    EXPECT_EQ(ChangeLock(0, kUnlock, 3), Status::kRangeNotLocked);
+    EXPECT_EQ(ChangeLock(1, kUnlock, 2), Status::kSuccess);
+    EXPECT_EQ(ChangeLock(1, kUnlock, 3), Status::kRangeNotLocked);
+    EXPECT_THAT(cluster_.GetViolations(), testing::IsEmpty());
+    return has_crashed;
+  }
+
+ private:
+  void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
+  void SendLeaseBreak(SessionId /*session_id*/, sessions::HandleId /*handle_id*/,
+                      const records::LeaseBreak& notification) override {
+    if (notification.previous.is_breaking) retained_ = notification.retained;
+  }
+  void HandleDetached() override {}
+
+  bool IsConnected() const { return daemons_[node_]->GetProcess().IsRunning(); }
+
+  sessions::SessionPointer Connect(int node) {
+    sessions::SessionManager& manager = daemons_[node]->GetNode().GetSessionManager();
+    const auto user = Execute(manager.Authenticate({kUserName}, kPassword), node);
+    if (!user) return nullptr;
+    auto session = manager.CreateSession(user->value(), {.link = this, .is_transferable = false});
+    std::ignore = Execute(session.value()->GetTrees().Connect(kTreeId, kShareName), node);
+    return *session;
+  }
+
+  // Returns nullopt if `node` crashes first.
+  template <typename Value>
+  std::optional<Value> Execute(Task<Value> task, int node) {
+    const Process& process = daemons_[node]->GetProcess();
+    if (!process.IsRunning()) return std::nullopt;
+    const auto future = std::make_shared<Future<Value>>(std::move(task));
+    futures_.push_back(future);
+    EXPECT_TRUE(
+        simulation_.RunUntil([&] { return future->IsReady() || !process.IsRunning(); }, 9s));
+    return future->IsReady() ? std::optional(future->GetResult()) : std::nullopt;
+  }
+
+  // Repeats the request that `start` returns until a node answers it.
+  template <typename Start>
+  auto ExecuteRequest(Start start) {
+    while (true) {
+      if (auto result = Execute(start(), node_)) return *std::move(result);
+      if (IsConnected()) throw std::runtime_error("a request has timed out");
+      Reconnect();
+    }
+  }
+
+  void Reconnect() {
+    do {
+      if (has_crashed_ && parameters_.is_persistent) ExpectConflictsToFail();
+      node_ = (node_ + 1) % (kNodeCount - 1);
+      session_ = Connect(node_);
+      if (!IsConnected() || !handle_id_) continue;
+      const auto file = Execute(session_->GetDurableOpener().Reconnect(
+                                    kTreeId, path_, {.handle_id = *handle_id_, .lease_key = key_}),
+                                node_);
+      if (file && !*file) {
+        auto counters = cluster_.SumCounters();
+        std::erase_if(counters, [](auto& entry) { return !entry.first.starts_with("durable."); });
+        ADD_FAILURE() << testing::PrintToString(counters);
+        throw std::runtime_error(GetStatusName(file->error()).data());
+      }
+      retained_.reset();
+    } while (!IsConnected());
+  }
+
+  void ExpectConflictsToFail() {
+    simulation_.RunFor(500ms);
+    if (!has_last_lock_) return;
+    const LockElement element{{1, 1}, kLock};
+    EXPECT_EQ(
+        simulation_.RunTask(other_->GetLocks().ChangeLocks(reader_id_, {&element, 1}, {}, {})),
+        Fail(Status::kLockNotGranted));
+  }
+
+  void Open() {
+    const records::LeaseRequest lease{.key = key_, .caching = parameters_.caching};
+    const files::OpenOptions options{.access = AccessMask::kReadData | AccessMask::kWriteData,
+                                     .share = locking::Access::kRead,
+                                     .disposition = files::Disposition::kOpen,
+                                     .lease = &lease};
+    const auto file = ExecuteRequest([&] {
+      return session_->GetDurableOpener().Open(kTreeId, path_, options,
+                                               {.create_id = "create",
+                                                .is_replay = node_ != 0,
+                                                .is_persistent = parameters_.is_persistent});
+    });
+    EXPECT_EQ(file.value().is_persistent, parameters_.is_persistent);
+    handle_id_ = file->handle_id;
+  }
+
+  Status ChangeLock(std::uint32_t offset, std::uint32_t flags, std::uint32_t sequence_number) {
+    const LockElement& element = elements_.emplace_back(locking::ByteRange{offset, 1}, flags);
+    const auto version = ExecuteRequest([&] {
+      return session_->GetLocks().ChangeLocks(*handle_id_, {&element, 1}, {},
+                                              {offset + 1, sequence_number});
+    });
+    return version ? Status::kSuccess : version.error();
+  }
+
+  void BreakWriteCaching() {
+    Future reader(other_->GetOpener().Open(kTreeId, path_,
+                                           {.access = AccessMask::kReadData,
+                                            .share = locking::Access::kAll,
+                                            .disposition = files::Disposition::kOpen}));
+    const auto acknowledge_break = [this](Caching retained) -> Task<bool> {
+      co_await session_->GetClientCaches().PrepareAcknowledgement(key_, retained);
+      co_return session_->GetClientCaches().AcknowledgeBreak(key_, retained).has_value();
+    };
+    while (!reader.IsReady()) {
+      ASSERT_TRUE(simulation_.RunUntil(
+          [&] { return reader.IsReady() || retained_ || !IsConnected(); }, 9s));
+      if (retained_) Execute(acknowledge_break(*std::exchange(retained_, std::nullopt)), node_);
+      if (!IsConnected()) Reconnect();
+    }
+    reader_id_ = reader.GetResult().value().handle_id;
+  }
+
+  Simulation simulation_;
+  Cluster cluster_{simulation_, CreateScenario()};
+  Parameters parameters_;
+  std::string path_;
+  records::LeaseKey key_;
+  std::vector<Daemon*> daemons_;
+  int node_ = 0;
+  sessions::SessionPointer session_;
+  sessions::SessionPointer other_;
+  std::optional<sessions::HandleId> handle_id_;
+  sessions::HandleId reader_id_{};
+  std::optional<Caching> retained_;  // Of a break that is not acknowledged.
+  bool has_last_lock_ = false;
+  bool has_crashed_ = false;
+  std::deque<LockElement> elements_;
+  std::vector<std::shared_ptr<void>> futures_;
+};
+
+class CrashTest : public testing::TestWithParam<Parameters> {};
+
+TEST_P(CrashTest, HandleSurvivesACrashOfAnyNodeAtAnyStep) {
+  int index = 10;
+  for (int victim = 0; victim < kNodeCount - 1; ++victim) {
+    for (Duration delay{};; delay += 700us) {
+      SCOPED_TRACE(fmt::format("victim={} delay={}us", victim, delay / 1us));
+      if (!CrashRun(GetParam(), ++index).Run(victim, delay) || HasFailure()) break;
+    }
+  }
+  EXPECT_GT(index, 70);
+}
+
+INSTANTIATE_TEST_SUITE_P(Handles, CrashTest,
+                         testing::Values(Parameters{true, Caching::kNone},
+                                         Parameters{true, Caching::kAll},
+                                         Parameters{false, Caching::kRead | Caching::kHandle},
+                                         Parameters{false, Caching::kAll}));
+
+}  // namespace
+}  // namespace godwit::simulation

@@ -23,7 +23,10 @@ first idea for the flag, but named streams and attributes do not set it.
 
 Other events are written at once, in a job of their own if the log is idle. For these, that would add a storage call
 to most saves. They wait for the next sync instead, so a node makes one write and one sync a second for all of them.
-No row of `budget_test` changed. The headline was not timed with and without them.
+No row of `budget_test` changed. Building, queuing and formatting an event took 6.0 to 7.4 us of processor time on
+simulated storage, in three runs of 5,000. Under 5% of `office-peak`'s requests are writes or creates, so that is at most
+0.4 us per request. The headline was not timed with and without them. An attempt to compare two daemons failed: their
+polling varied by far more than the difference.
 
 ## A rate of changes
 

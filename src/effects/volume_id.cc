@@ -1,5 +1,7 @@
 #include "effects/volume_id.h"
 
+#include <charconv>
+
 #include <fmt/format.h>
 
 namespace godwit {
@@ -67,18 +69,21 @@ void RemoveVolumeId(FileSystem& file_system, const std::string& path, std::uint6
     std::ignore = file_system.UnlinkFile(*directory, GetFileName(id));
 }
 
-void PruneVolumeIds(FileSystem& file_system, const std::string& path,
-                    const std::set<std::uint64_t>& recorded_ids) {
-  const auto opened = file_system.OpenRoot(path);
-  if (!opened) return;
-  const ScopedDescriptor directory(file_system, *opened);
-  auto keys = file_system.ListExtendedAttributes(*directory, "");
-  if (!keys) return;
-  std::erase_if(*keys, [](const std::string& key) { return !key.starts_with(kAttributePrefix); });
-  for (const std::uint64_t id : recorded_ids) std::erase(*keys, GetAttributeKey(id));
-  if (keys->size() < kMaxUnrecordedIdCount) return;
-  for (const std::string& key : *keys)
-    std::ignore = file_system.RemoveExtendedAttribute(*directory, "", key.c_str());
+std::set<std::uint64_t> ListSurplusVolumeIds(FileSystem& file_system, const std::string& path,
+                                             const std::set<std::uint64_t>& recorded_ids) {
+  const auto keys = file_system.OpenRoot(path).and_then([&](Descriptor directory) {
+    return file_system.ListExtendedAttributes(*ScopedDescriptor(file_system, directory), "");
+  });
+  if (!keys) return {};
+  std::set<std::uint64_t> ids;
+  for (const std::string& key : *keys) {
+    if (!key.starts_with(kAttributePrefix)) continue;
+    std::uint64_t id = 0;
+    std::from_chars(key.data() + kAttributePrefix.size(), key.data() + key.size(), id, 16);
+    if (key == GetAttributeKey(id) && !recorded_ids.contains(id)) ids.insert(id);
+  }
+  if (ids.size() < kMaxUnrecordedIdCount) return {};
+  return ids;
 }
 
 SystemResult<bool> IsOnVolume(FileSystem& file_system, Descriptor directory, std::uint64_t device,

@@ -42,6 +42,9 @@ struct VolumeUseQuery {
   std::uint64_t inode = 0;
   std::set<std::uint32_t> file_system_ids;
   bool needs_all_nodes = true;  // Otherwise the nodes that do not answer at once are ignored.
+  // Names the guard that no node has begun to use one of `guarded_ids` since its answer.
+  std::uint64_t guard_id = 0;
+  std::set<std::uint32_t> guarded_ids;
 };
 
 struct VolumeUse {
@@ -63,10 +66,10 @@ SystemResult<VolumeIdentity> StoreVolumeId(FileSystem& file_system, const std::s
 // Removes an ID that no record has. One that remains is harmless.
 void RemoveVolumeId(FileSystem& file_system, const std::string& path, std::uint64_t id);
 
-// If the directory has so many ID attributes that they could crowd out its ACL, removes those that
-// are not in `recorded_ids`. Until then, a removed share's handles and backups stay valid.
-void PruneVolumeIds(FileSystem& file_system, const std::string& path,
-                    const std::set<std::uint64_t>& recorded_ids);
+// If the directory has so many ID attributes that they could crowd out its ACL, returns those that
+// are not in `recorded_ids`. Until then, a removed share's handles stay valid.
+std::set<std::uint64_t> ListSurplusVolumeIds(FileSystem& file_system, const std::string& path,
+                                             const std::set<std::uint64_t>& recorded_ids);
 
 // Returns true if `directory`, which is on `device`, belongs to the volume.
 SystemResult<bool> IsOnVolume(FileSystem& file_system, Descriptor directory, std::uint64_t device,

@@ -350,6 +350,10 @@ Task<Result<VolumeUse, std::string>> FileService::FindVolumeUse(VolumeUseQuery q
   return context_->roots.GetUsers().FindVolumeUse(std::move(query));
 }
 
+bool FileService::IsVolumeGuardIntact(std::uint64_t guard_id) {
+  return context_->roots.GetUsers().IsGuardIntact(guard_id);
+}
+
 void FileService::DiscardCachedEntries(std::uint32_t file_system_id) {
   context_->roots.ExpireRoots(file_system_id);
   context_->names.DiscardVolume(file_system_id);

@@ -85,6 +85,7 @@ class FileService {
   // the cause of a failure.
   Task<Result<std::uint64_t, std::string>> DiagnoseShare(TreeOptions options, bool should_probe);
   Task<Result<VolumeUse, std::string>> FindVolumeUse(VolumeUseQuery query);  // See VolumeUsers.
+  bool IsVolumeGuardIntact(std::uint64_t guard_id);                          // Likewise.
   // Forgets this node's cached names and attributes of a volume. Until every node has done so, this
   // one can cache an outdated path again, so a refresh takes two rounds.
   void DiscardCachedEntries(std::uint32_t file_system_id);

@@ -12,8 +12,8 @@ Task<Records> Registry::ReadRecords() {
   co_return Records(dependencies_.databases.GetStore());
 }
 
-Task<RequestResult<>> Registry::CommitChange(Change change) {
-  return commit_mutex_.RunWithPermit(CommitWithRetries(change));
+Task<RequestResult<>> Registry::CommitChange(Change change, std::uint64_t guard_id) {
+  return commit_mutex_.RunWithPermit(CommitWithRetries(change, guard_id));
 }
 
 Task<RequestResult<ShareDirectory>> Registry::InspectDirectory(const std::string& path) {
@@ -44,13 +44,15 @@ std::uint64_t Registry::GenerateRandomId() const {
   return id | 1;
 }
 
-Task<RequestResult<>> Registry::CommitWithRetries(Change change) {
+Task<RequestResult<>> Registry::CommitWithRetries(Change change, std::uint64_t guard_id) {
   while (true) {
     Records records = co_await ReadRecords();
     RequestResult<> result = change(records);
     if (!result || !records.HasChanges()) co_return result;
-    result = co_await dependencies_.databases.CommitTransaction(std::move(records).BuildCommit(
-        dependencies_.cryptography.GenerateRandomBytes(persistent::kTransactionIdSize)));
+    result = co_await dependencies_.databases.CommitTransaction(
+        std::move(records).BuildCommit(
+            dependencies_.cryptography.GenerateRandomBytes(persistent::kTransactionIdSize)),
+        guard_id);
     if (result || result.error().status != Status::kCompareFailed) co_return result;
     dependencies_.environment.counters.Increment("identity.change_retried");
   }

@@ -45,8 +45,8 @@ class Registry {
   Task<Records> ReadRecords();
 
   // Commits what `change` does to the latest records. It runs again whenever another node's change
-  // came first. If it fails, nothing is committed.
-  Task<RequestResult<>> CommitChange(Change change);
+  // came first. If it fails, nothing is committed. DatabaseService explains `guard_id`.
+  Task<RequestResult<>> CommitChange(Change change, std::uint64_t guard_id = 0);
 
   Task<RequestResult<ShareDirectory>> InspectDirectory(const std::string& path);
   // Stores a new volume ID in the directory at `path`, and in `volume`.
@@ -57,7 +57,7 @@ class Registry {
   Cryptography& GetCryptography() const { return dependencies_.cryptography; }
 
  private:
-  Task<RequestResult<>> CommitWithRetries(Change change);
+  Task<RequestResult<>> CommitWithRetries(Change change, std::uint64_t guard_id);
 
   Dependencies dependencies_;
   PasswordChecker passwords_;

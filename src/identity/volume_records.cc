@@ -11,6 +11,15 @@
 namespace godwit::identity {
 namespace {
 
+// By the hexadecimal form of a volume ID. Only `volume_id` is set.
+constexpr Table<proto::VolumeBinding> kVolumeSuccessors{persistent::kVolumeSuccessorPrefix};
+
+std::uint64_t FindLatestVolumeId(const Records& records, std::uint64_t id) {
+  while (const auto successor = records.FindRecord(kVolumeSuccessors, fmt::format("{:x}", id)))
+    id = successor->volume_id();
+  return id;
+}
+
 // Keys ignore letter case, but paths do not.
 std::string GetNestedRecordName(const VolumeRoot& root) {
   return absl::BytesToHexString(root.path);
@@ -84,6 +93,9 @@ std::vector<VolumeRoot> ListVolumeRoots(const Records& records) {
                        .is_mount_point = entry.is_mount_point(),
                        .is_second_mount = entry.is_second_mount(),
                        .is_registered = epoch != 0 && entry.registration_epoch() == epoch});
+      // A record from a backup can have a volume ID that its directory no longer has.
+      if (VolumeRoot& root = roots.back(); !root.is_registered)
+        root.volume.id = FindLatestVolumeId(records, root.volume.id);
       return true;
     });
   }
@@ -119,6 +131,14 @@ void PutRegisteredRoots(Records& records, const std::vector<VolumeRoot>& roots,
   UpdateBindings(records, roots, allocator);
   records.PutRecord(kAllocator, "", allocator);
   for (const VolumeRoot& root : roots) PutRootEntry(records, root, state.epoch());
+}
+
+void PutVolumeSuccessor(Records& records, const std::set<std::uint64_t>& pruned_ids,
+                        std::uint64_t volume_id) {
+  proto::VolumeBinding successor;
+  successor.set_volume_id(volume_id);
+  for (const std::uint64_t id : pruned_ids)
+    records.PutRecord(kVolumeSuccessors, fmt::format("{:x}", id), successor);
 }
 
 void DeleteNestedRoot(Records& records, const VolumeRoot& root) {

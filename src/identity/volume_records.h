@@ -54,6 +54,9 @@ bool HasUnchangedId(const Records& records, const VolumeRoot& root);
 // `revision` is random and not zero. Requires: the shares of `roots` exist.
 void PutRegisteredRoots(Records& records, const std::vector<VolumeRoot>& roots,
                         std::uint64_t revision);
+// Says that the directory which had `pruned_ids` has `volume_id`. No restore undoes that.
+void PutVolumeSuccessor(Records& records, const std::set<std::uint64_t>& pruned_ids,
+                        std::uint64_t volume_id);
 void DeleteNestedRoot(Records& records, const VolumeRoot& root);
 
 }  // namespace godwit::identity

@@ -143,6 +143,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
     share_maintenance_.HandleShareChange();
     identities_.GetVolumes().HandleChange();
   });
+  databases_.SetGuardCheck(std::bind_front(&files::FileService::IsVolumeGuardIntact, &files_));
   sessions_.GetBudget()->GetScheduler().SetLimitFinder([this](const identity::User& user) {
     const proto::UserLimit limit = identities_.GetUserLimit(user);
     return sessions::UserLimit{limit.bytes_per_second(), limit.requests_per_second(),

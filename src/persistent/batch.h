@@ -35,11 +35,13 @@ inline constexpr std::string_view kRestoredPrefix = "restored/";
 inline constexpr std::string_view kSettingPrefix = "config/";
 inline constexpr std::string_view kFenceTestPrefix = "fence-test/";  // Followed by the node's ID.
 inline constexpr std::string_view kHelpDeskPrefix = "help-desk/";  // Followed by the group's name.
+inline constexpr std::string_view kVolumeSuccessorPrefix = "volume-successor/";
 inline constexpr std::string_view kDomainKey = "domain";
 // Keys of the reserved database that keep their values through a restore, which supplies only the
 // absent ones.
-inline constexpr std::array kRetainedPrefixes{kSettingPrefix, kDomainKey, kFenceTestPrefix,
-                                              kHelpDeskPrefix, kRetainedKey};
+inline constexpr std::array kRetainedPrefixes{kSettingPrefix,         kDomainKey,
+                                              kFenceTestPrefix,       kHelpDeskPrefix,
+                                              kVolumeSuccessorPrefix, kRetainedKey};
 // The key of the reserved database that a transaction writes to have its change announced.
 inline constexpr std::string_view kRevisionKey = "settings";
 

@@ -10,12 +10,12 @@ BatchBuilder::BatchBuilder(const Store& store, std::size_t max_data_size)
 
 // Failures are recorded too: otherwise a delayed copy of a transaction could succeed after its
 // client was told that it had failed.
-Status BatchBuilder::AddTransaction(const Transaction& transaction, bool is_refused) {
+Status BatchBuilder::AddTransaction(const Transaction& transaction, std::optional<Status> refusal) {
   const TransactionId id = GetTransactionId(transaction);
   if (const auto status = store_.FindOutcome(id)) return *status;
   const auto [outcome, is_new] = outcomes_.try_emplace(id);
   if (is_new) {
-    outcome->second = is_refused ? Status::kNotSupported : EvaluateCommit(transaction.commit());
+    outcome->second = refusal ? *refusal : EvaluateCommit(transaction.commit());
     *batch_.add_outcomes() = BuildOutcome(id, outcome->second);
   }
   return outcome->second;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <string>
 
 #include <absl/container/btree_map.h>
@@ -17,8 +18,8 @@ class BatchBuilder {
 
   // Returns kSuccess, kCompareFailed, or kInsufficientResources if the data would grow past
   // `max_data_size`. An ID that was decided before gets that outcome again, and has no effect.
-  // A restore only gets its outcome here. A new ID gets kNotSupported if it `is_refused`.
-  Status AddTransaction(const Transaction& transaction, bool is_refused);
+  // A restore only gets its outcome here. A new ID gets `refusal`, if there is one.
+  Status AddTransaction(const Transaction& transaction, std::optional<Status> refusal);
 
   // The batch has no outcome if every transaction was a repetition.
   Batch BuildBatch() &&;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 
 #include "base/check.h"
 #include "cluster_log/cluster_log.h"
@@ -68,6 +69,12 @@ Message BuildApplyStep(cluster_log::LogIndex index, bool is_prepared_batch) {
   return step;
 }
 
+Message BuildAbortStep() {
+  Message step;
+  step.mutable_abort();
+  return step;
+}
+
 }  // namespace
 
 Coordinator::Coordinator(Context& context, Participant& participant)
@@ -105,6 +112,7 @@ void Coordinator::HandleSubmit(NodeId origin, const Message::Submit& submit) {
 
 void Coordinator::HandleStepDone(NodeId member, const Message::StepDone& step_done) {
   fetched_part_ = step_done.fetched_part();
+  is_step_vetoed_ |= step_done.is_vetoed();
   std::erase(awaited_members_, member);
   if (awaited_members_.empty()) step_completion_.NotifyAll();
 }
@@ -130,11 +138,15 @@ Coordinator::Group Coordinator::BuildGroup() const {
   const bool is_refused = first.has_restore() && IsReservedKey(first.restore().erase_from()) &&
                           !context_.view.evicted.empty();
   std::size_t size = 0;
-  for (const auto& [origin, transaction] : queue_) {
+  for (const auto& [origin, transaction, is_vetoed] : queue_) {
     const bool has_restore = first.has_restore() || transaction.has_restore();
     if (size >= kGroupSize || (has_restore && group.submission_count > 0)) break;
-    *group.acknowledgements[origin].mutable_acknowledge()->add_outcomes() = BuildOutcome(
-        GetTransactionId(transaction), builder.AddTransaction(transaction, is_refused));
+    std::optional<Status> refusal;
+    if (is_refused) refusal = Status::kNotSupported;
+    if (is_vetoed) refusal = Status::kRetry;
+    if (!refusal && transaction.guard_id() != 0) group.guard_ids.push_back(transaction.guard_id());
+    *group.acknowledgements[origin].mutable_acknowledge()->add_outcomes() =
+        BuildOutcome(GetTransactionId(transaction), builder.AddTransaction(transaction, refusal));
     size += transaction.ByteSizeLong();
     ++group.submission_count;
   }
@@ -184,7 +196,17 @@ Task<> Coordinator::CommitGroup(Group& group) {
   Message prepare;
   prepare.mutable_prepare()->set_index(index);
   *prepare.mutable_prepare()->mutable_batch() = group.batch;
+  prepare.mutable_prepare()->mutable_guard_ids()->Add(group.guard_ids.begin(),
+                                                      group.guard_ids.end());
   if (!co_await RunStep(group, std::move(prepare))) co_return;
+  if (is_step_vetoed_) {
+    // The submissions stay queued, and are decided again.
+    counters.Increment("persistent.group_vetoed");
+    for (Submission& submission : queue_ | std::views::take(group.submission_count))
+      submission.is_vetoed = submission.transaction.guard_id() != 0;
+    std::ignore = co_await RunStep(group, BuildAbortStep());
+    co_return;
+  }
   counters.Increment("persistent.group_prepared");
 
   const LogResult<> appended = co_await AppendGroup(group);
@@ -198,10 +220,8 @@ Task<> Coordinator::CommitGroup(Group& group) {
     // The submissions stay queued, and are decided again after the entry that has the index.
     counters.Increment("persistent.append_conflict");
     std::ignore = co_await RunStep(group, BuildApplyStep(index, false));
-  } else {
-    Message abort;
-    abort.mutable_abort();
-    if (co_await RunStep(group, std::move(abort))) FailGroup(group, appended.error());
+  } else if (co_await RunStep(group, BuildAbortStep())) {
+    FailGroup(group, appended.error());
   }
 }
 
@@ -210,6 +230,7 @@ Task<bool> Coordinator::RunStep(const Group& group, Message step, std::optional<
   std::vector<NodeId> members(context_.view.members.size());
   std::ranges::transform(context_.view.members, members.begin(), &Member::id);
   if (member) members = {*member};
+  is_step_vetoed_ = false;
   for (const NodeId recipient : members) context_.SendMessage(recipient, step);
   WatchMembers(std::move(members));
   while (IsCurrent(group) && !awaited_members_.empty()) co_await step_completion_.Wait();

@@ -29,12 +29,14 @@ class Coordinator {
   struct Submission {
     NodeId origin{};
     Transaction transaction;
+    bool is_vetoed = false;
   };
 
   struct Group {
     Generation generation{};
     std::size_t submission_count = 0;  // At the front of the queue.
     Batch batch;
+    std::vector<std::uint64_t> guard_ids;
     std::string restored_mutations;  // A restore is alone in its group.
     std::map<NodeId, Message> acknowledgements;
   };
@@ -61,6 +63,7 @@ class Coordinator {
   std::vector<NodeId> awaited_members_;
   Duration step_duration_{};  // Without a lapse of this node's lease.
   std::string fetched_part_;  // Of the latest `step_done`.
+  bool is_step_vetoed_ = false;
   Timer step_timer_;
   WaitQueue step_completion_;
   TaskScope reserve_task_;

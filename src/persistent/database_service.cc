@@ -34,10 +34,12 @@ void DatabaseService::HandleMessage(NodeId sender, const Message& message) {
   }
 }
 
-Task<RequestResult<>> DatabaseService::CommitTransaction(proto::DatabaseCommitRequest commit) {
+Task<RequestResult<>> DatabaseService::CommitTransaction(proto::DatabaseCommitRequest commit,
+                                                         std::uint64_t guard_id) {
   if (auto validated = ValidateCommit(commit); !validated) co_return validated;
   Transaction transaction;
   *transaction.mutable_commit() = std::move(commit);
+  transaction.set_guard_id(guard_id);
   co_return co_await SubmitTransaction(std::move(transaction));
 }
 
@@ -88,6 +90,8 @@ Task<RequestResult<>> DatabaseService::SubmitTransaction(Transaction transaction
       co_return {};
     case Status::kCompareFailed:
       co_return FailRequest(status, "a comparison failed; nothing was changed");
+    case Status::kRetry:
+      co_return FailRequest(status, "a node's state has changed meanwhile; nothing was changed");
     case Status::kInsufficientResources:
       co_return FailRequest(status, "the databases would exceed {} bytes; nothing was changed",
                             context_.options.max_data_size);

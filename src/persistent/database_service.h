@@ -30,7 +30,14 @@ class DatabaseService {
 
   // Succeeds once the transaction is durable and every member has applied it. After an error it has
   // had no effect. A repeated `transaction_id` gets the first outcome.
-  Task<RequestResult<>> CommitTransaction(proto::DatabaseCommitRequest commit);
+  //
+  // A *guard* is a condition on the members' own state. Each checks it while its reads of the
+  // changed keys already wait for the outcome, which is kRetry unless it holds at all of them.
+  Task<RequestResult<>> CommitTransaction(proto::DatabaseCommitRequest commit,
+                                          std::uint64_t guard_id = 0);
+  void SetGuardCheck(Participant::GuardCheck check) {
+    participant_.SetGuardCheck(std::move(check));
+  }
 
   Task<std::optional<std::string>> ReadValue(std::string_view database, std::string_view key);
 

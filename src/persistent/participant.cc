@@ -147,7 +147,9 @@ Task<> Participant::ExecuteStep(Message step) {
   }
   if (generation != context_.view.generation) co_return;
   Message reply;
-  reply.mutable_step_done();
+  // Reads of the batch's keys wait by now.
+  reply.mutable_step_done()->set_is_vetoed(
+      !std::ranges::all_of(step.prepare().guard_ids(), std::ref(check_guard_)));
   context_.SendMessage(context_.view.recovery_master, std::move(reply));
 }
 

@@ -18,6 +18,8 @@ class Participant {
  public:
   enum class Match : std::uint8_t { kExact, kPrefix };
 
+  using GuardCheck = Function<bool(std::uint64_t guard_id)>;
+
   explicit Participant(Context& context);
 
   void HandleView();
@@ -40,6 +42,7 @@ class Participant {
   cluster_log::LogIndex GetAppliedIndex() const { return applied_index_; }
   std::uint64_t GetReservedVersion() const { return reserved_version_; }
   void SetReservedChangeHandler(Callback handler) { on_reserved_change_ = std::move(handler); }
+  void SetGuardCheck(GuardCheck check) { check_guard_ = std::move(check); }
 
  private:
   struct PreparedBatch {
@@ -73,6 +76,7 @@ class Participant {
   std::uint64_t resolved_prepare_count_ = 0;
   std::uint64_t reserved_version_ = 0;
   Callback on_reserved_change_ = [] {};
+  GuardCheck check_guard_ = [](std::uint64_t /*guard_id*/) { return false; };
   int serialization_count_ = 0;  // Jobs that are reading `store_`.
   WaitQueue work_;               // For FollowMaster.
   WaitQueue progress_;

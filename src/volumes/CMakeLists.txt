@@ -2,7 +2,6 @@ godwit_add_library(volumes
   SOURCES
     coherence_probe.cc
     copy_detector.cc
-    registry/id_change.cc
     registry/volume_registry.cc
     registry/volume_selection.cc
     registry/volume_survey.cc

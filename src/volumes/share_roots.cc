@@ -91,7 +91,8 @@ Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(Entry& ent
         "`godwit share set NAME --adopt-directory`"});
   }
   // A change of the file system ID can have begun since the verification. From here on its query
-  // finds `pending_root`, and if that query is over, the second verification finds the change.
+  // finds `pending_root` or its guard is broken. If it is being committed already, the second
+  // verification waits for it.
   std::shared_ptr<ShareRoot> pending_root;
   if (!is_current(entry.root.lock())) {
     pending_root.reset(new ShareRoot{.path = address.path,

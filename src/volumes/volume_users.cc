@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kResponseTimeout = 5s;
 constexpr Duration kOptionalResponseTimeout = 300ms;
+constexpr std::size_t kMaxGuardCount = 64;
 
 }  // namespace
 
@@ -18,6 +19,14 @@ void VolumeUsers::AddRoot(const std::shared_ptr<const ShareRoot>& root,
                           std::uint32_t file_system_id) {
   std::erase_if(roots_, [](const auto& entry) { return entry.first.expired(); });
   roots_.emplace_back(root, file_system_id);
+  std::erase_if(guards_,
+                [&](const Guard& guard) { return guard.file_system_ids.contains(file_system_id); });
+}
+
+bool VolumeUsers::IsGuardIntact(std::uint64_t guard_id) const {
+  const auto guard = std::ranges::find(guards_, guard_id, &Guard::id);
+  const cluster_log::View& view = poll_.GetView();
+  return guard != guards_.end() && guard->members == view.members && view.evicted.empty();
 }
 
 Task<Result<VolumeUse, std::string>> VolumeUsers::FindVolumeUse(VolumeUseQuery query) {
@@ -28,6 +37,8 @@ Task<Result<VolumeUse, std::string>> VolumeUsers::FindVolumeUse(VolumeUseQuery q
   body.set_colocated_path(query.volume.colocated_path);
   body.set_inode(query.inode);
   body.mutable_file_system_ids()->Add(query.file_system_ids.begin(), query.file_system_ids.end());
+  body.set_guard_id(query.guard_id);
+  body.mutable_guarded_ids()->Add(query.guarded_ids.begin(), query.guarded_ids.end());
   const MemberPoll::Outcome outcome = co_await poll_.AskMembers(
       [&](NodeId) { return request; },
       query.needs_all_nodes ? kResponseTimeout : kOptionalResponseTimeout);
@@ -54,6 +65,12 @@ void VolumeUsers::HandleRequest(NodeId sender, const proto::FilesMessage& reques
 
 Task<> VolumeUsers::AnswerQuery(Member sender, proto::FilesMessage request) {
   const auto& query = request.find_volume_use();
+  if (!query.guarded_ids().empty()) {
+    if (guards_.size() == kMaxGuardCount) guards_.pop_front();
+    guards_.push_back({query.guard_id(),
+                       {query.guarded_ids().begin(), query.guarded_ids().end()},
+                       poll_.GetView().members});
+  }
   const auto is_relevant = [&](const auto& entry) {
     return !entry.first.expired() && std::ranges::count(query.file_system_ids(), entry.second) > 0;
   };

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -33,9 +35,19 @@ class VolumeUsers {
   // Fails with the cause if a node that is not dead gives no answer.
   Task<Result<VolumeUse, std::string>> FindVolumeUse(VolumeUseQuery query);
 
+  // Returns true if this node has answered the query with `guard_id`, no node has joined or failed
+  // since, and it has added no root with one of the guarded IDs.
+  bool IsGuardIntact(std::uint64_t guard_id) const;
+
   void HandleRequest(NodeId sender, const proto::FilesMessage& request);
 
  private:
+  struct Guard {
+    std::uint64_t id = 0;
+    std::set<std::uint32_t> file_system_ids;
+    std::vector<Member> members;
+  };
+
   Task<> AnswerQuery(Member sender, proto::FilesMessage request);
   // Returns true if `device` has a copy of the volume of `root`, which is on another device.
   Task<bool> IsCopyOfRoot(std::shared_ptr<const ShareRoot> root, std::uint64_t device);
@@ -46,6 +58,7 @@ class VolumeUsers {
   const HandleTable& handles_;
   const records::OrphanGuards& orphan_guards_;
   std::vector<std::pair<std::weak_ptr<const ShareRoot>, std::uint32_t>> roots_;
+  std::deque<Guard> guards_;  // The latest intact ones.
   TaskScope tasks_;
 };
 

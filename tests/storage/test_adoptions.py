@@ -29,11 +29,11 @@ def test_fencing_tokens_increase_after_a_restore_that_undoes_a_change_of_the_id(
     assert read_token(jobs_cluster) > token
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="PruneVolumeIds has removed the backup's volume ID")
-def test_restored_share_is_served_after_many_adoptions(jobs_cluster, connect, tmp_path):
+@pytest.mark.parametrize("adoption_count", [17, 35])
+def test_restored_share_is_served_after_many_adoptions(
+        jobs_cluster, connect, tmp_path, adoption_count):
     jobs_cluster.run_cli("db", "backup", tmp_path / "backup")
-    for _ in range(17):
+    for _ in range(adoption_count):
         jobs_cluster.run_cli("share", "set", "jobs", "--adopt-directory")
     jobs_cluster.run_cli("db", "restore", tmp_path / "backup", "--with-identities")
     assert get_outcome(connect(jobs_cluster, 0).listdir, "jobs") == "SUCCESS"

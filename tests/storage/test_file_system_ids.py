@@ -163,11 +163,11 @@ def change_id(cluster, share="jobs", node_id=0):
 
 
 # A change of the ID appends these entries to the cluster log.
-MARKER_INDEX, VIEW_INDEX, COMMIT_INDEX = range(3)
+VIEW_INDEX, COMMIT_INDEX = range(2)
 
 
 def interrupt_id_change(cluster, storage):
-    """Kills node 0 after its change of the ID has committed the marker."""
+    """Kills node 0 after its change of the ID has asked the nodes."""
     with concurrent.futures.ThreadPoolExecutor() as executor:
         with storage.add_rule("link", path="cluster/log/*", block=True,
                               skip_count=VIEW_INDEX) as rule:
@@ -180,7 +180,7 @@ def fill_cluster_volume(storage):
     return storage.add_rule("create", path="cluster/temporary/*", error=errno.ENOSPC)
 
 
-@pytest.mark.parametrize("entry_index", [MARKER_INDEX, VIEW_INDEX, COMMIT_INDEX])
+@pytest.mark.parametrize("entry_index", [VIEW_INDEX, COMMIT_INDEX])
 @pytest.mark.parametrize("promise, node_id", [
     ("share_mode", 0), ("share_mode", 1), ("fencing_token", 0)])
 def test_client_that_connects_during_a_change_of_the_id_keeps_its_promises(
@@ -224,9 +224,9 @@ def test_a_share_is_served_after_a_change_of_its_id_has_filled_the_cluster_volum
     cluster, storage = start_slow_cluster(2)
     add_share(cluster, "jobs", create_volume("first", "jobs") / "jobs", "--file-system-id=10")
     executor = exit_stack.enter_context(concurrent.futures.ThreadPoolExecutor())
-    with storage.add_rule("link", path="cluster/log/*", block=True) as marker:
+    with storage.add_rule("link", path="cluster/log/*", block=True) as rule:
         change = executor.submit(change_id, cluster)
-        marker.wait_until_blocked()
+        rule.wait_until_blocked()
         exit_stack.enter_context(fill_cluster_volume(storage))
     assert "is full" in change.result().stderr
     first, second = (exit_stack.enter_context(cluster.connect(node_id)) for node_id in (0, 1))
@@ -234,7 +234,6 @@ def test_a_share_is_served_after_a_change_of_its_id_has_filled_the_cluster_volum
         assert get_outcome(open_exclusively, second, "jobs") == "SHARING_VIOLATION"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a commit removes the marker")
 def test_a_share_is_served_on_a_full_volume_after_an_interrupted_change_of_its_id(
         start_slow_cluster, create_volume, connect):
     with run_set_up():
@@ -246,7 +245,6 @@ def test_a_share_is_served_on_a_full_volume_after_an_interrupted_change_of_its_i
         assert get_outcome(open_exclusively, connect(cluster, 1), "jobs") == "SUCCESS"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the marker's removal is a commit")
 def test_a_node_that_hangs_during_a_change_of_the_id_delays_no_connect(
         start_slow_cluster, create_volume, exit_stack):
     with run_set_up():

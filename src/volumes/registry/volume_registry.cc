@@ -2,14 +2,11 @@
 
 #include <algorithm>
 
-#include "volumes/registry/id_change.h"
-
 namespace godwit::identity {
 namespace {
 
 constexpr Duration kSecondMountTimeout = 5s;
-// Of one adoption's commit, while only the marker of id_change.h changes.
-constexpr int kMaxMarkerAttemptCount = 16;
+constexpr int kMaxVetoCount = 16;  // Of one adoption.
 
 RequestResult<> ChangeNothing(Records& /*records*/) { return {}; }
 
@@ -20,22 +17,6 @@ auto DescribeFailedCall(const std::string& path, std::errc error) {
 
 std::optional<std::uint32_t> GetRequestedId(const proto::ShareSetRequest& request) {
   return request.has_file_system_id() ? std::optional(request.file_system_id()) : std::nullopt;
-}
-
-Task<RequestResult<>> CancelIdChange(Registry& registry) {
-  co_return co_await registry.CommitChange([&](Records& records) {
-    RemoveIdMarker(records, registry.GenerateRandomId());
-    return RequestResult<>();
-  });
-}
-
-// Returns true if the adoption of `owner` has failed, and so has removed its volume ID from its
-// directory on `device`. Blocks.
-bool HasAdoptionFailed(FileSystem& file_system, const VolumeRoot& owner, std::uint64_t device) {
-  const auto directory = ProbeRoot(file_system, {.path = owner.path}).value_or(std::nullopt);
-  if (!directory || directory->device != device) return false;
-  const auto identified = ProbeRoot(file_system, owner);
-  return identified && !*identified;
 }
 
 }  // namespace
@@ -153,9 +134,7 @@ Task<RequestResult<VolumeRoot>> VolumeRegistry::ResolveRoot(std::string share_na
 }
 
 Task<RequestResult<>> VolumeRegistry::VerifyRoot(VolumeRoot root, std::uint64_t device) {
-  const Records stored_records = co_await registry_.ReadRecords();
-  const bool is_marked = ListMarkedIds(stored_records).contains(root.file_system_id);
-  const std::vector<VolumeRoot> marker_owners = ListMarkerOwners(stored_records);
+  co_await WaitForLatestRecords();
   std::optional<VolumeRoot> record;
   for (const VolumeRoot& other : GetRoots()) {
     if (other.path == root.path && other.file_system_id == root.file_system_id &&
@@ -184,20 +163,7 @@ Task<RequestResult<>> VolumeRegistry::VerifyRoot(VolumeRoot root, std::uint64_t 
   if (!survey) co_return DescribeFailedCall(root.path, survey.error());
   for (SurveyedRoot& other : *survey) other.root.is_registered |= is_provisional;
   if (auto checked = CheckConflicts(root, *survey); !checked) co_return checked;
-  if (auto checked = co_await CheckOtherNodes(root, device); !checked || !is_marked)
-    co_return checked;
-  if (auto canceled = co_await CancelIdChange(registry_); !canceled) {
-    // On a full cluster volume, a failed adoption cannot remove its marker either.
-    const bool is_obsolete =
-        co_await dependencies_.storage.Run(MakeRootJobKey(root.path), [&](FileSystem& file_system) {
-          return std::ranges::all_of(marker_owners, [&](const VolumeRoot& owner) {
-            return HasAdoptionFailed(file_system, owner, device);
-          });
-        });
-    co_return is_obsolete ? RequestResult<>() : canceled;
-  }
-  // The change can have been committed before the cancellation.
-  co_return co_await VerifyRoot(std::move(root), device);
+  co_return co_await CheckOtherNodes(root, device);
 }
 
 Task<RequestResult<>> VolumeRegistry::CheckOtherNodes(const VolumeRoot& root,
@@ -237,8 +203,9 @@ Task<RequestResult<>> VolumeRegistry::RegisterRoot(Registration registration,
   if (registration.mode != RegistrationMode::kConfirmed) {
     // All nodes can be registering a new nested volume at once, with IDs that no record has yet.
     if (!root.IsNested() || registration.mode == RegistrationMode::kAdopted)
-      co_await PruneUnrecordedIds(root.path);
+      registration.surplus_volume_ids = co_await FindSurplusVolumeIds(root.path);
     result = co_await registry_.IdentifyDirectory(root.path, root.volume);
+    if (root.volume.id == 0) registration.surplus_volume_ids.clear();
   } else if (needs_volume_id) {
     result = co_await IdentifyUnverifiedRoot(root, directory->device);
     if (root.is_registered && root.volume.id == 0) co_return result;
@@ -247,22 +214,22 @@ Task<RequestResult<>> VolumeRegistry::RegisterRoot(Registration registration,
   const bool is_automatic = root.IsNested() || registration.mode == RegistrationMode::kConfirmed;
   if (!result && result.error().status == Status::kDiskFull && is_automatic) result = {};
   if (result) result = co_await CommitRegistration(registration, *directory, change);
-  // If this fails too, the next node that serves a marked ID removes the marker.
-  if (!result && registration.mode == RegistrationMode::kAdopted)
-    std::ignore = co_await CancelIdChange(registry_);
-  if (!result && needs_volume_id && root.volume.id != 0) {
+  std::set<std::uint64_t> obsolete_ids;
+  if (result) obsolete_ids = registration.surplus_volume_ids;
+  if (!result && needs_volume_id && root.volume.id != 0) obsolete_ids = {root.volume.id};
+  for (const std::uint64_t id : obsolete_ids) {
     co_await dependencies_.storage.Run(
-        [&](FileSystem& file_system) { RemoveVolumeId(file_system, root.path, root.volume.id); });
+        [&](FileSystem& file_system) { RemoveVolumeId(file_system, root.path, id); });
   }
   co_return result;
 }
 
-Task<> VolumeRegistry::PruneUnrecordedIds(const std::string& path) {
+Task<std::set<std::uint64_t>> VolumeRegistry::FindSurplusVolumeIds(const std::string& path) {
   co_await WaitForLatestRecords();
   std::set<std::uint64_t> ids;
   for (const VolumeRoot& root : GetRoots()) ids.insert(root.volume.id);
-  co_await dependencies_.storage.Run(
-      [&](FileSystem& file_system) { PruneVolumeIds(file_system, path, ids); });
+  co_return co_await dependencies_.storage.Run(
+      [&](FileSystem& file_system) { return ListSurplusVolumeIds(file_system, path, ids); });
 }
 
 Task<RequestResult<>> VolumeRegistry::IdentifyUnverifiedRoot(VolumeRoot& root,
@@ -279,9 +246,8 @@ Task<RequestResult<>> VolumeRegistry::IdentifyUnverifiedRoot(VolumeRoot& root,
 Task<RequestResult<>> VolumeRegistry::CommitRegistration(const Registration& registration,
                                                          const FileMetadata& directory,
                                                          Registry::Change change) {
-  for (int attempt_count = 0; attempt_count < kMaxMarkerAttemptCount;) {
+  for (int veto_count = 0; veto_count < kMaxVetoCount;) {
     const Records stored_records = co_await registry_.ReadRecords();
-    const std::uint64_t revision = GetVolumeRevision(stored_records);
     IdSelection selection{.mode = registration.mode,
                           .subject = registration.root,
                           .requested_id = registration.requested_id,
@@ -314,23 +280,25 @@ Task<RequestResult<>> VolumeRegistry::CommitRegistration(const Registration& reg
 
     const auto selected = co_await SelectRoots(std::move(selection), directory);
     bool has_changed = false;
+    bool was_submitted = false;
+    const auto put_roots = [&](Records& records) -> RequestResult<> {
+      was_submitted = false;
+      has_changed = ListVolumeRoots(records) != roots;
+      if (has_changed) return {};
+      if (auto changed = change(records); !changed) return changed;
+      if (!selected) return Fail(selected.error());
+      PutRegisteredRoots(records, selected->roots, registry_.GenerateRandomId());
+      PutVolumeSuccessor(records, registration.surplus_volume_ids, registration.root.volume.id);
+      was_submitted = true;
+      return {};
+    };
     const RequestResult<> result =
-        co_await registry_.CommitChange([&](Records& records) -> RequestResult<> {
-          has_changed = ListVolumeRoots(records) != roots;
-          if (!has_changed && registration.mode == RegistrationMode::kAdopted &&
-              GetVolumeRevision(records) != revision) {
-            has_changed = true;
-            ++attempt_count;
-          }
-          if (has_changed) return {};
-          if (auto changed = change(records); !changed) return changed;
-          if (!selected) return Fail(selected.error());
-          const std::uint64_t new_revision = registry_.GenerateRandomId();
-          RemoveIdMarker(records, new_revision);
-          PutRegisteredRoots(records, *selected, new_revision);
-          return {};
-        });
-    if (!has_changed) co_return result;
+        co_await registry_.CommitChange(put_roots, selected ? selected->guard_id : 0);
+    if (was_submitted && !result && result.error().status == Status::kRetry) {
+      ++veto_count;
+    } else if (!has_changed) {
+      co_return result;
+    }
   }
   co_return FailRequest(Status::kSharingViolation,
                         "cannot give path={:?} a new file system ID: clients keep connecting with "
@@ -338,7 +306,7 @@ Task<RequestResult<>> VolumeRegistry::CommitRegistration(const Registration& reg
                         registration.root.path);
 }
 
-Task<RequestResult<std::vector<VolumeRoot>>> VolumeRegistry::SelectRoots(
+Task<RequestResult<VolumeRegistry::SelectedRoots>> VolumeRegistry::SelectRoots(
     IdSelection selection, const FileMetadata& directory) {
   // No root has the ID of one without a record, so no other volume is touched because of it.
   if (selection.mode == RegistrationMode::kNew) selection.subject.file_system_id = UINT32_MAX;
@@ -357,7 +325,9 @@ Task<RequestResult<std::vector<VolumeRoot>>> VolumeRegistry::SelectRoots(
 
   VolumeUseQuery query{subject.path, subject.volume, directory.inode, selection.ListUnprovenIds()};
   if (!query.file_system_ids.empty() && dependencies_.find_volume_use) {
-    auto use = co_await dependencies_.find_volume_use(std::move(query));
+    query.guarded_ids = selection.ListConnectableIds();
+    if (!query.guarded_ids.empty()) query.guard_id = registry_.GenerateRandomId();
+    auto use = co_await dependencies_.find_volume_use(query);
     if (!use) {
       co_return FailRequest(Status::kRetry, "cannot select a file system ID for path={:?}: {}",
                             subject.path, use.error());
@@ -370,32 +340,16 @@ Task<RequestResult<std::vector<VolumeRoot>>> VolumeRegistry::SelectRoots(
     selection.second_mount = *std::move(found);
   }
   auto roots = selection.SelectRoots();
-  if (!roots || IsSnapshot(subject)) co_return roots;
+  if (!roots) co_return Fail(roots.error());
+  if (IsSnapshot(subject)) co_return SelectedRoots{*std::move(roots)};
   const std::uint32_t id = roots->front().file_system_id;
-  if (const auto replaced_ids = ListReplacedIds(selection, id); !replaced_ids.empty()) {
-    VolumeRoot owner{.path = subject.path, .volume = {subject.volume.id}};
-    // A directory on the cluster directory's volume need not have its volume ID.
-    if (!co_await LocateRoot(owner)) owner.volume = {};
-    bool was_marked = false;
-    const auto marked = co_await registry_.CommitChange([&](Records& records) {
-      was_marked = std::ranges::includes(ListMarkedIds(records), replaced_ids) &&
-                   std::ranges::count(ListMarkerOwners(records), owner) > 0;
-      if (!was_marked) MarkIds(records, replaced_ids, owner, registry_.GenerateRandomId());
-      return RequestResult<>();
-    });
-    if (!marked) co_return Fail(marked.error());
-    // The new revision makes CommitRegistration select, and so ask the nodes, again.
-    if (!was_marked) {
-      co_return FailRequest(Status::kRetry, "the use of path={:?} must be checked again",
-                            subject.path);
-    }
-  }
   if (selection.MayReplaceId(id) && !co_await AdvanceGeneration(directory.device)) {
     co_return FailRequest(Status::kRetry,
                           "cannot give path={:?} a new file system ID: no new view was appended",
                           subject.path);
   }
-  co_return roots;
+  query.guarded_ids.erase(id);
+  co_return SelectedRoots{*std::move(roots), query.guarded_ids.empty() ? 0 : query.guard_id};
 }
 
 // The records under a new ID start again at low sequence numbers, so only a later generation keeps

@@ -58,19 +58,25 @@ class VolumeRegistry {
     RegistrationMode mode = RegistrationMode::kNew;
     VolumeRoot root;
     std::optional<std::uint32_t> requested_id;
+    std::set<std::uint64_t> surplus_volume_ids;  // Of its directory.
+  };
+
+  struct SelectedRoots {
+    std::vector<VolumeRoot> roots;
+    std::uint64_t guard_id = 0;  // Zero unless they replace an ID with which clients can connect.
   };
 
   std::optional<VolumeRoot> FindRoot(const VolumeRoot& key);
   // Fails if the directory is missing or not on the root's volume.
   Task<RequestResult<FileMetadata>> LocateRoot(const VolumeRoot& root);
   Task<RequestResult<>> RegisterRoot(Registration registration, Registry::Change change);
-  Task<> PruneUnrecordedIds(const std::string& path);
+  Task<std::set<std::uint64_t>> FindSurplusVolumeIds(const std::string& path);
   // Stores a volume ID in `root`, unless it may be a directory below a missing mount.
   Task<RequestResult<>> IdentifyUnverifiedRoot(VolumeRoot& root, std::uint64_t device);
   Task<RequestResult<>> CommitRegistration(const Registration& registration,
                                            const FileMetadata& directory, Registry::Change change);
-  Task<RequestResult<std::vector<VolumeRoot>>> SelectRoots(IdSelection selection,
-                                                           const FileMetadata& directory);
+  Task<RequestResult<SelectedRoots>> SelectRoots(IdSelection selection,
+                                                 const FileMetadata& directory);
   Task<bool> AdvanceGeneration(std::uint64_t device);
   Task<RequestResult<std::optional<VolumeRoot>>> FindSecondMountWithTimeout(
       VolumeRoot subject, std::vector<VolumeRoot> candidates);

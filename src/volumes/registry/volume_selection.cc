@@ -169,6 +169,16 @@ std::set<std::uint32_t> IdSelection::ListUnprovenIds() const {
   return issued_ids;
 }
 
+std::set<std::uint32_t> IdSelection::ListConnectableIds() const {
+  if (mode != RegistrationMode::kAdopted) return {};
+  std::set<std::uint32_t> ids;
+  if (is_served) ids.insert(subject.file_system_id);
+  for (const SurveyedRoot& other : survey) {
+    if (other.is_on_same_device && other.root.is_registered) ids.insert(other.root.file_system_id);
+  }
+  return ids;
+}
+
 bool IdSelection::MayReplaceId(std::uint32_t id) const {
   const auto is_replaced = [&](const VolumeRoot& root) {
     return root.file_system_id != id && issued_ids.contains(root.file_system_id);

@@ -24,6 +24,8 @@ struct IdSelection {
   // Returns the IDs under which clients may have files of the subject's device open, as after the
   // removal of a share or the renaming of its directory.
   std::set<std::uint32_t> ListUnprovenIds() const;
+  // Returns the IDs under which clients can connect to the device of an adopted subject.
+  std::set<std::uint32_t> ListConnectableIds() const;
   // Returns the roots for FindSecondMount; none if its result would not matter.
   std::vector<VolumeRoot> ListSecondMountCandidates() const;
   // Returns the records to register: the subject's, those whose ID an adoption corrects, and

@@ -35,6 +35,16 @@ std::uint64_t GetCompactionInterval(const Store& store) {
   return std::bit_ceil(std::max<std::uint64_t>(store.EstimateSnapshotSize(), kMinInterval));
 }
 
+// The changes of a transaction whose comparison fails cost nothing. If they counted, each loser of
+// a conflict between large transactions would take a commit of its own.
+std::size_t GetGroupShare(const Transaction& transaction, Status status) {
+  if (status != Status::kCompareFailed) return transaction.ByteSizeLong();
+  std::size_t size = kTransactionIdSize;
+  for (const auto& comparison : transaction.commit().comparisons())
+    size += comparison.ByteSizeLong();
+  return size;
+}
+
 // Fails with kConflict only if an entry was appended at `index`. The log also refuses a free index
 // that follows a later view, which this node is then about to receive.
 LogResult<> AppendBatch(ClusterLog log, cluster_log::LogIndex index, Generation generation,
@@ -145,9 +155,10 @@ Coordinator::Group Coordinator::BuildGroup() const {
     if (is_refused) refusal = Status::kNotSupported;
     if (is_vetoed) refusal = Status::kRetry;
     if (!refusal && transaction.guard_id() != 0) group.guard_ids.push_back(transaction.guard_id());
+    const Status status = builder.AddTransaction(transaction, refusal);
     *group.acknowledgements[origin].mutable_acknowledge()->add_outcomes() =
-        BuildOutcome(GetTransactionId(transaction), builder.AddTransaction(transaction, refusal));
-    size += transaction.ByteSizeLong();
+        BuildOutcome(GetTransactionId(transaction), status);
+    size += GetGroupShare(transaction, status);
     ++group.submission_count;
   }
   group.batch = std::move(builder).BuildBatch();

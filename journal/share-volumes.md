@@ -55,3 +55,19 @@ They were refused, because records are keyed by the share's file system ID and a
 The nested tree gets the ID of a share on the same device, or else a hash of its path. The first version
 chose that once per session, and a test that then added a share for the volume got independent locks. Each
 request now compares the list of shares.
+
+## A guard instead of the marker
+
+**Problem.** An adoption that changes a file system ID asks all nodes whether clients use the old one, and commits later. A client can connect in between.
+[A stored marker](bugs/client-connects-during-change-of-id.md) closed that interval, but a connecting node had to remove it with a commit. So a hung adopter delayed
+connects, a full volume refused them, and a second mechanism guessed from the directory's attributes whether the adoption had failed.
+
+| Option | Verdict |
+|---|---|
+| The marker names its owner, and is void at that one's death | Not built. It helps on a full volume, but not while the owner hangs |
+| Check when the new ID is first served | Not built. The clients of the old ID would have to be disconnected, or the new ID refused |
+| **Each member votes in the commit's prepare** | Chosen. The commit already makes reads of the shares wait from then on, so the vote is the last moment at which a root can have been opened |
+
+The query leaves a *guard* in each node's memory, which the opening of a root with one of those IDs removes. A join or a failure breaks it too, because that node would not vote.
+A transaction whose guard is broken gets the retryable status, and the adoption asks again. Nothing is stored, so an interrupted adoption leaves nothing behind. A change of an ID takes one commit and one query
+fewer. Markers that earlier releases have left are ignored. `GuardTest` covers the vote, and `test_file_system_ids.py` connects at each log entry of a change.

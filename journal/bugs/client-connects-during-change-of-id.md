@@ -18,3 +18,5 @@ Three later finds: [a failed adoption](failed-adoption-leaves-marker.md), [a res
 
 **Test.** `test_client_that_connects_during_a_change_of_the_id_keeps_its_promises` now connects at each of the three log entries of a change, and no longer requires that the open completes while the entry is blocked.
 `test_a_share_is_served_after_a_node_dies_during_a_change_of_its_id` covers a marker that remains. No Spin model describes the registration of volumes.
+
+**Later,** [a guard](../share-volumes.md#a-guard-instead-of-the-marker) replaced the marker.

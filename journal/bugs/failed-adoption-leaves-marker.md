@@ -14,8 +14,4 @@
 
 **Test.** `test_a_share_is_served_after_a_change_of_its_id_has_filled_the_cluster_volume`, which failed before.
 
-## Open: an adoption that leaves no such evidence
-
-The share is still refused on a full volume if the adopting node died, or if the directory could not store a volume ID. No fix was built for these. The first needs the owner's incarnation in the marker, and the membership in the registry.
-
-**Test.** `test_a_share_is_served_on_a_full_volume_after_an_interrupted_change_of_its_id`, an expected failure.
+**Later.** The share was still refused if the adopting node had died. [A guard](../share-volumes.md#a-guard-instead-of-the-marker) has replaced the marker and this fix.

@@ -1,4 +1,4 @@
-# A marker delays a connect beside a silent node (open)
+# A marker delays a connect beside a silent node
 
 **Found by** an independent tester (a model) of [the marker of a change of a file system ID](client-connects-during-change-of-id.md), which caused it.
 
@@ -6,7 +6,6 @@
 
 **Cause.** The connecting node removes the marker with a commit, which waits for the silent node.
 
-**Open.** No fix was built. A timeout for that commit would be unsafe, because the silent node can resume and commit the new ID. [The check for a failed adoption](failed-adoption-leaves-marker.md) does not apply, because this one has not failed.
-The marker stays, since it prevents a double grant.
+**Fix.** A timeout for that commit would be unsafe, because the silent node can resume and commit the new ID. [A guard](../share-volumes.md#a-guard-instead-of-the-marker) has replaced the marker.
 
-**Test.** `test_a_node_that_hangs_during_a_change_of_the_id_delays_no_connect`, an expected failure.
+**Test.** `test_a_node_that_hangs_during_a_change_of_the_id_delays_no_connect`.

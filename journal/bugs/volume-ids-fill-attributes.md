@@ -13,7 +13,7 @@ kept that share's open handles from moving to another node.
 
 **Test:** `test_removed_shares_leave_few_volume_ids` in tests/storage/test_share_roots.py.
 
-## Open: a backup from before a clean-up
+## A backup from before a clean-up
 
 Another independent tester (a model) restored a backup after 34 adoptions, and every node refused the share. No data is lost, and `status` names the remedy.
 Three fixes were considered and rejected without being built:
@@ -22,6 +22,9 @@ Three fixes were considered and rejected without being built:
 - A restore accepts a directory with any volume ID. It would then serve another share's volume that is mounted at the path.
 - A higher limit only postpones the refusal, and takes the space of the directory's ACL.
 
-A fix needs a list of each record's earlier volume IDs in the allocator, which no restore replaces.
+**Fix.** The registration that causes a clean-up stores, for each removed ID, the new ID of that directory as its successor. No restore replaces those records, and a restored share follows them.
+The attributes are removed after that commit. Only the directory that had the old ID has its successor, so the set of accepted directories gains nothing.
 
-**Test:** `test_restored_share_is_served_after_many_adoptions` is an expected failure.
+**Cost.** About 110 bytes of persistent data per removed ID, for good. A directory whose attribute space a release before 0.3.0 has filled needs `setfattr -x` before its next `share add`.
+
+**Test:** `test_restored_share_is_served_after_many_adoptions`, across one and two clean-ups.

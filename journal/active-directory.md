@@ -38,6 +38,10 @@ range on one of them. The machine had 32 cores and a load of 75 to 90, so the ti
 and building the token. The figure includes the connection, the tree connect, the locks, and applying the other node's
 transactions. It has not been measured on a quiet machine, or for a whole minute.
 
+**With 24 nodes** all those transactions conflict, and each of about 40 KiB filled a group by itself, so a loser took a whole commit. A transaction whose comparison fails now counts only with its comparisons.
+In the simulator, with 0.5 ms per storage call and no processor time, 30,000 first logons at once took 17.0 s and 1,830 commits before, and 4.5 s and 473 afterwards. The losers still compute their batches again,
+2,761 times in that run. Comparing single keys would avoid that, but needs a proof for each invariant that spans records, and was not built. No real controller has served such a storm.
+
 **IDs after a restore.** Consecutive allocation would give a user a new UID after an older backup had removed
 its mapping, and so take away its own files. A hash of the SID has about three collisions among 30,000 users,
 and after a restore could give one user's ID to another. So the allocator, which no restore replaces, reserves

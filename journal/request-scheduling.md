@@ -59,9 +59,34 @@ Without a neighbor, at 60,000 requests/s, a request took 228-233 us before and 2
 | 8 nodes crash | 1.9-2.2 s | The survivors' p99 is 301-335 ms. Only 4 to 6% of the durable handles were reclaimed, which is not explained |
 | All nodes crash and restart | 3.0-3.2 s | No durable handle was reclaimed |
 
+## Scans and the caches
+
+The caches of directories' records, of paths and of directory descriptors were plain LRU lists, so a backup that reads more than they hold evicted everybody's entries.
+
+| Option | Verdict |
+|---|---|
+| A quota per user | Not built. A master's record serves all users, and does not know them |
+| Protect an entry at its second use, as plain segmented LRU does | A scan uses a directory once for each of its files, so it would protect them all |
+| **Protect it at a use 1 s or more after its first** | Chosen (`SegmentedLru`). It costs one comparison per use, and 24 bytes per entry |
+
+New entries keep a quarter of the capacity, or a cache full of protected ones could load nothing. There is no demotion: the victim comes from the protected list while that is too large, which keeps both lists in order
+of use for the idle timeouts. A directory that a scan needs over 1 s for is protected too. Unit tests show that 10,000 scanned entries evict none of 70 in a cache of 100; the gain under load was not measured.
+
+## Four times the capacity
+
+The benchmark `overload`, with three nodes on three cores, 3,000 desktops over SMB, 5,000 requests/s before and after, and a surge of 30 s. The host's load average was 75 to 220, and those cores were not reserved.
+
+| Offered, as a multiple of the peak | Peak of 3 s | Served during the surge | Response p50, p99 during it | p99 before; in the next 5 s; after | The nodes' memory |
+|--:|--:|--:|--:|--:|--:|
+| 5.2 | 23,241/s | 20,514/s (88%) | 151, 382 ms | 9; 76; 80 ms | At most 287 MiB |
+| 3.4 | 26,264/s | 22,315/s (85%) | 137, 356 ms | 38; 31; 27 ms | At most 316 MiB |
+
+Neither run had an error, a violation, a lost session or an eviction, and the median was back at 0.9 ms in the first 5 s. The target of 90% is not shown: on such a host, the best 3 s of a run
+overstate its capacity. The first run's later p99 is not explained. A whole minute on a quiet host is still to be run.
+
 ## Not done
 
-The caches of names are plain LRU lists. Their entries also expire when idle, after 60 and 120 s, which bounds what a scan can occupy, but no rule protects another user's entries from it.
+The flood on tmpfs was not tuned further: on that host the p99 without a neighbor was 49 to 71 ms.
 TLS handshakes keep their own budget on the I/O loops, of up to half of an iteration.
 
 With 240 desktops at 500 requests/s, a crash of 1 of 3, 2 of 6 and 4 of 12 nodes let 67%, 59% and 46% of the durable handles be reclaimed, in one run each.

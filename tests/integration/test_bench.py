@@ -326,6 +326,14 @@ def test_noisy_neighbor_runs_beside_the_office(cluster, noise):
         assert all(report[name][phase]["p99"] > 0 for phase in ("before", "during"))
 
 
+def test_overload_reports_the_rate_of_its_surge(cluster):
+    arguments = "--surge-rate 2000 --users 3 --warmup 0 --duration 1"
+    report = get_report(cluster, "run", "overload", *f"{OFFICE_SIZES} {arguments}".split())
+    assert report["peak_requests_per_second"] > 1200
+    assert 0 < report["surge_requests_per_second"] < 3000
+    assert all(phase["p99"] > 0 for phase in report["normal_latency_ms"].values())
+
+
 @pytest.mark.parametrize("event, affected_count", [("logon", 30), ("crash", 10)])
 def test_logon_storm_serves_every_affected_client(cluster, event, affected_count):
     arguments = f"--event {event} --users 3 --warmup 0 --duration 3 --json"

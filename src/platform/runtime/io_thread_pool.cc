@@ -18,7 +18,9 @@ constexpr double kStopLoad = 1.0;
 constexpr double kPollingStartLoad = 0.65;
 constexpr double kPollingStopLoad = 0.6;
 constexpr double kSaturatedLoad = 0.9;
-constexpr double kUnsaturatedLoad = 0.7;
+// The second thread costs wake-ups, and further ones little more. Bulk transfers leave gaps.
+constexpr double kGrowthLoad = 0.75;
+constexpr double kShrinkLoad = 0.6;
 constexpr double kOffloadingStopLoad = 0.5;
 constexpr Duration kStartSampleDuration = 12ms;
 constexpr Duration kSampleDuration = 50ms;
@@ -31,12 +33,13 @@ std::size_t ChooseActiveThreadCount(std::size_t thread_count, std::size_t active
                                     IoLoad load) {
   const bool can_poll = thread_count >= kMinThreadCountForPolling;
   if (active_count == 0) return load.owner > (can_poll ? kPollingStartLoad : kStartLoad) ? 1 : 0;
-  if (load.max_thread > kSaturatedLoad) return std::min(2 * active_count, thread_count);
+  if (load.max_thread > (active_count == 1 ? kSaturatedLoad : kGrowthLoad))
+    return std::min(2 * active_count, thread_count);
   if (active_count == 1)
     return load.owner + load.thread_sum > (can_poll ? kPollingStopLoad : kStopLoad) ? 1 : 0;
   const std::size_t half_count = (active_count + 1) / 2;
   const double next_load = std::max(load.max_thread, load.thread_sum / double(half_count));
-  return next_load < kUnsaturatedLoad ? half_count : active_count;
+  return next_load < kShrinkLoad ? half_count : active_count;
 }
 
 IoThreadPool::Thread::Thread()

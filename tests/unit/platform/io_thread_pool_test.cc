@@ -140,7 +140,7 @@ TEST(ChooseActiveThreadCountTest, UsesAsFewThreadsAsKeepUp) {
       {"saturated thread", 7, 1, {0.2, 0.95, 0.95}, 2},
       {"limit", 7, 4, {0.2, 0.95, 3}, 7},
       {"half would be saturated", 7, 4, {1, 0.5, 1.8}, 4},
-      {"one busy loop", 7, 4, {0.2, 0.8, 0.9}, 4},
+      {"one busy loop", 7, 4, {0.2, 0.7, 0.9}, 4},
       {"half suffice", 7, 7, {1, 0.3, 2}, 4},
       {"owner suffices", 7, 1, {0.3, 0.2, 0.2}, 0},
       {"owner suffices without spare cores", 1, 1, {0.6, 0.3, 0.3}, 0},

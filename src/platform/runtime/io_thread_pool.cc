@@ -72,9 +72,11 @@ IoThreadPool::IoThreadPool(EventLoop& owner, std::size_t thread_count,
   first_loop.Post([&first_loop] { first_loop.SetBusyPolling(true); });
 }
 
-IoThreadPool::~IoThreadPool() {
-  for (const auto& thread : threads_) thread->loop.Stop();
-  for (const auto& thread : threads_) thread->thread.join();
+void IoThreadPool::JoinThreads() {
+  for (const auto& thread : threads_) {
+    thread->loop.Stop();
+    if (thread->thread.joinable()) thread->thread.join();
+  }
 }
 
 IoLoop& IoThreadPool::SelectLoop() {

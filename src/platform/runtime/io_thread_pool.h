@@ -43,7 +43,10 @@ class IoThreadPool {
   // Without threads, the owner loop itself serves the sockets.
   IoThreadPool(EventLoop& owner, std::size_t thread_count,
                Function<void(Relief)> observer = nullptr);
-  ~IoThreadPool();
+  ~IoThreadPool() { JoinThreads(); }
+
+  // Afterwards, the objects that use the loops can be destroyed. The owner loop must not run again.
+  void JoinThreads();
 
   // Returns the clients' loop with the fewest sockets.
   IoLoop& SelectLoop();

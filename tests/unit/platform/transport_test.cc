@@ -296,21 +296,7 @@ class SplitTransportTest : public TransportTest, public testing::WithParamInterf
     EXPECT_TRUE(transport.Start());
     SwitchThreads();
   }
-  ~SplitTransportTest() override {
-    switch_timer.Cancel();
-    pool.SetActiveThreadCount(0);
-    bool is_nested = false;
-    IoLoop& peer_loop = pool.GetPeerLoop();
-    for (bool has_answer = false; !is_nested; has_answer = false) {
-      peer_loop.Post([&] {
-        peer_loop.PostToOwner([&, id = std::this_thread::get_id()] {
-          is_nested = id == thread_id;
-          has_answer = true;
-        });
-      });
-      EXPECT_TRUE(RunUntil(loop, [&] { return has_answer; }));
-    }
-  }
+  ~SplitTransportTest() override { pool.JoinThreads(); }
 
   // Keeps moving the transport between the I/O thread and the owner's.
   void SwitchThreads() {

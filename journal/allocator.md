@@ -33,3 +33,20 @@ frees in the same segment; until then it keeps them for reuse.
 | `madvise` in a sized `operator delete`, from 1.5 MiB | 860 B. Not worth replacing that operator again |
 
 The limit of 768 B is **missed**. A session takes 18-21 KiB instead of 8, of 64 allowed.
+
+## Reusing freed blocks
+
+mimalloc hands out a page's free blocks in turn, and takes back those that were freed meanwhile only when the others are used up. So nearly every allocation touched a
+line that had left the cache, and evicted another. A block that an I/O thread frees also costs an atomic operation on a line of the record thread's heap.
+
+`operator new` and `operator delete` now keep up to 32 KiB of each thread's freed blocks per size class, and return the newest first. Two earlier trials found no gain, because they
+compared processor time on saturated hosts, or where a saving only makes the batches smaller.
+
+| Measure | Without | With |
+|---|--:|--:|
+| Callgrind with 1 MiB of L2 cache: misses per request for code, reads and writes | 684, 429, 370 | 391, 286, 171 |
+| Headline on an idle host, switched within a run: the lock's p50/p99 in ms, in three runs | 4.9/23, 1.50/5.9, 0.93/3.4 | 4.2/16, 1.47/4.5, 0.82/3.0 |
+| Two overloaded nodes on tmpfs, at the same time: requests/s | 13,570, 13,690 | 13,820, 14,140 |
+
+The first two rows are of a prototype that looked up each block's size. jemalloc, which has such caches, took 280 us against 279 for the prototype and 297 without, in one run on a
+busy host; its arenas have locks. The sanitizers' builds use neither mimalloc nor the cache, so `BlockCache` has its own test.

@@ -22,6 +22,8 @@ thread switches at low load as much as by its rate at saturation.
 
 ## The design
 
+The loops [later came to share threads](wake-ups.md), and the peers' sockets joined them.
+
 A connection's socket, TLS or SMB cipher, and parser belong to one of `io_thread_count` loops. The record loop sees a
 `ClientSocket`, and the two exchange callbacks in batches of up to 32. Without threads the same code runs on the record
 loop, so there is one behavior to test.

@@ -73,7 +73,7 @@ relieve it little, and they wait for a core twice as long as they run. The 3,900
 other programs' time slices. On a busy host, 60 users' median load of an assembly took 3.9, 6.1 and 3.6 s instead of 1.6, 6.7 and 1.2.
 
 A p99 of 3 ms therefore needs less work on the record thread, or more nodes. A higher priority helps only together with I/O threads, needs a
-privilege, and was not adopted on two runs.
+privilege, and was not adopted on two runs. [The next attempt](wake-ups.md) changed the threads.
 
 ## What remains
 

@@ -39,4 +39,4 @@ A call to the slow storage woke a reader, a timer thread twice, and its caller. 
 server's time, and half of the nodes' storage threads'. With `--poll`, four threads read without blocking and send their own
 replies. A read of one byte, alone on a busy host, then took a median of 564 instead of 607 us, and never under 538.
 The headline runs that compared the two had 1% and 8% of their time stolen, and show nothing. Tests do not poll,
-since they share their cores.
+since they share their cores. The polling threads [now share their replies](wake-ups.md#what-was-changed).

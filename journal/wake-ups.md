@@ -1,0 +1,129 @@
+# The record thread and its wake-ups
+
+## Problem
+
+Under the headline load a lock had a p99 of 8 to 12 ms, although it makes no storage call. Each node's record thread was
+[saturated](processor-time.md#the-tail-on-slow-storage) at 6,250 requests/s, and four I/O threads relieved it little.
+
+## The hardware
+
+A pointer chase on the test host, an AMD EPYC virtual machine with 1 MiB of L2 cache per core, beside other programs:
+
+| Working set | 0.5 MiB | 2 MiB | 8 MiB | 32 MiB | 256 MiB | A line that another core wrote |
+|---|--:|--:|--:|--:|--:|--:|
+| ns per load | 7 | 20 | 157 | 203 | 383 | 60-250 |
+| With huge pages | 7 | 21 | 157 | 175 | 181 | |
+
+Callgrind with such a cache, on one of four nodes under `office-peak` on tmpfs, counts per request about 100,000 instructions, 3,000 misses of the first
+instruction cache, and 600 code and 1,000 data misses of L2. The instructions need about 15 us. **The rest of a request is cache misses.**
+
+## Where the record thread's time went
+
+`perf` on a busy host, with four nodes at 3,500 requests/s each, on slow storage. Shares of the thread's time:
+
+| Part | Before | Now |
+|---|--:|---|
+| `send` to peers, which includes the receiver's half of TCP | 8% | On the I/O thread |
+| Waking I/O threads | 6% | None while the I/O thread polls |
+| Waking storage threads | 4% | On the I/O thread |
+| Polling | 5% | What is left over |
+| The allocator | 13% | [About 8%](allocator.md#reusing-freed-blocks) |
+| Handling peers' messages, with their parsing | 12% | |
+| Starting clients' frames | 16% | |
+| Continuing requests after a message or job; no function exceeds 3% | 35% | |
+
+In a backlog, batches reduce the system calls to 3%. So a gain in user time hardly shows in the busy time, which stays near 90%: it makes
+batches smaller, and shows in the latency.
+
+A lock passes the I/O thread, its record thread, a master's, its own again, and the I/O thread. A scheduler trace on the busy host showed these waits
+for a core, from each wake-up:
+
+| Thread | p50, us | p90 | p99 | Mostly behind |
+|---|--:|--:|--:|---|
+| I/O | 17 | 515 | 3,970 | The record thread and the load generator, which woke it |
+| Record | 22 | 390 | 2,250 | Threads that preempted it |
+| Storage | 25 | 296 | 1,600 | Other storage threads |
+
+The kernel often puts a woken thread on its waker's core, where it can wait for a whole time slice. One such wake-up in a request is enough for a p99 of 4 ms.
+
+## Options
+
+Six nodes at 37,500 requests/s on an otherwise idle host, from 20 s after the start. The variants of one group took turns in one run, three times for 2 s each.
+Latencies are the medians of p50/p99 over periods of 0.5 s, in ms, so they omit rare stalls. Times are per request. The peers' sockets were still on the record thread.
+
+| Run | Variant | Lock | Open | I/O threads: running + waiting, us |
+|---|---|---|---|---|
+| 4 I/O threads; 3% stolen | As before | 4.3/17 | 6.5/30 | 67 + 132 |
+| | No I/O thread running | 10/35 | 13/68 | |
+| | The record thread has a core to itself | 2.4/7.7 | 4.1/15 | 72 + 63 |
+| 1 I/O thread | It sleeps | 1.5/5.9 | 3.0/10.9 | 55 + 21 |
+| | **It polls (chosen)** | 1.3/4.6 | 2.6/9.2 | 121 + 26 |
+| | The record thread has a core to itself | 1.2/3.6 | 2.4/9.0 | 54 + 15 |
+| | Both poll, on cores that no other program uses | 0.8/2.5 | 1.9/7.0 | 159 + 1 |
+| | Time slices of 100 us | 1.5/4.7 | 2.9/10.3 | 59 + 15 |
+| | Nice -10 | 1.4/4.6 | 2.8/9.5 | 55 + 16 |
+| The same, with 5 FUSE threads instead of 8 | It sleeps | 1.5/4.8 | 3.0/10.7 | 53 + 10 |
+| | Both poll | 1.2/3.9 | 2.5/9.1 | 150 + 9 |
+| | The record thread has a core to itself | 1.6/5.0 | 3.2/12.0 | 62 + 5 |
+| | Both poll, on cores that no other program uses | 1.1/3.9 | 2.4/9.0 | 159 + 1 |
+| | No I/O thread running | 2.3/6.4 | 4.0/14.7 | |
+
+Pinning helps only while the host has no idle core, and several nodes on one host would have to agree on their cores, so it is not used.
+
+## What was changed
+
+| Change | Why | Gain by itself |
+|---|---|---|
+| The I/O loops share one thread until it is 90% busy, then two, four and so on. With three or more threads, the first polls and starts at a load of 0.65 | Each of four threads slept between its requests | See above. The first two runs differ in stolen time, so only the threads' waits compare well |
+| The peers' transport runs on that thread, as do the wake-ups of storage threads | They took over 12% of the record thread | Not timed alone |
+| Storage threads wait on semaphores, behind a mutex that spins. A permit of the call limiter is an atomic counter | They made 6 `futex` and 1.4 `sched_yield` calls per request | The storage threads took 116-155 us per request, against 170 in an earlier run |
+| The slow storage's polling threads share one queue of replies, and yield while idle | A preempted one withheld all its replies. A call's p99 was 2.9-3.6 ms with 8 threads and 1.7 with 5, so the host's load set it, not the server's capacity. The delay is still 0.5 ms | A p99 of 1.1 and 1.8 ms with 8 threads. But 4 threads no longer keep up with 95,000 calls/s: the median was 2.5 and 3.0 ms, with 3% and 9% stolen |
+
+## Results
+
+The same load with those changes and the [block cache](allocator.md#reusing-freed-blocks), from 25 s, at 2.4 storage calls per request. The target of 2.7 ms is **missed**.
+
+| Stolen time | Lock | Open | Lock, with pinned threads on cores that no other program uses |
+|---|---|---|---|
+| 0.6% | 0.87/3.5 | 2.0/7.5 | 0.74/3.5 |
+| 3.1% | 1.4/7.2 | 2.7/12.3 | 0.83/3.9 |
+
+The worst periods had a lock p99 of 12 and 93 ms. The one run of `--suite headline` had 10-16% stolen. It served the whole rate without an error, at a p99 of 300-700 ms, so
+the record threads still have little reserve. The firm on tmpfs has no I/O threads, and is unchanged at 165-171 us per request in four runs.
+
+On that host, one node with 7 I/O threads served 52,000 and 66,000 requests/s of `private-files`, and 153,000 and 158,000 of `hot-file`. 32 clients wrote 3,900 and 4,500 MiB/s and read 4,200 and 4,400;
+one client wrote 1,160 and 1,350 and read 1,300 and 1,220. Only a busy host has a comparison. There, one node with 7 I/O threads served, in single runs of 2 s:
+
+| Over SMB | Before | After |
+|---|--:|--:|
+| `hot-file`, 400 clients: requests/s; us each | 81,000; 51 | 118,000; 29 |
+| `private-files`, the same | 25,600; 142 | 27,700; 86 |
+| `private-files`, one client | 7,300; 116 | 8,400; 155 |
+| `bulk-io`, one client: MiB/s written, read | 880, 900 | 1,350, 990 |
+| `bulk-io`, 16 clients | 3,380, 4,880 | 2,840, 4,510 |
+
+After the last row, further threads start at a load of 0.75 instead of 0.9.
+
+The price is processor time: a busy node with four or more cores keeps two of them busy, so the time per request now includes about 100 us of polling. Polling yields its core to any
+other thread, and pauses for 20 ms if one takes it. A node with fewer cores never polls, and one without I/O threads calls the peers' transport directly, as before. Two cores were not timed.
+
+## Not used
+
+| Option | Reason |
+|---|---|
+| Huge pages for the heap | Switched on and off within one run: lock 0.93/3.1 with them, and 0.80/2.7 to 0.93/3.4 without. Collapsing the pages stopped the nodes for 0.7 s |
+| io_uring for sockets | It saves the entry to a call, while the cost is the work inside `send`. Only a polling kernel thread would move that, and the I/O thread does so already. [An echo](io-threads.md#io_uring) gained 2 to 3 us |
+| io_uring for storage calls | Not built. FUSE calls block, so the kernel would run them on threads of its own with the same wake-ups, and it has no `listxattr` or directory read |
+| Fewer storage threads | Idle ones cost no time, because the most recently used one is woken first. Their number comes from bursts of first listings |
+
+## What remains
+
+- **Code misses** are 40% of the misses of L2. A build with a profile and ThinLTO was prepared, but not timed: a node ends with `_exit`, so it was instrumented
+  in Clang's continuous mode, and `llvm-profdata` rejected those profiles as truncated. The likely cause is value profiling, which that mode does not write.
+- An open's p99 is that of creations and first opens, whose serial storage calls take 0.6 ms each.
+
+## Wrong guesses
+
+- **That system calls saturate the record thread.** They were a fifth of it.
+- **That huge pages would halve the cost of a miss**, as they do in the pointer chase. Few of a request's misses are on cold pages.
+- **That the FUSE server's tail came from bursts of calls.** Its threads were preempted.

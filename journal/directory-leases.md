@@ -78,6 +78,10 @@ the rest of that save and the next ones cost nothing.
 
 ## Linux
 
+100 listings of a directory with 50 files take 34 requests with leases and 1,610 without (`tests/kernel`, one run).
+When another client renames a directory, Linux can find one inode under two names and stop using the server's inode
+numbers. It does so without leases too.
+
 - It asks for read caching only, and yet keeps the handle until a break. Its own `mv` of a parent directory, and
   another client's `rm -r`, would then fail. It gets handle caching too, so those wait for its close.
 - It caches what it has listed through a second handle without a lease. So any listing on a node limits all of that

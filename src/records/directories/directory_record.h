@@ -84,7 +84,7 @@ struct DirectoryRecord : SegmentedLruHook {
   bool is_provisional = false;
   EntryTable entries;
   std::map<std::string, NameUsers, std::less<>> users;
-  absl::btree_set<NodeId> lease_nodes;  // Registered in the current epoch.
+  absl::btree_set<NodeId> lease_nodes;  // Registered since the last change of presence.
   LeaseVersion lease_version{};
   ScanState scan;
   Timer scan_timer;

@@ -35,7 +35,7 @@ class LeaseListener {
   virtual void BreakLeases(const records::RecordKey& directory, records::LeaseTag spared_lease) = 0;
   // The breaks for all changes up to `version` have preceded this call.
   virtual void AdvanceVersion(const records::RecordKey& directory, LeaseVersion version) = 0;
-  // A new epoch has ended every registration.
+  // A change of a node's presence has ended every registration.
   virtual void BreakAllLeases() = 0;
 };
 
@@ -141,13 +141,12 @@ class NameService final : recovery::TakeoverListener {
   }
 
   // Makes the master send this node a break for each later change in the directory, until
-  // UnregisterLeases or the end of this epoch. Returns zero if it refuses.
+  // UnregisterLeases or a change of any node's presence. Returns zero if it refuses.
   Task<LeaseVersion> RegisterLeases(records::RecordKey directory);
   void UnregisterLeases(const records::RecordKey& directory);
   void ReportChange(const records::RecordKey& directory, records::LeaseTag spared_lease);
   // `listener` can be null.
   void SetLeaseListener(LeaseListener* listener) { lease_listener_ = listener; }
-  records::Epoch GetEpoch() const { return buckets_.GetEpoch(); }
 
   // Discards the entries of the volume that this node has as a master.
   void DiscardVolume(std::uint32_t file_system_id) { master_.DiscardVolume(file_system_id); }

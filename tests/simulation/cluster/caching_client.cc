@@ -9,9 +9,6 @@ namespace {
 using files::FileService;
 using records::Caching;
 
-constexpr sessions::TreeId kTreeId{1};
-constexpr Duration kLossPollInterval = 100ms;
-constexpr Duration kImportTimeout = 30s;
 constexpr std::size_t kValueSize = 8;
 constexpr std::uint64_t kLockSpacing = 1024;
 constexpr std::uint32_t kLock =
@@ -22,12 +19,7 @@ constexpr std::uint32_t kUnlock = files::LockElement::kUnlock;
 
 CachingClient::CachingClient(Cluster& cluster, Scheduler& scheduler, CacheModel& model,
                              std::size_t index)
-    : cluster_(cluster),
-      simulation_(cluster.GetSimulation()),
-      random_(simulation_.GetRandom()),
-      scheduler_(scheduler),
-      model_(model),
-      index_(index) {
+    : NodeClient(cluster, scheduler), model_(model), index_(index) {
   request_.caching = random_.DrawOneOf({Caching::kAll, Caching::kAll, Caching::kAll,
                                         Caching::kRead | Caching::kHandle, Caching::kRead});
   if (random_.DrawBool(0.8)) fmt::format_to(request_.key.emplace().key.begin(), "{}", index);
@@ -69,7 +61,7 @@ void CachingClient::HandleDetached() {
 }
 
 void CachingClient::HandleExport() {
-  export_time_ = simulation_.GetTime();
+  NodeClient::HandleExport();
   has_moving_handle_ = std::exchange(cache_.daemon, nullptr) != nullptr;
   if (!has_moving_handle_) return;
   previous_daemon_ = daemon_;
@@ -77,41 +69,15 @@ void CachingClient::HandleExport() {
 }
 
 void CachingClient::HandleImport(Daemon& daemon) {
-  cluster_.RecordEvent("client.moved_connection", daemon.GetId());
-  daemon_ = &daemon;
-  if (!session_) return;
-  sessions::SessionManager& manager = daemon.GetNode().GetSessionManager();
-  session_ = manager.FindSession(session_->GetId());
-  GODWIT_CHECK(session_, "a connection has moved without its session: client={}", index_);
-  manager.AttachSession(*session_, CreateAttachment());
+  NodeClient::HandleImport(daemon);
   if (!has_moving_handle_) return;
   cache_.daemon = &daemon;
   if (cache_.break_time == kNever && cache_.IsProtected(simulation_.GetTime()))
     model_.CheckRestoredCache(cache_, export_time_);
 }
 
-void CachingClient::HandleReset() {
-  sessions::SessionManager& manager = daemon_->GetNode().GetSessionManager();
-  LoseConnection();
-  if (session_) manager.AbandonSession(*session_);
-}
-
-Task<> CachingClient::WaitForMove() {
-  while (IsConnected() && (!transfer_id.empty() || daemon_->GetSockets().IsHeld(*this))) {
-    if (transfer_id.empty() ? !daemon_->GetProcess().IsRunning()
-                            : simulation_.GetTime() >= export_time_ + kImportTimeout) {
-      co_return LoseConnection();
-    }
-    Timer timer(scheduler_);
-    timer.Start(kLossPollInterval, [this] { change_.NotifyAll(); });
-    co_await change_.Wait();
-  }
-}
-
 void CachingClient::LoseConnection() {
-  unlink();
-  transfer_id.clear();
-  daemon_ = nullptr;
+  NodeClient::LoseConnection();
   Daemon* const host = std::exchange(cache_.daemon, nullptr);
   if (host == nullptr) return;
   previous_daemon_ = host;
@@ -129,61 +95,6 @@ void CachingClient::SendLeaseBreak(SessionId /*session_id*/, sessions::HandleId 
   // A notification that supersedes another does not extend the timeout.
   cache_.break_time = std::min(cache_.break_time, simulation_.GetTime());
   change_.NotifyAll();
-}
-
-Task<Status> CachingClient::CallOnNode(Call call) {
-  co_await WaitForMove();
-  if (!IsConnected()) co_return Status::kSessionLost;
-  has_request_ = true;
-  const records::ScopedLock request = model_.TrackRequest(cache_);
-  Process& process = daemon_->GetProcess();
-  const auto status = std::make_shared<std::optional<Status>>();
-  const auto run = [](Call body, auto result, WaitQueue& completion) -> Task<> {
-    *result = co_await body();
-    completion.NotifyAll();
-  };
-  process.GetEventLoop().Post([this, task = run(std::move(call), status, change_)]() mutable {
-    server_tasks_.Spawn(std::move(task));
-  });
-  while (!*status && process.IsRunning()) {
-    Timer timer(scheduler_);
-    timer.Start(kLossPollInterval, [this] { change_.NotifyAll(); });
-    co_await change_.Wait();
-  }
-  has_request_ = false;
-  if (!process.IsRunning()) LoseConnection();
-  co_return status->value_or(Status::kSessionLost);
-}
-
-Task<Status> CachingClient::Connect() {
-  const std::vector<Daemon*> daemons = cluster_.GetRunningDaemons();
-  if (daemons.empty()) co_return Status::kRetry;
-  daemon_ = random_.DrawElement(daemons);
-  session_ = nullptr;
-  unlink();
-  const std::vector<std::string> addresses = daemon_->GetAddressBackend().ListAcceptingAddresses();
-  address = !addresses.empty() && random_.DrawBool(0.8) ? random_.DrawElement(addresses) : "fixed";
-  daemon_->GetSockets().AddSocket(*this);
-  co_return co_await CallOnNode([this]() -> Task<Status> {
-    if (!IsConnected()) co_return Status::kSessionLost;
-    sessions::SessionManager& manager = daemon_->GetNode().GetSessionManager();
-    const auto user = co_await manager.Authenticate({kUserName}, kPassword);
-    if (!user) co_return user.error();
-    const auto session = manager.CreateSession(*user, CreateAttachment());
-    if (!session) co_return session.error();
-    session_ = *session;
-    co_return co_await session_->GetTrees().Connect(kTreeId, kShareName);
-  });
-}
-
-Task<> CachingClient::Disconnect() {
-  std::ignore = co_await CallOnNode([this]() -> Task<Status> {
-    Daemon* const daemon = daemon_;
-    LoseConnection();
-    if (daemon != nullptr && session_)
-      daemon->GetNode().GetSessionManager().AbandonSession(*session_);
-    co_return Status::kSuccess;
-  });
 }
 
 Task<Status> CachingClient::Open() {

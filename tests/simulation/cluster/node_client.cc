@@ -46,6 +46,7 @@ Task<Status> NodeClient::CallOnNode(Call call) {
   co_await WaitForMove();
   if (!IsConnected()) co_return Status::kSessionLost;
   has_request_ = true;
+  const records::ScopedLock request = TrackRequest();
   Process& process = daemon_->GetProcess();
   const auto status = std::make_shared<std::optional<Status>>();
   const auto run = [](Call body, auto result, WaitQueue& completion) -> Task<> {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "records/lock_service.h"
 #include "sessions/session_manager.h"
 #include "simulation/cluster/cluster.h"
 
@@ -19,6 +20,8 @@ class NodeClient : public sessions::ClientLink, public MovableSocket {
   void HandleExport() override { export_time_ = simulation_.GetTime(); }
   void HandleImport(Daemon& daemon) override;
   virtual void LoseConnection();
+  // The result exists for as long as a request runs on the node.
+  virtual records::ScopedLock TrackRequest() { return {}; }
 
   bool IsConnected() const { return daemon_ != nullptr; }
   // Runs `call` on the record loop. Fails with kSessionLost, and disconnects, if the node stops.

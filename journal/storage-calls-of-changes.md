@@ -17,13 +17,16 @@ Serial calls of `budget_test`, each row after the previous ones:
 | No gain: the simulator counted an `fsync` of an `O_PATH` descriptor, which the kernel refuses without a request | | | 14 | 10 | 12 | 78 |
 | The first write stores a derived creation time; the path's check overlaps the grant; a query reads at once | 2 | | | | 8 | 69 |
 | A rename lists its source's streams by name, without a descriptor | | | 11 | | | 63 |
+| A compound checks its path once | | | 10 | 9 | | 59 |
+| A compound's deletion is answered after its unlink, and writes no intent | | | | 5 | | 51 |
 
-The fourth row was measured together with the shared validation of opens, which saves one call of each open of an existing file. By the traces,
+The last two rows were measured together, and are separated by the traces. The fourth row was measured together with the shared validation of opens, which saves one call of each open of an existing file. By the traces,
 the deferred creation time saves an open for writing 3 calls and 2 round trips, and the overlap 1.
 
 **A failure.** A handle with only delete access first skipped the check of its path, since the rename or unlink repeats it. That saved a step and 8 lookups, and the unit
 tests and the simulator passed. But if the directory was replaced directly, the open then finds the old file, and its deletion succeeds while the new file stays.
-`test_change_does_not_follow_directory_out_of_share` showed that. A compound could check once, at its open; that was not tried.
+`test_change_does_not_follow_directory_out_of_share` showed that. So a compound checks once, at its open. Its other requests had arrived by then, so they can miss no
+move that preceded them. After a wait of 100 ms they check again.
 
 **The creation time.** Storage without birth times derives it from the modification time, so it must be stored before the first change. The open did that,
 under the attribute lock and a claim, and so also discarded the entry's cached value. Most handles that may write never do. A first write now pays
@@ -45,8 +48,32 @@ thread, and helpers have their own limit, so blocked ones take no job's thread. 
 | Operation | Its serial calls | Why they stay |
 |---|---|---|
 | Create | Path, `create`, descriptor, DOS attributes, `chmod` | The plan was to write the last three in parallel. That would show 3 in the simulator and gain nothing on Linux: `setxattr` and `chmod` each hold the inode's lock. Without the `chmod`, a crash would leave a file that looks complete and has no descriptor. The DOS attributes have the file's ID on storage without birth times, which must not change later |
-| Rename | Path, for its open; open, identity and sync of the source; path; list of streams; identity; `rename`; new change time; open and sync of the directory | The syncs are promised. A directory is opened for reading only at its first sync |
-| Deletion | Path, for its open; write and sync of its intent; path; identity; `unlink`; open and sync of the directory; write and sync of the intent's end | An answer before the end of the intent would save two. A compound that deletes and closes needs no intent, which would save four. Neither was tried |
+| Rename | Path, for its open; open, identity and sync of the source; list of streams; identity; `rename`; new change time; open and sync of the directory | The syncs are promised. A directory is opened for reading only at its first sync |
+| Deletion | Path; identity; `unlink`; open and sync of the directory | Separate requests, as Windows sends them, also write and sync an intent and its end, and check the path again |
 
-FUSE adds to these: a lookup before `create`, a lookup and a `getattr` for an identity, and a flush after each write and sync. Counted by the threads'
-voluntary switches in `office-peak`, a creation's two jobs make 5 requests, a rename's job 7, an unlink 4, and a commit of the intent log 3.
+**The creation marker stays.** With the kernel's lookup, a creation is six requests in a row, or 3.3 ms. Creations are 2.7% of the office's opens, so the open p99 cannot reach
+2.7 ms on this storage. An answer before the last three calls would only move their time to the first write, could report no error of theirs, and would
+leave a private file after a crash that the client had been told was created.
+
+FUSE adds requests that the simulator does not count. These were removed, and each was a serial one:
+
+| Request | Why it was needless |
+|---|---|
+| The `getattr` after the lookup of an identity, in an unlink and a rename that cannot replace | Without birth times the identity is the inode number, which the lookup returns |
+| The flush after each sync of a file or of the intent log | Only ceph-fuse reports a loss there and not to the sync |
+| The wait for the close of a rename's source | Only a rename by link and unlink removes an open name |
+
+`CallLimiter` stays on every FUSE mount but Ceph's. Only transfers, syncs and changes of attributes take one of its five permits, and by their counts the headline keeps one in use.
+
+## Shapes that were timed, and not tuned
+
+One run each of the build before the last two rows, through `smbclient` on three nodes, on a busy host.
+
+| Shape | tmpfs | Slow storage |
+|---|---|---|
+| Files of 16 KiB: write, read, delete | 3,000 in 3.2, 1.7 and 2.4 s | 1,000 in 10.3, 5.4 and 8.8 s, with 15, 8 and 15 calls each |
+| A million entries: the first absent name, and again once the names have expired | 1.2 to 1.3 s, for the scan | |
+| The same: 200 creations; a pattern with a prefix; a whole listing | 0.3 s; 0.9 s; 13 to 16 s | |
+| `assembly-storm` with 200 users on 6 nodes, load p99, two runs | 0.39 and 0.18 s | |
+
+The worst is the scan, which the first creation after an idle period waits for. A pattern's prefix could select a range of the sorted names.

@@ -34,22 +34,35 @@ and on that busy host `SCHED_BATCH` for the storage threads also mattered: 3.9, 
 
 ## Where the calls go
 
-Temporary counters in the build with 3.25 calls gave these events per request:
+A scratch build named each storage thread after its job, and `perf` recorded `fuse:fuse_request_send` for 3 s of the same load. Stack
+traces were not usable: `perf` could not unwind them. The table has FUSE requests per request, in the build with 2.56.
 
-| Cause | Events | Calls | Needed for |
-|---|--:|--:|---|
-| The path of a change or a writer's open | 0.068 | 0.45 | Directories that were moved directly |
-| A listing's entries without a value | 0.138 | 0.41 | Values expire after 60 s |
-| Lookups of files that were changed in the last 5 s | 0.075 | 0.41 | Writes through the cluster |
-| Other lookups of files: expired, or listed without their permissions | 0.054 | 0.22 | Expiry |
-| A listed directory's own entry | 0.040 | 0.16 | Its times |
-| Scans and refreshes of directories | 0.038 | 0.18 | Names expire after 10 s |
-| Opens with a shared descriptor | 0.079 | 0.22 | Changes before the grant, and direct ones |
-| Opens with a descriptor of their own, and their closes | 0.094 | 0.55 | |
-| Reads, writes, syncs and changes of names | | 0.65 | |
+| Job | Calls | Needed for |
+|---|--:|---|
+| Lookups that found no usable value | 0.48 | See below |
+| The path of a change or a writer's open | 0.44 | Directories that were moved directly |
+| Opens with a descriptor of their own, and the closes | 0.51 | |
+| Opens with a shared descriptor | 0.23 | Changes before the grant, and direct ones |
+| Scans of directories | 0.14 | Names expire after 10 s |
+| A listing's entries without a value | 0.13 | Values expire after 60 s |
+| Reads, writes, syncs, changes of names and queries | 0.63 | |
 
-The events are counted, and their calls estimated. **This design does not reach one call per request while the
-promises hold**: the rows that serve only direct changes already exceed it, and without them 1.77 remain. Parallel calls shorten a request and save none.
+**This design does not reach one call per request while the promises hold.** Reads, writes, changes and their descriptors alone take 1.1.
+
+| Change, each after the previous | Gain by its jobs | Calls per request, in two periods of one run |
+|---|---|---|
+| Before | | 2.58, 2.56 |
+| An idle writer stores a value; a directory's lookup reads only its times; no flush after a sync | Lookups -0.13, their replacements +0.07, flushes -0.02 | 2.54, 2.51 |
+| A compound checks its path once | -0.09, by its count of events | |
+| A listing of up to 256 entries reads their permissions | The rest | 2.36, 2.32 |
+
+The first row's guess was 0.2. It took the lookups without a value for those of written files and directories, but a count by cause showed that 0.056 of the
+0.083 that remained had found a listing's value, which lacked only the permissions.
+
+**A bug, found by reading.** A close or rename gave the cached value its new change time, and kept the cached permissions. An earlier
+direct `chown` or `setfacl` then stayed hidden from opens for up to 60 s, since they trust an equal change time. Storing values at idle times would have made that
+common. A writer now lists the keys after it has read the metadata, and a rename keeps the value only if the change time before it was the cached one. A
+direct change between that check and the read after the rename, three calls later, can still be hidden until the value expires.
 
 ## A path
 
@@ -103,6 +116,9 @@ the other models as given.
 
 ## Not tried
 
-An expired value could be confirmed by one call, if its change time is equal, instead of three or four: about 0.4 calls
-per request. But a change of permissions that leaves the change time as it is would then stay hidden without a limit,
-instead of for 60 s. A claim for data could leave the permissions in the record, which needs a change of the protocol.
+| Idea | Estimated gain per request | Objection |
+|---|--:|---|
+| Confirm an expired value by its change time | 0.1 | The lookup's own answer can be outdated, so it still takes two calls. A change that keeps the time would stay hidden without a limit |
+| Confirm a scan by the directory's change time | 0.04 | It adds a call to each scan of a directory that has changed |
+| Remember per descriptor that a recent change's security descriptor was compared | 0.06 | It is unsafe on CephFS, and popular files change every few seconds |
+| Share the lookups of common ancestors | Under 0.05 | See above |

@@ -103,21 +103,27 @@ bool IsUrgent(const RequestFrame& frame, const Request& request) {
   return command == Command::kCancel || IsAlwaysAdmitted(frame, request);
 }
 
+// See Exchange::request_count_to_close.
+std::size_t CountRequestsToClose(const RequestFrame& frame, std::size_t index) {
+  const auto rest = std::span(frame.requests).subspan(index + 1);
+  const bool ends_with_close =
+      !rest.empty() && rest.back().header.GetCommand() == Command::kClose &&
+      std::ranges::all_of(
+          rest, [](const Request& request) { return request.header.HasFlag(Header::kRelated); });
+  return ends_with_close ? rest.size() : 0;
+}
+
 // See Exchange::is_attribute_query.
 bool IsAttributeQuery(const RequestFrame& frame, std::size_t index) {
-  if (index + 1 == frame.requests.size() ||
-      frame.requests[index].header.GetCommand() != Command::kCreate) {
-    return false;
-  }
-  return std::all_of(
-      frame.requests.begin() + index + 1, frame.requests.end(), [&](const Request& request) {
-        if (!request.header.HasFlag(Header::kRelated)) return false;
-        const Command command = request.header.GetCommand();
-        if (&request == &frame.requests.back()) return command == Command::kClose;
-        const auto query = ReadBody<QueryInfoRequest>(frame, request);
-        return command == Command::kQueryInfo && query && query->info_type == InfoType::kFile &&
-               IsInSnapshot(FileClass{query->info_class});
-      });
+  return frame.requests[index].header.GetCommand() == Command::kCreate &&
+         CountRequestsToClose(frame, index) > 0 &&
+         std::all_of(frame.requests.begin() + index + 1, frame.requests.end() - 1,
+                     [&](const Request& request) {
+                       const auto query = ReadBody<QueryInfoRequest>(frame, request);
+                       return request.header.GetCommand() == Command::kQueryInfo && query &&
+                              query->info_type == InfoType::kFile &&
+                              IsInSnapshot(FileClass{query->info_class});
+                     });
 }
 
 // The other responses are hashed, or need the TreeId that an AsyncId would replace.
@@ -240,6 +246,7 @@ class Compound final : public FrameGate::StartedFrame {
                         writer_.StartResponse(),
                         handle_queued,
                         IsAttributeQuery(frame_, index_),
+                        CountRequestsToClose(frame_, index_),
                         frame_.encrypting_session_id != 0};
       const Time start_time =
           index_ == 0 ? entry.GetStartTime() : server.environment.scheduler.GetTime();

@@ -15,8 +15,10 @@ struct ChainState {
   sessions::TreeId tree_id{};
   Result<sessions::HandleId> handle_id = Fail(Status::kFileClosed);  // Or the error of a CREATE.
   // Replaces the handle from a CREATE to the CLOSE that ends the frame; see is_attribute_query.
+  // Also from a deletion that has closed the handle to that CLOSE.
   std::optional<files::PathSnapshot> snapshot;
-  // From a CREATE, for the QUERY_DIRECTORY requests that directly follow it.
+  // From a CREATE, for the QUERY_DIRECTORY requests that directly follow it, and for a SET_INFO
+  // before the CLOSE.
   std::optional<files::FileInfo> opened_info;
 };
 
@@ -113,6 +115,8 @@ struct Exchange {
   // For a CREATE: the rest of the frame is related queries of file information, and a related
   // CLOSE.
   bool is_attribute_query = false;
+  // The number of the frame's further requests, if they are related and the last is a CLOSE.
+  std::size_t request_count_to_close = 0;
   bool is_encrypted = false;
   bool has_grant = false;         // Set by the handler that has granted a lease or a lock.
   bool has_begun_change = false;  // See ChannelSequence.

@@ -132,8 +132,14 @@ DirectoryLister::PageReader::CompleteEntries(names::Answer& answer) {
   }
   if (unknown_entries.empty()) co_return groups;
 
-  auto read = co_await owner_.reader_.ReadEntries(tree_, directory_, unknown_entries,
-                                                  /*needs_permissions=*/HidesEntries());
+  // The permissions take one call here, and four at the entry's first lookup. Few files of a large
+  // directory are looked up, and a lookup on a local file system uses no value.
+  constexpr std::size_t kMaxPrefetchedEntryCount = 256;
+  const bool needs_permissions =
+      HidesEntries() || (!tree_.root->mount.info.is_local && options_.cursor.empty() &&
+                         !answer.next_key && groups.size() <= kMaxPrefetchedEntryCount);
+  auto read =
+      co_await owner_.reader_.ReadEntries(tree_, directory_, unknown_entries, needs_permissions);
   if (!read) co_return Fail(read.error());
   auto found = read->begin();
   for (std::size_t index = 0; index < groups.size(); ++index) {

@@ -54,6 +54,15 @@ TEST_F(CachedEntriesTest, RequestsWithoutDataAccessMakeNoStorageCall) {
   EXPECT_EQ(call_count, 0);
 }
 
+TEST_F(CachedEntriesTest, ListingOfASmallDirectoryServesTheLookupsOfItsFiles) {
+  RefreshVolume();
+  EXPECT_THAT(first.ListNames("directory"), ElementsAre("file"));
+  RunUntilIdle();
+  call_count = 0;
+  EXPECT_EQ(GetInfo(second).size, 3);
+  EXPECT_EQ(call_count, 0);
+}
+
 TEST_F(CachedEntriesTest, DirectoryInUseIsReadAgainInTheBackground) {
   simulation.RunFor(6s);
   EXPECT_EQ(second.Stat("directory/other"), kObjectNameNotFound);

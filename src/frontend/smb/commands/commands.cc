@@ -46,7 +46,8 @@ Task<Status> ExecuteRequest(Exchange& exchange) {
     exchange.connection.ResetAfterProtocolError("expected one NEGOTIATE, as the first request");
     return ReturnStatus(Status::kInvalidParameter);
   }
-  if (command != kQueryDirectory) exchange.chain.opened_info.reset();
+  if (command != kQueryDirectory && (command != kSetInfo || exchange.request_count_to_close != 1))
+    exchange.chain.opened_info.reset();
   const bool is_ipc = IsIpcTree(exchange.chain);
   switch (command) {
     case kNegotiate:

@@ -143,6 +143,8 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
   options->client_attributes = contexts.attributes;
   if (extras.lease && extras.lease->epoch) options->parent_lease = ParseParentLease(contexts.lease);
   options->version_time = contexts.version_time;
+  options->is_for_one_request =
+      exchange.request_count_to_close == 1 || exchange.request_count_to_close == 2;
   options->needs_maximal_access = contexts.queries_maximal_access;
   if (!path) co_return Fail(Status::kObjectNameInvalid);
 
@@ -251,6 +253,7 @@ Task<Status> ExecuteClose(Exchange& exchange, CloseRequest request) {
   }
   AppendStructure(exchange.output, response);
   if (exchange.chain.snapshot) co_return Status::kSuccess;
+  const auto change = exchange.BeginChange();
   if (const auto tags = DecodeHandleTags(request.file_id);
       tags && tags->grant_id != files::kNoGrantId)
     co_await exchange.GetCoreSession().GetClientCaches().RemoveCacheOwner(

@@ -64,6 +64,19 @@ Task<Status> SetAttributes(Exchange& exchange, std::string_view input) {
   co_return co_await SetAttributeList(exchange, *attributes);
 }
 
+// For a deletion between its handle's CREATE and CLOSE. It is answered after the unlink, so it
+// needs no intent.
+Task<Status> DeleteAndClose(Exchange& exchange) {
+  sessions::Session& session = exchange.GetCoreSession();
+  ChainState& chain = exchange.chain;
+  Status status = co_await session.GetOperations().SetDeletePending(*chain.handle_id, true);
+  if (status != Status::kSuccess) co_return status;
+  status = co_await session.GetCloser().Close(*chain.handle_id);
+  chain.snapshot = {.info = *chain.opened_info};
+  // An administrator can have closed it, and has then got the outcome.
+  co_return status == Status::kFileClosed ? Status::kUnexpectedIoError : status;
+}
+
 Task<Status> SetFileInformation(Exchange& exchange, FileClass info_class, std::string_view input) {
   const auto number = ReadStructure<Le64>(input);
   switch (info_class) {
@@ -75,6 +88,8 @@ Task<Status> SetFileInformation(Exchange& exchange, FileClass info_class, std::s
       co_return co_await SetName(exchange, info_class, input);
     case kDisposition:
       if (input.empty()) co_return kInfoLengthMismatch;
+      if (input.front() != 0 && exchange.chain.opened_info)
+        co_return co_await DeleteAndClose(exchange);
       co_return co_await exchange.GetCoreSession().GetOperations().SetDeletePending(
           *exchange.chain.handle_id, input.front() != 0);
     case kEndOfFile:

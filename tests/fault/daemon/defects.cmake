@@ -123,5 +123,5 @@ insert_code(files/directories/directory_leases.cc
   [[if (HasDefect("unbroken-directory-lease")) return;]])
 
 insert_code(sessions/continuity/backup_sender.cc
-  "Store(*handle);"
+  "if (SendFirstCopy(*handle)) {"
   [[if (HasDefect("outdated-backup")) co_return;]])

@@ -504,7 +504,7 @@ def test_client_that_has_flushed_its_cache_continues_to_write(fresh_cluster, con
         fresh_cluster.kill_node(0)
     old_client.close()
     client = connect_smb(fresh_cluster, 2, CachingLinuxClient)
-    if fault in ("disconnection", "stop"):  # The handle is still open.
+    if fault != "crash_of_all_nodes":  # The handle is still open, or is restored.
         file_id = client.reconnect_handle("file", handle).file_id
         assert client.take_breaks() == [Break(handle.key, "RHW", "", False)]
     else:

@@ -29,7 +29,7 @@ def get_public_address(cluster, node_id):
 
 
 def get_fixed_address(cluster, node_id):
-    return cluster.get_node_status(node_id)["smb_address"].rsplit(":", 1)[0]
+    return f"{get_public_address(cluster, 2).rpartition('.')[0]}.{node_id + 1}"
 
 
 def make_command(cluster, address, options="sign", credentials=None):
@@ -47,9 +47,10 @@ class WitnessClient:
 
     def __init__(self, exit_stack, cluster, address, timeout=30):
         self.process = exit_stack.enter_context(subprocess.Popen(
-            ["stdbuf", "-oL", *make_command(cluster, get_fixed_address(cluster, 2))],
+            ["timeout", "60", "stdbuf", "-oL",
+             *make_command(cluster, get_fixed_address(cluster, 2))],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1))
-        exit_stack.callback(self.process.kill)
+        exit_stack.callback(self.process.terminate)
         self.send(f"RegisterEx --net=files --ip={address} --client=desktop --timeout={timeout}")
         self.handle = self.read_until(r"0:[-0-9a-f]{36}")[0]
 
@@ -99,7 +100,8 @@ def test_client_learns_that_its_address_has_a_new_node(exit_stack, witness_clust
     assert client.wait_for_notification() == f"{address} -> Unavailable"
     assert client.wait_for_notification() == f"{address} -> Available"
     client.send(f"UnRegister {client.handle}")
-    assert client.wait_for_notification() == "WERR_NOT_FOUND"
+    client.send(f"AsyncNotify {client.handle}")
+    assert "WERR_NOT_FOUND" in client.process.communicate()[0]
 
 
 def test_drain_moves_only_the_clients_of_a_fixed_address(exit_stack, witness_cluster):

@@ -588,7 +588,8 @@ class LimitedHandoverTest : public HandoverTest,
 TEST_P(LimitedHandoverTest, LargeSessionsMoveOneAtATimeOrStay) {
   DrainSource();
   simulation_.RunFor(30s);
-  EXPECT_EQ(cluster_.SumCounters()["handover.completed"], GetParam().second);
+  // The move of the public address is a further completed transfer.
+  EXPECT_EQ(cluster_.SumCounters()["handover.copied"], GetParam().second);
   EXPECT_EQ(GetDaemon(kDestination).GetNode().GetSessionManager().GetSessionCount(),
             GetParam().second);
   ExpectGrantsInOrder(true);

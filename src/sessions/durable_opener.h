@@ -12,7 +12,7 @@ class Durability;
 }  // namespace godwit::proto::handover
 
 namespace godwit::proto::durable {
-class Message_Locate;
+class Message_Locate;  // NOLINT(readability-identifier-naming): protoc generates the name.
 }  // namespace godwit::proto::durable
 
 namespace godwit::sessions {

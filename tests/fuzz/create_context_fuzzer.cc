@@ -17,7 +17,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const auto durability = ParseDurability(contexts.durability, {}, dialect, {});
     if (durability && std::holds_alternative<sessions::DurableRequest>(*durability)) {
       const auto& request = std::get<sessions::DurableRequest>(*durability);
-      AppendDurableContext(request, request.timeout, writer);
+      AppendDurableContext(request, request.timeout, request.is_persistent, writer);
     }
     const auto lease = ParseLeaseRequest(OplockLevel::kLease, contexts.lease, dialect, {});
     if (!lease) continue;

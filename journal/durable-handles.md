@@ -77,3 +77,21 @@ Spin refuted the first design of a move, in which the destination stored its bac
 closed the handle, that backup restored a closed handle. So the source's backup names the destination instead.
 
 The witness service is off by default, because it needs port 135 and has not been tried with Windows.
+
+### Results, and what remains
+
+| `logon-storm --event crash`, 300 to 480 clients, one run each | Reclaimed |
+|---|--:|
+| 1 of 3 nodes | 363 of 365 |
+| 4 of 12 | 476 of 562 |
+| 8 of 24 | 491 of 593; 161 of 530 before, with the same load |
+
+The three copies help less than expected, because nodes that are killed within a millisecond are declared dead in two views. In the first,
+the orphan's master is a node that is dead but still a member, so the holders of the other copies discard them. To keep them, they need a proof
+that this master executed nothing after that view: for example, that no survivor has its announcement of the view, and that its bounds exclude
+its own clients. Handles younger than 3 s have only one copy. These causes were inferred from the logs and the code, not counted.
+
+On a loaded host, `office-peak` saturated 3 nodes on tmpfs at 66,000 and 40,000 requests/s with durable handles, and at 44,000 and 47,000 with
+persistent ones. The noise exceeds the difference, so the target of 80% is not established.
+
+An unlock of a shared file now has 4 messages instead of 3, because its backup is acknowledged.

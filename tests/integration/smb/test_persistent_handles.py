@@ -139,6 +139,19 @@ def test_closed_handle_delays_nobody_after_a_crash(available_cluster, connect_pe
     assert {other.lock_range(other.open_file(path, share="")) for path in PATHS} == {Status.SUCCESS}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its master guards an orphan")
+def test_handles_survive_a_second_crash_before_their_reconnection(
+        available_cluster, connect_persistent):
+    old_client = connect_persistent(available_cluster, 0)
+    handles = {str(index): open_and_lock(old_client, str(index)) for index in range(30)}
+    available_cluster.kill_node(0)
+    wait_until(lambda: available_cluster.get_active_node_ids() == {1, 2})
+    available_cluster.kill_node(1)
+    client = connect_persistent(available_cluster, 2)
+    statuses = {client.reconnect_persistent(*entry).status for entry in handles.items()}
+    assert statuses == {Status.SUCCESS}
+
+
 def test_create_is_replayed_after_a_crash(available_cluster, connect_persistent):
     old_client = connect_persistent(available_cluster, 0)
     handles = {path: old_client.open_persistent(path, disposition=2, share="")[0] for path in PATHS}

@@ -19,7 +19,8 @@ A close also waited for the deletion of another hard link. `Router::CompleteWith
 checks that it has one, and so does the code.
 
 **Rejected.** Withdrawing an executed deletion: its repetition would get `DELETE_PENDING`. Acknowledging the waiting close: if the silent node has no
-handle, the name must be gone by then. Withdrawing it: it would have to keep its locks while it waits.
+handle, the name must be gone by then. Withdrawing it was rejected too, because it would have to keep its locks while it waits. That was wrong: a
+repeated close succeeds without them, so it now releases them and then waits where it can be withdrawn.
 
 **Unchanged.** A drain without force waits for these requests, and for a blocking lock request without a queue position. An ending session's locks still
 follow its deletions. No lock is lost by either.

@@ -438,8 +438,8 @@ def test_stop_fails_a_request_that_cannot_be_withdrawn_and_moves_its_session(
     outcomes = [executor.submit(request) for request in requests]
     assert wait(outcomes, timeout=1).not_done
     stop_node_1(unfenceable_cluster)
-    # This close waits before its first effect, so it moves, and succeeds after the fence.
-    is_withdrawn = prepare_request is prepare_close_beside_reader
+    # A close can be repeated, so it moves, and succeeds after the fence.
+    is_withdrawn = prepare_request in (prepare_close_beside_reader, prepare_locking_close)
     for offset, (handle, outcome) in enumerate(zip(locked_handles, outcomes)):
         handle.unlock(offset, 1)
         assert is_withdrawn or has_unknown_outcome(outcome) or outcome.result() is None
@@ -451,10 +451,7 @@ def test_stop_fails_a_request_that_cannot_be_withdrawn_and_moves_its_session(
                    "the acknowledged deletions")
 
 
-@pytest.mark.parametrize("prepare_close", [
-    prepare_close_beside_reader, pytest.param(prepare_locking_close, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError,
-        reason="a request that has had an effect cannot be withdrawn"))])
+@pytest.mark.parametrize("prepare_close", [prepare_close_beside_reader, prepare_locking_close])
 @pytest.mark.parametrize("is_stopped", [True, False], ids=["stop", "drain"])
 def test_close_of_a_deleted_file_survives_a_move_beside_a_silent_node(
         unfenceable_cluster, connect, executor, silence_node, is_stopped, prepare_close):

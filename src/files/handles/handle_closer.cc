@@ -31,12 +31,22 @@ Task<Status> HandleCloser::WaitForCalls(const Handle& handle, Interruption* with
 }
 
 // The close of a deleted link must learn whether it is the last, which can take until a fence. It
-// waits for that before its first effect, unless that would delay the release of a lock.
-Task<Status> HandleCloser::WaitForAbsentOpeners(const Handle& handle) {
+// waits for that while it can be withdrawn. Only the release of its locks precedes the wait, because
+// others must not wait for those, and a repeated close succeeds without them.
+Task<Status> HandleCloser::WaitForAbsentOpeners(Handle& handle, Interruption* withdrawal) {
   const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
-  if (link == nullptr || !link->is_delete_pending || handle.claim->HasLocks())
+  if (link == nullptr || !link->is_delete_pending || handle.claim->pending_request_count > 0)
     co_return Status::kSuccess;
-  co_return co_await locks_.ProbeOpen(GetFileKey(handle), {});
+  if (handle.claim->HasLocks()) {
+    // A failure remains in `sync_status`.
+    if (handle.is_modified && co_await SyncBeforeClose(handle) != Status::kSuccess)
+      co_return Status::kSuccess;
+    std::vector<locking::RangeEntry> entries;
+    handle.claim->ranges->AppendEntries(entries);
+    for (const locking::RangeEntry& entry : entries)
+      std::ignore = co_await locks_.Unlock(*handle.claim, entry.lock.range);
+  }
+  co_return co_await locks_.ProbeOpen(GetFileKey(handle), {}).WithInterruption(withdrawal);
 }
 
 Task<Result<FileMetadata>> HandleCloser::ReadMetadata(Handle& handle) {
@@ -122,7 +132,7 @@ Task<Status> HandleCloser::Close(Handle& handle, Interruption* interruption, boo
     if (status == Status::kWithdrawn) co_return withdraw_close();
   }
   if (withdrawal != nullptr && locks_.HasAbsentNode() &&
-      co_await WaitForAbsentOpeners(handle).WithInterruption(withdrawal) == Status::kWithdrawn) {
+      co_await WaitForAbsentOpeners(handle, withdrawal) == Status::kWithdrawn) {
     co_return withdraw_close();
   }
 

@@ -56,7 +56,7 @@ class HandleCloser {
 
  private:
   Task<Status> WaitForCalls(const Handle& handle, Interruption* withdrawal);
-  Task<Status> WaitForAbsentOpeners(const Handle& handle);
+  Task<Status> WaitForAbsentOpeners(Handle& handle, Interruption* withdrawal);
   Task<Result<FileMetadata>> ReadMetadata(Handle& handle);
   Task<Status> CompleteEntryValue(Handle& handle);
   Task<> ReleaseIdleClaim(Handle& handle);

@@ -36,7 +36,6 @@ ConnectionExport::ConnectionExport(sessions::SessionManager& manager, records::L
       address_(std::move(address)) {}
 
 Task<std::optional<SessionList>> ConnectionExport::Freeze(Duration timeout) {
-  co_await SyncFiles();
   const Time deadline = scheduler_.GetTime() + timeout;
   if (!co_await QuiesceRequests(deadline)) {
     Resume();

@@ -23,9 +23,10 @@ class ConnectionExport {
 
   SessionList ListSessions() const { return ListConnectedSessions(manager_, address_); }
 
-  // Syncs the written files while their sessions are served. Then it stops the requests, and
-  // returns the sessions, prepared for their export. If that takes longer than `timeout`, they
-  // continue.
+  // Syncs the written files while their sessions are served.
+  Task<> SyncFiles();
+  // Stops the requests, and returns the sessions, prepared for their export. If that takes longer
+  // than `timeout`, they continue.
   Task<std::optional<SessionList>> Freeze(Duration timeout);
   void AddToCommit(Message::Commit& commit, NodeId destination);
   // Ends a frozen export until the sessions are yielded. They must continue first.
@@ -42,7 +43,6 @@ class ConnectionExport {
   void HandOverAddress(std::optional<Member> successor);
 
  private:
-  Task<> SyncFiles();
   Task<bool> QuiesceRequests(Time deadline);
 
   sessions::SessionManager& manager_;

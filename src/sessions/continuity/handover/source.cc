@@ -92,8 +92,16 @@ Task<ConnectionOutcome> Source::MoveConnections(ConnectionExport& connections, N
   const Probe& probe = probes_.at(destination);
   if (!probe.accepts_connections || !probe.unavailable_roots->empty()) co_return kRefused;
 
+  co_await connections.SyncFiles();
+  step_start_time_ = context_.scheduler.GetTime();
+  step_durations_.clear();
   std::optional<SessionList> sessions = co_await connections.Freeze(freeze_timeout);
-  if (!sessions) co_return kBusy;
+  RecordStep("quiesce");
+  if (!sessions) {
+    context_.logger.info("postponing a move of SMB connections, whose requests have not ended:{}",
+                         step_durations_);
+    co_return kBusy;
+  }
   std::size_t size = 0;
   for (const SessionPointer& session : *sessions)
     size += context_.transfer.EstimateExportSize(*session);
@@ -120,9 +128,11 @@ Task<ConnectionOutcome> Source::MoveConnections(ConnectionExport& connections, N
 Task<bool> Source::SendConnections(NodeId destination, ConnectionExport& connections) {
   Transfer& transfer = transfers_.at(destination);
   co_await connections.HandleAdoption(transfer.adoption);
+  RecordStep("adopt");
   Message leases;
   const std::vector<std::string> states =
       co_await connections.Export(*leases.mutable_final_leases());
+  RecordStep("export");
   transfer.connections = nullptr;
   context_.counters.Increment("handover.connections_exported");
   has_connected_ = false;
@@ -135,8 +145,6 @@ Task<bool> Source::SendConnections(NodeId destination, ConnectionExport& connect
       context_.SendMessage(destination, transfer_id_, std::move(message));
     }
     context_.SendMessage(destination, transfer_id_, std::move(leases));
-    context_.logger.info("handed SMB connections over: destination={} connection_count={}",
-                         destination, states.size());
   }
   while (!has_connected_ && context_.view.HasMember(successor))
     co_await poll_timer_.WaitFor(kCommitTimeout);
@@ -146,9 +154,17 @@ Task<bool> Source::SendConnections(NodeId destination, ConnectionExport& connect
     HandleView();
     co_return false;
   }
+  RecordStep("restore");
+  context_.logger.info("handed SMB connections over: destination={} connection_count={}{}",
+                       destination, states.size(), step_durations_);
   CompleteTransfer(destination);
   connections.HandOverAddress(successor);
   co_return true;
+}
+
+void Source::RecordStep(std::string_view name) {
+  const Time start_time = std::exchange(step_start_time_, context_.scheduler.GetTime());
+  step_durations_ += fmt::format(" {}_ms={}", name, (step_start_time_ - start_time) / 1ms);
 }
 
 Task<bool> Source::ProbeDestinations(Moves& moves) {
@@ -381,6 +397,7 @@ void Source::HandleMessage(NodeId sender, const Message& message) {
 void Source::HandlePrepared(NodeId destination, const Message::SessionIds& accepted) {
   Transfer& transfer = transfers_.at(destination);
   if (transfer.connections != nullptr) {
+    RecordStep("copy");
     const bool is_complete = std::cmp_equal(accepted.ids_size(), transfer.sessions.size());
     return is_complete ? CommitTransfer(destination, transfer) : AbortTransfer(destination);
   }
@@ -411,6 +428,7 @@ void Source::CommitTransfer(NodeId destination, Transfer& transfer) {
 
 void Source::YieldSessions(NodeId destination) {
   Transfer& transfer = transfers_.at(destination);
+  if (transfer.has_connections) RecordStep("commit");
   transfer.state = State::kYielded;
   for (const SessionPointer& session : transfer.sessions) {
     SessionTransfer::YieldSession(*session, destination);
@@ -422,7 +440,8 @@ void Source::YieldSessions(NodeId destination) {
 }
 
 void Source::CompleteTransfer(NodeId destination) {
-  const SessionList sessions = std::move(transfers_.extract(destination).mapped().sessions);
+  const Transfer transfer = std::move(transfers_.extract(destination).mapped());
+  const SessionList& sessions = transfer.sessions;
   const std::string address = context_.GetClientAddress(destination);
   for (const SessionPointer& session : sessions) {
     failure_counts_.erase(session->GetId());
@@ -436,7 +455,7 @@ void Source::CompleteTransfer(NodeId destination) {
   Message message;
   message.mutable_release();
   context_.SendMessage(destination, transfer_id_, std::move(message));
-  context_.counters.Increment("handover.completed");
+  if (!transfer.has_connections) context_.counters.Increment("handover.completed");
 }
 
 void Source::DisconnectInterruptedSessions(NodeId destination) {

@@ -101,6 +101,8 @@ class Source {
   void LimitTransferSize(SessionList& sessions);
   void CopySessions(NodeId destination, SessionList sessions);
   Task<bool> SendConnections(NodeId destination, ConnectionExport& connections);
+  // Adds the time since the previous call to the log line of a move of connections.
+  void RecordStep(std::string_view name);
   Task<> WaitForDecisions();
   void HandlePrepared(NodeId destination, const Message::SessionIds& accepted);
   void CommitTransfer(NodeId destination, Transfer& transfer);
@@ -117,6 +119,8 @@ class Source {
   std::map<NodeId, Probe> probes_;
   std::map<Member, std::uint64_t> sent_name_counts_;
   SessionList oversized_sessions_;
+  std::string step_durations_;
+  Time step_start_time_;
   bool has_connected_ = false;  // The latest transfer's destination has restored its connections.
   std::map<sessions::SessionId, Refusals> refusals_;
   std::map<sessions::SessionId, int> failure_counts_;

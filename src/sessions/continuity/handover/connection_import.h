@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "addresses/holder.h"
-#include "sessions/continuity/handover/context.h"
+#include "sessions/continuity/handover/messenger.h"
 #include "sessions/continuity/lease_transfer.h"
 
 namespace godwit::handover {

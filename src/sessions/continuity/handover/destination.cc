@@ -10,7 +10,7 @@ namespace godwit::handover {
 void Destination::HandleView() {
   std::vector<NodeId> dead_sources;
   for (const auto& [source, transfer] : transfers_) {
-    if (!context_.IsLive(source)) dead_sources.push_back(source);
+    if (!messenger_.IsLive(source)) dead_sources.push_back(source);
   }
   for (const NodeId source : dead_sources) EndTransfer(source);
 }
@@ -32,7 +32,7 @@ void Destination::HandleMessage(NodeId sender, const Message& message) {
   } else if (message.has_final_leases()) {
     tasks_.Spawn(ReceiveConnections(sender, message.final_leases()));
   } else if (message.has_removed_names()) {
-    context_.transfer.GetTunnelCache().ImportNames(message.removed_names());
+    session_transfer_.GetTunnelCache().ImportNames(message.removed_names());
   } else if (message.has_release() || message.has_abort()) {
     EndTransfer(sender);
   }
@@ -51,9 +51,9 @@ Task<> Destination::PrepareTransfer(NodeId source) {
   std::vector<Task<std::optional<sessions::SessionCopy>>> preparations;
   preparations.reserve(received_sessions.size());
   for (auto& [id, state] : received_sessions) {
-    preparations.push_back(context_.transfer.PrepareImport(std::move(state)));
+    preparations.push_back(session_transfer_.PrepareImport(std::move(state)));
   }
-  auto copies = co_await RunConcurrently(context_.scheduler, std::move(preparations));
+  auto copies = co_await RunConcurrently(environment_.scheduler, std::move(preparations));
   if (transfer.expired()) co_return;
   Message response;
   Message::SessionIds& accepted = *response.mutable_prepared();
@@ -63,8 +63,8 @@ Task<> Destination::PrepareTransfer(NodeId source) {
     transfer.lock()->prepared_sessions.emplace(id, std::move(*copy));
     accepted.add_ids(id);
   }
-  context_.SendMessage(source, transfer.lock()->id, std::move(response));
-  context_.counters.Increment("handover.prepared");
+  messenger_.SendMessage(source, transfer.lock()->id, std::move(response));
+  environment_.counters.Increment("handover.prepared");
 }
 
 bool Destination::ImportSessions(Transfer& transfer, const Message::Commit& commit) {
@@ -72,25 +72,24 @@ bool Destination::ImportSessions(Transfer& transfer, const Message::Commit& comm
   for (const auto& update : commit.sessions()) {
     sessions::SessionTransfer::ApplyUpdate(transfer.prepared_sessions.at(update.id()), update);
     transfer.imported_sessions.push_back(
-        context_.transfer.ImportSession(transfer.prepared_sessions.at(update.id()), update));
+        session_transfer_.ImportSession(transfer.prepared_sessions.at(update.id()), update));
   }
   if (!commit.address().empty()) {
-    transfer.connections = std::make_unique<ConnectionImport>(
-        sessions_, context_.records.GetLockService().GetLeases(), holder_, commit);
+    transfer.connections = std::make_unique<ConnectionImport>(sessions_, leases_, holder_, commit);
   }
   transfer.prepared_sessions.clear();
-  context_.counters.Increment("handover.imported");
+  environment_.counters.Increment("handover.imported");
   return true;
 }
 
 // A node that has lost the storage keeps its lease for 3 s, and the sessions would end with it.
 Task<> Destination::AnswerCommit(NodeId source, std::shared_ptr<Transfer> transfer,
                                  bool is_imported) {
-  if (is_imported) is_imported = co_await context_.renew_lease();
+  if (is_imported) is_imported = co_await renew_lease_();
   if (transfer->is_released) co_return;
   Message response;
   response.set_is_imported(is_imported);
-  context_.SendMessage(source, transfer->id, std::move(response));
+  messenger_.SendMessage(source, transfer->id, std::move(response));
 }
 
 Task<> Destination::AdoptSessions(NodeId source) {
@@ -103,18 +102,18 @@ Task<> Destination::AdoptSessions(NodeId source) {
     Message announcement;
     for (const sessions::SessionPointer& session : sessions)
       announcement.mutable_moved_sessions()->add_ids(ToInteger(session->GetId()));
-    context_.BroadcastMessage(announcement);
+    messenger_.BroadcastMessage(announcement);
   }
   std::vector<Task<bool>> adoptions;
   for (const sessions::SessionPointer& session : sessions)
-    adoptions.push_back(context_.transfer.AdoptSession(session));
-  const auto results = co_await RunConcurrently(context_.scheduler, std::move(adoptions));
+    adoptions.push_back(session_transfer_.AdoptSession(session));
+  const auto results = co_await RunConcurrently(environment_.scheduler, std::move(adoptions));
   for (std::size_t index = 0; index < sessions.size(); ++index) {
     if (results[index]) continue;
-    context_.counters.Increment("handover.adoption_failed");
+    environment_.counters.Increment("handover.adoption_failed");
     transfer->has_lost_session = true;
     if (transfer->connections) continue;
-    context_.transfer.DiscardSession(*sessions[index], /*new_server_address=*/"");
+    session_transfer_.DiscardSession(*sessions[index], /*new_server_address=*/"");
     std::erase(transfer->imported_sessions, sessions[index]);
   }
   if (transfer->connections) {
@@ -128,8 +127,8 @@ Task<> Destination::AdoptSessions(NodeId source) {
   Message response;
   Message::Adopted& adopted = *response.mutable_adopted();
   if (transfer->connections) transfer->connections->DescribeAdoption(adopted);
-  context_.SendMessage(source, transfer->id, std::move(response));
-  context_.counters.Increment("handover.adopted");
+  messenger_.SendMessage(source, transfer->id, std::move(response));
+  environment_.counters.Increment("handover.adopted");
 }
 
 Task<> Destination::ReceiveConnections(NodeId source, const proto::handover::Leases& final_leases) {
@@ -141,7 +140,7 @@ Task<> Destination::ReceiveConnections(NodeId source, const proto::handover::Lea
   co_await connections.WithdrawBrokenLeases();
   Message response;
   response.mutable_connected();
-  if (!transfer->is_released) context_.SendMessage(source, transfer->id, std::move(response));
+  if (!transfer->is_released) messenger_.SendMessage(source, transfer->id, std::move(response));
   while (!transfer->is_released) co_await release_.Wait();
   co_await connections.StartSessions(transfer->imported_sessions);
   awaited_addresses_.erase(position);
@@ -174,14 +173,14 @@ void Destination::EndTransfer(NodeId source) {
 void Destination::SettleSessions(const Transfer& transfer) {
   if (transfer.phase == Phase::kAdopted && transfer.connections) {
     transfer.connections->CompleteLeases();
-    return tasks_.Spawn(context_.transfer.DisconnectInterruptedSessions(transfer.imported_sessions,
+    return tasks_.Spawn(session_transfer_.DisconnectInterruptedSessions(transfer.imported_sessions,
                                                                         /*is_source=*/false));
   }
   for (const sessions::SessionPointer& session : transfer.imported_sessions) {
     if (transfer.phase == Phase::kAdopted) {
-      context_.transfer.StartSession(*session);
+      session_transfer_.StartSession(*session);
     } else {
-      context_.transfer.DiscardSession(*session, /*new_server_address=*/"");
+      session_transfer_.DiscardSession(*session, /*new_server_address=*/"");
     }
   }
 }

@@ -7,15 +7,21 @@
 #include <vector>
 
 #include "sessions/continuity/handover/connection_import.h"
-#include "sessions/continuity/handover/context.h"
+#include "sessions/continuity/handover/messenger.h"
 
 namespace godwit::handover {
 
 // The receiving side of transfers; see Source.
 class Destination {
  public:
-  Destination(Context& context, sessions::SessionManager& sessions, addresses::Holder& holder)
-      : context_(context), sessions_(sessions), holder_(holder) {}
+  // See HandoverService::Dependencies for `renew_lease`.
+  Destination(Messenger& messenger, sessions::SessionManager& sessions, records::LeaseTable& leases,
+              addresses::Holder& holder, Function<Task<bool>()> renew_lease)
+      : messenger_(messenger),
+        sessions_(sessions),
+        leases_(leases),
+        holder_(holder),
+        renew_lease_(std::move(renew_lease)) {}
 
   void HandleView();
   void HandleMessage(NodeId sender, const Message& message);
@@ -56,13 +62,17 @@ class Destination {
   // Starts the sessions if the source has yielded them, and discards them otherwise.
   void SettleSessions(const Transfer& transfer);
 
-  Context& context_;
+  Messenger& messenger_;
   sessions::SessionManager& sessions_;
+  records::LeaseTable& leases_;
   addresses::Holder& holder_;
+  Function<Task<bool>()> renew_lease_;
+  const Environment& environment_ = sessions_.GetEnvironment();
+  sessions::SessionTransfer session_transfer_{sessions_};
   std::multiset<std::string> awaited_addresses_;  // Of the restored connections.
   bool is_refusing_ = false;
   std::map<NodeId, std::shared_ptr<Transfer>> transfers_;  // By source.
-  WaitQueue release_{context_.scheduler};                  // Of any transfer.
+  WaitQueue release_{environment_.scheduler};              // Of any transfer.
   TaskScope tasks_;
 };
 

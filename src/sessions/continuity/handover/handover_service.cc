@@ -21,30 +21,28 @@ constexpr int kMaxShortRoundFailureCount = 2;  // Such a round takes up to 2 s.
 
 HandoverService::HandoverService(Dependencies dependencies, ClientAddresses client_addresses)
     : dependencies_(std::move(dependencies)),
-      context_{dependencies_.environment,
-               std::ref(dependencies_.send),
-               sessions::SessionTransfer(dependencies_.sessions),
-               std::move(client_addresses),
-               dependencies_.records,
-               dependencies_.records.GetBuckets(),
-               std::ref(dependencies_.renew_lease)},
-      placement_(context_, dependencies_.addresses),
-      source_(context_),
-      destination_(context_, dependencies_.sessions, dependencies_.addresses.GetHolder()),
-      root_checker_(context_),
-      locator_(context_, dependencies_.sessions, source_, destination_),
+      messenger_(std::ref(dependencies_.send), std::move(client_addresses)),
+      placement_(environment_, messenger_.GetView(), dependencies_.addresses),
+      source_(environment_, messenger_, sessions::SessionTransfer(dependencies_.sessions),
+              dependencies_.records),
+      destination_(messenger_, dependencies_.sessions,
+                   dependencies_.records.GetLockService().GetLeases(),
+                   dependencies_.addresses.GetHolder(), std::ref(dependencies_.renew_lease)),
+      root_checker_(environment_.scheduler, messenger_,
+                    sessions::SessionTransfer(dependencies_.sessions)),
+      locator_(messenger_, buckets_, dependencies_.sessions, source_, destination_),
       address_mover_(dependencies_.sessions, dependencies_.records.GetLockService().GetLeases(),
                      dependencies_.addresses.GetHolder(), placement_, source_, destination_),
-      drainer_(dependencies_.sessions, dependencies_.addresses, context_.buckets, context_.view,
+      drainer_(dependencies_.sessions, dependencies_.addresses, buckets_, messenger_.GetView(),
                placement_, source_, address_mover_),
       session_mover_(dependencies_.sessions, placement_, source_, drainer_),
-      poll_timer_(context_.scheduler) {}
+      poll_timer_(environment_.scheduler) {}
 
 void HandoverService::HandleView(const cluster_log::View& view) {
-  if (!std::ranges::includes(context_.view.members, view.members)) {
-    join_start_time_ = context_.scheduler.GetTime();
+  if (!std::ranges::includes(messenger_.GetView().members, view.members)) {
+    join_start_time_ = environment_.scheduler.GetTime();
   }
-  const cluster_log::View previous_view = std::exchange(context_.view, view);
+  const cluster_log::View previous_view = messenger_.ReplaceView(view);
   drainer_.HandleView();
   placement_.HandleView();
   destination_.HandleView();
@@ -52,7 +50,7 @@ void HandoverService::HandleView(const cluster_log::View& view) {
   locator_.HandleView(previous_view);
   // The SMB clients of a node that has restarted return to it.
   for (const Member member : view.members) {
-    if (member != context_.self && !previous_view.HasMember(member))
+    if (member != environment_.self && !previous_view.HasMember(member))
       source_.SendRemovedNames(member.id);
   }
   poll_timer_.Expire();
@@ -60,7 +58,7 @@ void HandoverService::HandleView(const cluster_log::View& view) {
 
 void HandoverService::ScheduleFailback() {
   if (const auto start_time = std::exchange(join_start_time_, std::nullopt)) {
-    const Time now = context_.scheduler.GetTime();
+    const Time now = environment_.scheduler.GetTime();
     failback_time_ = now + std::min(kFailbackDelayFactor * (now - *start_time), kMaxFailbackDelay);
   }
 }
@@ -91,7 +89,7 @@ void HandoverService::SetHealthy(bool is_healthy) {
 }
 
 void HandoverService::PrepareToStop(Callback completion) {
-  const bool has_joined = context_.view.HasMember(context_.self);
+  const bool has_joined = messenger_.GetView().HasMember(environment_.self);
   if (!has_joined) return completion();
   destination_.RefuseImports();
   drainer_.StartStop(std::move(completion));
@@ -151,7 +149,7 @@ NodeId HandoverService::GetHomeNode(std::string_view server_address) const {
 
 std::optional<NodeId> HandoverService::FindRedirectTarget(std::string_view server_address,
                                                           bool is_transferable) const {
-  const std::uint64_t hash = context_.scheduler.GetTime().time_since_epoch() / 1us;
+  const std::uint64_t hash = environment_.scheduler.GetTime().time_since_epoch() / 1us;
   // An SMB client cannot follow a redirect, so its logon cancels the failback of its address. A
   // drained node serves an address for as long as other SMB sessions keep that there.
   std::optional<NodeId> target;
@@ -165,7 +163,7 @@ std::optional<NodeId> HandoverService::FindRedirectTarget(std::string_view serve
 }
 
 std::string HandoverService::GetClientAddress(NodeId node) const {
-  return context_.GetClientAddress(node);
+  return messenger_.GetClientAddress(node);
 }
 
 Task<> HandoverService::RunMoves() {
@@ -174,8 +172,8 @@ Task<> HandoverService::RunMoves() {
   while (true) {
     co_await poll_timer_.WaitFor(is_idle ? kIdlePollInterval : kBusyPollInterval);
     is_idle = false;
-    if (!context_.buckets.IsActivated()) continue;  // An adoption could wait for a takeover.
-    if (context_.buckets.IsFenceLate()) ScheduleFailback();  // No thaw precedes the fence.
+    if (!buckets_.IsActivated()) continue;           // An adoption could wait for a takeover.
+    if (buckets_.IsFenceLate()) ScheduleFailback();  // No thaw precedes the fence.
     RequestOwnMode();
     // The failures of a refused failback would put its session behind every busy one.
     if (std::exchange(was_serving, placement_.IsServing()) != placement_.IsServing()) {
@@ -186,7 +184,7 @@ Task<> HandoverService::RunMoves() {
     auto [moves, has_busy_session] = session_mover_.PlanRound();
     is_idle = ReportProgress(!moves.empty() || has_busy_session);
     const bool is_early = placement_.IsServing() &&
-                          (join_start_time_ || context_.scheduler.GetTime() < failback_time_);
+                          (join_start_time_ || environment_.scheduler.GetTime() < failback_time_);
     if (const auto address = is_early ? std::nullopt : FindDueAddress()) {
       co_await address_mover_.MoveAddress(*address, placement_.IsServing());
       is_idle = false;
@@ -203,8 +201,9 @@ Task<> HandoverService::RunMoves() {
         source_.GetFailureCount(*moves.begin()->second.front()) > kMaxShortRoundFailureCount) {
       continue;
     }
-    if (!co_await session_mover_.ExecuteRound(std::move(moves), GetClientAddress(context_.self.id)))
-      co_await SleepFor(context_.scheduler, kRetryDelay);
+    if (!co_await session_mover_.ExecuteRound(std::move(moves),
+                                              GetClientAddress(environment_.self.id)))
+      co_await SleepFor(environment_.scheduler, kRetryDelay);
   }
 }
 
@@ -225,30 +224,30 @@ std::optional<std::string> HandoverService::FindDueAddress() {
 
 // A mode that an administrator has set takes precedence.
 void HandoverService::RequestOwnMode() {
-  const NodeMode mode = context_.view.GetMode(context_.self.id);
+  const NodeMode mode = messenger_.GetView().GetMode(environment_.self.id);
   // Clients cannot reach a node without a link, so no member may hand sessions over to it.
   bool has_link = dependencies_.addresses.HasLink();
   NodeMode own_mode = is_healthy_ && has_link ? NodeMode::kEnabled : NodeMode::kUnhealthy;
   if (drainer_.IsStopping()) own_mode = NodeMode::kStopping;
   if (mode >= NodeMode::kDrained) own_mode = mode;
   // A drained node keeps its mode through a stop. If it serves, another drained one must instead.
-  const bool is_unlinked = context_.view.unlinked_ids.contains(context_.self.id);
+  const bool is_unlinked = messenger_.GetView().unlinked_ids.contains(environment_.self.id);
   if (drainer_.IsStopping() && own_mode < NodeMode::kStopping &&
       (placement_.IsServing() || is_unlinked))
     has_link = false;
   if (own_mode == mode && has_link != is_unlinked) return;
-  dependencies_.request_new_view(context_.view.generation,
-                                 {{context_.self.id, own_mode, has_link}});
+  dependencies_.request_new_view(messenger_.GetView().generation,
+                                 {{environment_.self.id, own_mode, has_link}});
 }
 
 bool HandoverService::ReportProgress(bool has_sessions_to_move) {
   std::set<std::string> staying_addresses;
   const bool is_idle =
       (!has_sessions_to_move ||
-       session_mover_.CanSessionsStay(context_.buckets.IsFenceLate(), staying_addresses)) &&
+       session_mover_.CanSessionsStay(buckets_.IsFenceLate(), staying_addresses)) &&
       !placement_.HasLeavingAddress(staying_addresses) && dependencies_.addresses.IsIdle();
   dependencies_.set_move_progress(
-      {is_idle ? context_.view.generation : Generation{}, drainer_.IsVacant()});
+      {is_idle ? messenger_.GetView().generation : Generation{}, drainer_.IsVacant()});
   return drainer_.CheckCompletion() && is_idle;
 }
 

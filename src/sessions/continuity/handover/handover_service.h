@@ -41,7 +41,7 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   void HandleMessage(NodeId sender, const Message& message);
 
   void AddNode(NodeId id, const std::string& client_address) {
-    context_.client_addresses[id] = client_address;
+    messenger_.SetClientAddress(id, client_address);
   }
 
   // An unhealthy node drains itself, unless no member is enabled and healthy.
@@ -80,7 +80,9 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   bool ReportProgress(bool has_sessions_to_move);
 
   Dependencies dependencies_;
-  Context context_;
+  const Environment& environment_ = dependencies_.environment;
+  const records::BucketMap& buckets_ = dependencies_.records.GetBuckets();
+  Messenger messenger_;
   Placement placement_;
   Source source_;
   Destination destination_;

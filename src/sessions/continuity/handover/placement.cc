@@ -12,19 +12,19 @@ constexpr Duration kLeavingTimeout = 5s;
 }  // namespace
 
 void Placement::HandleView() {
-  std::set<NodeId> serving_nodes = context_.view.GetServingNodes();
+  std::set<NodeId> serving_nodes = view_.GetServingNodes();
   if (serving_nodes != serving_nodes_) leaving_deadlines_.clear();
   serving_nodes_ = std::move(serving_nodes);
   planned_addresses_ = addresses_.PredictPlacements(serving_nodes_);
 }
 
 void Placement::MarkLeaving(const std::string& address) {
-  leaving_deadlines_[address] = context_.scheduler.GetTime() + kLeavingTimeout;
+  leaving_deadlines_[address] = environment_.scheduler.GetTime() + kLeavingTimeout;
 }
 
 bool Placement::IsLeaving(const std::string& address) const {
   const auto entry = leaving_deadlines_.find(address);
-  return entry != leaving_deadlines_.end() && context_.scheduler.GetTime() < entry->second;
+  return entry != leaving_deadlines_.end() && environment_.scheduler.GetTime() < entry->second;
 }
 
 bool Placement::HasLeavingAddress(const std::set<std::string>& ignored_addresses) const {
@@ -35,14 +35,14 @@ bool Placement::HasLeavingAddress(const std::set<std::string>& ignored_addresses
 
 NodeId Placement::GetHomeNode(std::string_view server_address) const {
   const auto entry = planned_addresses_.find(sessions::GetHost(server_address));
-  return entry == planned_addresses_.end() ? context_.self.id : entry->second.home;
+  return entry == planned_addresses_.end() ? environment_.self.id : entry->second.home;
 }
 
 std::optional<NodeId> Placement::FindDestination(NodeId home, std::string_view server_address,
                                                  std::uint64_t hash) const {
   const std::string host = sessions::GetHost(server_address);
   const bool is_public = planned_addresses_.contains(host);
-  const bool can_return = home != context_.self.id && serving_nodes_.contains(home);
+  const bool can_return = home != environment_.self.id && serving_nodes_.contains(home);
   if (IsServing() && !(is_public ? IsLeaving(host) : can_return)) return std::nullopt;
   if (can_return) return home;
 
@@ -51,7 +51,7 @@ std::optional<NodeId> Placement::FindDestination(NodeId home, std::string_view s
   for (const auto& [address, plan] : planned_addresses_) {
     if (is_public ? address == host : plan.home == home) candidates.push_back(*plan.holder);
   }
-  std::erase(candidates, context_.self.id);
+  std::erase(candidates, environment_.self.id);
   if (candidates.empty()) return SelectServingPeer(hash);
   return candidates[hash % candidates.size()];
 }
@@ -64,7 +64,7 @@ std::optional<NodeId> Placement::SelectServingPeer(std::uint64_t hash) const {
 
 std::vector<NodeId> Placement::ListServingPeers() const {
   std::vector<NodeId> peers;
-  std::ranges::remove_copy(serving_nodes_, std::back_inserter(peers), context_.self.id);
+  std::ranges::remove_copy(serving_nodes_, std::back_inserter(peers), environment_.self.id);
   return peers;
 }
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "addresses/address_service.h"
-#include "sessions/continuity/handover/context.h"
+#include "sessions/attachment.h"
 
 namespace godwit::handover {
 
@@ -19,12 +19,13 @@ namespace godwit::handover {
 // that is on no public address also returns to its home as soon as that serves.
 class Placement {
  public:
-  Placement(const Context& context, const addresses::AddressService& addresses)
-      : context_(context), addresses_(addresses) {}
+  Placement(Environment environment, const cluster_log::View& view,
+            const addresses::AddressService& addresses)
+      : environment_(environment), view_(view), addresses_(addresses) {}
 
   void HandleView();
 
-  bool IsServing() const { return serving_nodes_.contains(context_.self.id); }
+  bool IsServing() const { return serving_nodes_.contains(environment_.self.id); }
 
   void MarkLeaving(const std::string& address);
   void ClearLeaving(const std::string& address) { leaving_deadlines_.erase(address); }
@@ -40,7 +41,8 @@ class Placement {
   std::vector<NodeId> ListServingPeers() const;
 
  private:
-  const Context& context_;
+  Environment environment_;
+  const cluster_log::View& view_;
   const addresses::AddressService& addresses_;
   std::set<NodeId> serving_nodes_;
   addresses::Placements planned_addresses_;  // As of the latest view.

@@ -10,31 +10,31 @@ Task<> RootChecker::AnswerProbe(NodeId source, Message request, bool accepts_con
   Message answer;
   Message::ProbeAnswer& result = *answer.mutable_probe_answer();
   result.set_accepts_connections(accepts_connections);
-  Timer timer(context_.scheduler);
+  Timer timer(scheduler_);
   for (std::uint32_t index = 0; index < checks.size(); ++index) {
     const Check& check = *checks[index];
     const Time deadline = check.start_time + Duration(request.probe().timeout());
-    while (!check.is_available && context_.scheduler.GetTime() < deadline) {
-      timer.Start(deadline - context_.scheduler.GetTime(), [this] { change_.NotifyAll(); });
+    while (!check.is_available && scheduler_.GetTime() < deadline) {
+      timer.Start(deadline - scheduler_.GetTime(), [this] { change_.NotifyAll(); });
       co_await change_.Wait();
     }
     if (!check.is_available.value_or(false)) result.add_unavailable_root_indexes(index);
   }
-  context_.SendMessage(source, request.transfer_id(), std::move(answer));
+  messenger_.SendMessage(source, request.transfer_id(), std::move(answer));
 }
 
 std::shared_ptr<const RootChecker::Check> RootChecker::StartCheck(
     const proto::handover::TreeOptions& root) {
   const auto [entry, is_new] = running_checks_.try_emplace(sessions::GetRootKey(root));
   if (!is_new) return entry->second;
-  const auto check = std::make_shared<Check>(Check{context_.scheduler.GetTime()});
+  const auto check = std::make_shared<Check>(Check{scheduler_.GetTime()});
   entry->second = check;
   tasks_.Spawn(RunCheck(root, check));
   return check;
 }
 
 Task<> RootChecker::RunCheck(proto::handover::TreeOptions root, std::shared_ptr<Check> check) {
-  check->is_available = co_await context_.transfer.CanOpenRoot(root);
+  check->is_available = co_await session_transfer_.CanOpenRoot(root);
   running_checks_.erase(sessions::GetRootKey(root));
   change_.NotifyAll();
 }

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "effects/wait_queue.h"
-#include "sessions/continuity/handover/context.h"
+#include "sessions/continuity/handover/messenger.h"
 
 namespace godwit::handover {
 
@@ -12,7 +12,11 @@ namespace godwit::handover {
 // meanwhile, so a volume that blocks delays no request.
 class RootChecker {
  public:
-  explicit RootChecker(Context& context) : context_(context), change_(context.scheduler) {}
+  RootChecker(Scheduler& scheduler, Messenger& messenger, sessions::SessionTransfer transfer)
+      : scheduler_(scheduler),
+        messenger_(messenger),
+        session_transfer_(transfer),
+        change_(scheduler) {}
 
   void HandleProbe(NodeId source, const Message& message, bool accepts_connections) {
     tasks_.Spawn(AnswerProbe(source, message, accepts_connections));
@@ -29,7 +33,9 @@ class RootChecker {
   std::shared_ptr<const Check> StartCheck(const proto::handover::TreeOptions& root);
   Task<> RunCheck(proto::handover::TreeOptions root, std::shared_ptr<Check> check);
 
-  Context& context_;
+  Scheduler& scheduler_;
+  Messenger& messenger_;
+  sessions::SessionTransfer session_transfer_;
   std::map<sessions::RootKey, std::shared_ptr<Check>> running_checks_;
   WaitQueue change_;  // The end of a check, or a timeout.
   TaskScope tasks_;

@@ -7,7 +7,7 @@ namespace godwit::handover {
 using sessions::Session;
 
 void SessionLocator::HandleView(const cluster_log::View& previous_view) {
-  const cluster_log::View& view = context_.view;
+  const cluster_log::View& view = messenger_.GetView();
   bool has_death = false;
   for (const auto* nodes : {&previous_view.members, &previous_view.evicted}) {
     for (const Member node : *nodes) {
@@ -39,15 +39,15 @@ void SessionLocator::HandleMessage(NodeId sender, const Message& message) {
     }
   } else if (message.has_yielded_sessions()) {
     const auto destination = static_cast<NodeId>(message.yielded_sessions().destination_id());
-    if (!context_.IsLive(destination)) return;
+    if (!messenger_.IsLive(destination)) return;
     if (message.yielded_sessions().is_complete() &&
-        (!context_.buckets.IsEvicted(destination) || !announced_nodes_.insert(destination).second))
+        (!buckets_.IsEvicted(destination) || !announced_nodes_.insert(destination).second))
       return;
     for (const std::uint64_t id : message.yielded_sessions().ids()) {
       yielded_sessions_[sessions::SessionId{id}] = destination;
     }
   } else {
-    context_.client_addresses[sender] = message.client_address();
+    messenger_.SetClientAddress(sender, message.client_address());
     announced_nodes_.insert(sender);
   }
 }
@@ -55,11 +55,12 @@ void SessionLocator::HandleMessage(NodeId sender, const Message& message) {
 // A node that has not restarted since can have an earlier address of this one.
 void SessionLocator::AnnounceClientAddress(const cluster_log::View& previous_view) {
   Message message;
-  message.set_client_address(context_.GetClientAddress(context_.self.id));
-  for (const Member member : context_.view.members) {
-    const bool is_new = !previous_view.HasMember(member) || !previous_view.HasMember(context_.self);
-    if (member != context_.self && is_new) {
-      context_.SendMessage(member.id, /*transfer_id=*/0, message);
+  message.set_client_address(messenger_.GetClientAddress(environment_.self.id));
+  for (const Member member : messenger_.GetView().members) {
+    const bool is_new =
+        !previous_view.HasMember(member) || !previous_view.HasMember(environment_.self);
+    if (member != environment_.self && is_new) {
+      messenger_.SendMessage(member.id, /*transfer_id=*/0, message);
     }
   }
 }
@@ -74,7 +75,7 @@ void SessionLocator::AnnounceMovedSessions(bool has_death) {
     yield.mutable_yielded_sessions()->set_destination_id(ToInteger(destination));
     for (const sessions::SessionId id : ids)
       yield.mutable_yielded_sessions()->add_ids(ToInteger(id));
-    context_.BroadcastMessage(yield);
+    messenger_.BroadcastMessage(yield);
     foreign_ids.merge(ids);
   }
   Message message;
@@ -85,12 +86,12 @@ void SessionLocator::AnnounceMovedSessions(bool has_death) {
   // An empty announcement withdraws the earlier ones. A member that lacks the dead node's would
   // otherwise keep redirecting to this node for a session that has moved on to that one.
   if (has_death) message.mutable_moved_sessions();
-  if (message.has_moved_sessions()) context_.BroadcastMessage(message);
+  if (message.has_moved_sessions()) messenger_.BroadcastMessage(message);
 }
 
 // A member that has joined beside an evicted node cannot get that node's announcement from it.
 void SessionLocator::RelayAnnouncements() {
-  for (const Member node : context_.view.evicted) {
+  for (const Member node : messenger_.GetView().evicted) {
     if (!announced_nodes_.contains(node.id)) continue;
     Message message;
     Message::YieldedSessions& relay = *message.mutable_yielded_sessions();
@@ -103,7 +104,7 @@ void SessionLocator::RelayAnnouncements() {
     };
     add_ids(moved_sessions_);
     add_ids(yielded_sessions_);
-    context_.BroadcastMessage(message);
+    messenger_.BroadcastMessage(message);
   }
 }
 
@@ -116,9 +117,9 @@ std::optional<NodeId> SessionLocator::FindMovedSession(sessions::SessionId id) c
   if (entry != moved_sessions_.end()) return entry->second;
   if (yielded_sessions_.contains(id)) return yielded_sessions_.at(id);
   // A node that joined beside a silent one lacks its announcement, so any session may be there.
-  for (const auto* nodes : {&context_.view.members, &context_.view.evicted}) {
+  for (const auto* nodes : {&messenger_.GetView().members, &messenger_.GetView().evicted}) {
     for (const Member node : *nodes) {
-      if (node != context_.self && !announced_nodes_.contains(node.id)) return node.id;
+      if (node != environment_.self && !announced_nodes_.contains(node.id)) return node.id;
     }
   }
   return std::nullopt;

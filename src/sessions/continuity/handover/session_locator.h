@@ -14,11 +14,16 @@ namespace godwit::handover {
 // Tells all members where the native sessions are whose clients have not followed them yet.
 class SessionLocator {
  public:
-  SessionLocator(Context& context, const sessions::SessionManager& sessions, const Source& source,
+  SessionLocator(Messenger& messenger, const records::BucketMap& buckets,
+                 const sessions::SessionManager& sessions, const Source& source,
                  const Destination& destination)
-      : context_(context), sessions_(sessions), source_(source), destination_(destination) {}
+      : messenger_(messenger),
+        buckets_(buckets),
+        sessions_(sessions),
+        source_(source),
+        destination_(destination) {}
 
-  // Requires: the source and the destination have handled the context's view.
+  // Requires: the source and the destination have handled the messenger's view.
   void HandleView(const cluster_log::View& previous_view);
   // For moved_sessions, yielded_sessions and client_address.
   void HandleMessage(NodeId sender, const Message& message);
@@ -32,10 +37,12 @@ class SessionLocator {
   void RelayAnnouncements();
   void EraseMovedSessions(NodeId host);
 
-  Context& context_;
+  Messenger& messenger_;
+  const records::BucketMap& buckets_;
   const sessions::SessionManager& sessions_;
   const Source& source_;
   const Destination& destination_;
+  const Environment& environment_ = sessions_.GetEnvironment();
   boost::unordered_flat_map<sessions::SessionId, NodeId> moved_sessions_;  // As announced.
   // As announced by their sources, for a destination that is silent before its own announcement.
   std::map<sessions::SessionId, NodeId> yielded_sessions_;

@@ -53,13 +53,14 @@ Task<SessionList> Source::MoveSessions(Moves moves, bool is_forced) {
     std::erase_if(sessions, [](const SessionPointer& session) { return session->HasEnded(); });
   }
   for (const auto& [destination, sessions] : moves) {
-    for (const SessionPointer& session : sessions) context_.transfer.SetQuiesced(*session, true);
+    for (const SessionPointer& session : sessions) session_transfer_.SetQuiesced(*session, true);
   }
-  context_.counters.Increment("handover.quiesced");
+  environment_.counters.Increment("handover.quiesced");
 
   // A busy session stays quiesced while the idle ones move, or it would start another slow request.
   const int doubling_count = std::min(GetMinFailureCount(moves), kMaxDoublingCount);
-  const Time deadline = context_.scheduler.GetTime() + kFirstQuiesceTimeout * (1 << doubling_count);
+  const Time deadline =
+      environment_.scheduler.GetTime() + kFirstQuiesceTimeout * (1 << doubling_count);
   if (doubling_count > 0) {
     const bool is_urgent = is_forced && doubling_count >= kWithdrawalFailureCount;
     SetWithdrawals(moves, is_urgent ? Withdrawals::kAll : Withdrawals::kExceptBlockingLocks);
@@ -67,12 +68,12 @@ Task<SessionList> Source::MoveSessions(Moves moves, bool is_forced) {
   while (true) {
     co_await TransferSessions(
         co_await TakeIdleSessions(moves, deadline, /*should_interrupt=*/doubling_count > 0));
-    if (moves.empty() || context_.scheduler.GetTime() >= deadline) break;
+    if (moves.empty() || environment_.scheduler.GetTime() >= deadline) break;
     ++transfer_id_;
   }
   SetWithdrawals(moves, Withdrawals::kNone);
   // The requests that have waited for a withdrawn one must be withdrawn before it starts again.
-  if (!moves.empty()) co_await SleepFor(context_.scheduler, kQuiescePollInterval);
+  if (!moves.empty()) co_await SleepFor(environment_.scheduler, kQuiescePollInterval);
   for (const auto& [destination, sessions] : moves) {
     for (const SessionPointer& session : sessions) ++failure_counts_[session->GetId()];
     ContinueSessions(sessions);
@@ -93,20 +94,21 @@ Task<ConnectionOutcome> Source::MoveConnections(ConnectionExport& connections, N
   if (!probe.accepts_connections || !probe.unavailable_roots->empty()) co_return kRefused;
 
   co_await connections.SyncFiles();
-  step_start_time_ = context_.scheduler.GetTime();
+  step_start_time_ = environment_.scheduler.GetTime();
   step_durations_.clear();
   std::optional<SessionList> sessions = co_await connections.Freeze(freeze_timeout);
   RecordStep("quiesce");
   if (!sessions) {
-    context_.logger.info("postponing a move of SMB connections, whose requests have not ended:{}",
-                         step_durations_);
+    environment_.logger.info(
+        "postponing a move of SMB connections, whose requests have not ended:{}", step_durations_);
     co_return kBusy;
   }
   std::size_t size = 0;
   for (const SessionPointer& session : *sessions)
-    size += context_.transfer.EstimateExportSize(*session);
-  const bool is_too_large = size > context_.transfer.GetMaxTransferSize();
-  if (is_too_large || HasDelayedClaim() || !context_.view.GetServingNodes().contains(destination)) {
+    size += session_transfer_.EstimateExportSize(*session);
+  const bool is_too_large = size > session_transfer_.GetMaxTransferSize();
+  if (is_too_large || HasDelayedClaim() ||
+      !messenger_.GetView().GetServingNodes().contains(destination)) {
     ContinueSessions(*sessions);
     connections.Resume();
     co_return is_too_large ? kRefused : kFailed;
@@ -114,7 +116,7 @@ Task<ConnectionOutcome> Source::MoveConnections(ConnectionExport& connections, N
   CopySessions(destination, *std::move(sessions));
   transfers_.at(destination).has_connections = true;
   transfers_.at(destination).connections = &connections;
-  context_.counters.Increment("handover.connections_frozen");
+  environment_.counters.Increment("handover.connections_frozen");
   co_await WaitForDecisions();
   const auto transfer = transfers_.find(destination);
   if (transfer == transfers_.end()) co_return kFailed;
@@ -134,36 +136,36 @@ Task<bool> Source::SendConnections(NodeId destination, ConnectionExport& connect
       co_await connections.Export(*leases.mutable_final_leases());
   RecordStep("export");
   transfer.connections = nullptr;
-  context_.counters.Increment("handover.connections_exported");
+  environment_.counters.Increment("handover.connections_exported");
   has_connected_ = false;
   // A later incarnation has not adopted the sessions.
   const Member successor = transfer.destination;
-  if (context_.view.HasMember(successor)) {
+  if (messenger_.GetView().HasMember(successor)) {
     for (const std::string& state : states) {
       Message message;
       message.set_connection(state);
-      context_.SendMessage(destination, transfer_id_, std::move(message));
+      messenger_.SendMessage(destination, transfer_id_, std::move(message));
     }
-    context_.SendMessage(destination, transfer_id_, std::move(leases));
+    messenger_.SendMessage(destination, transfer_id_, std::move(leases));
   }
-  while (!has_connected_ && context_.view.HasMember(successor))
+  while (!has_connected_ && messenger_.GetView().HasMember(successor))
     co_await poll_timer_.WaitFor(kCommitTimeout);
-  if (!context_.view.HasMember(successor)) {
+  if (!messenger_.GetView().HasMember(successor)) {
     connections.HandOverAddress(std::nullopt);
     transfer.state = State::kYielded;
     HandleView();
     co_return false;
   }
   RecordStep("restore");
-  context_.logger.info("handed SMB connections over: destination={} connection_count={}{}",
-                       destination, states.size(), step_durations_);
+  environment_.logger.info("handed SMB connections over: destination={} connection_count={}{}",
+                           destination, states.size(), step_durations_);
   CompleteTransfer(destination);
   connections.HandOverAddress(successor);
   co_return true;
 }
 
 void Source::RecordStep(std::string_view name) {
-  const Time start_time = std::exchange(step_start_time_, context_.scheduler.GetTime());
+  const Time start_time = std::exchange(step_start_time_, environment_.scheduler.GetTime());
   step_durations_ += fmt::format(" {}_ms={}", name, (step_start_time_ - start_time) / 1ms);
 }
 
@@ -183,27 +185,27 @@ Task<bool> Source::ProbeDestinations(Moves& moves) {
       probe.roots.push_back(key);
       *message.mutable_probe()->add_roots() = std::move(root);
     }
-    context_.SendMessage(destination, transfer_id_, std::move(message));
+    messenger_.SendMessage(destination, transfer_id_, std::move(message));
   }
-  for (const NodeId master : context_.buckets.GetMasters()) {
-    if (master == context_.self.id || !probes_.try_emplace(master).second) continue;
+  for (const NodeId master : records_.GetBuckets().GetMasters()) {
+    if (master == environment_.self.id || !probes_.try_emplace(master).second) continue;
     Message message;
     message.mutable_probe();
-    context_.SendMessage(master, transfer_id_, std::move(message));
+    messenger_.SendMessage(master, transfer_id_, std::move(message));
   }
   const auto is_answered = [this](const auto& entry) {
     return probes_.at(entry.first).unavailable_roots.has_value();
   };
-  const Time start_time = context_.scheduler.GetTime();
+  const Time start_time = environment_.scheduler.GetTime();
   while (!std::ranges::all_of(probes_, is_answered)) {
     const Duration timeout = std::ranges::all_of(moves, is_answered) ? kMasterProbeTimeout
                                                                      : root_timeout + kProbeTimeout;
-    const Duration remaining_time = start_time + timeout - context_.scheduler.GetTime();
+    const Duration remaining_time = start_time + timeout - environment_.scheduler.GetTime();
     if (remaining_time <= Duration::zero()) break;
     co_await poll_timer_.WaitFor(remaining_time);
   }
   if (!std::ranges::all_of(moves, is_answered)) {
-    context_.counters.Increment("handover.postponed");
+    environment_.counters.Increment("handover.postponed");
     co_return false;
   }
   for (auto& [destination, sessions] : moves) {
@@ -218,16 +220,16 @@ Task<bool> Source::ProbeDestinations(Moves& moves) {
       return true;
     });
   }
-  co_return context_.buckets.IsActivated();
+  co_return records_.GetBuckets().IsActivated();
 }
 
 bool Source::HasDelayedClaim() const {
-  const records::BucketMap& buckets = context_.buckets;
+  const records::BucketMap& buckets = records_.GetBuckets();
   const bool are_all_present = buckets.GetMasters().size() == buckets.GetMembers().size();
-  if (are_all_present && !context_.view.CanEvictedNodeAnswer()) return false;
+  if (are_all_present && !messenger_.GetView().CanEvictedNodeAnswer()) return false;
   bool is_delayed = false;
-  context_.records.GetClaims().VisitFiles([&](const records::RecordKey& key, const auto& /*file*/) {
-    is_delayed = is_delayed || context_.records.GetLocationMaster().WouldDelayAdoption(key);
+  records_.GetClaims().VisitFiles([&](const records::RecordKey& key, const auto& /*file*/) {
+    is_delayed = is_delayed || records_.GetLocationMaster().WouldDelayAdoption(key);
   });
   return is_delayed;
 }
@@ -235,10 +237,10 @@ bool Source::HasDelayedClaim() const {
 void Source::RecordRefusal(const sessions::Session& session, NodeId destination,
                            std::set<sessions::RootKey> roots) {
   ++failure_counts_[session.GetId()];
-  context_.counters.Increment("handover.refused");
+  environment_.counters.Increment("handover.refused");
   Refusals& refusals = refusals_[session.GetId()];
   if (!refusals.contains(destination) && !roots.empty()) {
-    context_.logger.warn(
+    environment_.logger.warn(
         "cannot hand over the session of user={:?} client={}: destination={} cannot open path={:?}",
         session.GetUser().name, session.GetAttachment().client_address, destination,
         std::get<std::string>(*roots.begin()));
@@ -253,17 +255,17 @@ Task<Moves> Source::TakeIdleSessions(Moves& moves, Time deadline, bool should_in
       std::erase_if(sessions, [&, node = destination](const SessionPointer& session) {
         // A lease break can outlast a stop. The client repeats such a request at the destination.
         if (should_interrupt) session->GetOpener().InterruptBreakWaits();
-        if (!context_.transfer.PrepareExport(*session)) return false;
+        if (!session_transfer_.PrepareExport(*session)) return false;
         session->GetWithdrawer().SetWithdrawals(Withdrawals::kNone);
         idle_moves[node].push_back(session);
         return true;
       });
     }
     std::erase_if(moves, [](const auto& entry) { return entry.second.empty(); });
-    const Time now = context_.scheduler.GetTime();
+    const Time now = environment_.scheduler.GetTime();
     if (!idle_moves.empty()) deadline = std::min(deadline, now + kFirstQuiesceTimeout);
     if (moves.empty() || now >= deadline) co_return idle_moves;
-    co_await SleepFor(context_.scheduler, kQuiescePollInterval);
+    co_await SleepFor(environment_.scheduler, kQuiescePollInterval);
   }
 }
 
@@ -271,11 +273,11 @@ Task<> Source::TransferSessions(Moves moves) {
   const bool is_delayed = HasDelayedClaim();
   for (auto& [destination, sessions] : moves) {
     LimitTransferSize(sessions);
-    if (is_delayed || !context_.view.GetServingNodes().contains(destination)) {
+    if (is_delayed || !messenger_.GetView().GetServingNodes().contains(destination)) {
       ContinueSessions(sessions);
     } else if (!sessions.empty()) {
       CopySessions(destination, std::move(sessions));
-      context_.counters.Increment("handover.copied");
+      environment_.counters.Increment("handover.copied");
     }
   }
   co_await WaitForDecisions();
@@ -283,16 +285,16 @@ Task<> Source::TransferSessions(Moves moves) {
 
 // A session that does not fit moves in a later transfer, unless it exceeds the limit by itself.
 void Source::LimitTransferSize(SessionList& sessions) {
-  const std::size_t max_size = context_.transfer.GetMaxTransferSize();
+  const std::size_t max_size = session_transfer_.GetMaxTransferSize();
   std::size_t total_size = 0;
   std::erase_if(sessions, [&](const SessionPointer& session) {
-    const std::size_t size = context_.transfer.EstimateExportSize(*session);
+    const std::size_t size = session_transfer_.EstimateExportSize(*session);
     if (total_size + size <= max_size) {
       total_size += size;
       return false;
     }
     if (size > max_size) oversized_sessions_.push_back(session);
-    context_.transfer.SetQuiesced(*session, false);
+    session_transfer_.SetQuiesced(*session, false);
     return true;
   });
 }
@@ -301,44 +303,44 @@ void Source::CopySessions(NodeId destination, SessionList sessions) {
   SendRemovedNames(destination);
   Message message;
   for (const SessionPointer& session : sessions) {
-    for (auto& part : context_.transfer.ExportSession(*session)) {
+    for (auto& part : session_transfer_.ExportSession(*session)) {
       *message.mutable_session() = std::move(part);
-      context_.SendMessage(destination, transfer_id_, std::exchange(message, {}));
+      messenger_.SendMessage(destination, transfer_id_, std::exchange(message, {}));
     }
   }
   message.mutable_prepare();
-  context_.SendMessage(destination, transfer_id_, std::move(message));
+  messenger_.SendMessage(destination, transfer_id_, std::move(message));
   transfers_[destination] = {
-      .destination = *std::ranges::find(context_.view.members, destination, &Member::id),
+      .destination = *std::ranges::find(messenger_.GetView().members, destination, &Member::id),
       .sessions = std::move(sessions)};
 }
 
 void Source::SendRemovedNames(NodeId node) {
-  const Member member = *std::ranges::find(context_.view.members, node, &Member::id);
+  const Member member = *std::ranges::find(messenger_.GetView().members, node, &Member::id);
   while (true) {
     Message message;
-    context_.transfer.GetTunnelCache().ExportNames(sent_name_counts_[member],
+    session_transfer_.GetTunnelCache().ExportNames(sent_name_counts_[member],
                                                    *message.mutable_removed_names());
     if (message.removed_names().names().empty()) return;
-    context_.SendMessage(node, transfer_id_, std::move(message));
+    messenger_.SendMessage(node, transfer_id_, std::move(message));
   }
 }
 
 bool Source::HasEvictedDestination(const sessions::Session& session) const {
   return std::ranges::any_of(transfers_, [&](const auto& entry) {
-    return !context_.view.HasNode(entry.first) &&
+    return !messenger_.GetView().HasNode(entry.first) &&
            std::ranges::count(entry.second.sessions, &session, &SessionPointer::get) > 0;
   });
 }
 
 Task<> Source::WaitForDecisions() {
-  const Time deadline = context_.scheduler.GetTime() + kCommitTimeout;
+  const Time deadline = environment_.scheduler.GetTime() + kCommitTimeout;
   const auto is_awaited = [this](const auto& entry) {
-    return entry.second.state != State::kAdopted && context_.view.HasNode(entry.first);
+    return entry.second.state != State::kAdopted && messenger_.GetView().HasNode(entry.first);
   };
   while (std::ranges::any_of(transfers_, is_awaited)) {
     co_await poll_timer_.WaitFor(kCommitTimeout);
-    if (context_.scheduler.GetTime() < deadline) continue;
+    if (environment_.scheduler.GetTime() < deadline) continue;
     for (const NodeId destination : ListDestinations()) {
       if (transfers_.at(destination).state < State::kYielded) AbortTransfer(destination);
     }
@@ -347,14 +349,14 @@ Task<> Source::WaitForDecisions() {
 
 void Source::HandleView() {
   std::erase_if(sent_name_counts_,
-                [this](const auto& entry) { return !context_.view.HasMember(entry.first); });
+                [this](const auto& entry) { return !messenger_.GetView().HasMember(entry.first); });
   for (const NodeId destination : ListDestinations()) {
     const Transfer& transfer = transfers_.at(destination);
     const State state = transfer.state;
     if (state < State::kYielded) {
-      if (!context_.view.GetServingNodes().contains(destination)) AbortTransfer(destination);
-    } else if (state == State::kYielded && !context_.IsLive(transfer.destination)) {
-      context_.counters.Increment("handover.destination_lost");
+      if (!messenger_.GetView().GetServingNodes().contains(destination)) AbortTransfer(destination);
+    } else if (state == State::kYielded && !messenger_.IsLive(transfer.destination)) {
+      environment_.counters.Increment("handover.destination_lost");
       transfer.has_connections ? DisconnectInterruptedSessions(destination)
                                : CompleteTransfer(destination);
     }
@@ -405,7 +407,7 @@ void Source::HandlePrepared(NodeId destination, const Message::SessionIds& accep
   std::erase_if(transfer.sessions, [&](const SessionPointer& session) {
     if (ids.contains(ToInteger(session->GetId()))) return false;
     RecordRefusal(*session, destination, ListRootKeys(*session));
-    context_.transfer.SetQuiesced(*session, false);
+    session_transfer_.SetQuiesced(*session, false);
     return true;
   });
   transfer.sessions.empty() ? AbortTransfer(destination) : CommitTransfer(destination, transfer);
@@ -415,15 +417,15 @@ void Source::CommitTransfer(NodeId destination, Transfer& transfer) {
   transfer.state = State::kCommitted;
   Message message;
   for (const SessionPointer& session : transfer.sessions) {
-    context_.transfer.ExportUpdate(*session, *message.mutable_commit()->add_sessions());
+    session_transfer_.ExportUpdate(*session, *message.mutable_commit()->add_sessions());
   }
   if (transfer.connections != nullptr)
     transfer.connections->AddToCommit(*message.mutable_commit(), destination);
   // Since the copy, other sessions can have renamed the files to longer paths.
-  if (message.ByteSizeLong() > context_.transfer.GetMaxTransferSize())
+  if (message.ByteSizeLong() > session_transfer_.GetMaxTransferSize())
     return AbortTransfer(destination);
-  context_.SendMessage(destination, transfer_id_, std::move(message));
-  context_.counters.Increment("handover.committed");
+  messenger_.SendMessage(destination, transfer_id_, std::move(message));
+  environment_.counters.Increment("handover.committed");
 }
 
 void Source::YieldSessions(NodeId destination) {
@@ -435,48 +437,48 @@ void Source::YieldSessions(NodeId destination) {
   }
   Message message;
   message.mutable_adopt();
-  context_.SendMessage(destination, transfer_id_, std::move(message));
-  context_.counters.Increment("handover.yielded");
+  messenger_.SendMessage(destination, transfer_id_, std::move(message));
+  environment_.counters.Increment("handover.yielded");
 }
 
 void Source::CompleteTransfer(NodeId destination) {
   const Transfer transfer = std::move(transfers_.extract(destination).mapped());
   const SessionList& sessions = transfer.sessions;
-  const std::string address = context_.GetClientAddress(destination);
+  const std::string address = messenger_.GetClientAddress(destination);
   for (const SessionPointer& session : sessions) {
     failure_counts_.erase(session->GetId());
     refusals_.erase(session->GetId());
-    context_.transfer.DiscardSession(*session, address);
+    session_transfer_.DiscardSession(*session, address);
   }
   if (!sessions.empty()) {
-    context_.logger.info("handed sessions over: destination={} session_count={}", destination,
-                         sessions.size());
+    environment_.logger.info("handed sessions over: destination={} session_count={}", destination,
+                             sessions.size());
   }
   Message message;
   message.mutable_release();
-  context_.SendMessage(destination, transfer_id_, std::move(message));
-  if (!transfer.has_connections) context_.counters.Increment("handover.completed");
+  messenger_.SendMessage(destination, transfer_id_, std::move(message));
+  if (!transfer.has_connections) environment_.counters.Increment("handover.completed");
 }
 
 void Source::DisconnectInterruptedSessions(NodeId destination) {
   Transfer transfer = std::move(transfers_.extract(destination).mapped());
   if (transfer.connections != nullptr) transfer.connections->Reset();
-  tasks_.Spawn(context_.transfer.DisconnectInterruptedSessions(std::move(transfer.sessions),
+  tasks_.Spawn(session_transfer_.DisconnectInterruptedSessions(std::move(transfer.sessions),
                                                                /*is_source=*/true));
 }
 
 void Source::AbortTransfer(NodeId destination) {
   Message message;
   message.mutable_abort();
-  context_.SendMessage(destination, transfer_id_, std::move(message));
+  messenger_.SendMessage(destination, transfer_id_, std::move(message));
   const Transfer transfer = std::move(transfers_.extract(destination).mapped());
   ContinueSessions(transfer.sessions);
   if (transfer.connections != nullptr) transfer.connections->Resume();
-  context_.counters.Increment("handover.aborted");
+  environment_.counters.Increment("handover.aborted");
 }
 
 void Source::ContinueSessions(const SessionList& sessions) {
-  for (const SessionPointer& session : sessions) context_.transfer.SetQuiesced(*session, false);
+  for (const SessionPointer& session : sessions) session_transfer_.SetQuiesced(*session, false);
 }
 
 std::map<NodeId, std::set<sessions::SessionId>> Source::ListYieldedSessions() const {

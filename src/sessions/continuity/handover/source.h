@@ -6,8 +6,9 @@
 #include <vector>
 
 #include "effects/poll_timer.h"
+#include "records/record_manager.h"
 #include "sessions/continuity/handover/connection_export.h"
-#include "sessions/continuity/handover/context.h"
+#include "sessions/continuity/handover/messenger.h"
 
 namespace godwit::handover {
 
@@ -35,7 +36,13 @@ enum class ConnectionOutcome : std::uint8_t {
 // it releases nothing that this node could still report to a takeover.
 class Source {
  public:
-  explicit Source(Context& context) : context_(context), poll_timer_(context.scheduler) {}
+  Source(Environment environment, Messenger& messenger, sessions::SessionTransfer transfer,
+         records::RecordManager& records)
+      : environment_(environment),
+        messenger_(messenger),
+        session_transfer_(transfer),
+        records_(records),
+        poll_timer_(environment.scheduler) {}
 
   // Returns the sessions that are too large to move. They stay and continue, as do those that are
   // refused or whose transfer failed. Requires: no other call is in progress.
@@ -113,7 +120,10 @@ class Source {
   void ContinueSessions(const SessionList& sessions);
   std::vector<NodeId> ListDestinations() const;
 
-  Context& context_;
+  Environment environment_;
+  Messenger& messenger_;
+  sessions::SessionTransfer session_transfer_;
+  records::RecordManager& records_;
   std::uint64_t transfer_id_ = 0;  // Of all transfers of the latest MoveSessions call.
   std::map<NodeId, Transfer> transfers_;
   std::map<NodeId, Probe> probes_;

@@ -37,3 +37,5 @@ four nodes at once.
   moves home are now planned for 2 s after an address's clients have changed by a tenth.
 - A returning node took its addresses in their order, two of them from one node, which cost two further moves. It now
   takes the one with the largest gain first.
+- With 24 nodes, a returning node first got a foreign address and later gave it back, because the holders of its own had
+  not reported yet. Other moves than those home now wait for every member's report.

@@ -73,6 +73,33 @@ contended lease. The tests found that the discard of a handle with locks broke i
 
 ## Measurement
 
-One address with 1,250 connections and 10,000 leased handles moved 17 times without an error or a lease break. The
-longest write took 1.44 s, which misses the goal of 1 s. The host had a load average of about 70 on 32 cores, and the
-cause was not profiled.
+The first move of 1,250 connections paused them for 1.44 s. `rolling-restart` and a log line with each step's duration
+then showed, on a busy host, with 5,000 handles:
+
+| Step, in ms | Quiesce | Copy | Commit | Adopt | Export | Restore | Longest wait |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Sockets on the record thread | 9-66 | 70-192 | 86-154 | 106-186 | 79-137 | 106-136 | 2,192 |
+| On eight threads | 2-30 | 38-72 | 60-101 | 72-129 | 35-64 | 35-45 | 977 |
+
+Those are single runs, and the host's load differed, as the unchanged steps show. A third of a socket's cost is its filter,
+which the kernel compiles each time. TCP is frozen from the export to the announcement. A segment that is dropped at the start is
+repeated after 200 and 600 ms, so that time matters three times over. A dropped SYN is repeated after 1 s, which is the
+longest logon.
+
+On a quiet host with 32 cores, in network namespaces, on tmpfs. No run with 6 nodes had an error or lost anything:
+
+| Nodes, requests/s | Addresses per node | Longest wait, ms | Open p99, ms | Longest logon, ms |
+|---|--:|--:|--:|--:|
+| 6, 37,500 | 4 | 985, 957 | 150, 189 | 1,040, 1,083 |
+| 6, 37,500 | 1 | 2,806, 6,657 | 2,815, 1,213 | 1,415, 1,421 |
+| 24, 150,000 | 1 | No result: the restarts took 167 s, and the load ended after 110 | | |
+| 24, 150,000 | 4 | No result: `node restart` timed out at the first node | | |
+
+With one address per node the goal of 1 s is missed. The likely cause is that one survivor then has twice its load, but
+the waits were not traced. Neither was the timeout. That load alone saturates the host; with 4,800 clients and 1,500 requests/s,
+24 nodes with four addresses restart in about 2 s each.
+
+## Real clients
+
+The kernel's client saves, reads, lists and holds a lock through 20 consecutive moves with either backend, without a
+reconnection. All eleven suites of smbtorture keep their results while their address moves continuously.

@@ -215,6 +215,10 @@ Placements Assigner::PlanMoves(bool is_paused) const {
   const Time now = environment_.scheduler.GetTime();
   Balancing balancing = now < stable_time_ ? Balancing::kHomeOnly : Balancing::kTolerant;
   if (now < exact_balancing_deadline_) balancing = Balancing::kExact;
+  // An address that should go home is pinned until its holder's report, and another would go
+  // instead.
+  const auto lacks_report = [this](Member member) { return !FindCurrentReport(member.id); };
+  if (std::ranges::any_of(view_.members, lacks_report)) balancing = Balancing::kHomeOnly;
   return PlanPlacements(std::move(placements), GetEligibleNodes(),
                         is_paused ? Balancing::kPaused : balancing);
 }

@@ -1,6 +1,7 @@
 #include "addresses/plan.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 #include <vector>
 

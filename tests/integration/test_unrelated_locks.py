@@ -451,9 +451,13 @@ def test_stop_fails_a_request_that_cannot_be_withdrawn_and_moves_its_session(
                    "the acknowledged deletions")
 
 
-@pytest.mark.parametrize("prepare_close", [prepare_close_beside_reader, prepare_locking_close])
+@pytest.mark.parametrize("prepare_close", [
+    prepare_close_beside_reader, prepare_locking_close,
+    pytest.param(prepare_update_of_two_fields, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError,
+        reason="a request that has had an effect cannot be withdrawn"))])
 @pytest.mark.parametrize("is_stopped", [True, False], ids=["stop", "drain"])
-def test_close_of_a_deleted_file_survives_a_move_beside_a_silent_node(
+def test_waiting_change_survives_a_move_beside_a_silent_node(
         unfenceable_cluster, connect, executor, silence_node, is_stopped, prepare_close):
     silent, session = connect(unfenceable_cluster, 2), connect(unfenceable_cluster, 1)
     closes = [prepare_close(session, silent, f"deleted{index}")

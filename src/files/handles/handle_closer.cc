@@ -31,8 +31,8 @@ Task<Status> HandleCloser::WaitForCalls(const Handle& handle, Interruption* with
 }
 
 // The close of a deleted link must learn whether it is the last, which can take until a fence. It
-// waits for that while it can be withdrawn. Only the release of its locks precedes the wait, because
-// others must not wait for those, and a repeated close succeeds without them.
+// waits for that while it can be withdrawn. Only the release of its locks precedes the wait,
+// because others must not wait for those, and a repeated close succeeds without them.
 Task<Status> HandleCloser::WaitForAbsentOpeners(Handle& handle, Interruption* withdrawal) {
   const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
   if (link == nullptr || !link->is_delete_pending || handle.claim->pending_request_count > 0)

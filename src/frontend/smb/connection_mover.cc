@@ -18,6 +18,7 @@ void RunForEachSocket(std::size_t socket_count, absl::FunctionRef<void(std::size
   constexpr std::size_t kMaxThreadCount = 8;
   const std::size_t thread_count = std::min(socket_count / kSocketsPerThread + 1, kMaxThreadCount);
   std::vector<std::jthread> threads;
+  threads.reserve(thread_count);
   for (std::size_t first = 0; first < thread_count; ++first) {
     threads.emplace_back([=] {
       for (std::size_t index = first; index < socket_count; index += thread_count) run(index);

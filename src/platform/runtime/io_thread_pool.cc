@@ -38,7 +38,8 @@ std::size_t ChooseActiveThreadCount(std::size_t thread_count, std::size_t active
   if (active_count == 1)
     return load.owner + load.thread_sum > (can_poll ? kPollingStopLoad : kStopLoad) ? 1 : 0;
   const std::size_t half_count = (active_count + 1) / 2;
-  const double next_load = std::max(load.max_thread, load.thread_sum / double(half_count));
+  const double next_load =
+      std::max(load.max_thread, load.thread_sum / static_cast<double>(half_count));
   return next_load < kShrinkLoad ? half_count : active_count;
 }
 

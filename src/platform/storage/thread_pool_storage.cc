@@ -197,7 +197,8 @@ void ThreadPoolStorage::EndIdleThreads(std::size_t count) {
     idle_threads_[index]->should_exit = true;
     idle_threads_[index]->wakeup.Notify();
   }
-  idle_threads_.erase(idle_threads_.begin(), idle_threads_.begin() + std::ptrdiff_t(count));
+  idle_threads_.erase(idle_threads_.begin(),
+                      idle_threads_.begin() + static_cast<std::ptrdiff_t>(count));
 }
 
 }  // namespace godwit::platform

@@ -79,6 +79,9 @@ Pinning helps only while the host has no idle core, and several nodes on one hos
 | Storage threads wait on semaphores, behind a mutex that spins. A permit of the call limiter is an atomic counter | They made 6 `futex` and 1.4 `sched_yield` calls per request | The storage threads took 116-155 us per request, against 170 in an earlier run |
 | The slow storage's polling threads share one queue of replies, and yield while idle | A preempted one withheld all its replies. A call's p99 was 2.9-3.6 ms with 8 threads and 1.7 with 5, so the host's load set it, not the server's capacity. The delay is still 0.5 ms | A p99 of 1.1 and 1.8 ms with 8 threads. But 4 threads no longer keep up with 95,000 calls/s: the median was 2.5 and 3.0 ms, with 3% and 9% stolen |
 
+A profile with timestamps also showed two checks that stop the record thread every 5 s: of idle records, for 2.8 to 3.6 ms, and of idle registrations, for
+1.2 to 2.4 ms. Each now visits 128 keys at a time. That came after the runs below, and its gain was not timed.
+
 ## Results
 
 The same load with those changes and the [block cache](allocator.md#reusing-freed-blocks), from 25 s, at 2.4 storage calls per request. The target of 2.7 ms is **missed**.

@@ -32,6 +32,10 @@ DataMaster::DataMaster(Environment environment, const Options& options, const Cl
       vacuum_timer_(environment.scheduler),
       idle_timer_(environment.scheduler, buckets, options.registration_idle_time,
                   [this] { ReturnIdleRecords(); }),
+      idle_sweep_(environment.scheduler,
+                  [this](const RecordKey& key) {
+                    if (store_.CheckIdleness(key)) ReturnRecord(key);
+                  }),
       work_timer_(environment.scheduler) {}
 
 wire::OperationResult DataMaster::ExecuteOperation(const RecordKey& key, Record& record,
@@ -141,7 +145,7 @@ void DataMaster::SendResolution(const locking::Resolution& resolution, Version v
 }
 
 void DataMaster::ReturnIdleRecords() {
-  for (const RecordKey& key : store_.ListIdleKeys()) ReturnRecord(key);
+  idle_sweep_.Start(store_.ListRecentKeys());
   if (std::exchange(is_used_, false)) idle_timer_.Start();
 }
 

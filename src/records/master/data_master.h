@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "effects/environment.h"
+#include "records/master/key_sweep.h"
 #include "records/master/record_store.h"
 #include "records/options.h"
 #include "records/protocol/bucket_map.h"
@@ -74,6 +75,7 @@ class DataMaster {
   Epoch successor_epoch_{};
   Timer vacuum_timer_;
   IdleTimer idle_timer_;
+  KeySweep idle_sweep_;
   bool is_used_ = false;  // Since the last idle check.
   std::set<RecordKey> keys_with_work_;
   RecordKey last_work_key_;

@@ -54,7 +54,7 @@ struct Record {
   std::unique_ptr<RecordUsage> usage;              // Null until the record is shared.
   std::unique_ptr<RecordDelegations> delegations;  // Null while there are none.
   locking::Scope scope;                            // At its user: what that may add to it.
-  bool is_used = true;                             // Since RecordStore::ListIdleKeys last saw it.
+  bool is_used = true;                             // Since RecordStore::CheckIdleness.
   bool is_recent = false;                          // Awaits a visit by RecordStore::Vacuum.
 
   locking::TableContents ExportContents() const;

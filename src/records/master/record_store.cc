@@ -74,19 +74,15 @@ std::vector<std::pair<RecordKey, SequenceNumber>> RecordStore::Vacuum() {
   return removed;
 }
 
-std::vector<RecordKey> RecordStore::ListIdleKeys() {
-  std::vector<RecordKey> keys;
-  for (const RecordKey& key : recent_keys_) {
-    const auto entry = records_.find(key);
-    if (entry == records_.end() || !entry->second) continue;
-    Record& record = *entry->second;
-    if (std::exchange(record.is_used, false)) continue;
-    const FileClaims* file = claims_.Find(key);
-    locking::Scope needed = file != nullptr ? file->GetScope() : locking::Scope();
-    WidenScope(needed);
-    if (!needed.Covers(record.scope)) keys.push_back(key);
-  }
-  return keys;
+bool RecordStore::CheckIdleness(const RecordKey& key) {
+  const auto entry = records_.find(key);
+  if (entry == records_.end() || !entry->second) return false;
+  Record& record = *entry->second;
+  if (std::exchange(record.is_used, false)) return false;
+  const FileClaims* file = claims_.Find(key);
+  locking::Scope needed = file != nullptr ? file->GetScope() : locking::Scope();
+  WidenScope(needed);
+  return !needed.Covers(record.scope);
 }
 
 std::unique_ptr<Record> RecordStore::BuildFromClaims(const RecordKey& key) {

@@ -48,9 +48,12 @@ class RecordStore {
   bool Contains(const RecordKey& key) const { return records_.contains(key); }
   std::size_t GetSize() const { return records_.size(); }
 
-  // Returns the keys of the recent records that were not used since the previous call, and whose
-  // scopes exceed what this node's claims need.
-  std::vector<RecordKey> ListIdleKeys();
+  std::vector<RecordKey> ListRecentKeys() const {
+    return {recent_keys_.begin(), recent_keys_.end()};
+  }
+  // Returns true if the record was not used since the previous call for `key`, and its scope
+  // exceeds what this node's claims need.
+  bool CheckIdleness(const RecordKey& key);
 
   bool NeedsVacuum() const { return recent_keys_.size() > recent_record_capacity_; }
 

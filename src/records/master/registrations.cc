@@ -154,20 +154,26 @@ void Registrations::ScheduleIdleCheck() {
   if (!registrations_.empty()) idle_timer_.Start();
 }
 
-void Registrations::WithdrawIdleRegistrations() {
-  boost::unordered::erase_if(registrations_, [&](auto& entry) {
-    auto& [key, registration] = entry;
-    const bool is_used = std::exchange(registration.is_used, false);
-    locking::Scope used_scope = std::exchange(registration.used_scope, {});
-    const FileClaims* file = claims_.Find(key);
-    if (file == nullptr && !is_used) {
-      SendRegistration(key, {});
-      return true;
-    }
-    if (file != nullptr) NarrowRegistration(*file, std::move(used_scope), registration);
-    return false;
-  });
+void Registrations::StartIdleCheck() {
+  std::vector<RecordKey> keys;
+  keys.reserve(registrations_.size());
+  for (const auto& [key, registration] : registrations_) keys.push_back(key);
+  idle_sweep_.Start(std::move(keys));
   ScheduleIdleCheck();
+}
+
+void Registrations::ReduceIdleRegistration(const RecordKey& key) {
+  const auto entry = registrations_.find(key);
+  if (entry == registrations_.end()) return;
+  Registration& registration = entry->second;
+  const bool is_used = std::exchange(registration.is_used, false);
+  locking::Scope used_scope = std::exchange(registration.used_scope, {});
+  if (const FileClaims* file = claims_.Find(key)) {
+    NarrowRegistration(*file, std::move(used_scope), registration);
+  } else if (!is_used) {
+    SendRegistration(key, {});
+    registrations_.erase(entry);
+  }
 }
 
 void Registrations::NarrowRegistration(const FileClaims& file, locking::Scope used_scope,

@@ -7,6 +7,7 @@
 
 #include "effects/environment.h"
 #include "records/master/bound_table.h"
+#include "records/master/key_sweep.h"
 #include "records/origin/claim_table.h"
 #include "records/protocol/idle_timer.h"
 #include "records/protocol/outbox.h"
@@ -31,8 +32,9 @@ class Registrations {
         buckets_(buckets),
         outbox_(outbox),
         bounds_(bounds),
-        idle_timer_(environment.scheduler, buckets, idle_time,
-                    [this] { WithdrawIdleRegistrations(); }) {}
+        idle_timer_(environment.scheduler, buckets, idle_time, [this] { StartIdleCheck(); }),
+        idle_sweep_(environment.scheduler,
+                    [this](const RecordKey& key) { ReduceIdleRegistration(key); }) {}
 
   // Returns false until the witness has acknowledged `scope`. For a record without another user,
   // `is_only_user` registers more at once.
@@ -84,7 +86,8 @@ class Registrations {
   std::uint64_t RequestAcknowledgement();
   void SendRegistration(const RecordKey& key, locking::Scope scope);
   void ScheduleIdleCheck();
-  void WithdrawIdleRegistrations();
+  void StartIdleCheck();
+  void ReduceIdleRegistration(const RecordKey& key);
   // Reduces `registration` to the claims of `file` and to `used_scope`.
   void NarrowRegistration(const FileClaims& file, locking::Scope used_scope,
                           Registration& registration);
@@ -97,6 +100,7 @@ class Registrations {
   boost::unordered_flat_map<RecordKey, Registration> registrations_;
   boost::unordered_flat_map<RecordKey, locking::Scope> pinned_scopes_;
   IdleTimer idle_timer_;
+  KeySweep idle_sweep_;
 
   std::optional<NodeId> witness_;
   Epoch witness_epoch_{};  // In which it was selected.

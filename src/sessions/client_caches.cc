@@ -22,7 +22,9 @@ Result<records::Caching> ClientCaches::AcknowledgeBreak(HandleId handle_id,
                                                         records::Caching retained) {
   const files::Handle* handle = handles_.Find(handle_id);
   if (handle == nullptr) return Fail(Status::kFileClosed);
-  return GetLeases().Acknowledge(GetDataClaim(*handle), retained);
+  const auto caching = GetLeases().Acknowledge(GetDataClaim(*handle), retained);
+  if (caching) durable_table_.StoreBackups(GetDataClaim(*handle));
+  return caching;
 }
 
 Task<> ClientCaches::PrepareAcknowledgement(records::LeaseKey key, records::Caching retained) {

@@ -91,7 +91,7 @@ that need multichannel, compression, snapshots, special share settings or Samba'
 
 | Test in `smb2` | Cause |
 |---|---|
-| `dirlease.unlink_different_*_and_close` (2 tests) | The break precedes the response of the close |
+| `durable-v2-open.open-oplock`, `durable-v2-open.reopen1a` | Intermittent, like `durable-open.open-lease` in another run: an open gets less caching than expected while other tests run. The cause is unknown |
 | `create.aclfile`, `create.acldir`, `acls-with-sysacl.SDFLAGSVSCHOWN` | The test's user lacks the privilege to give a file to another owner |
 | `durable-open.lock-noW-lease`, `durable-v2-open.lock-noW-lease` | A disconnected handle keeps its locks without write caching, deliberately |
 | `lease.v2_complex1` | A break goes to the connection of the lease's handle, not to the client's oldest |

@@ -38,7 +38,6 @@ std::string EncodeInfo(const EntryValue& value) {
     info.set_explicit_time(std::string(GetBytes(*attributes.explicit_time)));
   info.set_has_read_only_mode(attributes.has_read_only_mode);
   info.set_has_cache_owners(attributes.has_cache_owners);
-  info.set_is_undeleted(value.is_undeleted);
   if (!value.link_target.empty()) info.set_link_target(value.link_target);
   return info.SerializeAsString();
 }
@@ -111,8 +110,7 @@ EntryValue EntryDecoder::DecodeValue(const names::Value& value) {
                                 .change_time = WallTime(Duration(info.change_time()))},
                    .attributes = {.has_read_only_mode = info.has_read_only_mode()},
                    .link_target = info.link_target(),
-                   .read_time = value.read_time,
-                   .is_undeleted = info.is_undeleted()};
+                   .read_time = value.read_time};
   if (info.has_dos_attributes()) {
     entry.attributes.value = {info.dos_attributes(), info.creation_time(), info.generation()};
   }

@@ -20,7 +20,7 @@ struct EntryValue {
   std::shared_ptr<const FilePermissions> permissions;  // Null if they were not read.
   std::string link_target;                             // Of a symbolic link.
   Time read_time;  // When its oldest part was read from the storage.
-  // The file's record has shown that the link is not delete-pending.
+  // The lookup's answer says that the link is not delete-pending. It is not cached.
   bool is_undeleted = false;
 };
 

@@ -45,6 +45,7 @@
 #include "files/streams/stream_opener.h"
 #include "files/streams/stream_renamer.h"
 #include "intent_log/intent_log.h"
+#include "namespace/intents/deletion_claims.h"
 #include "namespace/intents/intent_replayer.h"
 #include "namespace/intents/intents.h"
 #include "namespace/intents/name_recovery.h"
@@ -83,7 +84,7 @@ struct Context {
         names(name_service),
         options(std::move(service_options)),
         poll(environment.scheduler, std::move(send)) {
-    locks.SetDeletionStore(deletion_intents);
+    locks.SetDeletionStore(deletion_claims);
     locks.SetPathObserver(link_paths);
     locks.SetOrphanRemover(std::bind_front(&LinkRemover::RemoveOrphanedLink, &remover),
                            orphan_removals,
@@ -104,6 +105,7 @@ struct Context {
                                      poll.SendMessage(recipient, std::move(message));
                                    }};
   DeletionIntents deletion_intents{environment.logger, intent_log};
+  DeletionClaims deletion_claims{environment.scheduler, names, deletion_intents};
   RecoveryGate gate{environment.scheduler};
   EntryDecoder decoder;
   EntryClaims claims{names, decoder};
@@ -223,7 +225,7 @@ struct Context {
                              remover, reporter, attribute_jobs, handle_closer, opener};
   StreamRenamer stream_renamer{locks,    handles, descriptors,   remover,
                                reporter, syncer,  attribute_jobs};
-  PathSnapshots snapshots{environment, storage, locks, gate, profiler, filler, resolver};
+  PathSnapshots snapshots{environment, storage, locks, gate, profiler, resolver};
   SecurityDescriptors permissions{storage, locks,    handles,       entry_locks, resolver,
                                   volumes, locator,  lost_writes,   descriptors, modifications,
                                   moves,   reporter, handle_closer, opener};

@@ -1,5 +1,6 @@
 godwit_add_library(namespace
   SOURCES
+    intents/deletion_claims.cc
     intents/intent_replayer.cc
     intents/intents.cc
     intents/link_name_resolver.cc

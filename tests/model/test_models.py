@@ -77,6 +77,10 @@ MUTATIONS = {
         "RELEASE_WITHOUT_REPORT", "REPORT_BEFORE_CHANGE", "NO_LOCAL_BREAK",
         "IMPORT_NOT_VERIFIED MOVES=1", "IMPORT_VERIFIED_LOCALLY MOVES=1",
         "VERSION_SURVIVES_REGISTRATIONS MOVES=1"],
+    "deletion_claims": [
+        "DELETER_ACKNOWLEDGES_BEFORE_CLAIM", "OPENER_ACKNOWLEDGES_BEFORE_CLAIM",
+        "ADOPTION_ENDS_BEFORE_CLAIM", "RELEASE_BEFORE_UNLINK", "CLAIM_NOT_RESTORED",
+        "PROVISIONAL_RECORD_ANSWERS", "ANSWER_TRUSTED_ACROSS_DEATH", "ANSWER_TRUSTED_BEHIND_GATE"],
     "directory_use": [
         "NO_VERIFICATION", "VERIFICATION_BEFORE_GRANT", "VERIFICATION_SURVIVES_RELEASE",
         "RELEASE_IGNORES_PIN", "RELEASE_IGNORES_HANDLE", "NOTICE_ACKNOWLEDGED_BEFORE_GRANT",
@@ -152,6 +156,7 @@ def run_verifier(directory, model, definitions):
     ("directory", ["MOVES=0", "CHANGE_COUNT=2", "READ_COUNT=2", "IS_CACHED=0"]),
     ("directory_lease", ["MOVES=1"]),
     ("directory_lease", ["FAULTS=1"]),
+    ("deletion_claims", []),
     ("directory_use", []),
     ("entry_locks", []),
     ("entry_locks", ["FAILURE_COUNT=0", "MOVE_COUNT=1"]),

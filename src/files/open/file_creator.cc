@@ -83,7 +83,6 @@ class FileCreator::Creation {
     handle.has_created_file = true;
     if (!is_directory_) UnlockEntry();
     value->read_time = attempt_.start_time;
-    value->is_undeleted = true;
     services_.modifications.AdoptClaim(handle, std::move(claim_), *std::move(value));
     co_return OpenResult{&handle, CreateAction::kCreated, grant->version, info, maximal_access};
   }

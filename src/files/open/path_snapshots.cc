@@ -7,7 +7,6 @@
 #include "files/open/open_rules.h"
 #include "namespace/intents/recovery_gate.h"
 #include "namespace/resolution/path_resolver.h"
-#include "namespace/resolution/record_filler.h"
 #include "records/lock_service.h"
 #include "volumes/share_roots.h"
 
@@ -32,18 +31,7 @@ Task<bool> PathSnapshots::IsUndeleted(const Tree& tree, Location& location) {
       gate_.IsBlocked(location.GetNameKey()) || gate_.IsBlocked(location.GetFileKey())) {
     co_return false;
   }
-  if (co_await resolver_.IsUnchanged(location)) {
-    if (IsDirectory(*location.metadata)) co_return true;  // No lookup would use its value.
-    const StoredEntry entry{
-        location.GetName(),
-        {.metadata = *location.metadata,
-         .attributes = location.attributes.value(),
-         .permissions = std::make_shared<FilePermissions>(location.permissions.value()),
-         .read_time = location.read_time,
-         .is_undeleted = true}};
-    filler_.StoreEntries(location.parent, location.stamp, {&entry, 1});
-    co_return true;
-  }
+  if (co_await resolver_.IsUnchanged(location)) co_return true;
   if (co_await resolver_.OpenDirectory(tree, location.parent) != Status::kSuccess) co_return false;
   co_return co_await storage_.Run(
       MakeFileJobKey(tree.options.file_system_id, location.metadata->inode), JobLength::kShort,

@@ -10,7 +10,6 @@ namespace godwit::files {
 
 class ActivityProfiler;
 class PathResolver;
-class RecordFiller;
 class RecoveryGate;
 
 // What an open without data access, queries of its handle and its close would have returned.
@@ -24,14 +23,12 @@ struct PathSnapshot {
 class PathSnapshots {
  public:
   PathSnapshots(Environment environment, Storage& storage, records::LockService& locks,
-                RecoveryGate& gate, ActivityProfiler& profiler, RecordFiller& filler,
-                PathResolver& resolver)
+                RecoveryGate& gate, ActivityProfiler& profiler, PathResolver& resolver)
       : environment_(environment),
         storage_(storage),
         locks_(locks),
         gate_(gate),
         profiler_(profiler),
-        filler_(filler),
         resolver_(resolver) {}
 
   // See FileService::TakeSnapshot.
@@ -46,7 +43,6 @@ class PathSnapshots {
   records::LockService& locks_;
   RecoveryGate& gate_;
   ActivityProfiler& profiler_;
-  RecordFiller& filler_;
   PathResolver& resolver_;
 };
 

@@ -72,12 +72,17 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
     }
 
     names::Entry& entry = answer.entries.front();
+    // A file that replaces this one during the lookup has been undeleted at that moment too.
+    // Only the first request directly follows the caller's check of the RecoveryGate.
+    const bool is_undeleted =
+        attempt_count == 0 && !options.bypasses_cache && lock == nullptr && !answer.may_be_deleted;
     std::optional<EntryValue> value;
     if (!options.bypasses_cache) {
       value = options.requests_hold ? DecodePathValue(entry, options.max_age) : DecodeValue(entry);
     }
     if (value && value->permissions) {
       result.entry = {std::move(entry.spellings.front()), *std::move(value)};
+      result.entry->value.is_undeleted = is_undeleted;
       if (lock != nullptr) lock->RecordEntry(*result.entry);
       co_return result;
     }
@@ -86,6 +91,7 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
       StoredEntry cached{entry.spellings.front(), decoder_.DecodeValue(*entry.value)};
       if (IsDirectory(cached.value.metadata) && cached.value.permissions &&
           co_await reader_.UpdateTimes(tree, directory, cached)) {
+        cached.value.is_undeleted = is_undeleted;
         result.entry = std::move(cached);
         co_return result;
       }
@@ -125,6 +131,7 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
     result.entry = std::move(exact_match != found->end()
                                  ? *exact_match
                                  : *std::ranges::min_element(*found, {}, &StoredEntry::name));
+    result.entry->value.is_undeleted = is_undeleted;
     if (lock != nullptr) lock->RecordEntry(*result.entry);
     co_return result;
   }

@@ -287,6 +287,8 @@ class PathResolver::Walk {
         race_count_ >= kMaxUnlockedRaceCount && options_.can_lock_names && !is_root;
     if (is_locking) name_lock = co_await LockName(name);
     if (!name_lock) co_return name_lock.error();
+    // A dead node's deletion has no claim until it is restored, which can overtake the answer.
+    const bool is_restoring = resolver_.gate_.IsTreeBlocked(directory_.GetKey(), directory_.path);
     Result<LookupResult> found;
     if (!options_.skips_last_name || is_root) {
       found = co_await resolver_.lookup_.LookUpName(
@@ -331,7 +333,7 @@ class PathResolver::Walk {
                    .attributes = value.attributes,
                    .stamp = found->stamp,
                    .read_time = value.read_time,
-                   .is_undeleted = value.is_undeleted,
+                   .is_undeleted = value.is_undeleted && !is_root && !is_restoring,
                    .lookup_descriptor = std::move(found->descriptor)};
     }
     location_.path = is_root ? directory_.path

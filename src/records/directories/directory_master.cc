@@ -251,7 +251,7 @@ void DirectoryMaster::RegisterLeases(DirectoryRecord& record, NodeId sender,
   reply.set_id(request.id());
   const auto has_unreported_claim = [](const auto& name) {
     return std::ranges::any_of(name.second.claims, [](const ClaimState& claim) {
-      return claim.is_granted && !claim.knows_leases;
+      return claim.is_granted && !claim.knows_leases && !claim.spellings.empty();
     });
   };
   if (!buckets_.HasSamePresence(sender, records::Epoch{request.epoch()}) ||

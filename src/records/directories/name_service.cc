@@ -196,7 +196,7 @@ Task<> NameService::StoreNames(DirectoryId directory, Stamp stamp,
 Task<Claim> NameService::ClaimEntry(DirectoryId directory, std::string key, std::string spelling,
                                     bool recalls_holds) {
   wire::Request::Claim message;
-  message.add_spellings(std::move(spelling));
+  if (!spelling.empty()) message.add_spellings(std::move(spelling));  // See MakeDeletionKey.
   message.set_recalls_holds(recalls_holds);
   Claim claim;
   Answer answer = co_await SendRequest(directory, key, [&](wire::Request& request) {
@@ -296,11 +296,14 @@ void NameService::ReleaseHold(const DirectoryId& directory, std::string_view key
 Task<Answer> NameService::SendRequest(const DirectoryId& directory, std::string_view key,
                                       absl::FunctionRef<void(wire::Request&)> set_body) {
   while (!buckets_.IsInitialized()) co_await bucket_change_.Wait();
+  const records::Epoch first_epoch = buckets_.GetEpoch();
   while (true) {
     wire::Request& request = outbox_.AddRequest(directory, key);
     request.set_id(++last_request_id_);
     set_body(request);
     auto answer = co_await AwaitAnswer(directory.key, request.id(), request.has_claim());
+    // A node's death ends its deletion claims before its deletions are restored.
+    if (answer && buckets_.GetEpoch() != first_epoch) answer->may_be_deleted = true;
     if (answer) co_return *std::move(answer);
     environment_.counters.Increment("names.repeated_requests");
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "records/directories/deletion_key.h"
+
 namespace godwit::names {
 namespace {
 
@@ -24,6 +26,17 @@ Duration GetScanTimeout(const EntryTable& entries) {
 
 void CopySpellings(const EntryTable::Candidate& candidate, wire::Entry& entry) {
   for (const std::string& spelling : candidate.spellings) entry.add_spellings(spelling);
+}
+
+// A deletion begins under a claim of its entry, which lasts until each opener has a deletion claim.
+bool MayBeDeleted(const DirectoryRecord& record, const std::string& key) {
+  if (record.is_provisional) return true;
+  for (auto name = record.users.lower_bound(key);
+       name != record.users.end() && (name->first == key || IsDeletionKeyOf(name->first, key));
+       ++name) {
+    if (!name->second.claims.empty()) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -86,6 +99,7 @@ void QueryServer::LookUpName(const Query& query) {
   const int age_factor = are_names_valid && !lookup.requests_hold() ? kValueAgeFactor : 1;
   CopyValue(record, key, age_factor * query.max_age, /*needs_permissions=*/true, query.stamp,
             entry);
+  reply.set_may_be_deleted(MayBeDeleted(record, key));
   environment_.counters.Increment(entry.has_value() ? "names.hits" : "names.misses");
 
   if (!lookup.requests_hold() || query.max_age == Duration()) return;

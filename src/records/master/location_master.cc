@@ -344,9 +344,9 @@ void LocationMaster::HandleRequest(NodeId requester, const RecordKey& key,
   }
   // A record that is absent, or at a user without link state in its scope, has no such state.
   const auto may_have_link_state = [&] {
-    const auto migration = migrations_.find(key);
-    return store_.Contains(key) || !IsServing(key) || IsPinned(key) || HasDeferredWork(key) ||
-           (migration != migrations_.end() && migration->second.scope.has_link_state);
+    return store_.Contains(key) || !IsServing(key) || guards_.HasGuard(key) ||
+           HasDeferredWork(key) ||
+           FindBound(key, [](NodeId /*node*/, const auto& bound) { return bound.has_link_state; });
   };
   if (std::ranges::all_of(request.operations(), IsProbeWithoutAccess) && !may_have_link_state()) {
     wire::BatchReply& reply = *outbox_.GetMessage(requester).add_replies();

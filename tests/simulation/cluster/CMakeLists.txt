@@ -11,6 +11,7 @@ godwit_add_library(cluster_simulation
     cluster.cc
     counter_workload.cc
     daemon.cc
+    deletion_workload.cc
     document_workload.cc
     fault_generator.cc
     fault_history.cc

@@ -44,8 +44,9 @@ class Run {
     }
     for (const auto create_workload :
          {CreateCacheWorkload, CreateListingWorkload, CreateLockWorkload, CreateCounterWorkload,
-          CreateDocumentWorkload, CreateNameWorkload, CreateOverwriteWorkload, CreatePartWorkload,
-          CreateTransactionWorkload, CreateTreeWorkload, CreateWatchWorkload}) {
+          CreateDeletionWorkload, CreateDocumentWorkload, CreateNameWorkload,
+          CreateOverwriteWorkload, CreatePartWorkload, CreateTransactionWorkload,
+          CreateTreeWorkload, CreateWatchWorkload}) {
       if (random_.DrawBool(0.4)) workloads_.push_back(create_workload(cluster_));
     }
     if (workloads_.empty()) workloads_.push_back(CreateLockWorkload(cluster_));

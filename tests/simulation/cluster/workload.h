@@ -48,6 +48,9 @@ std::unique_ptr<Workload> CreateDocumentWorkload(Cluster& cluster);
 // Creates, renames and deletes open files. A handle keeps its file, and names stay unique.
 std::unique_ptr<Workload> CreateNameWorkload(Cluster& cluster);
 
+// Deletes files that other clients have open. No later stat finds one.
+std::unique_ptr<Workload> CreateDeletionWorkload(Cluster& cluster);
+
 // Changes a few names and files, and stats and lists them. No name, size or time is ever stale.
 std::unique_ptr<Workload> CreateTreeWorkload(Cluster& cluster);
 

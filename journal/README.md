@@ -68,6 +68,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [Resuming a session without losing or repeating a request](session-resume.md)
 - [Moving sessions without losing a grant](session-handover.md)
 - [Moving SMB connections](connection-moves.md)
+- [Balancing clients under one name](balancing.md)
 - [A paused client is not a vanished one](paused-clients.md)
 - [Slow requests and memory limits](request-limits.md)
 - [IDs that clients keep](client-ids.md)

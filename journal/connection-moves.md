@@ -97,7 +97,8 @@ On a quiet host with 32 cores, in network namespaces, on tmpfs. No run with 6 no
 
 With one address per node the goal of 1 s is missed. The likely cause is that one survivor then has twice its load, but
 the waits were not traced. Neither was the timeout. That load alone saturates the host; with 4,800 clients and 1,500 requests/s,
-24 nodes with four addresses restart in about 2 s each.
+24 nodes with four addresses restart in about 2 s each. Three overloaded nodes moved their addresses too, but their quiesce took
+170-420 ms, and a failback gives up after 400. A longer queue would thus keep an address from returning, and `node restart` waiting.
 
 ## Real clients
 

@@ -8,7 +8,7 @@
 
 #include "frontend/smb/authentication/ntlm.h"
 
-struct rc4_key_st;
+struct rc4_key_st;  // NOLINT(readability-identifier-naming): OpenSSL defines the name.
 
 namespace godwit::frontend::witness {
 

@@ -186,6 +186,7 @@ rpc::CallResult WitnessService::Register(Caller caller, std::string_view argumen
   handle =
       handle.substr(0, sizeof(Le32)) + platform::GenerateRandomBytes(kHandleSize - sizeof(Le32));
   auto& registration = registrations_[handle];
+  // NOLINTNEXTLINE(modernize-make-unique): that takes no designated initializers.
   registration.reset(new Registration{.caller = std::move(caller),
                                       .address = address,
                                       .holder = FindHolder(address),

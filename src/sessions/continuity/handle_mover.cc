@@ -92,7 +92,7 @@ Task<> HandleMover::ReclaimClaims(std::span<const DurableHandlePointer> handles)
 }
 
 Task<> HandleMover::RemoveOrphans(std::span<const DurableHandlePointer> handles) {
-  const Message request = MakeOrphanRemoval(handles);
+  Message request = MakeOrphanRemoval(handles);
   std::ignore = co_await poll_.AskMembers([&request](NodeId) { return request; }, std::nullopt,
                                           /*needs_lease=*/true);
 }

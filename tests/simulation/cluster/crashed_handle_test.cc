@@ -132,7 +132,7 @@ class CrashRun : sessions::ClientLink {
         auto counters = cluster_.SumCounters();
         std::erase_if(counters, [](auto& entry) { return !entry.first.starts_with("durable."); });
         ADD_FAILURE() << testing::PrintToString(counters);
-        throw std::runtime_error(GetStatusName(file->error()).data());
+        throw std::runtime_error(std::string(GetStatusName(file->error())));
       }
       retained_.reset();
     } while (!IsConnected());

@@ -117,6 +117,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [The event loop and the TLS connection](network-runtime.md)
 - [I/O threads](io-threads.md)
 - [Processor time per request](processor-time.md)
+- [Peer messages per request](peer-messages.md)
 - [The record thread and its wake-ups](wake-ups.md)
 - [TLS records](tls-records.md)
 - [mimalloc in place of our own allocators](allocator.md)

@@ -63,6 +63,9 @@ FUSE adds requests that the simulator does not count. These were removed, and ea
 | The flush after each sync of a file or of the intent log | Only ceph-fuse reports a loss there and not to the sync |
 | The wait for the close of a rename's source | Only a rename by link and unlink removes an open name |
 
+With these and the table's last two rows, `save-storm` at 50 saves/s on three nodes and slow storage made 8.3 calls per request instead of 10.6. In three alternating runs on a busy host,
+a save's median fell from 78-79 ms to 57-63, and its p99 from 169-179 ms to 110-125. The later build also had other changes of processor time. The target is 50 ms.
+
 `CallLimiter` stays on every FUSE mount but Ceph's. Only transfers, syncs and changes of attributes take one of its five permits, and by their counts the headline keeps one in use.
 
 ## Shapes that were timed, and not tuned

@@ -2,9 +2,11 @@
 
 import contextlib
 import os
+import signal
 import struct
 import subprocess
 import threading
+import time
 import tomllib
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -525,6 +527,26 @@ def test_stop_keeps_handle_that_is_not_durable(fresh_cluster, connect_leasing):
     file_id = client.open_file("file", share="r")
     fresh_cluster.terminate_node(1)
     assert connect_leasing(fresh_cluster, 2).try_open("file") == Status.SHARING_VIOLATION
+    assert client.write_data(file_id, 0, b"x") == Status.SUCCESS
+
+
+def test_stop_of_the_destination_keeps_connections(start_cluster, connect_leasing):
+    cluster = start_cluster(4)
+    MovingAddress(cluster)
+    # Node 0 is the recovery master, which must run meanwhile. With two addresses it gets no third.
+    cluster.run_cli("node", "drain", 3)
+    address = get_smb_address(cluster, 2)
+    client = connect_leasing(cluster, 2)
+    file_id = client.open_file("file", share="r")
+    process_ids = [node["pid"] for node in cluster.get_status()["nodes"]]
+    cluster.pause_node(1)
+    os.kill(process_ids[2], signal.SIGTERM)
+    time.sleep(0.15)  # Node 2 asks node 1, which is not yet suspected, to take the connection.
+    os.kill(process_ids[1], signal.SIGTERM)
+    cluster.resume_node(1)
+    wait_until(lambda: not any(os.path.exists(f"/proc/{pid}") for pid in process_ids[1:3]))
+    assert find_holder(cluster, address) == 0
+    assert connect_leasing(cluster, 0).try_open("file") == Status.SHARING_VIOLATION
     assert client.write_data(file_id, 0, b"x") == Status.SUCCESS
 
 

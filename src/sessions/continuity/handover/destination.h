@@ -27,9 +27,9 @@ class Destination {
   void HandleMessage(NodeId sender, const Message& message);
   // For a node that will exit once it has no session.
   void RefuseImports() { is_refusing_ = true; }
-  bool AcceptsConnections() const {
-    return !is_refusing_ && sessions_.GetMovableConnections() != nullptr;
-  }
+  // False makes a source give up. So it stays true during a stop, which refuses only the import:
+  // the source then tries the next destination.
+  bool AcceptsConnections() const { return sessions_.GetMovableConnections() != nullptr; }
   // Returns true from the import of the address's sessions to their start.
   bool IsImporting(const std::string& address) const;
 

@@ -253,7 +253,7 @@ def test_session_releases_its_locks_after_its_deletions(
     journal = first.open("data", "journal", "rd", "rwd", delete_on_close=True)
     waiter = database.lock_async(0, 1)
     assert waiter.wait_until_queued()
-    with storage.add_rule("getattr", "listxattr", path="data/journal", block=True) as rule:
+    with storage.add_rule("lookup", path="data/journal", block=True) as rule:
         if is_close_requested:
             pool.submit(get_status, journal.close)
             rule.wait_until_blocked()

@@ -49,6 +49,9 @@ node has returned or is dead. Breaking only the moved buckets at a join was not 
 **Wrong guess:** that a lease can end with its epoch. A drain appends a view, so it broke every lease that it was about
 to move. Only a change of a node's presence can lose a report, and only that now ends them.
 
+**What went wrong:** a node that is partitioned from its peers never learns of their suspicion. It kept its clients'
+leases until its restart, and the fault checker saw listings that were 2.4 s out of date. It now breaks them when the probes stop.
+
 ## Direct changes
 
 | Option | Storage calls for 60,000 leased directories | Verdict |

@@ -41,7 +41,8 @@ Membership::Membership(Environment environment, Options options, Storage& storag
       record_loop_(context_, record_scheduler),
       listener_(std::move(listener)),
       detector_(context_),
-      silence_monitor_(context_, detector_, std::move(listener_.handle_suspicion)),
+      silence_monitor_(context_, detector_, std::move(listener_.handle_suspicion),
+                       std::move(listener_.handle_isolation)),
       leases_(context_, detector_),
       deaths_(context_, detector_, leases_, [this] { election_.ProposeIfDue(); }),
       log_follower_(

@@ -42,6 +42,8 @@ struct Listener {
   // Receives each change of the other members that are suspected of being silent; see
   // SilenceMonitor. They are members of the view that `handle_view` received last.
   Function<void(std::vector<Member> suspects)> handle_suspicion;
+  // Receives each change of whether this node hears too few members to learn of their suspicion.
+  Function<void(bool is_isolated)> handle_isolation = [](bool /*is_isolated*/) {};
   // Receives the kill timer's deadline while renewals are late but a majority is heard.
   Function<void(Time deadline)> handle_postponement = [](Time /*deadline*/) {};
 };

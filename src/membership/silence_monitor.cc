@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kAccusationDelay = kProbeInterval / 2;
 constexpr Duration kVoteDelay = 3 * kProbeInterval / 2;
 constexpr Duration kSuspicionDelay = 5 * kProbeInterval / 2;
+// Each member gets a probe or an echo in every interval. The others suspect it at about this time.
+constexpr Duration kIsolationDelay = 9 * kProbeInterval / 2;
 // After this pause in probing, a missing echo says nothing about the present.
 constexpr Duration kProbeSeriesTimeout = 4 * kProbeInterval;
 
@@ -25,10 +27,12 @@ constexpr std::ptrdiff_t kMaxDelayDoublingCount = 3;
 }  // namespace
 
 SilenceMonitor::SilenceMonitor(const Context& context, const FailureDetector& detector,
-                               SuspicionHandler handle_suspicion)
+                               SuspicionHandler handle_suspicion,
+                               Function<void(bool)> handle_isolation)
     : context_(context),
       detector_(detector),
       handle_suspicion_(std::move(handle_suspicion)),
+      handle_isolation_(std::move(handle_isolation)),
       tick_timer_(context.scheduler) {}
 
 void SilenceMonitor::HandleView() {
@@ -37,12 +41,14 @@ void SilenceMonitor::HandleView() {
   for (const Member member : view.members) {
     if (member != context_.self) peers_.try_emplace(member);
   }
+  contact_time_ = GetTime();
   accused_.reset();
   std::erase_if(own_suspects_, [&](Member member) { return !view.HasMember(member); });
   UpdateSuspects();
 }
 
 void SilenceMonitor::HandleProbe(Member sender, const proto::Probe& probe) {
+  contact_time_ = GetTime();
   if (context_.is_record_loop_stuck) return;
   proto::MembershipMessage answer;
   proto::Echo& echo = *answer.mutable_echo();
@@ -67,6 +73,7 @@ void SilenceMonitor::HandleProbe(Member sender, const proto::Probe& probe) {
 }
 
 void SilenceMonitor::HandleEcho(Member sender, const proto::Echo& echo) {
+  contact_time_ = GetTime();
   const auto entry = peers_.find(sender);
   if (entry == peers_.end()) return;
   const bool was_suspected = own_suspects_.contains(sender);
@@ -84,10 +91,18 @@ void SilenceMonitor::HandleTick() {
   tick_timer_.Start(kProbeInterval, [this] { HandleTick(); });
   if (context_.is_record_loop_stuck || !context_.IsMember()) return;
   SelectProbers();
+  UpdateIsolation();
   SelectAccused();
   RaiseSuspicionIfDue();
   SendProbes();
   UpdateSuspects();
+}
+
+void SilenceMonitor::UpdateIsolation() {
+  const bool has_missed_probes =
+      probers_.size() >= 2 && GetTime() - contact_time_ > kIsolationDelay;
+  const bool is_isolated = has_missed_probes || !detector_.HasMajorityHeartbeats();
+  if (std::exchange(is_isolated_, is_isolated) != is_isolated) handle_isolation_(is_isolated);
 }
 
 Duration SilenceMonitor::GetSilence(const Peer& peer) const {

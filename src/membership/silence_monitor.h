@@ -31,7 +31,7 @@ class SilenceMonitor {
   using SuspicionHandler = Function<void(std::vector<Member> suspects)>;
 
   SilenceMonitor(const Context& context, const FailureDetector& detector,
-                 SuspicionHandler handle_suspicion);
+                 SuspicionHandler handle_suspicion, Function<void(bool)> handle_isolation);
 
   void Start() { HandleTick(); }
   void HandleView();
@@ -66,6 +66,7 @@ class SilenceMonitor {
   void WithdrawSuspicion(Member suspect, Duration silence);
   bool IsSuspected(Member member) const;
   void UpdateSuspects();
+  void UpdateIsolation();
 
   void SendProbes();
   void SendProbe(Member recipient, const std::string& payload);
@@ -73,6 +74,9 @@ class SilenceMonitor {
   const Context& context_;
   const FailureDetector& detector_;
   SuspicionHandler handle_suspicion_;
+  Function<void(bool)> handle_isolation_;
+  Duration contact_time_{};  // Of the latest probe, echo or view.
+  bool is_isolated_ = false;
   Timer tick_timer_;
   std::map<Member, Peer> peers_;
   std::vector<Member> probers_;    // The leader, the deputy, and their successors.

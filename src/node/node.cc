@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "file_store/names.h"
+#include "files/directories/directory_leases.h"
 #include "godwit/proto/membership.pb.h"
 #include "membership/timing.h"
 
@@ -242,6 +243,10 @@ membership::Listener Node::CreateMembershipListener(ReliableTransport& transport
   listener.handle_suspicion = [this](std::vector<Member> suspects) {
     environment_.scheduler.Post(
         [this, suspects = std::move(suspects)] { HandleSuspicion(suspects); });
+  };
+  listener.handle_isolation = [this](bool is_isolated) {
+    environment_.scheduler.Post(
+        [this, is_isolated] { files_.GetDirectoryLeases().SetIsolated(is_isolated); });
   };
   listener.handle_overload = [this, &transport](bool is_overloaded) {
     environment_.scheduler.Post([this, &transport, is_overloaded] {

@@ -26,7 +26,8 @@ DirectoryLeases::DirectoryLeases(Environment environment, names::NameService& na
 
 Task<DirectoryLeases::Period> DirectoryLeases::PrepareGrant(const Handle& directory) {
   const RecordKey key = GetFileKey(directory);
-  if (directory.tree->options.max_cache_age == Duration() || table_.IsContended(key))
+  if (is_isolated_ || directory.tree->options.max_cache_age == Duration() ||
+      table_.IsContended(key))
     co_return Period();
   if (const Registration& registration = FindOrRegister(key); !registration.is_pending)
     co_return registration.period;
@@ -64,7 +65,7 @@ void DirectoryLeases::ExportLease(const RecordKey& directory,
 void DirectoryLeases::ImportLease(const RecordKey& directory,
                                   const proto::handover::LeaseRegistration& message) {
   const LeaseVersion version{message.version()};
-  if (version == LeaseVersion()) return EndRegistration(directory);
+  if (is_isolated_ || version == LeaseVersion()) return EndRegistration(directory);
   Registration& registration = FindOrRegister(directory);
   ++registration.unverified_import_count;
   tasks_.Spawn(VerifyImport(directory, registration.id, version));
@@ -76,6 +77,11 @@ void DirectoryLeases::BreakAllLeases() {
     CountBulkStep();
     EndRegistration(registrations_.begin()->first);
   }
+}
+
+void DirectoryLeases::SetIsolated(bool is_isolated) {
+  is_isolated_ = is_isolated;
+  if (is_isolated) BreakAllLeases();
 }
 
 void DirectoryLeases::BreakLeases(const RecordKey& directory, records::LeaseTag spared_lease) {

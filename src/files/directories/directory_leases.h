@@ -48,6 +48,8 @@ class DirectoryLeases final : names::LeaseListener {
                    const proto::handover::LeaseRegistration& message);
 
   void BreakAllLeases() override;
+  // An isolated node has no lease, because the others change directories without reporting to it.
+  void SetIsolated(bool is_isolated);
 
  private:
   struct Registration {
@@ -81,6 +83,7 @@ class DirectoryLeases final : names::LeaseListener {
   names::NameService& names_;
   records::LeaseTable& table_;
   std::map<records::RecordKey, Registration> registrations_;
+  bool is_isolated_ = false;
   std::uint64_t last_id_ = 0;  // Of the registrations and the periods.
   WaitQueue progress_{environment_.scheduler};
   TaskScope tasks_;

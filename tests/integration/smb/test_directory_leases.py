@@ -200,3 +200,19 @@ def test_silent_holder_delays_no_change_and_a_failure_breaks_every_lease(start_c
     for path in paths:
         assert writer.try_open(f"{path}/new", disposition=CREATE) == Status.SUCCESS
     assert time.monotonic() - pause_time < 2.5  # It is evicted after 3 s.
+
+
+def test_node_that_hears_no_peer_breaks_its_leases(start_cluster, connect):
+    cluster = start_cluster(3)
+    cluster.run_cli("share", "set", "data", "--storage-access", "exclusive")
+    os.mkdir(cluster.share_directory / "plans")
+    holder = connect(cluster, 2)
+    key = lease_directory(holder, "plans").key
+    for node_id in (0, 1):  # Node 2 cannot distinguish this from a partition.
+        cluster.pause_node(node_id)
+    pause_time = time.monotonic()
+    assert holder.receive_break().key == key
+    assert time.monotonic() - pause_time < 1.5  # No view changes before 3 s.
+    for node_id in (0, 1):
+        cluster.resume_node(node_id)
+    lease_directory(holder, "plans")

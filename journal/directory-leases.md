@@ -51,6 +51,8 @@ to move. Only a change of a node's presence can lose a report, and only that now
 
 **What went wrong:** a node that is partitioned from its peers never learns of their suspicion. It kept its clients'
 leases until its restart, and the fault checker saw listings that were 2.4 s out of date. It now breaks them when the probes stop.
+A single failed link still delays a break, since no change waits for one: by 3.0 s in a partial partition, and by 4.5 s
+when only its TCP connection is dead.
 
 ## Direct changes
 

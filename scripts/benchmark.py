@@ -22,8 +22,7 @@ REPOSITORY_DIRECTORY = Path(__file__).resolve().parent.parent
 sys.path += [str(REPOSITORY_DIRECTORY / "tests" / name) for name in ("integration", "storage")]
 
 from ceph_storage import CephCluster, CephStorage  # noqa: E402
-from local_cluster import wait_until  # noqa: E402
-from namespace_cluster import NamespaceCluster  # noqa: E402
+from namespace_cluster import NamespaceCluster, wait_until  # noqa: E402
 from slow_storage import SlowStorage  # noqa: E402
 
 PROGRAM_DIRECTORY = REPOSITORY_DIRECTORY / "build/release/bin"

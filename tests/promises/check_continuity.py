@@ -16,8 +16,16 @@ roles then replace the last two:
   racer       One of several requests for a name succeeds, and no directory in use is renamed.
   holder      The share mode and lock of a handle that is not durable stay in force through moves.
 
+With --failover, each node has three public addresses, which the cluster balances, and nodes also
+die in each step of a move. That needs godwitd-instrumented. The roles are appender, remover and:
+
+  lister      A cached listing's lease is broken soon after each change of its directory.
+  watcher     Stats and listings show each confirmed write, save and deletion.
+  survivor    A crash ends only the durable handles that another client needs. A persistent handle's
+              grant is enforced for 11 s, released within 15 s, and never reconnected twice.
+
 Run it like check_promises.py, whose clients, faults and exit status it shares. Each run also shows
-by mutated histories that its rules can fail. It checks no deadline, apart from a hang of 60 s.
+by mutated histories that its rules can fail. Apart from the above, only a hang of 60 s is late.
 """
 
 import argparse
@@ -27,6 +35,7 @@ import concurrent.futures
 import contextlib
 import gc
 import logging
+import os
 import pickle
 import random
 import signal
@@ -38,12 +47,15 @@ from pathlib import Path
 import promise_cluster
 import continuity_checker
 import continuity_load
+import failover_checker
+import failover_load
 import move_checker
 import move_load
 from promise_cluster import wait_until
 
-sys.path += ["tests/integration", "tests/storage"]
+sys.path += ["tests", "tests/integration", "tests/storage"]
 
+from fault.runner.injector import create_control  # noqa: E402
 from slow_storage import SlowStorage  # noqa: E402
 
 # A node has at most five calls in flight on the open files of a FUSE mount; see docs/storage.md.
@@ -54,6 +66,14 @@ MOVE_CLIENT_COUNTS = {
     "holder": 5}
 MOVE_EPISODES = ["restart", "drain", "rolling_restart"] * 2 + [
     "double_restart", "short_pause", "kill", "long_pause", "kill_during_handover", "total_outage"]
+FAILOVER_CLIENT_COUNTS = {
+    "appender": 2, "remover": 8, "lister": 12, "watcher": 5, "survivor": 50, "crowd": 1}
+FAILOVER_EPISODES = ["kill_in_move"] * 6 + ["lasting_kill"] * 3 + [
+    "restart", "drain", "rebalance", "short_pause", "long_pause", "partition", "silent_host",
+    "triple_kill", "short_partition"]
+MOVE_STEPS = [
+    "prepared", "connections_frozen", "imported", "committed", "yielded", "adopted",
+    "connections_exported", "connections_restored", "address_arrivals"]
 DEFAULT_EPISODES = [
     "kill", "short_pause", "long_pause", "partition", "silent_host", "staggered_kills", "restart",
     "drain", "double_restart", "kill_during_handover", "total_outage", "rolling_restart",
@@ -83,6 +103,42 @@ class ContinuityFaultInjector(promise_cluster.FaultInjector):
             node.may_start.set()
         self.sleep_between(0.2, 2)
         self.inject_total_outage(*nodes)
+
+    def inject_lasting_kill(self, first, *_):
+        """No other fault follows before the deadline of P3."""
+        self.kill_node(first)
+        self.sleep_between(0, 16)
+        first.may_start.set()
+        time.sleep(max(0, self.cluster.faults[-1].start + 17 - time.monotonic()))
+
+    def inject_triple_kill(self, *nodes):
+        self.cluster.record_fault("kill of three nodes", nodes[:3])
+        for wait in (False, True):
+            for node in nodes[:3]:
+                node.kill_process(wait=wait)
+        self.sleep_between(2, 6)
+
+    def inject_rebalance(self, first, *_):
+        self.cluster.record_fault("rebalance", is_handover=True)
+        self.cluster.run_cli(first, "cluster", "rebalance")
+
+    def inject_kill_in_move(self, first, second, *_):
+        """Requires --failover. The first node that reaches a step of a move kills itself."""
+        control, processes = self.cluster.control, [node.process for node in self.cluster.nodes]
+        for node in self.cluster.nodes:
+            node.may_start.clear()
+        event_name, start_time = f"handover.{self.random.choice(MOVE_STEPS)}", time.monotonic()
+        fault = self.cluster.record_fault(f"kill at {event_name}")
+        control.signal_at_event(signal.SIGKILL, event_name)
+        thread = self.start_drain(first, second)
+        while (now := time.monotonic()) < start_time + 10 and control.event_signal:
+            fault.start = now
+            time.sleep(0.002)
+        control.event_signal = 0
+        self.sleep_between(1, 2)
+        fault.lethal_node_ids = tuple(
+            node_id for node_id, each in enumerate(processes) if each.returncode is not None)
+        self.finish_drain(thread, first, second)
 
     def kill_in_storage_call(self, nodes):
         """Requires --fuse. Each blocked call is executed or fails after its node was killed."""
@@ -118,20 +174,30 @@ def parse_arguments():
     parser.add_argument("--fuse", action="store_true",
                         help="gives each node a mount that blocks calls, and a fence agent")
     parser.add_argument("--moves", action="store_true", help="uses the public addresses")
+    parser.add_argument("--failover", action="store_true", help="checks handles and listings")
+    parser.add_argument("--recycle-bin", action="store_true", help="gives the share one")
+    parser.add_argument("--exclusive", action="store_true", help="declares the storage access so")
+    parser.add_argument("--storage-delay", type=float, default=0, help="seconds per call of --fuse")
     parser.add_argument("--check-only", action="store_true", help="checks the existing history")
     return parser.parse_args()
 
 
-def prepare_share(cluster, roles):
-    def run_cli(*arguments, **options):
+def prepare_share(cluster, roles, arguments):
+    def run_cli(*words, **options):
         promise_cluster.run_command(promise_cluster.BUILD_DIRECTORY / "bin/godwit", "--config",
-                                    cluster.config_path, *arguments, **options)
+                                    cluster.config_path, *words, **options)
 
     for user in (continuity_load.OWNER, continuity_load.OUTSIDER):
         run_cli("user", "add", user, input=continuity_load.PASSWORD)
         run_cli("share", "access", "data", user, "write")
     run_cli("acl", "set", "data", "allow:Everyone:full")
     run_cli("share", "set", "data", "--continuously-available", "yes")
+    if arguments.failover:  # An expiry would hide a missing break of a directory lease.
+        run_cli("share", "set", "data", "--max-cache-age", 60)
+    if arguments.exclusive:
+        run_cli("share", "set", "data", "--storage-access", "exclusive")
+    if arguments.recycle_bin:
+        run_cli("share", "set", "data", "--recycle-days", 30)
     for role in roles:
         run_cli("mkdir", f"data/{role}")
 
@@ -141,7 +207,8 @@ def inject_faults(cluster, arguments):
     generator = random.Random(arguments.seed)
     # The clients here unlock by themselves, and read no request.
     injector = ContinuityFaultInjector(cluster, generator, 0.2, unlock_requests={})
-    default_names = MOVE_EPISODES if arguments.moves else DEFAULT_EPISODES
+    default_names = (FAILOVER_EPISODES if arguments.failover
+                     else MOVE_EPISODES if arguments.moves else DEFAULT_EPISODES)
     names = arguments.episodes or default_names + (FUSE_EPISODES if arguments.fuse else [])
     deadline, schedule = time.monotonic() + arguments.duration, []
     while time.monotonic() < deadline:
@@ -171,24 +238,31 @@ def record_history(arguments, directory):
     promise_cluster.enter_private_namespaces()
     # Separate FUSE mounts share no file locks, so their nodes must count as separate hosts.
     fencing = "command" if arguments.fuse else arguments.fencing
-    cluster = promise_cluster.Cluster(directory / "cluster", 5, fencing)
+    load_class, client_counts = (
+        (failover_load.FailoverLoad, FAILOVER_CLIENT_COUNTS) if arguments.failover
+        else (move_load.MoveLoad, MOVE_CLIENT_COUNTS) if arguments.moves
+        else (continuity_load.ContinuityLoad, CLIENT_COUNTS))
+    cluster = promise_cluster.Cluster(
+        directory / "cluster", 5, fencing, addresses_per_node=load_class.addresses_per_node)
+    if arguments.failover:
+        promise_cluster.Node.program_name = "godwitd-instrumented"
+        os.environ["GODWIT_FAULT_CONTROL"] = str(directory / "control")
+        cluster.control = create_control(directory / "control")
     with contextlib.ExitStack() as resources:
         cluster.storages = []
         for node in cluster.nodes if arguments.fuse else ():
             mount_point = directory / f"mount-{node.id}"
             cluster.storages.append(resources.enter_context(
-                SlowStorage(cluster.storage_directory, mount_point, thread_count=32)))
+                SlowStorage(cluster.storage_directory, mount_point, arguments.storage_delay, 32)))
             node.prefix += ["unshare", "--mount", "sh", "-c", 'mount --bind "$1" "$2" && shift 2'
                             ' && exec "$@"', "sh", mount_point, cluster.storage_directory]
         resources.enter_context(cluster)
         for storage in cluster.storages:
             resources.callback(storage.disable_rules)
-        client_counts = MOVE_CLIENT_COUNTS if arguments.moves else CLIENT_COUNTS
-        prepare_share(cluster, client_counts)
+        prepare_share(cluster, client_counts, arguments)
         stop_event = threading.Event()
-        load_class = move_load.MoveLoad if arguments.moves else continuity_load.ContinuityLoad
         load = load_class(cluster.config_path, arguments.seed, cluster.storages, stop_event)
-        load.data_directory = cluster.data_directory
+        load.data_directory, load.has_recycle_bin = cluster.data_directory, arguments.recycle_bin
         with concurrent.futures.ThreadPoolExecutor() as executor:
             clients = executor.submit(asyncio.run, load.run_clients(client_counts))
             try:
@@ -198,12 +272,19 @@ def record_history(arguments, directory):
             failures += [("client_hangs", name) for name in clients.result()]
         counters = cluster.sample_counters()
         print("counters:", {name: count for name, count in counters.items()
-                            if "move" in name or name in move_checker.REQUIRED_COUNTERS})
+                            if "move" in name or name.startswith("addresses")
+                            or name in move_checker.REQUIRED_COUNTERS})
         failures += [("mechanism_not_exercised", name) for name in move_checker.REQUIRED_COUNTERS
                      if arguments.moves and arguments.fuse and not counters.get(name)]
         time.sleep(15)  # The handles of lost sessions end, and with them the pending deletions.
         stored_files = {str(path.relative_to(cluster.data_directory)): path.read_bytes()
-                        for path in cluster.data_directory.glob("*/*") if path.is_file()}
+                        for pattern in ("*/*", f"{continuity_checker.RECYCLE_BIN}/*/*/remover/*")
+                        for path in cluster.data_directory.glob(pattern) if path.is_file()}
+        if arguments.failover:
+            print("moves outside all faults:", sum(
+                not any(fault.start <= move_time <= fault.end + 1 for fault in cluster.faults)
+                for move_time, _, _ in cluster.list_log_events("(handed SMB connections) over")))
+            cluster.record_suspicions()
         failures += list_unplanned_exits(cluster)
     (directory / "run.pickle").write_bytes(pickle.dumps((cluster.faults, stored_files, failures)))
     (directory / "0.history").write_bytes(pickle.dumps((load.sessions, load.operations)))
@@ -225,10 +306,13 @@ def main():
         record_history(arguments, directory)
     faults, stored_files, failures = pickle.loads((directory / "run.pickle").read_bytes())
     sessions, operations = pickle.loads((directory / "0.history").read_bytes())
-    checker = move_checker if arguments.moves else continuity_checker
+    checker = (failover_checker if arguments.failover
+               else move_checker if arguments.moves else continuity_checker)
+    mutations = checker.MUTATIONS + (
+        [continuity_checker.RECYCLE_BIN_MUTATION] if arguments.recycle_bin else [])
     report, undetected_rules = continuity_checker.check_history(
-        operations, stored_files, faults, checker.CHECKS_BY_ROLE, checker.MUTATIONS)
-    if arguments.moves:
+        operations, stored_files, faults, checker.CHECKS_BY_ROLE, mutations)
+    if arguments.moves or arguments.failover:
         undetected_rules += move_checker.check_sessions(sessions, faults, report)
     violations = failures + report.violations
     (directory / "findings.txt").write_text(
@@ -236,7 +320,7 @@ def main():
     print_counts("faults", (fault.name for fault in faults))
     print_counts("statuses", (each.status or "unanswered" for each in operations))
     print_counts("coverage", report.counts)
-    print(f"mutated histories: {len(checker.MUTATIONS)}, undetected={undetected_rules}")
+    print(f"mutated histories: {len(mutations)}, undetected={undetected_rules}")
     print_counts("violations by rule", (rule for rule, _ in violations))
     print(f"violations: {len(violations)} in {len(operations)} random operations with"
           f" {len(faults)} faults; expected 0; see {directory / 'findings.txt'}")

@@ -26,6 +26,7 @@ import promise_checker
 import promise_cluster
 import promise_load
 import promise_mutations
+from promise_clients import HAS_PERSISTENT_HANDLES
 
 LOAD_PROCESS_COUNT = 3
 REQUIRED_COUNTERS = ["records_delegated_grants", "records_recalls", "records_hand_offs"]
@@ -116,6 +117,10 @@ def record_history(arguments, directory):
     generator = random.Random(arguments.seed)
     failures = []
     with cluster:
+        if HAS_PERSISTENT_HANDLES:
+            cluster.run_cli(
+                cluster.nodes[0], "share", "set", "data", "--continuously-available", "yes"
+            ).check_returncode()
         start_event.set()
         time.sleep(3)
         injector = promise_cluster.FaultInjector(

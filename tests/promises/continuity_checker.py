@@ -4,12 +4,12 @@ operations of one round in the order of their transmission, and that round's sto
 import collections
 
 from continuity_load import CELL_COUNT, CELL_SIZE, VALUE_SIZE
-from office_checker import BACKUP_DELAY, GRACE_PERIOD, HANDLE_CACHING
+from office_checker import BACKUP_DELAY, ENFORCEMENT_PERIOD, GRACE_PERIOD, HANDLE_CACHING
 from promise_checker import INFINITY, REACTION_TIME, Report
 from promise_mutations import apply_mutation
 
 SAVE_WINDOW = 90.0  # docs/permissions.md
-ENFORCEMENT_PERIOD = 11.0  # From its node's failure; docs/smb-caching.md
+RECYCLE_BIN = "#recycle"
 UNKNOWN_OUTCOMES = (None, "UNEXPECTED_IO_ERROR")
 
 
@@ -82,7 +82,14 @@ def check_removals(operations, files, faults, report):
     if any(each.status == "SUCCESS" and each.kind == "open" and each.session.lost
            and not (each.close and each.close.answered) for each in operations):
         report.counts["final states after a lost handle"] += 1
-    stored = sorted((path.lower(), data.rstrip(b".")) for path, data in files.items())
+    for each in operations:
+        if value := getattr(each, "recycled_value", None):
+            paths = [path for path, data in files.items() if data.rstrip(b".") == value]
+            report.counts["files in the recycle bin"] += any(RECYCLE_BIN in each for each in paths)
+            if not paths:
+                report.add_violation("deleted_file_not_in_recycle_bin", files, last_change)
+    stored = sorted((path.lower(), data.rstrip(b".")) for path, data in files.items()
+                    if RECYCLE_BIN not in path)
     if all(stored != sorted(item for item in state.items() if item[1] is not None)
            for state in states):
         report.add_violation("name_change_lost", f"{stored=}, expected one of {states}",
@@ -277,6 +284,9 @@ MUTATIONS = [
     ("wrong_status unlock RANGE_NOT_LOCKED", "editor",
      change_each(lambda each: each.kind == "unlock", status="RANGE_NOT_LOCKED")),
 ]
+RECYCLE_BIN_MUTATION = (
+    "deleted_file_not_in_recycle_bin", "remover", lambda operations, files: [
+        ([], {path: data for path, data in files.items() if RECYCLE_BIN not in path})])
 
 
 def check_history(operations, stored_files, faults, checks_by_role, mutations):
@@ -299,7 +309,7 @@ def check_history(operations, stored_files, faults, checks_by_role, mutations):
         if operation.target:
             rounds[operation.target].append(operation)
     for path, data in stored_files.items():
-        files_by_target[path.partition(".")[0]][path] = data
+        files_by_target["/".join(path.split("/")[-2:]).partition(".")[0]][path] = data
     report = Report()
     for target in rounds:
         report.merge_report(

@@ -78,6 +78,8 @@ class ContinuityLoad:
 
     smb_session_class = ContinuitySmbSession
     uses_public_addresses = False  # For SMB.
+    addresses_per_node = 1
+    has_recycle_bin = False
 
     def __init__(self, config_path, seed, storages, stop_event):
         self.seed, self.storages, self.stop_event = seed, storages, stop_event
@@ -89,17 +91,21 @@ class ContinuityLoad:
                 context.settings.update(user=user, password=PASSWORD)
         self.node_count = context.node_count
 
-    async def connect_session(self, name, protocol, node_id, user=None, previous_session=None):
+    async def connect_session(self, name, protocol, node_id, user=None, previous_session=None,
+                              is_public=True, address_index=None):
         """Returns None if the node does not accept the session."""
-        is_public = self.uses_public_addresses and protocol == "smb"
-        get_host = promise_cluster.get_public_host if is_public else promise_cluster.get_node_host
+        is_public = is_public and self.uses_public_addresses and protocol == "smb"
+        if address_index is None:
+            address_index = node_id + self.node_count * random.randrange(self.addresses_per_node)
+        host = (promise_cluster.get_public_host(address_index) if is_public
+                else promise_cluster.get_node_host(node_id))
         record = SessionRecord(name, protocol, node_id, is_public)
         session_class = self.smb_session_class if protocol == "smb" else ContinuityNativeSession
         session = session_class(self.contexts[user], record)
         session.previous_session_id = previous_session.session_id if previous_session else 0
         start = monotonic()
         try:
-            await asyncio.wait_for(session.log_on(get_host(node_id)), 5 if previous_session else 3)
+            await asyncio.wait_for(session.log_on(host), 5 if previous_session else 3)
         except (OSError, asyncio.TimeoutError):
             if session.connection:
                 session.connection.reset_connection()
@@ -309,7 +315,9 @@ class Client:
         for path in filter(state.get, state):
             await self.create_file(path, state[path])
         await self.require_success(
-            await self.get_shared_session(protocol="native"), "stat", path=source, state=state)
+            await self.get_shared_session(protocol="native"), "stat", path=source, state=state,
+            recycled_value=value if self.load.has_recycle_bin and action not in (
+                "rename", "replace", "replace_with_new_case") else None)
         for _ in range(self.random.choice([0, 1, 1, 2])):
             await self.open_file(
                 await self.get_shared_session(),

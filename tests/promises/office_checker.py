@@ -6,10 +6,15 @@ import collections
 import itertools
 from types import SimpleNamespace
 
+from promise_clients import STREAM_NAME
+
 INFINITY = float("inf")
 READ_CACHING, HANDLE_CACHING, WRITE_CACHING = 1, 2, 4
 GRACE_PERIOD = 14.0
+ENFORCEMENT_PERIOD = 11.0  # Of a persistent handle, from its node's failure.
 BACKUP_DELAY = 0.2  # Nothing awaits a durable handle's first backup.
+RESEND_DELAY = 0.6  # TCP repeats a lost segment twice.
+HARMLESS_FAULT_NAMES = ("drain", "enable", "packet loss")  # These cause no suspicion or stop.
 REACTION_TIME = 3.5  # An eviction can follow the end of a fault by one lease.
 
 
@@ -147,7 +152,7 @@ def explain_refusal(reconnection, operations, faults):
     first_open = handle = reconnection.reconnects
     while first_open.reconnects:
         first_open = first_open.reconnects
-    if not first_open.caching & HANDLE_CACHING:
+    if STREAM_NAME or not (first_open.caching & HANDLE_CACHING or handle.is_persistent):
         return "not durable"
     session = handle.session
     start, end = session.last_alive, reconnection.answered
@@ -170,12 +175,22 @@ def explain_refusal(reconnection, operations, faults):
     recent = [each for each in faults if each.start < end and each.end + REACTION_TIME > start]
     if any(fault.lethal_node_ids for fault in recent):
         node_ids = {node_id for fault in recent for node_id in fault.lethal_node_ids}
-        if len(node_ids) > 1 or len(recent) > 1:
-            return "death beside another fault"
-        if session.uses_public_address or session.node_id in node_ids:
+        failures = [fault for fault in recent if fault.name not in HARMLESS_FAULT_NAMES]
+        if len(node_ids) > 1:
+            return "death of several nodes"
+        # A reconnection or a drain can have taken the handle to the node that died.
+        if session.uses_public_address or any(fault.is_handover for fault in recent) or node_ids & {
+            each.session.node_id for each in operations if handle in (each, each.reconnects)
+        }:
+            if len(failures) > 1:
+                return "death beside a stop or suspicion"
+            if handle.is_persistent:
+                is_late = end > min(start, failures[0].start) + ENFORCEMENT_PERIOD
+                return "death and a late conflict" if is_late and has_conflict else None
             # A break of write caching withdraws the backup until its acknowledgement.
             backup_time = max([handle.answered] + [time for time, _ in handle.acknowledgements])
-            if backup_time > recent[0].start - BACKUP_DELAY:
+            has_packet_loss = any(fault.name == "packet loss" for fault in recent)
+            if backup_time > failures[0].start - BACKUP_DELAY - has_packet_loss * RESEND_DELAY:
                 return "death before the backup"
             if has_conflict or changes and any(
                 each.kind == "read" and each.sent < end
@@ -185,7 +200,7 @@ def explain_refusal(reconnection, operations, faults):
             ):
                 return "death and a conflict"
     is_drained = session.causes and not session.logoff and not session.fault.lethal_node_ids
-    can_yield = caching & HANDLE_CACHING and not has_lock
+    can_yield = caching & HANDLE_CACHING and not has_lock and not handle.is_persistent
     return "conflict" if has_conflict and can_yield and not is_drained else None
 
 

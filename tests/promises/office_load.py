@@ -4,7 +4,7 @@ import asyncio
 import os
 from time import monotonic
 
-from promise_clients import READ
+from promise_clients import HAS_PERSISTENT_HANDLES, READ, STREAM_NAME
 
 SIZE, LEASED_COUNT, NAMES = 40, 24, "abc"
 
@@ -20,6 +20,9 @@ def create_office_files(data_directory, node_count):
         (data_directory / "office" / name).mkdir(parents=True)
     for path in [f"leased/{index}" for index in range(LEASED_COUNT)] + ["saved/doc0", "saved/doc1"]:
         (data_directory / "office" / path).write_bytes(b"0/40".ljust(SIZE, b"."))
+        if STREAM_NAME:
+            os.setxattr(data_directory / "office" / path, f"user.DosStream.{STREAM_NAME}:$DATA",
+                        b"0/40".ljust(SIZE, b".") + b"\0")
 
 
 class OfficeRoles:
@@ -93,6 +96,9 @@ class OfficeRoles:
                 share=previous.share if previous else self.random.choice([1, 7, 7]),
                 lease_key=previous.lease_key if previous else os.urandom(16),
                 is_oplock=previous.is_oplock if previous else self.draw_chance(0.3),
+                is_persistent=previous.is_persistent if previous else (
+                    HAS_PERSISTENT_HANDLES and self.draw_chance(0.5)
+                ),
                 reconnects=previous,
                 breaks=[],
                 acknowledgements=[],

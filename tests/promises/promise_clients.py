@@ -21,6 +21,8 @@ READ, WRITE, DELETE = 1, 2, 4
 STREAM_NAME = os.environ.get(
     "LOAD_STREAM_NAME"
 )  # If set, all clients use SMB and open this stream of each file.
+# If set, half of the durable handles are persistent.
+HAS_PERSISTENT_HANDLES = bool(os.environ.get("LOAD_PERSISTENT_HANDLES"))
 WAIT_FOREVER = float("inf")
 STATUS_NAMES = {
     0: "SUCCESS",
@@ -661,7 +663,7 @@ class SmbSession(Session):
         file_id = operation.handle and operation.handle.wire_handle
         name = getattr(operation, "path", "").replace("/", "\\").encode("utf-16-le")
         if kind == "open":
-            if STREAM_NAME and not operation.target.startswith("office"):
+            if STREAM_NAME and operation.target != "office/base":
                 name += f":{STREAM_NAME}".encode("utf-16-le")
             options = 0x1000 * operation.delete_on_close | 2 * operation.write_through
             command, body = (

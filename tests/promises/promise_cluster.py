@@ -115,8 +115,9 @@ def get_node_host(node_id):
     return f"192.0.2.{1 + node_id}"
 
 
-def get_public_host(node_id):
-    return f"192.0.2.{101 + node_id}"
+def get_public_host(index):
+    """The address's home is node `index` modulo the number of nodes."""
+    return f"192.0.2.{101 + index}"
 
 
 @dataclasses.dataclass
@@ -131,10 +132,13 @@ class Fault:
     end: float = float("inf")
     stop: float = float("inf")  # The killed process had exited by then.
     address_ids: tuple = ()  # The home nodes of the public addresses that its nodes had.
+    suspect_id: int | None = None  # Of a logged suspicion.
 
 
 class Node:
     """One godwitd, restarted after each exit while `may_start` is set."""
+
+    program_name = "godwitd"
 
     def __init__(self, node_id, directory):
         self.id = node_id
@@ -152,7 +156,7 @@ class Node:
             "setpriv",
             "--pdeathsig",
             "KILL",
-            BUILD_DIRECTORY / "bin/godwitd",
+            BUILD_DIRECTORY / "bin" / self.program_name,
             "--config",
             self.directory / "godwitd.toml",
         ]
@@ -194,7 +198,8 @@ class Cluster:
     resume   Process fencing without the kill timer, so an evicted node resumes after a pause.
     """
 
-    def __init__(self, directory, node_count=5, fencing="process", settings=(), storage=None):
+    def __init__(self, directory, node_count=5, fencing="process", settings=(), storage=None,
+                 addresses_per_node=1):
         self.directory = directory = Path(directory).resolve()
         self.storage_directory = Path(storage or directory / "storage")
         self.data_directory = self.storage_directory / "data"
@@ -212,12 +217,13 @@ class Cluster:
         arguments = ["--dir", directory, "--storage", self.storage_directory]
         for node in self.nodes:
             arguments += ["--host", get_node_host(node.id)]
-            arguments += ["--public-address", f"{get_public_host(node.id)}/24"]
             settings.append(
                 f"{node.id}:monitoring.address={get_node_host(node.id)}:{MONITORING_PORT}"
             )
             if fencing == "command":
                 settings.append(f"{node.id}:testing.host_id=host-{node.id}")
+        for index in range(node_count * addresses_per_node):
+            arguments += ["--public-address", f"{get_public_host(index)}/24"]
         settings.append(f"cluster.fencing={'command' if fencing == 'command' else 'process'}")
         if fencing == "command":
             agent = [sys.executable, str(directory / "fence_agent.py"), str(directory)]
@@ -365,6 +371,10 @@ class Cluster:
         for start, _, _ in self.list_log_events(r"suspecting node (\d+)"):
             if not any(fault.start <= start <= fault.end for fault in self.faults):
                 self.faults.append(Fault("false suspicion", start, end=start))
+
+    def record_suspicions(self):
+        for start, _, node_id in self.list_log_events(r"suspecting node (\d+)"):
+            self.faults.append(Fault("suspicion", start, end=start, suspect_id=int(node_id)))
 
     def record_held_addresses(self):
         takeovers = self.list_log_events(r"took public address (\S+)")

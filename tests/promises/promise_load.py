@@ -783,7 +783,7 @@ NODE_CLIENTS = [
 # their streams.
 STREAM_ROLES = (
     "holder", "waiter", "ranges", "bursts", "delegated", "contender", "chain", "opens",
-    "documents", "markers", "private",
+    "documents", "markers", "private", "cacher", "intruder",
 )
 
 

@@ -95,3 +95,6 @@ On a loaded host, `office-peak` saturated 3 nodes on tmpfs at 66,000 and 40,000 
 persistent ones. The noise exceeds the difference, so the target of 80% is not established.
 
 An unlock of a shared file now has 4 messages instead of 3, because its backup is acknowledged.
+
+The simulator found two defects. The acknowledgement of an oplock's break stored no new backup (seed 391162). And a persistent create on a single
+node waited although it had no backup, so a break preceded a response that still granted read caching (seed 510012398 of a later commit).

@@ -123,8 +123,12 @@ Task<Result<OpenedFile>> DurableOpener::ExecuteOpen(TreeId tree_id, std::string_
   durability.set_application_instance_id(std::move(request.application_instance_id));
   durability.set_create_id(std::move(request.create_id));
   AddDurableHandle(opened->handle_id, std::move(durability));
-  if (may_persist && !session_.has_ended)
-    co_await AwaitBackup(handles_.GetEntry(opened->handle_id).durable);
+  if (may_persist && !session_.has_ended) {
+    const DurableHandlePointer handle = handles_.GetEntry(opened->handle_id).durable;
+    co_await AwaitBackup(handle);
+    // A break waits for the response only if a backup has the caching.
+    if (opened->lease && handle->claim != nullptr) opened->lease = handle->GetLease();
+  }
   if (!session_.has_ended) co_return opened;
   std::vector<HandleId> handle_ids{opened->handle_id};
   std::ignore = co_await closer_.CloseOrphanedHandles(
@@ -197,8 +201,11 @@ Task<Result<DurableHandlePointer>> DurableOpener::AcquireHandle(
 }
 
 Task<> DurableOpener::AwaitBackup(DurableHandlePointer handle) {
+  BackupSender& backups = GetDurableTable().GetBackups();
+  backups.Store(*handle);
+  if (!handle->HasBackup()) co_return;
   handle->is_opening = true;
-  co_await GetDurableTable().GetBackups().Synchronize(handle);
+  co_await backups.ConfirmChanges({&handle, 1});
   co_await lease_.WaitUntilValid();
   handle->is_opening = false;
 }

@@ -330,6 +330,13 @@ class Client:
             handle = await self.open_file(
                 session, source, DELETE, delete_on_close=True, possible_state=deleted_state)
             await self.require_success(session, "close", handle, state=deleted_state)
+        elif action == "disposition" and hasattr(session, "execute_compound") and (
+                self.draw_chance(0.5)):
+            *_, close = await session.execute_compound(
+                self.target, dict(path=source, access=DELETE, share=ALL_ACCESS), "set_info",
+                is_delete_pending=True, state=deleted_state, expects=("SUCCESS",))
+            if close.status != "SUCCESS":
+                raise RoundEnded
         elif action in ("disposition", "cancel"):
             handle = await self.open_file(session, source, DELETE)
             await self.require_success(

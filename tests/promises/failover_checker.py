@@ -10,6 +10,11 @@ from promise_checker import INFINITY, RELEASE_DEADLINE
 LINK_FAULT_NAMES = ("partial partition", "one-way partition", "dead record link")
 
 
+def get_close_time(handle):
+    return handle.close and handle.close.answered or (
+        handle.session.lost or INFINITY) + RELEASE_DEADLINE
+
+
 def list_possible_sizes(name, start, end, operations):
     """Returns what a request between `start` and `end` may see of `name`. None means absent."""
     sizes = {None}
@@ -24,7 +29,7 @@ def list_possible_sizes(name, start, end, operations):
         is_delayed = each.changes[name] is None and each.kind != "rename" and any(
             other.kind == "open" and getattr(other, "observed_name", None) == name
             and other.status in (None, "SUCCESS") and other.sent < (each.answered or INFINITY)
-            and (other.close.answered or other.session.lost + RELEASE_DEADLINE) > start
+            and get_close_time(other) > start
             for other in operations)
         if each.status == "SUCCESS" and each.answered < start and not is_delayed:
             sizes = set()

@@ -16,6 +16,7 @@ UNLOCKED_RANGES = [(200, 8, True)]
 MAX_STALE_USE_COUNT = 20  # Each takes a round trip and CACHE_USE_INTERVAL.
 CACHE_USE_INTERVAL = 0.1
 SUCCESS = ("SUCCESS",)
+DELETING_METHODS = ("remove", "delete_on_close", "disposition", "compound_disposition")
 
 
 class ListingSmbSession(CompoundSmbSession):
@@ -65,6 +66,8 @@ class FailoverClient(MoveClient):
         if method == "remove":
             del self.sizes[name]
             return await self.require_success(session, "remove", path=path, changes={name: None})
+        if method.startswith("compound"):
+            return await self.change_in_compound(method, name, new_name)
         if method in ("create", "overwrite"):
             handle = await self.open_file(
                 session, path, disposition=method.upper(), changes={name: 0})
@@ -102,6 +105,9 @@ class FailoverClient(MoveClient):
                 session, "rename", handle, path=outer_path, changes={name: None})
         else:
             del self.sizes[name]
+            reader = await self.get_shared_session()
+            held = self.draw_chance(0.3) and await self.open_file(
+                reader, path, READ, observed_name=name)
             handle = await self.open_file(
                 session, path, DELETE, delete_on_close=method == "delete_on_close",
                 may_delete=name)
@@ -109,8 +115,30 @@ class FailoverClient(MoveClient):
                 await self.require_success(
                     session, "set_info", handle, is_delete_pending=True, pending_name=name)
                 await self.sleep_for_one_of(0, 0.2)
-            return await self.require_success(session, "close", handle, changes={name: None})
+            close = await self.require_success(session, "close", handle, changes={name: None})
+            if not held:
+                return close
+            await self.sleep_for_one_of(0, 0.3, 3)  # The name is delete-pending meanwhile.
+            session, handle = reader, held
         return await self.require_success(session, "close", handle)
+
+    async def change_in_compound(self, method, name, new_name):
+        session, size = await self.get_shared_session(protocol="smb"), self.sizes.pop(name)
+        fields = dict(path=f"{self.directory}/{name}", access=DELETE, share=ALL_ACCESS,
+                      expects=SUCCESS)
+        if method == "compound_rename":
+            self.sizes[new_name] = size
+            *_, close = await session.execute_compound(
+                self.target, fields, "rename", path=f"{self.directory}/{new_name}",
+                changes={name: None, new_name: size}, expects=SUCCESS)
+        else:
+            *_, close = await session.execute_compound(
+                self.target, fields, "set_info", is_delete_pending=True, pending_name=name,
+                expects=SUCCESS)
+            close.changes = {name: None}
+        if close.status != "SUCCESS":
+            raise RoundEnded
+        return close
 
     async def list_directory(self, session):
         if session.record.protocol == "native":
@@ -175,7 +203,7 @@ class FailoverClient(MoveClient):
                 await self.sleep_for_one_of(0.05, 0.5, 2)
                 await wait_for_breaks(await self.change_entry([
                     "create", "overwrite", "resize", "move_in", "save", "rename", "move_out",
-                    "remove", "delete_on_close", "disposition"]))
+                    *DELETING_METHODS, "compound_rename"]))
         except (SessionEnded, RoundEnded):  # Only a listing shows the outcome of that change.
             for _ in range(3):
                 await asyncio.sleep(1.5)
@@ -215,7 +243,7 @@ class FailoverClient(MoveClient):
             for _ in range(20):
                 await self.change_entry([
                     "create", "overwrite", "resize", "resize", "resize_through_link", "save",
-                    "save", "rename", "move_out", "remove", "delete_on_close", "disposition"])
+                    "save", "rename", "compound_rename", "move_out", *DELETING_METHODS])
                 names += [name for name in self.sizes if name not in names]
                 await self.observe_entry(names)
                 await self.sleep_for_one_of(0, 0.05, 0.3)

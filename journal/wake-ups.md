@@ -130,3 +130,36 @@ other thread, and pauses for 20 ms if one takes it. A node with fewer cores neve
 - **That system calls saturate the record thread.** They were a fifth of it.
 - **That huge pages would halve the cost of a miss**, as they do in the pointer chase. Few of a request's misses are on cold pages.
 - **That the FUSE server's tail came from bursts of calls.** Its threads were preempted.
+
+## The whole headline afterwards
+
+`scripts/benchmark.py --suite headline` ran 0.3.0 (c5d05f01) and 79d6e7d7 alternately on an otherwise idle host with 32 cores, in the order below. Both used the
+load generator and the changed FUSE server of 79d6e7d7. That commit also makes fewer peer messages and storage calls in several operations, so these runs do not show
+the gain of any one change. Latencies are p50/p99 in ms over the whole measurement. No run had a timeout, an error or a violation.
+
+| Warm | Served/s | Open | Lock | Storage call | Calls per request | us per request | Unsent | Stolen | Echo p99 |
+|---|--:|---|---|---|--:|--:|--:|--:|--:|
+| 0.3.0 | 36,087 | 8.58/14,167 | 2.03/12,156 | 0.638/1.99 | 3.69 | 411 | 35,485 | 0% | 0.436 |
+| 79d6e7d7 | 37,589 | 1.70/5.91 | 0.645/2.51 | 0.607/1.06 | 2.72 | 432 | 0 | 0% | 0.441 |
+| 0.3.0 | 37,516 | 5.68/26.0 | 2.21/9.02 | 0.629/1.30 | 3.51 | 372 | 0 | 0.1% | 0.387 |
+| 79d6e7d7 | 37,437 | 1.49/5.28 | 0.513/1.84 | 0.587/0.906 | 2.67 | 436 | 0 | 0% | 0.402 |
+| 0.3.0 | 37,548 | 4.90/21.9 | 1.65/6.51 | 0.607/1.24 | 3.66 | 369 | 0 | 0% | 0.342 |
+| 79d6e7d7 | 37,421 | 1.58/5.56 | 0.565/2.09 | 0.597/1.06 | 2.70 | 441 | 0 | 0% | 0.347 |
+
+| Cold, with saves | Served/s | Open | Lock | Save | Storage call | Calls per request | us per request | Unsent | Stolen |
+|---|--:|---|---|---|---|--:|--:|--:|--:|
+| 0.3.0 | 32,248 | 1,005/12,088 | 204/10,385 | 11,878/16,626 | 0.622/1.81 | 3.98 | 576 | 11,609 | 0.1% |
+| 79d6e7d7 | 37,588 | 2.50/18.4 | 1.13/12.5 | 76.6/206 | 0.618/1.87 | 2.74 | 436 | 0 | 2% |
+| 0.3.0 | 35,312 | 29.3/8,015 | 4.98/5,720 | 9,904/15,022 | 0.612/1.38 | 3.83 | 468 | 897 | 0.1% |
+| 79d6e7d7 | 37,443 | 1.65/7.45 | 0.606/2.51 | 57.7/83.7 | 0.598/1.03 | 2.52 | 433 | 0 | 0% |
+| 0.3.0 | 36,920 | 5.72/4,706 | 1.61/3,311 | 8,156/13,123 | 0.601/1.23 | 3.68 | 378 | 0 | 0% |
+| 79d6e7d7 | 37,444 | 1.61/6.64 | 0.612/2.40 | 56.3/84.7 | 0.592/0.837 | 2.57 | 434 | 0 | 0% |
+
+- A warm lock meets the target of 2.7 ms in all three runs. A warm open misses it by a factor of two.
+- The one cold run of 79d6e7d7 with stolen time, only 2%, has 2.4 to 5 times the p99 of the other two, and misses the target of 10 ms.
+- A save's median already exceeds the target for its p99, 50 ms.
+- The warm load makes 2.7 storage calls per request, as it did before these changes. The cause was not traced: these runs did not record the calls by kind.
+- The processor time per request includes the polling of two threads per node. In 0.3.0 only the record thread polls.
+
+Before these changes, three runs of 1b54a4bc with the earlier FUSE server had a warm p99 of 14, 18 and 19 ms for opens and 8, 11 and 12 for locks, at 2.7-2.8 calls
+and 361-372 us per request. Their cold p99 was 12, 16 and 23 ms for opens, 5, 8 and 13 for locks, and 159, 193 and 256 for saves.

@@ -154,6 +154,8 @@ def explain_refusal(reconnection, operations, faults):
         first_open = first_open.reconnects
     if STREAM_NAME or not (first_open.caching & HANDLE_CACHING or handle.is_persistent):
         return "not durable"
+    if handle.close:
+        return "unanswered close"
     session = handle.session
     start, end = session.last_alive, reconnection.answered
     if end > start + GRACE_PERIOD:

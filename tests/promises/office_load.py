@@ -127,8 +127,10 @@ class OfficeRoles:
                     session.record.logoff = session.submit_request("echo")[0]
                     session.end_session()
                 elif self.draw_chance(0.07) and not session.has_ended:
-                    self.durable = None
+                    # Without a reconnection, an unexecuted close would leave it open for 60 s.
+                    self.durable = handle if handle.is_persistent else None
                     await self.close_file(handle)
+                    self.durable = None
 
     async def run_intruder(self):
         while self.is_running():

@@ -174,3 +174,52 @@ These assert less than before:
 | `entry_locks.pml` | The model was rewritten, and four of its mutations were replaced by others. They were not compared |
 
 The other replacements are as strict or stricter. A simulated fence now discards an ended process's dirty pages, as an eviction does; only a mount's fence does that.
+
+# The independent check after persistent handles, directory leases and balancing
+
+## New rules
+
+| Promise | Rules | Can fail |
+|---|---|---|
+| A cached listing's lease is broken within 20 round trips of its client, at least 2 s | `directory_lease_not_broken` | Mutation; the defects `unbroken-directory-lease` and `unclaimed-write` |
+| Stats, listings and compounds show each confirmed write, save and deletion; a delete-pending name does not open | `stale_entry`, `deleted_file_opened` | Mutations; `unclaimed-write` |
+| One node's failure, also in any step of a move, ends no handle that nobody needs; one of two reconnections wins | `handle_lost`, `handle_reconnected_twice` | Mutations; `outdated-backup` |
+| A persistent grant is enforced for 11 s after its node's failure, and released within 15 s | `durable_grant_not_enforced`, `persistent_grant_released_early`, `late_release` | Mutations; `outdated-backup` |
+| A deleted file is in the recycle bin or has its name | `deleted_file_not_in_recycle_bin` | Mutation |
+| A stream's lease is broken like a file's | Those of files, with `LOAD_STREAM_NAME` | Mutations |
+
+No change follows while a cached listing is stale, because its break would hide a missing one.
+
+Not recorded: the kernel's and Windows' clients, CephFS, the witness service, renames and deletions of leased directories, the bin's privacy and expiry, and more than five nodes.
+
+## Findings
+
+| Observation on 8a6cf3e0 | Outcome |
+|---|---|
+| Three nodes that were killed within 1 ms lost up to 34 of 120 idle handles, whenever their deaths came in separate views | The promise was withdrawn. It is a known issue, and the checker counts it |
+| A stop disconnected 5 sessions at public addresses, because their destination had begun to stop 15 ms earlier | Fixed |
+| A node that was cut off kept its clients' directory leases until its restart, 2.4 s after a change | Fixed |
+| Beside a failed link, a directory's break came up to 4.5 s late | The manual now says so, and the checker counts it |
+
+On e7cec564 four opens waited for 16 to 25 s. That was the load's fault: it had abandoned a persistent handle after an unanswered close.
+
+## Review of the changed tests and of the limits
+
+The replaced tests are as strict or stricter, apart from these:
+
+| Test | Change |
+|---|---|
+| The simulator's `MayAnswer` | It also accepts an answer whose confirmation a hung control loop has held back. No client can tell that from a delay, and a test has the other side |
+| The simulator's "impossible status" | An injected error of the cluster directory excuses a failed change while the node has no intent log. That is narrow, but has no test of its own |
+| The simulator's "a reconnection changed a lease" | It accepts any caching of a persistent handle with an unacknowledged break, also more than before |
+| `explain_refusal` | For a while, any second fault excused a lost handle, also packet loss beside another node's death. It is narrow again |
+
+`godwit-slow-storage` still delays each call: the fastest of 4,000 took 0.525 ms with polling, and 0.548 ms without.
+
+[The limits](limits-of-failover.md) hold for this design. Three arguments do not exclude a better server:
+
+| Limit | Gap |
+|---|---|
+| A lost interim answer | The survivors' input equals that of a lost request only because the later request's interim answer does not name the waiters ahead of it |
+| An agent without `reboot` | If it has `off` and `on`, those make a power cycle. The argument holds for a cluster of one |
+| A silent CephFS reader | It needs the release to be a change of the file system. A vote of the nodes, or a RADOS object, would not wait for that reader |

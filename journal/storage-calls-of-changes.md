@@ -60,7 +60,7 @@ FUSE adds requests that the simulator does not count. These were removed, and ea
 | Request | Why it was needless |
 |---|---|
 | The `getattr` after the lookup of an identity, in an unlink and a rename that cannot replace | Without birth times the identity is the inode number, which the lookup returns |
-| The flush after each sync of a file or of the intent log | Only ceph-fuse reports a loss there and not to the sync |
+| The flush after each sync of a file or of the intent log | **Restored.** The guess was that only ceph-fuse reports a loss there and not to the sync. But nothing tells which other file system does, and the fault scenario `lost-writes` then lost saved data |
 | The wait for the close of a rename's source | Only a rename by link and unlink removes an open name |
 
 With these and the table's last two rows, `save-storm` at 50 saves/s on three nodes and slow storage made 8.3 calls per request instead of 10.6. In three alternating runs on a busy host,

@@ -52,7 +52,7 @@ traces were not usable: `perf` could not unwind them. The table has FUSE request
 | Change, each after the previous | Gain by its jobs | Calls per request, in two periods of one run |
 |---|---|---|
 | Before | | 2.58, 2.56 |
-| An idle writer stores a value; a directory's lookup reads only its times; no flush after a sync | Lookups -0.13, their replacements +0.07, flushes -0.02 | 2.54, 2.51 |
+| An idle writer stores a value; a directory's lookup reads only its times; no flush after a sync (since restored) | Lookups -0.13, their replacements +0.07, flushes -0.02 | 2.54, 2.51 |
 | A compound checks its path once | -0.09, by its count of events | |
 | A listing of up to 256 entries reads their permissions | The rest | 2.36, 2.32 |
 | `--storage-access exclusive`, off by default | No path checks, no expiry, and no call to open a shared descriptor. An open with its own still reads the metadata beside it | 1.57, 1.57 |

@@ -435,12 +435,10 @@ class LinuxFileSystem final : public FileSystem {
   }
 
   SystemResult<> SyncFile(Descriptor file) override {
-    const SystemResult<> synced = CheckTransfer(file, fsync(ToInteger(file)));
-    if (!synced) return synced;
-    const std::string type = GetMountType(file);
-    if (!type.empty() && type != kCephFuseType) return {};
     // If its pool is full, ceph-fuse reports the lost writes to a close, and fsync succeeds.
-    return PublishWrites(file).and_then([&] { return ConfirmCephSession(file); });
+    return CheckTransfer(file, fsync(ToInteger(file)))
+        .and_then([&] { return PublishWrites(file); })
+        .and_then([&] { return ConfirmCephSession(file); });
   }
 
   SystemResult<bool> TryLockFile(Descriptor file) override {
@@ -533,7 +531,9 @@ class LinuxFileSystem final : public FileSystem {
 
   // A fenced ceph-fuse discards its cached sizes and times, after which fsync has nothing to do and
   // succeeds. It has then lost its capabilities, so it fails every read of an attribute.
-  static SystemResult<> ConfirmCephSession(Descriptor file) {
+  SystemResult<> ConfirmCephSession(Descriptor file) {
+    const std::string type = GetMountType(file);
+    if (!type.empty() && type != kCephFuseType) return {};
     const ssize_t size = fgetxattr(ToInteger(file), "user.godwit.absent", nullptr, 0);
     if (size < 0 && (errno == ENODATA || errno == EOPNOTSUPP || errno == EACCES)) return {};
     return CheckDescriptorCall(size);

@@ -31,7 +31,7 @@ Replies were apportioned by their requests. An open's caching entry already trav
 |---|---|
 | A lookup's answer says whether the link may be delete-pending ([below](#where-a-stat-learns-of-a-pending-deletion)) | `stat_unknown_file`: 3 round trips to 1, and 7 messages to 2. A deletion that is logged costs each opener's node a claim, beside that write |
 | A master answers another node's probe without the record, if that is absent or its user's scope has no link state | No recall and no empty record for a stat on a local file system. Not measured by itself |
-| The node of a broken write lease does not await its own reduction before it answers | One round trip of such an open, by reading. A retry that overtakes the reduction is refused once more |
+| The node of a broken write lease does not await its own reduction before it answers | **Reverted.** It saved one round trip, but an open that overtook the reduction got less caching than it could have, in 1 of 20 runs of a test |
 | A lookup searches the directory's B-tree once, and a repeated scan builds nothing for a known name | The second search was 1.6% of the record thread's samples |
 
 ## Where a stat learns of a pending deletion

@@ -117,8 +117,6 @@ Task<> LeaseBreaker::BreakOwnLeases(std::uint64_t round_id, RecordKey key, Revoc
 
 Task<> LeaseBreaker::ServeRequest(NodeId sender, std::uint64_t round_id, RecordKey key,
                                   Revocation revocation) {
-  const bool breaks_write_caching =
-      revocation.cause == Caching::kWrite && table_.HasConflict(key, revocation);
   co_await table_.Revoke(key, revocation, /*is_remote=*/true);
   if (revocation.cause != Caching::kRead) {
     if (table_.HasConflict(key, revocation)) {
@@ -126,11 +124,10 @@ Task<> LeaseBreaker::ServeRequest(NodeId sender, std::uint64_t round_id, RecordK
     }
     co_await table_.WaitForClaim(key);
     // Its answer follows those of the reduction and the closes, which the sender's next attempt
-    // could otherwise overtake. That is rare, and a refusal for write caching is never final: the
-    // sender's next round finds no lease, and then waits here.
+    // could otherwise overtake.
     wire::Operation probe;
     probe.mutable_probe()->set_id(~std::uint64_t{0});  // With an ID, it waits for no silent node.
-    if (!breaks_write_caching) std::ignore = co_await router_.Execute(key, std::move(probe));
+    std::ignore = co_await router_.Execute(key, std::move(probe));
   }
   if (buckets_.IsParticipant(sender)) {
     outbox_.GetMessage(sender).add_completed_break_rounds(round_id);

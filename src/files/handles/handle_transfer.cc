@@ -28,7 +28,10 @@ bool HandleTransfer::PrepareExport(Handle& handle) {
       std::ignore = co_await std::move(sync);
     }(syncer_.SyncStream(handle)));
   }
-  return handle.call_count == 0;
+  if (handle.call_count > 0) return false;
+  // The release of an idle claim would start a call later, while the handle can be discarded.
+  if (!handle.is_closing) modifications_.ReleaseClaims(handle);
+  return true;
 }
 
 const TreeOptions& HandleTransfer::GetTreeOptions(const Handle& handle) {

@@ -2,6 +2,7 @@
 
 #include "access/posix_acl.h"
 #include "file_store/extended_attributes.h"
+#include "files/handles/handle_transfer.h"
 #include "unit/access/fixtures.h"
 #include "unit/files/file_cluster.h"
 
@@ -134,6 +135,17 @@ TEST_F(CachedEntriesTest, IdleWriterLeavesItsEntryCached) {
     EXPECT_EQ(GetInfo(second).size, size);
     if (size > 4) EXPECT_EQ(call_count, 0);
   }
+}
+
+TEST_F(CachedEntriesTest, HandleThatIsPreparedForExportStartsNoCall) {
+  OpenFile file = first.Open("directory/file", "w");
+  for (int count = 0; count < 2; ++count) {
+    simulation.RunFor(1s);
+    ASSERT_EQ(file.Write("x"), kSuccess);
+  }
+  ASSERT_EQ(file.Flush(), kSuccess);
+  ASSERT_TRUE(HandleTransfer(first.service).PrepareExport(file.handle));
+  EXPECT_FALSE(simulation.RunUntil([&] { return file.handle.call_count > 0; }, 1s));
 }
 
 TEST_F(CachedEntriesTest, WriteDuringTheReadOfAnIdleWritersValueIsVisible) {

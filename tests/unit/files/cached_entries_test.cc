@@ -1,5 +1,7 @@
 // What the directory records answer on network storage, and what they must not.
 
+#include <gtest/gtest-spi.h>
+
 #include "access/posix_acl.h"
 #include "file_store/extended_attributes.h"
 #include "files/handles/handle_transfer.h"
@@ -146,6 +148,33 @@ TEST_F(CachedEntriesTest, HandleThatIsPreparedForExportStartsNoCall) {
   ASSERT_EQ(file.Flush(), kSuccess);
   ASSERT_TRUE(HandleTransfer(first.service).PrepareExport(file.handle));
   EXPECT_FALSE(simulation.RunUntil([&] { return file.handle.call_count > 0; }, 1s));
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST_F(CachedEntriesTest, RenameHidesNoSimultaneousDirectChangeOfThePermissions) {
+  access::PosixAcl acl = access::PosixAcl::FromMode(0644);
+  acl.named_entries[{access::UnixIdType::kUser, 7}] = 0;
+  acl.mask = acl.group;
+  Client user = Connect(2, {.root_path = "/share", .credentials = Credentials{7, 7}});
+  OpenFile file = first.Open("directory/old", MakeOptions("wd", "rwd", Disposition::kCreate));
+  const auto inode = volume.FindInode("/share/directory/old");
+  inode->metadata.mode = 0644;
+  simulation.RunFor(1s);
+  ASSERT_EQ(user.TryOpen("directory/old", MakeOptions("r")), kSuccess);
+  ASSERT_EQ(user.Stat("directory/old"), kSuccess);
+  simulation.RunFor(1s);
+  volume.SetFaultInjector([&](const FileCall& call) -> std::optional<simulation::FileFault> {
+    if (call.operation == FileOperation::kRename)
+      inode->extended_attributes[kAccessAclKey] = access::EncodePosixAcl(acl);
+    return std::nullopt;
+  });
+  ASSERT_EQ(file.Rename("directory/new"), kSuccess);
+  volume.SetFaultInjector(nullptr);
+  simulation.RunFor(1s);
+  const Status status = user.TryOpen("directory/new", MakeOptions("r"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, kAccessDenied), "kAccessDenied");
+  simulation.RunFor(60s);
+  EXPECT_EQ(user.TryOpen("directory/new", MakeOptions("r")), kAccessDenied);
 }
 
 TEST_F(CachedEntriesTest, WriteDuringTheReadOfAnIdleWritersValueIsVisible) {

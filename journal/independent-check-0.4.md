@@ -192,6 +192,23 @@ No change follows while a cached listing is stale, because its break would hide 
 
 Not recorded: the kernel's and Windows' clients, CephFS, the witness service, renames and deletions of leased directories, the bin's privacy and expiry, and more than five nodes.
 
+## Runs
+
+Five nodes on one busy host, on tmpfs or FUSE over it. The faults include each `node enable` and, with `--failover`, each logged suspicion.
+
+| Commit | Program and arguments | Requests | Faults | Violations |
+|---|---|--:|--:|---|
+| 8a6cf3e0 | 19 runs | 7,178,006 | 859 | `handle_lost=7`, `session_lost_in_move=5`, `directory_lease_not_broken=5` |
+| e7cec564 | 8 runs | 4,857,880 | 673 | `late_answer=4`, caused by the load |
+| f5207801 | `promises --seed 4301 --once --mutations` | 1,164,803 | 72 | None |
+| f5207801 | `promises --seed 4302 --once --fuse --fencing command`, with persistent handles | 932,291 | 76 | None |
+| f5207801 | `continuity --seed 4303 --failover --recycle-bin` | 427,304 | 55 | None; 15 handles lost in failures of several nodes |
+| f5207801 | `continuity --seed 4304 --failover --fuse --exclusive --storage-delay 0.0005` | 328,909 | 70 | None; 38 such handles, 35 of them in blocked storage calls |
+| f5207801 | `promises --seed 4305`, on streams | 574,034 | 47 | None |
+| f5207801 | `continuity --seed 4306 --moves --fuse --storage-delay 0.0005` | 140,635 | 37 | None |
+| f5207801 | `continuity --seed 4307 --recycle-bin` | 141,092 | 39 | None |
+| f5207801 | `continuity --seed 4308 --failover`, with only stops, drains and balancing | 238,457 | 77 | None |
+
 ## Findings
 
 | Observation on 8a6cf3e0 | Outcome |

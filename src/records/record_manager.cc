@@ -130,6 +130,7 @@ void RecordManager::RepeatPropagations(
 }
 
 void RecordManager::Thaw() {
+  guards_.ExamineRecords();  // A merged record can become implied before its next operation.
   registrations_.RepeatRegistrations();
   router_.Thaw();
   location_master_.ResumeAllWork();

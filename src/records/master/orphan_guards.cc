@@ -178,6 +178,13 @@ std::optional<wire::OperationResult> OrphanGuards::InterceptOperation(
   }
   // The replacement of a file that nobody has open leaves no trace in the record.
   if (operation.open().is_replacing()) RemoveGuards(key);
+  // The record can become implied, and is then rebuilt from claims that lack a closing handle.
+  if (operation.has_open()) {
+    wire::OperationResult result = data_master_.ExecuteOperation(key, record, operation);
+    if (result.is_only_open() && location_master_.HasBound(key)) result.set_is_only_open(false);
+    ExamineRecord(key, record);
+    return result;
+  }
   if (!operation.has_acquire_caching() || operation.acquire_caching().is_adoption() ||
       location_master_.HasBound(key)) {
     return std::nullopt;
@@ -272,6 +279,9 @@ void OrphanGuards::InsertGuard(const RecordKey& key, OrphanGuard guard) {
   Entry& entry = files_[key][guard.id];
   entry = {std::move(guard), is_enforced};
   AddBarriers(key, entry);
+  if (buckets_.GetMaster(key) != environment_.self.id) return;
+  // An implied record loses an entry with its claim, before the operation that removes it.
+  if (Record* record = data_master_.GetStore().Find(key)) ExamineRecord(key, *record);
 }
 
 void OrphanGuards::AddBarriers(const RecordKey& key, Entry& entry) {

@@ -202,7 +202,9 @@ void LocationMaster::MergeOwnClaims(const FileClaims& file) {
   });
   if (!has_grant) return;
   registrations_.RestoreScope(file.key, file.GetScope());
-  if (!store_.Contains(file.key) && !migrations_.contains(file.key) && !file.HasTransfer()) {
+  // A guard must see an entry whose claim ends before the record's next operation.
+  if (!store_.Contains(file.key) && !migrations_.contains(file.key) && !file.HasTransfer() &&
+      !guards_.HasGuard(file.key)) {
     return store_.AddImplied(file.key);
   }
   locking::TableContents contents;

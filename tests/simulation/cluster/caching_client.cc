@@ -391,6 +391,8 @@ Task<> CachingClient::AnswerBreak() {
   std::ignore = co_await CallOnNode([this, retained]() -> Task<Status> {
     StoreCaching(retained & unanswered_break_.value_or(Caching::kAll));
     co_await session_->GetClientCaches().PrepareAcknowledgement(handle_id_, retained);
+    // Like the SMB front end, execute no acknowledgement after the session has ended.
+    if (session_->HasEnded()) co_return Status::kSessionLost;
     cache_.break_time = kNever;
     if (request_.is_key_of_inode) {
       if (!co_await session_->GetClientCaches().AcknowledgeFlush(*request_.key, retained))

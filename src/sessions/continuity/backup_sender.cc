@@ -260,6 +260,7 @@ proto::durable::Message BackupSender::TakeBatch(NodeId node) {
 // is no member of a view in which this node is dead, so it restores none.
 Task<> BackupSender::WaitForNodes(std::set<NodeId> nodes) {
   std::vector<Task<std::optional<DurablePoll::Response>>> requests;
+  std::erase_if(nodes, [this](NodeId node) { return !poll_.GetView().HasNode(node); });
   requests.reserve(nodes.size());
   for (const NodeId node : nodes)
     requests.push_back(poll_.AskMember(node, TakeBatch(node), /*needs_lease=*/true));

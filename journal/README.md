@@ -149,6 +149,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [Robustness findings](robustness-findings.md)
 - [What the simulator found](simulator-findings.md)
 - [Seeds from 270109000, on 149ac918](simulator-seeds-after-ordered-writes.md)
+- [Seeds from 560000000, after the orphan guards](simulator-seeds-after-orphan-guards.md)
 - [What the fault tests found](fault-test-findings.md)
 - [Fault runs of releases 0.1.0 and 0.2.0](fault-runs-0.2.md)
 - [An independent check of the promises, before release 0.2](independent-check-0.2.md)

@@ -163,3 +163,29 @@ the gain of any one change. Latencies are p50/p99 in ms over the whole measureme
 
 Before these changes, three runs of 1b54a4bc with the earlier FUSE server had a warm p99 of 14, 18 and 19 ms for opens and 8, 11 and 12 for locks, at 2.7-2.8 calls
 and 361-372 us per request. Their cold p99 was 12, 16 and 23 ms for opens, 5, 8 and 13 for locks, and 159, 193 and 256 for saves.
+
+## The headline with the flush restored
+
+After 79d6e7d7, the flush after each sync and one round trip of a lease break were restored. The same comparison then ran once with f5207801,
+and the manual has these runs. None had a timeout, an error or a violation. One measurement, in bold, had over 3% stolen time.
+
+| Warm | Served/s | Open | Lock | Storage call | Calls per request | us per request | Unsent | Stolen | Echo p99 |
+|---|--:|---|---|---|--:|--:|--:|--:|--:|
+| 0.3.0 | 37,430 | 6.98/45.5 | 2.78/14.3 | 0.650/1.77 | 3.64 | 382 | 0 | 1% | 0.447 |
+| f5207801 | 37,498 | 2.24/9.76 | 0.965/5.31 | 0.624/1.67 | 2.90 | 444 | 0 | 0.4% | 0.431 |
+| 0.3.0 | 37,513 | 5.43/26.8 | 1.95/7.96 | 0.627/1.76 | 3.65 | 372 | 0 | 0% | 0.440 |
+| f5207801 | 37,432 | 1.96/8.66 | 0.818/4.79 | 0.606/1.10 | 2.71 | 436 | 0 | 0.2% | 0.383 |
+| 0.3.0 | 37,542 | 5.49/24.5 | 2.06/9.16 | 0.608/1.25 | 3.55 | 351 | 0 | 0% | 0.417 |
+| f5207801 | 37,422 | 1.84/8.91 | 0.712/5.49 | 0.602/1.13 | 2.77 | 437 | 0 | 0% | 0.392 |
+
+| Cold, with saves | Served/s | Open | Lock | Save | Storage call | Calls per request | us per request | Unsent | Stolen |
+|---|--:|---|---|---|---|--:|--:|--:|--:|
+| 0.3.0 | 36,220 | 9.08/7,409 | 2.40/4,817 | 9,760/14,766 | 0.608/1.05 | 3.53 | 425 | 279 | 0% |
+| f5207801 | 37,484 | 1.88/6.97 | 0.780/2.88 | 61.2/92.1 | 0.610/0.988 | 2.56 | 433 | 0 | 0.1% |
+| 0.3.0 | 35,541 | 20.7/8,414 | 4.07/5,593 | 10,293/15,065 | 0.611/1.06 | 3.62 | 462 | 1,096 | 0.1% |
+| f5207801 | 37,484 | 1.84/7.19 | 0.758/3.02 | 62.5/95.5 | 0.602/0.916 | 2.56 | 433 | 0 | 0% |
+| 0.3.0 | 32,107 | 115/10,477 | 23.0/7,563 | 11,641/16,205 | 0.684/2.00 | 3.71 | 543 | 6,320 | **5.1%** |
+| f5207801 | 37,486 | 1.95/7.38 | 0.828/3.36 | 65.3/96.4 | 0.611/0.965 | 2.53 | 430 | 0 | 0.1% |
+
+A warm lock now misses the target of 2.7 ms in all three runs: its p99 rose from 1.8-2.5 to 4.8-5.5 ms, and a warm open's from 5.3-5.9 to 8.7-9.8 ms.
+The cause was not isolated. The two commits did not run alternately, and the warm p99 of 0.3.0 was also somewhat higher than in its earlier runs without a backlog.

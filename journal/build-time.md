@@ -14,10 +14,14 @@ host, so only their ratios matter.
 fmt's whole formatter. A wrong guess was that libfmt's exported instantiation would do. GCC built it and
 mangles the name differently from Clang, so the link failed; the project now instantiates it once.
 
-Unity builds were not tried. They would require names in anonymous namespaces to be unique per library,
-and the defective daemon of tests/fault replaces single object files of a library.
+## Unity builds
 
-The precompiled header can hide a missing `#include`. The `lint` preset does not use it.
+With 840 files, all programs and tests took 120 CPU-minutes, and `-ftime-trace` put 60 to 80% of a file's time in the front end, mostly
+in the project's own headers. CMake's unity build, with its default of 8 files per object, takes about 50. The fear had been that names in anonymous
+namespaces must then be unique per library; 65 had to be renamed. The files that tests/fault replaces keep their own objects.
+The price is that an edit of one file compiles up to eight.
+
+The precompiled header and the unity build can hide a missing `#include`. The `lint` preset uses neither.
 
 ## Lint time
 

@@ -9,7 +9,7 @@ namespace {
 
 // Both for a reconnection and for a request that gets kRetry.
 constexpr Duration kRetryTimeout = 60s;
-constexpr Duration kRetryDelay = 10ms;
+constexpr Duration kConnectRetryDelay = 10ms;
 // The delay between logons doubles up to this.
 constexpr Duration kMaxLogonDelay = 640ms;
 
@@ -61,7 +61,7 @@ Task<SmbResponses> SmbConnector::ExecuteCompound(SmbCompound compound,
         (HasStatus(responses, Status::kRetry) && responses.back().status == Status::kSuccess &&
          responses.back().GetHeader().GetCommand() == smb::Command::kClose);
     if (!is_repeatable || scheduler_.GetTime() >= deadline) co_return responses;
-    co_await SleepFor(scheduler_, kRetryDelay);
+    co_await SleepFor(scheduler_, kConnectRetryDelay);
   }
 }
 
@@ -78,7 +78,7 @@ Task<> SmbConnector::AwaitSession() {
   if (channel_)
     server_index_ += 1 + client_id_ / server_count_ % std::max<std::size_t>(server_count_ - 1, 1);
   const Time deadline = scheduler_.GetTime() + kRetryTimeout;
-  for (Duration delay = kRetryDelay;; delay = std::min(2 * delay, kMaxLogonDelay)) {
+  for (Duration delay = kConnectRetryDelay;; delay = std::min(2 * delay, kMaxLogonDelay)) {
     server_index_ %= server_count_;
     auto channel = create_channel_(server_index_);
     if (channel_) channel->ContinueClient(*channel_);

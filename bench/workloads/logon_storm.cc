@@ -4,7 +4,7 @@
 namespace godwit::bench {
 namespace {
 
-constexpr Duration kPollPeriod = 100ms;
+constexpr Duration kStormPollPeriod = 100ms;
 
 class LogonStorm : public OfficeExtension {
  public:
@@ -36,7 +36,7 @@ class LogonStorm : public OfficeExtension {
 
   // The echo shows the checker whether the session, and so its grants, lasted until the end.
   Task<> CleanUp(Client& client) override {
-    while (!scope_.IsEmpty()) co_await client.SleepUntil(Clock::now() + kPollPeriod);
+    while (!scope_.IsEmpty()) co_await client.SleepUntil(Clock::now() + kStormPollPeriod);
     co_await client.Echo();
     co_await office_->CleanUp(client);
   }
@@ -74,7 +74,7 @@ class LogonStorm : public OfficeExtension {
     co_await client.SleepUntil(GetEventTime(interval));
     if (client.GetIndex() == 0) inject_fault_();
     while (client.GetLostSessionCount() == 0 && Clock::now() < interval.end)
-      co_await client.SleepUntil(Clock::now() + kPollPeriod);
+      co_await client.SleepUntil(Clock::now() + kStormPollPeriod);
     if (client.GetLostSessionCount() > 0) co_await ProbeService(client, interval);
   }
 
@@ -87,7 +87,7 @@ class LogonStorm : public OfficeExtension {
         service_times_[client.GetIndex()] = Clock::now();
         co_return co_await client.Close(handle);
       }
-      co_await client.SleepUntil(Clock::now() + kPollPeriod);
+      co_await client.SleepUntil(Clock::now() + kStormPollPeriod);
     } while (Clock::now() < interval.end);
   }
 

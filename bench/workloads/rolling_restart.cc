@@ -14,14 +14,14 @@ namespace godwit::bench {
 namespace {
 
 constexpr Duration kLogonPeriod = 50ms;
-constexpr Duration kWaiterPeriod = 200ms;
-constexpr Duration kPollPeriod = 20ms;
+constexpr Duration kQueuedWaiterPeriod = 200ms;
+constexpr Duration kRestartPollPeriod = 20ms;
 constexpr Duration kGrantTimeout = 60s;  // After the end of the measurement.
-constexpr Range kContendedRange{0, 1};
-constexpr OpenMode kSharedMode{kReadWriteAccess, kReadWriteAccess, Disposition::kOpenIf};
+constexpr Range kQueuedRange{0, 1};
+constexpr OpenMode kSharedCreationMode{kReadWriteAccess, kReadWriteAccess, Disposition::kOpenIf};
 
 // In the order of their client indexes. Each address has one client of the four middle roles.
-enum class Role : std::uint8_t {
+enum class RestartRole : std::uint8_t {
   kOffice,
   kLeaseHolder,  // Has a lease that must be broken at the end, and not before.
   kLockHolder,   // Releases its lock at the end.
@@ -66,47 +66,49 @@ class RollingRestart : public OfficeExtension {
     return first_new_user_ + static_cast<std::uint32_t>(options_.duration / kLogonPeriod);
   }
   std::uint32_t GetClientId(std::uint32_t index) const override {
-    const Role role = GetRole(index);
-    if (role == Role::kOffice || role == Role::kNewUser) return index;
-    if (role == Role::kSecondWaiter) return GetGroup(index) + 2;
-    return GetGroup(index) + (role == Role::kFirstWaiter ? 1 : 0);
+    const RestartRole role = GetRole(index);
+    if (role == RestartRole::kOffice || role == RestartRole::kNewUser) return index;
+    if (role == RestartRole::kSecondWaiter) return GetGroup(index) + 2;
+    return GetGroup(index) + (role == RestartRole::kFirstWaiter ? 1 : 0);
   }
   bool IsLogonMeasured(std::uint32_t index) const override { return index >= first_new_user_; }
 
   Task<> Prepare(Client& client) override {
     const std::uint32_t index = client.GetIndex();
-    const Role role = GetRole(index);
-    if (role == Role::kOffice) co_return co_await office_->Prepare(client);
-    if (role == Role::kNewUser) co_return;
-    const PathId path = role == Role::kLeaseHolder ? GetLeasedPath(index) : GetLockedPath(index);
-    GetHandle(index) = co_await client.OpenOrExit(path, kSharedMode);
-    if (role == Role::kLockHolder)
-      co_await client.Lock(GetHandle(index), kContendedRange, /*is_exclusive=*/true);
+    const RestartRole role = GetRole(index);
+    if (role == RestartRole::kOffice) co_return co_await office_->Prepare(client);
+    if (role == RestartRole::kNewUser) co_return;
+    const PathId path =
+        role == RestartRole::kLeaseHolder ? GetLeasedPath(index) : GetLockedPath(index);
+    GetHandle(index) = co_await client.OpenOrExit(path, kSharedCreationMode);
+    if (role == RestartRole::kLockHolder)
+      co_await client.Lock(GetHandle(index), kQueuedRange, /*is_exclusive=*/true);
   }
 
   Task<> Run(Client& client, Timestamp start_time) override {
     const Interval interval = GetMeasuredInterval(start_time);
     switch (GetRole(client.GetIndex())) {
-      case Role::kOffice:
+      case RestartRole::kOffice:
         return office_->Run(client, start_time);
-      case Role::kLeaseHolder:
+      case RestartRole::kLeaseHolder:
         return HoldLease(client, interval);
-      case Role::kLockHolder:
+      case RestartRole::kLockHolder:
         return HoldLock(client, interval);
-      case Role::kFirstWaiter:
-      case Role::kSecondWaiter:
+      case RestartRole::kFirstWaiter:
+      case RestartRole::kSecondWaiter:
         return WaitForLock(client, start_time);
-      case Role::kNewUser:
+      case RestartRole::kNewUser:
         return LogOn(client, interval);
     }
   }
 
   // The echo shows the checker whether the session, and so its grants, lasted until the end.
   Task<> CleanUp(Client& client) override {
-    const Role role = GetRole(client.GetIndex());
-    has_failed_[client.GetIndex()] |= role == Role::kLeaseHolder && client.GetBreakCount() == 0;
+    const RestartRole role = GetRole(client.GetIndex());
+    has_failed_[client.GetIndex()] |=
+        role == RestartRole::kLeaseHolder && client.GetBreakCount() == 0;
     co_await client.Echo();
-    if (role == Role::kOffice) co_await office_->CleanUp(client);
+    if (role == RestartRole::kOffice) co_await office_->CleanUp(client);
   }
 
   void AddViolations(const Measurement& measurement,
@@ -114,7 +116,7 @@ class RollingRestart : public OfficeExtension {
     for (OperationIndex index = 0; index < measurement.history.size(); ++index) {
       const Operation& operation = measurement.history[index];
       if (operation.kind != OperationKind::kEcho || !has_failed_[operation.client]) continue;
-      violations.push_back({GetRole(operation.client) == Role::kNewUser
+      violations.push_back({GetRole(operation.client) == RestartRole::kNewUser
                                 ? ViolationKind::kLogonFailed
                                 : ViolationKind::kSurvivorGrantLost,
                             index});
@@ -126,7 +128,7 @@ class RollingRestart : public OfficeExtension {
     std::vector<Duration> logon_times;
     for (const Operation& request : measurement.GetRequests()) {
       const Duration wait = request.answer_time - request.send_time;
-      if (GetRole(request.client) == Role::kNewUser) {
+      if (GetRole(request.client) == RestartRole::kNewUser) {
         logon_times.push_back(wait);
       } else {
         longest_wait = std::max(longest_wait, wait);
@@ -138,10 +140,10 @@ class RollingRestart : public OfficeExtension {
   }
 
  private:
-  Role GetRole(std::uint32_t index) const {
-    if (index < options_.client_count) return Role::kOffice;
-    if (index >= first_new_user_) return Role::kNewUser;
-    return static_cast<Role>(1 + (index - options_.client_count) / address_count_);
+  RestartRole GetRole(std::uint32_t index) const {
+    if (index < options_.client_count) return RestartRole::kOffice;
+    if (index >= first_new_user_) return RestartRole::kNewUser;
+    return static_cast<RestartRole>(1 + (index - options_.client_count) / address_count_);
   }
   std::uint32_t GetGroup(std::uint32_t index) const {
     return (index - options_.client_count) % address_count_;
@@ -155,7 +157,7 @@ class RollingRestart : public OfficeExtension {
     const pid_t process_id = StartProcess(command_);
     int status = 0;
     while (waitpid(process_id, &status, WNOHANG) == 0)
-      co_await client.SleepUntil(Clock::now() + kPollPeriod);
+      co_await client.SleepUntil(Clock::now() + kRestartPollPeriod);
     restart_time_[0] = Clock::now() - interval.start;
     if (status != 0) ExitWithError(fmt::format("{} has failed", fmt::join(command_, " ")));
     if (Clock::now() > interval.end) {
@@ -171,21 +173,22 @@ class RollingRestart : public OfficeExtension {
   }
 
   Task<> HoldLock(Client& client, Interval interval) {
-    co_await client.SleepUntil(interval.end + kWaiterPeriod);
-    co_await client.Unlock(GetHandle(client.GetIndex()), kContendedRange);
+    co_await client.SleepUntil(interval.end + kQueuedWaiterPeriod);
+    co_await client.Unlock(GetHandle(client.GetIndex()), kQueuedRange);
   }
 
   // The checker finds a waiter that is overtaken.
   Task<> WaitForLock(Client& client, Timestamp start_time) {
     const std::uint32_t index = client.GetIndex();
-    const bool is_first = GetRole(index) == Role::kFirstWaiter;
-    co_await client.SleepUntil(start_time + (is_first ? Duration{} : kWaiterPeriod));
+    const bool is_first = GetRole(index) == RestartRole::kFirstWaiter;
+    co_await client.SleepUntil(start_time + (is_first ? Duration{} : kQueuedWaiterPeriod));
     const auto timeout_ms = static_cast<std::uint32_t>(
         (options_.warmup_duration + options_.duration + kGrantTimeout) / 1ms);
     has_failed_[index] =
-        !co_await client.Lock(GetHandle(index), kContendedRange, /*is_exclusive=*/true, timeout_ms);
-    co_await client.Unlock(GetHandle(index), kContendedRange);
-    if (is_first) co_await client.Close(co_await client.Open(GetLeasedPath(index), kSharedMode));
+        !co_await client.Lock(GetHandle(index), kQueuedRange, /*is_exclusive=*/true, timeout_ms);
+    co_await client.Unlock(GetHandle(index), kQueuedRange);
+    if (is_first)
+      co_await client.Close(co_await client.Open(GetLeasedPath(index), kSharedCreationMode));
   }
 
   Task<> LogOn(Client& client, Interval interval) {

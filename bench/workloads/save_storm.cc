@@ -31,9 +31,9 @@ constexpr std::array<std::array<std::string_view, kNameCount>, kApplicationCount
     {"Plan {}.dwg", "sav{}.tmp", "Plan {}.bak", "Plan {}.dwl", "Plan {}.dwl2"},
 }};
 
-constexpr OpenMode kEditorMode{kReadWriteAccess, kReadAccess};
+constexpr OpenMode kDocumentEditorMode{kReadWriteAccess, kReadAccess};
 constexpr OpenMode kNewFileMode{kReadWriteAccess, kReadAccess, Disposition::kOverwriteIf};
-constexpr OpenMode kReaderMode{kReadAccess, kAllAccess};
+constexpr OpenMode kDocumentReaderMode{kReadAccess, kAllAccess};
 constexpr Range kOwnerFileRange{0, 162};
 
 // A reader's handle can keep a deleted name in use, so an application repeats a refused step.
@@ -155,7 +155,7 @@ class SaveStorm : public TimedWorkload {
     const auto get_path = [&](Name name) { return GetUserPath(client.GetIndex(), name); };
     const Name last_owner_file = application == kAutoCad ? kSecondOwnerFile : kOwnerFile;
 
-    const Handle document = co_await client.Open(get_path(kDocument), kEditorMode);
+    const Handle document = co_await client.Open(get_path(kDocument), kDocumentEditorMode);
     bool is_saved = client.IsOpen(document);
     for (PathId path = get_path(kOwnerFile); path <= get_path(last_owner_file); ++path) {
       is_saved =
@@ -166,7 +166,7 @@ class SaveStorm : public TimedWorkload {
     co_await client.Close(document);
     if (!is_saved || !co_await ReplaceDocument(client, application)) co_return false;
 
-    const Handle new_document = co_await client.Open(get_path(kDocument), kEditorMode);
+    const Handle new_document = co_await client.Open(get_path(kDocument), kDocumentEditorMode);
     is_saved = client.IsOpen(new_document);
     if (application == kWord) co_await client.Delete(get_path(kBackup));
     co_await client.Close(new_document);
@@ -241,7 +241,7 @@ class SaveStorm : public TimedWorkload {
     } else if (step == kStatOwnerFile) {
       co_await client.Stat(GetUserPath(user, kOwnerFile));
     } else if (step == kReadDocument) {
-      const Handle handle = co_await client.Open(GetUserPath(user, kDocument), kReaderMode);
+      const Handle handle = co_await client.Open(GetUserPath(user, kDocument), kDocumentReaderMode);
       co_await client.Read(handle, {0, options_.file_size});
       co_await client.Close(handle);
     } else {

@@ -11,7 +11,7 @@ namespace godwit::bench {
 namespace {
 
 constexpr PathId kDatabasePath = 0;
-constexpr OpenMode kSharedMode{kReadWriteAccess, kReadWriteAccess};
+constexpr OpenMode kDatabaseMode{kReadWriteAccess, kReadWriteAccess};
 constexpr std::uint64_t kPageSize = 4096;
 constexpr int kPagesPerTransaction = 3;
 
@@ -139,7 +139,7 @@ class SharedDatabase : public TimedWorkload {
 
   Task<> Prepare(Client& client) override {
     if (client.GetIndex() >= options_.client_count) co_return;
-    handles_[client.GetIndex()] = co_await client.OpenOrExit(kDatabasePath, kSharedMode);
+    handles_[client.GetIndex()] = co_await client.OpenOrExit(kDatabasePath, kDatabaseMode);
   }
 
   Task<> Run(Client& client, Timestamp start_time) override {
@@ -178,7 +178,7 @@ class SharedDatabase : public TimedWorkload {
 
   static Task<> RunUnrelatedClient(ScheduledClient& client, PathId path) {
     while (!client.IsFinished()) {
-      const Handle handle = co_await (co_await client.WaitForTurn())->Open(path, kSharedMode);
+      const Handle handle = co_await (co_await client.WaitForTurn())->Open(path, kDatabaseMode);
       co_await (co_await client.WaitForTurn())->Close(handle);
     }
   }

@@ -24,7 +24,7 @@ constexpr std::array<Layout, 5> kLayouts = {
 constexpr std::uint32_t kHasAttributes = 0x1;
 constexpr std::uint32_t kHasCreationTime = 0x10;
 
-struct Version3Fields {
+struct DosVersion3Fields {
   Le32 field_flags;
   Le32 attributes;
   std::array<char, 20> unused_sizes{};
@@ -55,7 +55,7 @@ std::optional<DosAttribute> DecodeDosAttribute(std::string_view bytes) {
   const bool has_creation_time =
       !layout.has_field_flags ||
       (ReadStructure<Le32>(bytes, offset).value() & kHasCreationTime) != 0;
-  const auto fields = version == 3 ? ReadStructure<Version3Fields>(bytes, offset) : std::nullopt;
+  const auto fields = version == 3 ? ReadStructure<DosVersion3Fields>(bytes, offset) : std::nullopt;
   return DosAttribute{ReadStructure<Le32>(bytes, offset + layout.attributes_offset).value(),
                       has_creation_time ? creation_time->value() : 0,
                       fields ? fields->generation.value() : 0};
@@ -67,11 +67,11 @@ std::string EncodeDosAttribute(const DosAttribute& attribute) {
   AppendStructure(bytes, std::array<Le16, 2>{3, 3});
   bytes.resize(AlignUp(bytes.size(), 4));
   AppendStructure(
-      bytes, Version3Fields{.field_flags = kHasAttributes |
-                                           (attribute.creation_time != 0 ? kHasCreationTime : 0),
-                            .attributes = attribute.attributes,
-                            .creation_time = attribute.creation_time,
-                            .generation = attribute.generation});
+      bytes, DosVersion3Fields{.field_flags = kHasAttributes |
+                                              (attribute.creation_time != 0 ? kHasCreationTime : 0),
+                               .attributes = attribute.attributes,
+                               .creation_time = attribute.creation_time,
+                               .generation = attribute.generation});
   return bytes;
 }
 

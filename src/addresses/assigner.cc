@@ -9,7 +9,7 @@ namespace {
 
 using cluster_log::ClusterLog;
 
-constexpr Duration kPollInterval = 500ms;
+constexpr Duration kAssignmentPollInterval = 500ms;
 // The nodes report at different times, so while many clients log on, they only seem to differ.
 constexpr Duration kStabilizationDelay = 2s;
 constexpr std::int64_t kStableFractionDivisor = 10;
@@ -120,7 +120,7 @@ Task<> Assigner::AssignAddresses() {
         return ReadDurableState(ClusterLog(file_system, options_.cluster_directory));
       }));
     }
-    co_await poll_timer_.WaitFor(kPollInterval);
+    co_await poll_timer_.WaitFor(kAssignmentPollInterval);
   }
 }
 
@@ -170,7 +170,7 @@ Task<> Assigner::AdoptState(cluster_log::LogResult<cluster_log::ClusterState> st
   is_state_current_ = state && state->view.generation == view_.generation;
   if (!state && state.error().code != cluster_log::LogErrorCode::kConflict) {
     environment_.logger.warn("cannot assign public addresses: {}", state.error().message);
-    co_await SleepFor(environment_.scheduler, kPollInterval);
+    co_await SleepFor(environment_.scheduler, kAssignmentPollInterval);
   }
   if (!is_state_current_) co_return;
   if (state->index != state_.index) requested_nodes_.clear();

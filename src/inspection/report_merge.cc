@@ -12,7 +12,7 @@ namespace {
 using google::protobuf::RepeatedPtrField;
 using NodeIds = google::protobuf::RepeatedField<std::uint32_t>;
 
-constexpr int kMaxHotFileCount = 100;
+constexpr int kMaxMergedHotFileCount = 100;
 
 // Sorts `entries` by key, and merges those whose keys are equal.
 template <typename Entry, typename GetKey>
@@ -110,7 +110,7 @@ Report MergeReports(std::span<const Report> reports) {
     return std::pair(file.file_system_id(), file.inode());
   };
   GroupEntries(*merged.mutable_hot_files(), get_file_key, MergeHotFile);
-  SelectHottestFiles(merged, kMaxHotFileCount);
+  SelectHottestFiles(merged, kMaxMergedHotFileCount);
   return merged;
 }
 

@@ -20,7 +20,7 @@ constexpr int kFailoverDelayFactor = 30;
 constexpr Duration kMaxFailoverDelay = 1500ms;
 
 // The readmission delay doubles with each further removal within the window.
-constexpr Duration kBackoffWindow = 60s;
+constexpr Duration kAdmissionBackoffWindow = 60s;
 constexpr std::size_t kFreeRemovalCount = 2;
 constexpr Duration kMinBackoff = 1s;
 constexpr std::size_t kMaxDoublingCount = 3;
@@ -159,7 +159,8 @@ void Admission::RecordRemoval(NodeId id) {
   const Time now = context_.GetTime();
   Backoff& backoff = backoffs_[id];
   backoff.removal_times.push_back(now);
-  while (backoff.removal_times.front() < now - kBackoffWindow) backoff.removal_times.pop_front();
+  while (backoff.removal_times.front() < now - kAdmissionBackoffWindow)
+    backoff.removal_times.pop_front();
   backoff.end_time = now;
   if (const std::size_t count = backoff.removal_times.size(); count > kFreeRemovalCount) {
     context_.counters.Increment("membership.readmission_backoff");

@@ -78,3 +78,6 @@ godwit_add_library(sqlite_replica
 godwit_add_library(openssl_cryptography
   SOURCES tls/openssl_cryptography.cc
   DEPENDS godwit::network)
+# NTLM prescribes MD4, whose EVP interface would need the whole legacy provider.
+set_source_files_properties(tls/openssl_cryptography.cc
+  PROPERTIES COMPILE_DEFINITIONS OPENSSL_SUPPRESS_DEPRECATED)

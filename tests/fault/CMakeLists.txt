@@ -75,6 +75,13 @@ function(godwit_patch_sources variable patch)
       COMMAND ${CMAKE_COMMAND} -D SOURCE=${source} -D OUTPUT=${output} -D PATCH=${patch} -P ${script}
       DEPENDS ${source} ${script} daemon/${patch}.cmake)
     list(APPEND outputs ${output})
+    # The copy replaces one object of a library, so that object must contain no other file.
+    set(directory ${source})
+    while(NOT EXISTS ${directory}/CMakeLists.txt)
+      cmake_path(GET directory PARENT_PATH directory)
+    endwhile()
+    set_source_files_properties(${source} DIRECTORY ${directory}
+      PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
   endforeach()
   set(${variable} ${outputs} PARENT_SCOPE)
 endfunction()
@@ -106,14 +113,18 @@ godwit_patch_sources(defective_sources defects
     records/recovery/report.cc
     sessions/continuity/backup_sender.cc)
 
+add_library(godwit_defects OBJECT ${defective_sources})
+godwit_configure_target(godwit_defects)
+target_include_directories(godwit_defects PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(godwit_defects PRIVATE godwit::node)
+
 godwit_add_test_daemon(godwitd-instrumented)
 godwit_add_test_daemon(godwitd-next-release ${next_release_sources})
-godwit_add_test_daemon(godwitd-defective ${defective_sources})
+godwit_add_test_daemon(godwitd-defective $<TARGET_OBJECTS:godwit_defects>)
 
 godwit_add_executable(godwit-sim-defective
-  SOURCES $<TARGET_OBJECTS:godwit-sim> ${defective_sources}
+  SOURCES $<TARGET_OBJECTS:godwit-sim> $<TARGET_OBJECTS:godwit_defects>
   DEPENDS $<TARGET_PROPERTY:godwit-sim,LINK_LIBRARIES>)
-target_include_directories(godwit-sim-defective PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 
 add_custom_target(fault_tools)
 add_dependencies(fault_tools

@@ -13,7 +13,7 @@
 namespace godwit::cli {
 namespace {
 
-struct SetArguments {
+struct AclSetArguments {
   std::string path;
   std::vector<std::string> entries;
   std::optional<std::string> owner;
@@ -233,7 +233,7 @@ class TreeUpdater {
   std::set<std::string> error_messages_;
 };
 
-CommandTask SetAcl(Context& context, const SetArguments& arguments) {
+CommandTask SetAcl(Context& context, const AclSetArguments& arguments) {
   proto::SetAclRequest request;
   if (arguments.owner) request.mutable_owner()->set_name(*arguments.owner);
   if (arguments.inherits) request.mutable_dacl()->set_inherits(true);
@@ -274,7 +274,7 @@ void AddAclCommands(Command root) {
   Command set = acl.AddCommand("set", "Replace the entries, or the owner",
                                "godwit acl set data/hr allow:admin:full allow:hanna:modify -r\n"
                                "godwit acl set data/hr/plan.txt deny:erik:write --inherit");
-  SetArguments& arguments = set.SetAction(SetAcl);
+  AclSetArguments& arguments = set.SetAction(SetAcl);
   set.AddRequired("PATH", arguments.path, "SHARE/PATH");
   set.AddOption("ENTRY", arguments.entries, DescribeAclEntrySyntax());
   set.AddOption("--owner PRINCIPAL", arguments.owner,

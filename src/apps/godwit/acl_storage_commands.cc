@@ -17,7 +17,7 @@ using files::ExtendedAttributes;
 // Returns true if it has changed `file`.
 using FileUpdate = SystemResult<bool> (*)(const ExtendedAttributes& file);
 
-struct Arguments {
+struct AclStorageArguments {
   std::string directory;
   std::optional<std::string> cluster_directory;
 };
@@ -30,9 +30,9 @@ tl::unexpected<Error> FailUpdate(const std::string& path, std::errc error) {
   return FailSystemCall("change the descriptor of", path);
 }
 
-class TreeUpdater {
+class StorageTreeUpdater {
  public:
-  TreeUpdater(FileSystem& file_system, FileUpdate update)
+  StorageTreeUpdater(FileSystem& file_system, FileUpdate update)
       : file_system_(file_system), update_(update) {}
 
   // Updates `file` after everything below it, and continues after a failure. Each entry is opened
@@ -91,7 +91,7 @@ class TreeUpdater {
   std::size_t read_only_count_ = 0;
 };
 
-CommandResult UpdateDescriptors(const Arguments& arguments, FileUpdate update,
+CommandResult UpdateDescriptors(const AclStorageArguments& arguments, FileUpdate update,
                                 std::string_view report_prefix) {
   const auto file_system = platform::CreateLinuxFileSystem(nullptr);
   if (file_system->GetUserId() != 0) return FailUsage("this command must run as root");
@@ -108,20 +108,20 @@ CommandResult UpdateDescriptors(const Arguments& arguments, FileUpdate update,
   const auto opened = file_system->OpenRoot(std::filesystem::absolute(directory));
   if (!opened) return FailUpdate(directory, opened.error());
   const ScopedDescriptor root(*file_system, *opened);
-  TreeUpdater updater(*file_system, update);
+  StorageTreeUpdater updater(*file_system, update);
   updater.UpdateTree(*root, directory);
   return updater.PrintSummary(report_prefix);
 }
 
-CommandResult AdoptDescriptors(const Arguments& arguments) {
+CommandResult AdoptDescriptors(const AclStorageArguments& arguments) {
   return UpdateDescriptors(arguments, files::AdoptDescriptor, "Adopted");
 }
 
-CommandResult RestrictTraversal(const Arguments& arguments) {
+CommandResult RestrictTraversal(const AclStorageArguments& arguments) {
   return UpdateDescriptors(arguments, files::RestrictStoredTraversal, "Changed");
 }
 
-void AddArguments(Command command, Arguments& arguments) {
+void AddArguments(Command command, AclStorageArguments& arguments) {
   command.AddRequired("DIRECTORY", arguments.directory,
                       "A directory on this host; everything below it is included");
   command.AddOption("--cluster-directory DIRECTORY", arguments.cluster_directory,

@@ -18,7 +18,7 @@
 namespace godwit::cli {
 namespace {
 
-struct Arguments {
+struct AuditArguments {
   std::string path;
   std::string user;
   std::string type;
@@ -74,7 +74,7 @@ void PrintEvents(const EventMap& events, bool is_json) {
   is_json ? PrintJson(objects) : PrintTable(std::move(table));
 }
 
-Result<proto::AuditQueryRequest, Error> BuildQuery(const Arguments& arguments) {
+Result<proto::AuditQueryRequest, Error> BuildQuery(const AuditArguments& arguments) {
   if (arguments.max_count == 0) return FailUsage("--limit 0 is invalid; expected at least 1");
   proto::AuditQueryRequest query;
   query.set_path(arguments.path);
@@ -158,7 +158,7 @@ CommandTask ReadMatches(Context& context, proto::AuditQueryRequest query, std::s
   co_return {};
 }
 
-CommandTask QueryLog(Context& context, const Arguments& arguments) {
+CommandTask QueryLog(Context& context, const AuditArguments& arguments) {
   auto query = BuildQuery(arguments);
   if (!query) co_return Fail(query.error());
   const auto listing = co_await FetchShares(context);
@@ -185,7 +185,7 @@ void AddAuditCommand(Command root) {
       root.AddCommand("audit", "Show who has logged on, or changed files, permissions or settings",
                       "godwit audit data/hr/plan.txt\n"
                       "godwit audit --user 'CORP\\alice' --type delete --since 24h");
-  Arguments& arguments = audit.SetAction(QueryLog);
+  AuditArguments& arguments = audit.SetAction(QueryLog);
   audit.AddOption("PATH", arguments.path, "SHARE/PATH, and everything below it");
   audit.AddOption("--user NAME", arguments.user, "A user's name or SID");
   audit.AddOption("--type TYPE", arguments.type, "Such as logon, write, delete, rename or set_acl");

@@ -8,7 +8,7 @@
 namespace godwit::cli {
 namespace {
 
-struct Arguments {
+struct CertificateArguments {
   CertificateStore GetStore() const { return {{std::filesystem::absolute(directory)}}; }
 
   std::string directory;
@@ -49,7 +49,7 @@ CommandTask ActivateFiles(Context& context, const CertificateStore& store,
       fmt::join(outdated_ids, ","), EscapeText(store.layout.root.string()), next_command));
 }
 
-CommandTask RenewCertificates(Context& context, const Arguments& arguments) {
+CommandTask RenewCertificates(Context& context, const CertificateArguments& arguments) {
   const CertificateStore store = arguments.GetStore();
   const auto ids = co_await ListNodes(context, store);
   if (!ids) co_return Fail(ids.error());
@@ -62,7 +62,7 @@ CommandTask RenewCertificates(Context& context, const Arguments& arguments) {
 
 // Each step starts only when all members use the previous one's files, so at all times every node
 // trusts every other's certificate. A repeated command continues where the last one stopped.
-CommandTask ReplaceAuthority(Context& context, const Arguments& arguments) {
+CommandTask ReplaceAuthority(Context& context, const CertificateArguments& arguments) {
   const CertificateStore store = arguments.GetStore();
   const auto ids = co_await ListNodes(context, store);
   if (!ids) co_return Fail(ids.error());
@@ -90,8 +90,10 @@ CommandTask ReplaceAuthority(Context& context, const Arguments& arguments) {
   });
 }
 
-Arguments& SetCertificateAction(Command command, CommandTask (*run)(Context&, const Arguments&)) {
-  Arguments& arguments = command.SetAction(run);
+CertificateArguments& SetCertificateAction(Command command,
+                                           CommandTask (*run)(Context&,
+                                                              const CertificateArguments&)) {
+  CertificateArguments& arguments = command.SetAction(run);
   command.AddRequired("--dir DIRECTORY", arguments.directory,
                       "The directory of `cluster create` or `cluster start`");
   return arguments;

@@ -14,7 +14,7 @@ constexpr std::uint16_t kDefaultFirstPort = 4450;
 constexpr char kSetDescription[] =
     "Set a key of docs/configuration.md on all nodes, or on node ID; repeatable";
 
-struct Arguments {
+struct ClusterArguments {
   ClusterLayout GetLayout() const { return {std::filesystem::absolute(directory)}; }
 
   std::string directory;
@@ -26,7 +26,7 @@ struct Arguments {
   std::string added_host;
 };
 
-CommandResult StartCluster(const Arguments& arguments) {
+CommandResult StartCluster(const ClusterArguments& arguments) {
   const ClusterLayout layout = arguments.GetLayout();
   return StartLocalCluster(layout, arguments.options).map([&] {
     fmt::print("The cluster is serving. Its client configuration is {}\n",
@@ -34,15 +34,15 @@ CommandResult StartCluster(const Arguments& arguments) {
   });
 }
 
-CommandResult StopCluster(const Arguments& arguments) {
+CommandResult StopCluster(const ClusterArguments& arguments) {
   return StopLocalCluster(arguments.GetLayout());
 }
 
-CommandResult StartNode(const Arguments& arguments) {
+CommandResult StartNode(const ClusterArguments& arguments) {
   return StartLocalNode(arguments.GetLayout(), arguments.node_id);
 }
 
-Result<std::vector<NodeDefinition>, Error> DefineNodes(const Arguments& arguments) {
+Result<std::vector<NodeDefinition>, Error> DefineNodes(const ClusterArguments& arguments) {
   std::vector<NodeDefinition> nodes;
   std::vector<std::string> addresses;
   for (const std::string& host : arguments.hosts) {
@@ -69,7 +69,7 @@ Result<std::vector<NodeDefinition>, Error> DefineNodes(const Arguments& argument
   return nodes;
 }
 
-CommandResult CreateCluster(const Arguments& arguments) {
+CommandResult CreateCluster(const ClusterArguments& arguments) {
   const ClusterLayout layout = arguments.GetLayout();
   if (exists(layout.GetClientConfiguration())) {
     return Fail(Error{Status::kObjectNameCollision,
@@ -93,7 +93,7 @@ CommandResult CreateCluster(const Arguments& arguments) {
   });
 }
 
-CommandResult ExtendCluster(const Arguments& arguments) {
+CommandResult ExtendCluster(const ClusterArguments& arguments) {
   const auto address = ResolveHost(arguments.added_host);
   if (!address) return Fail(address.error());
   return AddNode(arguments.GetLayout(), *address, arguments.public_addresses,
@@ -142,8 +142,8 @@ CommandTask RebalanceCluster(Context& context) {
                                     ToMilliseconds(context.timeout) / 1000));
 }
 
-Arguments& SetClusterAction(Command command, CommandResult (*run)(const Arguments&)) {
-  Arguments& arguments = command.SetLocalAction(run);
+ClusterArguments& SetClusterAction(Command command, CommandResult (*run)(const ClusterArguments&)) {
+  ClusterArguments& arguments = command.SetLocalAction(run);
   command.AddRequired("--dir DIRECTORY", arguments.directory, "The cluster's directory");
   return arguments;
 }
@@ -164,7 +164,7 @@ void AddCreateCommand(Command cluster) {
       "create", "Generate the certificates and configuration of a cluster on several hosts",
       "godwit cluster create --dir office --storage /mnt/storage \\\n"
       "    --host 10.0.0.10 --host 10.0.0.11 --set cluster.fencing=cephfs");
-  Arguments& arguments = SetClusterAction(command, CreateCluster);
+  ClusterArguments& arguments = SetClusterAction(command, CreateCluster);
   command.AddRequired("--host HOST", arguments.hosts,
                       "A node's IP address or host name; one per node");
   command.AddOption("--public-address ADDRESS/PREFIX_LENGTH", arguments.public_addresses,
@@ -178,7 +178,7 @@ void AddExtendCommand(Command cluster) {
   Command command = cluster.AddCommand(
       "add-node", "Generate the certificate and configuration of a further node",
       "godwit cluster add-node --dir office --host 10.0.0.12 --public-address 10.0.0.112/24");
-  Arguments& arguments = SetClusterAction(command, ExtendCluster);
+  ClusterArguments& arguments = SetClusterAction(command, ExtendCluster);
   command.AddRequired("--host HOST", arguments.added_host, "The node's IP address or host name");
   command.AddOption("--public-address ADDRESS/PREFIX_LENGTH", arguments.public_addresses,
                     "An address that fails over from the node; repeatable");

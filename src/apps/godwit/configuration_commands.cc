@@ -16,11 +16,11 @@ namespace {
 using NodeStatus = proto::ClusterStatusResponse::Node;
 using proto::NodeActionRequest;
 
-constexpr Duration kPollInterval = 50ms;
+constexpr Duration kConfigurationPollInterval = 50ms;
 // A daemon hands its sessions over for up to this long.
 constexpr Duration kHandoverTimeout = 30s;
 
-struct SetArguments {
+struct ConfigurationSetArguments {
   std::string key;
   std::optional<std::string> value;
 };
@@ -46,7 +46,7 @@ CommandTask ListSettings(Context& context) {
   co_return {};
 }
 
-CommandTask SetSetting(Context& context, const SetArguments& arguments) {
+CommandTask SetSetting(Context& context, const ConfigurationSetArguments& arguments) {
   proto::AdminRequest request;
   request.mutable_setting_set()->set_key(arguments.key);
   if (arguments.value) request.mutable_setting_set()->set_value(*arguments.value);
@@ -73,7 +73,7 @@ CommandTask RestartNode(Context& context, NodeStatus node) {
   if (!response) co_return Fail(response.error());
   const Time deadline = platform::ReadBootClock() + kHandoverTimeout + context.timeout;
   while (platform::ReadBootClock() < deadline) {
-    co_await SleepFor(context.session.GetLoop(), kPollInterval);
+    co_await SleepFor(context.session.GetLoop(), kConfigurationPollInterval);
     const auto status = co_await FetchClusterStatus(context);
     if (!status) co_return Fail(status.error());
     const auto successor = std::ranges::find(status->nodes(), node.id(), &NodeStatus::id);
@@ -127,7 +127,7 @@ void AddConfigurationCommands(Command root) {
   config.AddCommand("list", "List those settings", "godwit config list").SetAction(ListSettings);
   Command set = config.AddCommand("set", "Override the key in every node's file",
                                   "godwit config set smb.encryption required");
-  SetArguments& arguments = set.SetAction(SetSetting);
+  ConfigurationSetArguments& arguments = set.SetAction(SetSetting);
   set.AddRequired("KEY", arguments.key, "One that `config list` shows");
   set.AddRequired("VALUE", arguments.value, "Without quotation marks");
   Command unset = config.AddCommand("unset", "Return to each node's file, or to the default",

@@ -16,7 +16,7 @@ using proto::AdminRequest;
 using proto::AdminResponse;
 
 // Each command binds the members that it uses.
-struct Arguments {
+struct DatabaseArguments {
   std::string database;
   std::string key;  // For `list`, the prefix.
   std::optional<std::string> value;
@@ -73,7 +73,7 @@ Result<boost::json::object, Error> BuildJsonEntry(const std::string& key,
       fmt::format("key={:?} or its value is not UTF-8; expected --hex with --json", key));
 }
 
-CommandTask GetValue(Context& context, const Arguments& arguments) {
+CommandTask GetValue(Context& context, const DatabaseArguments& arguments) {
   Decoder decoder(arguments.is_hex);
   AdminRequest request;
   request.mutable_database_get()->set_database(arguments.database);
@@ -92,7 +92,7 @@ CommandTask GetValue(Context& context, const Arguments& arguments) {
   co_return WriteBytes(STDOUT_FILENO, value, "standard output");
 }
 
-CommandTask PutValue(Context& context, const Arguments& arguments) {
+CommandTask PutValue(Context& context, const DatabaseArguments& arguments) {
   Decoder decoder(arguments.is_hex);
   AdminRequest request;
   request.mutable_database_commit()->set_database(arguments.database);
@@ -111,7 +111,7 @@ CommandTask PutValue(Context& context, const Arguments& arguments) {
   co_return co_await SendChange(context, std::move(request));
 }
 
-CommandTask CommitTransaction(Context& context, const Arguments& arguments) {
+CommandTask CommitTransaction(Context& context, const DatabaseArguments& arguments) {
   Decoder decoder(arguments.is_hex);
   AdminRequest request;
   proto::DatabaseCommitRequest& commit = *request.mutable_database_commit();
@@ -128,8 +128,8 @@ CommandTask CommitTransaction(Context& context, const Arguments& arguments) {
   co_return co_await SendChange(context, std::move(request));
 }
 
-CommandTask DeleteKey(Context& context, const Arguments& arguments) {
-  Arguments transaction = arguments;
+CommandTask DeleteKey(Context& context, const DatabaseArguments& arguments) {
+  DatabaseArguments transaction = arguments;
   transaction.deletes = {arguments.key};
   co_return co_await CommitTransaction(context, transaction);
 }
@@ -166,7 +166,7 @@ CommandResult PrintEntriesJson(const proto::DatabaseListResponse& listing, bool 
   return {};
 }
 
-CommandTask ListEntries(Context& context, const Arguments& arguments) {
+CommandTask ListEntries(Context& context, const DatabaseArguments& arguments) {
   if (arguments.database.empty() && arguments.key.empty())
     co_return co_await ListDatabases(context);
   Decoder decoder(arguments.is_hex);
@@ -192,8 +192,9 @@ CommandTask ListEntries(Context& context, const Arguments& arguments) {
   co_return {};
 }
 
-Arguments& SetDatabaseAction(Command command, CommandTask (*run)(Context&, const Arguments&)) {
-  Arguments& arguments = command.SetAction(run);
+DatabaseArguments& SetDatabaseAction(Command command,
+                                     CommandTask (*run)(Context&, const DatabaseArguments&)) {
+  DatabaseArguments& arguments = command.SetAction(run);
   command.AddOption("DATABASE", arguments.database, "A database exists from its first write",
                     /*is_required=*/run != ListEntries);
   command.AddFlag("--hex", arguments.is_hex,
@@ -206,7 +207,7 @@ void AddTransactionCommand(Command database) {
       "transaction", "Apply all puts and deletes if every comparison holds, and otherwise none",
       "godwit db transaction settings --compare version=1 --put version=2 --delete legacy\n"
       "godwit db transaction settings --absent owner --put owner=alice");
-  Arguments& arguments = SetDatabaseAction(command, CommitTransaction);
+  DatabaseArguments& arguments = SetDatabaseAction(command, CommitTransaction);
   command.AddOption("--compare KEY=VALUE", arguments.comparisons, "Expect this value");
   command.AddOption("--absent KEY", arguments.absent_keys, "Expect that the key is absent");
   command.AddOption("--put KEY=VALUE", arguments.puts, "Store a value");
@@ -225,7 +226,7 @@ void AddDatabaseCommands(Command root) {
   Command put = database.AddCommand("put", "Store a value",
                                     "godwit db put settings color blue\n"
                                     "godwit db put settings logo < logo.png");
-  Arguments& put_arguments = SetDatabaseAction(put, PutValue);
+  DatabaseArguments& put_arguments = SetDatabaseAction(put, PutValue);
   put.AddRequired("KEY", put_arguments.key, "The key");
   put.AddOption("VALUE", put_arguments.value, "Read from standard input if omitted");
 

@@ -10,7 +10,7 @@ namespace {
 
 using proto::DfsRequest;
 
-struct AddArguments {
+struct DfsAddArguments {
   std::string path;
   std::vector<std::string> targets;
 };
@@ -23,7 +23,7 @@ proto::AdminRequest MakeRequest(DfsRequest::Action action, const RemotePath& pat
   return request;
 }
 
-CommandTask AddLink(Context& context, const AddArguments& arguments) {
+CommandTask AddLink(Context& context, const DfsAddArguments& arguments) {
   proto::AdminRequest request = MakeRequest(DfsRequest::ADD, RemotePath::Parse(arguments.path));
   request.mutable_dfs()->mutable_link()->mutable_targets()->Assign(arguments.targets.begin(),
                                                                    arguments.targets.end());
@@ -71,7 +71,7 @@ void AddDfsCommands(Command root) {
       root.AddCommand("dfs", "Administer the links that refer SMB clients to other shares");
   Command add = dfs.AddCommand("add", "Add a link, and make its share a DFS root",
                                R"(godwit dfs add company/archive '\\old-server\archive')");
-  AddArguments& arguments = add.SetAction(AddLink);
+  DfsAddArguments& arguments = add.SetAction(AddLink);
   add.AddRequired("SHARE/PATH", arguments.path, "The link");
   add.AddRequired("TARGET", arguments.targets,
                   R"(\\SERVER\SHARE[\PATH]; clients try several in order)");

@@ -101,7 +101,7 @@ void PrintStatus(const proto::DomainStatusResponse& status, bool is_json) {
   PrintTable(std::move(table));
 }
 
-CommandTask ShowStatus(Context& context) {
+CommandTask ShowDomainStatus(Context& context) {
   AdminRequest request;
   request.mutable_domain_status();
   const auto response = co_await context.session.SendAdminRequest(std::move(request));
@@ -140,7 +140,7 @@ void AddDomainCommands(Command root) {
   domain
       .AddCommand("status", "Show the domain, and test the keys at one of its controllers",
                   "godwit domain status")
-      .SetAction(ShowStatus);
+      .SetAction(ShowDomainStatus);
   domain
       .AddCommand("rotate-password", "Give the computer account a new random password",
                   "godwit domain rotate-password")

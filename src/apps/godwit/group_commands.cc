@@ -9,7 +9,7 @@ namespace {
 
 using proto::AdminRequest;
 
-struct AddArguments {
+struct GroupAddArguments {
   std::string name;
   std::string sid;
   std::optional<std::uint32_t> gid;
@@ -33,7 +33,7 @@ constexpr std::pair<proto::GroupRole, std::string_view> kRoleNames[] = {
     {proto::GROUP_ROLE_BACKUP_OPERATOR, "backup-operator"}};
 constexpr char kRoleChoices[] = "administrator, help-desk or backup-operator";
 
-CommandTask AddGroup(Context& context, const AddArguments& arguments) {
+CommandTask AddGroup(Context& context, const GroupAddArguments& arguments) {
   AdminRequest request;
   proto::GroupEntry& group = *request.mutable_group_add();
   group.set_name(arguments.name);
@@ -116,7 +116,7 @@ void AddGroupCommands(Command root) {
   Command group = root.AddCommand("group", "Administer groups");
 
   Command add = group.AddCommand("add", "Add a group", "godwit group add engineering --gid 2000");
-  AddArguments& arguments = add.SetAction(AddGroup);
+  GroupAddArguments& arguments = add.SetAction(AddGroup);
   add.AddRequired("NAME", arguments.name, "Differs from the names of all users and groups");
   add.AddOption("--sid SID", arguments.sid, "The security identifier (default: generated)");
   add.AddOption("--gid GID", arguments.gid, "Its ID in POSIX permissions (default: allocated)");

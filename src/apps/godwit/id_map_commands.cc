@@ -14,7 +14,7 @@ struct GetArguments {
   bool should_allocate = false;
 };
 
-struct SetArguments {
+struct IdMapSetArguments {
   std::string sid;
   std::uint32_t id = 0;
   bool is_group = false;
@@ -44,7 +44,7 @@ CommandTask GetMapping(Context& context, const GetArguments& arguments) {
   co_return {};
 }
 
-CommandTask SetMapping(Context& context, const SetArguments& arguments) {
+CommandTask SetMapping(Context& context, const IdMapSetArguments& arguments) {
   AdminRequest request;
   proto::IdMapEntry& mapping = *request.mutable_id_map_set();
   mapping.set_sid(arguments.sid);
@@ -140,7 +140,7 @@ void AddIdMapCommands(Command root) {
 
   Command set = id_map.AddCommand("set", "Map a SID to an ID; existing files keep their owner",
                                   "godwit idmap set S-1-5-21-7-8-9-1104 1001");
-  SetArguments& set_arguments = set.SetAction(SetMapping);
+  IdMapSetArguments& set_arguments = set.SetAction(SetMapping);
   set.AddRequired("SID", set_arguments.sid, "The security identifier");
   set.AddRequired("ID", set_arguments.id, "A UID or GID that no other SID has");
   set.AddFlag("--group", set_arguments.is_group, "The SID is a group's, and ID is a GID");

@@ -7,14 +7,14 @@
 namespace godwit::cli {
 namespace {
 
-struct SetArguments {
+struct LimitSetArguments {
   std::string user;
   std::optional<std::uint64_t> bytes_per_second;
   std::optional<std::uint32_t> requests_per_second;
   std::optional<std::uint32_t> concurrent_request_count;
 };
 
-CommandTask SetLimit(Context& context, const SetArguments& arguments) {
+CommandTask SetLimit(Context& context, const LimitSetArguments& arguments) {
   proto::AdminRequest request;
   request.mutable_user_set()->set_name(arguments.user);
   proto::UserLimit& limit = *request.mutable_user_set()->mutable_limit();
@@ -65,7 +65,7 @@ void AddLimitCommands(Command root) {
   Command set = limit.AddCommand(
       "set", "Set a user's limits; 0 selects the default, and the others are kept",
       "godwit limit set backup --bytes-per-second 50000000 --requests-per-second 2000");
-  SetArguments& arguments = set.SetAction(SetLimit);
+  LimitSetArguments& arguments = set.SetAction(SetLimit);
   set.AddRequired("USER", arguments.user, "The user");
   set.AddOption("--bytes-per-second N", arguments.bytes_per_second,
                 "Read and written together (default: unlimited)");

@@ -15,7 +15,7 @@ using NodeStatus = proto::ClusterStatusResponse::Node;
 
 constexpr Duration kPollInterval = 20ms;
 
-struct Arguments {
+struct MaintenanceArguments {
   std::uint32_t node_id = 0;
   bool is_forced = false;
 };
@@ -61,29 +61,31 @@ CommandTask ChangeMode(Context& context, std::uint32_t id, Request::Mode mode) {
   }
 }
 
-CommandTask EnableNode(Context& context, const Arguments& arguments) {
+CommandTask EnableNode(Context& context, const MaintenanceArguments& arguments) {
   return ChangeMode(context, arguments.node_id, Request::ENABLED);
 }
 
-CommandTask DrainNode(Context& context, const Arguments& arguments) {
+CommandTask DrainNode(Context& context, const MaintenanceArguments& arguments) {
   return ChangeMode(context, arguments.node_id,
                     arguments.is_forced ? Request::DRAINED_BY_FORCE : Request::DRAINED);
 }
 
 template <Request::Mode Mode>
-CommandTask ExcludeNode(Context& context, const Arguments& arguments) {
+CommandTask ExcludeNode(Context& context, const MaintenanceArguments& arguments) {
   const CommandResult drained = co_await DrainNode(context, arguments);
   if (!drained && !arguments.is_forced) co_return drained;
   co_return co_await ChangeMode(context, arguments.node_id, Mode);
 }
 
-Arguments& DefineCommand(Command command, CommandTask (*run)(Context&, const Arguments&)) {
-  Arguments& arguments = command.SetAction(run);
+MaintenanceArguments& DefineCommand(Command command,
+                                    CommandTask (*run)(Context&, const MaintenanceArguments&)) {
+  MaintenanceArguments& arguments = command.SetAction(run);
   command.AddRequired("ID", arguments.node_id, "The node");
   return arguments;
 }
 
-void DefineDrainingCommand(Command command, CommandTask (*run)(Context&, const Arguments&)) {
+void DefineDrainingCommand(Command command,
+                           CommandTask (*run)(Context&, const MaintenanceArguments&)) {
   command.AddFlag("--force", DefineCommand(command, run).is_forced,
                   "Close the sessions that cannot be handed over, such as SMB at a fixed address");
 }

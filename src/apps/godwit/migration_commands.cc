@@ -20,13 +20,13 @@ using migration::Plan;
 using migration::SharePlan;
 using proto::AdminRequest;
 
-struct Arguments {
+struct MigrationArguments {
   std::string path;
   std::vector<std::string> ignored_names;
   std::vector<std::string> domain_sids;
 };
 
-Result<Plan, Error> ReadPlan(const Arguments& arguments) {
+Result<Plan, Error> ReadPlan(const MigrationArguments& arguments) {
   migration::Options options;
   for (const std::string& name : arguments.ignored_names) {
     options.ignored_keys.emplace(migration::ResolveSynonym(migration::NormalizeName(name)));
@@ -229,9 +229,11 @@ class Applier {
   std::vector<proto::IdRange> ranges_;
 };
 
-CommandResult ShowPlan(const Arguments& arguments) { return ReadPlan(arguments).map(PrintPlan); }
+CommandResult ShowPlan(const MigrationArguments& arguments) {
+  return ReadPlan(arguments).map(PrintPlan);
+}
 
-CommandTask ApplyPlan(Context& context, const Arguments& arguments) {
+CommandTask ApplyPlan(Context& context, const MigrationArguments& arguments) {
   auto plan = ReadPlan(arguments);
   if (!plan) co_return Fail(plan.error());
   if (auto applied = co_await Applier(context, *plan).ApplyPlan(); !applied) co_return applied;
@@ -242,7 +244,7 @@ CommandTask ApplyPlan(Context& context, const Arguments& arguments) {
   co_return {};
 }
 
-void AddArguments(Command command, Arguments& arguments) {
+void AddArguments(Command command, MigrationArguments& arguments) {
   command.AddRequired("FILE", arguments.path, "Samba's smb.conf; '-' is standard input");
   command.AddOption("--domain-sid DOMAIN=SID", arguments.domain_sids,
                     "The SID of a domain that has the ID mapping backend rid");

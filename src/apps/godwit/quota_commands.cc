@@ -15,7 +15,7 @@ namespace {
 
 constexpr std::string_view kUnits = "KMGTP";
 
-struct SetArguments {
+struct QuotaSetArguments {
   std::string path;
   std::string size;
 };
@@ -45,7 +45,7 @@ std::string FormatSize(std::uint64_t byte_count) {
                     : fmt::format("{:.1f}{}", value, kUnits[index - 1]);
 }
 
-CommandTask SetQuota(Context& context, const SetArguments& arguments) {
+CommandTask SetQuota(Context& context, const QuotaSetArguments& arguments) {
   const auto limit_bytes = ParseSize(arguments.size);
   if (!limit_bytes) {
     co_return FailUsage(fmt::format(
@@ -106,7 +106,7 @@ void AddQuotaCommands(Command root) {
   Command set =
       quota.AddCommand("set", "Set or remove a directory's quota, which the storage enforces",
                        "godwit quota set homes/alice 20G\ngodwit quota set homes/alice none");
-  SetArguments& arguments = set.SetAction(SetQuota);
+  QuotaSetArguments& arguments = set.SetAction(SetQuota);
   set.AddRequired("SHARE/PATH", arguments.path, "The directory");
   set.AddRequired("SIZE", arguments.size,
                   "In bytes, or with K, M, G, T or P; none or 0 removes it");

@@ -17,7 +17,7 @@ namespace {
 using proto::AdminRequest;
 using proto::ShareAccessRequest;
 
-struct SetArguments {
+struct ShareSetArguments {
   bool should_create = false;
   bool should_adopt_directory = false;
   bool has_home_directories = false;
@@ -71,7 +71,7 @@ Result<bool, Error> ParseYesOrNo(std::string_view option, const std::string& tex
   return FailUsage(fmt::format("{} {:?} is invalid; expected yes or no", option, text));
 }
 
-CommandTask SetShare(Context& context, const SetArguments& arguments) {
+CommandTask SetShare(Context& context, const ShareSetArguments& arguments) {
   AdminRequest request;
   proto::ShareSetRequest& share = *request.mutable_share_set();
   share.set_create(arguments.should_create);
@@ -206,8 +206,8 @@ CommandTask ListShares(Context& context) {
   co_return {};
 }
 
-SetArguments& SetShareAction(Command command) {
-  SetArguments& arguments = command.SetAction(SetShare);
+ShareSetArguments& SetShareAction(Command command) {
+  ShareSetArguments& arguments = command.SetAction(SetShare);
   command.AddRequired("NAME", arguments.name, "The share");
   command.AddOption("--gid GID", arguments.gid,
                     "The group with which all users access its files (initially the directory's)");
@@ -242,7 +242,7 @@ void AddShareCommands(Command root) {
   Command add = share.AddCommand(
       "add", "Export a directory to the listed users",
       "godwit share add cad /mnt/storage/cad --write alice --write bob --read '*'");
-  SetArguments& arguments = SetShareAction(add);
+  ShareSetArguments& arguments = SetShareAction(add);
   arguments.should_create = true;
   add.AddRequired("PATH", arguments.path, "An absolute path that is the same on every node");
   add.AddOption("--write NAME", arguments.write_list,
@@ -256,7 +256,7 @@ void AddShareCommands(Command root) {
 
   Command set =
       share.AddCommand("set", "Change a share's options", "godwit share set cad --gid 2000");
-  SetArguments& set_arguments = SetShareAction(set);
+  ShareSetArguments& set_arguments = SetShareAction(set);
   set.AddOption("--hourly-snapshots N", set_arguments.hourly_snapshots,
                 "On CephFS: take a snapshot each hour, and keep the latest N (initially 0)");
   set.AddOption("--daily-snapshots N", set_arguments.daily_snapshots, "Likewise each day");

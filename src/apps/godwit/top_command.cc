@@ -19,7 +19,7 @@ using proto::InspectRequest;
 constexpr std::size_t kMaxRowCount = 10;
 constexpr char kClearScreen[] = "\033[H\033[2J";
 
-struct Arguments {
+struct TopArguments {
   std::uint32_t seconds = 2;
   std::optional<std::uint32_t> sample_count;
 };
@@ -222,7 +222,7 @@ CommandTask ShowSample(Context& context, std::uint32_t seconds) {
   co_return {};
 }
 
-CommandTask RunTop(Context& context, const Arguments& arguments) {
+CommandTask RunTop(Context& context, const TopArguments& arguments) {
   if (arguments.seconds < 1 || arguments.seconds > 10) {
     co_return FailUsage(
         fmt::format("--seconds {} is invalid; expected 1 to 10", arguments.seconds));
@@ -239,7 +239,7 @@ void AddTopCommand(Command root) {
   Command top =
       root.AddCommand("top", "Show the load of nodes, shares, users and files, and the waiters",
                       "godwit top\ngodwit top --samples 1 --json");
-  Arguments& arguments = top.SetAction(RunTop);
+  TopArguments& arguments = top.SetAction(RunTop);
   top.AddOption("--seconds N", arguments.seconds, "The length of a sample: 1 to 10 (default: 2)");
   top.AddOption("--samples N", arguments.sample_count, "Exit after this many (default: never)");
 }

@@ -12,7 +12,7 @@ namespace {
 
 using proto::AdminRequest;
 
-struct AddArguments {
+struct UserAddArguments {
   std::string name;
   std::string sid;
   std::optional<std::uint32_t> uid;
@@ -36,7 +36,7 @@ CommandTask SendWithPassword(Context& context, proto::UserSetRequest user) {
   co_return co_await SendChange(context, std::move(request));
 }
 
-CommandTask AddUser(Context& context, const AddArguments& arguments) {
+CommandTask AddUser(Context& context, const UserAddArguments& arguments) {
   proto::UserSetRequest user;
   user.set_name(arguments.name);
   user.set_create(true);
@@ -127,7 +127,7 @@ void AddUserCommands(Command root) {
   Command add =
       user.AddCommand("add", "Add a user; reads the password from standard input",
                       "godwit user add alice\ngodwit user add bob --uid 1001 < password.txt");
-  AddArguments& arguments = add.SetAction(AddUser);
+  UserAddArguments& arguments = add.SetAction(AddUser);
   add.AddRequired("NAME", arguments.name, "Letter case is kept, and ignored in comparisons");
   add.AddFlag("--admin", arguments.is_administrator, "Make the user an administrator");
   add.AddOption("--sid SID", arguments.sid, "The security identifier (default: generated)");

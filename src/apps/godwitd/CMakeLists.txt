@@ -14,3 +14,5 @@ godwit_add_executable(godwitd
           godwit::native_frontend godwit::openssl_cryptography godwit::public_addresses
           godwit::smb_frontend godwit::sqlite_replica godwit::witness CLI11::CLI11)
 target_compile_definitions(godwitd PRIVATE GODWIT_VERSION="${PROJECT_VERSION}")
+# The daemons of tests/fault replace its weak definition, and need a separate object for that.
+set_source_files_properties(instrumentation.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

@@ -16,7 +16,7 @@ using identity::Principal;
 using identity::PrincipalList;
 using identity::PrincipalType;
 
-enum class Operation : std::uint16_t {
+enum class LsaOperation : std::uint16_t {
   kClose = 0,
   kOpenPolicy = 6,
   kQueryPolicy = 7,
@@ -143,7 +143,7 @@ std::vector<std::string> ReadQueries(NdrReader& reader, bool has_sids) {
 }
 
 // Writes the elements of LSAPR_TRANSLATED_NAMES or its _EX.
-void WriteNames(NdrWriter& writer, Operation operation, const PrincipalList& principals,
+void WriteNames(NdrWriter& writer, LsaOperation operation, const PrincipalList& principals,
                 const DomainList& domains) {
   const auto get_name = [](const std::optional<Principal>& principal) {
     return principal ? GetQualifiedName(*principal).name : "";
@@ -152,15 +152,15 @@ void WriteNames(NdrWriter& writer, Operation operation, const PrincipalList& pri
     writer.WriteInteger(GetNameUse(principal));
     writer.WriteStringHeader(get_name(principal));
     writer.WriteInteger(domains.GetIndex(principal));
-    if (operation != Operation::kLookUpSids) writer.WriteInteger(0);  // The flags.
+    if (operation != LsaOperation::kLookUpSids) writer.WriteInteger(0);  // The flags.
   }
   for (const auto& principal : principals) writer.WriteCountedString(get_name(principal));
 }
 
 // Writes the elements of LSAPR_TRANSLATED_SIDS, its _EX or its _EX2. Only the last has whole SIDs.
-void WriteSids(NdrWriter& writer, Operation operation, const PrincipalList& principals,
+void WriteSids(NdrWriter& writer, LsaOperation operation, const PrincipalList& principals,
                const DomainList& domains) {
-  const bool has_sids = operation == Operation::kLookUpNames3;
+  const bool has_sids = operation == LsaOperation::kLookUpNames3;
   for (const auto& principal : principals) {
     writer.WriteInteger(GetNameUse(principal));
     if (has_sids) {
@@ -169,7 +169,7 @@ void WriteSids(NdrWriter& writer, Operation operation, const PrincipalList& prin
       writer.WriteInteger(principal ? GetRelativeId(principal->sid) : 0);
     }
     writer.WriteInteger(domains.GetIndex(principal));
-    if (operation != Operation::kLookUpNames) writer.WriteInteger(0);  // The flags.
+    if (operation != LsaOperation::kLookUpNames) writer.WriteInteger(0);  // The flags.
   }
   for (const auto& principal : principals) {
     if (has_sids && principal) writer.WriteSid(principal->sid);
@@ -177,9 +177,10 @@ void WriteSids(NdrWriter& writer, Operation operation, const PrincipalList& prin
 }
 
 // The arguments after the list select where to search, and every answer here is the same.
-Task<CallResult> LookUpPrincipals(Operation operation, NdrReader reader,
+Task<CallResult> LookUpPrincipals(LsaOperation operation, NdrReader reader,
                                   identity::PrincipalLookup& lookup) {
-  const bool has_sids = operation == Operation::kLookUpSids || operation == Operation::kLookUpSids2;
+  const bool has_sids =
+      operation == LsaOperation::kLookUpSids || operation == LsaOperation::kLookUpSids2;
   reader.SkipIntegers(kHandleIntegerCount);
   std::vector<std::string> texts = ReadQueries(reader, has_sids);
   if (reader.HasFailed() || texts.size() > kMaxLookupCount) co_return Fail(Fault::kBadStubData);
@@ -272,14 +273,14 @@ CallResult GetUserName(NdrReader reader, const identity::User& caller) {
 Task<CallResult> CallLocalSecurityAuthority(std::uint16_t operation, std::string_view arguments,
                                             identity::User caller,
                                             identity::PrincipalLookup& principals) {
-  using enum Operation;
+  using enum LsaOperation;
   if (caller.IsGuest()) co_return Fail(Fault::kAccessDenied);
   const NdrReader reader(arguments);
-  switch (Operation{operation}) {
+  switch (LsaOperation{operation}) {
     case kOpenPolicy:
     case kOpenPolicy2:
     case kClose:
-      co_return EncodeHandle(/*is_open=*/Operation{operation} != kClose);
+      co_return EncodeHandle(/*is_open=*/LsaOperation{operation} != kClose);
     case kOpenPolicy3:
       co_return EncodeRevision() + EncodeHandle(/*is_open=*/true);
     case kQueryPolicy:
@@ -292,7 +293,7 @@ Task<CallResult> CallLocalSecurityAuthority(std::uint16_t operation, std::string
     case kLookUpNames:
     case kLookUpNames2:
     case kLookUpNames3:
-      co_return co_await LookUpPrincipals(Operation{operation}, reader, principals);
+      co_return co_await LookUpPrincipals(LsaOperation{operation}, reader, principals);
   }
   co_return Fail(Fault::kUnknownOperation);
 }

@@ -5,7 +5,7 @@
 namespace godwit::frontend::rpc {
 namespace {
 
-enum class Operation : std::uint16_t { kWkstaGetInfo = 0, kGetJoinInformation = 20 };
+enum class WorkstationOperation : std::uint16_t { kWkstaGetInfo = 0, kGetJoinInformation = 20 };
 
 constexpr std::uint32_t kInWorkgroup = 2;
 constexpr std::uint32_t kInDomain = 3;
@@ -27,14 +27,15 @@ CallResult CallWorkstationService(std::uint16_t operation, std::string_view argu
   NdrReader reader(arguments);
   const std::string name = ReadComputerName(reader);
   const std::string domain_name(domain ? domain->name : identity::kWorkgroupName);
-  if (Operation{operation} == Operation::kGetJoinInformation) {
+  if (WorkstationOperation{operation} == WorkstationOperation::kGetJoinInformation) {
     NdrWriter writer;
     writer.WritePointer();
     writer.WriteString(domain_name);
     writer.WriteInteger(domain ? kInDomain : kInWorkgroup);
     return writer.TakeBytes() + EncodeError(NetError::kSuccess);
   }
-  if (Operation{operation} != Operation::kWkstaGetInfo) return Fail(Fault::kUnknownOperation);
+  if (WorkstationOperation{operation} != WorkstationOperation::kWkstaGetInfo)
+    return Fail(Fault::kUnknownOperation);
   const std::uint32_t level = reader.ReadInteger();
   if (reader.HasFailed()) return Fail(Fault::kBadStubData);
   return EncodeInformation(level, DescribeWorkstation(level, name, domain_name));

@@ -39,3 +39,6 @@ godwit_add_library(smb_frontend
     wire/message_protection.cc
     wire/transport.cc
   DEPENDS godwit::network godwit::rpc godwit::sessions godwit::tcp_repair)
+# NTLM prescribes RC4, whose EVP interface would need the whole legacy provider.
+set_source_files_properties(authentication/hashes.cc
+  PROPERTIES COMPILE_DEFINITIONS OPENSSL_SUPPRESS_DEPRECATED)

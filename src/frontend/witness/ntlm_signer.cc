@@ -1,6 +1,3 @@
-// NTLM prescribes RC4, whose EVP interface would need the whole legacy provider.
-#define OPENSSL_SUPPRESS_DEPRECATED
-
 #include "frontend/witness/ntlm_signer.h"
 
 #include <fmt/format.h>

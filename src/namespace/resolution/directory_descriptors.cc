@@ -5,7 +5,7 @@
 namespace godwit::files {
 namespace {
 
-constexpr Duration kMaxIdleTime = 60s;
+constexpr Duration kMaxDescriptorIdleTime = 60s;
 constexpr Duration kSweepInterval = 2s;
 
 // Opens the part of the directory's path that follows `base`, or all of it if `base` is closed.
@@ -219,7 +219,7 @@ void DirectoryDescriptors::SetCapacity(std::size_t capacity) {
 
 // A volume cannot be unmounted while one of its directories is open.
 void DirectoryDescriptors::DiscardUnusedDescriptors() {
-  const Time limit = scheduler_.GetTime() - kMaxIdleTime;
+  const Time limit = scheduler_.GetTime() - kMaxDescriptorIdleTime;
   use_order_.VisitItems([&](const Entry& entry) {
     const std::shared_ptr<const ShareRoot> root = entry.root.lock();
     if (entry.GetUseTime() < limit || !root || root->device != entry.device) {

@@ -11,7 +11,7 @@
 namespace godwit::files {
 namespace {
 
-constexpr int kMaxDoublingCount = 10;  // Of the delay between attempts.
+constexpr int kMaxDelayDoublingCount = 10;  // Of the delay between attempts.
 
 Task<> WaitForAbandonedHandles(const RetryConditions& conditions, records::RecordKey key) {
   while (conditions.abandoned.HasHandle(key)) co_await conditions.abandoned.WaitForClose();
@@ -45,9 +45,9 @@ Task<bool> AttemptSequence::WaitForNextAttempt() {
                  .map([this](Status status) { recovery_status_ = status; });
   } else {
     co_await SleepFor(conditions_.environment.scheduler,
-                      50us * ((1 << std::min(attempt_count_ - 1, kMaxDoublingCount)) - 1));
+                      50us * ((1 << std::min(attempt_count_ - 1, kMaxDelayDoublingCount)) - 1));
     Interruption* const interruption = co_await GetInterruption();
-    if (attempt_count_ > kMaxDoublingCount && interruption != nullptr &&
+    if (attempt_count_ > kMaxDelayDoublingCount && interruption != nullptr &&
         interruption->IsRequested())
       waited = Fail(Status::kWithdrawn);
   }

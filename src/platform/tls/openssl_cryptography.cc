@@ -1,6 +1,3 @@
-// NTLM prescribes MD4, whose EVP interface would need the whole legacy provider.
-#define OPENSSL_SUPPRESS_DEPRECATED
-
 #include "platform/tls/openssl_cryptography.h"
 
 #include <thread>

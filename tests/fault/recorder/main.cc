@@ -26,7 +26,7 @@ struct Arguments {
   std::uint32_t process_count = 1;
 };
 
-std::atomic<bool> should_stop = false;
+std::atomic<bool> is_stop_requested = false;
 
 // Fails if the directory exists, because the checker assumes that all values start as zero.
 Task<Result<void, client::Error>> CreateDataSet(client::Share share, DataSet data_set) {
@@ -77,7 +77,8 @@ class Recorder {
   }
 
   void RunWorkload() {
-    for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, [](int) { should_stop = true; });
+    for (const int signal : {SIGTERM, SIGINT})
+      std::signal(signal, [](int) { is_stop_requested = true; });
     for (std::uint32_t index = arguments_.process_index;
          index < arguments_.workload.total_client_count; index += arguments_.process_count) {
       AddClient(index);
@@ -87,8 +88,8 @@ class Recorder {
       if (++ready_count == clients_.size()) std::cout << "ready\n" << std::flush;
     };
     RunClients([&](WorkloadClient& client) {
-      return arguments_.is_unrelated ? client.RunUnrelatedSteps(report_readiness, should_stop)
-                                     : client.RunSteps(report_readiness, should_stop);
+      return arguments_.is_unrelated ? client.RunUnrelatedSteps(report_readiness, is_stop_requested)
+                                     : client.RunSteps(report_readiness, is_stop_requested);
     });
   }
 

@@ -14,7 +14,7 @@ std::vector<const DaemonHistory*> ListDaemonHistories(Cluster& cluster) {
 }
 
 constexpr double kBreakProbability = 0.003;
-constexpr Duration kLossPollInterval = 500ms;
+constexpr Duration kConnectionLossPollInterval = 500ms;
 constexpr Duration kFollowInterval = 50ms;
 constexpr Duration kResumeTimeout = 10s;
 constexpr Duration kHandoverTimeout = 5s;
@@ -116,7 +116,7 @@ void ClientConnection::PollLoss() {
   if (IsLost()) return change_.NotifyAll();
   const bool is_silent = !daemon_->GetProcess().IsRunning() || (session_ && session_->IsQuiesced());
   if (is_silent) server_tasks_.Spawn(FollowSession({}));
-  loss_timer_.Start(kLossPollInterval, [this] { PollLoss(); });
+  loss_timer_.Start(kConnectionLossPollInterval, [this] { PollLoss(); });
 }
 
 void ClientConnection::BreakConnection() {

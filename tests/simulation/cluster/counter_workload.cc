@@ -7,7 +7,7 @@
 namespace godwit::simulation {
 namespace {
 
-constexpr const char* kPath = "counters";
+constexpr const char* kCountersPath = "counters";
 constexpr std::uint32_t kDigitCount = 8;
 
 class CounterWorkload final : public Workload {
@@ -15,8 +15,9 @@ class CounterWorkload final : public Workload {
   explicit CounterWorkload(Cluster& cluster)
       : cluster_(cluster), random_(cluster.GetSimulation().GetRandom()) {
     Volume& volume = cluster.GetSimulation().GetVolume();
-    volume.WriteFile(GetStoragePath(kPath), std::string(counters_.size() * kDigitCount, '0'));
-    file_id_ = volume.FindInode(GetStoragePath(kPath))->metadata.inode;
+    volume.WriteFile(GetStoragePath(kCountersPath),
+                     std::string(counters_.size() * kDigitCount, '0'));
+    file_id_ = volume.FindInode(GetStoragePath(kCountersPath))->metadata.inode;
   }
 
   Task<> RunIteration(ClientSession& session) override {
@@ -44,7 +45,7 @@ class CounterWorkload final : public Workload {
   Task<> IncrementCounter(ClientSession& session, Counter& counter) {
     const bool uses_lock = random_.DrawBool(0.8);
     auto handle = co_await session.Open(
-        {.path = kPath, .file_id = file_id_, .share = uses_lock ? kAllAccess : 0});
+        {.path = kCountersPath, .file_id = file_id_, .share = uses_lock ? kAllAccess : 0});
     if (!handle) co_return;
     const LockArguments lock{.offset = counter.offset, .length = kDigitCount, .timeout = kNever};
     int value = 0;

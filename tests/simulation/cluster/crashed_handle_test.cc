@@ -11,12 +11,12 @@ using files::AccessMask;
 using files::LockElement;
 using records::Caching;
 
-constexpr sessions::TreeId kTreeId{1};
-constexpr std::uint32_t kLock = LockElement::kExclusive | LockElement::kFailImmediately;
+constexpr sessions::TreeId kCrashedTreeId{1};
+constexpr std::uint32_t kImmediateLock = LockElement::kExclusive | LockElement::kFailImmediately;
 constexpr std::uint32_t kUnlock = LockElement::kUnlock;
 constexpr int kNodeCount = 4;  // The last has the other client.
 
-Scenario CreateScenario() {
+Scenario CreateCrashScenario() {
   Scenario scenario;
   node::Options& options = scenario.node_options;
   options.membership.cluster_directory = options.addresses.cluster_directory = kClusterDirectory;
@@ -62,9 +62,9 @@ class CrashRun : sessions::ClientLink {
       daemons_[victim]->Kill();
     });
     if (parameters_.is_persistent) Open();
-    EXPECT_EQ(ChangeLock(0, kLock, 1), Status::kSuccess);
+    EXPECT_EQ(ChangeLock(0, kImmediateLock, 1), Status::kSuccess);
     if (parameters_.is_persistent) BreakWriteCaching();
-    EXPECT_EQ(ChangeLock(1, kLock, 1), Status::kSuccess);
+    EXPECT_EQ(ChangeLock(1, kImmediateLock, 1), Status::kSuccess);
     has_last_lock_ = true;
     if (IsConnected()) daemons_[node_]->GetNode().GetSessionManager().AbandonSession(*session_);
     Reconnect();
@@ -93,7 +93,7 @@ class CrashRun : sessions::ClientLink {
     const auto user = Execute(manager.Authenticate({kUserName}, kPassword), node);
     if (!user) return nullptr;
     auto session = manager.CreateSession(user->value(), {.link = this, .is_transferable = false});
-    std::ignore = Execute(session.value()->GetTrees().Connect(kTreeId, kShareName), node);
+    std::ignore = Execute(session.value()->GetTrees().Connect(kCrashedTreeId, kShareName), node);
     return *session;
   }
 
@@ -125,9 +125,10 @@ class CrashRun : sessions::ClientLink {
       node_ = (node_ + 1) % (kNodeCount - 1);
       session_ = Connect(node_);
       if (!IsConnected() || !handle_id_) continue;
-      const auto file = Execute(session_->GetDurableOpener().Reconnect(
-                                    kTreeId, path_, {.handle_id = *handle_id_, .lease_key = key_}),
-                                node_);
+      const auto file =
+          Execute(session_->GetDurableOpener().Reconnect(
+                      kCrashedTreeId, path_, {.handle_id = *handle_id_, .lease_key = key_}),
+                  node_);
       if (file && !*file) {
         auto counters = cluster_.SumCounters();
         std::erase_if(counters, [](auto& entry) { return !entry.first.starts_with("durable."); });
@@ -141,7 +142,7 @@ class CrashRun : sessions::ClientLink {
   void ExpectConflictsToFail() {
     simulation_.RunFor(500ms);
     if (!has_last_lock_) return;
-    const LockElement element{{1, 1}, kLock};
+    const LockElement element{{1, 1}, kImmediateLock};
     EXPECT_EQ(
         simulation_.RunTask(other_->GetLocks().ChangeLocks(reader_id_, {&element, 1}, {}, {})),
         Fail(Status::kLockNotGranted));
@@ -154,7 +155,7 @@ class CrashRun : sessions::ClientLink {
                                      .disposition = files::Disposition::kOpen,
                                      .lease = &lease};
     const auto file = ExecuteRequest([&] {
-      return session_->GetDurableOpener().Open(kTreeId, path_, options,
+      return session_->GetDurableOpener().Open(kCrashedTreeId, path_, options,
                                                {.create_id = "create",
                                                 .is_replay = node_ != 0,
                                                 .is_persistent = parameters_.is_persistent});
@@ -173,7 +174,7 @@ class CrashRun : sessions::ClientLink {
   }
 
   void BreakWriteCaching() {
-    Future reader(other_->GetOpener().Open(kTreeId, path_,
+    Future reader(other_->GetOpener().Open(kCrashedTreeId, path_,
                                            {.access = AccessMask::kReadData,
                                             .share = locking::Access::kAll,
                                             .disposition = files::Disposition::kOpen}));
@@ -191,7 +192,7 @@ class CrashRun : sessions::ClientLink {
   }
 
   Simulation simulation_;
-  Cluster cluster_{simulation_, CreateScenario()};
+  Cluster cluster_{simulation_, CreateCrashScenario()};
   Parameters parameters_;
   std::string path_;
   records::LeaseKey key_;

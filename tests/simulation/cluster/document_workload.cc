@@ -9,7 +9,7 @@
 namespace godwit::simulation {
 namespace {
 
-constexpr const char* kPath = "documents/report";
+constexpr const char* kDocumentPath = "documents/report";
 constexpr std::size_t kPrivateDocumentCount = 4;
 constexpr std::uint32_t kNonOwnerBits = 077;
 
@@ -17,7 +17,7 @@ class DocumentWorkload final : public Workload {
  public:
   explicit DocumentWorkload(Cluster& cluster)
       : cluster_(cluster), simulation_(cluster.GetSimulation()) {
-    simulation_.GetVolume().WriteFile(GetStoragePath(kPath), "initial");
+    simulation_.GetVolume().WriteFile(GetStoragePath(kDocumentPath), "initial");
     confirmation_times_["initial"] = Duration::zero();
     for (std::size_t index = 0; index < kPrivateDocumentCount; ++index) {
       const std::string path = GetStoragePath(GetPrivatePath(index));
@@ -91,7 +91,7 @@ class DocumentWorkload final : public Workload {
 
     const Duration rename_time = simulation_.GetTime();
     const bool is_renamed =
-        co_await ReplaceDocument(content, session.RenamePath(temporary_path, kPath, true));
+        co_await ReplaceDocument(content, session.RenamePath(temporary_path, kDocumentPath, true));
     if (!is_renamed && co_await session.RemovePath(temporary_path) != Status::kSuccess) co_return;
     // A deletion is not confirmed as saved, so a power loss, which ends the session, may undo it.
     const auto has_temporary_name = [&] {
@@ -116,7 +116,8 @@ class DocumentWorkload final : public Workload {
                                          .disposition = proto::OpenRequest::CREATE});
     if (!handle) co_return;
     if (co_await session.Write(*handle, 0, content) == Status::kSuccess) {
-      co_await ReplaceDocument(content, session.Rename(*handle, kPath, /*can_replace=*/true));
+      co_await ReplaceDocument(content,
+                               session.Rename(*handle, kDocumentPath, /*can_replace=*/true));
     }
     std::ignore = co_await session.Close(*handle);
   }
@@ -133,7 +134,7 @@ class DocumentWorkload final : public Workload {
 
   Task<> ReadDocument(ClientSession& session) {
     const Duration latest_save_time = latest_save_time_;
-    auto handle = co_await session.Open({.path = kPath, .access = kReadAccess});
+    auto handle = co_await session.Open({.path = kDocumentPath, .access = kReadAccess});
     if (!handle) {
       if (!session.IsLost() && handle.error() != Status::kRetry &&
           !IsStorageError(handle.error())) {

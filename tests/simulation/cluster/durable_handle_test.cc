@@ -9,7 +9,7 @@ namespace {
 
 using files::LockElement;
 
-constexpr sessions::TreeId kTreeId{1};
+constexpr sessions::TreeId kDurableTreeId{1};
 constexpr std::uint32_t kLock = LockElement::kExclusive | LockElement::kFailImmediately;
 
 Scenario CreateScenario() {
@@ -38,7 +38,7 @@ class DurableHandleTest : public testing::Test, private sessions::ClientLink {
     sessions::SessionManager& manager = daemon.GetNode().GetSessionManager();
     const auto user = simulation_.RunTask(manager.Authenticate({kUserName}, kPassword));
     auto session = manager.CreateSession(user.value(), {.link = this, .is_transferable = false});
-    EXPECT_EQ(simulation_.RunTask(session.value()->GetTrees().Connect(kTreeId, kShareName)),
+    EXPECT_EQ(simulation_.RunTask(session.value()->GetTrees().Connect(kDurableTreeId, kShareName)),
               Status::kSuccess);
     return *session;
   }
@@ -58,13 +58,14 @@ class DurableHandleTest : public testing::Test, private sessions::ClientLink {
                                      .disposition = files::Disposition::kOpenIf,
                                      .lease = &file.lease};
     return simulation_.RunTask(session.GetDurableOpener().Open(
-        kTreeId, file.path, options, {.create_id = file.path, .is_replay = is_replay}));
+        kDurableTreeId, file.path, options, {.create_id = file.path, .is_replay = is_replay}));
   }
 
   bool Reconnect(sessions::Session& session, const File& file) {
     const sessions::ReconnectRequest request{.handle_id = file.handle_id,
                                              .lease_key = file.lease.key};
-    return simulation_.RunTask(session.GetDurableOpener().Reconnect(kTreeId, file.path, request))
+    return simulation_
+        .RunTask(session.GetDurableOpener().Reconnect(kDurableTreeId, file.path, request))
         .has_value();
   }
 
@@ -90,11 +91,11 @@ TEST_F(DurableHandleTest, RestoredHandleCanReplayAnUnlockThatOverlappedABackup) 
                                        .share = locking::Access::kAll,
                                        .disposition = files::Disposition::kOpenIf,
                                        .lease = &file.lease};
-      file.handle_id =
-          simulation_
-              .RunTask(session->GetDurableOpener().Open(kTreeId, file.path, options, {file.path}))
-              .value()
-              .handle_id;
+      file.handle_id = simulation_
+                           .RunTask(session->GetDurableOpener().Open(kDurableTreeId, file.path,
+                                                                     options, {file.path}))
+                           .value()
+                           .handle_id;
       simulation_.RunTask(ChangeLock(*session, file, kLock, 1));
     }
     TaskScope tasks;
@@ -116,7 +117,8 @@ TEST_F(DurableHandleTest, RestoredHandleCanReplayAnUnlockThatOverlappedABackup) 
   for (File& file : files) {
     const sessions::ReconnectRequest request{.handle_id = file.handle_id,
                                              .lease_key = file.lease.key};
-    if (!simulation_.RunTask(session->GetDurableOpener().Reconnect(kTreeId, file.path, request)))
+    if (!simulation_.RunTask(
+            session->GetDurableOpener().Reconnect(kDurableTreeId, file.path, request)))
       continue;
     ++restored_count;
     simulation_.RunTask(ChangeLock(*session, file, LockElement::kUnlock, 2));
@@ -148,7 +150,7 @@ TEST_F(DurableHandleTest, HandleWithoutWriteCachingIsRestoredWithExactlyItsLocks
                                          .share = locking::Access::kAll,
                                          .lease = &file.lease};
         holder.handle_id =
-            simulation_.RunTask(session->GetOpener().Open(kTreeId, file.path, options))
+            simulation_.RunTask(session->GetOpener().Open(kDurableTreeId, file.path, options))
                 .value()
                 .handle_id;
         simulation_.RunTask(ChangeLock(*session, holder, kLock, 1));
@@ -231,12 +233,12 @@ TEST_F(DurableHandleTest, DrainKeepsTheLockOfAHandleWhoseHandleBreakHasTimedOut)
                              .disposition = files::Disposition::kOpenIf,
                              .lease = &file.lease};
   file.handle_id =
-      simulation_.RunTask(session->GetDurableOpener().Open(kTreeId, file.path, options, {}))
+      simulation_.RunTask(session->GetDurableOpener().Open(kDurableTreeId, file.path, options, {}))
           .value()
           .handle_id;
   simulation_.RunTask(ChangeLock(*session, file, kLock, 1));
   options.lease = nullptr;
-  ASSERT_FALSE(simulation_.RunTask(other->GetOpener().Open(kTreeId, file.path, options)));
+  ASSERT_FALSE(simulation_.RunTask(other->GetOpener().Open(kDurableTreeId, file.path, options)));
   ASSERT_EQ(cluster_.SumCounters()["leases.break_timeouts"], 1);
 
   sessions::SessionManager& manager = daemons[0]->GetNode().GetSessionManager();
@@ -246,7 +248,7 @@ TEST_F(DurableHandleTest, DrainKeepsTheLockOfAHandleWhoseHandleBreakHasTimedOut)
   const sessions::ReconnectRequest request{.handle_id = file.handle_id,
                                            .lease_key = file.lease.key};
   ASSERT_TRUE(
-      simulation_.RunTask(other->GetDurableOpener().Reconnect(kTreeId, file.path, request)));
+      simulation_.RunTask(other->GetDurableOpener().Reconnect(kDurableTreeId, file.path, request)));
   simulation_.RunTask(ChangeLock(*other, file, LockElement::kUnlock, 2));
   EXPECT_THAT(file.statuses, testing::ElementsAre(Status::kSuccess, Status::kSuccess));
 }
@@ -269,7 +271,7 @@ TEST_F(DurableHandleTest, PausedMasterRestoresNoLeaseThatAnotherOpenHasPassed) {
   for (const sessions::SessionPointer holder = Connect(*daemons[1]); File & file : files) {
     options.lease = &file.lease;
     file.handle_id =
-        simulation_.RunTask(holder->GetDurableOpener().Open(kTreeId, file.path, options, {}))
+        simulation_.RunTask(holder->GetDurableOpener().Open(kDurableTreeId, file.path, options, {}))
             .value()
             .handle_id;
   }
@@ -282,7 +284,7 @@ TEST_F(DurableHandleTest, PausedMasterRestoresNoLeaseThatAnotherOpenHasPassed) {
   daemons[1]->Kill();
   options.lease = nullptr;
   const auto open_and_close = [&](File& file) -> Task<> {
-    const auto opened = co_await survivor->GetOpener().Open(kTreeId, file.path, options);
+    const auto opened = co_await survivor->GetOpener().Open(kDurableTreeId, file.path, options);
     file.statuses.push_back(co_await survivor->GetCloser().Close(opened.value().handle_id));
   };
   TaskScope tasks;
@@ -298,8 +300,8 @@ TEST_F(DurableHandleTest, PausedMasterRestoresNoLeaseThatAnotherOpenHasPassed) {
   for (const File& file : opened_files) {
     const sessions::ReconnectRequest request{.handle_id = file.handle_id,
                                              .lease_key = file.lease.key};
-    EXPECT_FALSE(
-        simulation_.RunTask(survivor->GetDurableOpener().Reconnect(kTreeId, file.path, request)))
+    EXPECT_FALSE(simulation_.RunTask(
+        survivor->GetDurableOpener().Reconnect(kDurableTreeId, file.path, request)))
         << file.path;
   }
 }

@@ -18,7 +18,7 @@ constexpr NodeId kSource{1};
 constexpr NodeId kThirdNode{2};
 constexpr NodeId kFourthNode{3};
 
-Scenario CreateScenario() {
+Scenario CreateHandoverScenario() {
   Scenario scenario;
   node::Options& options = scenario.node_options;
   options.membership.cluster_directory = options.addresses.cluster_directory = kClusterDirectory;
@@ -43,7 +43,7 @@ class HandoverTest : public testing::Test {
     Status lock_status = Status::kPending;
   };
 
-  explicit HandoverTest(Scenario scenario = CreateScenario())
+  explicit HandoverTest(Scenario scenario = CreateHandoverScenario())
       : cluster_(simulation_, std::move(scenario)) {
     // The fourth node starts first, so it is the recovery master whatever the storage's latencies.
     const auto stall = simulation_.StallStorage(
@@ -579,7 +579,7 @@ class LimitedHandoverTest : public HandoverTest,
   LimitedHandoverTest() : HandoverTest(CreateLimitedScenario()) {}
 
   static Scenario CreateLimitedScenario() {
-    Scenario scenario = CreateScenario();
+    Scenario scenario = CreateHandoverScenario();
     scenario.node_options.sessions.max_transfer_bytes = GetParam().first;
     return scenario;
   }
@@ -604,7 +604,7 @@ class UnfencedHandoverTest : public HandoverTest {
   UnfencedHandoverTest() : HandoverTest(CreateUnfencedScenario()) {}
 
   static Scenario CreateUnfencedScenario() {
-    Scenario scenario = CreateScenario();
+    Scenario scenario = CreateHandoverScenario();
     scenario.node_options.membership.fencing_method = membership::FencingMethod::kCommand;
     scenario.has_kill_timer = false;
     scenario.is_fence_agent_inert = true;

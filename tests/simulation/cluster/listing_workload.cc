@@ -18,7 +18,7 @@ constexpr char kDirectory[] = "leased";
 // Each file passes through these once.
 enum class Stage : std::uint8_t { kAbsent, kCreated, kWritten, kRenamed, kRemoved };
 
-struct FileHistory {
+struct ListedFileHistory {
   Stage started_stage = Stage::kAbsent;
   // The latest one whose report has reached the directory's master, and its reporter's epoch then.
   Stage reported_stage = Stage::kAbsent;
@@ -44,7 +44,7 @@ Stage GetListedStage(const Sizes& sizes, std::size_t index, Stage started_stage)
 // on the reporter's node, and another follows that on the holder's, the break precedes its answer.
 class ListingClient final : public NodeClient {
  public:
-  ListingClient(Cluster& cluster, Scheduler& scheduler, std::deque<FileHistory>& files,
+  ListingClient(Cluster& cluster, Scheduler& scheduler, std::deque<ListedFileHistory>& files,
                 std::size_t index)
       : NodeClient(cluster, scheduler), files_(files), index_(index) {
     fmt::format_to(request_.key.emplace().key.begin(), "listing-{}", index);
@@ -67,7 +67,7 @@ class ListingClient final : public NodeClient {
 
   Task<> ChangeFile() {
     const std::size_t index = files_.size();
-    FileHistory& file = files_.emplace_back();
+    ListedFileHistory& file = files_.emplace_back();
     Status status = co_await Connect();
     Daemon* const first_daemon = daemon_;
     for (const Stage stage : {Stage::kCreated, Stage::kWritten, Stage::kRenamed, Stage::kRemoved}) {
@@ -173,7 +173,7 @@ class ListingClient final : public NodeClient {
 
   Task<Status> CheckCache() {
     if (!cached_stages_) co_return co_await FillCache();
-    const std::deque<FileHistory> reported_files = files_;
+    const std::deque<ListedFileHistory> reported_files = files_;
     const records::Epoch epoch = IsConnected() ? GetEpoch() : records::Epoch();
     const std::optional<Sizes> sizes = co_await ListDirectory();
     if (!sizes || !has_lease_ || !IsConnected()) co_return Status::kSuccess;
@@ -192,7 +192,7 @@ class ListingClient final : public NodeClient {
     co_return Status::kSuccess;
   }
 
-  std::deque<FileHistory>& files_;
+  std::deque<ListedFileHistory>& files_;
   std::size_t index_;
   records::LeaseRequest request_{.caching = Caching::kAll, .epoch = 0};
   std::optional<sessions::HandleId> handle_id_;
@@ -222,7 +222,7 @@ class ListingWorkload final : public Workload {
 
   Cluster& cluster_;
   double change_probability_;
-  std::deque<FileHistory> files_;
+  std::deque<ListedFileHistory> files_;
   std::deque<ListingClient> clients_;
 };
 

@@ -3,7 +3,7 @@
 namespace godwit::simulation {
 namespace {
 
-constexpr const char* kPath = "overwritten";
+constexpr const char* kOverwrittenPath = "overwritten";
 constexpr std::uint64_t kMaxOffset = 8;
 
 class OverwriteWorkload final : public Workload {
@@ -11,8 +11,8 @@ class OverwriteWorkload final : public Workload {
   explicit OverwriteWorkload(Cluster& cluster)
       : cluster_(cluster), random_(cluster.GetSimulation().GetRandom()) {
     Volume& volume = cluster.GetSimulation().GetVolume();
-    volume.WriteFile(GetStoragePath(kPath), "");
-    file_.file_id = volume.FindInode(GetStoragePath(kPath))->metadata.inode;
+    volume.WriteFile(GetStoragePath(kOverwrittenPath), "");
+    file_.file_id = volume.FindInode(GetStoragePath(kOverwrittenPath))->metadata.inode;
   }
 
   Task<> RunIteration(ClientSession& session) override {
@@ -52,7 +52,7 @@ class OverwriteWorkload final : public Workload {
 
   Cluster& cluster_;
   Random& random_;
-  OpenArguments file_{.path = kPath};
+  OpenArguments file_{.path = kOverwrittenPath};
   const double resize_probability_ = random_.DrawOneOf({0.0, 0.05, 0.3});
   const double lock_probability_ = random_.DrawOneOf({0.0, 0.3, 1.0});
 };

@@ -11,7 +11,7 @@ namespace godwit::addresses {
 namespace {
 
 constexpr NodeId kAbsentNode{9};
-constexpr int kNodeCount = 3;
+constexpr int kPlannedNodeCount = 3;
 const std::set<NodeId> kNodes{NodeId{0}, NodeId{1}, NodeId{2}};
 
 // The sum of the squared loads, which is lowest when they are even; then the number of moves.
@@ -44,7 +44,7 @@ TEST(PlanTest, MatchesExhaustiveSearchInEvennessAndMoveCount) {
     for (std::uint64_t count = random.DrawBetween(1, 7); count > 0; --count) {
       Placement& placement = before[std::to_string(count)] = {kAbsentNode};
       if (random.DrawBool(0.2)) continue;
-      placement.holder = static_cast<NodeId>(random.DrawBelow(kNodeCount));
+      placement.holder = static_cast<NodeId>(random.DrawBelow(kPlannedNodeCount));
       placement.is_pinned = random.DrawBool(0.3);
     }
     Placements candidate = before;

@@ -8,7 +8,7 @@ namespace {
 using enum Status;
 using testing::HasSubstr;
 
-constexpr std::uint32_t kExclusive = LockElement::kExclusive | LockElement::kFailImmediately;
+constexpr std::uint32_t kExclusiveFlags = LockElement::kExclusive | LockElement::kFailImmediately;
 
 class NetworkStorageTest : public testing::Test, public FileCluster {
  protected:
@@ -34,7 +34,7 @@ TEST_F(NetworkStorageTest, AlternatingWritersLoseNoUpdate) {
   ASSERT_EQ(files[0].Write("100"), kSuccess);
   for (int index = 0; index < 30; ++index) {
     OpenFile& file = files[index % files.size()];
-    ASSERT_EQ(file.ChangeLocks({{{0, 3}, kExclusive}}), kSuccess);
+    ASSERT_EQ(file.ChangeLocks({{{0, 3}, kExclusiveFlags}}), kSuccess);
     ASSERT_EQ(file.Write(std::to_string(std::stoi(file.Read().value()) + 1)), kSuccess);
     ASSERT_EQ(file.ChangeLocks({{{0, 3}, LockElement::kUnlock}}), kSuccess);
   }

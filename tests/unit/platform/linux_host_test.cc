@@ -93,7 +93,7 @@ TEST(FenceAgentTest, WatchIsAChildOfTheDaemon) {
       R"(grep -q action=watch || exec echo mount=a; echo $PPID > "$0.new"; mv "$0.new" "$0")";
   TestHost test({.fence_agent = {"/bin/sh", "-c", script, path}, .mount_paths = {"/a"}});
   test.host.IdentifyMounts([](const auto& /*names*/) {});
-  ASSERT_TRUE(RunUntil(test.loop, [&] { return access(path.c_str(), F_OK) == 0; }));
+  ASSERT_TRUE(RunUntil(test.loop, [&] { return ::access(path.c_str(), F_OK) == 0; }));
   pid_t parent_id = 0;
   std::ifstream(path) >> parent_id;
   unlink(path.c_str());

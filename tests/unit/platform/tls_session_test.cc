@@ -9,15 +9,15 @@
 namespace godwit::platform {
 namespace {
 
-using Role = TlsSession::Role;
+using SessionRole = TlsSession::Role;
 
-class TlsSessionTest : public testing::TestWithParam<std::tuple<Role, std::string>> {
+class TlsSessionTest : public testing::TestWithParam<std::tuple<SessionRole, std::string>> {
  protected:
   void SetUp() override {
     SSL_CTX_set_keylog_callback(peer_context.GetNativeHandle().get(), nullptr);
     SSL_set_bio(peer.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
     ASSERT_EQ(SSL_set_ciphersuites(peer.get(), std::get<std::string>(GetParam()).c_str()), 1);
-    (role == Role::kClient ? SSL_set_accept_state : SSL_set_connect_state)(peer.get());
+    (role == SessionRole::kClient ? SSL_set_accept_state : SSL_set_connect_state)(peer.get());
     for (int flight_index = 0; flight_index < 3; ++flight_index) {
       SSL_do_handshake(peer.get());
       ASSERT_EQ(ReceiveInSession(), "");
@@ -59,7 +59,7 @@ class TlsSessionTest : public testing::TestWithParam<std::tuple<Role, std::strin
     return plaintext;
   }
 
-  const Role role = std::get<Role>(GetParam());
+  const SessionRole role = std::get<SessionRole>(GetParam());
   TestAuthority authority;
   TlsContext peer_context = TlsContext::CreateForPeer(authority.GetNodeFiles(NodeId{1})).value();
   OpenSslPointer<SSL, SSL_free> peer{SSL_new(peer_context.GetNativeHandle().get())};
@@ -68,11 +68,11 @@ class TlsSessionTest : public testing::TestWithParam<std::tuple<Role, std::strin
                      wire_output};
 };
 
-INSTANTIATE_TEST_SUITE_P(, TlsSessionTest,
-                         testing::Combine(testing::Values(Role::kClient, Role::kServer),
-                                          testing::Values("TLS_AES_128_GCM_SHA256",
-                                                          "TLS_AES_256_GCM_SHA384",
-                                                          "TLS_CHACHA20_POLY1305_SHA256")));
+INSTANTIATE_TEST_SUITE_P(
+    , TlsSessionTest,
+    testing::Combine(testing::Values(SessionRole::kClient, SessionRole::kServer),
+                     testing::Values("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384",
+                                     "TLS_CHACHA20_POLY1305_SHA256")));
 
 TEST_P(TlsSessionTest, ExchangesMessagesInAnyFragmentation) {
   for (const int fragment_size : {1, 7, 20'000, 1 << 20}) {
@@ -113,7 +113,7 @@ TEST_P(TlsSessionTest, FollowsKeyUpdatesAndAnswersRequestedOnes) {
 }
 
 TEST_P(TlsSessionTest, DiscardsSessionTickets) {
-  if (role == Role::kServer) return;
+  if (role == SessionRole::kServer) return;
   SSL_set_session_id_context(peer.get(), ToUnsigned(std::string_view("test")), 4);
   SSL_set_max_send_fragment(peer.get(), 512);
   ASSERT_EQ(SSL_new_session_ticket(peer.get()), 1);
@@ -140,7 +140,8 @@ class TlsFragmentLengthTest : public TlsSessionTest {
 };
 
 INSTANTIATE_TEST_SUITE_P(, TlsFragmentLengthTest,
-                         testing::Values(std::tuple(Role::kServer, "TLS_AES_128_GCM_SHA256")));
+                         testing::Values(std::tuple(SessionRole::kServer,
+                                                    "TLS_AES_128_GCM_SHA256")));
 
 TEST_P(TlsFragmentLengthTest, SendsRecordsOfTheNegotiatedLength) {
   const std::string message(4096, 'x');

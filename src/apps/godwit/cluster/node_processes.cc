@@ -18,7 +18,7 @@ using Path = std::filesystem::path;
 
 constexpr Duration kStartTimeout = 60s;  // Without any further node becoming ready.
 constexpr Duration kQueryTimeout = 2s;
-constexpr Duration kPollInterval = 20ms;
+constexpr Duration kProcessPollInterval = 20ms;
 
 // Returns the last complete lines, each preceded by a newline.
 std::string ReadLogTail(const Path& path) {
@@ -61,7 +61,7 @@ class NodeStarter {
             id, fmt::format("is not ready after {} s ({})", kStartTimeout / 1s,
                             status ? "a node is not active" : DescribeError(status.error())));
       }
-      std::this_thread::sleep_for(kPollInterval);
+      std::this_thread::sleep_for(kProcessPollInterval);
     }
   }
 

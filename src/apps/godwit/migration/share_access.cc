@@ -13,29 +13,31 @@ namespace {
 
 constexpr std::string_view kGroupPrefixes = "@+&";
 
-using Request = proto::ShareAccessRequest;
+using AccessRequest = proto::ShareAccessRequest;
 
 struct Principal : ListEntry {
-  std::pair<std::string, Request::Kind> GetKey() const { return {identity::FoldName(name), kind}; }
+  std::pair<std::string, AccessRequest::Kind> GetKey() const {
+    return {identity::FoldName(name), kind};
+  }
 };
 
 // To Samba a name without a prefix is only a user, and one with a prefix only a group.
-Request::Kind GetKind(std::string_view element) {
-  if (element.starts_with("S-1-")) return Request::ANY;
-  return kGroupPrefixes.find(element.front()) == std::string_view::npos ? Request::USER
-                                                                        : Request::GROUP;
+AccessRequest::Kind GetKind(std::string_view element) {
+  if (element.starts_with("S-1-")) return AccessRequest::ANY;
+  return kGroupPrefixes.find(element.front()) == std::string_view::npos ? AccessRequest::USER
+                                                                        : AccessRequest::GROUP;
 }
 
 // True for a group, and for a domain's user, which has several spellings.
 bool MayHaveOtherNames(const Principal& principal) {
-  return principal.kind != Request::USER || absl::StrContains(principal.name, '\\');
+  return principal.kind != AccessRequest::USER || absl::StrContains(principal.name, '\\');
 }
 
 struct NameList {
   bool HasName(const Principal& principal) const { return principals.contains(principal.GetKey()); }
 
   const Parameter* parameter = nullptr;  // Null if the list is absent or empty.
-  std::map<std::pair<std::string, Request::Kind>, Principal> principals;
+  std::map<std::pair<std::string, AccessRequest::Kind>, Principal> principals;
   bool has_unknown_members = false;  // It has a group, or an entry that was omitted.
 };
 

@@ -1,6 +1,3 @@
-// NTLM prescribes RC4, whose EVP interface would need the whole legacy provider.
-#define OPENSSL_SUPPRESS_DEPRECATED
-
 #include "frontend/smb/authentication/hashes.h"
 
 #include <openssl/core_names.h>

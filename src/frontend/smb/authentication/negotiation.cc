@@ -22,7 +22,7 @@ constexpr std::uint16_t kSaltSize = 32;
 enum class ContextType : std::uint16_t { kPreauthIntegrity = 1, kEncryption = 2, kSigning = 8 };
 enum class HashAlgorithm : std::uint16_t { kSha512 = 1 };
 
-struct ContextHeader {
+struct NegotiateContextHeader {
   Le16 type;
   Le16 size;
   Le32 reserved;
@@ -81,7 +81,7 @@ const Guid& GetServerGuid() {
 struct Negotiation::ContextList {
   void AppendContext(ContextType type, const WireStructure auto& data) {
     PadTo8(bytes);
-    AppendStructure(bytes, ContextHeader{ToInteger(type), sizeof(data)});
+    AppendStructure(bytes, NegotiateContextHeader{ToInteger(type), sizeof(data)});
     AppendStructure(bytes, data);
     ++count;
   }
@@ -170,7 +170,7 @@ Result<Negotiation::ContextList> Negotiation::AcceptContexts(const NegotiateRequ
   std::string_view signing_algorithms;
   std::size_t offset = request.context_offset;
   for (int index = 0; index < request.context_count; ++index) {
-    const auto header = ReadStructure<ContextHeader>(message, offset);
+    const auto header = ReadStructure<NegotiateContextHeader>(message, offset);
     const auto data =
         header ? ReadBytes(message, offset + sizeof(*header), header->size) : std::nullopt;
     if (!data) return Fail(Status::kInvalidParameter);

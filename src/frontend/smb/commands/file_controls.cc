@@ -12,7 +12,7 @@ namespace {
 
 using files::FileService;
 
-enum class ControlCode : std::uint32_t {
+enum class FileControlCode : std::uint32_t {
   kGetCompression = 0x0009003C,
   kGetObjectId = 0x0009009C,
   kGetReparsePoint = 0x000900A8,
@@ -153,8 +153,8 @@ Status SetCompression(const FileControl& control) {
 }  // namespace
 
 Task<Status> ExecuteFileControl(std::uint32_t control_code, FileControl& control) {
-  switch (ControlCode{control_code}) {
-    using enum ControlCode;
+  switch (FileControlCode{control_code}) {
+    using enum FileControlCode;
     case kGetCompression:
       co_return SetOutput(control, Le16(kNoCompression));
     case kSetCompression:

@@ -12,7 +12,7 @@ constexpr Duration kTreeConnectTimeout = 20s;
 
 constexpr std::uint32_t kAccessBasedEnumerationFlag = 0x800;
 constexpr std::uint32_t kDfsRootFlags = 0x3;
-constexpr std::uint32_t kDfsCapability = 0x8;
+constexpr std::uint32_t kDfsShareCapability = 0x8;
 constexpr std::uint32_t kClusterCapability = 0x40;  // Its client registers with a witness.
 
 struct TreeConnectAttempt {
@@ -90,7 +90,8 @@ Task<Status> ExecuteTreeConnect(Exchange& exchange, TreeConnectRequest request) 
           (repeats_encryption ? TreeConnectResponse::kEncryptData : 0) |
           (session.core->GetTrees().HidesUnreadableEntries(tree_id) ? kAccessBasedEnumerationFlag
                                                                     : 0),
-      .capabilities = (is_dfs_root ? kDfsCapability : 0) | (has_witness ? kClusterCapability : 0) |
+      .capabilities = (is_dfs_root ? kDfsShareCapability : 0) |
+                      (has_witness ? kClusterCapability : 0) |
                       (is_continuous ? TreeConnectResponse::kContinuousAvailability : 0),
       .maximal_access = ToInteger(is_writable ? kFileAll : kFileRead | kFileExecute)};
   AppendStructure(exchange.output, response);

@@ -8,8 +8,8 @@ namespace {
 // Clients wait for so long if a request of one of them does not end. It doubles with each such
 // attempt, unless the address can as well stay.
 constexpr Duration kFirstFreezeTimeout = 400ms;
-constexpr int kMaxDoublingCount = 3;
-constexpr Duration kRetryDelay = 500ms;
+constexpr int kMaxMoveDoublingCount = 3;
+constexpr Duration kMoveRetryDelay = 500ms;
 // It outlasts the failure of another node, and leaves a stop the time for its disconnections.
 constexpr Duration kAttemptsTimeout = 10s;
 constexpr Duration kSuspensionDuration = 15s;
@@ -54,7 +54,7 @@ std::vector<std::string> AddressMover::ListDueAddresses() {
 
 Task<> AddressMover::MoveAddress(std::string address, bool is_serving) {
   const int doubling_count =
-      is_serving ? 0 : std::min(StartAttempts(address).busy_count, kMaxDoublingCount);
+      is_serving ? 0 : std::min(StartAttempts(address).busy_count, kMaxMoveDoublingCount);
   ConnectionExport connections(sessions_, leases_, holder_, address);
   exported_address_ = address;
   const ConnectionOutcome outcome = co_await source_.MoveConnections(
@@ -66,7 +66,7 @@ Task<> AddressMover::MoveAddress(std::string address, bool is_serving) {
     co_return placement_.ClearLeaving(address);
   }
   Attempts& attempts = StartAttempts(address);
-  attempts.next_time = GetTime() + kRetryDelay;
+  attempts.next_time = GetTime() + kMoveRetryDelay;
   attempts.busy_count += int{outcome == ConnectionOutcome::kBusy};
   if (outcome == ConnectionOutcome::kRefused || connections.ListSessions().empty())
     attempts.deadline = GetTime();

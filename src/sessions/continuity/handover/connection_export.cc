@@ -10,7 +10,7 @@ namespace {
 using addresses::Admission;
 using sessions::SessionPointer;
 
-constexpr Duration kPollInterval = 1ms;
+constexpr Duration kExportPollInterval = 1ms;
 constexpr Duration kSyncTimeout = 2s;
 // Most breaks end by then. A deletion cannot be repeated, so it no longer waits for a later end.
 constexpr Duration kBreakInterruptionDelay = 100ms;
@@ -54,7 +54,7 @@ Task<std::optional<SessionList>> ConnectionExport::Freeze(Duration timeout) {
       Resume();
       co_return std::nullopt;
     }
-    co_await SleepFor(scheduler_, kPollInterval);
+    co_await SleepFor(scheduler_, kExportPollInterval);
   }
   // A handshake cannot move, so those in progress get the time of the transfer to complete.
   holder_.SetAdmission(address_, Admission::kNoNewHandshake);
@@ -69,7 +69,7 @@ Task<> ConnectionExport::SyncFiles() {
   }
   const Time deadline = scheduler_.GetTime() + kSyncTimeout;
   while (!handles.empty() && scheduler_.GetTime() < deadline) {
-    co_await SleepFor(scheduler_, kPollInterval);
+    co_await SleepFor(scheduler_, kExportPollInterval);
     std::erase_if(handles, [](const auto& entry) {
       return !sessions::SessionTransfer::IsSyncing(*entry.first, entry.second);
     });
@@ -84,7 +84,7 @@ Task<bool> ConnectionExport::QuiesceRequests(Time deadline) {
       for (const SessionPointer& session : ListSessions())
         session->GetOpener().InterruptBreakWaits();
     }
-    co_await SleepFor(scheduler_, kPollInterval);
+    co_await SleepFor(scheduler_, kExportPollInterval);
   }
   co_return true;
 }

@@ -5,7 +5,7 @@
 namespace godwit::handover {
 namespace {
 
-constexpr Duration kPollInterval = 1ms;
+constexpr Duration kImportPollInterval = 1ms;
 // Enough for a new recovery master to assign the address. Clients give up after 35 s or more.
 constexpr Duration kAddressTimeout = 15s;
 
@@ -88,7 +88,7 @@ Task<bool> ConnectionImport::WaitForAddress() {
     const std::optional<Member> holder = find_holder();
     const bool is_elsewhere = holder && holder != source && holder != environment.self;
     if (is_elsewhere || environment.scheduler.GetTime() >= deadline) co_return false;
-    co_await SleepFor(environment.scheduler, kPollInterval);
+    co_await SleepFor(environment.scheduler, kImportPollInterval);
   }
   co_return true;
 }

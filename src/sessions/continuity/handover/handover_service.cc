@@ -9,7 +9,7 @@ using cluster_log::NodeMode;
 using sessions::Session;
 
 constexpr Duration kBusyPollInterval = 20ms;
-constexpr Duration kIdlePollInterval = 1s;
+constexpr Duration kHandoverPollInterval = 1s;
 constexpr Duration kRetryDelay = 500ms;  // The sessions are served meanwhile.
 // After a join, a serving node keeps its sessions for this multiple of the recovery's duration, so
 // that the failback finds no backlog.
@@ -170,7 +170,7 @@ Task<> HandoverService::RunMoves() {
   bool is_idle = false;
   bool was_serving = false;
   while (true) {
-    co_await poll_timer_.WaitFor(is_idle ? kIdlePollInterval : kBusyPollInterval);
+    co_await poll_timer_.WaitFor(is_idle ? kHandoverPollInterval : kBusyPollInterval);
     is_idle = false;
     if (!buckets_.IsActivated()) continue;           // An adoption could wait for a takeover.
     if (buckets_.IsFenceLate()) ScheduleFailback();  // No thaw precedes the fence.

@@ -6,7 +6,6 @@ namespace {
 
 using records::Caching;
 using simulation::Future;
-using enum Caching;
 
 constexpr locking::RangeLock kResizeRange{locking::MakeUnboundedRange(0),
                                           locking::RangeMode::kResize};
@@ -57,24 +56,24 @@ TEST_F(LeaseTest, LeaseTakesNoFurtherMessage) {
   const int plain_message_count = std::exchange(record_message_count, 0);
   ++key.inode;
   SelectKeyOf(kLocationMaster);
-  EXPECT_EQ(GetCaching(OpenLeased(1, kAll)), kAll);
+  EXPECT_EQ(GetCaching(OpenLeased(1, Caching::kAll)), Caching::kAll);
   EXPECT_EQ(record_message_count, plain_message_count);
 }
 
 TEST_F(LeaseTest, HandleThatMovedToTheNodePreventsWriteCaching) {
-  const Handle moving = OpenLeased(1, kNone);
+  const Handle moving = OpenLeased(1, Caching::kNone);
   proto::handover::Claim state;
   GetRecords(1).GetLockService().ExportClaim(moving.claim, state);
   records::LockService& destination = GetRecords(2).GetLockService();
   records::HandleClaim& imported = destination.ImportClaim(state);
   GetRecords(1).GetLockService().YieldClaim(moving.claim, NodeId{2});
   ASSERT_EQ(simulation.RunTask(destination.Adopt(imported)), Status::kSuccess);
-  EXPECT_EQ(GetCaching(OpenLeased(2, kAll)), kRead);
+  EXPECT_EQ(GetCaching(OpenLeased(2, Caching::kAll)), Caching::kRead);
 }
 
 TEST_F(LeaseTest, HandleThatLeftTheNodeDuringAnOpenPreventsWriteCaching) {
-  const Handle moving = OpenLeased(1, kNone);
-  const records::LeaseRequest request{.caching = kAll};
+  const Handle moving = OpenLeased(1, Caching::kNone);
+  const records::LeaseRequest request{.caching = Caching::kAll};
   const auto grant = simulation.RunTask(moving.service.Open(
       key, {.mode = kShareAll, .lease = {records::OpenIntent::kData, &request}}));
   proto::handover::Claim state;
@@ -85,47 +84,47 @@ TEST_F(LeaseTest, HandleThatLeftTheNodeDuringAnOpenPreventsWriteCaching) {
   ASSERT_EQ(simulation.RunTask(destination.Adopt(imported)), Status::kSuccess);
   moving.service.DiscardClaim(moving.claim);
   RunUntilIdle();
-  EXPECT_FALSE(HasAny(GetLeases(1).Grant({grant->claim}, request)->caching, kWrite));
+  EXPECT_FALSE(HasAny(GetLeases(1).Grant({grant->claim}, request)->caching, Caching::kWrite));
 }
 
 TEST_F(LeaseTest, OriginTimesOutItsClient) {
-  const Handle holder = OpenLeased(1, kAll);
-  const Future opening(StartOpen(2, kRead));
+  const Handle holder = OpenLeased(1, Caching::kAll);
+  const Future opening(StartOpen(2, Caching::kRead));
   simulation.RunFor(34s);
   EXPECT_FALSE(opening.IsReady());
   simulation.RunFor(2s);
   EXPECT_TRUE(opening.IsReady());
-  EXPECT_EQ(GetCaching(holder), kNone);
-  EXPECT_EQ(retained_states, std::vector{kRead});
+  EXPECT_EQ(GetCaching(holder), Caching::kNone);
+  EXPECT_EQ(retained_states, std::vector{Caching::kRead});
 }
 
 TEST_F(LeaseTest, CachedWriteFailsAfterATimeoutAndAnotherClientsWrite) {
   const auto write = [this](Handle handle) {
     return simulation.RunTask(handle.service.ReserveRange(handle.claim, kWriteRange)).has_value();
   };
-  const Handle holder = OpenLeased(1, kAll);
-  const Handle other = OpenLeased(2, kNone);  // It waits for the timeout.
+  const Handle holder = OpenLeased(1, Caching::kAll);
+  const Handle other = OpenLeased(2, Caching::kNone);  // It waits for the timeout.
   EXPECT_TRUE(write(holder));
   EXPECT_TRUE(write(other));
-  EXPECT_EQ(retained_states, (std::vector{kRead, kNone}));
+  EXPECT_EQ(retained_states, (std::vector{Caching::kRead, Caching::kNone}));
   EXPECT_FALSE(write(holder));
-  EXPECT_FALSE(GetLeases(1).Acknowledge(holder.claim, kRead));
+  EXPECT_FALSE(GetLeases(1).Acknowledge(holder.claim, Caching::kRead));
   EXPECT_TRUE(write(holder));
 }
 
 TEST_F(LeaseTest, SizeChangeBetweenAnOpenAndItsAnswerPreventsTheLease) {
-  const Handle writer = OpenLeased(1, kNone);
-  const records::LeaseRequest request{.caching = kRead};
+  const Handle writer = OpenLeased(1, Caching::kNone);
+  const records::LeaseRequest request{.caching = Caching::kRead};
   const auto grant = simulation.RunTask(writer.service.Open(
       key, {.mode = kShareAll, .lease = {records::OpenIntent::kData, &request}}));
   std::ignore = simulation.RunTask(writer.service.ReserveRange(writer.claim, kResizeRange));
   RunUntilIdle();
-  EXPECT_EQ(GetLeases(1).Grant({grant->claim}, request)->caching, kNone);
+  EXPECT_EQ(GetLeases(1).Grant({grant->claim}, request)->caching, Caching::kNone);
 }
 
 TEST_F(LeaseTest, LockFollowsTheBreakOfReadCaching) {
-  OpenLeased(1, kRead);
-  const Handle locker = OpenLeased(2, kNone);
+  OpenLeased(1, Caching::kRead);
+  const Handle locker = OpenLeased(2, Caching::kNone);
   HoldLink(2, 1);
   const locking::RangeLock lock{{0, 1}, locking::RangeMode::kExclusive};
   const Future locking(locker.service.Lock(locker.claim, {&lock, 1}));
@@ -134,28 +133,28 @@ TEST_F(LeaseTest, LockFollowsTheBreakOfReadCaching) {
   ReleaseLink(2, 1);
   RunUntilIdle();
   EXPECT_TRUE(locking.IsReady());
-  EXPECT_EQ(retained_states, std::vector{kNone});
+  EXPECT_EQ(retained_states, std::vector{Caching::kNone});
 }
 
 TEST_F(LeaseTest, BreakSurvivesTheDeathOfTheMaster) {
-  const Handle holder = OpenLeased(1, kAll);
-  const Future opening(StartOpen(2, kRead));
+  const Handle holder = OpenLeased(1, Caching::kAll);
+  const Future opening(StartOpen(2, Caching::kRead));
   RunUntilIdle();
   CrashNode(kLocationMaster);
   Recover();
-  const Future later_opening(StartOpen(3, kRead));
+  const Future later_opening(StartOpen(3, Caching::kRead));
   RunUntilIdle();
   EXPECT_FALSE(opening.IsReady() || later_opening.IsReady());
-  EXPECT_EQ(GetLeases(1).Acknowledge(holder.claim, kRead), kRead);
+  EXPECT_EQ(GetLeases(1).Acknowledge(holder.claim, Caching::kRead), Caching::kRead);
   RunUntilIdle();
   EXPECT_TRUE(opening.IsReady() && later_opening.IsReady());
 }
 
 TEST_F(LeaseTest, SilentReaderDelaysOnlyWritesAndOnlyUntilItIsDead) {
-  OpenLeased(1, kRead);
-  const Handle writer = OpenLeased(2, kNone);
+  OpenLeased(1, Caching::kRead);
+  const Handle writer = OpenLeased(2, Caching::kNone);
   SilenceNode(1);
-  OpenLeased(3, kNone);
+  OpenLeased(3, Caching::kNone);
   const Future write(writer.service.ReserveRange(writer.claim, kWriteRange));
   simulation.RunFor(60s);
   EXPECT_FALSE(write.IsReady());
@@ -165,29 +164,29 @@ TEST_F(LeaseTest, SilentReaderDelaysOnlyWritesAndOnlyUntilItIsDead) {
 }
 
 TEST_F(LeaseTest, ChangeInProgressPreventsALeaseOnEveryNode) {
-  const Handle writer = OpenLeased(1, kRead);
+  const Handle writer = OpenLeased(1, Caching::kRead);
   for (const bool is_resize : {false, true}) {
     std::optional change =
         is_resize ? simulation.RunTask(writer.service.ReserveRange(writer.claim, kResizeRange))
                   : *simulation.RunTask(writer.service.ReserveRange(writer.claim, kWriteRange));
-    EXPECT_EQ(GetCaching(OpenLeased(1, kRead)), kNone);
-    EXPECT_EQ(GetCaching(OpenLeased(2, kRead)), kNone);
+    EXPECT_EQ(GetCaching(OpenLeased(1, Caching::kRead)), Caching::kNone);
+    EXPECT_EQ(GetCaching(OpenLeased(2, Caching::kRead)), Caching::kNone);
     change.reset();
     RunUntilIdle();
-    EXPECT_EQ(GetCaching(OpenLeased(3, kRead)), kRead);
+    EXPECT_EQ(GetCaching(OpenLeased(3, Caching::kRead)), Caching::kRead);
   }
 }
 
 TEST_F(LeaseTest, BreakThatOvertakesTheGrantPreventsTheLease) {
-  const Handle writer = OpenLeased(2, kNone);
-  OpenLeased(3, kNone);
+  const Handle writer = OpenLeased(2, Caching::kNone);
+  OpenLeased(3, Caching::kNone);
   HoldLink(kLocationMaster, 1);
-  Future opening(StartOpen(1, kRead));
+  Future opening(StartOpen(1, Caching::kRead));
   RunUntilIdle();
   std::ignore = simulation.RunTask(writer.service.ReserveRange(writer.claim, kWriteRange));
   ReleaseLink(kLocationMaster, 1);
   RunUntilIdle();
-  EXPECT_EQ(records::LeaseTable::GetState(*opening.GetResult())->caching, kNone);
+  EXPECT_EQ(records::LeaseTable::GetState(*opening.GetResult())->caching, Caching::kNone);
 }
 
 // Returns the copy of a handle whose lease has `caching`.
@@ -201,17 +200,17 @@ records::HandleClaim& ImportLease(records::LockService& service, const records::
 }
 
 TEST_F(LeaseTest, OpenInProgressGetsNoWriteCachingBesideAnAdoptedLease) {
-  const Handle holder = OpenLeased(1, kRead);
+  const Handle holder = OpenLeased(1, Caching::kRead);
   // Its lease keeps write caching from node 1's clients, and its open is no longer in the record.
-  records::HandleClaim& moving = ImportLease(holder.service, key, kRead);
+  records::HandleClaim& moving = ImportLease(holder.service, key, Caching::kRead);
   Close(holder);
-  const records::LeaseRequest request{.caching = kAll};
+  const records::LeaseRequest request{.caching = Caching::kAll};
   const auto grant = simulation.RunTask(holder.service.Open(
       key, {.mode = kShareAll, .lease = {records::OpenIntent::kData, &request}}));
-  records::HandleClaim& adopted = ImportLease(GetRecords(2).GetLockService(), key, kRead);
+  records::HandleClaim& adopted = ImportLease(GetRecords(2).GetLockService(), key, Caching::kRead);
   EXPECT_TRUE(simulation.RunTask(GetLeases(2).AdoptCaching(adopted)));
   GetLeases(1).RemoveMovedHandle(moving);
-  EXPECT_FALSE(HasAny(GetLeases(1).Grant({grant->claim}, request)->caching, kWrite));
+  EXPECT_FALSE(HasAny(GetLeases(1).Grant({grant->claim}, request)->caching, Caching::kWrite));
 }
 
 class LeaseDelegationTest : public LeaseTest {
@@ -228,7 +227,7 @@ TEST_F(LeaseDelegationTest, AdoptionOfWriteCachingRecallsAnotherNodesOpenDelegat
   Close(Open(1));
   const records::Record& record = *GetRecords(kLocationMaster).GetStore().Find(key);
   ASSERT_NE(record.delegations, nullptr);
-  records::HandleClaim& adopted = ImportLease(GetRecords(2).GetLockService(), key, kAll);
+  records::HandleClaim& adopted = ImportLease(GetRecords(2).GetLockService(), key, Caching::kAll);
   EXPECT_TRUE(simulation.RunTask(GetLeases(2).AdoptCaching(adopted)));
   EXPECT_EQ(record.delegations, nullptr);
 }

@@ -10,7 +10,7 @@ constexpr int kOrigin = 1;
 constexpr std::uint64_t kOrphanId = 77;
 constexpr locking::ShareMode kDenyWrite{Access::kAll, Access::kRead};
 constexpr locking::ShareMode kReadOnly{Access::kRead, Access::kAll};
-constexpr locking::RangeLock kOtherLock{{100, 10}, locking::RangeMode::kExclusive};
+constexpr locking::RangeLock kUnrelatedLock{{100, 10}, locking::RangeMode::kExclusive};
 
 class OrphanGuardTest : public RecordCluster {
  protected:
@@ -93,7 +93,7 @@ TEST_F(OrphanGuardTest, OnlyAConflictingLockPreventsRestoration) {
     // Without the guard, so many requests would get the record, or a delegation.
     const Handle other = Open(3);
     for (int count = 0; count < 20; ++count) {
-      const locking::RangeLock lock = has_conflict && count == 19 ? kLock : kOtherLock;
+      const locking::RangeLock lock = has_conflict && count == 19 ? kLock : kUnrelatedLock;
       ASSERT_TRUE(simulation.RunTask(other.service.Lock(other.claim, {&lock, 1})));
       ASSERT_EQ(simulation.RunTask(other.service.Unlock(other.claim, lock.range)),
                 Status::kSuccess);
@@ -176,7 +176,7 @@ TEST_F(OrphanGuardTest, EnforcedGuardKeepsWaitersInOrderUntilItsEnd) {
   Waiter& second = StartWaiter(Open(4));
   EXPECT_EQ(Probe(2), Status::kRetry);
   const Handle other = Open(2);
-  EXPECT_TRUE(simulation.RunTask(other.service.Lock(other.claim, {&kOtherLock, 1})));
+  EXPECT_TRUE(simulation.RunTask(other.service.Lock(other.claim, {&kUnrelatedLock, 1})));
   simulation.RunFor(9s);
   EXPECT_EQ(first.GetStatus(), Status::kPending);
   simulation.RunFor(1s);

@@ -60,7 +60,7 @@ std::vector<Mismatch> FindMismatches(const Poll::Responses& responses,
 
 template <typename Job, typename Value>
 Task<Value> Doctor::RunProofJob(Job job) {
-  return context_.storage.Run([this, job = std::move(job)](FileSystem& file_system) {
+  return storage_.Run([this, job = std::move(job)](FileSystem& file_system) {
     return Directory::Open(file_system, cluster_directory_, cluster_log::kIncarnationDirectory)
         .and_then(job);
   });
@@ -69,7 +69,7 @@ Task<Value> Doctor::RunProofJob(Job job) {
 Task<Report> Doctor::FindProblems() {
   while (examination_) co_await completion_.Wait();
   examination_.emplace(Examination{});
-  for (const Member member : context_.poll.GetView().members) {
+  for (const Member member : poll_.GetView().members) {
     examination_->examined_nodes.insert(member.id);
   }
   co_await CheckDiagnoses();
@@ -87,7 +87,7 @@ Task<Report> Doctor::FindProblems() {
 }
 
 Task<Poll::Responses> Doctor::AskMembers(Message request) {
-  co_return RecordOutcome(co_await context_.AskMembers(std::move(request)));
+  co_return RecordOutcome(co_await AskAllMembers(poll_, std::move(request)));
 }
 
 Poll::Responses Doctor::RecordOutcome(Poll::Outcome outcome) {
@@ -101,7 +101,7 @@ Poll::Responses Doctor::RecordOutcome(Poll::Outcome outcome) {
 Task<Poll::Responses> Doctor::CollectBatches(std::string* (Message::*get_root_key)(),
                                              Duration timeout) {
   std::map<NodeId, std::string> root_keys;
-  for (const Member member : context_.poll.GetView().members) root_keys[member.id] = "";
+  for (const Member member : poll_.GetView().members) root_keys[member.id] = "";
   const auto make_request = [&](NodeId node) {
     Message request;
     if (root_keys.contains(node)) *(request.*get_root_key)() = root_keys.at(node);
@@ -109,7 +109,7 @@ Task<Poll::Responses> Doctor::CollectBatches(std::string* (Message::*get_root_ke
   };
   Poll::Responses merged;
   while (!root_keys.empty()) {
-    const auto responses = RecordOutcome(co_await context_.poll.AskMembers(make_request, timeout));
+    const auto responses = RecordOutcome(co_await poll_.AskMembers(make_request, timeout));
     root_keys.clear();
     for (const auto& [node, response] : responses) {
       merged[node].MergeFrom(response);
@@ -127,9 +127,9 @@ void Doctor::AddProblem(Problem::Check check, NodeId node, std::string descripti
 }
 
 Task<proto::NodeDiagnosis> Doctor::DiagnoseNode(std::string first_root_key) {
-  const Scheduler& scheduler = context_.environment.scheduler;
+  const Scheduler& scheduler = environment_.scheduler;
   const Time end_time = scheduler.GetTime() + kBatchTime;
-  identity::VolumeRegistry& volumes = context_.identities.GetVolumes();
+  identity::VolumeRegistry& volumes = identities_.GetVolumes();
   proto::NodeDiagnosis diagnosis;
   if (first_root_key.empty()) {
     // It names a blocked volume, on which the next batch would stay without an answer.
@@ -140,7 +140,7 @@ Task<proto::NodeDiagnosis> Doctor::DiagnoseNode(std::string first_root_key) {
   if (first_root_key == kMinRootKey) {
     for (const std::string& error : co_await volumes.RegisterNestedMounts()) {
       *diagnosis.add_problems() =
-          MakeProblem(Problem::STORAGE, context_.environment.self.id,
+          MakeProblem(Problem::STORAGE, environment_.self.id,
                       "cannot serve a volume inside a share: " + error, "repair or unmount it");
     }
   }
@@ -156,13 +156,13 @@ Task<proto::NodeDiagnosis> Doctor::DiagnoseNode(std::string first_root_key) {
     // A registration, as after a restore, can change its ID. DiagnoseShare reports a failed one.
     if (!root.is_registered)
       root = (co_await volumes.ResolveRoot(root.share_name, root.path)).value_or(root);
-    const auto inode = co_await context_.files.DiagnoseShare(GetRootTreeOptions(root), false);
+    const auto inode = co_await files_.DiagnoseShare(GetRootTreeOptions(root), false);
     if (inode) {
       (*diagnosis.mutable_share_inodes())[GetRootName(root)] = fmt::to_string(*inode);
       continue;
     }
     *diagnosis.add_problems() = MakeProblem(
-        Problem::STORAGE, context_.environment.self.id,
+        Problem::STORAGE, environment_.self.id,
         fmt::format("cannot open {:?}, the directory of {}: {}", root.path, GetRootName(root),
                     inode.error()),
         root.IsNested() ? "mount the volume, or run `godwit share set NAME --adopt-directory` for "
@@ -173,12 +173,12 @@ Task<proto::NodeDiagnosis> Doctor::DiagnoseNode(std::string first_root_key) {
 }
 
 Task<proto::NodeDiagnosis> Doctor::ProbeVolumes(std::string first_root_key) {
-  const Scheduler& scheduler = context_.environment.scheduler;
+  const Scheduler& scheduler = environment_.scheduler;
   const Time end_time = scheduler.GetTime() + kBatchTime;
   // The roots of one volume are adjacent, so a later batch does not probe that volume again.
   std::map<std::string, identity::VolumeRoot> roots;
   for (const identity::VolumeRoot& root :
-       co_await context_.identities.GetVolumes().ListServedRoots()) {
+       co_await identities_.GetVolumes().ListServedRoots()) {
     std::string key = fmt::format("{:08x} {}", root.file_system_id, GetRootName(root));
     if (key >= first_root_key) roots[std::move(key)] = root;
   }
@@ -191,12 +191,12 @@ Task<proto::NodeDiagnosis> Doctor::ProbeVolumes(std::string first_root_key) {
       break;
     }
     // DiagnoseNode reports a directory that cannot be opened.
-    if (!co_await context_.files.DiagnoseShare(GetRootTreeOptions(root), false)) continue;
+    if (!co_await files_.DiagnoseShare(GetRootTreeOptions(root), false)) continue;
     probed_id = root.file_system_id;
-    const auto probed = co_await context_.files.DiagnoseShare(GetRootTreeOptions(root), true);
+    const auto probed = co_await files_.DiagnoseShare(GetRootTreeOptions(root), true);
     if (probed) continue;
     *diagnosis.add_problems() = MakeProblem(
-        Problem::STORAGE, context_.environment.self.id,
+        Problem::STORAGE, environment_.self.id,
         fmt::format("the storage of {} cannot be used: {}", GetRootName(root), probed.error()),
         kMountRemedy);
   }
@@ -233,14 +233,14 @@ Task<> Doctor::CheckDiagnoses() {
 
 void Doctor::HandleClockReading(NodeId node, WallTime reading) {
   if (!examination_) return;
-  examination_->min_clock_offsets[node] = reading - context_.environment.scheduler.GetWallTime();
+  examination_->min_clock_offsets[node] = reading - environment_.scheduler.GetWallTime();
 }
 
 // A member reads its clock between the request and the response, so delay never looks like offset.
 Task<> Doctor::CheckClocks() {
   Message request;
   request.set_read_clock(true);
-  const WallTime request_time = context_.environment.scheduler.GetWallTime();
+  const WallTime request_time = environment_.scheduler.GetWallTime();
   for (const auto& [node, response] : co_await AskMembers(std::move(request))) {
     const Duration lead = examination_->min_clock_offsets[node];
     const Duration lag = request_time - WallTime(Duration(response.wall_time()));
@@ -248,16 +248,16 @@ Task<> Doctor::CheckClocks() {
     AddProblem(Problem::CLOCKS, node,
                fmt::format("the clock is {:.1f} s {} that of node {}",
                            ToMilliseconds(std::max(lead, lag)) / 1000,
-                           lead > lag ? "ahead of" : "behind", context_.GetNodeId()),
+                           lead > lag ? "ahead of" : "behind", environment_.self.id),
                "synchronize both hosts with NTP; file times, logs and certificates depend on it");
   }
 }
 
 // Repeats the proof that admitted this node, against every member.
 Task<> Doctor::CheckCoherence() {
-  const Member self = context_.environment.self;
+  const Member self = environment_.self;
   std::map<Member, Descriptor> files;
-  for (const Member peer : std::vector(context_.poll.GetView().members)) {
+  for (const Member peer : std::vector(poll_.GetView().members)) {
     const auto file = co_await RunProofJob([&](const Directory& directory) {
       return membership::PrepareCoherenceProof(directory, self, peer);
     });
@@ -275,7 +275,7 @@ Task<> Doctor::CheckCoherence() {
     const auto incoherence = co_await RunProofJob([&](const Directory& directory) {
       return membership::FindIncoherence(directory, self, peer, file);
     });
-    co_await context_.storage.Run([&](FileSystem& file_system) { file_system.CloseFile(file); });
+    co_await storage_.Run([&](FileSystem& file_system) { file_system.CloseFile(file); });
     if (!responses.contains(peer.id)) continue;
     if (const std::string& error = responses.at(peer.id).challenge_error(); !error.empty()) {
       AddProblem(Problem::STORAGE, peer.id, error, "repair the storage");
@@ -289,7 +289,7 @@ Task<> Doctor::CheckCoherence() {
 
 Task<LogResult<>> Doctor::WriteChallenge(Member verifier) {
   const auto file = co_await RunProofJob([&](const Directory& directory) {
-    return membership::WriteCoherenceChallenge(directory, verifier, context_.environment.self);
+    return membership::WriteCoherenceChallenge(directory, verifier, environment_.self);
   });
   if (!file) co_return Fail(file.error());
   if (*file) tasks_.Spawn(CloseAfterTimeout(**file));
@@ -298,8 +298,8 @@ Task<LogResult<>> Doctor::WriteChallenge(Member verifier) {
 
 // A close can flush the challenge, so it must follow the verifier's read.
 Task<> Doctor::CloseAfterTimeout(Descriptor file) {
-  co_await SleepFor(context_.environment.scheduler, 2 * kResponseTimeout);
-  co_await context_.storage.Run([&](FileSystem& file_system) { file_system.CloseFile(file); });
+  co_await SleepFor(environment_.scheduler, 2 * kResponseTimeout);
+  co_await storage_.Run([&](FileSystem& file_system) { file_system.CloseFile(file); });
 }
 
 }  // namespace godwit::inspection

@@ -5,7 +5,10 @@
 #include <string>
 
 #include "cluster_log/directory.h"
-#include "inspection/context.h"
+#include "files/file_service.h"
+#include "identity/identity_service.h"
+#include "inspection/poll.h"
+#include "inspection/report.h"
 
 namespace godwit::inspection {
 
@@ -16,11 +19,11 @@ using HostDiagnoser = std::function<Task<proto::NodeDiagnosis>()>;
 class Doctor {
  public:
   // `diagnose_host` can be null.
-  Doctor(Context& context, std::string cluster_directory, HostDiagnoser diagnose_host)
-      : context_(context),
+  Doctor(Environment environment, Storage& storage, Poll& poll, identity::IdentityService& identities, files::FileService& files, std::string cluster_directory, HostDiagnoser diagnose_host)
+      : environment_(environment), storage_(storage), poll_(poll), identities_(identities), files_(files),
         cluster_directory_(std::move(cluster_directory)),
         diagnose_host_(std::move(diagnose_host)),
-        completion_(context.environment.scheduler) {}
+        completion_(environment.scheduler) {}
 
   Task<Report> FindProblems();
 
@@ -55,7 +58,11 @@ class Doctor {
   template <typename Job, typename Value = std::invoke_result_t<Job, cluster_log::Directory&>>
   Task<Value> RunProofJob(Job job);
 
-  Context& context_;
+  Environment environment_;
+  Storage& storage_;
+  Poll& poll_;
+  identity::IdentityService& identities_;
+  files::FileService& files_;
   const std::string cluster_directory_;
   HostDiagnoser diagnose_host_;
   std::optional<Examination> examination_;  // One at a time, as they use the same file names.

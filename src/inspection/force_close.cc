@@ -18,20 +18,20 @@ void WriteAuditLine(const Environment& environment, const Message::ForceClose& m
 
 }  // namespace
 
-Task<std::optional<Status>> ForceCloseLocally(Context& context,
+Task<std::optional<Status>> ForceCloseLocally(const Environment& environment, sessions::SessionManager& sessions,
                                               const Message::ForceClose& message) {
   const proto::ForceCloseRequest& request = message.request();
-  const auto session = context.sessions.FindSession(sessions::SessionId{request.session_id()});
+  const auto session = sessions.FindSession(sessions::SessionId{request.session_id()});
   if (!session) co_return std::nullopt;
   if (!request.has_handle_id()) {
-    WriteAuditLine(context.environment, message, *session,
+    WriteAuditLine(environment, message, *session,
                    fmt::format("handle_count={}", session->GetHandleCount()));
-    co_return co_await context.sessions.ForceCloseSession(session->GetId());
+    co_return co_await sessions.ForceCloseSession(session->GetId());
   }
   const sessions::HandleId handle_id{request.handle_id()};
   if (session->GetHandles().Find(handle_id) == nullptr) co_return std::nullopt;
   WriteAuditLine(
-      context.environment, message, *session,
+      environment, message, *session,
       fmt::format("handle={} path={:?}", request.handle_id(), GetHandlePath(*session, handle_id)));
   co_return co_await session->GetCloser().ForceClose(handle_id);
 }

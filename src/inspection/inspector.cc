@@ -65,15 +65,15 @@ void Inspector::HandleMessage(NodeId sender, const Message& message) {
   if (const std::int64_t wall_time = message.response().wall_time(); wall_time != 0) {
     doctor_.HandleClockReading(sender, WallTime(Duration(wall_time)));
   }
-  context_.poll.HandleResponse(sender, message);
+  poll_.HandleResponse(sender, message);
 }
 
 Task<> Inspector::ServeRequest(NodeId sender, Message message) {
   Message::Response response;
   if (message.has_query()) {
-    *response.mutable_report() = co_await BuildNodeReport(context_, message.query());
+    *response.mutable_report() = co_await BuildNodeReport(message.query());
   } else if (message.has_force_close()) {
-    const auto status = co_await ForceCloseLocally(context_, message.force_close());
+    const auto status = co_await ForceCloseLocally(environment_, sessions_, message.force_close());
     if (status) response.set_close_status(ToInteger(*status));
   } else if (message.has_diagnose()) {
     *response.mutable_diagnosis() = co_await doctor_.DiagnoseNode(message.diagnose());
@@ -81,26 +81,44 @@ Task<> Inspector::ServeRequest(NodeId sender, Message message) {
     *response.mutable_diagnosis() = co_await doctor_.ProbeVolumes(message.probe_volumes());
   } else if (message.has_node_action()) {
     const proto::NodeActionRequest& request = message.node_action();
-    if (run_action_ && (!request.has_node_id() || request.node_id() == context_.GetNodeId())) {
+    if (run_action_ && (!request.has_node_id() || request.node_id() == ToInteger(environment_.self.id))) {
       *response.mutable_outcome() = co_await run_action_(request.action());
-      response.mutable_outcome()->set_node_id(context_.GetNodeId());
+      response.mutable_outcome()->set_node_id(ToInteger(environment_.self.id));
     }
   } else if (message.has_discard_cached_entries()) {
     for (const std::uint32_t id : message.discard_cached_entries().file_system_ids())
-      context_.files.DiscardCachedEntries(id);
+      files_.DiscardCachedEntries(id);
   } else if (message.has_read_clock()) {
-    response.set_wall_time(context_.environment.scheduler.GetWallTime().time_since_epoch().count());
+    response.set_wall_time(environment_.scheduler.GetWallTime().time_since_epoch().count());
   } else if (message.has_write_challenge()) {
     const auto written =
         co_await doctor_.WriteChallenge({sender, Incarnation{message.write_challenge()}});
     if (!written) response.set_challenge_error(written.error().message);
   }
-  response.set_departure_count(context_.environment.counters.GetCount(kDepartureCounter));
-  context_.poll.SendResponse(sender, message.request_id(), std::move(response));
+  response.set_departure_count(environment_.counters.GetCount(kDepartureCounter));
+  poll_.SendResponse(sender, message.request_id(), std::move(response));
+}
+
+Task<Report> Inspector::BuildNodeReport(const Message::Query& query) {
+  switch (query.request().subject()) {
+    case InspectRequest::SESSIONS:
+    case InspectRequest::HANDLES:
+      co_return co_await session_reporter_.BuildPage(query);
+    case InspectRequest::ADDRESSES:
+      co_return ReportAddresses(environment_.self.id, addresses_, sessions_);
+    case InspectRequest::HOT_FILES:
+      co_return co_await ReportHotFiles(environment_, records_, files_, sessions_, query.request().duration_ms() * 1ms);
+    case InspectRequest::RECORD:
+      co_return ReportRecord(environment_.self.id, records_, records::MakeFileKey(query.file_system_id(), query.inode()));
+    case InspectRequest::RECOVERIES:
+      co_return ReportRecoveries(environment_, recovery_);
+    default:
+      co_return {};
+  }
 }
 
 void Inspector::AddAbsentNodes(proto::ClusterStatusResponse& status) {
-  DescribeAbsentNodes(context_.records, status);
+  DescribeAbsentNodes(records_, status);
 }
 
 Task<sessions::AdminResult> Inspector::InspectCluster(const InspectRequest& request) {
@@ -117,7 +135,7 @@ Task<sessions::AdminResult> Inspector::InspectCluster(const InspectRequest& requ
     report = *std::move(collected);
     if (request.subject() == InspectRequest::HANDLES && request.has_file() &&
         request.start_after() == 0) {
-      DescribeBounds(context_.records, key, report);
+      DescribeBounds(records_, key, report);
     }
   }
   if (request.subject() == InspectRequest::RECORD && !report.has_record()) {
@@ -141,14 +159,17 @@ Task<RequestResult<Message::Query>> Inspector::PrepareQuery(InspectRequest reque
 // Uses the daemon's credentials: an administrator need not be on the share's access lists, or
 // in the file's.
 Task<Result<Message::Query>> Inspector::LocateFile(const InspectRequest::File& file) {
-  const auto share = co_await context_.identities.FindShare(file.share());
+  const auto share = co_await identities_.FindShare(file.share());
   if (!share) co_return Fail(Status::kBadNetworkName);
-  files::TreeOptions options = GetDaemonTreeOptions(*share);
+  files::TreeOptions options{.root_path = share->path(),
+          .file_system_id = share->file_system_id(),
+          .is_read_only = true,
+          .volume = identity::GetVolumeIdentity(*share)};
   options.token = std::make_shared<access::Token>(access::TokenOptions{
       .user_sid = access::MakeUnixSid({access::UnixIdType::kUser, 0}), .has_backup_intent = true});
-  const auto tree = co_await context_.files.ConnectTree(std::move(options));
+  const auto tree = co_await files_.ConnectTree(std::move(options));
   if (!tree) co_return Fail(tree.error());
-  const auto info = co_await context_.files.StatPath(**tree, file.path());
+  const auto info = co_await files_.StatPath(**tree, file.path());
   if (!info) co_return Fail(info.error());
   Message::Query query;
   query.set_file_system_id(share->file_system_id());
@@ -163,8 +184,8 @@ Task<std::optional<Poll::Outcome>> Inspector::AskAboutSessions(
     Message request, Duration timeout, bool (*is_conclusive)(const Message::Response&)) {
   for (int poll_count = 0; poll_count < kMaxSessionPollCount; ++poll_count) {
     auto earlier_counts = departure_counts_;
-    const std::vector<Member> members = context_.poll.GetView().members;
-    Poll::Outcome outcome = co_await context_.AskMembers(request, timeout);
+    const std::vector<Member> members = poll_.GetView().members;
+    Poll::Outcome outcome = co_await AskAllMembers(poll_, request, timeout);
     // A node can hand its sessions over and exit before it answers.
     bool may_have_missed = std::ranges::any_of(
         members, [&](Member member) { return !outcome.responses.contains(member.id); });
@@ -192,7 +213,7 @@ Task<Result<Report>> Inspector::CollectReports(Message::Query query) {
     if (!complete) co_return Fail(Status::kRetry);
     outcome = *std::move(complete);
   } else {
-    outcome = co_await context_.AskMembers(std::move(message), timeout);
+    outcome = co_await AskAllMembers(poll_, std::move(message), timeout);
   }
 
   std::vector<Report> reports;
@@ -205,7 +226,7 @@ Task<Result<Report>> Inspector::CollectReports(Message::Query query) {
     report.add_silent_node_ids(ToInteger(member.id));
   }
   if (report.hot_files().empty()) co_return report;
-  const auto shares = co_await context_.identities.ListShares();
+  const auto shares = co_await identities_.ListShares();
   for (Report::HotFile& file : *report.mutable_hot_files()) {
     file.set_path(ConvertToSharePath(shares, file.path()));
   }
@@ -218,7 +239,7 @@ Task<sessions::AdminResult> Inspector::ForceClose(const sessions::User& administ
   *message.mutable_force_close()->mutable_request() = request;
   message.mutable_force_close()->set_administrator(administrator.name);
   // The close can wait for the end of a lease; see LeaseConfirmer::RecordUse.
-  const std::vector<Member> members = context_.poll.GetView().members;
+  const std::vector<Member> members = poll_.GetView().members;
   const auto answers =
       co_await AskAboutSessions(std::move(message), 2 * kResponseTimeout, HasClosed);
   if (!answers) co_return FailRequest(Status::kRetry, "sessions are moving between nodes");
@@ -237,7 +258,7 @@ Task<sessions::AdminResult> Inspector::ForceClose(const sessions::User& administ
   std::set<NodeId> silent_nodes;
   for (const Member member : outcome.silent_members) silent_nodes.insert(member.id);
   for (const Member member : members) {
-    if (!context_.poll.IsLive(member)) silent_nodes.insert(member.id);
+    if (!poll_.IsLive(member)) silent_nodes.insert(member.id);
   }
   if (silent_nodes.empty()) co_return Fail(sessions::AdminError{Status::kObjectNameNotFound});
   for (const NodeId node : silent_nodes)
@@ -254,7 +275,7 @@ Task<sessions::AdminResult> Inspector::RunNodeAction(const proto::NodeActionRequ
   }
   Message message;
   *message.mutable_node_action() = request;
-  const Poll::Outcome outcome = co_await context_.AskMembers(std::move(message));
+  const Poll::Outcome outcome = co_await AskAllMembers(poll_, std::move(message));
   proto::AdminResponse result;
   proto::NodeActionResponse& body = *result.mutable_node_action();
   for (const auto& [node, response] : outcome.responses) {
@@ -272,10 +293,10 @@ Task<sessions::AdminResult> Inspector::RunNodeAction(const proto::NodeActionRequ
 
 // During the first round, a node can cache a path again from a record that is not yet discarded.
 Task<sessions::AdminResult> Inspector::RefreshShare(std::string name) {
-  const auto share = co_await context_.identities.FindShare(name);
+  const auto share = co_await identities_.FindShare(name);
   if (!share) co_return FailRequest(Status::kObjectNameNotFound, "share={:?} does not exist", name);
   std::set<std::uint32_t> file_system_ids = {share->file_system_id()};
-  for (const identity::VolumeRoot& root : context_.identities.GetVolumes().GetRoots()) {
+  for (const identity::VolumeRoot& root : identities_.GetVolumes().GetRoots()) {
     if (files::IsBelow(root.path, share->path())) file_system_ids.insert(root.file_system_id);
   }
   Message message;
@@ -283,7 +304,7 @@ Task<sessions::AdminResult> Inspector::RefreshShare(std::string name) {
                                                                            file_system_ids.end());
   std::set<std::uint32_t> silent_node_ids;
   for (int round = 0; round < 2; ++round) {
-    const Poll::Outcome outcome = co_await context_.AskMembers(message);
+    const Poll::Outcome outcome = co_await AskAllMembers(poll_, message);
     for (const Member member : outcome.silent_members) silent_node_ids.insert(ToInteger(member.id));
   }
   proto::AdminResponse response;

@@ -1,9 +1,23 @@
 #pragma once
 
-#include "inspection/context.h"
+#include "addresses/address_service.h"
+#include "records/recovery/recovery.h"
+#include "inspection/session_report.h"
 #include "inspection/doctor.h"
 
 namespace godwit::inspection {
+
+// The parts of one node that an administrator can inspect.
+struct Modules {
+  Environment environment;
+  Storage& storage;
+  records::RecordManager& records;
+  const recovery::Recovery& recovery;
+  const addresses::AddressService& addresses;
+  identity::IdentityService& identities;
+  files::FileService& files;
+  sessions::SessionManager& sessions;
+};
 
 using NodeActionRunner =
     std::function<Task<proto::NodeActionResponse::Outcome>(proto::NodeActionRequest::Action)>;
@@ -15,12 +29,11 @@ class Inspector {
   // Both functions can be null.
   Inspector(const Modules& modules, PeerSender<Message> send, std::string cluster_directory,
             HostDiagnoser diagnose_host, NodeActionRunner run_action)
-      : context_(modules, std::move(send)),
-        doctor_(context_, std::move(cluster_directory), std::move(diagnose_host)),
+      : environment_(modules.environment), records_(modules.records), recovery_(modules.recovery), addresses_(modules.addresses), identities_(modules.identities), files_(modules.files), sessions_(modules.sessions), poll_(environment_.scheduler, std::move(send)), session_reporter_(environment_, records_, identities_, sessions_), doctor_(environment_, modules.storage, poll_, identities_, files_, std::move(cluster_directory), std::move(diagnose_host)),
         run_action_(std::move(run_action)) {}
 
-  const cluster_log::View& GetView() const { return context_.poll.GetView(); }
-  void HandleView(const cluster_log::View& view) { context_.poll.HandleView(view); }
+  const cluster_log::View& GetView() const { return poll_.GetView(); }
+  void HandleView(const cluster_log::View& view) { poll_.HandleView(view); }
   void HandleMessage(NodeId sender, const Message& message);
 
   void AddAbsentNodes(proto::ClusterStatusResponse& status);
@@ -42,8 +55,17 @@ class Inspector {
   Task<std::optional<Poll::Outcome>> AskAboutSessions(
       Message request, Duration timeout, bool (*is_conclusive)(const Message::Response&));
   Task<> ServeRequest(NodeId sender, Message message);
+  Task<Report> BuildNodeReport(const Message::Query& query);
 
-  Context context_;
+  Environment environment_;
+  records::RecordManager& records_;
+  const recovery::Recovery& recovery_;
+  const addresses::AddressService& addresses_;
+  identity::IdentityService& identities_;
+  files::FileService& files_;
+  sessions::SessionManager& sessions_;
+  Poll poll_;
+  SessionReporter session_reporter_;
   Doctor doctor_;
   NodeActionRunner run_action_;
   std::map<NodeId, std::uint64_t> departure_counts_;  // From the latest responses.

@@ -33,24 +33,26 @@ files::SharePath GetSharePath(const Session& session, HandleId handle_id) {
                      handles.GetInfo(handle_id)->path);
 }
 
-class SessionSearch {
+}  // namespace
+
+class SessionReporter::Search {
  public:
-  SessionSearch(Context& context, const Message::Query& query)
-      : context_(context), request_(query.request()), tree_path_(query.tree_path()) {
+  Search(SessionReporter& reporter, const Message::Query& query)
+      : reporter_(reporter), request_(query.request()), tree_path_(query.tree_path()) {
     if (request_.has_file() && tree_path_.empty())
       key_ = records::MakeFileKey(query.file_system_id(), query.inode());
   }
 
   Task<Report> BuildPage() {
-    if (key_ && context_.records.GetClaims().Find(*key_) == nullptr) co_return {};
+    if (key_ && reporter_.records_.GetClaims().Find(*key_) == nullptr) co_return {};
     if (!tree_path_.empty()) {
-      for (const proto::ShareEntry& share : co_await context_.identities.ListShares()) {
+      for (const proto::ShareEntry& share : co_await reporter_.identities_.ListShares()) {
         share_paths_[identity::FoldName(share.name())] = share.path();
       }
     }
     Report report;
     std::size_t byte_count = 0;
-    for (const sessions::SessionPointer& session : context_.sessions.ListSessions()) {
+    for (const sessions::SessionPointer& session : reporter_.sessions_.ListSessions()) {
       if (!IsSelected(*session)) continue;
       if (byte_count >= kPageByteCount) {
         report.set_has_more(true);
@@ -93,12 +95,12 @@ class SessionSearch {
   void DescribeSession(const Session& session, Report::Session& entry) const {
     const sessions::Attachment& attachment = session.GetAttachment();
     entry.set_id(ToInteger(session.GetId()));
-    entry.set_node_id(context_.GetNodeId());
+    entry.set_node_id(ToInteger(reporter_.environment_.self.id));
     entry.set_user(session.GetUser().name);
     entry.set_client_address(attachment.client_address);
     entry.set_server_address(attachment.server_address);
     entry.set_is_connected(attachment.link != nullptr);
-    entry.set_age_seconds((context_.environment.scheduler.GetTime() - session.GetStartTime()) / 1s);
+    entry.set_age_seconds((reporter_.environment_.scheduler.GetTime() - session.GetStartTime()) / 1s);
     entry.set_handle_count(session.GetHandleCount());
     entry.set_lock_count(session.GetLockCount());
   }
@@ -107,7 +109,7 @@ class SessionSearch {
     session_byte_count_ = 0;
     for (const HandleId handle_id : session.GetHandles().ListIds()) {
       if (++examined_count_ % kSliceSize == 0) {
-        co_await SleepFor(context_.environment.scheduler, 1us);
+        co_await SleepFor(reporter_.environment_.scheduler, 1us);
         waiters_.reset();
       }
       const files::Handle* handle = session.GetHandles().Find(handle_id);
@@ -129,7 +131,7 @@ class SessionSearch {
     entry.set_path(GetHandlePath(session, handle_id));
     entry.set_access(ToInteger(claim.open.mode.access));
     entry.set_share_mode(ToInteger(claim.open.mode.share));
-    entry.set_age_seconds(context_.ages.GetAgeSeconds(claim.open.id));
+    entry.set_age_seconds(reporter_.ages_.GetAgeSeconds(claim.open.id));
     session_byte_count_ += entry.ByteSizeLong();
     return AddWaiters(claim, entry) && AddGrantedLocks(claim, entry);
   }
@@ -160,7 +162,7 @@ class SessionSearch {
     lock.set_offset(range.lock.range.offset);
     lock.set_length(range.lock.range.length);
     lock.set_is_exclusive(range.lock.mode == locking::RangeMode::kExclusive);
-    lock.set_age_seconds(context_.ages.GetAgeSeconds(range.id));
+    lock.set_age_seconds(reporter_.ages_.GetAgeSeconds(range.id));
     lock.mutable_ticket()->Add(position.begin(), position.end());
     session_byte_count_ += lock.ByteSizeLong() + 2;  // With its tag and length.
     return true;
@@ -171,13 +173,13 @@ class SessionSearch {
   const Waiters& GetWaiters() {
     if (waiters_) return *waiters_;
     waiters_.emplace();
-    for (const records::WaiterClaim& waiter : context_.records.GetRangeRequests().ListWaiters()) {
+    for (const records::WaiterClaim& waiter : reporter_.records_.GetRangeRequests().ListWaiters()) {
       if (!key_ || waiter.key == *key_) waiters_->emplace(waiter.request.owner, waiter);
     }
     return *waiters_;
   }
 
-  Context& context_;
+  SessionReporter& reporter_;
   const proto::InspectRequest& request_;
   const std::string& tree_path_;
   std::optional<records::RecordKey> key_;
@@ -187,10 +189,8 @@ class SessionSearch {
   std::size_t session_byte_count_ = 0;
 };
 
-}  // namespace
-
-Task<Report> ReportSessions(Context& context, const Message::Query& query) {
-  co_return co_await SessionSearch(context, query).BuildPage();
+Task<Report> SessionReporter::BuildPage(const Message::Query& query) {
+  co_return co_await Search(*this, query).BuildPage();
 }
 
 std::string GetFoldedPath(const std::string& share_path, const std::string& path) {

@@ -1,12 +1,32 @@
 #pragma once
 
-#include "inspection/context.h"
+#include "identity/identity_service.h"
+#include "inspection/claim_ages.h"
+#include "inspection/poll.h"
+#include "inspection/report.h"
+#include "records/record_manager.h"
+#include "sessions/session_manager.h"
 
 namespace godwit::inspection {
 
-// Returns one page of this node's sessions, for the subject SESSIONS or HANDLES. A handle does not
-// refer to its session, so this searches the sessions, in slices between which requests are served.
-Task<Report> ReportSessions(Context& context, const Message::Query& query);
+// Lists this node's sessions with their handles and locks.
+class SessionReporter {
+ public:
+  SessionReporter(Environment environment, records::RecordManager& records, identity::IdentityService& identities, sessions::SessionManager& sessions)
+      : environment_(environment), records_(records), identities_(identities), sessions_(sessions), ages_(environment.scheduler, records.GetClaims()) {}
+
+  // Returns one page, for the subject SESSIONS or HANDLES. A handle does not refer to its session, so this searches the sessions, in slices between which requests are served.
+  Task<Report> BuildPage(const Message::Query& query);
+
+ private:
+  class Search;
+
+  Environment environment_;
+  records::RecordManager& records_;
+  identity::IdentityService& identities_;
+  sessions::SessionManager& sessions_;
+  ClaimAges ages_;
+};
 
 // Returns the absolute path in a form that ignores letter case.
 std::string GetFoldedPath(const std::string& share_path, const std::string& path);

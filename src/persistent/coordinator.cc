@@ -8,6 +8,7 @@
 #include "cluster_log/cluster_log.h"
 #include "persistent/batch_builder.h"
 #include "persistent/rollback.h"
+#include "persistent/free_in_job.h"
 
 namespace godwit::persistent {
 namespace {
@@ -87,19 +88,18 @@ Message BuildAbortStep() {
 
 }  // namespace
 
-Coordinator::Coordinator(Context& context, Participant& participant)
-    : context_(context),
-      participant_(participant),
-      step_timer_(context.environment.scheduler),
-      step_completion_(context.environment.scheduler) {}
+Coordinator::Coordinator(Environment environment, Storage& storage, membership::NodeLease& lease, Messenger& messenger, Participant& participant, std::string cluster_directory, const Options& options, MemberEvictor evict_member)
+    : environment_(environment), storage_(storage), lease_(lease), messenger_(messenger), participant_(participant), cluster_directory_(std::move(cluster_directory)), options_(options), evict_member_(std::move(evict_member)),
+      step_timer_(environment.scheduler),
+      step_completion_(environment.scheduler) {}
 
 void Coordinator::HandleView() {
   queue_.clear();
   awaited_members_.clear();
   step_completion_.NotifyAll();
-  const cluster_log::View& view = context_.view;
+  const cluster_log::View& view = messenger_.GetView();
   // A silent host can block the storage until it is fenced.
-  if (view.recovery_master == context_.environment.self.id && view.AreEvictedNodesFenced() &&
+  if (view.recovery_master == environment_.self.id && view.AreEvictedNodesFenced() &&
       reserve_task_.IsEmpty()) {
     reserve_task_.Spawn(ReplenishReserve());
   }
@@ -107,15 +107,15 @@ void Coordinator::HandleView() {
 
 void Coordinator::HandleSubmit(NodeId origin, const Message::Submit& submit) {
   // An evicted node can serve reads until its lease has ended, and it gets no prepare.
-  GODWIT_CHECK(!context_.view.CanEvictedNodeAnswer(),
+  GODWIT_CHECK(!messenger_.GetView().CanEvictedNodeAnswer(),
                "node {} submitted in the unsettled generation {}", origin,
-               context_.view.generation);
+               messenger_.GetView().generation);
   for (const Transaction& transaction : submit.transactions()) {
     queue_.push_back({origin, transaction});
   }
   // No step of this view begins before this node has applied it.
   if (!participant_.IsViewApplied() && awaited_members_.empty()) {
-    WatchMembers({context_.environment.self.id});
+    WatchMembers({environment_.self.id});
   }
   if (commit_task_.IsEmpty()) commit_task_.Spawn(CommitQueuedTransactions());
 }
@@ -135,18 +135,18 @@ Task<> Coordinator::CommitQueuedTransactions() {
     const bool is_restore = group.batch.has_erase_from();
     if (is_restore) co_await FetchRestoredMutations(group);
     co_await CommitGroup(group);
-    if (is_restore) co_await context_.FreeInJob(std::move(group.restored_mutations));
+    if (is_restore) co_await FreeInJob(storage_, std::move(group.restored_mutations));
   }
 }
 
 Coordinator::Group Coordinator::BuildGroup() const {
   const Store& store = participant_.GetStore();
-  BatchBuilder builder(store, context_.options.max_data_size);
-  Group group{.generation = context_.view.generation};
+  BatchBuilder builder(store, options_.max_data_size);
+  Group group{.generation = messenger_.GetView().generation};
   const Transaction& first = queue_.front().transaction;
   // The shares' volumes would have to be registered again, for which every node must answer.
   const bool is_refused = first.has_restore() && IsReservedKey(first.restore().erase_from()) &&
-                          !context_.view.evicted.empty();
+                          !messenger_.GetView().evicted.empty();
   std::size_t size = 0;
   for (const auto& [origin, transaction, is_vetoed] : queue_) {
     const bool has_restore = first.has_restore() || transaction.has_restore();
@@ -169,7 +169,7 @@ Coordinator::Group Coordinator::BuildGroup() const {
   *group.batch.mutable_previous_position() = store.GetPosition();
   Batch::Position& position = *group.batch.mutable_position();
   position.set_index(participant_.GetAppliedIndex() + 1);
-  position.set_writer(ToInteger(context_.environment.self.incarnation));
+  position.set_writer(ToInteger(environment_.self.incarnation));
   position.set_log_size(store.GetPosition().log_size() + kLogEntryOverhead +
                         group.batch.ByteSizeLong() + first.restore().mutations_size());
   return group;
@@ -189,7 +189,7 @@ Task<> Coordinator::FetchRestoredMutations(Group& group) {
 }
 
 Task<> Coordinator::CommitGroup(Group& group) {
-  Counters& counters = context_.environment.counters;
+  Counters& counters = environment_.counters;
   const cluster_log::LogIndex index = group.batch.position().index();
   if (group.batch.outcomes().empty()) {
     // These were appended before, perhaps by a master that died before every member applied them.
@@ -198,7 +198,7 @@ Task<> Coordinator::CommitGroup(Group& group) {
     co_return;
   }
   const std::uint64_t interval = std::min(GetCompactionInterval(participant_.GetStore()),
-                                          context_.options.max_compaction_interval);
+                                          options_.max_compaction_interval);
   const bool should_compact = participant_.GetStore().GetPosition().log_size() / interval !=
                               group.batch.position().log_size() / interval;
 
@@ -238,11 +238,11 @@ Task<> Coordinator::CommitGroup(Group& group) {
 
 Task<bool> Coordinator::RunStep(const Group& group, Message step, std::optional<NodeId> member) {
   if (!IsCurrent(group)) co_return false;
-  std::vector<NodeId> members(context_.view.members.size());
-  std::ranges::transform(context_.view.members, members.begin(), &Member::id);
+  std::vector<NodeId> members(messenger_.GetView().members.size());
+  std::ranges::transform(messenger_.GetView().members, members.begin(), &Member::id);
   if (member) members = {*member};
   is_step_vetoed_ = false;
-  for (const NodeId recipient : members) context_.SendMessage(recipient, step);
+  for (const NodeId recipient : members) messenger_.SendMessage(recipient, step);
   WatchMembers(std::move(members));
   while (IsCurrent(group) && !awaited_members_.empty()) co_await step_completion_.Wait();
   co_return IsCurrent(group);
@@ -259,14 +259,14 @@ void Coordinator::WatchMembers(std::vector<NodeId> members) {
 void Coordinator::CheckStepTimeout() {
   if (awaited_members_.empty()) return;
   // During an outage of the whole storage, a member that must read the log is not at fault.
-  step_duration_ = context_.lease.HasTimeLeft() ? step_duration_ + kStepCheckInterval : Duration();
-  if (step_duration_ > context_.options.step_timeout) {
+  step_duration_ = lease_.HasTimeLeft() ? step_duration_ + kStepCheckInterval : Duration();
+  if (step_duration_ > options_.step_timeout) {
     step_duration_ = {};
     for (const NodeId member : awaited_members_) {
-      context_.environment.logger.warn("a commit makes no progress: generation={} stalled_node={}",
-                                       context_.view.generation, member);
-      context_.environment.counters.Increment("persistent.step_stalled");
-      context_.evict_member(context_.view.generation, member);
+      environment_.logger.warn("a commit makes no progress: generation={} stalled_node={}",
+                                       messenger_.GetView().generation, member);
+      environment_.counters.Increment("persistent.step_stalled");
+      evict_member_(messenger_.GetView().generation, member);
     }
   }
   step_timer_.Start(kStepCheckInterval, [this] { CheckStepTimeout(); });
@@ -278,11 +278,11 @@ void Coordinator::CheckStepTimeout() {
 Task<LogResult<>> Coordinator::AppendGroup(const Group& group) {
   bool is_outcome_unknown = false;
   for (int attempt = 1;; ++attempt) {
-    auto appended = co_await context_.storage.Run([&](FileSystem& file_system) {
+    auto appended = co_await storage_.Run([&](FileSystem& file_system) {
       const cluster_log::LogIndex index = group.batch.position().index();
-      return CheckRollbackReports(file_system, context_.cluster_directory, index).and_then([&] {
+      return CheckRollbackReports(file_system, cluster_directory_, index).and_then([&] {
         // Concatenated Protocol Buffers parse as one merged message.
-        return AppendBatch({file_system, context_.cluster_directory}, index, group.generation,
+        return AppendBatch({file_system, cluster_directory_}, index, group.generation,
                            group.restored_mutations + group.batch.SerializeAsString());
       });
     });
@@ -293,16 +293,16 @@ Task<LogResult<>> Coordinator::AppendGroup(const Group& group) {
     if (code == LogErrorCode::kConflict || !(is_outcome_unknown || is_transient)) {
       co_return appended;
     }
-    if (attempt == 1) context_.environment.logger.warn("cannot commit: {}; retrying", message);
-    context_.environment.counters.Increment("persistent.append_retried");
-    co_await SleepFor(context_.environment.scheduler, kLogRetryInterval);
+    if (attempt == 1) environment_.logger.warn("cannot commit: {}; retrying", message);
+    environment_.counters.Increment("persistent.append_retried");
+    co_await SleepFor(environment_.scheduler, kLogRetryInterval);
   }
 }
 
 void Coordinator::FailGroup(Group& group, const cluster_log::LogError& error) {
-  context_.environment.logger.warn("cannot commit transaction_count={}: {}", group.submission_count,
+  environment_.logger.warn("cannot commit transaction_count={}: {}", group.submission_count,
                                    error.message);
-  context_.environment.counters.Increment("persistent.group_failed");
+  environment_.counters.Increment("persistent.group_failed");
   const Status status =
       error.code == LogErrorCode::kDiskFull ? Status::kDiskFull : Status::kUnexpectedIoError;
   for (auto& [origin, message] : group.acknowledgements) {
@@ -317,35 +317,35 @@ void Coordinator::FailGroup(Group& group, const cluster_log::LogError& error) {
 void Coordinator::AcknowledgeGroup(Group& group) {
   queue_.erase(queue_.begin(), queue_.begin() + group.submission_count);
   for (auto& [origin, message] : group.acknowledgements) {
-    context_.SendMessage(origin, std::move(message));
+    messenger_.SendMessage(origin, std::move(message));
   }
-  context_.environment.counters.Increment("persistent.transaction_acknowledged",
+  environment_.counters.Increment("persistent.transaction_acknowledged",
                                           group.submission_count);
 }
 
 Task<> Coordinator::CompactLog() {
   cluster_log::Snapshot snapshot = co_await participant_.SerializeStore(
       [](const Store& store) { return store.ExportSnapshot().SerializeAsString(); });
-  const auto compacted = co_await context_.storage.Run([&](FileSystem& file_system) {
-    return ClusterLog(file_system, context_.cluster_directory).CompactEntries(std::move(snapshot));
+  const auto compacted = co_await storage_.Run([&](FileSystem& file_system) {
+    return ClusterLog(file_system, cluster_directory_).CompactEntries(std::move(snapshot));
   });
   if (compacted) {
-    context_.environment.counters.Increment("persistent.log_compacted");
+    environment_.counters.Increment("persistent.log_compacted");
   } else {
-    context_.environment.logger.warn("cannot compact the log: {}", compacted.error().message);
+    environment_.logger.warn("cannot compact the log: {}", compacted.error().message);
   }
 }
 
 Task<> Coordinator::ReplenishReserve() {
   // Members can join during the job, and their view starts no second one.
   std::size_t member_count = 0;
-  while (member_count < context_.view.members.size() && context_.view.AreEvictedNodesFenced()) {
-    member_count = context_.view.members.size();
-    const auto replenished = co_await context_.storage.Run([&](FileSystem& file_system) {
-      return ClusterLog(file_system, context_.cluster_directory).ReplenishReserve(member_count);
+  while (member_count < messenger_.GetView().members.size() && messenger_.GetView().AreEvictedNodesFenced()) {
+    member_count = messenger_.GetView().members.size();
+    const auto replenished = co_await storage_.Run([&](FileSystem& file_system) {
+      return ClusterLog(file_system, cluster_directory_).ReplenishReserve(member_count);
     });
     if (replenished) continue;
-    co_return context_.environment.logger.warn("cannot reserve space for views: {}",
+    co_return environment_.logger.warn("cannot reserve space for views: {}",
                                                replenished.error().message);
   }
 }

@@ -9,7 +9,8 @@
 
 #include "cluster_log/log_error.h"
 #include "effects/wait_queue.h"
-#include "persistent/context.h"
+#include "persistent/messenger.h"
+#include "persistent/options.h"
 #include "persistent/participant.h"
 
 namespace godwit::persistent {
@@ -18,7 +19,10 @@ namespace godwit::persistent {
 // group at a time. A new view abandons the group in progress, whose origins submit it again.
 class Coordinator {
  public:
-  Coordinator(Context& context, Participant& participant);
+  // Called by the recovery master, also for itself.
+  using MemberEvictor = Function<void(Generation, NodeId)>;
+
+  Coordinator(Environment environment, Storage& storage, membership::NodeLease& lease, Messenger& messenger, Participant& participant, std::string cluster_directory, const Options& options, MemberEvictor evict_member);
 
   void HandleView();
   // These take messages of the current generation.
@@ -41,7 +45,7 @@ class Coordinator {
     std::map<NodeId, Message> acknowledgements;
   };
 
-  bool IsCurrent(const Group& group) const { return group.generation == context_.view.generation; }
+  bool IsCurrent(const Group& group) const { return group.generation == messenger_.GetView().generation; }
   Task<> CommitQueuedTransactions();
   Group BuildGroup() const;
   Task<> CommitGroup(Group& group);
@@ -57,8 +61,14 @@ class Coordinator {
   Task<> CompactLog();
   Task<> ReplenishReserve();
 
-  Context& context_;
+  Environment environment_;
+  Storage& storage_;
+  membership::NodeLease& lease_;
+  Messenger& messenger_;
   Participant& participant_;
+  const std::string cluster_directory_;
+  const Options options_;
+  MemberEvictor evict_member_;
   std::deque<Submission> queue_;
   std::vector<NodeId> awaited_members_;
   Duration step_duration_{};  // Without a lapse of this node's lease.

@@ -2,25 +2,28 @@
 
 #include "persistent/backup.h"
 #include "persistent/validation.h"
+#include "persistent/free_in_job.h"
 
 namespace godwit::persistent {
 
 DatabaseService::DatabaseService(Dependencies dependencies, const Options& options)
-    : context_{std::move(dependencies), options},
-      participant_(context_),
-      coordinator_(context_, participant_),
-      submitter_(context_) {}
+    : environment_(dependencies.environment), storage_(dependencies.storage), options_(options), messenger_(std::move(dependencies.send)),
+ log_(environment_, storage_, dependencies.cluster_directory, std::move(dependencies.refuse_to_serve)),
+ replica_(environment_, storage_, dependencies.unleased_storage, log_, dependencies.replica, options),
+ participant_(environment_, storage_, dependencies.lease, messenger_, log_, replica_),
+ coordinator_(environment_, storage_, dependencies.lease, messenger_, participant_, dependencies.cluster_directory, options, std::move(dependencies.evict_member)),
+ submitter_(environment_.scheduler, messenger_) {}
 
 void DatabaseService::HandleView(const cluster_log::View& view) {
-  context_.view = view;
+  messenger_.SetView(view);
   participant_.HandleView();
   coordinator_.HandleView();
   submitter_.HandleView();
 }
 
 void DatabaseService::HandleMessage(NodeId sender, const Message& message) {
-  if (Generation{message.generation()} != context_.view.generation) {
-    context_.environment.counters.Increment("persistent.stale_message_dropped");
+  if (Generation{message.generation()} != messenger_.GetView().generation) {
+    environment_.counters.Increment("persistent.stale_message_dropped");
   } else if (message.has_submit()) {
     coordinator_.HandleSubmit(sender, message.submit());
   } else if (message.has_step_done()) {
@@ -69,7 +72,7 @@ Task<RequestResult<>> DatabaseService::RestoreBackup(std::string transaction_id,
                                                      RestoreScope scope) {
   if (auto validated = ValidateTransactionId(transaction_id); !validated) co_return validated;
   const std::string first_key(scope == RestoreScope::kAllDatabases ? "" : kFirstOrdinaryKey);
-  auto mutations = co_await context_.storage.Run([&](FileSystem& /*file_system*/) {
+  auto mutations = co_await storage_.Run([&](FileSystem& /*file_system*/) {
     return ExtractMutations(std::exchange(backup, {}), first_key);
   });
   if (!mutations) co_return Fail(mutations.error());
@@ -78,7 +81,7 @@ Task<RequestResult<>> DatabaseService::RestoreBackup(std::string transaction_id,
   transaction.mutable_restore()->set_erase_from(first_key);
   transaction.mutable_restore()->set_mutations_size(mutations->size());
   const RequestResult<> result = co_await SubmitTransaction(std::move(transaction), *mutations);
-  co_await context_.FreeInJob(std::move(*mutations));
+  co_await FreeInJob(storage_, std::move(*mutations));
   co_return result;
 }
 
@@ -94,7 +97,7 @@ Task<RequestResult<>> DatabaseService::SubmitTransaction(Transaction transaction
       co_return FailRequest(status, "a node's state has changed meanwhile; nothing was changed");
     case Status::kInsufficientResources:
       co_return FailRequest(status, "the databases would exceed {} bytes; nothing was changed",
-                            context_.options.max_data_size);
+                            options_.max_data_size);
     case Status::kNotSupported:
       co_return FailRequest(status,
                             "a node has failed and is not fenced; nothing was restored. "

@@ -5,13 +5,25 @@
 #include <string>
 #include <string_view>
 
-#include "persistent/context.h"
 #include "persistent/coordinator.h"
 #include "persistent/error.h"
 #include "persistent/participant.h"
 #include "persistent/submitter.h"
 
 namespace godwit::persistent {
+
+struct Dependencies {
+  Environment environment;
+  Storage& storage;
+  Storage& unleased_storage;  // Unlike `storage`, it writes before the node has a lease.
+  membership::NodeLease& lease;
+  Replica& replica;
+  std::string cluster_directory;
+  PeerSender<Message> send;
+  // Must end the process: the log is damaged or was rolled back.
+  Function<void(std::string reason)> refuse_to_serve;
+  Coordinator::MemberEvictor evict_member;
+};
 
 enum class RestoreScope : std::uint8_t { kOrdinaryDatabases, kAllDatabases };
 
@@ -46,8 +58,8 @@ class DatabaseService {
   Task<> WaitUntilReadable(std::string_view database, std::string_view prefix);
   Task<> WaitUntilAllReadable();
 
+  NodeId GetNodeId() const { return environment_.self.id; }
   // Changes by whole batches, and only while the calling task is suspended.
-  NodeId GetNodeId() const { return context_.environment.self.id; }
   const Store& GetStore() const { return participant_.GetStore(); }
 
   // Changes before a change of kRevisionKey can be visible on any node.
@@ -59,7 +71,7 @@ class DatabaseService {
 
   // See ReplicaCache::FlushBatches.
   void FlushReplica(Callback completion) {
-    participant_.GetReplica().FlushBatches(std::move(completion));
+    replica_.FlushBatches(std::move(completion));
   }
 
   // Returns a consistent copy of all databases, as the contents of a file.
@@ -67,12 +79,17 @@ class DatabaseService {
   // Replaces the databases in `scope` in one transaction.
   Task<RequestResult<>> RestoreBackup(std::string transaction_id, std::string backup,
                                       RestoreScope scope);
-  std::size_t GetMaxBackupSize() const { return 2 * context_.options.max_data_size; }
+  std::size_t GetMaxBackupSize() const { return 2 * options_.max_data_size; }
 
  private:
   Task<RequestResult<>> SubmitTransaction(Transaction transaction, std::string_view mutations = {});
 
-  Context context_;
+  Environment environment_;
+  Storage& storage_;
+  const Options options_;
+  Messenger messenger_;
+  LogReader log_;
+  ReplicaCache replica_;
   Participant participant_;
   Coordinator coordinator_;
   Submitter submitter_;

@@ -38,15 +38,17 @@ LogResult<BatchPointer> ReadSnapshot(FileSystem& file_system,
   return DecodeStoredBatch(snapshot->data, "snapshot", snapshot->index, cluster_directory);
 }
 
-Task<std::vector<LogResult<BatchPointer>>> ReadBatches(const Context& context, LogIndex first_index,
+}  // namespace
+
+Task<std::vector<LogResult<BatchPointer>>> LogReader::ReadBatches(LogIndex first_index,
                                                        std::size_t count) {
   std::vector<LogResult<BatchPointer>> batches(count);
   std::size_t pending_count = count;
-  WaitQueue completion(context.environment.scheduler);
+  WaitQueue completion(environment_.scheduler);
   for (std::size_t offset = 0; offset < count; ++offset) {
-    context.storage.Submit(
+    storage_.Submit(
         [&, offset](FileSystem& file_system) {
-          batches[offset] = ReadBatch(file_system, context.cluster_directory, first_index + offset);
+          batches[offset] = ReadBatch(file_system, cluster_directory_, first_index + offset);
         },
         [&] {
           if (--pending_count == 0) completion.NotifyAll();
@@ -56,12 +58,9 @@ Task<std::vector<LogResult<BatchPointer>>> ReadBatches(const Context& context, L
   co_return batches;
 }
 
-}  // namespace
-
-Task<LogResult<LogSegment>> ReadLogSegment(const Context& context, LogIndex first_index,
+Task<LogResult<LogSegment>> LogReader::ReadSegment(LogIndex first_index,
                                            LogIndex last_index) {
-  const auto batches = co_await ReadBatches(
-      context, first_index, std::min(last_index - first_index + 1, kMaxConcurrentReadCount));
+  const auto batches = co_await ReadBatches(first_index, std::min(last_index - first_index + 1, kMaxConcurrentReadCount));
   const LogResult<BatchPointer>& first_batch = batches.front();
   if (!first_batch && first_batch.error().code != LogErrorCode::kCompacted) {
     co_return Fail(first_batch.error());
@@ -72,31 +71,36 @@ Task<LogResult<LogSegment>> ReadLogSegment(const Context& context, LogIndex firs
     ++segment.last_index;
     if (*batch) segment.batches.push_back(*batch);
   }
-  co_return co_await context.storage.Run([&](FileSystem& file_system) {
+  co_return co_await storage_.Run([&](FileSystem& file_system) {
     if (!first_batch) {
-      return ReadSnapshot(file_system, context.cluster_directory)
+      return ReadSnapshot(file_system, cluster_directory_)
           .map([](const BatchPointer& batch) {
             return LogSegment{.snapshot = batch, .last_index = batch->position().index()};
           });
     }
     // The writer may have died before its sync, and a reader must not see data that can be lost.
-    return ClusterLog(file_system, context.cluster_directory).SyncEntries().map([&] {
+    return ClusterLog(file_system, cluster_directory_).SyncEntries().map([&] {
       return std::move(segment);
     });
   });
 }
 
-Task<> WaitToRepeatRead(Context& context, LogError error, bool should_warn) {
+Task<> LogReader::WaitToRepeatRead(LogError error, bool should_warn) {
   const std::string reason = "cannot read the persistent databases: " + error.message;
-  if (error.code == LogErrorCode::kDamaged) co_await context.RefuseToServe(reason);
-  if (should_warn) context.environment.logger.warn("{}; retrying", reason);
-  co_await SleepFor(context.environment.scheduler, kLogRetryInterval);
+  if (error.code == LogErrorCode::kDamaged) co_await RefuseAndSuspend(reason);
+  if (should_warn) environment_.logger.warn("{}; retrying", reason);
+  co_await SleepFor(environment_.scheduler, kLogRetryInterval);
 }
 
-Task<LogResult<LogIndex>> FindTailIndex(const Context& context, LogIndex known_index) {
-  return context.storage.Run([&context, known_index](FileSystem& file_system) {
-    return ClusterLog(file_system, context.cluster_directory).FindTailIndex(known_index);
+Task<LogResult<LogIndex>> LogReader::FindTailIndex(LogIndex known_index) {
+  return storage_.Run([this, known_index](FileSystem& file_system) {
+    return ClusterLog(file_system, cluster_directory_).FindTailIndex(known_index);
   });
+}
+
+Task<> LogReader::RefuseAndSuspend(std::string reason) {
+  RefuseToServe(std::move(reason));
+  co_await std::suspend_always();
 }
 
 LogResult<BatchPointer> ReadBatch(FileSystem& file_system, const std::string& cluster_directory,

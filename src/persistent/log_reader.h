@@ -6,11 +6,15 @@
 #include <vector>
 
 #include "cluster_log/cluster_log.h"
+#include "effects/environment.h"
+#include "effects/storage.h"
 #include "persistent/batch.h"
-#include "persistent/context.h"
 #include "persistent/store.h"
 
 namespace godwit::persistent {
+
+// The delay before a failed access to the cluster log is repeated.
+inline constexpr Duration kLogRetryInterval = 200ms;
 
 struct LogSegment {
   BatchPointer snapshot;  // If not null, it replaces all earlier state, and there are no batches.
@@ -18,19 +22,43 @@ struct LogSegment {
   cluster_log::LogIndex last_index = 0;
 };
 
-// Returns a durable prefix of the entries from `first_index` through `last_index`, or the snapshot
-// that has replaced the first. Requires: these entries were appended, and there is at least one.
-Task<cluster_log::LogResult<LogSegment>> ReadLogSegment(const Context& context,
-                                                        cluster_log::LogIndex first_index,
-                                                        cluster_log::LogIndex last_index);
+// Reads the log in storage jobs, and ends the process if the log cannot be trusted.
+class LogReader {
+ public:
+  // `refuse_to_serve` must end the process.
+  LogReader(Environment environment, Storage& storage, std::string cluster_directory,
+            Function<void(std::string reason)> refuse_to_serve)
+      : environment_(environment),
+        storage_(storage),
+        cluster_directory_(std::move(cluster_directory)),
+        refuse_to_serve_(std::move(refuse_to_serve)) {}
 
-// Returns when a read that failed with `error` should be repeated. If the log is damaged, the
-// node refuses to serve, and this never returns.
-Task<> WaitToRepeatRead(Context& context, cluster_log::LogError error, bool should_warn);
+  const std::string& GetClusterDirectory() const { return cluster_directory_; }
 
-// Requires: entry `known_index` was appended.
-Task<cluster_log::LogResult<cluster_log::LogIndex>> FindTailIndex(
-    const Context& context, cluster_log::LogIndex known_index);
+  // Returns a durable prefix of the entries from `first_index` through `last_index`, or the snapshot
+  // that has replaced the first. Requires: these entries were appended, and there is at least one.
+  Task<cluster_log::LogResult<LogSegment>> ReadSegment(cluster_log::LogIndex first_index,
+                                                       cluster_log::LogIndex last_index);
+
+  // Requires: entry `known_index` was appended.
+  Task<cluster_log::LogResult<cluster_log::LogIndex>> FindTailIndex(cluster_log::LogIndex known_index);
+
+  // Returns when a read that failed with `error` should be repeated. If the log is damaged, the
+  // node refuses to serve, and this never returns.
+  Task<> WaitToRepeatRead(cluster_log::LogError error, bool should_warn);
+
+  // For a log that is damaged or was rolled back. The second form never returns.
+  void RefuseToServe(std::string reason) { refuse_to_serve_(std::move(reason)); }
+  Task<> RefuseAndSuspend(std::string reason);
+
+ private:
+  Task<std::vector<cluster_log::LogResult<BatchPointer>>> ReadBatches(cluster_log::LogIndex first_index, std::size_t count);
+
+  Environment environment_;
+  Storage& storage_;
+  const std::string cluster_directory_;
+  Function<void(std::string reason)> refuse_to_serve_;
+};
 
 // Returns null for an entry that is not a batch. It blocks. Requires: the entry was appended.
 cluster_log::LogResult<BatchPointer> ReadBatch(FileSystem& file_system,

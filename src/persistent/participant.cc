@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "persistent/log_reader.h"
+#include "persistent/free_in_job.h"
 
 namespace godwit::persistent {
 namespace {
@@ -38,26 +39,25 @@ bool Participant::PreparedBatch::Affects(const std::string& stored_key, Match ma
   return match == Match::kExact ? next->key() == stored_key : next->key().starts_with(stored_key);
 }
 
-Participant::Participant(Context& context)
-    : context_(context),
-      replica_(context),
-      work_(context.environment.scheduler),
-      progress_(context.environment.scheduler) {
+Participant::Participant(Environment environment, Storage& storage, membership::NodeLease& lease, Messenger& messenger, LogReader& log, ReplicaCache& replica)
+ : environment_(environment), storage_(storage), lease_(lease), messenger_(messenger), log_(log), replica_(replica),
+      work_(environment.scheduler),
+      progress_(environment.scheduler) {
   tasks_.Spawn(FollowMaster());
 }
 
 void Participant::HandleView() {
   if (const LogIndex index = store_.GetPosition().index();
-      index == ToInteger(context_.view.generation)) {
-    return context_.refuse_to_serve(
+      index == ToInteger(messenger_.GetView().generation)) {
+    return log_.RefuseToServe(
         fmt::format("log entry {} in {:?} was lost, and a view has taken its index", index,
-                    context_.cluster_directory));
+                    log_.GetClusterDirectory()));
   }
   next_step_.reset();
-  if (IsViewApplied()) replica_.HandleAppliedView();
+  if (IsViewApplied()) replica_.HandleAppliedView(messenger_.GetView());
   work_.NotifyAll();
   if (admitting_generation_ != Generation{}) return;
-  admitting_generation_ = context_.view.generation;
+  admitting_generation_ = messenger_.GetView().generation;
   progress_.NotifyAll();  // LoadStore can have applied the log through this view.
 }
 
@@ -78,9 +78,9 @@ Task<> Participant::WaitUntilReadable(std::string stored_key, Match match) {
          applied_index_ < ToInteger(admitting_generation_)) {
     co_await progress_.Wait();
   }
-  co_await context_.lease.WaitUntilValid();
+  co_await lease_.WaitUntilValid();
   if (!prepared_ || !prepared_->Affects(stored_key, match)) co_return;
-  context_.environment.counters.Increment("persistent.read_delayed");
+  environment_.counters.Increment("persistent.read_delayed");
   const std::uint64_t resolved_count = resolved_prepare_count_;
   while (resolved_prepare_count_ == resolved_count) co_await progress_.Wait();
 }
@@ -91,7 +91,7 @@ Task<> Participant::WaitUntilViewApplied() {
 
 Task<cluster_log::Snapshot> Participant::SerializeStore(std::string (*serialize)(const Store&)) {
   ++serialization_count_;
-  auto snapshot = co_await context_.storage.Run([&](FileSystem& /*file_system*/) {
+  auto snapshot = co_await storage_.Run([&](FileSystem& /*file_system*/) {
     return cluster_log::Snapshot{store_.GetPosition().index(), serialize(store_)};
   });
   --serialization_count_;
@@ -100,7 +100,7 @@ Task<cluster_log::Snapshot> Participant::SerializeStore(std::string (*serialize)
 }
 
 bool Participant::IsViewApplied() const {
-  return applied_index_ >= ToInteger(context_.view.generation);
+  return applied_index_ >= ToInteger(messenger_.GetView().generation);
 }
 
 Task<> Participant::LoadStore() {
@@ -110,7 +110,7 @@ Task<> Participant::LoadStore() {
   LogIndex backlog = std::numeric_limits<LogIndex>::max();
   while (admitting_generation_ == Generation{}) {
     // Membership reports a log that cannot be read.
-    const LogIndex tail_index = (co_await FindTailIndex(context_, applied_index_)).value_or(0);
+    const LogIndex tail_index = (co_await log_.FindTailIndex(applied_index_)).value_or(0);
     if (tail_index <= applied_index_ || tail_index - applied_index_ >= backlog) break;
     backlog = tail_index - applied_index_;
     co_await ApplyLogThrough(tail_index);
@@ -123,8 +123,8 @@ Task<> Participant::FollowMaster() {
   co_await LoadStore();
   while (true) {
     if (!IsViewApplied()) {
-      co_await ApplyLogThrough(ToInteger(context_.view.generation));
-    } else if (prepared_ && prepared_->generation != context_.view.generation) {
+      co_await ApplyLogThrough(ToInteger(messenger_.GetView().generation));
+    } else if (prepared_ && prepared_->generation != messenger_.GetView().generation) {
       // Its index follows the view's, and the log refuses a batch of an earlier generation there.
       DiscardPreparedBatch();
     } else if (next_step_) {
@@ -145,12 +145,12 @@ Task<> Participant::ExecuteStep(Message step) {
   } else {
     DiscardPreparedBatch();
   }
-  if (generation != context_.view.generation) co_return;
+  if (generation != messenger_.GetView().generation) co_return;
   Message reply;
   // Reads of the batch's keys wait by now.
   reply.mutable_step_done()->set_is_vetoed(
       !std::ranges::all_of(step.prepare().guard_ids(), std::ref(check_guard_)));
-  context_.SendMessage(context_.view.recovery_master, std::move(reply));
+  messenger_.SendMessage(messenger_.GetView().recovery_master, std::move(reply));
 }
 
 Task<> Participant::PrepareBatch(Generation generation, Message::Prepare& prepare) {
@@ -158,33 +158,33 @@ Task<> Participant::PrepareBatch(Generation generation, Message::Prepare& prepar
   if (applied_index_ >= prepare.index()) co_return;  // Another entry has the index.
   prepared_ = {generation, prepare.index(), BatchPointer(prepare.release_batch())};
   if (ChangesRevision(*prepared_->batch)) ++reserved_version_;
-  context_.environment.counters.Increment("persistent.batch_prepared");
+  environment_.counters.Increment("persistent.batch_prepared");
 }
 
 Task<> Participant::ApplyLogThrough(LogIndex index) {
   for (bool has_warned = false; applied_index_ < index;) {
-    auto segment = co_await ReadLogSegment(context_, applied_index_ + 1, index);
+    auto segment = co_await log_.ReadSegment(applied_index_ + 1, index);
     if (segment) {
-      context_.environment.counters.Increment("persistent.batch_read", segment->batches.size());
+      environment_.counters.Increment("persistent.batch_read", segment->batches.size());
       if (segment->snapshot) co_await ApplySnapshot(std::move(segment->snapshot));
       for (BatchPointer& batch : segment->batches) {
         // A segment can have many megabytes, which must not occupy the event loop in one piece.
-        co_await SleepFor(context_.environment.scheduler, Duration{});
+        co_await SleepFor(environment_.scheduler, Duration{});
         co_await ApplyBatch(std::move(batch));
       }
       SetAppliedIndex(segment->last_index);
       continue;
     }
-    co_await WaitToRepeatRead(context_, segment.error(), !std::exchange(has_warned, true));
+    co_await log_.WaitToRepeatRead(segment.error(), !std::exchange(has_warned, true));
   }
 }
 
 Task<> Participant::ApplyBatch(BatchPointer batch) {
-  if (const auto checked = CheckPredecessor(*batch, store_, context_.cluster_directory); !checked) {
-    co_await context_.RefuseToServe(checked.error().message);
+  if (const auto checked = CheckPredecessor(*batch, store_, log_.GetClusterDirectory()); !checked) {
+    co_await log_.RefuseAndSuspend(checked.error().message);
   }
   if (batch->has_erase_from()) {
-    co_await ReplaceStore(co_await context_.storage.Run([&](FileSystem& /*file_system*/) {
+    co_await ReplaceStore(co_await storage_.Run([&](FileSystem& /*file_system*/) {
       Store store = store_.CopyBelow(batch->erase_from());
       store.ApplyBatch(*batch);
       return store;
@@ -196,24 +196,24 @@ Task<> Participant::ApplyBatch(BatchPointer batch) {
   }
   SetAppliedIndex(batch->position().index());
   replica_.AddBatch(std::move(batch), store_.GetChecksum());
-  context_.environment.counters.Increment("persistent.batch_applied");
+  environment_.counters.Increment("persistent.batch_applied");
 }
 
 Task<> Participant::ApplySnapshot(BatchPointer snapshot) {
-  co_await ReplaceStore(co_await context_.storage.Run([&](FileSystem& /*file_system*/) {
+  co_await ReplaceStore(co_await storage_.Run([&](FileSystem& /*file_system*/) {
     Store store;
     store.ApplyBatch(*snapshot);
     return store;
   }));
   replica_.AddSnapshot(std::move(snapshot), store_.GetChecksum());
-  context_.environment.counters.Increment("persistent.snapshot_loaded");
+  environment_.counters.Increment("persistent.snapshot_loaded");
 }
 
 Task<> Participant::ReplaceStore(Store store) {
   while (serialization_count_ > 0) co_await work_.Wait();
   std::swap(store_, store);
   AnnounceReservedChange();
-  co_await context_.FreeInJob(std::move(store));
+  co_await FreeInJob(storage_, std::move(store));
 }
 
 void Participant::AnnounceReservedChange() {
@@ -226,7 +226,7 @@ void Participant::SetAppliedIndex(LogIndex index) {
                applied_index_);
   const bool was_view_applied = IsViewApplied();
   applied_index_ = index;
-  if (!was_view_applied && IsViewApplied()) replica_.HandleAppliedView();
+  if (!was_view_applied && IsViewApplied()) replica_.HandleAppliedView(messenger_.GetView());
   if (prepared_ && prepared_->index <= index) DiscardPreparedBatch();
   progress_.NotifyAll();
 }

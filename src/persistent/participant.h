@@ -6,7 +6,9 @@
 
 #include "cluster_log/entry.h"
 #include "effects/wait_queue.h"
-#include "persistent/context.h"
+#include "membership/node_lease.h"
+#include "persistent/log_reader.h"
+#include "persistent/messenger.h"
 #include "persistent/replica_cache.h"
 #include "persistent/store.h"
 
@@ -20,7 +22,7 @@ class Participant {
 
   using GuardCheck = Function<bool(std::uint64_t guard_id)>;
 
-  explicit Participant(Context& context);
+  Participant(Environment environment, Storage& storage, membership::NodeLease& lease, Messenger& messenger, LogReader& log, ReplicaCache& replica);
 
   void HandleView();
   // Takes a prepare, apply or abort of the current generation.
@@ -37,7 +39,6 @@ class Participant {
   // Runs `serialize` off the event loop. The store does not change meanwhile, so commits wait.
   Task<cluster_log::Snapshot> SerializeStore(std::string (*serialize)(const Store&));
 
-  ReplicaCache& GetReplica() { return replica_; }
   const Store& GetStore() const { return store_; }
   cluster_log::LogIndex GetAppliedIndex() const { return applied_index_; }
   std::uint64_t GetReservedVersion() const { return reserved_version_; }
@@ -65,9 +66,13 @@ class Participant {
   void SetAppliedIndex(cluster_log::LogIndex index);
   void DiscardPreparedBatch();
 
-  Context& context_;
+  Environment environment_;
+  Storage& storage_;
+  membership::NodeLease& lease_;
+  Messenger& messenger_;
+  LogReader& log_;
+  ReplicaCache& replica_;
   Store store_;
-  ReplicaCache replica_;
   cluster_log::LogIndex applied_index_ = 0;
   bool is_loaded_ = false;
   Generation admitting_generation_{};

@@ -1,6 +1,7 @@
 #include "persistent/replica_cache.h"
 
 #include "persistent/log_reader.h"
+#include "persistent/free_in_job.h"
 
 namespace godwit::persistent {
 namespace {
@@ -12,7 +13,7 @@ constexpr std::uint64_t kMaxBacklogSize = std::uint64_t{256} << 20;
 
 Task<Store> ReplicaCache::LoadStore() {
   VerifiedReplica replica = co_await LoadReplica();
-  const std::string& directory = context_.cluster_directory;
+  const std::string& directory = log_.GetClusterDirectory();
   const auto compare = [&](FileSystem& file_system) {
     auto result = CompareReplicaWithLog(file_system, directory, replica);
     if (!result || result->IsRollback()) return result;
@@ -20,12 +21,12 @@ Task<Store> ReplicaCache::LoadStore() {
       return result;
     });
   };
-  auto comparison = co_await context_.storage.Run(compare);
-  for (bool has_warned = false; !comparison; comparison = co_await context_.storage.Run(compare)) {
-    co_await WaitToRepeatRead(context_, comparison.error(), !std::exchange(has_warned, true));
+  auto comparison = co_await storage_.Run(compare);
+  for (bool has_warned = false; !comparison; comparison = co_await storage_.Run(compare)) {
+    co_await log_.WaitToRepeatRead(comparison.error(), !std::exchange(has_warned, true));
   }
   if (comparison->IsRollback()) {
-    co_await context_.RefuseToServe(co_await context_.unleased_storage.Run(
+    co_await log_.RefuseAndSuspend(co_await unleased_storage_.Run(
         [&](FileSystem& file_system) { return ReportRollback(file_system, directory, replica); }));
   }
   if (comparison->relation == ReplicaRelation::kOtherCluster) replica.last_view = {};
@@ -35,30 +36,30 @@ Task<Store> ReplicaCache::LoadStore() {
     if (comparison->relation != ReplicaRelation::kCompacted) co_await BackUpReplica(replica.store);
     RejectReplica(fmt::format("its latest batch, index={}, was compacted or belongs to another log",
                               replica.store.GetPosition().index()));
-    co_await context_.FreeInJob(std::exchange(replica.store, {}));
+    co_await FreeInJob(storage_, std::exchange(replica.store, {}));
   }
   co_return std::move(replica.store);
 }
 
 Task<> ReplicaCache::BackUpReplica(const Store& store) {
   if (store.GetPosition().index() == 0) co_return;
-  const auto path = co_await context_.unleased_storage.Run([&](FileSystem& file_system) {
-    return BackUpDiscardedStore(file_system, context_.cluster_directory, store);
+  const auto path = co_await unleased_storage_.Run([&](FileSystem& file_system) {
+    return BackUpDiscardedStore(file_system, log_.GetClusterDirectory(), store);
   });
   if (!path) co_return DisableWrites("it has no backup: " + path.error().message);
-  context_.environment.logger.warn(
+  environment_.logger.warn(
       "the log may lack transactions of the local replica, whose data is now in the backup {:?}",
       *path);
 }
 
 Task<VerifiedReplica> ReplicaCache::LoadReplica() {
   tasks_.Spawn(RunLoadJob());
-  Timer timeout(context_.environment.scheduler);
-  timeout.Start(context_.options.replica_load_timeout, [this] { load_completion_.NotifyAll(); });
+  Timer timeout(environment_.scheduler);
+  timeout.Start(options_.replica_load_timeout, [this] { load_completion_.NotifyAll(); });
   co_await load_completion_.Wait();
   if (!loaded_replica_) {
     DisableWrites(
-        fmt::format("it has not loaded after {} s", context_.options.replica_load_timeout / 1s));
+        fmt::format("it has not loaded after {} s", options_.replica_load_timeout / 1s));
     co_return VerifiedReplica();
   }
   auto replica = *std::exchange(loaded_replica_, std::nullopt);
@@ -68,23 +69,23 @@ Task<VerifiedReplica> ReplicaCache::LoadReplica() {
 }
 
 Task<> ReplicaCache::RunLoadJob() {
-  auto replica = co_await context_.storage.Run(
-      [this](FileSystem& /*file_system*/) { return LoadVerifiedReplica(context_.replica); });
+  auto replica = co_await storage_.Run(
+      [this](FileSystem& /*file_system*/) { return LoadVerifiedReplica(replica_); });
   if (!is_disabled_) loaded_replica_ = std::move(replica);
   load_completion_.NotifyAll();
 }
 
 void ReplicaCache::RejectReplica(std::string_view reason) {
-  context_.environment.logger.warn("rebuilding the local replica from the cluster log: {}", reason);
-  context_.environment.counters.Increment("persistent.replica_rejected");
+  environment_.logger.warn("rebuilding the local replica from the cluster log: {}", reason);
+  environment_.counters.Increment("persistent.replica_rejected");
   should_discard_ = true;
 }
 
-void ReplicaCache::HandleAppliedView() {
+void ReplicaCache::HandleAppliedView(const cluster_log::View& view) {
   if (is_disabled_) return;
-  last_view_.generation = context_.view.generation;
-  last_view_.incarnation = context_.environment.self.incarnation;
-  last_view_.modes = SelectLastingModes(context_.view.modes);
+  last_view_.generation = view.generation;
+  last_view_.incarnation = environment_.self.incarnation;
+  last_view_.modes = SelectLastingModes(view.modes);
   if (tasks_.IsEmpty()) tasks_.Spawn(WriteChanges());
 }
 
@@ -108,14 +109,14 @@ void ReplicaCache::AddSnapshot(BatchPointer snapshot, std::uint64_t checksum) {
 
 void ReplicaCache::FlushBatches(Callback completion) {
   constexpr Duration kFlushTimeout = 400ms;
-  PollFlush(added_count_, context_.environment.scheduler.GetTime() + kFlushTimeout,
+  PollFlush(added_count_, environment_.scheduler.GetTime() + kFlushTimeout,
             std::move(completion));
 }
 
 void ReplicaCache::PollFlush(std::uint64_t batch_count, Time deadline, Callback completion) {
   constexpr Duration kPollInterval = 10ms;
   if (is_disabled_ || written_count_ >= batch_count ||
-      context_.environment.scheduler.GetTime() >= deadline) {
+      environment_.scheduler.GetTime() >= deadline) {
     return completion();
   }
   flush_timer_.Start(kPollInterval, [=, this, completion = std::move(completion)]() mutable {
@@ -125,7 +126,7 @@ void ReplicaCache::PollFlush(std::uint64_t batch_count, Time deadline, Callback 
 
 Task<> ReplicaCache::WriteChanges() {
   while (!unwritten_batches_.empty() || written_view_ != last_view_) {
-    co_await SleepFor(context_.environment.scheduler, context_.options.replica_write_delay);
+    co_await SleepFor(environment_.scheduler, options_.replica_write_delay);
     if (is_disabled_) co_return;
     std::vector<BatchPointer> batches = std::exchange(unwritten_batches_, {});
     const bool should_discard = std::exchange(should_discard_, false);
@@ -134,8 +135,8 @@ Task<> ReplicaCache::WriteChanges() {
     const bool is_view_new = std::exchange(written_view_, last_view_) != last_view_;
     const std::uint64_t checksum = checksum_;
     const std::uint64_t added_count = added_count_;
-    const auto written = co_await context_.storage.Run([&](FileSystem& /*file_system*/) {
-      Replica& replica = context_.replica;
+    const auto written = co_await storage_.Run([&](FileSystem& /*file_system*/) {
+      Replica& replica = replica_;
       Result<void, std::string> result;
       if (should_discard) result = replica.DiscardImage();
       if (result && needs_cluster_id) {
@@ -153,9 +154,9 @@ Task<> ReplicaCache::WriteChanges() {
 }
 
 void ReplicaCache::DisableWrites(std::string_view reason) {
-  context_.environment.logger.warn("the local replica is not updated until the next start: {}",
+  environment_.logger.warn("the local replica is not updated until the next start: {}",
                                    reason);
-  context_.environment.counters.Increment("persistent.replica_disabled");
+  environment_.counters.Increment("persistent.replica_disabled");
   is_disabled_ = true;
   unwritten_batches_.clear();
 }

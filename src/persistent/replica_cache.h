@@ -5,7 +5,9 @@
 #include <string_view>
 #include <vector>
 
-#include "persistent/context.h"
+#include "persistent/log_reader.h"
+#include "persistent/options.h"
+#include "persistent/replica.h"
 #include "persistent/rollback.h"
 #include "persistent/store.h"
 
@@ -15,10 +17,11 @@ namespace godwit::persistent {
 // waits for a local disk. After a failed write the replica keeps its older state.
 class ReplicaCache {
  public:
-  explicit ReplicaCache(Context& context)
-      : context_(context),
-        load_completion_(context.environment.scheduler),
-        flush_timer_(context.environment.scheduler) {}
+  // Unlike `storage`, `unleased_storage` writes before the node has a lease.
+  ReplicaCache(Environment environment, Storage& storage, Storage& unleased_storage, LogReader& log, Replica& replica, const Options& options)
+ : environment_(environment), storage_(storage), unleased_storage_(unleased_storage), log_(log), replica_(replica), options_(options),
+        load_completion_(environment.scheduler),
+        flush_timer_(environment.scheduler) {}
 
   // Returns an empty store unless the replica loads in time, is intact, and its position is in the
   // cluster log. If it proves a rollback of the log, the node refuses to serve.
@@ -26,7 +29,7 @@ class ReplicaCache {
 
   // Requires: every batch that precedes the latest view was added. A recovery from a rollback
   // selects a replica by its last index, so no stored view may follow a batch that it lacks.
-  void HandleAppliedView();
+  void HandleAppliedView(const cluster_log::View& view);
 
   // `checksum` is that of the store after the batch or snapshot.
   void AddBatch(BatchPointer batch, std::uint64_t checksum);
@@ -46,7 +49,12 @@ class ReplicaCache {
   Task<> WriteChanges();
   void DisableWrites(std::string_view reason);
 
-  Context& context_;
+  Environment environment_;
+  Storage& storage_;
+  Storage& unleased_storage_;
+  LogReader& log_;
+  Replica& replica_;
+  const Options options_;
   std::optional<Result<VerifiedReplica, std::string>> loaded_replica_;
   WaitQueue load_completion_;
   std::vector<BatchPointer> unwritten_batches_;

@@ -17,7 +17,7 @@ Task<Status> Submitter::SubmitTransaction(Transaction transaction, std::string_v
   const auto [entry, is_new] = pending_.try_emplace(id);
   if (is_new) {
     entry->second = std::make_shared<PendingTransaction>(std::move(transaction), mutations,
-                                                         WaitQueue(context_.environment.scheduler));
+                                                         WaitQueue(scheduler_));
     QueueTransaction(id);
   }
   const std::shared_ptr<PendingTransaction> pending = entry->second;
@@ -35,7 +35,7 @@ void Submitter::HandleFetch(const Message::Fetch& fetch) {
   Message reply;
   *reply.mutable_step_done()->mutable_fetched_part() =
       pending.mutations.substr(fetch.offset(), kPartSize);
-  context_.SendMessage(context_.view.recovery_master, std::move(reply));
+  messenger_.SendMessage(messenger_.GetView().recovery_master, std::move(reply));
 }
 
 void Submitter::HandleAcknowledge(const Message::Acknowledge& acknowledge) {
@@ -49,9 +49,9 @@ void Submitter::HandleAcknowledge(const Message::Acknowledge& acknowledge) {
 
 // The transactions of one iteration of the event loop share a message.
 void Submitter::QueueTransaction(TransactionId id) {
-  if (context_.view.members.empty() || context_.view.CanEvictedNodeAnswer()) return;
+  if (messenger_.GetView().members.empty() || messenger_.GetView().CanEvictedNodeAnswer()) return;
   if (unsent_ids_.empty()) {
-    context_.environment.scheduler.Post([this] { SendQueuedTransactions(); });
+    scheduler_.Post([this] { SendQueuedTransactions(); });
   }
   unsent_ids_.push_back(id);
 }
@@ -64,7 +64,7 @@ void Submitter::SendQueuedTransactions() {
       *message.mutable_submit()->add_transactions() = transaction;
       size += transaction.ByteSizeLong();
     }
-    context_.SendMessage(context_.view.recovery_master, std::move(message));
+    messenger_.SendMessage(messenger_.GetView().recovery_master, std::move(message));
   }
   unsent_ids_.clear();
 }

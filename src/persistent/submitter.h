@@ -7,7 +7,8 @@
 #include <vector>
 
 #include "effects/wait_queue.h"
-#include "persistent/context.h"
+#include "persistent/batch.h"
+#include "persistent/messenger.h"
 
 namespace godwit::persistent {
 
@@ -15,7 +16,7 @@ namespace godwit::persistent {
 // acknowledged.
 class Submitter {
  public:
-  explicit Submitter(Context& context) : context_(context) {}
+  Submitter(Scheduler& scheduler, Messenger& messenger) : scheduler_(scheduler), messenger_(messenger) {}
 
   // Returns the transaction's outcome. Concurrent calls with one ID share it. `mutations` are those
   // of a restore.
@@ -37,7 +38,8 @@ class Submitter {
   void QueueTransaction(TransactionId id);
   void SendQueuedTransactions();
 
-  Context& context_;
+  Scheduler& scheduler_;
+  Messenger& messenger_;
   std::map<TransactionId, std::shared_ptr<PendingTransaction>> pending_;
   std::vector<TransactionId> unsent_ids_;
 };

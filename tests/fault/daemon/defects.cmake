@@ -58,7 +58,7 @@ insert_code(persistent/coordinator.cc
   "Message prepare;"
   [[if (HasDefect("early-acknowledgement")) {
       for (auto& [origin, message] : std::exchange(group.acknowledgements, {})) {
-        context_.SendMessage(origin, std::move(message));
+        messenger_.SendMessage(origin, std::move(message));
       }
     }]])
 

@@ -177,8 +177,7 @@ Task<proto::NodeDiagnosis> Doctor::ProbeVolumes(std::string first_root_key) {
   const Time end_time = scheduler.GetTime() + kBatchTime;
   // The roots of one volume are adjacent, so a later batch does not probe that volume again.
   std::map<std::string, identity::VolumeRoot> roots;
-  for (const identity::VolumeRoot& root :
-       co_await identities_.GetVolumes().ListServedRoots()) {
+  for (const identity::VolumeRoot& root : co_await identities_.GetVolumes().ListServedRoots()) {
     std::string key = fmt::format("{:08x} {}", root.file_system_id, GetRootName(root));
     if (key >= first_root_key) roots[std::move(key)] = root;
   }

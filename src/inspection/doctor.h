@@ -19,8 +19,14 @@ using HostDiagnoser = std::function<Task<proto::NodeDiagnosis>()>;
 class Doctor {
  public:
   // `diagnose_host` can be null.
-  Doctor(Environment environment, Storage& storage, Poll& poll, identity::IdentityService& identities, files::FileService& files, std::string cluster_directory, HostDiagnoser diagnose_host)
-      : environment_(environment), storage_(storage), poll_(poll), identities_(identities), files_(files),
+  Doctor(Environment environment, Storage& storage, Poll& poll,
+         identity::IdentityService& identities, files::FileService& files,
+         std::string cluster_directory, HostDiagnoser diagnose_host)
+      : environment_(environment),
+        storage_(storage),
+        poll_(poll),
+        identities_(identities),
+        files_(files),
         cluster_directory_(std::move(cluster_directory)),
         diagnose_host_(std::move(diagnose_host)),
         completion_(environment.scheduler) {}

@@ -18,7 +18,8 @@ void WriteAuditLine(const Environment& environment, const Message::ForceClose& m
 
 }  // namespace
 
-Task<std::optional<Status>> ForceCloseLocally(const Environment& environment, sessions::SessionManager& sessions,
+Task<std::optional<Status>> ForceCloseLocally(const Environment& environment,
+                                              sessions::SessionManager& sessions,
                                               const Message::ForceClose& message) {
   const proto::ForceCloseRequest& request = message.request();
   const auto session = sessions.FindSession(sessions::SessionId{request.session_id()});

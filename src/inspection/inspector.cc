@@ -81,7 +81,8 @@ Task<> Inspector::ServeRequest(NodeId sender, Message message) {
     *response.mutable_diagnosis() = co_await doctor_.ProbeVolumes(message.probe_volumes());
   } else if (message.has_node_action()) {
     const proto::NodeActionRequest& request = message.node_action();
-    if (run_action_ && (!request.has_node_id() || request.node_id() == ToInteger(environment_.self.id))) {
+    if (run_action_ &&
+        (!request.has_node_id() || request.node_id() == ToInteger(environment_.self.id))) {
       *response.mutable_outcome() = co_await run_action_(request.action());
       response.mutable_outcome()->set_node_id(ToInteger(environment_.self.id));
     }
@@ -107,9 +108,11 @@ Task<Report> Inspector::BuildNodeReport(const Message::Query& query) {
     case InspectRequest::ADDRESSES:
       co_return ReportAddresses(environment_.self.id, addresses_, sessions_);
     case InspectRequest::HOT_FILES:
-      co_return co_await ReportHotFiles(environment_, records_, files_, sessions_, query.request().duration_ms() * 1ms);
+      co_return co_await ReportHotFiles(environment_, records_, files_, sessions_,
+                                        query.request().duration_ms() * 1ms);
     case InspectRequest::RECORD:
-      co_return ReportRecord(environment_.self.id, records_, records::MakeFileKey(query.file_system_id(), query.inode()));
+      co_return ReportRecord(environment_.self.id, records_,
+                             records::MakeFileKey(query.file_system_id(), query.inode()));
     case InspectRequest::RECOVERIES:
       co_return ReportRecoveries(environment_, recovery_);
     default:
@@ -162,9 +165,9 @@ Task<Result<Message::Query>> Inspector::LocateFile(const InspectRequest::File& f
   const auto share = co_await identities_.FindShare(file.share());
   if (!share) co_return Fail(Status::kBadNetworkName);
   files::TreeOptions options{.root_path = share->path(),
-          .file_system_id = share->file_system_id(),
-          .is_read_only = true,
-          .volume = identity::GetVolumeIdentity(*share)};
+                             .file_system_id = share->file_system_id(),
+                             .is_read_only = true,
+                             .volume = identity::GetVolumeIdentity(*share)};
   options.token = std::make_shared<access::Token>(access::TokenOptions{
       .user_sid = access::MakeUnixSid({access::UnixIdType::kUser, 0}), .has_backup_intent = true});
   const auto tree = co_await files_.ConnectTree(std::move(options));

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "addresses/address_service.h"
-#include "records/recovery/recovery.h"
-#include "inspection/session_report.h"
 #include "inspection/doctor.h"
+#include "inspection/session_report.h"
+#include "records/recovery/recovery.h"
 
 namespace godwit::inspection {
 
@@ -29,7 +29,17 @@ class Inspector {
   // Both functions can be null.
   Inspector(const Modules& modules, PeerSender<Message> send, std::string cluster_directory,
             HostDiagnoser diagnose_host, NodeActionRunner run_action)
-      : environment_(modules.environment), records_(modules.records), recovery_(modules.recovery), addresses_(modules.addresses), identities_(modules.identities), files_(modules.files), sessions_(modules.sessions), poll_(environment_.scheduler, std::move(send)), session_reporter_(environment_, records_, identities_, sessions_), doctor_(environment_, modules.storage, poll_, identities_, files_, std::move(cluster_directory), std::move(diagnose_host)),
+      : environment_(modules.environment),
+        records_(modules.records),
+        recovery_(modules.recovery),
+        addresses_(modules.addresses),
+        identities_(modules.identities),
+        files_(modules.files),
+        sessions_(modules.sessions),
+        poll_(environment_.scheduler, std::move(send)),
+        session_reporter_(environment_, records_, identities_, sessions_),
+        doctor_(environment_, modules.storage, poll_, identities_, files_,
+                std::move(cluster_directory), std::move(diagnose_host)),
         run_action_(std::move(run_action)) {}
 
   const cluster_log::View& GetView() const { return poll_.GetView(); }

@@ -28,8 +28,7 @@ Activities ReadActivities(sessions::SessionManager& sessions, Time now) {
         std::chrono::round<std::chrono::microseconds>(latencies.sum).count());
     activity.set_read_byte_count(statistics.read_byte_count);
     activity.set_written_byte_count(statistics.written_byte_count);
-    activity.set_blocked_count(
-        statistics.CountBlockedOperations(now));
+    activity.set_blocked_count(statistics.CountBlockedOperations(now));
   }
   return activities;
 }
@@ -88,7 +87,8 @@ void DescribeCause(const cluster_log::View& previous_view, const cluster_log::Vi
 
 }  // namespace
 
-Report ReportAddresses(NodeId self, const addresses::AddressService& addresses, sessions::SessionManager& sessions) {
+Report ReportAddresses(NodeId self, const addresses::AddressService& addresses,
+                       sessions::SessionManager& sessions) {
   std::map<std::string, std::uint64_t> session_counts;
   for (const sessions::SessionPointer& session : sessions.ListSessions()) {
     ++session_counts[sessions::GetHost(session->GetAttachment().server_address)];
@@ -105,7 +105,9 @@ Report ReportAddresses(NodeId self, const addresses::AddressService& addresses, 
   return report;
 }
 
-Task<Report> ReportHotFiles(Environment environment, records::RecordManager& records, files::FileService& files, sessions::SessionManager& sessions, Duration duration) {
+Task<Report> ReportHotFiles(Environment environment, records::RecordManager& records,
+                            files::FileService& files, sessions::SessionManager& sessions,
+                            Duration duration) {
   auto earlier_activities = ReadActivities(sessions, environment.scheduler.GetTime());
   sessions::RequestScheduler& scheduler = sessions.GetBudget()->GetScheduler();
   sessions::TrafficRecording recording(scheduler);
@@ -116,7 +118,8 @@ Task<Report> ReportHotFiles(Environment environment, records::RecordManager& rec
   load.set_session_count(sessions.GetSessionCount());
   load.set_handle_count(files.GetHandleCount());
   load.set_waiter_count(records.GetRangeRequests().ListWaiters().size());
-  DescribeActivities(std::move(earlier_activities), ReadActivities(sessions, environment.scheduler.GetTime()), load);
+  DescribeActivities(std::move(earlier_activities),
+                     ReadActivities(sessions, environment.scheduler.GetTime()), load);
   DescribeTraffic(recording.profile, load);
   load.set_backlog_us(scheduler.GetBacklogAge() / 1us);
   for (const auto& [key, activity] : profile) {
@@ -152,8 +155,7 @@ Report ReportRecord(NodeId self, records::RecordManager& records, const records:
 
 Report ReportRecoveries(const Environment& environment, const recovery::Recovery& recovery) {
   const auto& history = recovery.GetHistory();
-  const bool starts_at_join =
-      history.size() == environment.counters.GetCount("recovery.completed");
+  const bool starts_at_join = history.size() == environment.counters.GetCount("recovery.completed");
   Report report;
   for (std::size_t index = 0; index < history.size(); ++index) {
     if (index == 0 && !starts_at_join) continue;  // Its cause is no longer known.

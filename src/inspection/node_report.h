@@ -11,10 +11,13 @@
 // recovery too.
 namespace godwit::inspection {
 
-Report ReportAddresses(NodeId self, const addresses::AddressService& addresses, sessions::SessionManager& sessions);
+Report ReportAddresses(NodeId self, const addresses::AddressService& addresses,
+                       sessions::SessionManager& sessions);
 
 // Observes the requests for `duration`.
-Task<Report> ReportHotFiles(Environment environment, records::RecordManager& records, files::FileService& files, sessions::SessionManager& sessions, Duration duration);
+Task<Report> ReportHotFiles(Environment environment, records::RecordManager& records,
+                            files::FileService& files, sessions::SessionManager& sessions,
+                            Duration duration);
 
 // The location master reports too, because no node has a record while it migrates.
 Report ReportRecord(NodeId self, records::RecordManager& records, const records::RecordKey& key);

@@ -100,7 +100,8 @@ class SessionReporter::Search {
     entry.set_client_address(attachment.client_address);
     entry.set_server_address(attachment.server_address);
     entry.set_is_connected(attachment.link != nullptr);
-    entry.set_age_seconds((reporter_.environment_.scheduler.GetTime() - session.GetStartTime()) / 1s);
+    entry.set_age_seconds((reporter_.environment_.scheduler.GetTime() - session.GetStartTime()) /
+                          1s);
     entry.set_handle_count(session.GetHandleCount());
     entry.set_lock_count(session.GetLockCount());
   }

@@ -12,10 +12,16 @@ namespace godwit::inspection {
 // Lists this node's sessions with their handles and locks.
 class SessionReporter {
  public:
-  SessionReporter(Environment environment, records::RecordManager& records, identity::IdentityService& identities, sessions::SessionManager& sessions)
-      : environment_(environment), records_(records), identities_(identities), sessions_(sessions), ages_(environment.scheduler, records.GetClaims()) {}
+  SessionReporter(Environment environment, records::RecordManager& records,
+                  identity::IdentityService& identities, sessions::SessionManager& sessions)
+      : environment_(environment),
+        records_(records),
+        identities_(identities),
+        sessions_(sessions),
+        ages_(environment.scheduler, records.GetClaims()) {}
 
-  // Returns one page, for the subject SESSIONS or HANDLES. A handle does not refer to its session, so this searches the sessions, in slices between which requests are served.
+  // Returns one page, for the subject SESSIONS or HANDLES. A handle does not refer to its session,
+  // so this searches the sessions, in slices between which requests are served.
   Task<Report> BuildPage(const Message::Query& query);
 
  private:

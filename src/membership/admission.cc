@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "membership/coherence_proof.h"
+#include "membership/message_encoding.h"
 #include "membership/shared_mount.h"
 
 namespace godwit::membership {
@@ -28,9 +29,9 @@ constexpr std::size_t kMaxDoublingCount = 3;
 }  // namespace
 
 void Admission::HandleView(const cluster_log::View& previous_view) {
-  const cluster_log::View& view = context_.GetView();
+  const cluster_log::View& view = node_.GetView();
   if (failover_start_time_ || !std::ranges::includes(view.members, previous_view.members)) {
-    failover_start_time_ = context_.GetTime();
+    failover_start_time_ = node_.GetTime();
   }
   for (const Member member : previous_view.members) {
     if (!view.HasMember(member)) RecordRemoval(member.id);
@@ -43,7 +44,7 @@ void Admission::HandleView(const cluster_log::View& previous_view) {
     for (auto& [id, join] : pending_joins_) {
       join.challenge_state = ChallengeState::kNone;
       if (const auto file = std::exchange(join.challenge_file, std::nullopt)) {
-        context_.CloseFile(*file);
+        incarnations_.CloseFile(*file);
       }
     }
   }
@@ -54,12 +55,12 @@ void Admission::HandleView(const cluster_log::View& previous_view) {
 void Admission::HandleRecoveryCompletion() {
   const std::optional<Time> start_time = std::exchange(failover_start_time_, std::nullopt);
   if (!start_time) return;
-  const Time now = context_.GetTime();
+  const Time now = node_.GetTime();
   admission_time_ = now + std::min(kFailoverDelayFactor * (now - *start_time), kMaxFailoverDelay);
 }
 
 void Admission::HandleTick() {
-  const Time oldest_time = context_.GetTime() - kPendingJoinTimeout;
+  const Time oldest_time = node_.GetTime() - kPendingJoinTimeout;
   for (auto next = pending_joins_.begin(); next != pending_joins_.end();) {
     const auto& [id, join] = *next++;
     if (join.request_time < oldest_time) RemovePendingJoin(id);
@@ -67,23 +68,23 @@ void Admission::HandleTick() {
 }
 
 void Admission::HandleRequest(Member sender, const proto::MembershipMessage& message) {
-  if (context_.GetView().HasMember(sender)) return;
+  if (node_.GetView().HasMember(sender)) return;
   if (pending_joins_[sender.id].incarnation != sender.incarnation) RemovePendingJoin(sender.id);
   PendingJoin& join = pending_joins_[sender.id];
   join.incarnation = sender.incarnation;
   join.process_id = message.process_id();
-  join.request_time = context_.GetTime();
+  join.request_time = node_.GetTime();
 
   const proto::JoinRequest& request = message.join_request();
   join.mounts = {request.mounts().begin(), request.mounts().end()};
-  if (!request.is_ready() || Generation{message.generation()} != context_.GetView().generation) {
+  if (!request.is_ready() || Generation{message.generation()} != node_.GetView().generation) {
     join.ready_time.reset();
   } else if (!join.ready_time) {
     join.ready_time = join.request_time;
   }
 
-  if (Incarnation{request.challenger_incarnation()} != context_.self.incarnation ||
-      Generation{message.generation()} != context_.GetView().generation || !context_.IsMaster()) {
+  if (Incarnation{request.challenger_incarnation()} != node_.self.incarnation ||
+      Generation{message.generation()} != node_.GetView().generation || !node_.IsMaster()) {
     return;
   }
   if (join.challenge_state == ChallengeState::kWritten) {
@@ -96,7 +97,8 @@ void Admission::HandleRequest(Member sender, const proto::MembershipMessage& mes
 
 void Admission::RemovePendingJoin(NodeId id) {
   const auto entry = pending_joins_.extract(id);
-  if (entry && entry.mapped().challenge_file) context_.CloseFile(*entry.mapped().challenge_file);
+  if (entry && entry.mapped().challenge_file)
+    incarnations_.CloseFile(*entry.mapped().challenge_file);
 }
 
 std::optional<std::uint32_t> Admission::FindProcessId(NodeId id) const {
@@ -106,14 +108,14 @@ std::optional<std::uint32_t> Admission::FindProcessId(NodeId id) const {
 }
 
 Joiners Admission::SelectJoiners(absl::FunctionRef<bool(NodeId)> is_fencing_target) const {
-  const std::vector<Member>& members = context_.GetView().members;
-  const Time now = context_.GetTime();
+  const std::vector<Member>& members = node_.GetView().members;
+  const Time now = node_.GetTime();
   Joiners joiners;
   Time first_ready_time = Time::max();
   Time last_ready_time = Time::min();
   for (const auto& [id, join] : pending_joins_) {
     if (!join.ready_time || std::ranges::count(members, id, &Member::id) > 0) continue;
-    if (context_.GetView().IsExcluded(id) || is_fencing_target(id)) continue;
+    if (node_.GetView().IsExcluded(id) || is_fencing_target(id)) continue;
     if (backoffs_.contains(id) && now < backoffs_.at(id).end_time) continue;
     // A joiner that shares a mount with a member finds that in the view, and exits.
     if (FindNodeWithSharedMount(joiners, id, join.mounts)) continue;
@@ -121,7 +123,7 @@ Joiners Admission::SelectJoiners(absl::FunctionRef<bool(NodeId)> is_fencing_targ
     first_ready_time = std::min(first_ready_time, *join.ready_time);
     last_ready_time = std::max(last_ready_time, *join.ready_time);
   }
-  const bool is_due = members.size() + joiners.size() >= context_.options.node_ids.size() ||
+  const bool is_due = members.size() + joiners.size() >= options_.node_ids.size() ||
                       last_ready_time <= now - kGroupIdleDelay ||
                       first_ready_time <= now - kMaxGroupDelay;
   if (!is_due || now < admission_time_) joiners.clear();
@@ -129,20 +131,20 @@ Joiners Admission::SelectJoiners(absl::FunctionRef<bool(NodeId)> is_fencing_targ
 }
 
 Task<> Admission::WriteChallenge(Member joiner) {
-  const auto file = co_await context_.RunIncarnationJob([&](const Directory& directory) {
-    return WriteCoherenceChallenge(directory, joiner, context_.self);
+  const auto file = co_await incarnations_.RunJob([&](const Directory& directory) {
+    return WriteCoherenceChallenge(directory, joiner, node_.self);
   });
   const auto entry = pending_joins_.find(joiner.id);
   if (entry == pending_joins_.end() || entry->second.incarnation != joiner.incarnation ||
       entry->second.challenge_state != ChallengeState::kWriting) {
-    if (file && *file) context_.CloseFile(**file);
+    if (file && *file) incarnations_.CloseFile(**file);
   } else if (file) {
     entry->second.challenge_state = ChallengeState::kWritten;
     entry->second.challenge_file = *file;
     SendChallenge(joiner);
   } else {
     entry->second.challenge_state = ChallengeState::kNone;
-    warning_.Log(context_, file.error().message);
+    warning_.Log(file.error().message);
   }
 }
 
@@ -150,20 +152,20 @@ void Admission::SendChallenge(Member joiner) {
   proto::MembershipMessage message;
   proto::JoinChallenge& challenge = *message.mutable_join_challenge();
   challenge.set_joiner_incarnation(ToInteger(joiner.incarnation));
-  challenge.set_fencing_method(std::string(GetFencingMethodName(context_.options.fencing_method)));
-  challenge.set_boot_id(context_.identity.boot_id);
-  context_.transport.Send(joiner.id, context_.EncodeMessage(std::move(message)));
+  challenge.set_fencing_method(std::string(GetFencingMethodName(options_.fencing_method)));
+  challenge.set_boot_id(node_.identity.boot_id);
+  transport_.Send(joiner.id, EncodeMessage(node_, std::move(message)));
 }
 
 void Admission::RecordRemoval(NodeId id) {
-  const Time now = context_.GetTime();
+  const Time now = node_.GetTime();
   Backoff& backoff = backoffs_[id];
   backoff.removal_times.push_back(now);
   while (backoff.removal_times.front() < now - kAdmissionBackoffWindow)
     backoff.removal_times.pop_front();
   backoff.end_time = now;
   if (const std::size_t count = backoff.removal_times.size(); count > kFreeRemovalCount) {
-    context_.counters.Increment("membership.readmission_backoff");
+    environment_.counters.Increment("membership.readmission_backoff");
     backoff.end_time +=
         kMinBackoff * (1 << std::min(count - kFreeRemovalCount - 1, kMaxDoublingCount));
   }

@@ -6,7 +6,13 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "membership/context.h"
+#include "effects/environment.h"
+#include "effects/transport.h"
+#include "godwit/proto/membership.pb.h"
+#include "membership/incarnation_storage.h"
+#include "membership/local_node.h"
+#include "membership/options.h"
+#include "membership/throttled_warning.h"
 
 namespace godwit::membership {
 
@@ -16,7 +22,13 @@ using Joiners = std::map<Member, MountNames>;
 // and admits them in groups, since each view costs a recovery.
 class Admission {
  public:
-  explicit Admission(const Context& context) : context_(context) {}
+  Admission(Environment environment, const LocalNode& node, const Options& options,
+            const IncarnationStorage& incarnations, DatagramTransport& transport)
+      : environment_(environment),
+        node_(node),
+        options_(options),
+        incarnations_(incarnations),
+        transport_(transport) {}
 
   void HandleView(const cluster_log::View& previous_view);
   void HandleRecoveryCompletion();
@@ -52,12 +64,16 @@ class Admission {
   void SendChallenge(Member joiner);
   void RecordRemoval(NodeId id);
 
-  const Context& context_;
+  Environment environment_;
+  const LocalNode& node_;
+  const Options& options_;
+  const IncarnationStorage& incarnations_;
+  DatagramTransport& transport_;
   std::map<NodeId, PendingJoin> pending_joins_;
   std::map<NodeId, Backoff> backoffs_;
   std::optional<Time> failover_start_time_;  // The latest view of a recovery that removes a member.
   Time admission_time_ = Time::min();
-  ThrottledWarning warning_;
+  ThrottledWarning warning_{environment_};
   TaskScope tasks_;
 };
 

@@ -59,7 +59,7 @@ Task<> DeathHistory::RepublishDeaths() {
       return Fail((dead_names ? admitted_names : dead_names).error());
     if (admitted_names->empty() || std::ranges::count(*dead_names, admitted_names->front()) == 0)
       return {};
-    return Directory::Open(directory.GetFileSystem(), context_.options.cluster_directory,
+    return Directory::Open(directory.GetFileSystem(), options_.cluster_directory,
                            cluster_log::kIncarnationDirectory)
         .and_then([&](const Directory& shared) { return PublishDeaths(shared, *dead_names); });
   });
@@ -76,26 +76,25 @@ Task<> DeathHistory::RecordAdmission(std::vector<Member> predecessors) {
       if (std::ranges::count(*admitted_names, GetIncarnationFileName(predecessor)) == 0) continue;
       if (auto added = AddDeath(directory, predecessor); !added) return added;
     }
-    return WriteLines(directory, kAdmittedFileName, {GetIncarnationFileName(context_.self)});
+    return WriteLines(directory, kAdmittedFileName, {GetIncarnationFileName(node_.self)});
   });
 }
 
 Task<> DeathHistory::RecordOwnDeath() {
   if (!was_admitted_) co_return;
-  co_await RunJob(
-      [this](const Directory& directory) { return AddDeath(directory, context_.self); });
+  co_await RunJob([this](const Directory& directory) { return AddDeath(directory, node_.self); });
 }
 
 Task<> DeathHistory::RunJob(Function<LogResult<>(const Directory&)> job) {
-  if (!context_.options.state_directory) co_return;
-  const auto result = co_await context_.storage.Run([&](FileSystem& file_system) -> LogResult<> {
-    const auto directory = Directory::Open(file_system, *context_.options.state_directory, ".");
+  if (!options_.state_directory) co_return;
+  const auto result = co_await storage_.Run([&](FileSystem& file_system) -> LogResult<> {
+    const auto directory = Directory::Open(file_system, *options_.state_directory, ".");
     if (directory) return job(*directory);
     // At a node's first start, the replica may not have created it yet.
     if (directory.error().code == LogErrorCode::kMissing) return {};
     return Fail(directory.error());
   });
-  if (!result) context_.logger.warn("{}", result.error().message);
+  if (!result) environment_.logger.warn("{}", result.error().message);
 }
 
 }  // namespace godwit::membership

@@ -3,7 +3,10 @@
 #include <vector>
 
 #include "base/task.h"
-#include "membership/context.h"
+#include "effects/environment.h"
+#include "effects/storage.h"
+#include "membership/local_node.h"
+#include "membership/options.h"
 
 namespace godwit::membership {
 
@@ -12,7 +15,9 @@ namespace godwit::membership {
 // that is missing costs only a fence, so the files are not synced, and a failure is only logged.
 class DeathHistory {
  public:
-  explicit DeathHistory(const Context& context) : context_(context) {}
+  DeathHistory(Environment environment, const LocalNode& node, const Options& options,
+               Storage& storage)
+      : environment_(environment), node_(node), options_(options), storage_(storage) {}
 
   // Publishes the death of each listed incarnation that has a lease file. It does nothing unless
   // the latest admitted one is listed: a reverted log can lack that one, and the fence of an
@@ -28,7 +33,10 @@ class DeathHistory {
  private:
   Task<> RunJob(Function<cluster_log::LogResult<>(const cluster_log::Directory&)> job);
 
-  const Context& context_;
+  Environment environment_;
+  const LocalNode& node_;
+  const Options& options_;
+  Storage& storage_;
   bool was_admitted_ = false;
 };
 

@@ -27,13 +27,18 @@ LogResult<DeathEvidence> RunProbe(const Directory& directory, Member target, boo
 
 }  // namespace
 
-DeathMonitor::DeathMonitor(const Context& context, const FailureDetector& detector,
-                           LeaseMonitor& leases, Callback handle_death)
-    : context_(context),
+DeathMonitor::DeathMonitor(Environment environment, const LocalNode& node,
+                           const IncarnationStorage& incarnations, Host& host,
+                           const FailureDetector& detector, LeaseMonitor& leases,
+                           Callback handle_death)
+    : environment_(environment),
+      node_(node),
+      incarnations_(incarnations),
+      host_(host),
       detector_(detector),
       leases_(leases),
       handle_death_(std::move(handle_death)),
-      poll_timer_(context.scheduler) {}
+      poll_timer_(environment_.scheduler) {}
 
 void DeathMonitor::Start(Registration registration) {
   tasks_.Spawn(PollIncarnations(std::move(registration)));
@@ -41,20 +46,20 @@ void DeathMonitor::Start(Registration registration) {
 
 void DeathMonitor::HandleView() {
   std::map<Member, Observation> previous = std::exchange(observations_, {});
-  for (const Member member : context_.GetView().members) observations_[member] = previous[member];
-  for (const Member member : context_.GetView().evicted) observations_[member] = previous[member];
+  for (const Member member : node_.GetView().members) observations_[member] = previous[member];
+  for (const Member member : node_.GetView().evicted) observations_[member] = previous[member];
   poll_timer_.Expire();
 }
 
 void DeathMonitor::ExpectDeath(NodeId id) {
   const auto entry = observations_.lower_bound(Member{id});
   if (entry == observations_.end() || entry->first.id != id) return;
-  entry->second.fast_poll_deadline = context_.GetTime() + kFastPollDuration;
+  entry->second.fast_poll_deadline = node_.GetTime() + kFastPollDuration;
   poll_timer_.Expire();
 }
 
 Task<> DeathMonitor::PollIncarnations(Registration registration) {
-  while (!context_.is_stopped) {
+  while (!node_.is_stopped) {
     co_await FindProofs(registration);
     co_await poll_timer_.WaitFor(GetPollInterval());
   }
@@ -66,7 +71,7 @@ Task<> DeathMonitor::FindProofs(const Registration& registration) {
     if (IsTarget(member, observation)) probes[member] = {leases_.HasLeaseEnded(member)};
   }
   if (probes.empty()) co_return;
-  const auto opened = co_await context_.RunIncarnationJob([&](const Directory& directory) {
+  const auto opened = co_await incarnations_.RunJob([&](const Directory& directory) {
     for (auto& [target, probe] : probes) {
       probe.evidence = RunProbe(directory, target, probe.has_lease_ended, registration);
       // After the proof, because until then `target` can create this file.
@@ -78,22 +83,22 @@ Task<> DeathMonitor::FindProofs(const Registration& registration) {
     }
     return LogResult<>();
   });
-  if (!opened) co_return warning_.Log(context_, opened.error().message);
+  if (!opened) co_return warning_.Log(opened.error().message);
   bool has_new_proof = false;
   for (const auto& [member, probe] : probes) {
     if (!observations_.contains(member)) continue;
-    if (!probe.evidence) warning_.Log(context_, probe.evidence.error().message);
-    if (probe.evidence == DeathEvidence::kReboot) reboot_evidence_time_ = context_.GetTime();
+    if (!probe.evidence) warning_.Log(probe.evidence.error().message);
+    if (probe.evidence == DeathEvidence::kReboot) reboot_evidence_time_ = node_.GetTime();
     if (probe.evidence == DeathEvidence::kReboot || probe.has_client_lease)
       leases_.HandleFence(member);
     observations_.at(member).is_from_earlier_boot |= probe.evidence == DeathEvidence::kEarlierBoot;
     if (probe.evidence != DeathEvidence::kProof) continue;
     if (probe.has_agent) {  // It would power off the host of an admitted successor.
       std::optional<Time>& deadline = observations_.at(member).agent_deadline;
-      if (!deadline) deadline = context_.GetTime() + context_.host.GetFenceAgentTimeout();
-      if (context_.GetTime() < *deadline) continue;
+      if (!deadline) deadline = node_.GetTime() + host_.GetFenceAgentTimeout();
+      if (node_.GetTime() < *deadline) continue;
     }
-    context_.counters.Increment("membership.proof_of_death");
+    environment_.counters.Increment("membership.proof_of_death");
     observations_.at(member).has_client_lease = probe.has_client_lease;
     has_new_proof = observations_.at(member).is_dead = true;
   }
@@ -101,13 +106,13 @@ Task<> DeathMonitor::FindProofs(const Registration& registration) {
 }
 
 bool DeathMonitor::IsTarget(Member member, const Observation& observation) const {
-  if (observation.is_dead || member == context_.self) return false;
-  return !context_.GetView().HasMember(member) || detector_.MayHaveFailed(member) ||
-         context_.GetTime() < observation.fast_poll_deadline;
+  if (observation.is_dead || member == node_.self) return false;
+  return !node_.GetView().HasMember(member) || detector_.MayHaveFailed(member) ||
+         node_.GetTime() < observation.fast_poll_deadline;
 }
 
 Duration DeathMonitor::GetPollInterval() const {
-  const Time now = context_.GetTime();
+  const Time now = node_.GetTime();
   const bool expects_death = std::ranges::any_of(observations_, [now](const auto& entry) {
     return !entry.second.is_dead && now < entry.second.fast_poll_deadline;
   });

@@ -2,11 +2,15 @@
 
 #include <map>
 
+#include "effects/environment.h"
 #include "effects/poll_timer.h"
-#include "membership/context.h"
 #include "membership/failure_detector.h"
+#include "membership/host.h"
 #include "membership/incarnation_file.h"
+#include "membership/incarnation_storage.h"
 #include "membership/lease_monitor.h"
+#include "membership/local_node.h"
+#include "membership/throttled_warning.h"
 
 namespace godwit::membership {
 
@@ -14,8 +18,9 @@ namespace godwit::membership {
 class DeathMonitor {
  public:
   // `handle_death` runs whenever a new proof is found.
-  DeathMonitor(const Context& context, const FailureDetector& detector, LeaseMonitor& leases,
-               Callback handle_death);
+  DeathMonitor(Environment environment, const LocalNode& node,
+               const IncarnationStorage& incarnations, Host& host, const FailureDetector& detector,
+               LeaseMonitor& leases, Callback handle_death);
 
   void Start(Registration registration);
   void HandleView();
@@ -47,14 +52,17 @@ class DeathMonitor {
   bool IsTarget(Member member, const Observation& observation) const;
   Duration GetPollInterval() const;
 
-  const Context& context_;
+  Environment environment_;
+  const LocalNode& node_;
+  const IncarnationStorage& incarnations_;
+  Host& host_;
   const FailureDetector& detector_;
   LeaseMonitor& leases_;
   Callback handle_death_;
   std::map<Member, Observation> observations_;
   Time reboot_evidence_time_ = Time::min();
   PollTimer poll_timer_;
-  ThrottledWarning warning_;
+  ThrottledWarning warning_{environment_};
   TaskScope tasks_;
 };
 

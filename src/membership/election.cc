@@ -27,10 +27,15 @@ bool IsStop(const std::optional<ModeChange>& change) {
 
 }  // namespace
 
-Election::Election(const Context& context, const FailureDetector& detector,
+Election::Election(Environment environment, const LocalNode& node, const Options& options,
+                   Storage& storage, Host& host, const FailureDetector& detector,
                    const DeathMonitor& deaths, const LeaseMonitor& leases, Fencer& fencer,
                    const Admission& admission, LogFollower& log_follower)
-    : context_(context),
+    : environment_(environment),
+      node_(node),
+      options_(options),
+      storage_(storage),
+      host_(host),
       detector_(detector),
       deaths_(deaths),
       leases_(leases),
@@ -39,7 +44,7 @@ Election::Election(const Context& context, const FailureDetector& detector,
       log_follower_(log_follower) {}
 
 void Election::HandleSuspensionEnd() {
-  suspension_end_time_ = context_.GetTime();
+  suspension_end_time_ = node_.GetTime();
   log_follower_.RequestRead();
 }
 
@@ -51,13 +56,13 @@ void Election::RequestNewView(std::optional<ModeChange> change) {
 }
 
 void Election::ProposeIfDue() {
-  if (context_.is_stopped || context_.is_record_loop_stuck) return;
-  std::optional<View> view = context_.IsMember() ? PlanSuccessor() : PlanTakeover();
+  if (node_.is_stopped || node_.is_record_loop_stuck) return;
+  std::optional<View> view = node_.IsMember() ? PlanSuccessor() : PlanTakeover();
   if (CanAppend() && (view || MustRepeatState())) tasks_.Spawn(AppendState(std::move(view)));
 }
 
 bool Election::CanAppend() const {
-  return !append_start_time_ && superseded_index_ != context_.state.index;
+  return !append_start_time_ && superseded_index_ != node_.cluster.index;
 }
 
 // While this node was suspended, another may have begun to evict it, and a pause or a stall can
@@ -66,46 +71,46 @@ bool Election::CanAppend() const {
 // to the very state on which that eviction is based, and so void nothing.
 bool Election::MustRepeatState() const {
   return suspension_end_time_ && log_follower_.GetStateTime() >= *suspension_end_time_ &&
-         context_.IsMember() && context_.HasLease();
+         node_.IsMember() && node_.HasLease();
 }
 
 // A non-member judges by the storage, not by the network: otherwise the losers of a partition
 // would restart and evict the winners.
 std::optional<View> Election::PlanTakeover() {
   if (!CanAppend()) return std::nullopt;
-  if (context_.GetView().IsExcluded(context_.self.id)) {
-    warning_.Log(context_, "cannot join: an administrator has banned or removed this node");
+  if (node_.GetView().IsExcluded(node_.self.id)) {
+    warning_.Log("cannot join: an administrator has banned or removed this node");
     return std::nullopt;
   }
   // Until it is ready, its replica can still prove that this view is from before a rollback.
   const bool may_fence =
-      context_.is_ready_to_join || context_.options.fencing_method != FencingMethod::kCommand;
+      node_.is_ready_to_join || options_.fencing_method != FencingMethod::kCommand;
   std::vector<NodeId> evicted_ids;
-  for (const Member member : context_.GetView().members) {
+  for (const Member member : node_.GetView().members) {
     if (!deaths_.IsProvenDead(member) && !(may_fence && leases_.HasCounterStopped(member)))
       return std::nullopt;
     evicted_ids.push_back(member.id);
   }
-  for (const Member member : context_.GetView().members) {
+  for (const Member member : node_.GetView().members) {
     LogEviction(member.id, deaths_.IsProvenDead(member)
                                ? "it is proven dead"
                                : "it is silent and has stopped renewing its lease");
   }
-  View view = BuildView(evicted_ids, {{context_.self, context_.mounts}});
-  const auto predecessor = std::ranges::find(view.evicted, context_.self.id, &Member::id);
+  View view = BuildView(evicted_ids, {{node_.self, node_.mounts}});
+  const auto predecessor = std::ranges::find(view.evicted, node_.self.id, &Member::id);
   if (predecessor == view.evicted.end()) return view;
   // A view lists an ID only once, and only an eviction ends the predecessor's lease.
-  if (view.evicted != context_.GetView().evicted) return BuildView(evicted_ids, {});
-  if (context_.running_clock.GetElapsed() < 2 * kTakeoverTimeout) return std::nullopt;
-  warning_.Log(context_,
-               fmt::format("cannot start: this node's previous process is not proven dead; once "
-                           "it cannot write, create the file {}",
-                           GetDeathFilePath(context_.options.cluster_directory, *predecessor)));
+  if (view.evicted != node_.GetView().evicted) return BuildView(evicted_ids, {});
+  if (node_.running_clock.GetElapsed() < 2 * kTakeoverTimeout) return std::nullopt;
+  warning_.Log(
+      fmt::format("cannot start: this node's previous process is not proven dead; once "
+                  "it cannot write, create the file {}",
+                  GetDeathFilePath(options_.cluster_directory, *predecessor)));
   return std::nullopt;
 }
 
 std::optional<View> Election::PlanSuccessor() {
-  if (!context_.HasLease()) {
+  if (!node_.HasLease()) {
     round_.eviction_wait_start.reset();
     round_.declaration_wait_start.reset();
     WithdrawOutdatedEviction({});
@@ -114,9 +119,9 @@ std::optional<View> Election::PlanSuccessor() {
   const auto evicted_ids = SelectEvictions();
   if (!evicted_ids) return std::nullopt;
   if (!evicted_ids->empty()) return BuildView(*evicted_ids, {});
-  if (!context_.IsMaster()) return PlanOverdueDeclaration();
+  if (!node_.IsMaster()) return PlanOverdueDeclaration();
 
-  const View& current_view = context_.GetView();
+  const View& current_view = node_.GetView();
   // It admits no node, because a joiner has accepted only the current version.
   if (CanRaiseVersion()) {
     View view = BuildView({}, {});
@@ -139,14 +144,14 @@ std::optional<View> Election::PlanSuccessor() {
 }
 
 std::optional<View> Election::PlanOverdueDeclaration() {
-  const View& view = context_.GetView();
+  const View& view = node_.GetView();
   if (std::ranges::none_of(view.evicted,
                            [this](Member member) { return fencer_.CanDeclareDead(member); })) {
     return std::nullopt;
   }
-  const Duration now = context_.running_clock.GetElapsed();
+  const Duration now = node_.running_clock.GetElapsed();
   if (!round_.declaration_wait_start) round_.declaration_wait_start = now;
-  const auto rank = std::ranges::find(view.members, context_.self) - view.members.begin();
+  const auto rank = std::ranges::find(view.members, node_.self) - view.members.begin();
   const Duration delay =
       kMasterTimeout + std::min(rank * kDeclarationRankDelay, kMaxDeclarationRankDelay);
   if (now - *round_.declaration_wait_start < delay) return std::nullopt;
@@ -154,8 +159,8 @@ std::optional<View> Election::PlanOverdueDeclaration() {
 }
 
 bool Election::CanRaiseVersion() const {
-  const View& view = context_.GetView();
-  return round_.version > view.cluster_version && round_.version <= context_.options.versions.max &&
+  const View& view = node_.GetView();
+  return round_.version > view.cluster_version && round_.version <= options_.versions.max &&
          view.AreEvictedNodesFenced() &&
          std::ranges::all_of(detector_.GetPeers(), [this](const auto& peer) {
            return peer.second.message.heartbeat().max_cluster_version() >=
@@ -164,25 +169,25 @@ bool Election::CanRaiseVersion() const {
 }
 
 Joiners Election::SelectJoiners() const {
-  const bool is_due = context_.GetView().AreEvictedNodesFenced()
+  const bool is_due = node_.GetView().AreEvictedNodesFenced()
                           ? round_.is_recovered
-                          : context_.GetView().have_evicted_leases_ended &&
-                                context_.GetTime() >= round_.start_time + kUnfencedAdmissionDelay;
+                          : node_.GetView().have_evicted_leases_ended &&
+                                node_.GetTime() >= round_.start_time + kUnfencedAdmissionDelay;
   // If a stop's view admitted a node, repeated restarts would exhaust the failover reserve.
   if (!is_due || IsStop(round_.mode_change)) return {};
   return admission_.SelectJoiners([this](NodeId id) {
-    return std::ranges::count(context_.GetView().evicted, id, &Member::id) > 0 ||
+    return std::ranges::count(node_.GetView().evicted, id, &Member::id) > 0 ||
            fencer_.GetAgentTargets().contains(id) || detector_.MayPeerRunAgent(id);
   });
 }
 
 std::vector<MemberHealth> Election::ListMemberHealth() const {
   std::vector<MemberHealth> members;
-  for (const Member member : context_.GetView().members) {
+  for (const Member member : node_.GetView().members) {
     MemberHealth& health = members.emplace_back(detector_.GetHealth(member));
     health.is_dead = deaths_.IsProvenDead(member);
     health.has_failed |= round_.failed_ids.contains(member.id) ||
-                         context_.GetView().IsExcluded(member.id) || fencer_.IsFenced(member);
+                         node_.GetView().IsExcluded(member.id) || fencer_.IsFenced(member);
     health.is_renewing |= leases_.IsCounterAdvancing(member);
   }
   return members;
@@ -190,15 +195,15 @@ std::vector<MemberHealth> Election::ListMemberHealth() const {
 
 std::optional<std::vector<NodeId>> Election::SelectEvictions() {
   const std::vector<MemberHealth> members = ListMemberHealth();
-  EvictionPlan plan = PlanEvictions(members, context_.self.id, context_.GetView().recovery_master,
-                                    [this] { return context_.host.IsLinkUp(); });
+  EvictionPlan plan = PlanEvictions(members, node_.self.id, node_.GetView().recovery_master,
+                                    [this] { return host_.IsLinkUp(); });
   WithdrawOutdatedEviction(plan.evicted_ids);
   const bool is_confirmed = ConfirmReports(members, plan.evicted_ids);
   if (plan.evicted_ids.empty()) {
     round_.eviction_wait_start.reset();
     return plan.evicted_ids;
   }
-  const Duration now = context_.running_clock.GetElapsed();
+  const Duration now = node_.running_clock.GetElapsed();
   if (!round_.eviction_wait_start || round_.is_eviction_master_task != plan.is_master_task) {
     round_.eviction_wait_start = now;
     round_.is_eviction_master_task = plan.is_master_task;
@@ -210,7 +215,7 @@ std::optional<std::vector<NodeId>> Election::SelectEvictions() {
       const MemberHealth& health = members[index];
       if (std::ranges::binary_search(plan.evicted_ids, health.id) && !health.is_renewing &&
           !health.is_dead) {
-        fencer_.FenceBeforeEviction(context_.GetView().members[index]);
+        fencer_.FenceBeforeEviction(node_.GetView().members[index]);
       }
     }
   }
@@ -231,17 +236,17 @@ void Election::WithdrawOutdatedEviction(const std::vector<NodeId>& evicted_ids) 
 bool Election::IsBlockedByStorage() const {
   return std::ranges::any_of(
       std::array{append_start_time_, leases_.GetReadStartTime()}, [this](std::optional<Time> time) {
-        return time && context_.GetTime() - *time >= kBlockedCallThreshold &&
-               context_.HasRenewedSince(std::max(*time, context_.GetTime() - kSilenceTimeout));
+        return time && node_.GetTime() - *time >= kBlockedCallThreshold &&
+               node_.HasRenewedSince(std::max(*time, node_.GetTime() - kSilenceTimeout));
       });
 }
 
 std::string Election::DescribeFailure(const std::vector<MemberHealth>& members, NodeId id) const {
   const MemberHealth& failed = *std::ranges::find(members, id, &MemberHealth::id);
   if (failed.is_dead) return "it is proven dead";
-  if (context_.GetView().IsExcluded(id)) return "an administrator has banned or removed it";
+  if (node_.GetView().IsExcluded(id)) return "an administrator has banned or removed it";
   if (round_.failed_ids.contains(id)) return "it makes no progress in a recovery or a commit";
-  if (fencer_.IsFenced(*std::ranges::find(context_.GetView().members, id, &Member::id))) {
+  if (fencer_.IsFenced(*std::ranges::find(node_.GetView().members, id, &Member::id))) {
     return "it is fenced";
   }
   if (failed.has_failed) return "it cannot renew its lease on the storage";
@@ -256,7 +261,7 @@ std::string Election::DescribeFailure(const std::vector<MemberHealth>& members, 
 }
 
 void Election::LogEviction(NodeId id, std::string_view reason) const {
-  context_.logger.warn("proposing to evict node {}: {}", id, reason);
+  environment_.logger.warn("proposing to evict node {}: {}", id, reason);
 }
 
 // A member that this node hears is evicted only for a link that stays failed through new reports.
@@ -274,7 +279,7 @@ bool Election::ConfirmReports(const std::vector<MemberHealth>& members,
     round_.report_wait.reset();
     return true;
   }
-  const Duration now = context_.running_clock.GetElapsed();
+  const Duration now = node_.running_clock.GetElapsed();
   if (!round_.report_wait) round_.report_wait.emplace();
   for (const NodeId id : heard_ids) {
     if (round_.report_wait->ids.insert(id).second) round_.report_wait->start = now;
@@ -295,19 +300,18 @@ bool Election::ConfirmReports(const std::vector<MemberHealth>& members,
 }
 
 View Election::BuildView(const std::vector<NodeId>& evicted_ids, const Joiners& joiners) const {
-  View view{.recovery_master = context_.self.id,
-            .evicted = context_.GetView().evicted,
-            .modes = context_.GetView().modes,
-            .unlinked_ids = context_.GetView().unlinked_ids,
-            .mounts = context_.GetView().mounts};
+  View view{.recovery_master = node_.self.id,
+            .evicted = node_.GetView().evicted,
+            .modes = node_.GetView().modes,
+            .unlinked_ids = node_.GetView().unlinked_ids,
+            .mounts = node_.GetView().mounts};
   // Only a takeover can find an earlier version than this program implements.
-  view.cluster_version =
-      std::max(context_.GetView().cluster_version, context_.options.versions.min);
+  view.cluster_version = std::max(node_.GetView().cluster_version, options_.versions.min);
   for (const auto& [member, mounts] : joiners) {
     view.members.push_back(member);
     if (!mounts.empty()) view.mounts[member] = mounts;
   }
-  for (const Member member : context_.GetView().members) {
+  for (const Member member : node_.GetView().members) {
     const bool is_evicted = std::ranges::binary_search(evicted_ids, member.id);
     (is_evicted ? view.evicted : view.members).push_back(member);
   }
@@ -328,7 +332,7 @@ View Election::BuildView(const std::vector<NodeId>& evicted_ids, const Joiners& 
     if (change->has_client_link == false) view.unlinked_ids.insert(change->id);
   }
   std::erase_if(view.unlinked_ids, [&](NodeId id) { return !view.HasNode(id); });
-  for (const Member member : context_.GetView().members) {
+  for (const Member member : node_.GetView().members) {
     const NodeMode mode = view.GetMode(member.id);
     if (!view.HasMember(member) && (mode == NodeMode::kStopping || mode == NodeMode::kUnhealthy)) {
       view.modes.erase(member.id);
@@ -339,28 +343,29 @@ View Election::BuildView(const std::vector<NodeId>& evicted_ids, const Joiners& 
 }
 
 Task<> Election::AppendState(std::optional<View> view) {
-  append_start_time_ = context_.GetTime();
+  append_start_time_ = node_.GetTime();
   is_proposal_withdrawn_ = false;
   const std::optional<Time> suspension_end_time =
       MustRepeatState() ? suspension_end_time_ : std::nullopt;
-  context_.counters.Increment("membership.proposal");
-  const cluster_log::ClusterState base = context_.state;
-  const auto appended = co_await context_.storage.Run([&](FileSystem& file_system) {
-    cluster_log::ClusterLog log(file_system, context_.options.cluster_directory);
+  environment_.counters.Increment("membership.proposal");
+  const cluster_log::ClusterState base = node_.cluster;
+  const auto appended = co_await storage_.Run([&](FileSystem& file_system) {
+    cluster_log::ClusterLog log(file_system, options_.cluster_directory);
     return view ? log.AppendView(base, std::move(*view), is_proposal_withdrawn_)
                 : log.AppendAddresses(base, base.addresses);
   });
   proposed_eviction_ids_.clear();
   log_follower_.RequestRead();
   if (appended || appended.error().code == cluster_log::LogErrorCode::kConflict) {
-    context_.counters.Increment(appended ? "membership.proposal_won" : "membership.proposal_lost");
+    environment_.counters.Increment(appended ? "membership.proposal_won"
+                                             : "membership.proposal_lost");
     superseded_index_ = base.index;
     if (suspension_end_time_ == suspension_end_time) suspension_end_time_.reset();
   } else if (appended.error().code == cluster_log::LogErrorCode::kWithdrawn) {
-    context_.counters.Increment("membership.proposal_withdrawn");
+    environment_.counters.Increment("membership.proposal_withdrawn");
   } else {
-    warning_.Log(context_, "cannot append a view: " + appended.error().message);
-    co_await SleepFor(context_.scheduler, kRenewalInterval);
+    warning_.Log("cannot append a view: " + appended.error().message);
+    co_await SleepFor(environment_.scheduler, kRenewalInterval);
   }
   append_start_time_.reset();
 }

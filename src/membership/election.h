@@ -6,13 +6,18 @@
 #include <string>
 #include <vector>
 
+#include "effects/environment.h"
+#include "effects/storage.h"
 #include "membership/admission.h"
-#include "membership/context.h"
 #include "membership/death_monitor.h"
 #include "membership/failure_detector.h"
 #include "membership/fencer.h"
+#include "membership/host.h"
 #include "membership/lease_monitor.h"
+#include "membership/local_node.h"
 #include "membership/log_follower.h"
+#include "membership/options.h"
+#include "membership/throttled_warning.h"
 
 namespace godwit::membership {
 
@@ -21,11 +26,12 @@ using cluster_log::ModeChange;
 // Decides whether this node proposes the next view, and appends it. The winner is the master.
 class Election {
  public:
-  Election(const Context& context, const FailureDetector& detector, const DeathMonitor& deaths,
+  Election(Environment environment, const LocalNode& node, const Options& options, Storage& storage,
+           Host& host, const FailureDetector& detector, const DeathMonitor& deaths,
            const LeaseMonitor& leases, Fencer& fencer, const Admission& admission,
            LogFollower& log_follower);
 
-  void HandleView() { round_ = {.start_time = context_.GetTime()}; }
+  void HandleView() { round_ = {.start_time = node_.GetTime()}; }
   void HandleSuspensionEnd();
 
   // These apply to the current view.
@@ -85,7 +91,11 @@ class Election {
   // Without `view`, repeats the current state.
   Task<> AppendState(std::optional<cluster_log::View> view);
 
-  const Context& context_;
+  Environment environment_;
+  const LocalNode& node_;
+  const Options& options_;
+  Storage& storage_;
+  Host& host_;
   const FailureDetector& detector_;
   const DeathMonitor& deaths_;
   const LeaseMonitor& leases_;
@@ -99,7 +109,7 @@ class Election {
   std::vector<NodeId> proposed_eviction_ids_;  // Empty for a takeover.
   std::atomic<bool> is_proposal_withdrawn_ = false;
   std::optional<cluster_log::LogIndex> superseded_index_;  // A state known not to be the latest.
-  ThrottledWarning warning_;
+  ThrottledWarning warning_{environment_};
   TaskScope tasks_;
 };
 

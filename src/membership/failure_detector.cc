@@ -16,7 +16,7 @@ constexpr Duration kMaxRetransmissionTimeout = 120s;  // Of Linux's TCP.
 }  // namespace
 
 void FailureDetector::HandleView() {
-  const cluster_log::View& view = context_.GetView();
+  const cluster_log::View& view = node_.GetView();
   for (const Member member : view.evicted) eviction_generations_[member.id] = view.generation;
   for (const auto& [member, peer] : peers_) {
     if (view.HasMember(member)) continue;
@@ -24,13 +24,13 @@ void FailureDetector::HandleView() {
     for (const std::uint32_t target_id : heartbeat.agent_target_ids()) {
       Time& deadline = orphaned_agent_deadlines_[static_cast<NodeId>(target_id)];
       deadline = std::max(
-          deadline, context_.GetTime() + std::chrono::milliseconds(heartbeat.agent_timeout_ms()));
+          deadline, node_.GetTime() + std::chrono::milliseconds(heartbeat.agent_timeout_ms()));
     }
   }
   std::erase_if(peers_, [&](const auto& entry) { return !view.HasMember(entry.first); });
   for (const Member member : view.members) {
-    if (member != context_.self) {
-      peers_.try_emplace(member, Peer{view.generation, context_.running_clock.GetElapsed()});
+    if (member != node_.self) {
+      peers_.try_emplace(member, Peer{view.generation, node_.running_clock.GetElapsed()});
     } else if (own_first_generation_ == Generation{}) {
       own_first_generation_ = view.generation;
     }
@@ -38,12 +38,12 @@ void FailureDetector::HandleView() {
 }
 
 void FailureDetector::HandleTick() {
-  if (context_.HasLease()) return;
-  own_suspension_time_ = context_.running_clock.GetElapsed();
-  if (context_.lease_expiry == Time::min()) return;
+  if (node_.HasLease()) return;
+  own_suspension_time_ = node_.running_clock.GetElapsed();
+  if (node_.lease_expiry == Time::min()) return;
   // A client of the storage doubles its delay between attempts. So after an outage, one host can
   // return as much later than another as the outage has lasted.
-  const Duration outage_duration = context_.GetTime() - context_.lease_expiry + kLeaseDuration;
+  const Duration outage_duration = node_.GetTime() - node_.lease_expiry + kLeaseDuration;
   outage_grace_end_ =
       std::max(outage_grace_end_,
                own_suspension_time_ + std::min(outage_duration, kMaxRetransmissionTimeout));
@@ -53,8 +53,8 @@ bool FailureDetector::HandleHeartbeat(Member sender, const proto::MembershipMess
   const auto entry = peers_.find(sender);
   if (entry == peers_.end()) return false;
   Peer& peer = entry->second;
-  const Duration now = context_.running_clock.GetElapsed();
-  if (peer.was_heard && context_.IsMember() && IsHeartbeatOverdue(peer)) {
+  const Duration now = node_.running_clock.GetElapsed();
+  if (peer.was_heard && node_.IsMember() && IsHeartbeatOverdue(peer)) {
     peer.late_count = now < peer.late_until ? peer.late_count + 1 : 1;
     peer.late_until = now + kLatenessHoldTime;
   }
@@ -79,11 +79,11 @@ bool FailureDetector::HandleHeartbeat(Member sender, const proto::MembershipMess
 }
 
 Duration FailureDetector::GetSilence(const Peer& peer) const {
-  return context_.running_clock.GetElapsed() - peer.heard_at;
+  return node_.running_clock.GetElapsed() - peer.heard_at;
 }
 
 bool FailureDetector::HasMajorityHeartbeats() const {
-  const std::size_t member_count = context_.GetView().members.size();
+  const std::size_t member_count = node_.GetView().members.size();
   return 2 * (member_count - GetOwnHealth().silent_ids.size()) > member_count;
 }
 
@@ -93,9 +93,9 @@ bool FailureDetector::IsAnyPeerOverloaded() const {
 }
 
 bool FailureDetector::MayPeerRunAgent(NodeId target) const {
-  if (context_.options.fencing_method == FencingMethod::kProcess) return false;
+  if (options_.fencing_method == FencingMethod::kProcess) return false;
   const auto deadline = orphaned_agent_deadlines_.find(target);
-  if (deadline != orphaned_agent_deadlines_.end() && context_.GetTime() < deadline->second) {
+  if (deadline != orphaned_agent_deadlines_.end() && node_.GetTime() < deadline->second) {
     return true;
   }
   const auto eviction = eviction_generations_.find(target);
@@ -115,17 +115,17 @@ bool FailureDetector::IsAnyPeerSuspended() const {
 }
 
 bool FailureDetector::IsViewDelayedByStorage() const {
-  const bool has_outage = context_.running_clock.GetElapsed() < outage_grace_end_;
+  const bool has_outage = node_.running_clock.GetElapsed() < outage_grace_end_;
   return std::ranges::any_of(peers_, [&](const auto& entry) {
     const Peer& peer = entry.second;
-    return IsHeard(peer) && Generation{peer.message.generation()} < context_.GetView().generation &&
+    return IsHeard(peer) && Generation{peer.message.generation()} < node_.GetView().generation &&
            (has_outage || peer.suspended_since);
   });
 }
 
 bool FailureDetector::MayHaveFailed(Member member) const {
   const Peer& peer = peers_.at(member);
-  if (!context_.IsMember()) return !peer.was_heard || GetSilence(peer) > kSilenceTimeout / 2;
+  if (!node_.IsMember()) return !peer.was_heard || GetSilence(peer) > kSilenceTimeout / 2;
   return IsHeartbeatOverdue(peer) || peer.suspended_since;
 }
 
@@ -149,14 +149,14 @@ void FailureDetector::AddReport(proto::Heartbeat& heartbeat) const {
 }
 
 MemberHealth FailureDetector::GetOwnHealth() const {
-  MemberHealth health{.id = context_.self.id, .has_report = true};
+  MemberHealth health{.id = node_.self.id, .has_report = true};
   for (const auto& [member, peer] : peers_) {
     const Duration silence = GetSilence(peer);
-    if (IsHeartbeatOverdue(peer) || context_.running_clock.GetElapsed() < peer.late_until) {
+    if (IsHeartbeatOverdue(peer) || node_.running_clock.GetElapsed() < peer.late_until) {
       health.late_ids.push_back(member.id);
     }
     if (peer.late_count >= kMinLossyLateCount &&
-        context_.running_clock.GetElapsed() < peer.late_until) {
+        node_.running_clock.GetElapsed() < peer.late_until) {
       health.lossy_ids.push_back(member.id);
     }
     if (silence >= kSilenceTimeout) health.silent_ids.push_back(member.id);
@@ -166,7 +166,7 @@ MemberHealth FailureDetector::GetOwnHealth() const {
 }
 
 MemberHealth FailureDetector::GetHealth(Member member) const {
-  if (member == context_.self) return GetOwnHealth();
+  if (member == node_.self) return GetOwnHealth();
   const Peer& peer = peers_.at(member);
   MemberHealth health{.id = member.id};
   health.has_failed = HasLostStorage(peer);
@@ -181,8 +181,8 @@ MemberHealth FailureDetector::GetHealth(Member member) const {
     // That this node hears a member does not show that its link to the reporter has failed. Those
     // heartbeats may have been queued before that member's pause, or sent after the report.
     std::erase_if(health.evictable_ids, [&](NodeId id) {
-      const Member reported = *std::ranges::find(context_.GetView().members, id, &Member::id);
-      return reported != context_.self && IsHeard(peers_.at(reported)) &&
+      const Member reported = *std::ranges::find(node_.GetView().members, id, &Member::id);
+      return reported != node_.self && IsHeard(peers_.at(reported)) &&
              std::ranges::count(peer.message.heartbeat().missed_node_ids(), ToInteger(id)) == 0;
     });
   }
@@ -191,7 +191,7 @@ MemberHealth FailureDetector::GetHealth(Member member) const {
 
 std::optional<NodeId> FailureDetector::FindLossyMember() const {
   std::vector<MemberHealth> members;
-  for (const Member member : context_.GetView().members) members.push_back(GetHealth(member));
+  for (const Member member : node_.GetView().members) members.push_back(GetHealth(member));
   return membership::FindLossyMember(members);
 }
 
@@ -210,20 +210,20 @@ bool FailureDetector::HasLostStorage(const Peer& peer) const {
 
 bool FailureDetector::IsHeartbeatOverdue(const Peer& peer) const {
   return GetSilence(peer) >
-         GetHeartbeatInterval(context_.GetView().members.size()) + kHeartbeatTolerance;
+         GetHeartbeatInterval(node_.GetView().members.size()) + kHeartbeatTolerance;
 }
 
 // Drops the IDs by which the reporter meant an incarnation that is no longer a member.
 std::vector<NodeId> FailureDetector::FilterReport(
     const google::protobuf::RepeatedField<std::uint32_t>& node_ids,
     Generation report_generation) const {
-  const std::vector<Member>& members = context_.GetView().members;
+  const std::vector<Member>& members = node_.GetView().members;
   std::vector<NodeId> member_ids;
   for (const std::uint32_t node_id : node_ids) {
     const auto member = std::ranges::find(members, static_cast<NodeId>(node_id), &Member::id);
     if (member == members.end()) continue;
     const Generation first_generation =
-        *member == context_.self ? own_first_generation_ : peers_.at(*member).first_generation;
+        *member == node_.self ? own_first_generation_ : peers_.at(*member).first_generation;
     if (first_generation <= report_generation) member_ids.push_back(member->id);
   }
   return member_ids;

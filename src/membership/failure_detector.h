@@ -4,8 +4,10 @@
 #include <optional>
 #include <vector>
 
-#include "membership/context.h"
+#include "godwit/proto/membership.pb.h"
 #include "membership/eviction_plan.h"
+#include "membership/local_node.h"
+#include "membership/options.h"
 
 namespace godwit::membership {
 
@@ -23,7 +25,7 @@ class FailureDetector {
     bool has_missed_heartbeats = false;  // Another peer has received later ones than `message`.
   };
 
-  explicit FailureDetector(const Context& context) : context_(context) {}
+  FailureDetector(const LocalNode& node, const Options& options) : node_(node), options_(options) {}
 
   void HandleView();
   void HandleTick();
@@ -60,7 +62,8 @@ class FailureDetector {
   std::vector<NodeId> FilterReport(const google::protobuf::RepeatedField<std::uint32_t>& node_ids,
                                    Generation report_generation) const;
 
-  const Context& context_;
+  const LocalNode& node_;
+  const Options& options_;
   std::map<Member, Peer> peers_;
   std::map<NodeId, Time> orphaned_agent_deadlines_;    // By target.
   std::map<NodeId, Generation> eviction_generations_;  // The last view with that node as evicted.

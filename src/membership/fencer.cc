@@ -38,34 +38,33 @@ constexpr Duration kTestDuration = 1500ms;
 }  // namespace
 
 void Fencer::HandleView() {
-  const cluster_log::View& view = context_.GetView();
-  view_time_ = context_.GetTime();
+  const cluster_log::View& view = node_.GetView();
+  view_time_ = node_.GetTime();
   std::erase_if(targets_, [&](const auto& entry) {
     return !view.HasMember(entry.first) && std::ranges::count(view.evicted, entry.first) == 0;
   });
   for (const Member member : view.evicted) {
     Target& target = targets_[member];
     if (target.eviction_time) continue;
-    target.eviction_time = context_.GetTime();
-    target.next_warning_time = context_.GetTime() + kWarningInterval;
-    target.should_power_on =
-        !was_member_ && context_.options.fencing_method == FencingMethod::kCommand;
+    target.eviction_time = node_.GetTime();
+    target.next_warning_time = node_.GetTime() + kWarningInterval;
+    target.should_power_on = !was_member_ && options_.fencing_method == FencingMethod::kCommand;
   }
-  was_member_ = context_.IsMember();
+  was_member_ = node_.IsMember();
 }
 
 void Fencer::HandleTick() {
-  const Time now = context_.GetTime();
+  const Time now = node_.GetTime();
   for (auto& [member, target] : targets_) {
     if (!target.eviction_time || !IsResponsibleFor(member) || deaths_.IsProvenDead(member) ||
         CanDeclareDead(member))
       continue;
     if (now >= target.next_warning_time) {
       target.next_warning_time = now + kWarningInterval;
-      context_.logger.warn(
+      environment_.logger.warn(
           "node {0} is evicted but not fenced, so its locks remain; once it cannot write, run "
           "`godwit node confirm-dead {0}` or create the file {1}",
-          member.id, GetDeathFilePath(context_.options.cluster_directory, member));
+          member.id, GetDeathFilePath(options_.cluster_directory, member));
     }
     if (target.should_power_on && now < deaths_.GetRebootEvidenceTime() + kRebootGracePeriod)
       continue;
@@ -77,11 +76,11 @@ void Fencer::HandleTick() {
 
 void Fencer::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   if (heartbeat.fenced_incarnations().empty()) return;
-  for (const auto* members : {&context_.GetView().members, &context_.GetView().evicted}) {
+  for (const auto* members : {&node_.GetView().members, &node_.GetView().evicted}) {
     for (const Member member : *members) {
       const bool is_reported =
           std::ranges::count(heartbeat.fenced_incarnations(), ToInteger(member.incarnation)) > 0;
-      if (is_reported && member != context_.self) RecordFence(member);
+      if (is_reported && member != node_.self) RecordFence(member);
     }
   }
 }
@@ -103,7 +102,7 @@ bool Fencer::CanDeclareDead(Member member) const {
 void Fencer::ReportResults(proto::Heartbeat& heartbeat) const {
   for (const NodeId id : agent_target_ids_) heartbeat.add_agent_target_ids(ToInteger(id));
   if (!agent_target_ids_.empty()) {
-    heartbeat.set_agent_timeout_ms(context_.host.GetFenceAgentTimeout() / 1ms);
+    heartbeat.set_agent_timeout_ms(host_.GetFenceAgentTimeout() / 1ms);
   }
   for (const auto& [member, target] : targets_) {
     if (target.is_fenced) heartbeat.add_fenced_incarnations(ToInteger(member.incarnation));
@@ -115,20 +114,20 @@ void Fencer::ReportResults(proto::Heartbeat& heartbeat) const {
 }
 
 Task<Result<void, std::string>> Fencer::ConfirmDeath(NodeId id) {
-  const std::vector<Member>& evicted = context_.GetView().evicted;
+  const std::vector<Member>& evicted = node_.GetView().evicted;
   const auto entry = std::ranges::find(evicted, id, &Member::id);
   if (entry == evicted.end()) {
     co_return Fail(fmt::format("node {} is not in state \"fencing\"", id));
   }
   const Member member = *entry;
-  context_.logger.warn("an administrator confirmed that node {} is dead", id);
+  environment_.logger.warn("an administrator confirmed that node {} is dead", id);
   leases_.HandleFence(member);
   // Even after a mistaken confirmation, the node must not answer from its old lock state.
   while (targets_.contains(member) && !leases_.HasLeaseEnded(member)) {
-    co_await SleepFor(context_.scheduler, kTickInterval);
+    co_await SleepFor(environment_.scheduler, kTickInterval);
   }
   if (!targets_.contains(member)) co_return {};
-  const auto published = co_await context_.RunIncarnationJob(
+  const auto published = co_await incarnations_.RunJob(
       [member](const Directory& directory) { return PublishDeath(directory, member); });
   if (!published) co_return Fail(published.error().message);
   deaths_.ExpectDeath(id);
@@ -138,14 +137,14 @@ Task<Result<void, std::string>> Fencer::ConfirmDeath(NodeId id) {
 // The result is not recorded as a fence. The eviction that followed would stop the node even if the
 // agent did nothing, and the test would pass.
 Task<Result<void, std::string>> Fencer::TestAgent(NodeId id) {
-  const cluster_log::View& view = context_.GetView();
+  const cluster_log::View& view = node_.GetView();
   const auto entry = std::ranges::find(view.members, id, &Member::id);
-  if (context_.options.fencing_method == FencingMethod::kProcess) {
+  if (options_.fencing_method == FencingMethod::kProcess) {
     co_return Fail(R"(cluster.fencing="process" has no agent)");
   }
   if (entry == view.members.end()) co_return Fail(fmt::format("node {} is no member", id));
   const cluster_log::NodeMode mode = view.GetMode(id);
-  if (id == context_.self.id || view.GetServingNodes().contains(id) ||
+  if (id == node_.self.id || view.GetServingNodes().contains(id) ||
       (mode != cluster_log::NodeMode::kDrained && mode != cluster_log::NodeMode::kDrainedByForce) ||
       !detector_.GetPeers().at(*entry).message.heartbeat().is_vacant()) {
     co_return Fail(fmt::format(
@@ -156,14 +155,14 @@ Task<Result<void, std::string>> Fencer::TestAgent(NodeId id) {
   if (detector_.MayHaveFailed(member))
     co_return Fail(fmt::format("node {} is not renewing its lease", id));
 
-  context_.logger.warn("running the fence agent for node {}, as an administrator's test", id);
+  environment_.logger.warn("running the fence agent for node {}, as an administrator's test", id);
   const auto target = agent_target_ids_.insert(id);
   const auto result = co_await RunAgentAction(AgentAction::kFence, member);
   agent_target_ids_.erase(target);
   if (!result) co_return Fail("the agent failed: " + result.error());
 
   const auto first_counter = co_await ReadCounter(member);
-  co_await SleepFor(context_.scheduler, kTestDuration);
+  co_await SleepFor(environment_.scheduler, kTestDuration);
   const auto second_counter = co_await ReadCounter(member);
   // Its successor deletes the file, but only after the proof of its death.
   if (!second_counter && second_counter.error().code == cluster_log::LogErrorCode::kMissing)
@@ -176,7 +175,7 @@ Task<Result<void, std::string>> Fencer::TestAgent(NodeId id) {
 }
 
 Task<cluster_log::LogResult<std::uint64_t>> Fencer::ReadCounter(Member member) const {
-  return context_.RunIncarnationJob([member](const Directory& directory) {
+  return incarnations_.RunJob([member](const Directory& directory) {
     FileSystem& file_system = directory.GetFileSystem();
     const std::string name = GetIncarnationFileName(member);
     const auto counter =
@@ -190,52 +189,50 @@ Task<cluster_log::LogResult<std::uint64_t>> Fencer::ReadCounter(Member member) c
 // After the death of all members, a node can join once its own predecessor is dead. If the agent
 // acts on a host, no node can fence that one, so they take turns to fence another's.
 bool Fencer::IsResponsibleFor(Member member) const {
-  const cluster_log::View& view = context_.GetView();
+  const cluster_log::View& view = node_.GetView();
   if (!view.members.empty()) {
-    return context_.HasLease() && (context_.IsMaster() || IsBackupFor(member));
+    return node_.HasLease() && (node_.IsMaster() || IsBackupFor(member));
   }
-  if (context_.options.fencing_method == FencingMethod::kCephFs)
-    return member.id == context_.self.id;
+  if (options_.fencing_method == FencingMethod::kCephFs) return member.id == node_.self.id;
   if (!IsViewRecent()) return false;
   // No further host is powered off while this node has yet to power one on.
   if (std::ranges::any_of(agent_target_ids_, [&](NodeId id) { return id != member.id; }))
     return false;
   const auto index =
-      std::ranges::find(view.evicted, context_.self.id, &Member::id) - view.evicted.begin();
-  return member.id != context_.self.id &&
-         member == view.evicted[(index + 1) % view.evicted.size()] &&
-         context_.GetTime() >= view_time_ + (index + 1) * kNonMemberTurnInterval;
+      std::ranges::find(view.evicted, node_.self.id, &Member::id) - view.evicted.begin();
+  return member.id != node_.self.id && member == view.evicted[(index + 1) % view.evicted.size()] &&
+         node_.GetTime() >= view_time_ + (index + 1) * kNonMemberTurnInterval;
 }
 
 bool Fencer::IsViewRecent() const {
-  return log_follower_.GetStateTime() >= context_.GetTime() - kMaxNonMemberViewAge;
+  return log_follower_.GetStateTime() >= node_.GetTime() - kMaxNonMemberViewAge;
 }
 
 // The backup is the working member with the lowest ID, apart from the master.
 bool Fencer::IsBackupFor(Member member) const {
-  if (context_.GetTime() < *targets_.at(member).eviction_time + kBackupAgentStartDelay ||
-      context_.running_clock.HasResumedRecently()) {
+  if (node_.GetTime() < *targets_.at(member).eviction_time + kBackupAgentStartDelay ||
+      node_.running_clock.HasResumedRecently()) {
     return false;
   }
-  if (context_.options.fencing_method == FencingMethod::kCephFs &&
-      context_.GetTime() >= *targets_.at(member).eviction_time + kAllAgentsStartDelay) {
+  if (options_.fencing_method == FencingMethod::kCephFs &&
+      node_.GetTime() >= *targets_.at(member).eviction_time + kAllAgentsStartDelay) {
     return true;
   }
   return std::ranges::none_of(detector_.GetPeers(), [this](const auto& entry) {
     const Member peer = entry.first;
-    return peer.id < context_.self.id && peer.id != context_.GetView().recovery_master &&
+    return peer.id < node_.self.id && peer.id != node_.GetView().recovery_master &&
            !detector_.MayHaveFailed(peer);
   });
 }
 
 void Fencer::StartAgentIfDue(Member member, Target& target) {
-  if (context_.options.fencing_method == FencingMethod::kProcess || target.is_fenced ||
-      context_.GetTime() < target.next_attempt_time) {
+  if (options_.fencing_method == FencingMethod::kProcess || target.is_fenced ||
+      node_.GetTime() < target.next_attempt_time) {
     return;
   }
-  context_.logger.info("running the fence agent for node {}{}", member.id,
-                       target.eviction_time ? "" : ", whose eviction the storage blocks");
-  if (!target.eviction_time) context_.counters.Increment("membership.fence_before_eviction");
+  environment_.logger.info("running the fence agent for node {}{}", member.id,
+                           target.eviction_time ? "" : ", whose eviction the storage blocks");
+  if (!target.eviction_time) environment_.counters.Increment("membership.fence_before_eviction");
   target.next_attempt_time = Time::max();
   agent_target_ids_.insert(member.id);
   tasks_.Spawn(RunAgent(member));
@@ -244,13 +241,13 @@ void Fencer::StartAgentIfDue(Member member, Target& target) {
 Task<> Fencer::RunAgent(Member member) {
   const bool should_power_on = targets_.at(member).should_power_on;
   Result<void, std::string> result;
-  if (!context_.IsMember() && context_.options.fencing_method == FencingMethod::kCommand) {
+  if (!node_.IsMember() && options_.fencing_method == FencingMethod::kCommand) {
     result = co_await PrepareNonMemberAgent(member);
   }
   if (result) result = co_await RunAgentAction(AgentAction::kFence, member);
   // A member's clients wait for the declaration of death. A non-member delays it for one attempt,
   // so that the next turn repeats both steps if this process ends before the host is on.
-  const bool is_member = context_.IsMember();
+  const bool is_member = node_.IsMember();
   if (is_member) HandleAgentResult(member, result);
   bool is_host_off = result && should_power_on && co_await CanPowerOn(member);
   // Whoever else has declared it dead also powers it on, and may admit its successor meanwhile.
@@ -259,13 +256,13 @@ Task<> Fencer::RunAgent(Member member) {
   if (!is_member) HandleAgentResult(member, result);
   Duration retry_delay = kAgentRetryDelay;
   for (int attempt_count = 1;
-       is_host_off && (!context_.IsMember() || attempt_count < kMemberPowerOnAttemptCount);
+       is_host_off && (!node_.IsMember() || attempt_count < kMemberPowerOnAttemptCount);
        ++attempt_count) {
     co_await SleepUnlessAdmitted(member.id, retry_delay);
-    const Duration timeout = context_.host.GetFenceAgentTimeout();
-    const Time deadline = context_.GetTime() + timeout;
+    const Duration timeout = host_.GetFenceAgentTimeout();
+    const Time deadline = node_.GetTime() + timeout;
     is_host_off = !co_await PowerOnHost(member);
-    retry_delay = context_.GetTime() >= deadline && !context_.IsMember()
+    retry_delay = node_.GetTime() >= deadline && !node_.IsMember()
                       ? std::clamp(2 * retry_delay, std::min(timeout, kMaxPowerOnRetryDelay),
                                    kMaxPowerOnRetryDelay)
                       : kAgentRetryDelay;
@@ -275,16 +272,15 @@ Task<> Fencer::RunAgent(Member member) {
 
 // A member's pending action would delay the target's admission.
 Task<> Fencer::SleepUnlessAdmitted(NodeId target, Duration duration) const {
-  const Time end_time = context_.GetTime() + duration;
+  const Time end_time = node_.GetTime() + duration;
   do {
-    co_await SleepFor(context_.scheduler, kAgentRetryDelay);
-  } while (context_.GetTime() < end_time && !context_.IsMember() &&
-           !context_.GetView().HasNode(target));
+    co_await SleepFor(environment_.scheduler, kAgentRetryDelay);
+  } while (node_.GetTime() < end_time && !node_.IsMember() && !node_.GetView().HasNode(target));
 }
 
 Task<Result<void, std::string>> Fencer::PrepareNonMemberAgent(Member member) {
-  const std::vector<Member>& evicted = context_.GetView().evicted;
-  const auto predecessor = std::ranges::find(evicted, context_.self.id, &Member::id);
+  const std::vector<Member>& evicted = node_.GetView().evicted;
+  const auto predecessor = std::ranges::find(evicted, node_.self.id, &Member::id);
   // After a power loss, the turns would otherwise only power off hosts that have just booted.
   if (predecessor != evicted.end() && deaths_.IsFromEarlierBoot(*predecessor)) {
     const auto checked = co_await RunAgentAction(AgentAction::kCheckPowerControl, member);
@@ -292,7 +288,7 @@ Task<Result<void, std::string>> Fencer::PrepareNonMemberAgent(Member member) {
       co_return Fail("it was not started, since it cannot power the host on: " + checked.error());
     }
   }
-  const auto is_needed = co_await context_.RunIncarnationJob(
+  const auto is_needed = co_await incarnations_.RunJob(
       [member](const Directory& directory) { return AnnounceAgent(directory, member); });
   if (!is_needed) co_return Fail(is_needed.error().message);
   if (!*is_needed || !targets_.contains(member) || !IsResponsibleFor(member)) {
@@ -304,51 +300,50 @@ Task<Result<void, std::string>> Fencer::PrepareNonMemberAgent(Member member) {
 Task<bool> Fencer::CanPowerOn(Member member) const {
   const auto result = co_await RunAgentAction(AgentAction::kCheckPowerControl, member);
   if (result) co_return true;
-  context_.logger.warn("the fence agent cannot power on the host of node {}: {:?}", member.id,
-                       result.error());
+  environment_.logger.warn("the fence agent cannot power on the host of node {}: {:?}", member.id,
+                           result.error());
   co_return false;
 }
 
 Task<bool> Fencer::PowerOnHost(Member member) const {
   // The reboot must not hit an admitted successor.
-  while (!IsViewRecent()) co_await SleepFor(context_.scheduler, kTickInterval);
-  if (context_.is_stopped || context_.GetView().HasNode(member.id)) co_return true;
+  while (!IsViewRecent()) co_await SleepFor(environment_.scheduler, kTickInterval);
+  if (node_.is_stopped || node_.GetView().HasNode(member.id)) co_return true;
   const auto result = co_await RunAgentAction(AgentAction::kReboot, member);
   if (result) {
-    context_.logger.info("powered on the host of node {}", member.id);
+    environment_.logger.info("powered on the host of node {}", member.id);
   } else {
-    context_.logger.error("powering on the host of node {} failed: {:?}", member.id,
-                          result.error());
+    environment_.logger.error("powering on the host of node {} failed: {:?}", member.id,
+                              result.error());
   }
   co_return result.has_value();
 }
 
 Task<Result<void, std::string>> Fencer::RunAgentAction(AgentAction action, Member member) const {
   Result<void, std::string> result;
-  WaitQueue completion(context_.scheduler);
-  context_.host.RunFenceAgent(action, member, context_.GetView().GetMounts(member),
-                              [&](auto agent_result) {
-                                result = std::move(agent_result);
-                                completion.NotifyAll();
-                              });
+  WaitQueue completion(environment_.scheduler);
+  host_.RunFenceAgent(action, member, node_.GetView().GetMounts(member), [&](auto agent_result) {
+    result = std::move(agent_result);
+    completion.NotifyAll();
+  });
   co_await completion.Wait();
   co_return result;
 }
 
 void Fencer::HandleAgentResult(Member member, Result<void, std::string> result) {
-  context_.counters.Increment(result ? "membership.fence_agent_success"
-                                     : "membership.fence_agent_failure");
+  environment_.counters.Increment(result ? "membership.fence_agent_success"
+                                         : "membership.fence_agent_failure");
   const auto entry = targets_.find(member);
   if (entry == targets_.end()) return;
   if (result) {
-    context_.logger.info("node {} is fenced", member.id);
+    environment_.logger.info("node {} is fenced", member.id);
     RecordFence(member);
     return handle_fence_();
   }
   Target& target = entry->second;
   target.error = std::move(result.error());
-  context_.logger.error("the fence agent for node {} failed: {:?}", member.id, target.error);
-  target.next_attempt_time = context_.GetTime() + kAgentRetryDelay;
+  environment_.logger.error("the fence agent for node {} failed: {:?}", member.id, target.error);
+  target.next_attempt_time = node_.GetTime() + kAgentRetryDelay;
 }
 
 void Fencer::RecordFence(Member member) {

@@ -5,10 +5,15 @@
 #include <set>
 #include <string>
 
-#include "membership/context.h"
+#include "effects/environment.h"
+#include "godwit/proto/membership.pb.h"
 #include "membership/death_monitor.h"
+#include "membership/host.h"
+#include "membership/incarnation_storage.h"
 #include "membership/lease_monitor.h"
+#include "membership/local_node.h"
 #include "membership/log_follower.h"
+#include "membership/options.h"
 
 namespace godwit::membership {
 
@@ -16,9 +21,15 @@ namespace godwit::membership {
 class Fencer {
  public:
   // `handle_fence` runs whenever an agent has succeeded.
-  Fencer(const Context& context, const FailureDetector& detector, DeathMonitor& deaths,
-         LeaseMonitor& leases, const LogFollower& log_follower, Callback handle_fence)
-      : context_(context),
+  Fencer(Environment environment, const LocalNode& node, const Options& options,
+         const IncarnationStorage& incarnations, Host& host, const FailureDetector& detector,
+         DeathMonitor& deaths, LeaseMonitor& leases, const LogFollower& log_follower,
+         Callback handle_fence)
+      : environment_(environment),
+        node_(node),
+        options_(options),
+        incarnations_(incarnations),
+        host_(host),
         detector_(detector),
         deaths_(deaths),
         leases_(leases),
@@ -77,7 +88,11 @@ class Fencer {
   void HandleAgentResult(Member member, Result<void, std::string> result);
   void RecordFence(Member member);
 
-  const Context& context_;
+  Environment environment_;
+  const LocalNode& node_;
+  const Options& options_;
+  const IncarnationStorage& incarnations_;
+  Host& host_;
   const FailureDetector& detector_;
   DeathMonitor& deaths_;
   LeaseMonitor& leases_;

@@ -1,6 +1,7 @@
 #include "membership/joiner.h"
 
 #include "membership/coherence_proof.h"
+#include "membership/message_encoding.h"
 #include "membership/shared_mount.h"
 #include "membership/timing.h"
 
@@ -19,37 +20,37 @@ constexpr std::uint64_t kRefusalRenewalCount = 4;
 
 void Joiner::RequestAdmission(bool is_ready) {
   if (const auto id =
-          FindNodeWithSharedMount(context_.GetView().mounts, context_.self.id, context_.mounts)) {
+          FindNodeWithSharedMount(node_.GetView().mounts, node_.self.id, node_.mounts)) {
     return refuse_(fmt::format(
         "this node shares a mount with node {}, so fencing one would fence both; expected a mount "
         "of its own",
         *id));
   }
-  const cluster_log::ClusterVersion version = context_.GetView().cluster_version;
-  if (version < context_.options.versions.min) {
-    if (context_.running_clock.GetElapsed() <= 2 * kTakeoverTimeout) return;
+  const cluster_log::ClusterVersion version = node_.GetView().cluster_version;
+  if (version < options_.versions.min) {
+    if (node_.running_clock.GetElapsed() <= 2 * kTakeoverTimeout) return;
     return warning_.Log(
-        context_, fmt::format("cannot join: the cluster has cluster_version={}, and this program "
-                              "needs {}; finalize its previous upgrade, or stop all nodes",
-                              ToInteger(version), ToInteger(context_.options.versions.min)));
+        fmt::format("cannot join: the cluster has cluster_version={}, and this program "
+                    "needs {}; finalize its previous upgrade, or stop all nodes",
+                    ToInteger(version), ToInteger(options_.versions.min)));
   }
   // Admitting a node that some member cannot reach would evict one of the two.
   const std::optional<NodeId> unreachable_id = FindUnreachableMember();
-  if (unreachable_id && context_.running_clock.GetElapsed() > 2 * kTakeoverTimeout) {
-    warning_.Log(context_, fmt::format("cannot join: no answer from node {}", *unreachable_id));
+  if (unreachable_id && node_.running_clock.GetElapsed() > 2 * kTakeoverTimeout) {
+    warning_.Log(fmt::format("cannot join: no answer from node {}", *unreachable_id));
   }
   proto::MembershipMessage message;
   proto::JoinRequest& request = *message.mutable_join_request();
   request.set_is_ready(is_ready && is_verified_ && !unreachable_id);
-  request.mutable_mounts()->Assign(context_.mounts.begin(), context_.mounts.end());
+  request.mutable_mounts()->Assign(node_.mounts.begin(), node_.mounts.end());
   if (proof_) request.set_challenger_incarnation(ToInteger(proof_->master.incarnation));
-  const std::string payload = context_.EncodeMessage(std::move(message));
+  const std::string payload = EncodeMessage(node_, std::move(message));
 
   for (const auto& [member, peer] : detector_.GetPeers()) {
-    if (member.id == context_.self.id) continue;
-    const bool is_master = member.id == context_.GetView().recovery_master;
+    if (member.id == node_.self.id) continue;
+    const bool is_master = member.id == node_.GetView().recovery_master;
     if (is_master || !peer.was_heard || detector_.GetSilence(peer) >= kReachabilityProbeInterval) {
-      context_.transport.Send(member.id, payload);
+      transport_.Send(member.id, payload);
     }
     const bool needs_proof = !is_verified_ && !(proof_ && proof_->master == member);
     if (is_master && peer.was_heard && needs_proof && !has_job_in_flight_) {
@@ -60,15 +61,14 @@ void Joiner::RequestAdmission(bool is_ready) {
 
 void Joiner::HandleChallenge(Member sender, const proto::JoinChallenge& challenge) {
   if (has_job_in_flight_ || !proof_ || proof_->master != sender ||
-      Incarnation{challenge.joiner_incarnation()} != context_.self.incarnation) {
+      Incarnation{challenge.joiner_incarnation()} != node_.self.incarnation) {
     return;
   }
-  const FencingMethod method = context_.options.fencing_method;
+  const FencingMethod method = options_.fencing_method;
   if (challenge.fencing_method() != GetFencingMethodName(method)) {
     refuse_(fmt::format("this node has fencing={:?}, but node {} has fencing={:?}",
                         GetFencingMethodName(method), sender.id, challenge.fencing_method()));
-  } else if (method == FencingMethod::kProcess &&
-             challenge.boot_id() != context_.identity.boot_id) {
+  } else if (method == FencingMethod::kProcess && challenge.boot_id() != node_.identity.boot_id) {
     refuse_(fmt::format(R"(node {} runs on another host, which fencing="process" cannot fence; )"
                         R"(expected fencing="command" or fencing="cephfs")",
                         sender.id));
@@ -94,21 +94,21 @@ std::uint64_t Joiner::GetLeaseCounter(Member master) const {
 Task<> Joiner::PrepareProof(Member master) {
   DiscardProof();
   has_job_in_flight_ = true;
-  const auto file = co_await context_.RunIncarnationJob([&](const Directory& directory) {
-    return PrepareCoherenceProof(directory, context_.self, master);
+  const auto file = co_await incarnations_.RunJob([&](const Directory& directory) {
+    return PrepareCoherenceProof(directory, node_.self, master);
   });
   has_job_in_flight_ = false;
-  if (!file) co_return warning_.Log(context_, file.error().message);
+  if (!file) co_return warning_.Log(file.error().message);
   proof_ = Proof{master, *file};
 }
 
 Task<> Joiner::VerifyProof() {
   has_job_in_flight_ = true;
-  const auto incoherence = co_await context_.RunIncarnationJob([this](const Directory& directory) {
-    return FindIncoherence(directory, context_.self, proof_->master, proof_->file);
+  const auto incoherence = co_await incarnations_.RunJob([this](const Directory& directory) {
+    return FindIncoherence(directory, node_.self, proof_->master, proof_->file);
   });
   has_job_in_flight_ = false;
-  if (!incoherence) co_return warning_.Log(context_, incoherence.error().message);
+  if (!incoherence) co_return warning_.Log(incoherence.error().message);
   if (*incoherence && !detector_.GetPeers().contains(proof_->master)) co_return;
   if (*incoherence) {
     proof_->incoherence = *incoherence;
@@ -120,7 +120,7 @@ Task<> Joiner::VerifyProof() {
 }
 
 void Joiner::DiscardProof() {
-  if (proof_) context_.CloseFile(std::exchange(proof_, std::nullopt)->file);
+  if (proof_) incarnations_.CloseFile(std::exchange(proof_, std::nullopt)->file);
 }
 
 }  // namespace godwit::membership

@@ -3,8 +3,14 @@
 #include <optional>
 #include <string>
 
-#include "membership/context.h"
+#include "effects/environment.h"
+#include "effects/transport.h"
+#include "godwit/proto/membership.pb.h"
 #include "membership/failure_detector.h"
+#include "membership/incarnation_storage.h"
+#include "membership/local_node.h"
+#include "membership/options.h"
+#include "membership/throttled_warning.h"
 
 namespace godwit::membership {
 
@@ -13,9 +19,16 @@ namespace godwit::membership {
 class Joiner {
  public:
   // `refuse` receives the reason why this node must not serve.
-  Joiner(const Context& context, const FailureDetector& detector,
-         Function<void(const std::string&)> refuse)
-      : context_(context), detector_(detector), refuse_(std::move(refuse)) {}
+  Joiner(Environment environment, const LocalNode& node, const Options& options,
+         const IncarnationStorage& incarnations, DatagramTransport& transport,
+         const FailureDetector& detector, Function<void(const std::string&)> refuse)
+      : environment_(environment),
+        node_(node),
+        options_(options),
+        incarnations_(incarnations),
+        transport_(transport),
+        detector_(detector),
+        refuse_(std::move(refuse)) {}
 
   // Sends the requests that are due. Requires: this node is not a member.
   void RequestAdmission(bool is_ready);
@@ -36,13 +49,17 @@ class Joiner {
   Task<> VerifyProof();
   void DiscardProof();
 
-  const Context& context_;
+  Environment environment_;
+  const LocalNode& node_;
+  const Options& options_;
+  const IncarnationStorage& incarnations_;
+  DatagramTransport& transport_;
   const FailureDetector& detector_;
   Function<void(const std::string&)> refuse_;
   std::optional<Proof> proof_;
   bool has_job_in_flight_ = false;
   bool is_verified_ = false;
-  ThrottledWarning warning_;
+  ThrottledWarning warning_{environment_};
   TaskScope tasks_;
 };
 

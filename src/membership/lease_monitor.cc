@@ -16,10 +16,10 @@ constexpr Duration kMaxCountedReadGap = 500ms;
 
 void LeaseMonitor::HandleView() {
   std::map<Member, Observation> previous = std::exchange(observations_, {});
-  for (const Member member : context_.GetView().members) observations_[member] = previous[member];
-  for (const Member member : context_.GetView().evicted) {
+  for (const Member member : node_.GetView().members) observations_[member] = previous[member];
+  for (const Member member : node_.GetView().evicted) {
     Observation& observation = observations_[member] = previous[member];
-    if (!observation.eviction_time) observation.eviction_time = context_.GetTime();
+    if (!observation.eviction_time) observation.eviction_time = node_.GetTime();
   }
   poll_timer_.Expire();
 }
@@ -30,12 +30,12 @@ void LeaseMonitor::RestartTakeoverTimeout() {
 
 void LeaseMonitor::HandleAnnouncement(Member member, std::uint64_t counter) {
   std::optional<Sample>& announced = observations_.at(member).announced;
-  if (!announced || counter > announced->counter) announced = {counter, context_.GetTime()};
+  if (!announced || counter > announced->counter) announced = {counter, node_.GetTime()};
 }
 
 void LeaseMonitor::HandleFence(Member member) {
   std::optional<Time>& fence_time = observations_.at(member).fence_time;
-  if (!fence_time) fence_time = context_.GetTime();
+  if (!fence_time) fence_time = node_.GetTime();
 }
 
 bool LeaseMonitor::HasLeaseEnded(Member member) const {
@@ -46,7 +46,7 @@ bool LeaseMonitor::HasLeaseEnded(Member member) const {
   if (!time && observation.fence_time) {
     time = std::max(*observation.fence_time, *observation.eviction_time);
   }
-  return time && context_.GetTime() >= *time + kLeaseDuration + kFencingMargin;
+  return time && node_.GetTime() >= *time + kLeaseDuration + kFencingMargin;
 }
 
 bool LeaseMonitor::HasCounterStopped(Member member) const {
@@ -55,16 +55,16 @@ bool LeaseMonitor::HasCounterStopped(Member member) const {
 }
 
 bool LeaseMonitor::IsCounterAdvancing(Member member) const {
-  return context_.GetTime() - kSilenceTimeout < observations_.at(member).advance_time;
+  return node_.GetTime() - kSilenceTimeout < observations_.at(member).advance_time;
 }
 
 Task<> LeaseMonitor::PollLeaseFiles() {
-  while (!context_.is_stopped) {
+  while (!node_.is_stopped) {
     SelectProbes();
     if (!probes_.empty()) {
-      read_start_time_ = context_.GetTime();
+      read_start_time_ = node_.GetTime();
       // One job, because a FUSE server has too few threads for a blocked call per silent host.
-      co_await context_.storage.Run([this](FileSystem& file_system) {
+      co_await storage_.Run([this](FileSystem& file_system) {
         for (auto& [member, probe] : probes_) RunProbe(file_system, member, probe);
       });
       read_start_time_.reset();
@@ -74,7 +74,7 @@ Task<> LeaseMonitor::PollLeaseFiles() {
       if (probe.counter) {
         RecordCounter(observations_.at(member), *probe.counter, probe.should_revoke);
       } else {
-        warning_.Log(context_, probe.counter.error().message);
+        warning_.Log(probe.counter.error().message);
       }
     }
     co_await poll_timer_.WaitFor(kIncarnationPollInterval);
@@ -89,12 +89,12 @@ void LeaseMonitor::SelectProbes() {
                        .file = std::exchange(previous[member].file, std::nullopt)};
   }
   for (const auto& [member, probe] : previous) {
-    if (probe.file) context_.CloseFile(*probe.file);
+    if (probe.file) incarnations_.CloseFile(*probe.file);
   }
 }
 
 bool LeaseMonitor::IsTarget(Member member, const Observation& observation) const {
-  if (member == context_.self) return false;
+  if (member == node_.self) return false;
   return observation.eviction_time ? !observation.last_renewal_time
                                    : detector_.MayHaveFailed(member);
 }
@@ -103,16 +103,16 @@ void LeaseMonitor::RunProbe(FileSystem& file_system, Member member, Probe& probe
   const std::string name = GetIncarnationFileName(member);
   const auto describe_error = [&](std::errc error) {
     return Directory::DescribeError(error, "access",
-                                    fmt::format("{}/{}/{}", context_.options.cluster_directory,
+                                    fmt::format("{}/{}/{}", options_.cluster_directory,
                                                 cluster_log::kIncarnationDirectory, name));
   };
   if (!probe.file) {
-    const auto file = Directory::Open(file_system, context_.options.cluster_directory,
-                                      cluster_log::kIncarnationDirectory)
-                          .and_then([&](const Directory& directory) {
-                            return OpenLeaseFile(file_system, directory.GetDescriptor(), name)
-                                .map_error(describe_error);
-                          });
+    const auto file =
+        Directory::Open(file_system, options_.cluster_directory, cluster_log::kIncarnationDirectory)
+            .and_then([&](const Directory& directory) {
+              return OpenLeaseFile(file_system, directory.GetDescriptor(), name)
+                  .map_error(describe_error);
+            });
     if (!file) {
       probe.counter = Fail(file.error());
       return;
@@ -127,7 +127,7 @@ void LeaseMonitor::RunProbe(FileSystem& file_system, Member member, Probe& probe
 }
 
 void LeaseMonitor::RecordCounter(Observation& observation, std::uint64_t counter, bool is_revoked) {
-  const Time now = context_.GetTime();
+  const Time now = node_.GetTime();
   if (observation.stored && observation.stored->counter == counter) {
     observation.unchanged_duration +=
         std::min(now - observation.last_read_time, kMaxCountedReadGap);
@@ -148,7 +148,7 @@ void LeaseMonitor::RecordCounter(Observation& observation, std::uint64_t counter
     time = std::min(time, observation.announced->first_seen_time);
   }
   observation.last_renewal_time = time;
-  context_.counters.Increment("membership.revocation");
+  environment_.counters.Increment("membership.revocation");
 }
 
 }  // namespace godwit::membership

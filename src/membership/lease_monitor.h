@@ -3,9 +3,14 @@
 #include <map>
 #include <optional>
 
+#include "effects/environment.h"
 #include "effects/poll_timer.h"
-#include "membership/context.h"
+#include "effects/storage.h"
 #include "membership/failure_detector.h"
+#include "membership/incarnation_storage.h"
+#include "membership/local_node.h"
+#include "membership/options.h"
+#include "membership/throttled_warning.h"
 
 namespace godwit::membership {
 
@@ -13,8 +18,16 @@ namespace godwit::membership {
 // nodes. Methods that take a member require that the view lists it.
 class LeaseMonitor {
  public:
-  LeaseMonitor(const Context& context, const FailureDetector& detector)
-      : context_(context), detector_(detector), poll_timer_(context.scheduler) {}
+  LeaseMonitor(Environment environment, const LocalNode& node, const Options& options,
+               Storage& storage, const IncarnationStorage& incarnations,
+               const FailureDetector& detector)
+      : environment_(environment),
+        node_(node),
+        options_(options),
+        storage_(storage),
+        incarnations_(incarnations),
+        detector_(detector),
+        poll_timer_(environment_.scheduler) {}
 
   void Start() { tasks_.Spawn(PollLeaseFiles()); }
   void HandleView();
@@ -65,7 +78,11 @@ class LeaseMonitor {
   void RunProbe(FileSystem& file_system, Member member, Probe& probe) const;
   void RecordCounter(Observation& observation, std::uint64_t counter, bool is_revoked);
 
-  const Context& context_;
+  Environment environment_;
+  const LocalNode& node_;
+  const Options& options_;
+  Storage& storage_;
+  const IncarnationStorage& incarnations_;
   const FailureDetector& detector_;
   std::map<Member, Observation> observations_;
   // A file stays open from one read to the next. On CephFS each lookup would take the owner's
@@ -73,7 +90,7 @@ class LeaseMonitor {
   std::map<Member, Probe> probes_;
   std::optional<Time> read_start_time_;
   PollTimer poll_timer_;
-  ThrottledWarning warning_;
+  ThrottledWarning warning_{environment_};
   TaskScope tasks_;
 };
 

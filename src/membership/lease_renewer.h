@@ -3,11 +3,15 @@
 #include <cstdint>
 #include <string_view>
 
+#include "effects/environment.h"
 #include "effects/poll_timer.h"
-#include "membership/context.h"
+#include "effects/storage.h"
 #include "membership/failure_detector.h"
+#include "membership/host.h"
 #include "membership/incarnation_file.h"
+#include "membership/local_node.h"
 #include "membership/log_follower.h"
+#include "membership/throttled_warning.h"
 
 namespace godwit::membership {
 
@@ -20,8 +24,8 @@ class LeaseRenewer {
     Function<void(std::string_view reason)> handle_loss;  // No renewal can succeed again.
   };
 
-  LeaseRenewer(const Context& context, const FailureDetector& detector,
-               const LogFollower& log_follower, Handlers handlers);
+  LeaseRenewer(Environment environment, const LocalNode& node, Storage& storage, Host& host,
+               const FailureDetector& detector, const LogFollower& log_follower, Handlers handlers);
 
   void Start(const Registration& registration);
 
@@ -40,7 +44,7 @@ class LeaseRenewer {
 
   // A joiner can stop after the view that admits it and before its first renewal. Its death can
   // then be proven only if its timer is already armed.
-  void ArmJoinerKillTimer() { ArmKillTimer(context_.GetTime() + kLeaseDuration + kKillDelay); }
+  void ArmJoinerKillTimer() { ArmKillTimer(node_.GetTime() + kLeaseDuration + kKillDelay); }
 
  private:
   Task<> RenewPeriodically();
@@ -48,7 +52,10 @@ class LeaseRenewer {
   Task<> AwaitConfirmation(Callback completion);
   void ArmKillTimer(Time deadline);
 
-  const Context& context_;
+  Environment environment_;
+  const LocalNode& node_;
+  Storage& storage_;
+  Host& host_;
   const FailureDetector& detector_;
   const LogFollower& log_follower_;
   Handlers handlers_;
@@ -57,7 +64,7 @@ class LeaseRenewer {
   std::uint64_t counter_ = 0;
   Time kill_deadline_ = Time::max();
   PollTimer poll_timer_;
-  ThrottledWarning warning_;
+  ThrottledWarning warning_{environment_};
   TaskScope tasks_;
 };
 

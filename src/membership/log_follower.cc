@@ -5,21 +5,21 @@
 namespace godwit::membership {
 
 void LogFollower::Start() {
-  cursor_ = {context_.state.index, context_.state.index};
+  cursor_ = {node_.cluster.index, node_.cluster.index};
   tasks_.Spawn(ReadPeriodically());
 }
 
 Task<> LogFollower::ReadPeriodically() {
-  while (!context_.is_stopped) {
+  while (!node_.is_stopped) {
     co_await ReadStates();
     co_await poll_timer_.WaitFor(kRenewalInterval);
   }
 }
 
 Task<> LogFollower::ReadStates() {
-  const Time start_time = context_.GetTime();
-  auto changes = co_await context_.storage.Run([&](FileSystem& file_system) {
-    cluster_log::ClusterLog log(file_system, context_.options.cluster_directory);
+  const Time start_time = node_.GetTime();
+  auto changes = co_await storage_.Run([&](FileSystem& file_system) {
+    cluster_log::ClusterLog log(file_system, options_.cluster_directory);
     auto result = log.ReadStateChanges(cursor_);
     if (!result || result->states.empty()) return result;
     // An entry is visible before its writer has synced it. If a power loss removed a view that a
@@ -27,12 +27,12 @@ Task<> LogFollower::ReadStates() {
     return log.SyncEntries().map([&] { return std::move(*result); });
   });
   has_read_failed_ = !changes;
-  if (!changes) co_return warning_.Log(context_, "cannot read the log: " + changes.error().message);
+  if (!changes) co_return warning_.Log("cannot read the log: " + changes.error().message);
   cursor_ = changes->cursor;
   for (cluster_log::ClusterState& state : changes->states) handle_state_(std::move(state));
   state_time_ = start_time;
   // Those views may have admitted and evicted this incarnation.
-  if (changes->has_gap && !context_.IsMember()) handle_loss_("it has missed compacted views");
+  if (changes->has_gap && !node_.IsMember()) handle_loss_("it has missed compacted views");
 }
 
 }  // namespace godwit::membership

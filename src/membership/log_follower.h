@@ -1,8 +1,12 @@
 #pragma once
 
 #include "cluster_log/cluster_log.h"
+#include "effects/environment.h"
 #include "effects/poll_timer.h"
-#include "membership/context.h"
+#include "effects/storage.h"
+#include "membership/local_node.h"
+#include "membership/options.h"
+#include "membership/throttled_warning.h"
 
 namespace godwit::membership {
 
@@ -10,14 +14,18 @@ namespace godwit::membership {
 class LogFollower {
  public:
   // `handle_loss` runs if this incarnation cannot go on following the log.
-  LogFollower(const Context& context, Function<void(cluster_log::ClusterState)> handle_state,
+  LogFollower(Environment environment, const LocalNode& node, const Options& options,
+              Storage& storage, Function<void(cluster_log::ClusterState)> handle_state,
               Function<void(std::string_view reason)> handle_loss)
-      : context_(context),
+      : environment_(environment),
+        node_(node),
+        options_(options),
+        storage_(storage),
         handle_state_(std::move(handle_state)),
         handle_loss_(std::move(handle_loss)),
-        poll_timer_(context.scheduler) {}
+        poll_timer_(environment_.scheduler) {}
 
-  // Requires: the context has a state.
+  // Requires: `node` has a cluster state.
   void Start();
 
   // Starts a read now, or as soon as the current one ends.
@@ -26,21 +34,24 @@ class LogFollower {
   // Returns whether the latest read that has ended failed.
   bool HasReadFailed() const { return has_read_failed_; }
 
-  // The context has every state that was committed before this time.
+  // `node` has every state that was committed before this time.
   Time GetStateTime() const { return state_time_; }
 
  private:
   Task<> ReadPeriodically();
   Task<> ReadStates();
 
-  const Context& context_;
+  Environment environment_;
+  const LocalNode& node_;
+  const Options& options_;
+  Storage& storage_;
   Function<void(cluster_log::ClusterState)> handle_state_;
   Function<void(std::string_view)> handle_loss_;
   cluster_log::Cursor cursor_;
   bool has_read_failed_ = false;
   Time state_time_ = Time::min();
   PollTimer poll_timer_;
-  ThrottledWarning warning_;
+  ThrottledWarning warning_{environment_};
   TaskScope tasks_;
 };
 

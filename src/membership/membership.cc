@@ -6,6 +6,7 @@
 #include "cluster_log/cluster_log.h"
 #include "cluster_log/encoding.h"
 #include "membership/lease_file.h"
+#include "membership/message_encoding.h"
 #include "membership/status_report.h"
 #include "membership/timing.h"
 
@@ -37,27 +38,38 @@ Task<> CompleteWith(Task<Result<void, std::string>> task,
 Membership::Membership(Environment environment, Options options, Storage& storage,
                        DatagramTransport& transport, Host& host, Scheduler& record_scheduler,
                        Listener listener)
-    : context_{environment, std::move(options), host.GetIdentity(), storage, transport, host},
-      record_loop_(context_, record_scheduler),
+    : environment_(environment),
+      node_{environment.self, host.GetIdentity(), environment.scheduler},
+      options_(std::move(options)),
+      storage_(storage),
+      incarnations_(storage, options_.cluster_directory),
+      transport_(transport),
+      host_(host),
+      record_loop_(environment_, node_, host_, record_scheduler),
       listener_(std::move(listener)),
-      detector_(context_),
-      silence_monitor_(context_, detector_, std::move(listener_.handle_suspicion),
+      detector_(node_, options_),
+      silence_monitor_(environment_, node_, transport_, detector_,
+                       std::move(listener_.handle_suspicion),
                        std::move(listener_.handle_isolation)),
-      leases_(context_, detector_),
-      deaths_(context_, detector_, leases_, [this] { election_.ProposeIfDue(); }),
-      log_follower_(
-          context_, [this](ClusterState state) { HandleState(std::move(state)); },
-          [this](std::string_view reason) { RestartProcess(reason); }),
-      fencer_(context_, detector_, deaths_, leases_, log_follower_,
+      leases_(environment_, node_, options_, storage_, incarnations_, detector_),
+      deaths_(environment_, node_, incarnations_, host_, detector_, leases_,
               [this] { election_.ProposeIfDue(); }),
-      admission_(context_),
-      joiner_(context_, detector_, [this](const std::string& reason) { RefuseToServe(reason); }),
-      mounts_(context_),
-      lease_renewer_(context_, detector_, log_follower_,
+      log_follower_(
+          environment_, node_, options_, storage_,
+          [this](ClusterState state) { HandleState(std::move(state)); },
+          [this](std::string_view reason) { RestartProcess(reason); }),
+      fencer_(environment_, node_, options_, incarnations_, host_, detector_, deaths_, leases_,
+              log_follower_, [this] { election_.ProposeIfDue(); }),
+      admission_(environment_, node_, options_, incarnations_, transport_),
+      joiner_(environment_, node_, options_, incarnations_, transport_, detector_,
+              [this](const std::string& reason) { RefuseToServe(reason); }),
+      mounts_(node_, options_, incarnations_),
+      lease_renewer_(environment_, node_, storage_, host_, detector_, log_follower_,
                      {.announce_counter = [this] { BroadcastHeartbeat(); },
                       .handle_lease = std::bind_front(&Membership::HandleLease, this),
                       .handle_loss = [this](std::string_view reason) { RestartProcess(reason); }}),
-      election_(context_, detector_, deaths_, leases_, fencer_, admission_, log_follower_),
+      election_(environment_, node_, options_, storage_, host_, detector_, deaths_, leases_,
+                fencer_, admission_, log_follower_),
       tick_timer_(environment.scheduler),
       restart_timer_(environment.scheduler) {
   transport.SetReceiver(
@@ -65,12 +77,12 @@ Membership::Membership(Environment environment, Options options, Storage& storag
 }
 
 void Membership::Start() {
-  if (context_.options.fencing_method != FencingMethod::kCephFs) return HandleMountNames({});
-  context_.host.IdentifyMounts(std::bind_front(&Membership::HandleMountNames, this));
+  if (options_.fencing_method != FencingMethod::kCephFs) return HandleMountNames({});
+  host_.IdentifyMounts(std::bind_front(&Membership::HandleMountNames, this));
 }
 
 void Membership::AddNode(NodeId id) {
-  std::vector<NodeId>& ids = context_.options.node_ids;
+  std::vector<NodeId>& ids = options_.node_ids;
   ids.insert(std::ranges::upper_bound(ids, id), id);
 }
 
@@ -92,7 +104,7 @@ void Membership::RequestEviction(Generation generation, NodeId member) {
   if (detector_.IsViewDelayedByStorage()) return;
   // A healthy member stalls too while it waits for the messages of one that loses packets.
   member = detector_.FindLossyMember().value_or(member);
-  if (member == context_.self.id)
+  if (member == node_.self.id)
     return RestartProcess("it makes no progress in a recovery or a commit");
   election_.RequestEviction(member);
   election_.ProposeIfDue();
@@ -100,7 +112,7 @@ void Membership::RequestEviction(Generation generation, NodeId member) {
 
 void Membership::RequestNewView(Generation generation, std::optional<ModeChange> change) {
   if (!IsCurrent(generation)) return;
-  if (context_.IsMaster()) {
+  if (node_.IsMaster()) {
     election_.RequestNewView(change);
     return election_.ProposeIfDue();
   }
@@ -111,20 +123,18 @@ void Membership::RequestNewView(Generation generation, std::optional<ModeChange>
     request.set_mode(ToInteger(change->mode));
     if (change->has_client_link) request.set_has_client_link(*change->has_client_link);
   }
-  context_.transport.Send(context_.GetView().recovery_master,
-                          context_.EncodeMessage(std::move(message)));
+  transport_.Send(node_.GetView().recovery_master, EncodeMessage(node_, std::move(message)));
 }
 
 void Membership::RequestVersion(Generation generation, cluster_log::ClusterVersion version) {
   if (!IsCurrent(generation)) return;
-  if (context_.IsMaster()) {
+  if (node_.IsMaster()) {
     election_.RequestVersion(version);
     return election_.ProposeIfDue();
   }
   proto::MembershipMessage message;
   message.mutable_view_request()->set_cluster_version(ToInteger(version));
-  context_.transport.Send(context_.GetView().recovery_master,
-                          context_.EncodeMessage(std::move(message)));
+  transport_.Send(node_.GetView().recovery_master, EncodeMessage(node_, std::move(message)));
 }
 
 void Membership::ConfirmDeath(NodeId id, Function<void(Result<void, std::string>)> completion) {
@@ -136,7 +146,7 @@ void Membership::TestFenceAgent(NodeId id, Function<void(Result<void, std::strin
 }
 
 void Membership::PublishOwnDeath(Callback completion) {
-  context_.is_stopped = true;
+  node_.is_stopped = true;
   if (!registration_) return completion();
   tasks_.Spawn([](Membership& membership, Callback complete) -> Task<> {
     co_await membership.StoreOwnDeath();
@@ -146,21 +156,21 @@ void Membership::PublishOwnDeath(Callback completion) {
 
 // A rollback can be found before the registration has republished the deaths.
 void Membership::ExitCleanly(const std::string& reason) {
-  if (std::exchange(context_.is_stopped, true)) return context_.host.ExitProcess(reason);
-  restart_timer_.Start(kRefusalTimeout, [this, reason] { context_.host.ExitProcess(reason); });
-  context_.host.StopServing([this, reason] {
+  if (std::exchange(node_.is_stopped, true)) return host_.ExitProcess(reason);
+  restart_timer_.Start(kRefusalTimeout, [this, reason] { host_.ExitProcess(reason); });
+  host_.StopServing([this, reason] {
     tasks_.Spawn([](Membership& membership, std::string exit_reason) -> Task<> {
       if (membership.registration_) co_await membership.StoreOwnDeath();
       co_await membership.death_history_.RepublishDeaths();
-      membership.context_.host.ExitProcess(exit_reason);
+      membership.host_.ExitProcess(exit_reason);
     }(*this, reason));
   });
 }
 
 Task<> Membership::StoreOwnDeath() {
-  const auto published = co_await context_.RunIncarnationJob(
-      [this](const Directory& directory) { return PublishDeath(directory, context_.self); });
-  if (!published) co_return context_.logger.warn("{}", published.error().message);
+  const auto published = co_await incarnations_.RunJob(
+      [this](const Directory& directory) { return PublishDeath(directory, node_.self); });
+  if (!published) co_return environment_.logger.warn("{}", published.error().message);
   co_await death_history_.RecordOwnDeath();
 }
 
@@ -170,13 +180,13 @@ void Membership::AdmitMount(std::uint64_t device, MountInfo mount,
 }
 
 ClusterStatus Membership::GetStatus() const {
-  return BuildClusterStatus(context_, detector_, silence_monitor_.GetSuspects(), admission_,
+  return BuildClusterStatus(node_, options_, detector_, silence_monitor_.GetSuspects(), admission_,
                             BuildHeartbeat().heartbeat());
 }
 
 void Membership::HandleMountNames(Result<MountNames, std::string> mounts) {
   if (!mounts) return RefuseToServe("cannot identify this node's mounts: " + mounts.error());
-  context_.mounts = std::move(*mounts);
+  node_.mounts = std::move(*mounts);
   tasks_.Spawn(RegisterAndJoin());
 }
 
@@ -185,32 +195,30 @@ Task<> Membership::RegisterAndJoin() {
   LogResult<std::set<std::uint64_t>> fenced_devices;
   const auto register_incarnation = [&](const Directory& directory) -> LogResult<Registration> {
     auto latest =
-        cluster_log::ClusterLog(directory.GetFileSystem(), context_.options.cluster_directory)
-            .ReadState();
+        cluster_log::ClusterLog(directory.GetFileSystem(), options_.cluster_directory).ReadState();
     if (!latest) return Fail(latest.error());
     state = std::move(*latest);
     if (!fenced_devices || fenced_devices->empty()) {
       fenced_devices = mounts_.OpenFencedMounts(directory.GetFileSystem());
     }
     if (!fenced_devices) return Fail(fenced_devices.error());
-    return RegisterIncarnation(directory, context_.self, context_.identity,
-                               context_.options.fencing_method);
+    return RegisterIncarnation(directory, node_.self, node_.identity, options_.fencing_method);
   };
   LogResult<Registration> registration;
-  while (!(registration = co_await context_.RunIncarnationJob(register_incarnation))) {
+  while (!(registration = co_await incarnations_.RunJob(register_incarnation))) {
     const auto& [code, message, system_error] = registration.error();
     if (code == LogErrorCode::kMissing || code == LogErrorCode::kDamaged ||
         IsMountLost(system_error)) {
       co_return RefuseToServe(message);
     }
-    warning_.Log(context_, message);
-    co_await SleepFor(context_.scheduler, kRenewalInterval);
+    warning_.Log(message);
+    co_await SleepFor(environment_.scheduler, kRenewalInterval);
   }
   registration_ = std::move(*registration);
   tasks_.Spawn(death_history_.RepublishDeaths());
   mounts_.Start(*registration_, std::move(*fenced_devices));
   HandleState(std::move(state));
-  if (context_.is_stopped) co_return;
+  if (node_.is_stopped) co_return;
   leases_.Start();
   deaths_.Start(*registration_);
   log_follower_.Start();
@@ -220,61 +228,61 @@ Task<> Membership::RegisterAndJoin() {
 }
 
 Task<> Membership::RemovePredecessorFiles() {
-  const auto removed = co_await context_.RunIncarnationJob(
+  const auto removed = co_await incarnations_.RunJob(
       [this](const Directory& directory) { return RemovePredecessors(directory, *registration_); });
-  if (!removed) warning_.Log(context_, removed.error().message);
+  if (!removed) warning_.Log(removed.error().message);
 }
 
 bool Membership::IsCurrent(Generation generation) const {
-  return context_.IsMember() && generation == context_.GetView().generation;
+  return node_.IsMember() && generation == node_.GetView().generation;
 }
 
 void Membership::HandleTick() {
-  if (context_.is_stopped) return;
+  if (node_.is_stopped) return;
   tick_timer_.Start(kTickInterval, [this] { HandleTick(); });
-  context_.running_clock.HandleTick();
+  node_.running_clock.HandleTick();
   detector_.HandleTick();
   admission_.HandleTick();
   record_loop_.HandleTick();
   UpdateOverload();
-  context_.is_record_loop_stuck = record_loop_.IsStuck();
-  if (context_.is_record_loop_stuck) {
-    return warning_.Log(context_, "the record loop is stuck: heartbeats and renewals have stopped");
+  node_.is_record_loop_stuck = record_loop_.IsStuck();
+  if (node_.is_record_loop_stuck) {
+    return warning_.Log("the record loop is stuck: heartbeats and renewals have stopped");
   }
-  if (context_.IsMember()) {
-    if (context_.GetTime() >= next_heartbeat_time_) BroadcastHeartbeat();
+  if (node_.IsMember()) {
+    if (node_.GetTime() >= next_heartbeat_time_) BroadcastHeartbeat();
     const std::optional<Time> deadline = lease_renewer_.PostponeKillTimer();
-    if (deadline && !context_.running_clock.HasResumedRecently()) {
+    if (deadline && !node_.running_clock.HasResumedRecently()) {
       listener_.handle_postponement(*deadline);
     }
   } else {
     lease_renewer_.ArmJoinerKillTimer();
-    joiner_.RequestAdmission(context_.is_ready_to_join);
+    joiner_.RequestAdmission(node_.is_ready_to_join);
   }
   fencer_.HandleTick();
   election_.ProposeIfDue();
 }
 
 void Membership::UpdateOverload() {
-  context_.is_record_loop_overloaded = record_loop_.IsOverloaded();
-  const bool is_overloaded = context_.is_record_loop_overloaded || detector_.IsAnyPeerOverloaded();
+  node_.is_record_loop_overloaded = record_loop_.IsOverloaded();
+  const bool is_overloaded = node_.is_record_loop_overloaded || detector_.IsAnyPeerOverloaded();
   if (std::exchange(is_any_member_overloaded_, is_overloaded) == is_overloaded) return;
-  if (is_overloaded) context_.counters.Increment("membership.overload");
-  context_.logger.info("{} member's record loop is overloaded", is_overloaded ? "a" : "no");
+  if (is_overloaded) environment_.counters.Increment("membership.overload");
+  environment_.logger.info("{} member's record loop is overloaded", is_overloaded ? "a" : "no");
   listener_.handle_overload(is_overloaded);
 }
 
 void Membership::HandleState(ClusterState state) {
-  if (context_.is_stopped || state.index < context_.state.index) return;
-  if (const auto version = state.view.cluster_version; version > context_.options.versions.max) {
+  if (node_.is_stopped || state.index < node_.cluster.index) return;
+  if (const auto version = state.view.cluster_version; version > options_.versions.max) {
     return RefuseToServe(
         fmt::format("the cluster has cluster_version={}, but this program implements at most {}; "
                     "expected a later release",
-                    ToInteger(version), ToInteger(context_.options.versions.max)));
+                    ToInteger(version), ToInteger(options_.versions.max)));
   }
-  const ClusterState previous_state = std::exchange(context_.state, std::move(state));
+  const ClusterState previous_state = std::exchange(node_.cluster, std::move(state));
   const View& previous_view = previous_state.view;
-  const View& view = context_.GetView();
+  const View& view = node_.GetView();
   leases_.RestartTakeoverTimeout();
   if (view.generation == previous_view.generation) return;
   detector_.HandleView();
@@ -284,16 +292,16 @@ void Membership::HandleState(ClusterState state) {
   admission_.HandleView(previous_view);
   election_.HandleView();
 
-  const bool was_member = previous_view.HasMember(context_.self);
-  if (!context_.IsMember()) {
+  const bool was_member = previous_view.HasMember(node_.self);
+  if (!node_.IsMember()) {
     if (was_member) RestartProcess(fmt::format("generation {} evicted it", view.generation));
     return;
   }
-  context_.logger.info("view: generation={} recovery_master={} members={} evicted={}",
-                       view.generation, view.recovery_master, FormatNodeIds(view.members),
-                       FormatNodeIds(view.evicted));
-  context_.counters.Increment("membership.view");
-  if (context_.IsMaster()) AnnounceView(previous_state);
+  environment_.logger.info("view: generation={} recovery_master={} members={} evicted={}",
+                           view.generation, view.recovery_master, FormatNodeIds(view.members),
+                           FormatNodeIds(view.evicted));
+  environment_.counters.Increment("membership.view");
+  if (node_.IsMaster()) AnnounceView(previous_state);
   listener_.handle_view(view);
   silence_monitor_.HandleView();
   if (!was_member) {
@@ -301,25 +309,25 @@ void Membership::HandleState(ClusterState state) {
     tasks_.Spawn(RemovePredecessorFiles());
     tasks_.Spawn(death_history_.RecordAdmission(registration_->predecessors));
   }
-  if (context_.IsMaster()) {
+  if (node_.IsMaster()) {
     // A heartbeat with a new generation makes its recipient read the log.
     BroadcastHeartbeat();
     for (const Member member : view.evicted) SendEvictionNotice(member);
   }
   // A clean exit proves its death, so no fence agent has to run.
-  if (view.IsExcluded(context_.self.id)) RestartProcess("an administrator banned or removed it");
+  if (view.IsExcluded(node_.self.id)) RestartProcess("an administrator banned or removed it");
 }
 
 void Membership::AnnounceView(const ClusterState& previous_state) {
   // Each member must read a planned view, so that no session moves to one that has lost the
   // storage.
   const View& previous_view = previous_state.view;
-  if (previous_view.AreEvictedNodesFenced() && previous_view.members == context_.GetView().members)
+  if (previous_view.AreEvictedNodesFenced() && previous_view.members == node_.GetView().members)
     return;
   proto::MembershipMessage message;
   message.mutable_view_announcement()->set_entry(cluster_log::EncodeState(
-      {previous_state.index, previous_state.view.generation}, context_.state));
-  announcements_[previous_view.generation] = context_.EncodeMessage(message);
+      {previous_state.index, previous_state.view.generation}, node_.cluster));
+  announcements_[previous_view.generation] = EncodeMessage(node_, message);
   if (announcements_.size() > kMaxAnnouncementCount) announcements_.erase(announcements_.begin());
   BroadcastMessage(std::move(message));
 }
@@ -328,43 +336,42 @@ void Membership::AnnounceView(const ClusterState& previous_state) {
 void Membership::HandleViewAnnouncement(const proto::MembershipMessage& message) {
   auto linked = cluster_log::DecodeEntry(message.generation(), message.view_announcement().entry());
   if (!linked || !IsCurrent(linked->previous_state.generation)) return;
-  context_.counters.Increment("membership.view_from_announcement");
+  environment_.counters.Increment("membership.view_from_announcement");
   HandleState(std::get<ClusterState>(std::move(linked->entry.content)));
 }
 
 void Membership::HandleLease(Time expiry, WallTime wall_expiry) {
-  const bool had_lease = context_.HasLease();
-  if (!had_lease && context_.lease_expiry != Time::min()) election_.HandleSuspensionEnd();
-  context_.lease_expiry = expiry;
+  const bool had_lease = node_.HasLease();
+  if (!had_lease && node_.lease_expiry != Time::min()) election_.HandleSuspensionEnd();
+  node_.lease_expiry = expiry;
   listener_.handle_lease(expiry, wall_expiry);
   if (!had_lease) BroadcastHeartbeat();
   election_.ProposeIfDue();
 }
 
 void Membership::HandleMessage(Member sender, std::string_view payload) {
-  if (!registration_ || context_.is_stopped) return;
+  if (!registration_ || node_.is_stopped) return;
   proto::MembershipMessage message;
   if (!message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
-    return warning_.Log(context_, fmt::format("node {} sent a malformed message", sender.id));
+    return warning_.Log(fmt::format("node {} sent a malformed message", sender.id));
   }
-  if (message.cluster_id() != context_.state.cluster_id) {
-    return warning_.Log(
-        context_, fmt::format("node {} has cluster_id={:016x}, but {} has cluster_id={:016x}",
-                              sender.id, message.cluster_id(), context_.options.cluster_directory,
-                              context_.state.cluster_id));
+  if (message.cluster_id() != node_.cluster.cluster_id) {
+    return warning_.Log(fmt::format("node {} has cluster_id={:016x}, but {} has cluster_id={:016x}",
+                                    sender.id, message.cluster_id(), options_.cluster_directory,
+                                    node_.cluster.cluster_id));
   }
   if (message.has_view_announcement()) HandleViewAnnouncement(message);
-  if (Generation{message.generation()} > context_.GetView().generation) {
+  if (Generation{message.generation()} > node_.GetView().generation) {
     log_follower_.RequestRead();
   }
   switch (message.content_case()) {
     case proto::MembershipMessage::kHeartbeat:
       return HandleHeartbeat(sender, message);
     case proto::MembershipMessage::kEvictionNotice:
-      if (Incarnation{message.eviction_notice().incarnation()} != context_.self.incarnation) return;
+      if (Incarnation{message.eviction_notice().incarnation()} != node_.self.incarnation) return;
       return RestartProcess(fmt::format("node {} reports its eviction", sender.id));
     case proto::MembershipMessage::kJoinRequest:
-      if (!context_.IsMember()) return;
+      if (!node_.IsMember()) return;
       // An agent can end the sender, whose request must then not outlast that agent.
       if (fencer_.GetAgentTargets().contains(sender.id) || detector_.MayPeerRunAgent(sender.id)) {
         admission_.RemovePendingJoin(sender.id);
@@ -391,14 +398,13 @@ void Membership::HandleHeartbeat(Member sender, const proto::MembershipMessage& 
     // A member whose storage is blocked cannot read a view whose announcement it has missed, and
     // would stall the recovery for as long as an outage postpones its eviction.
     const auto announcement = announcements_.find(Generation{message.generation()});
-    if (announcement != announcements_.end())
-      context_.transport.Send(sender.id, announcement->second);
+    if (announcement != announcements_.end()) transport_.Send(sender.id, announcement->second);
     leases_.HandleAnnouncement(sender, message.heartbeat().lease_counter());
     return fencer_.HandleHeartbeat(message.heartbeat());
   }
-  if (!context_.IsMember()) return;
+  if (!node_.IsMember()) return;
   // Only members send heartbeats, so the sender was evicted, or admitted in a view not yet read.
-  if (Generation{message.generation()} < context_.GetView().generation) {
+  if (Generation{message.generation()} < node_.GetView().generation) {
     SendEvictionNotice(sender);
   } else {
     SendHeartbeat(sender.id);
@@ -419,10 +425,10 @@ proto::MembershipMessage Membership::BuildHeartbeat() const {
   proto::MembershipMessage message;
   proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_is_overloaded(record_loop_.IsOverloaded());
-  heartbeat.set_max_cluster_version(ToInteger(context_.options.versions.max));
-  heartbeat.set_has_lease(context_.HasLease());
+  heartbeat.set_max_cluster_version(ToInteger(options_.versions.max));
+  heartbeat.set_has_lease(node_.HasLease());
   heartbeat.set_lease_counter(lease_renewer_.GetCounter());
-  heartbeat.set_has_pending_moves(move_progress_.idle_generation != context_.GetView().generation);
+  heartbeat.set_has_pending_moves(move_progress_.idle_generation != node_.GetView().generation);
   heartbeat.set_is_vacant(move_progress_.is_vacant);
   heartbeat.set_degradation_cause(degradation_cause_);
   heartbeat.set_sequence_number(heartbeat_sequence_number_);
@@ -432,46 +438,45 @@ proto::MembershipMessage Membership::BuildHeartbeat() const {
 }
 
 void Membership::BroadcastHeartbeat() {
-  if (!context_.IsMember()) return;
+  if (!node_.IsMember()) return;
   // The next renewal sends the next one. A tick does if the storage delays that renewal.
-  next_heartbeat_time_ = context_.GetTime() + kTickInterval / 2 +
-                         GetHeartbeatInterval(context_.GetView().members.size());
+  next_heartbeat_time_ =
+      node_.GetTime() + kTickInterval / 2 + GetHeartbeatInterval(node_.GetView().members.size());
   ++heartbeat_sequence_number_;
   BroadcastMessage(BuildHeartbeat());
 }
 
 void Membership::BroadcastMessage(proto::MembershipMessage message) {
-  const std::string payload = context_.EncodeMessage(std::move(message));
+  const std::string payload = EncodeMessage(node_, std::move(message));
   for (const auto& [member, peer] : detector_.GetPeers()) {
-    context_.transport.Send(member.id, payload);
+    transport_.Send(member.id, payload);
   }
 }
 
 void Membership::SendHeartbeat(NodeId recipient) {
-  if (context_.is_record_loop_stuck) return;
-  context_.transport.Send(recipient, context_.EncodeMessage(BuildHeartbeat()));
+  if (node_.is_record_loop_stuck) return;
+  transport_.Send(recipient, EncodeMessage(node_, BuildHeartbeat()));
 }
 
 void Membership::SendEvictionNotice(Member recipient) {
   proto::MembershipMessage message;
   message.mutable_eviction_notice()->set_incarnation(ToInteger(recipient.incarnation));
-  context_.transport.Send(recipient.id, context_.EncodeMessage(std::move(message)));
+  transport_.Send(recipient.id, EncodeMessage(node_, std::move(message)));
 }
 
 void Membership::RestartProcess(std::string_view reason) {
-  if (std::exchange(context_.is_stopped, true)) return;
-  context_.logger.warn("this node restarts as a new incarnation: {}", reason);
-  context_.counters.Increment("membership.restart");
+  if (std::exchange(node_.is_stopped, true)) return;
+  environment_.logger.warn("this node restarts as a new incarnation: {}", reason);
+  environment_.counters.Increment("membership.restart");
   // The peers on this host find its lock free. So does its successor, which tells the others.
-  if (mounts_.AreAllWritesCompleteAtExit()) return context_.host.RestartProcess();
+  if (mounts_.AreAllWritesCompleteAtExit()) return host_.RestartProcess();
   // After a clean exit, the peers need not fence this node.
-  restart_timer_.Start(kCleanExitTimeout, [this] { context_.host.RestartProcess(); });
-  context_.host.StopServing(
-      [this] { PublishOwnDeath([this] { context_.host.RestartProcess(); }); });
+  restart_timer_.Start(kCleanExitTimeout, [this] { host_.RestartProcess(); });
+  host_.StopServing([this] { PublishOwnDeath([this] { host_.RestartProcess(); }); });
 }
 
 void Membership::RefuseToServe(const std::string& reason) {
-  if (!std::exchange(context_.is_stopped, true)) context_.host.ExitProcess(reason);
+  if (!std::exchange(node_.is_stopped, true)) host_.ExitProcess(reason);
 }
 
 }  // namespace godwit::membership

@@ -12,7 +12,6 @@
 #include "effects/transport.h"
 #include "membership/admission.h"
 #include "membership/cluster_status.h"
-#include "membership/context.h"
 #include "membership/death_history.h"
 #include "membership/death_monitor.h"
 #include "membership/election.h"
@@ -63,7 +62,7 @@ class Membership {
 
   // While it is false, a running cluster does not admit this node, and it has no host fenced
   // for a takeover.
-  void SetReadyToJoin(bool is_ready) { context_.is_ready_to_join = is_ready; }
+  void SetReadyToJoin(bool is_ready) { node_.is_ready_to_join = is_ready; }
 
   // Extends Options::node_ids.
   void AddNode(NodeId id);
@@ -134,14 +133,20 @@ class Membership {
   void RestartProcess(std::string_view reason);
   void RefuseToServe(const std::string& reason);
 
-  Context context_;
+  Environment environment_;
+  LocalNode node_;
+  Options options_;
+  Storage& storage_;
+  IncarnationStorage incarnations_;
+  DatagramTransport& transport_;
+  Host& host_;
   RecordLoopMonitor record_loop_;
   Listener listener_;
   FailureDetector detector_;
   SilenceMonitor silence_monitor_;
   LeaseMonitor leases_;
   DeathMonitor deaths_;
-  DeathHistory death_history_{context_};
+  DeathHistory death_history_{environment_, node_, options_, storage_};
   LogFollower log_follower_;
   Fencer fencer_;
   Admission admission_;
@@ -160,7 +165,7 @@ class Membership {
   // This node's latest announcements, by the generation that precedes each.
   std::map<Generation, std::string> announcements_;
   bool is_any_member_overloaded_ = false;
-  ThrottledWarning warning_;
+  ThrottledWarning warning_{environment_};
   TaskScope tasks_;
 };
 

@@ -4,8 +4,10 @@
 #include <set>
 #include <string>
 
-#include "membership/context.h"
 #include "membership/incarnation_file.h"
+#include "membership/incarnation_storage.h"
+#include "membership/local_node.h"
+#include "membership/options.h"
 
 namespace godwit::membership {
 
@@ -13,7 +15,9 @@ namespace godwit::membership {
 // uses: the fence under FencingMethod::kCephFs, and otherwise its free lock.
 class MountRegistry {
  public:
-  explicit MountRegistry(const Context& context) : context_(context) {}
+  MountRegistry(const LocalNode& node, const Options& options,
+                const IncarnationStorage& incarnations)
+      : node_(node), options_(options), incarnations_(incarnations) {}
 
   // Finds the devices of the mounts that the fence agent has identified. Blocks.
   LogResult<std::set<std::uint64_t>> OpenFencedMounts(FileSystem& file_system) const;
@@ -26,7 +30,9 @@ class MountRegistry {
   bool AreAllWritesCompleteAtExit() const { return !has_remote_mount_; }
 
  private:
-  const Context& context_;
+  const LocalNode& node_;
+  const Options& options_;
+  const IncarnationStorage& incarnations_;
   std::set<std::uint64_t> fenced_devices_;
   bool has_remote_mount_ = false;  // And the peers can tell.
 };

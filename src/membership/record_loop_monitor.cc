@@ -3,7 +3,7 @@
 namespace godwit::membership {
 
 void RecordLoopMonitor::HandleTick() {
-  const Duration now = context_.running_clock.GetElapsed();
+  const Duration now = node_.running_clock.GetElapsed();
   if (!pending_probe_) {
     if (now - probe_time_ >= kRenewalInterval) SendProbe(now);
     return;
@@ -15,18 +15,19 @@ void RecordLoopMonitor::HandleTick() {
 bool RecordLoopMonitor::IsStuck() const {
   return pending_probe_ &&
          (pending_probe_->unresponsive_time > kRecordLoopTimeout ||
-          context_.running_clock.GetElapsed() - pending_probe_->progress_time > kStarvationTimeout);
+          node_.running_clock.GetElapsed() - pending_probe_->progress_time > kStarvationTimeout);
 }
 
 void RecordLoopMonitor::SendProbe(Duration now) {
   probe_time_ = now;
   pending_probe_ = Probe{.sample_time = now, .progress_time = now};
-  record_scheduler_.Post([this] { context_.scheduler.Post([this] { pending_probe_.reset(); }); });
+  record_scheduler_.Post(
+      [this] { environment_.scheduler.Post([this] { pending_probe_.reset(); }); });
 }
 
 void RecordLoopMonitor::SampleThread(Duration now) {
   Probe& probe = *pending_probe_;
-  const auto [is_runnable, cpu_time, step_count] = context_.host.GetRecordThreadActivity();
+  const auto [is_runnable, cpu_time, step_count] = host_.GetRecordThreadActivity();
   const Duration interval = now - std::exchange(probe.sample_time, now);
   // The difference is arbitrary if the loop has moved to another thread.
   const Duration run_time = cpu_time - std::exchange(probe.cpu_time, cpu_time).value_or(cpu_time);

@@ -2,7 +2,9 @@
 
 #include <optional>
 
-#include "membership/context.h"
+#include "effects/environment.h"
+#include "membership/host.h"
+#include "membership/local_node.h"
 
 namespace godwit::membership {
 
@@ -10,8 +12,9 @@ namespace godwit::membership {
 // times are on the running clock.
 class RecordLoopMonitor {
  public:
-  RecordLoopMonitor(const Context& context, Scheduler& record_scheduler)
-      : context_(context), record_scheduler_(record_scheduler) {}
+  RecordLoopMonitor(Environment environment, const LocalNode& node, Host& host,
+                    Scheduler& record_scheduler)
+      : environment_(environment), node_(node), host_(host), record_scheduler_(record_scheduler) {}
 
   void HandleTick();
 
@@ -20,7 +23,7 @@ class RecordLoopMonitor {
   // kStarvationTimeout.
   bool IsStuck() const;
   // A recent probe was answered late, or the current one is overdue.
-  bool IsOverloaded() const { return context_.running_clock.GetElapsed() < overload_end_time_; }
+  bool IsOverloaded() const { return node_.running_clock.GetElapsed() < overload_end_time_; }
 
  private:
   struct Probe {
@@ -34,7 +37,9 @@ class RecordLoopMonitor {
   void SendProbe(Duration now);
   void SampleThread(Duration now);
 
-  const Context& context_;
+  Environment environment_;
+  const LocalNode& node_;
+  Host& host_;
   Scheduler& record_scheduler_;
   Duration probe_time_{};
   std::optional<Probe> pending_probe_;

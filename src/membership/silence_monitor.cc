@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "effects/overload.h"
+#include "membership/message_encoding.h"
 #include "membership/timing.h"
 
 namespace godwit::membership {
@@ -26,20 +27,23 @@ constexpr std::ptrdiff_t kMaxDelayDoublingCount = 3;
 
 }  // namespace
 
-SilenceMonitor::SilenceMonitor(const Context& context, const FailureDetector& detector,
+SilenceMonitor::SilenceMonitor(Environment environment, const LocalNode& node,
+                               DatagramTransport& transport, const FailureDetector& detector,
                                SuspicionHandler handle_suspicion,
                                Function<void(bool)> handle_isolation)
-    : context_(context),
+    : environment_(environment),
+      node_(node),
+      transport_(transport),
       detector_(detector),
       handle_suspicion_(std::move(handle_suspicion)),
       handle_isolation_(std::move(handle_isolation)),
-      tick_timer_(context.scheduler) {}
+      tick_timer_(environment_.scheduler) {}
 
 void SilenceMonitor::HandleView() {
-  const cluster_log::View& view = context_.GetView();
+  const cluster_log::View& view = node_.GetView();
   std::erase_if(peers_, [&](const auto& entry) { return !view.HasMember(entry.first); });
   for (const Member member : view.members) {
-    if (member != context_.self) peers_.try_emplace(member);
+    if (member != node_.self) peers_.try_emplace(member);
   }
   contact_time_ = GetTime();
   accused_.reset();
@@ -49,19 +53,19 @@ void SilenceMonitor::HandleView() {
 
 void SilenceMonitor::HandleProbe(Member sender, const proto::Probe& probe) {
   contact_time_ = GetTime();
-  if (context_.is_record_loop_stuck) return;
+  if (node_.is_record_loop_stuck) return;
   proto::MembershipMessage answer;
   proto::Echo& echo = *answer.mutable_echo();
   if (const std::optional<Member> accused = FindMember(Incarnation{probe.accused_incarnation()})) {
     proto::MembershipMessage message;
     message.mutable_probe();
-    SendProbe(*accused, context_.EncodeMessage(std::move(message)));
+    SendProbe(*accused, EncodeMessage(node_, std::move(message)));
     if (GetSilence(peers_.at(*accused)) >= kVoteDelay) {
       echo.set_silent_incarnation(probe.accused_incarnation());
     }
   }
   // Also a node that has not yet read the view that admits it answers.
-  context_.transport.Send(sender.id, context_.EncodeMessage(std::move(answer)));
+  transport_.Send(sender.id, EncodeMessage(node_, std::move(answer)));
 
   const auto entry = peers_.find(sender);
   if (entry == peers_.end() || !probe.has_verdict()) return;
@@ -87,9 +91,9 @@ void SilenceMonitor::HandleEcho(Member sender, const proto::Echo& echo) {
 }
 
 void SilenceMonitor::HandleTick() {
-  if (context_.is_stopped) return;
+  if (node_.is_stopped) return;
   tick_timer_.Start(kProbeInterval, [this] { HandleTick(); });
-  if (context_.is_record_loop_stuck || !context_.IsMember()) return;
+  if (node_.is_record_loop_stuck || !node_.IsMember()) return;
   SelectProbers();
   UpdateIsolation();
   SelectAccused();
@@ -119,7 +123,7 @@ Duration SilenceMonitor::GetSuspicionDelay(Member accused) const {
       1 << std::clamp<std::ptrdiff_t>(count - kFreeFalseSuspicionCount, 0, kMaxDelayDoublingCount);
   // The overload of the accused alone is no reason to leave its buckets with it.
   const bool is_overloaded =
-      context_.is_record_loop_overloaded ||
+      node_.is_record_loop_overloaded ||
       std::ranges::any_of(detector_.GetPeers(), [accused](const auto& entry) {
         return entry.first != accused && entry.second.message.heartbeat().is_overloaded();
       });
@@ -127,7 +131,7 @@ Duration SilenceMonitor::GetSuspicionDelay(Member accused) const {
 }
 
 void SilenceMonitor::SelectProbers() {
-  const cluster_log::View& view = context_.GetView();
+  const cluster_log::View& view = node_.GetView();
   probers_.clear();
   if (view.members.size() < 3) return;  // Two members have no majority against one of them.
   for (const Member member : view.members) {
@@ -138,7 +142,7 @@ void SilenceMonitor::SelectProbers() {
 
 bool SilenceMonitor::IsResponsibleFor(Member member) const {
   return probers_.size() >= 2 &&
-         (probers_[0] == context_.self || (probers_[1] == context_.self && probers_[0] == member));
+         (probers_[0] == node_.self || (probers_[1] == node_.self && probers_[0] == member));
 }
 
 std::optional<Member> SilenceMonitor::FindMember(Incarnation incarnation) const {
@@ -172,25 +176,25 @@ bool SilenceMonitor::ShouldSuspectAccused() const {
     if (GetSilence(peer) >= kVoteDelay) return false;
     if (peer.vote == accused_->incarnation) ++vote_count;
   }
-  return 2 * vote_count > context_.GetView().members.size();
+  return 2 * vote_count > node_.GetView().members.size();
 }
 
 bool SilenceMonitor::RaiseSuspicionIfDue() {
   if (!ShouldSuspectAccused()) return false;
   const Member suspect = *std::exchange(accused_, std::nullopt);
   own_suspects_.insert(suspect);
-  context_.counters.Increment("membership.suspicion");
-  context_.logger.warn("suspecting node {}: a majority gets no echo from it; silence_ms={:.0f}",
-                       suspect.id, ToMilliseconds(GetSilence(peers_.at(suspect))));
+  environment_.counters.Increment("membership.suspicion");
+  environment_.logger.warn("suspecting node {}: a majority gets no echo from it; silence_ms={:.0f}",
+                           suspect.id, ToMilliseconds(GetSilence(peers_.at(suspect))));
   return true;
 }
 
 void SilenceMonitor::WithdrawSuspicion(Member suspect, Duration silence) {
   own_suspects_.erase(suspect);
   broadcast_end_time_ = GetTime() + kProbeSeriesTimeout;
-  context_.logger.info("node {} answers again", suspect.id);
+  environment_.logger.info("node {} answers again", suspect.id);
   if (silence >= kMinUsefulSilence) return;
-  context_.counters.Increment("membership.false_suspicion");
+  environment_.counters.Increment("membership.false_suspicion");
   false_suspicion_times_.push_back(GetTime());
   while (false_suspicion_times_.front() < GetTime() - kBackoffWindow)
     false_suspicion_times_.pop_front();
@@ -221,7 +225,7 @@ void SilenceMonitor::SendProbes() {
   probe.set_has_verdict(true);
   for (const Member suspect : own_suspects_)
     probe.add_suspect_incarnations(ToInteger(suspect.incarnation));
-  const std::string payload = context_.EncodeMessage(std::move(message));
+  const std::string payload = EncodeMessage(node_, std::move(message));
   const bool is_broadcast = accused_ || !own_suspects_.empty() || GetTime() < broadcast_end_time_;
   for (const auto& [member, peer] : peers_) {
     if (is_broadcast || IsResponsibleFor(member)) SendProbe(member, payload);
@@ -236,8 +240,8 @@ void SilenceMonitor::SendProbe(Member recipient, const std::string& payload) {
   }
   if (!peer.first_unanswered_time) peer.first_unanswered_time = GetTime();
   peer.last_probe_time = GetTime();
-  context_.counters.Increment("membership.probe");
-  context_.transport.Send(recipient.id, payload);
+  environment_.counters.Increment("membership.probe");
+  transport_.Send(recipient.id, payload);
 }
 
 }  // namespace godwit::membership

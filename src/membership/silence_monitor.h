@@ -7,8 +7,11 @@
 #include <vector>
 
 #include "base/function.h"
-#include "membership/context.h"
+#include "effects/environment.h"
+#include "effects/transport.h"
+#include "godwit/proto/membership.pb.h"
 #include "membership/failure_detector.h"
+#include "membership/local_node.h"
 
 namespace godwit::membership {
 
@@ -30,8 +33,9 @@ class SilenceMonitor {
  public:
   using SuspicionHandler = Function<void(std::vector<Member> suspects)>;
 
-  SilenceMonitor(const Context& context, const FailureDetector& detector,
-                 SuspicionHandler handle_suspicion, Function<void(bool)> handle_isolation);
+  SilenceMonitor(Environment environment, const LocalNode& node, DatagramTransport& transport,
+                 const FailureDetector& detector, SuspicionHandler handle_suspicion,
+                 Function<void(bool)> handle_isolation);
 
   void Start() { HandleTick(); }
   void HandleView();
@@ -52,7 +56,7 @@ class SilenceMonitor {
   };
 
   void HandleTick();
-  Duration GetTime() const { return context_.running_clock.GetElapsed(); }
+  Duration GetTime() const { return node_.running_clock.GetElapsed(); }
   // Returns for how long the peer has not answered this node's probes.
   Duration GetSilence(const Peer& peer) const;
   Duration GetSuspicionDelay(Member accused) const;
@@ -71,7 +75,9 @@ class SilenceMonitor {
   void SendProbes();
   void SendProbe(Member recipient, const std::string& payload);
 
-  const Context& context_;
+  Environment environment_;
+  const LocalNode& node_;
+  DatagramTransport& transport_;
   const FailureDetector& detector_;
   SuspicionHandler handle_suspicion_;
   Function<void(bool)> handle_isolation_;

@@ -34,10 +34,11 @@ void AddMoveState(const cluster_log::View& view, Generation generation,
 
 }  // namespace
 
-ClusterStatus BuildClusterStatus(const Context& context, const FailureDetector& detector,
+ClusterStatus BuildClusterStatus(const LocalNode& local, const Options& options,
+                                 const FailureDetector& detector,
                                  const std::vector<Member>& suspects, const Admission& admission,
                                  const proto::Heartbeat& own_heartbeat) {
-  const cluster_log::View& view = context.GetView();
+  const cluster_log::View& view = local.GetView();
   std::map<NodeId, NodeStatus> nodes;
   const proto::Heartbeat* master_heartbeat = &own_heartbeat;
   for (const auto& [member, peer] : detector.GetPeers()) {
@@ -48,10 +49,10 @@ ClusterStatus BuildClusterStatus(const Context& context, const FailureDetector& 
                  nodes[member.id]);
     if (member.id == view.recovery_master) master_heartbeat = &peer.message.heartbeat();
   }
-  nodes[context.self.id] = {
-      context.self.id, context.IsMember() ? GetMemberState(own_heartbeat) : NodeState::kJoining,
-      context.identity.process_id};
-  AddMoveState(view, view.generation, own_heartbeat, nodes[context.self.id]);
+  nodes[local.self.id] = {local.self.id,
+                          local.IsMember() ? GetMemberState(own_heartbeat) : NodeState::kJoining,
+                          local.identity.process_id};
+  AddMoveState(view, view.generation, own_heartbeat, nodes[local.self.id]);
   for (const Member member : view.evicted) {
     NodeStatus& node = nodes[member.id] = {member.id, NodeState::kFencing};
     for (const proto::FencingError& error : master_heartbeat->fencing_errors()) {
@@ -60,7 +61,7 @@ ClusterStatus BuildClusterStatus(const Context& context, const FailureDetector& 
   }
 
   // An evicted node keeps its locks also after it was deleted from the configuration.
-  std::vector<NodeId> ids = context.options.node_ids;
+  std::vector<NodeId> ids = options.node_ids;
   for (const Member member : view.evicted) {
     if (std::ranges::count(ids, member.id) == 0)
       ids.insert(std::ranges::find_if(ids, [&](NodeId id) { return id > member.id; }), member.id);

@@ -7,8 +7,8 @@
 #include "base/check.h"
 #include "cluster_log/cluster_log.h"
 #include "persistent/batch_builder.h"
-#include "persistent/rollback.h"
 #include "persistent/free_in_job.h"
+#include "persistent/rollback.h"
 
 namespace godwit::persistent {
 namespace {
@@ -88,8 +88,18 @@ Message BuildAbortStep() {
 
 }  // namespace
 
-Coordinator::Coordinator(Environment environment, Storage& storage, membership::NodeLease& lease, Messenger& messenger, Participant& participant, std::string cluster_directory, const Options& options, MemberEvictor evict_member)
-    : environment_(environment), storage_(storage), lease_(lease), messenger_(messenger), participant_(participant), cluster_directory_(std::move(cluster_directory)), options_(options), evict_member_(std::move(evict_member)),
+Coordinator::Coordinator(Environment environment, Storage& storage, membership::NodeLease& lease,
+                         Messenger& messenger, Participant& participant,
+                         std::string cluster_directory, const Options& options,
+                         MemberEvictor evict_member)
+    : environment_(environment),
+      storage_(storage),
+      lease_(lease),
+      messenger_(messenger),
+      participant_(participant),
+      cluster_directory_(std::move(cluster_directory)),
+      options_(options),
+      evict_member_(std::move(evict_member)),
       step_timer_(environment.scheduler),
       step_completion_(environment.scheduler) {}
 
@@ -197,8 +207,8 @@ Task<> Coordinator::CommitGroup(Group& group) {
     if (co_await RunStep(group, BuildApplyStep(index - 1, false))) AcknowledgeGroup(group);
     co_return;
   }
-  const std::uint64_t interval = std::min(GetCompactionInterval(participant_.GetStore()),
-                                          options_.max_compaction_interval);
+  const std::uint64_t interval =
+      std::min(GetCompactionInterval(participant_.GetStore()), options_.max_compaction_interval);
   const bool should_compact = participant_.GetStore().GetPosition().log_size() / interval !=
                               group.batch.position().log_size() / interval;
 
@@ -264,7 +274,7 @@ void Coordinator::CheckStepTimeout() {
     step_duration_ = {};
     for (const NodeId member : awaited_members_) {
       environment_.logger.warn("a commit makes no progress: generation={} stalled_node={}",
-                                       messenger_.GetView().generation, member);
+                               messenger_.GetView().generation, member);
       environment_.counters.Increment("persistent.step_stalled");
       evict_member_(messenger_.GetView().generation, member);
     }
@@ -301,7 +311,7 @@ Task<LogResult<>> Coordinator::AppendGroup(const Group& group) {
 
 void Coordinator::FailGroup(Group& group, const cluster_log::LogError& error) {
   environment_.logger.warn("cannot commit transaction_count={}: {}", group.submission_count,
-                                   error.message);
+                           error.message);
   environment_.counters.Increment("persistent.group_failed");
   const Status status =
       error.code == LogErrorCode::kDiskFull ? Status::kDiskFull : Status::kUnexpectedIoError;
@@ -319,8 +329,7 @@ void Coordinator::AcknowledgeGroup(Group& group) {
   for (auto& [origin, message] : group.acknowledgements) {
     messenger_.SendMessage(origin, std::move(message));
   }
-  environment_.counters.Increment("persistent.transaction_acknowledged",
-                                          group.submission_count);
+  environment_.counters.Increment("persistent.transaction_acknowledged", group.submission_count);
 }
 
 Task<> Coordinator::CompactLog() {
@@ -339,14 +348,15 @@ Task<> Coordinator::CompactLog() {
 Task<> Coordinator::ReplenishReserve() {
   // Members can join during the job, and their view starts no second one.
   std::size_t member_count = 0;
-  while (member_count < messenger_.GetView().members.size() && messenger_.GetView().AreEvictedNodesFenced()) {
+  while (member_count < messenger_.GetView().members.size() &&
+         messenger_.GetView().AreEvictedNodesFenced()) {
     member_count = messenger_.GetView().members.size();
     const auto replenished = co_await storage_.Run([&](FileSystem& file_system) {
       return ClusterLog(file_system, cluster_directory_).ReplenishReserve(member_count);
     });
     if (replenished) continue;
     co_return environment_.logger.warn("cannot reserve space for views: {}",
-                                               replenished.error().message);
+                                       replenished.error().message);
   }
 }
 

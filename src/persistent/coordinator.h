@@ -22,7 +22,9 @@ class Coordinator {
   // Called by the recovery master, also for itself.
   using MemberEvictor = Function<void(Generation, NodeId)>;
 
-  Coordinator(Environment environment, Storage& storage, membership::NodeLease& lease, Messenger& messenger, Participant& participant, std::string cluster_directory, const Options& options, MemberEvictor evict_member);
+  Coordinator(Environment environment, Storage& storage, membership::NodeLease& lease,
+              Messenger& messenger, Participant& participant, std::string cluster_directory,
+              const Options& options, MemberEvictor evict_member);
 
   void HandleView();
   // These take messages of the current generation.
@@ -45,7 +47,9 @@ class Coordinator {
     std::map<NodeId, Message> acknowledgements;
   };
 
-  bool IsCurrent(const Group& group) const { return group.generation == messenger_.GetView().generation; }
+  bool IsCurrent(const Group& group) const {
+    return group.generation == messenger_.GetView().generation;
+  }
   Task<> CommitQueuedTransactions();
   Group BuildGroup() const;
   Task<> CommitGroup(Group& group);

@@ -1,18 +1,24 @@
 #include "persistent/database_service.h"
 
 #include "persistent/backup.h"
-#include "persistent/validation.h"
 #include "persistent/free_in_job.h"
+#include "persistent/validation.h"
 
 namespace godwit::persistent {
 
 DatabaseService::DatabaseService(Dependencies dependencies, const Options& options)
-    : environment_(dependencies.environment), storage_(dependencies.storage), options_(options), messenger_(std::move(dependencies.send)),
- log_(environment_, storage_, dependencies.cluster_directory, std::move(dependencies.refuse_to_serve)),
- replica_(environment_, storage_, dependencies.unleased_storage, log_, dependencies.replica, options),
- participant_(environment_, storage_, dependencies.lease, messenger_, log_, replica_),
- coordinator_(environment_, storage_, dependencies.lease, messenger_, participant_, dependencies.cluster_directory, options, std::move(dependencies.evict_member)),
- submitter_(environment_.scheduler, messenger_) {}
+    : environment_(dependencies.environment),
+      storage_(dependencies.storage),
+      options_(options),
+      messenger_(std::move(dependencies.send)),
+      log_(environment_, storage_, dependencies.cluster_directory,
+           std::move(dependencies.refuse_to_serve)),
+      replica_(environment_, storage_, dependencies.unleased_storage, log_, dependencies.replica,
+               options),
+      participant_(environment_, storage_, dependencies.lease, messenger_, log_, replica_),
+      coordinator_(environment_, storage_, dependencies.lease, messenger_, participant_,
+                   dependencies.cluster_directory, options, std::move(dependencies.evict_member)),
+      submitter_(environment_.scheduler, messenger_) {}
 
 void DatabaseService::HandleView(const cluster_log::View& view) {
   messenger_.SetView(view);

@@ -70,9 +70,7 @@ class DatabaseService {
   }
 
   // See ReplicaCache::FlushBatches.
-  void FlushReplica(Callback completion) {
-    replica_.FlushBatches(std::move(completion));
-  }
+  void FlushReplica(Callback completion) { replica_.FlushBatches(std::move(completion)); }
 
   // Returns a consistent copy of all databases, as the contents of a file.
   Task<std::string> CreateBackup();

@@ -41,7 +41,7 @@ LogResult<BatchPointer> ReadSnapshot(FileSystem& file_system,
 }  // namespace
 
 Task<std::vector<LogResult<BatchPointer>>> LogReader::ReadBatches(LogIndex first_index,
-                                                       std::size_t count) {
+                                                                  std::size_t count) {
   std::vector<LogResult<BatchPointer>> batches(count);
   std::size_t pending_count = count;
   WaitQueue completion(environment_.scheduler);
@@ -58,9 +58,9 @@ Task<std::vector<LogResult<BatchPointer>>> LogReader::ReadBatches(LogIndex first
   co_return batches;
 }
 
-Task<LogResult<LogSegment>> LogReader::ReadSegment(LogIndex first_index,
-                                           LogIndex last_index) {
-  const auto batches = co_await ReadBatches(first_index, std::min(last_index - first_index + 1, kMaxConcurrentReadCount));
+Task<LogResult<LogSegment>> LogReader::ReadSegment(LogIndex first_index, LogIndex last_index) {
+  const auto batches = co_await ReadBatches(
+      first_index, std::min(last_index - first_index + 1, kMaxConcurrentReadCount));
   const LogResult<BatchPointer>& first_batch = batches.front();
   if (!first_batch && first_batch.error().code != LogErrorCode::kCompacted) {
     co_return Fail(first_batch.error());
@@ -73,10 +73,9 @@ Task<LogResult<LogSegment>> LogReader::ReadSegment(LogIndex first_index,
   }
   co_return co_await storage_.Run([&](FileSystem& file_system) {
     if (!first_batch) {
-      return ReadSnapshot(file_system, cluster_directory_)
-          .map([](const BatchPointer& batch) {
-            return LogSegment{.snapshot = batch, .last_index = batch->position().index()};
-          });
+      return ReadSnapshot(file_system, cluster_directory_).map([](const BatchPointer& batch) {
+        return LogSegment{.snapshot = batch, .last_index = batch->position().index()};
+      });
     }
     // The writer may have died before its sync, and a reader must not see data that can be lost.
     return ClusterLog(file_system, cluster_directory_).SyncEntries().map([&] {

@@ -35,13 +35,15 @@ class LogReader {
 
   const std::string& GetClusterDirectory() const { return cluster_directory_; }
 
-  // Returns a durable prefix of the entries from `first_index` through `last_index`, or the snapshot
-  // that has replaced the first. Requires: these entries were appended, and there is at least one.
+  // Returns a durable prefix of the entries from `first_index` through `last_index`, or the
+  // snapshot that has replaced the first. Requires: these entries were appended, and there is at
+  // least one.
   Task<cluster_log::LogResult<LogSegment>> ReadSegment(cluster_log::LogIndex first_index,
                                                        cluster_log::LogIndex last_index);
 
   // Requires: entry `known_index` was appended.
-  Task<cluster_log::LogResult<cluster_log::LogIndex>> FindTailIndex(cluster_log::LogIndex known_index);
+  Task<cluster_log::LogResult<cluster_log::LogIndex>> FindTailIndex(
+      cluster_log::LogIndex known_index);
 
   // Returns when a read that failed with `error` should be repeated. If the log is damaged, the
   // node refuses to serve, and this never returns.
@@ -52,7 +54,8 @@ class LogReader {
   Task<> RefuseAndSuspend(std::string reason);
 
  private:
-  Task<std::vector<cluster_log::LogResult<BatchPointer>>> ReadBatches(cluster_log::LogIndex first_index, std::size_t count);
+  Task<std::vector<cluster_log::LogResult<BatchPointer>>> ReadBatches(
+      cluster_log::LogIndex first_index, std::size_t count);
 
   Environment environment_;
   Storage& storage_;

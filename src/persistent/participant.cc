@@ -4,8 +4,8 @@
 #include <limits>
 
 #include "base/check.h"
-#include "persistent/log_reader.h"
 #include "persistent/free_in_job.h"
+#include "persistent/log_reader.h"
 
 namespace godwit::persistent {
 namespace {
@@ -39,8 +39,14 @@ bool Participant::PreparedBatch::Affects(const std::string& stored_key, Match ma
   return match == Match::kExact ? next->key() == stored_key : next->key().starts_with(stored_key);
 }
 
-Participant::Participant(Environment environment, Storage& storage, membership::NodeLease& lease, Messenger& messenger, LogReader& log, ReplicaCache& replica)
- : environment_(environment), storage_(storage), lease_(lease), messenger_(messenger), log_(log), replica_(replica),
+Participant::Participant(Environment environment, Storage& storage, membership::NodeLease& lease,
+                         Messenger& messenger, LogReader& log, ReplicaCache& replica)
+    : environment_(environment),
+      storage_(storage),
+      lease_(lease),
+      messenger_(messenger),
+      log_(log),
+      replica_(replica),
       work_(environment.scheduler),
       progress_(environment.scheduler) {
   tasks_.Spawn(FollowMaster());

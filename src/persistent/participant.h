@@ -22,7 +22,8 @@ class Participant {
 
   using GuardCheck = Function<bool(std::uint64_t guard_id)>;
 
-  Participant(Environment environment, Storage& storage, membership::NodeLease& lease, Messenger& messenger, LogReader& log, ReplicaCache& replica);
+  Participant(Environment environment, Storage& storage, membership::NodeLease& lease,
+              Messenger& messenger, LogReader& log, ReplicaCache& replica);
 
   void HandleView();
   // Takes a prepare, apply or abort of the current generation.

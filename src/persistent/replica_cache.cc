@@ -1,7 +1,7 @@
 #include "persistent/replica_cache.h"
 
-#include "persistent/log_reader.h"
 #include "persistent/free_in_job.h"
+#include "persistent/log_reader.h"
 
 namespace godwit::persistent {
 namespace {
@@ -58,8 +58,7 @@ Task<VerifiedReplica> ReplicaCache::LoadReplica() {
   timeout.Start(options_.replica_load_timeout, [this] { load_completion_.NotifyAll(); });
   co_await load_completion_.Wait();
   if (!loaded_replica_) {
-    DisableWrites(
-        fmt::format("it has not loaded after {} s", options_.replica_load_timeout / 1s));
+    DisableWrites(fmt::format("it has not loaded after {} s", options_.replica_load_timeout / 1s));
     co_return VerifiedReplica();
   }
   auto replica = *std::exchange(loaded_replica_, std::nullopt);
@@ -109,8 +108,7 @@ void ReplicaCache::AddSnapshot(BatchPointer snapshot, std::uint64_t checksum) {
 
 void ReplicaCache::FlushBatches(Callback completion) {
   constexpr Duration kFlushTimeout = 400ms;
-  PollFlush(added_count_, environment_.scheduler.GetTime() + kFlushTimeout,
-            std::move(completion));
+  PollFlush(added_count_, environment_.scheduler.GetTime() + kFlushTimeout, std::move(completion));
 }
 
 void ReplicaCache::PollFlush(std::uint64_t batch_count, Time deadline, Callback completion) {
@@ -154,8 +152,7 @@ Task<> ReplicaCache::WriteChanges() {
 }
 
 void ReplicaCache::DisableWrites(std::string_view reason) {
-  environment_.logger.warn("the local replica is not updated until the next start: {}",
-                                   reason);
+  environment_.logger.warn("the local replica is not updated until the next start: {}", reason);
   environment_.counters.Increment("persistent.replica_disabled");
   is_disabled_ = true;
   unwritten_batches_.clear();

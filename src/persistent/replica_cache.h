@@ -18,8 +18,14 @@ namespace godwit::persistent {
 class ReplicaCache {
  public:
   // Unlike `storage`, `unleased_storage` writes before the node has a lease.
-  ReplicaCache(Environment environment, Storage& storage, Storage& unleased_storage, LogReader& log, Replica& replica, const Options& options)
- : environment_(environment), storage_(storage), unleased_storage_(unleased_storage), log_(log), replica_(replica), options_(options),
+  ReplicaCache(Environment environment, Storage& storage, Storage& unleased_storage, LogReader& log,
+               Replica& replica, const Options& options)
+      : environment_(environment),
+        storage_(storage),
+        unleased_storage_(unleased_storage),
+        log_(log),
+        replica_(replica),
+        options_(options),
         load_completion_(environment.scheduler),
         flush_timer_(environment.scheduler) {}
 

@@ -16,7 +16,8 @@ namespace godwit::persistent {
 // acknowledged.
 class Submitter {
  public:
-  Submitter(Scheduler& scheduler, Messenger& messenger) : scheduler_(scheduler), messenger_(messenger) {}
+  Submitter(Scheduler& scheduler, Messenger& messenger)
+      : scheduler_(scheduler), messenger_(messenger) {}
 
   // Returns the transaction's outcome. Concurrent calls with one ID share it. `mutations` are those
   // of a restore.

@@ -36,6 +36,7 @@ godwit_add_library(sessions
     requests/replay_log.cc
     requests/request_scheduler.cc
     requests/request_window.cc
+    resume_timeouts.cc
     session.cc
     session_auditor.cc
     session_manager.cc

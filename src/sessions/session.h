@@ -123,6 +123,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Task<AdminResult> Administer(const proto::AdminRequest& request);
 
  private:
+  friend class ResumeTimeouts;
   friend class SessionDrainer;
   friend class SessionManager;
   friend class SessionTransfer;
@@ -134,8 +135,8 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   std::string resume_token_;
   std::vector<std::string> previous_resume_tokens_;  // Of other nodes, and still valid.
   NodeId home_node_{};
-  Duration expiry_time_{};        // On the SessionManager's serving clock, while there is no link.
-  Duration remaining_timeout_{};  // Replaces `expiry_time_` while the session is quiesced.
+  Duration expiry_time_{};           // On the clock of ResumeTimeouts, while there is no link.
+  Duration remaining_timeout_{};     // Replaces `expiry_time_` while the session is quiesced.
   bool is_export_prepared_ = false;  // PrepareExport has succeeded since it was quiesced.
   std::uint32_t admin_request_count_ = 0;
   ReplayLog replay_log_;

@@ -9,12 +9,9 @@
 namespace godwit::sessions {
 namespace {
 
-constexpr Duration kServingClockInterval = 100ms;
 constexpr Duration kAnswerDeliveryTime = 1s;
 // Short, because clients that log off in turn would otherwise keep an address from moving.
 constexpr Duration kLogoffDeliveryTime = 100ms;
-// Most sessions of the command line have ended by then.
-constexpr Duration kProbePortCheckDelay = 5s;
 constexpr std::size_t kSecretSize = 16;
 
 Task<> CloseHandle(SessionPointer session, HandleId id) {
@@ -30,7 +27,15 @@ Task<> CloseRevokedHandle(SessionPointer session, HandleId id) {
 SessionManager::SessionManager(const Context& context, Dependencies dependencies)
     : context_(context),
       dependencies_(std::move(dependencies)),
-      serving_clock_timer_(context.environment.scheduler) {
+      resume_timeouts_(
+          context_.environment, context_.limits,
+          {.find_session = std::bind_front(&SessionManager::FindSession, this),
+           .can_resume =
+               [this] {
+                 return IsMember() && context_.lease.HasTimeLeft() && !dependencies_.is_frozen();
+               },
+           .await_client_input = std::bind_front(&SessionManager::AwaitClientInput, this),
+           .abandon_session = std::bind_front(&SessionManager::AbandonSession, this)}) {
   durable_service_ = std::make_unique<DurableService>(
       context_.environment, context_.files, context_.policy.GetIdentityMap(),
       [this](NodeId recipient, DurableService::Message content) {
@@ -166,8 +171,7 @@ Result<SessionPointer> SessionManager::CreateSession(User user, Attachment attac
   SessionPointer session = AddSession(id ? *id : GenerateSessionId(), std::move(user));
   session->home_node_ = redirect_resolver.GetHomeNode(attachment.server_address);
   session->state_.attachment = std::move(attachment);
-  if (session->state_.attachment.probe_port != 0)
-    tasks_.Spawn(CheckProbePort(session->GetId(), session->state_.attachment.client_address));
+  resume_timeouts_.HandleAttachment(*session);
   if (!session->state_.attachment.is_transferable)
     dependencies_.publish_connection(session->state_.attachment);
   context_.environment.counters.Increment("sessions.started");
@@ -279,17 +283,16 @@ void SessionManager::AttachSession(Session& session, Attachment attachment) {
   attachment.is_probe_port_reachable =
       session.state_.attachment.is_probe_port_reachable &&
       GetHost(attachment.client_address) == GetHost(session.state_.attachment.client_address);
-  if (attachment.probe_port != 0 && !attachment.is_probe_port_reachable)
-    tasks_.Spawn(CheckProbePort(session.GetId(), attachment.client_address));
   ClientLink* const previous_link =
       std::exchange(session.state_.attachment, std::move(attachment)).link;
+  resume_timeouts_.HandleAttachment(session);
   if (previous_link != nullptr) previous_link->HandleDetached();
 }
 
 void SessionManager::DetachSession(Session& session) {
   session.state_.attachment.link = nullptr;
   session.state_.attachment.probe_port = 0;
-  StartResumeTimeout(session, context_.limits.resume_timeout);
+  resume_timeouts_.StartTimeout(session, context_.limits.resume_timeout);
 }
 
 // A resume waits while its session is quiesced, so that time does not count against the client.
@@ -300,94 +303,10 @@ void SessionManager::SetQuiesced(Session& session, bool is_quiesced) {
   if (ClientLink* link = session.state_.attachment.link) {
     link->UpdateFlowControl();
   } else if (is_quiesced) {
-    session.remaining_timeout_ = std::max(session.expiry_time_ - serving_time_, Duration{});
+    resume_timeouts_.SuspendTimeout(session);
   } else if (!session.state_.has_ended) {
-    StartResumeTimeout(session, session.remaining_timeout_);
+    resume_timeouts_.ContinueTimeout(session);
   }
-}
-
-Duration SessionManager::GetResumeTimeoutAfterMove(const Session& session) const {
-  return session.state_.attachment.link != nullptr ? context_.limits.migration_resume_timeout
-                                                   : session.remaining_timeout_;
-}
-
-void SessionManager::SetResumeTimeoutAfterMove(const SessionMessenger::MovedClient& client,
-                                               Duration timeout, bool has_disconnected) {
-  const auto& [id, client_address] = client;
-  const SessionPointer session = FindSession(id);
-  if (!session || session->state_.attachment.link != nullptr ||
-      session->state_.attachment.client_address != client_address) {
-    return;
-  }
-  if (has_disconnected) session->state_.attachment.probe_port = 0;
-  if (session->state_.is_quiesced) {
-    session->remaining_timeout_ = timeout;
-  } else {
-    StartResumeTimeout(*session, timeout);
-  }
-}
-
-bool SessionManager::HasResumeTimedOut(const Session& session) const {
-  return session.state_.attachment.link == nullptr && !session.state_.is_quiesced &&
-         !session.state_.has_ended && session.expiry_time_ <= serving_time_;
-}
-
-Task<> SessionManager::HandleResumeTimeout(SessionPointer session) {
-  co_await AwaitClientInput();
-  if (!HasResumeTimedOut(*session)) co_return;
-  if (session->state_.attachment.probe_port != 0) co_return co_await ProbeClient(session);
-  context_.environment.counters.Increment("sessions.expired");
-  AbandonSession(*session);
-}
-
-// A paused client cannot follow its session, and its previous node may have stopped. But its kernel
-// still completes connections to the probe port, and resets them when the client closes that port.
-Task<> SessionManager::ProbeClient(SessionPointer session) {
-  const Attachment attachment = session->state_.attachment;
-  const SessionMessenger::MovedClient client{session->GetId(), attachment.client_address};
-  if (!probed_clients_.insert(client).second) co_return;
-  context_.environment.counters.Increment("sessions.client_probes");
-  const bool was_connected =
-      co_await client_probe_(GetHost(client.second), attachment.probe_port, /*awaits_end=*/true);
-  probed_clients_.erase(client);
-  if (!was_connected && !attachment.is_probe_port_reachable) {
-    context_.environment.logger.warn(
-        "keeping the session of a paused client whose probe port is unreachable: user={:?} "
-        "client={}",
-        session->GetUser().name, client.second);
-    co_return SetResumeTimeoutAfterMove(client, context_.limits.paused_client_timeout,
-                                        /*has_disconnected=*/false);
-  }
-  // A client that follows its session closes the port before it resumes.
-  SetResumeTimeoutAfterMove(client, was_connected ? context_.limits.resume_timeout : 0s,
-                            /*has_disconnected=*/true);
-}
-
-// A failed probe shows a client's end only if an earlier one has succeeded.
-Task<> SessionManager::CheckProbePort(SessionId id, std::string client_address) {
-  const auto find_attachment = [&]() -> Attachment* {
-    const SessionPointer session = FindSession(id);
-    return session && session->state_.attachment.client_address == client_address
-               ? &session->state_.attachment
-               : nullptr;
-  };
-  co_await SleepFor(context_.environment.scheduler, kProbePortCheckDelay);
-  Attachment* attachment = find_attachment();
-  if (attachment == nullptr || attachment->probe_port == 0 ||
-      !co_await client_probe_(GetHost(client_address), attachment->probe_port,
-                              /*awaits_end=*/false)) {
-    co_return;
-  }
-  attachment = find_attachment();
-  if (attachment != nullptr) attachment->is_probe_port_reachable = true;
-}
-
-void SessionManager::StartResumeTimeout(Session& session, Duration timeout) {
-  session.remaining_timeout_ = timeout;
-  // The clock's current interval began before now, and one in which a pause begins counts in full.
-  session.expiry_time_ = serving_time_ + 2 * kServingClockInterval + timeout;
-  expiry_queue_.emplace(session.expiry_time_, session.GetId());
-  if (!serving_clock_timer_.IsPending()) AdvanceServingClock();
 }
 
 void SessionManager::AbandonSession(Session& session) {
@@ -505,21 +424,6 @@ void SessionManager::SendLeaseBreak(std::span<const records::LeaseHandle> handle
     ClientLink* const link = session ? session->GetAttachment().link : nullptr;
     if (link != nullptr && session->GetHandles().Contains(HandleId{handle.id}))
       return link->SendLeaseBreak(session->GetId(), HandleId{handle.id}, notification);
-  }
-}
-
-// Counting intervals, instead of reading the clock, also excludes a pause of the process.
-void SessionManager::AdvanceServingClock() {
-  if (IsMember() && context_.lease.HasTimeLeft() && !dependencies_.is_frozen())
-    serving_time_ += kServingClockInterval;
-  while (!expiry_queue_.empty() && expiry_queue_.begin()->first <= serving_time_) {
-    const auto entry = sessions_.find(expiry_queue_.begin()->second);
-    expiry_queue_.erase(expiry_queue_.begin());
-    if (entry != sessions_.end() && HasResumeTimedOut(*entry->second))
-      tasks_.Spawn(HandleResumeTimeout(entry->second));
-  }
-  if (!expiry_queue_.empty()) {
-    serving_clock_timer_.Start(kServingClockInterval, [this] { AdvanceServingClock(); });
   }
 }
 

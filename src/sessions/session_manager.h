@@ -15,6 +15,7 @@
 #include "sessions/continuity/movable_connections.h"
 #include "sessions/continuity/redirect_resolver.h"
 #include "sessions/continuity/session_drainer.h"
+#include "sessions/resume_timeouts.h"
 #include "sessions/session.h"
 #include "sessions/session_messenger.h"
 
@@ -33,16 +34,9 @@ class SessionManager {
     Function<void(const Attachment&)> publish_connection = [](const Attachment&) {};
   };
 
-  // Connects to a client's probe port. Returns false if that fails, and otherwise true. With
-  // `awaits_end`, it does so once the connection has ended: the client has closed the port or
-  // exited, or its host has vanished.
-  using ClientProbe = Function<Task<bool>(std::string host, std::uint16_t port, bool awaits_end)>;
-
   SessionManager(const Context& context, Dependencies dependencies);
   ~SessionManager();
 
-  // Required by a front end that sets Attachment::probe_port.
-  void SetClientProbe(ClientProbe probe) { client_probe_ = std::move(probe); }
   // `barrier` completes once the clients that had begun to connect have been served. A timeout of
   // clients awaits it before it takes effect, so this node's backlog ends no session.
   void SetInputBarrier(Function<Task<>()> barrier) { input_barrier_ = std::move(barrier); }
@@ -127,6 +121,7 @@ class SessionManager {
   Task<Status> ForceCloseSession(SessionId id,
                                  DurableHandles durable_handles = DurableHandles::kClose);
 
+  ResumeTimeouts& GetResumeTimeouts() { return resume_timeouts_; }
   SessionDrainer& GetDrainer() { return drainer_; }
   DurableService& GetDurableService() { return *durable_service_; }
   // See DurableService::HandOverHandles.
@@ -170,20 +165,10 @@ class SessionManager {
   // Waits while the session is being moved or may be arriving. Returns null if it is not here.
   Task<SessionPointer> FindSettledSession(SessionId id);
   void SetQuiesced(Session& session, bool is_quiesced);
-  void StartResumeTimeout(Session& session, Duration timeout);
-  Duration GetResumeTimeoutAfterMove(const Session& session) const;
-  // Does nothing if the session's client has arrived, or has had a later connection.
-  void SetResumeTimeoutAfterMove(const SessionMessenger::MovedClient& client, Duration timeout,
-                                 bool has_disconnected);
-  bool HasResumeTimedOut(const Session& session) const;
-  Task<> HandleResumeTimeout(SessionPointer session);
-  Task<> ProbeClient(SessionPointer session);
-  Task<> CheckProbePort(SessionId id, std::string client_address);
   // Logs an error of closing a handle, because no client receives it.
   Task<> EndUnattendedSession(SessionPointer session, CloseMode mode);
   void RevokeDurableHandles();
   Task<> RevokeSession(SessionPointer session);
-  void AdvanceServingClock();
   void SendLeaseBreak(std::span<const records::LeaseHandle> handles,
                       const records::LeaseBreak& notification);
 
@@ -194,18 +179,13 @@ class SessionManager {
   std::map<std::string, Logoffs> logoffs_;  // By this node's address.
   std::set<SessionId> revoked_ids_;
   std::deque<SessionId> revocation_order_;  // Of `revoked_ids_`.
-  // Advances only while a client could resume, and a session awaits that.
-  Duration serving_time_{};
-  std::multimap<Duration, SessionId> expiry_queue_;
-  Timer serving_clock_timer_;
-  ClientProbe client_probe_;
   MovableConnections* movable_connections_ = nullptr;
   Function<Task<>()> input_barrier_ = []() -> Task<> { co_return; };
-  std::set<SessionMessenger::MovedClient> probed_clients_;
   WaitQueue thaw_{context_.environment.scheduler};
   SessionMessenger messenger_{*this, std::move(dependencies_.send)};
   SessionDrainer drainer_{*this};
   std::unique_ptr<DurableService> durable_service_;
+  ResumeTimeouts resume_timeouts_;
   TaskScope tasks_;
 };
 

@@ -27,8 +27,9 @@ void SessionMessenger::HandleMessage(NodeId sender, const Message& message) {
   if (message.has_response()) return poll_.HandleResponse(sender, message);
   if (message.has_end_session()) return tasks_.Spawn(ServeEndSession(sender, message));
   for (const auto& entry : message.resume_timeouts().entries()) {
-    manager_.SetResumeTimeoutAfterMove({SessionId{entry.session_id()}, entry.client_address()},
-                                       Duration(entry.timeout()), entry.has_disconnected());
+    manager_.GetResumeTimeouts().SetTimeoutAfterMove(
+        {SessionId{entry.session_id()}, entry.client_address()}, Duration(entry.timeout()),
+        entry.has_disconnected());
   }
 }
 

@@ -9,6 +9,7 @@
 #include "membership/member_poll.h"
 #include "records/lock_service.h"
 #include "sessions/ids.h"
+#include "sessions/resume_timeouts.h"
 
 namespace godwit::sessions {
 
@@ -19,8 +20,7 @@ class SessionManager;
 class SessionMessenger {
  public:
   using Message = proto::SessionsMessage;
-  // A session that has moved away, and the host:port of its client's connection to this node.
-  using MovedClient = std::pair<SessionId, std::string>;
+  using MovedClient = ResumeTimeouts::MovedClient;
 
   SessionMessenger(SessionManager& manager, PeerSender<Message> send);
 

@@ -8,7 +8,7 @@
 
 namespace godwit::frontend::native {
 
-// Implements SessionManager::ClientProbe. It sends no data.
+// Implements ResumeTimeouts::ClientProbe. It sends no data.
 Task<bool> ProbeClient(platform::EventLoop& loop, std::string host, std::uint16_t port,
                        bool awaits_end = true);
 

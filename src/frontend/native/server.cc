@@ -26,7 +26,7 @@ Server::Server(platform::EventLoop& loop, platform::IoThreadPool& io_threads,
                .sessions = sessions,
                .registry = registry,
                .limits = limits} {
-  sessions.SetClientProbe(std::bind_front(ProbeClient, std::ref(loop)));
+  sessions.GetResumeTimeouts().SetClientProbe(std::bind_front(ProbeClient, std::ref(loop)));
   sessions.SetInputBarrier(
       [&] { return AwaitInputBacklog(io_threads, sessions.GetBudget()->GetScheduler()); });
 }

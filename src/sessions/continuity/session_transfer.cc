@@ -162,7 +162,7 @@ std::vector<wire::Session> SessionTransfer::ExportSession(const Session& session
   state.set_forced_close_status(ToInteger(session.closer_.GetForcedCloseStatus()));
   state.set_probe_port(session.state_.attachment.probe_port);
   state.set_is_probe_port_reachable(session.state_.attachment.is_probe_port_reachable);
-  state.set_resume_timeout(manager_.GetResumeTimeoutAfterMove(session).count());
+  state.set_resume_timeout(manager_.GetResumeTimeouts().GetTimeoutAfterMove(session).count());
   state.set_home_node_id(ToInteger(session.home_node_));
   state.set_last_handle_id(session.handles_.GetLastId());
   session.replay_log_.ExportState(*state.mutable_replay_log());

@@ -221,7 +221,7 @@ class ProbedClientTest : public SessionManagerTest {
  protected:
   ProbedClientTest() {
     lease.ExtendTo(Time::max());
-    manager.SetClientProbe(
+    manager.GetResumeTimeouts().SetClientProbe(
         [this](std::string host, std::uint16_t port, bool awaits_end) -> Task<bool> {
           if (!awaits_end) co_return is_port_open;
           probes.push_back(fmt::format("{}:{}", host, port));

@@ -1,16 +1,15 @@
 godwit_add_library(records
   SOURCES
-    claim_transfer.cc
     codec.cc
-    lease_conflicts.cc
     leases/caching_claim.cc
     leases/file_lease.cc
     leases/lease_breaker.cc
     leases/lease_codec.cc
-    leases/lease_durability.cc
+    leases/lease_conflicts.cc
+    leases/lease_grants.cc
     leases/lease_moves.cc
+    leases/lease_revocation.cc
     leases/lease_table.cc
-    link_updates.cc
     lock_service.cc
     master/bound_table.cc
     master/caching_rules.cc
@@ -28,15 +27,17 @@ godwit_add_library(records
     master/takeover.cc
     master/withheld_grants.cc
     master/yielded_claims.cc
+    origin/claim_closer.cc
+    origin/claim_mover.cc
     origin/claim_table.cc
     origin/delegate.cc
     origin/deletion_logger.cc
     origin/hand_offs.cc
     origin/link_propagator.cc
+    origin/link_updater.cc
     origin/range_requests.cc
     origin/refusal_verifier.cc
     origin/router.cc
-    origin/waiter_recovery.cc
     protocol/bucket_map.cc
     protocol/operation_scope.cc
     protocol/outbox.cc

@@ -4,6 +4,8 @@
 
 #include "effects/interruption.h"
 #include "records/leases/lease_breaker.h"
+#include "records/leases/lease_grants.h"
+#include "records/origin/claim_closer.h"
 #include "records/origin/claim_table.h"
 #include "records/origin/delegate.h"
 #include "records/origin/deletion_logger.h"
@@ -60,7 +62,7 @@ std::optional<locking::RangeEntry> FindLock(const HandleClaim& handle, locking::
 }  // namespace
 
 Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
-  if (const Status status = CheckLeaseKey(key, request); status != Status::kSuccess) {
+  if (const Status status = conflicts_.CheckLeaseKey(key, request); status != Status::kSuccess) {
     co_return Fail(status);
   }
   OpenGrant grant{.claim = &claims_.AddHandle(key)};
@@ -71,23 +73,24 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
   handle.open.state = request.is_replacing ? OpenState::kReplacing : OpenState::kOpen;
   if (request.is_closing) handle.open.state = OpenState::kClosing;
   handle.intent = request.lease.intent;
-  const std::optional<Version> delegation_version =
-      HasOwnLeaseConflict(key, request) ? std::nullopt : delegate_.TryOpen(handle, request.name);
+  const std::optional<Version> delegation_version = conflicts_.HasOwnLeaseConflict(key, request)
+                                                        ? std::nullopt
+                                                        : delegate_.TryOpen(handle, request.name);
   if (delegation_version) {
     handle.StoreOpen(locking::LinkId{ToInteger(request.name)}, /*has_link_state=*/false,
                      *delegation_version);
   }
   if (request.lease.request != nullptr) {
-    leases_.PrepareGrant(handle, *request.lease.request, delegation_version.has_value());
+    PrepareLeaseGrant(leases_, handle, *request.lease.request, delegation_version.has_value());
   }
   if (delegation_version) {
-    if (handle.awaits_lease) co_await leases_.WaitForClaim(key);
+    if (handle.awaits_lease) co_await WaitForCachingClaim(leases_, key);
     co_return grant;
   }
 
   wire::Operation operation;
   EncodeOpen(request, *operation.mutable_open());
-  EncodeLeaseConflicts(key, request, *operation.mutable_open());
+  conflicts_.EncodeLeaseConflicts(key, request, *operation.mutable_open());
   operation.mutable_open()->set_id(ToInteger(handle.open.id));
   std::optional<wire::OperationResult> refusal;
   Epoch epoch{};
@@ -121,7 +124,7 @@ Task<Result<OpenGrant>> LockService::Open(RecordKey key, OpenRequest request) {
     leases_.RemoveHandle(handle);
     claims_.RemoveHandle(handle);
     if (execution_status == Status::kWithdrawn) co_return Fail(execution_status);
-    const Status status = BreakConflictingLeases(key, request, *refusal);
+    const Status status = conflicts_.BreakConflictingLeases(key, request, *refusal);
     const std::optional<locking::EntryId> blocker = DecodeBlocker(*refusal);
     const bool is_final = blocker || status == Status::kDeletePending;
     if (!is_final || status != Status{refusal->status()}) co_return Fail(status);
@@ -169,7 +172,7 @@ Task<> LockService::AbandonOpen(HandleClaim& handle) {
   leases_.RemoveHandle(handle);
   // The close can wait for a silent node, and the share mode would refuse the repeated open.
   co_await ReduceAccess(handle, Access::kNone);
-  orphan_tasks_->Spawn(CloseOrphanedHandle(handle));
+  updater_.GetBackgroundTasks().Spawn(closer_.CloseOrphanedHandle(handle));
 }
 
 bool LockService::HasAbsentNode() const { return router_.HasAbsentNode(); }
@@ -202,62 +205,18 @@ Task<> LockService::ReduceAccess(HandleClaim& handle, Access access) {
 
 Task<Status> LockService::Close(HandleClaim& handle,
                                 Function<Task<Status>(const locking::LinkState&)> unlink) {
-  const RecordKey key = handle.file->key;
-  const auto id = ToInteger(handle.open.id);
-  handle.EndGuard();
-  if (RangeRequests::HasManyRanges(handle)) co_await ranges_.ReleaseInPortions(handle);
-  if (ranges_.ReleaseAll(handle) && delegate_.HasGrant(handle.open.id)) {
-    wire::Operation probe;  // Its answer follows those of the releases.
-    probe.mutable_probe()->set_id(id);
-    std::ignore = co_await router_.Execute(key, std::move(probe));
-  }
-  leases_.RemoveHandle(handle);
-  if (delegate_.TryClose(handle.open.id)) {
-    claims_.RemoveHandle(handle);
-    co_return Status::kSuccess;
-  }
-  // The claim no longer conflicts with anything, but still carries the link state: if the other
-  // handles are lost with their nodes, the repeated close gets the duty to unlink.
-  handle.open.mode = {};
-  const bool is_replacing =
-      std::exchange(handle.open.state, OpenState::kClosing) == OpenState::kReplacing;
+  return closer_.Close(handle, std::move(unlink));
+}
 
-  wire::Operation close;
-  close.set_close(id);
-  bool is_retained = false;
-  bool has_evicted_opener = false;
-  std::optional<locking::EntryId> unconfirmed_open;
-  Epoch epoch{};
-  const Status status =
-      co_await router_.Execute(key, std::move(close), [&](const wire::OperationResult& result) {
-        is_retained = result.has_retained_state();
-        if (is_retained) {
-          handle.open.state = static_cast<OpenState>(result.retained_state());
-          claims_.StoreLink(*handle.file, Decode(result.link_state()));
-          has_evicted_opener = std::ranges::any_of(result.opener_nodes(), [this](auto node) {
-            return router_.IsEvicted(static_cast<NodeId>(node));
-          });
-          const std::optional<locking::EntryId> other_open = DecodeBlocker(result);
-          if (other_open && !verifier_.IsConfirmed(*other_open)) unconfirmed_open = other_open;
-          epoch = router_.GetEpoch();
-        } else {
-          claims_.RemoveHandle(handle);
-        }
-      });
-  // An evicted opener may not know the deletion, so a takeover could find it in no other claim.
-  if (has_evicted_opener && handle.open.state == OpenState::kClosing &&
-      FindLinkState(handle)->is_delete_pending) {
-    std::ignore = co_await deletions_.LogLink(key, handle.open.link);
-    orphan_tasks_->Spawn(CloseAfterPropagation(handle));
-    co_return status;
-  }
-  if (unconfirmed_open) {
-    orphan_tasks_->Spawn(CompleteCloseAfterGrant(handle, *unconfirmed_open, epoch));
-    co_return status;
-  }
-  if (is_retained) co_return co_await CompleteClose(handle, std::move(unlink));
-  if (is_replacing) router_.ReturnRecord(key);  // As for a removed file.
-  co_return status;
+Task<Status> LockService::BreakHandleLeases(HandleClaim& handle, bool is_closing) {
+  return conflicts_.BreakHandleLeases(handle, is_closing);
+}
+
+TaskScope& LockService::GetBackgroundTasks() { return updater_.GetBackgroundTasks(); }
+
+void LockService::SetOrphanRemover(OrphanRemover remover, TaskScope& tasks, OrphanPinner pinner) {
+  closer_.SetOrphanRemover(std::move(remover), std::move(pinner));
+  updater_.SetBackgroundTasks(tasks);
 }
 
 Task<Status> LockService::Unlock(HandleClaim& handle, locking::ByteRange range,
@@ -305,7 +264,7 @@ StablePeriod LockService::GetStablePeriod(HandleClaim& handle) {
   FileClaims& file = *handle.file;
   if (file.change_count > 0 || handle.transfer) return {};
   HandleClaim* guard = &handle;
-  if (HasAny(handle.open.mode.share, Access::kWrite)) guard = leases_.FindReadCachingClaim(handle);
+  if (HasAny(handle.open.mode.share, Access::kWrite)) guard = FindReadCachingClaim(leases_, handle);
   if (guard == nullptr) return {};
   if (!std::exchange(guard->is_guard, true)) ++file.guard_count;
   if (file.stable_period == StablePeriod())
@@ -348,6 +307,121 @@ ScopedLock LockService::ReleaseOnExit(HandleClaim& name_handle) {
     ranges_.ReleaseAll(name_handle);
     claims_.RemoveHandle(name_handle);
   });
+}
+
+Task<Status> LockService::UpdateLink(HandleClaim& handle, locking::LinkUpdate update) {
+  return updater_.ExecuteLinkUpdate(handle, std::move(update), /*precedes_close=*/false);
+}
+
+Task<Status> LockService::UpdateLinkBeforeClose(HandleClaim& handle, locking::LinkUpdate update,
+                                                bool* is_only_open) {
+  return updater_.ExecuteLinkUpdate(handle, std::move(update), /*precedes_close=*/true,
+                                    is_only_open);
+}
+
+const locking::LinkState* LockService::FindLinkState(const HandleClaim& handle) const {
+  return FindClaimedLink(handle);
+}
+
+void LockService::VisitRenamedLinks(absl::FunctionRef<bool(const locking::LinkState&)> is_selected,
+                                    RenamedLinkVisitor visitor) const {
+  for (const RecordKey& key : claims_.GetRenamedFiles()) {
+    FileClaims& file = *claims_.Find(key);
+    boost::unordered_flat_map<locking::LinkId, const locking::LinkState*> links;
+    for (const LinkClaim& link : file.links) {
+      if (!link.state.names.empty() && is_selected(link.state))
+        links.emplace(link.state.id, &link.state);
+    }
+    if (links.empty()) continue;
+    for (HandleClaim& handle : file.handles) {
+      const auto link = links.find(handle.open.link);
+      if (!handle.is_open_granted || link == links.end()) continue;
+      if (!visitor(handle, *link->second, handle.open.state == locking::OpenState::kOpen)) return;
+    }
+  }
+}
+
+void LockService::SetDeletionStore(DeletionStore& store) { deletions_.SetStore(store); }
+
+void LockService::SetPathObserver(LinkPathObserver& observer) {
+  deletions_.SetPathObserver(observer);
+}
+
+locking::EntryId LockService::RepeatPropagation(RecordKey key, const locking::LinkState& link) {
+  const locking::EntryId request_id = claims_.AllocateIds(1);
+  if (link.IsReplaced()) return {};
+  verifier_.AddPendingRequest(request_id, 1);
+  updater_.GetBackgroundTasks().Spawn(
+      OpenAndCloseLink(key, link.ListVisibleNames().front().hash, request_id));
+  return request_id;
+}
+
+// An open propagates the state that it finds.
+Task<> LockService::OpenAndCloseLink(RecordKey key, locking::NameHash name,
+                                     locking::EntryId request_id) {
+  const OpenRequest request{.name = name, .is_replacing = true, .is_closing = true};
+  auto grant = co_await Open(key, request);
+  while (!grant && grant.error() == Status::kRetry) {
+    co_await deletions_.WaitBeforeRetry();
+    grant = co_await Open(key, request);
+  }
+  verifier_.RemovePendingRequest(request_id);
+  if (grant) co_await closer_.CloseOrphanedHandle(*grant->claim);
+}
+
+Task<Status> LockService::WaitForLeaseBreak(BreakWait& wait) { return breaker_.WaitForBreak(wait); }
+
+SessionId LockService::GetSession(const HandleClaim& handle) { return handle.session; }
+
+Task<Status> LockService::BreakCachedBlockers(RecordKey key, OpenRequest request, BreakWait& wait) {
+  const std::optional<locking::EntryId> blocker = co_await FindConflictingOpen(key, request);
+  if (!blocker) co_return co_await ProbeOpen(key, request);
+  if (!LeaseBreaker::RecordBlocker(wait, *blocker)) co_return Status::kSharingViolation;
+  const Revocation revocation{
+      .revoked = Caching::kHandle, .cause = Caching::kHandle, .mode = request.mode};
+  const NodeId node = GetOrigin(*blocker);
+  // An evicted node's open stays in force until its death.
+  if (router_.IsEvicted(node)) co_return Status::kSharingViolation;
+  co_return breaker_.StartBreak(key, revocation, {&node, 1}, &wait) ? Status::kRetry
+                                                                    : Status::kCancelled;
+}
+
+Task<Result<Version>> LockService::Lock(HandleClaim& handle,
+                                        std::span<const locking::RangeLock> locks, LockWait* wait) {
+  // `handle` may be destroyed before the request ends.
+  const RecordKey key = handle.file->key;
+  const Revocation revocation = MakeRevocation(handle, Caching::kAll, Caching::kRead);
+  NoteLockRequest(leases_, key);
+  const auto grant = co_await ranges_.Acquire(handle, locks, wait);
+  if (!grant) co_return Fail(grant.error());
+  if (co_await conflicts_.BreakReadCaching(key, revocation)) co_return grant->version;
+  ranges_.ReleaseGrant(key, {grant->id, revocation.own_handle, {locks.begin(), locks.end()}});
+  co_return Fail(Status::kWithdrawn);
+}
+
+Task<Result<ScopedLock>> LockService::ReserveWrite(HandleClaim& handle,
+                                                   locking::RangeLock reservation) {
+  if (HasOutdatedWrites(handle)) co_return Fail(Status::kUnexpectedIoError);
+  Result<ScopedLock> reserved = co_await AcquireReservation(handle, reservation);
+  if (!reserved) co_return reserved;
+  FileClaims& file = *handle.file;
+  ++file.change_count;
+  file.stable_period = {};
+  ScopedLock change([this, &file, id = handle.open.id, reserved = *std::move(reserved)] {
+    --file.change_count;
+    NoteCompletedChange(leases_, file, id);
+  });
+  Revocation revocation = MakeRevocation(handle, Caching::kAll, Caching::kRead);
+  if (!revocation.own_key) revocation.own_key = FindTruncationKey(leases_, handle);
+  const auto broken = co_await conflicts_.BreakReadCaching(file.key, revocation);
+  if (!broken) co_return Fail(broken.error());
+  // Another client's write can have completed during the waits.
+  if (HasOutdatedWrites(handle)) co_return Fail(Status::kUnexpectedIoError);
+  co_return change;
+}
+
+bool LockService::HasOutdatedWrites(const HandleClaim& handle) {
+  return handle.lease != nullptr && handle.lease->lease.HasOutdatedWrites();
 }
 
 }  // namespace godwit::records

@@ -17,16 +17,6 @@
 #include "records/lock_wait.h"
 #include "records/record_key.h"
 
-namespace godwit::proto::handover {
-class Claim;
-class QueuedLock;
-}  // namespace godwit::proto::handover
-
-namespace godwit::proto::records {
-class Operation_Open;  // NOLINT(readability-identifier-naming): protoc names it.
-class OperationResult;
-}  // namespace godwit::proto::records
-
 namespace godwit::records {
 
 // One granted open and its locks. Owned by the LockService; valid until Close completes.
@@ -37,19 +27,22 @@ enum class Epoch : std::uint64_t;
 // Identifies an interval in which no client of the cluster changes a file's data. Zero is none.
 enum class StablePeriod : std::uint64_t {};
 
+class ClaimCloser;
+class ClaimMover;
 class ClaimTable;
 class Delegate;
 class DeletionLogger;
 class DeletionStore;
 class LeaseBreaker;
+class LeaseConflicts;
 class LeaseTable;
 class LinkPathObserver;
 class LinkPropagator;
+class LinkUpdater;
 class OrphanGuards;
 class RangeRequests;
 class RefusalVerifier;
 class Router;
-struct Revocation;
 
 inline constexpr locking::RangeLock kNameLock{{0, 1}, locking::RangeMode::kExclusive};
 
@@ -106,7 +99,9 @@ class LockService {
  public:
   LockService(Router& router, Delegate& delegate, ClaimTable& claims, RangeRequests& ranges,
               LinkPropagator& links, DeletionLogger& deletions, RefusalVerifier& verifier,
-              LeaseTable& leases, LeaseBreaker& breaker, OrphanGuards& guards)
+              LeaseTable& leases, LeaseBreaker& breaker, OrphanGuards& guards,
+              LeaseConflicts& conflicts, LinkUpdater& updater, ClaimCloser& closer,
+              ClaimMover& mover)
       : router_(router),
         delegate_(delegate),
         claims_(claims),
@@ -116,7 +111,11 @@ class LockService {
         verifier_(verifier),
         leases_(leases),
         breaker_(breaker),
-        guards_(guards) {}
+        guards_(guards),
+        conflicts_(conflicts),
+        updater_(updater),
+        closer_(closer),
+        mover_(mover) {}
 
   // Fails with kDeletePending, kSharingViolation, or as OpenRequest::is_replacing and LeaseOptions
   // describe. A lease key that belongs to another file gives kInvalidParameter.
@@ -182,7 +181,8 @@ class LockService {
   bool HasAbsentNode() const;  // Also true before the eviction.
   bool IsFenceLate() const;    // Only true once the evicted nodes' leases have ended.
   // For Interruption::abandoned_tasks. Requires: SetOrphanRemover was called.
-  TaskScope& GetBackgroundTasks() { return *orphan_tasks_; }
+  TaskScope& GetBackgroundTasks();
+  ClaimMover& GetClaimMover() { return mover_; }
   LeaseTable& GetLeases() { return leases_; }
   OrphanGuards& GetOrphanGuards() const { return guards_; }
   LeaseBreaker& GetLeaseBreaker() { return breaker_; }
@@ -216,11 +216,7 @@ class LockService {
   using OrphanRemover = Function<Task<Status>(RecordKey, const locking::LinkState&)>;
   // `pinner` keeps the link's directories from being renamed, while such a claim has its deletion.
   using OrphanPinner = Function<ScopedLock(const locking::LinkState&)>;
-  void SetOrphanRemover(OrphanRemover remover, TaskScope& tasks, OrphanPinner pinner = nullptr) {
-    pin_orphan_ = std::move(pinner);
-    remove_orphan_ = std::move(remover);
-    orphan_tasks_ = &tasks;
-  }
+  void SetOrphanRemover(OrphanRemover remover, TaskScope& tasks, OrphanPinner pinner = nullptr);
 
   // Starts to give the record's state of `link` to all of its openers. Returns a request ID that
   // is pending until they have stored it.
@@ -236,72 +232,15 @@ class LockService {
   void VisitRenamedLinks(absl::FunctionRef<bool(const locking::LinkState&)> is_selected,
                          RenamedLinkVisitor visitor) const;
 
-  // Requires: the handle has no call in progress other than a blocking Lock.
-  void ExportClaim(const HandleClaim& handle, proto::handover::Claim& state) const;
-
-  // These move a claim to another node, in this order. Only Adopt changes the record.
-
-  // At the source. Requires: the request has no outcome.
-  void ExportWaiter(const LockWait& wait, proto::handover::QueuedLock& state) const;
-  // At the destination. The claim holds nothing yet.
-  HandleClaim& ImportClaim(const proto::handover::Claim& state);
-  // Continues the request with its queue position and timeout. Uses `state` until its first
-  // suspension.
-  Task<Result<Version>> ImportWaiter(HandleClaim& handle, const proto::handover::QueuedLock& state,
-                                     LockWait& wait);
-  // At the source, which can then only discard the claim, even if `destination` dies.
-  static void YieldClaim(HandleClaim& handle, NodeId destination);
-  // At the destination. Makes the source's open, locks and waiters this node's, where they are in
-  // the record. Fails with kFileClosed if the source has been declared dead first.
-  Task<Status> Adopt(HandleClaim& handle);
-  // At the source, or at a destination that does not keep the claim. Releases whatever the record
-  // still has of it, without waiting. Its requests end with kRangeNotLocked.
-  void DiscardClaim(HandleClaim& handle);
-  // At the destination, once the source has discarded its claim or is dead. The handle can be used.
-  static void CompleteAdoption(HandleClaim& handle);
-  // Undoes YieldClaim after the destination's death. Fails with kFileClosed if that had adopted it.
-  Task<Status> Reclaim(HandleClaim& handle);
-
  private:
-  Task<Status> ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUpdate update,
-                                 bool precedes_close, bool* is_only_open = nullptr);
   // The steps of Open after the grant. `link_epoch` is that of the grant, if it had a link state.
   Task<Status> CompleteOpen(HandleClaim& handle, std::optional<Epoch> link_epoch);
   // Closes a granted open whose request is withdrawn.
   Task<> AbandonOpen(HandleClaim& handle);
-  // The steps of Close for an entry that the record has retained.
-  Task<Status> CompleteClose(HandleClaim& handle,
-                             Function<Task<Status>(const locking::LinkState&)> unlink);
-  // Keeps the closed handle's claim on a delete-pending link until the grant of `other_open` has
-  // reached its origin. A takeover discards an unanswered grant, and would otherwise find the
-  // deletion in no claim. `epoch` is that of the close's result.
-  Task<> CompleteCloseAfterGrant(HandleClaim& handle, locking::EntryId other_open, Epoch epoch);
-  Task<> RepeatUnlink(HandleClaim& handle);
-  // The steps of CompleteClose after the unlink. After a storage error, it keeps the claim.
-  Task<Status> TryReleaseClosedHandle(HandleClaim& handle, bool is_removed);
-  Task<> RepeatRelease(HandleClaim& handle, bool is_removed);
   Task<> OpenAndCloseLink(RecordKey key, locking::NameHash name, locking::EntryId request_id);
-  // Keeps the closed handle's claim until every opener has the deletion or is dead.
-  Task<> CloseAfterPropagation(HandleClaim& handle);
-  Task<> CloseOrphanedHandle(HandleClaim& handle);
   ScopedLock ReleaseOnExit(HandleClaim& name_handle);
   Task<Result<ScopedLock>> AcquireReservation(HandleClaim& handle, locking::RangeLock reservation);
 
-  // These are in lease_conflicts.cc.
-  Status CheckLeaseKey(const RecordKey& key, const OpenRequest& request) const;
-  bool HasOwnLeaseConflict(const RecordKey& key, const OpenRequest& request) const;
-  void EncodeLeaseConflicts(const RecordKey& key, const OpenRequest& request,
-                            proto::records::Operation_Open& message) const;
-  // Returns the status of the refused open, which is kRetry if a break may remove the cause.
-  Status BreakConflictingLeases(const RecordKey& key, const OpenRequest& request,
-                                const proto::records::OperationResult& refusal);
-  // Completes when every other lease of the file has been sent the break of its read caching.
-  Task<Result<void>> BreakReadCaching(RecordKey key, Revocation revocation);
-  // Does not wait, because a rename holds its entry locks. It reaches the leases that were granted
-  // since BreakHandleLeases.
-  void StartHandleBreak(const HandleClaim& handle, const proto::records::OperationResult& result);
-  // For a handle that leaves this node, whose leases it has so far restricted locally.
-  void ExcludeCachingAfterMove(const HandleClaim& handle);
   Task<Result<ScopedLock>> ReserveWrite(HandleClaim& handle, locking::RangeLock reservation);
 
   Router& router_;
@@ -314,9 +253,10 @@ class LockService {
   LeaseTable& leases_;
   LeaseBreaker& breaker_;
   OrphanGuards& guards_;
-  OrphanRemover remove_orphan_;
-  OrphanPinner pin_orphan_;
-  TaskScope* orphan_tasks_ = nullptr;
+  LeaseConflicts& conflicts_;
+  LinkUpdater& updater_;
+  ClaimCloser& closer_;
+  ClaimMover& mover_;
 };
 
 }  // namespace godwit::records

@@ -39,7 +39,7 @@ class LockWait {
   }
 
  private:
-  friend class LockService;
+  friend class ClaimMover;
   friend class RangeRequests;
 
   std::optional<Duration> timeout_;

@@ -32,8 +32,13 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
       ranges_(environment, router_, outbox_, delegate_, claims_, verifier_, breaker_, buckets_),
       deletions_(environment.scheduler, claims_),
       links_(environment, claims_, deletions_, buckets_, outbox_),
+      conflicts_(router_, claims_, leases_, breaker_),
+      updater_(router_, claims_, links_, deletions_, verifier_, conflicts_),
+      closer_(router_, delegate_, claims_, ranges_, deletions_, verifier_, leases_, updater_),
+      mover_(router_, delegate_, claims_, ranges_, links_, deletions_, leases_, breaker_,
+             conflicts_, updater_, closer_),
       lock_service_(router_, delegate_, claims_, ranges_, links_, deletions_, verifier_, leases_,
-                    breaker_, guards_) {}
+                    breaker_, guards_, conflicts_, updater_, closer_, mover_) {}
 
 void RecordManager::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
   if (!buckets_.IsFromMember(sender, Generation{message.generation()})) return;

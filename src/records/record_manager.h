@@ -9,6 +9,7 @@
 #include "records/master/location_master.h"
 #include "records/master/withheld_grants.h"
 #include "records/options.h"
+#include "records/origin/claim_mover.h"
 #include "records/origin/claim_table.h"
 #include "records/origin/delegate.h"
 #include "records/origin/link_propagator.h"
@@ -82,6 +83,10 @@ class RecordManager {
   RangeRequests ranges_;
   DeletionLogger deletions_;
   LinkPropagator links_;
+  LeaseConflicts conflicts_;
+  LinkUpdater updater_;
+  ClaimCloser closer_;
+  ClaimMover mover_;
   LockService lock_service_;
 };
 

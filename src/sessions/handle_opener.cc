@@ -8,6 +8,7 @@
 #include "files/io/cache_owners.h"
 #include "files/open/open_rules.h"
 #include "records/leases/lease_breaker.h"
+#include "records/leases/lease_grants.h"
 #include "records/leases/lease_table.h"
 #include "sessions/continuity/durable_table.h"
 #include "sessions/recycle_bin.h"
@@ -140,7 +141,7 @@ Task<Result<OpenedFile>> HandleOpener::Open(TreeId tree_id, std::string_view pat
   }
   records::LeaseTable& leases = files_.GetLockService().GetLeases();
   if (opened && options.lease != nullptr &&
-      leases.MayGainWriteCaching(*opened->handle->claim, *options.lease)) {
+      records::MayGainWriteCaching(leases, *opened->handle->claim, *options.lease)) {
     co_await durable_table_.WithdrawBackups(*leases.FindHandle(*options.lease->key));
   }
   records::LeaseRequest lease = options.lease != nullptr ? *options.lease : records::LeaseRequest();
@@ -183,7 +184,8 @@ Task<Result<OpenedFile>> HandleOpener::Open(TreeId tree_id, std::string_view pat
       lease.caching =
           is_watched ? lease.caching - records::Caching::kWrite : records::Caching::kNone;
     }
-    file.lease = leases.Grant({&GetDataClaim(*opened->handle), ToInteger(file.handle_id)}, lease);
+    file.lease = records::GrantLease(
+        leases, {&GetDataClaim(*opened->handle), ToInteger(file.handle_id)}, lease);
     durable_table_.StoreBackups(*opened->handle->claim);
     // Only a lease can refuse the writes that the client has cached under the lost one.
     if (needs_lease && !file.lease) {

@@ -5,6 +5,7 @@
 #include "base/progress.h"
 #include "effects/interruption.h"
 #include "godwit/proto/handover.pb.h"
+#include "records/leases/lease_revocation.h"
 #include "records/leases/lease_table.h"
 
 namespace godwit::files {
@@ -88,7 +89,7 @@ void DirectoryLeases::BreakLeases(const RecordKey& directory, records::LeaseTag 
   Registration* const registration = FindRegistration(directory);
   if (registration == nullptr) return;
   registration->period = Period{++last_id_};
-  table_.BreakDirectoryLeases(directory, spared_lease, /*is_change=*/true);
+  records::BreakDirectoryLeases(table_, directory, spared_lease, /*is_change=*/true);
   if (!registration->is_pending && !HasLease(directory)) EndRegistration(directory);
 }
 
@@ -164,14 +165,14 @@ void DirectoryLeases::StartTimer(const RecordKey& directory, Registration& regis
 }
 
 void DirectoryLeases::EndRegistration(RecordKey directory) {
-  table_.BreakDirectoryLeases(directory, /*spared_lease=*/{}, /*is_change=*/false);
+  records::BreakDirectoryLeases(table_, directory, /*spared_lease=*/{}, /*is_change=*/false);
   if (registrations_.erase(directory) == 0) return;
   names_.UnregisterLeases(directory);
   progress_.NotifyAll();
 }
 
 bool DirectoryLeases::HasLease(const RecordKey& directory) const {
-  return table_.HasConflict(directory, {.cause = records::Caching::kRead});
+  return records::HasLeaseConflict(table_, directory, {.cause = records::Caching::kRead});
 }
 
 }  // namespace godwit::files

@@ -11,6 +11,7 @@
 #include "files/io/lost_writes.h"
 #include "files/io/modification_claims.h"
 #include "namespace/resolution/used_directories.h"
+#include "records/origin/claim_mover.h"
 #include "volumes/share_roots.h"
 
 namespace godwit::files {
@@ -50,7 +51,7 @@ std::size_t HandleTransfer::EstimateExportSize(const Handle& handle) const {
 }
 
 void HandleTransfer::ExportHandle(const Handle& handle, wire::HandleState& state) const {
-  locks_.ExportClaim(*handle.claim, *state.mutable_claim());
+  locks_.GetClaimMover().ExportClaim(*handle.claim, *state.mutable_claim());
   state.set_birth_time(handle.identity.birth_time.time_since_epoch().count());
   state.set_opened_path(handle.opened_path.get());
   state.set_parent_inode(handle.group->inode);
@@ -75,7 +76,7 @@ void HandleTransfer::ExportHandle(const Handle& handle, wire::HandleState& state
   }
   if (!handle.stream) return;
   wire::HandleState::Stream& stream = *state.mutable_stream();
-  locks_.ExportClaim(*handle.stream->claim, *stream.mutable_claim());
+  locks_.GetClaimMover().ExportClaim(*handle.stream->claim, *stream.mutable_claim());
   stream.set_name(handle.stream->name);
   stream.set_access(ToInteger(handle.stream->access));
   stream.set_share(ToInteger(handle.stream->share));
@@ -89,12 +90,13 @@ bool HandleTransfer::HasLinkState(const Handle& handle) const {
 
 void HandleTransfer::ExportClaims(const Handle& handle,
                                   wire::SessionUpdate::HandleClaim& state) const {
-  locks_.ExportClaim(*handle.claim, *state.mutable_claim());
-  if (handle.stream) locks_.ExportClaim(*handle.stream->claim, *state.mutable_stream_claim());
+  locks_.GetClaimMover().ExportClaim(*handle.claim, *state.mutable_claim());
+  if (handle.stream)
+    locks_.GetClaimMover().ExportClaim(*handle.stream->claim, *state.mutable_stream_claim());
 }
 
 void HandleTransfer::ExportWaiter(const records::LockWait& wait, wire::QueuedLock& state) const {
-  locks_.ExportWaiter(wait, state);
+  locks_.GetClaimMover().ExportWaiter(wait, state);
 }
 
 Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::HandleState& state) {
@@ -102,7 +104,7 @@ Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::HandleState& 
   if (state.claim().link().names().empty())
     ancestors.assign(state.ancestors().begin(), state.ancestors().end());
   Handle& handle = handles_.AddHandle(tree, state.opened_path(), state.parent_inode(), ancestors,
-                                      locks_.ImportClaim(state.claim()));
+                                      locks_.GetClaimMover().ImportClaim(state.claim()));
   handle.identity = {state.claim().key().inode(), WallTime(Duration(state.birth_time()))};
   // Its open on the other node can have seen a direct change that this node has not.
   data_cache_.DiscardFile(GetFileKey(handle));
@@ -124,7 +126,7 @@ Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::HandleState& 
   if (state.has_stream()) {
     const wire::HandleState::Stream& stream = state.stream();
     handle.stream = std::make_unique<StreamState>(
-        StreamState{&locks_.ImportClaim(stream.claim()), stream.name(),
+        StreamState{&locks_.GetClaimMover().ImportClaim(stream.claim()), stream.name(),
                     static_cast<AccessMask>(stream.access()),
                     static_cast<locking::Access>(stream.share()), stream.is_delete_on_close()});
   }
@@ -139,26 +141,26 @@ void HandleTransfer::ImportFixedTime(const wire::HandleState& state, Handle& han
 
 Task<Result<Version>> HandleTransfer::ImportWaiter(Handle& handle, const wire::QueuedLock& state,
                                                    records::LockWait& wait) {
-  return locks_.ImportWaiter(GetDataClaim(handle), state, wait);
+  return locks_.GetClaimMover().ImportWaiter(GetDataClaim(handle), state, wait);
 }
 
 void HandleTransfer::YieldHandle(Handle& handle, NodeId destination) {
-  records::LockService::YieldClaim(*handle.claim, destination);
-  if (handle.stream) records::LockService::YieldClaim(*handle.stream->claim, destination);
+  records::ClaimMover::YieldClaim(*handle.claim, destination);
+  if (handle.stream) records::ClaimMover::YieldClaim(*handle.stream->claim, destination);
 }
 
 // The source keeps the directories in use until it has discarded the handle, or is dead.
 Task<Status> HandleTransfer::AdoptHandle(Handle& handle) {
   const locking::LinkName name = GetCandidateNames(handle, nullptr).front();
   co_await used_directories_.LockParents(GetFileKey(handle).file_system_id, name);
-  const Status status = co_await locks_.Adopt(*handle.claim);
+  const Status status = co_await locks_.GetClaimMover().Adopt(*handle.claim);
   if (status != Status::kSuccess || !handle.stream) co_return status;
-  co_return co_await locks_.Adopt(*handle.stream->claim);
+  co_return co_await locks_.GetClaimMover().Adopt(*handle.stream->claim);
 }
 
 void HandleTransfer::CompleteAdoption(Handle& handle) {
-  records::LockService::CompleteAdoption(*handle.claim);
-  if (handle.stream) records::LockService::CompleteAdoption(*handle.stream->claim);
+  records::ClaimMover::CompleteAdoption(*handle.claim);
+  if (handle.stream) records::ClaimMover::CompleteAdoption(*handle.stream->claim);
 }
 
 void HandleTransfer::DiscardHandle(Handle& handle) {
@@ -167,8 +169,8 @@ void HandleTransfer::DiscardHandle(Handle& handle) {
   lost_writes_.RemoveHandle(handle);
   modifications_.RemoveHandle(handle);
   const std::unique_ptr<Handle> owner = handles_.ExtractHandle(handle);
-  if (handle.stream) locks_.DiscardClaim(*handle.stream->claim);
-  locks_.DiscardClaim(*handle.claim);
+  if (handle.stream) locks_.GetClaimMover().DiscardClaim(*handle.stream->claim);
+  locks_.GetClaimMover().DiscardClaim(*handle.claim);
 }
 
 TunnelCache& HandleTransfer::GetTunnelCache() { return tunnels_; }

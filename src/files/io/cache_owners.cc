@@ -4,6 +4,7 @@
 
 #include "effects/interruption.h"
 #include "file_store/stored_attributes.h"
+#include "records/leases/lease_grants.h"
 #include "records/leases/lease_table.h"
 
 namespace godwit::files {
@@ -133,7 +134,7 @@ Task<std::uint32_t> CacheOwners::AddOwner(Handle& handle, const records::LeaseRe
                                           bool needs_sync) {
   const records::Guid key = request.key->key;
   records::LeaseTable& leases = locks_.GetLeases();
-  const bool is_caching = leases.WouldCacheWrites(*handle.claim, request);
+  const bool is_caching = records::WouldCacheWrites(leases, *handle.claim, request);
   const std::uint64_t seed = scheduler_.GetWallTime().time_since_epoch() / 1us;
   std::uint32_t grant_id = kInvalidGrantId;
   const bool has_owners = !handle.has_checked_cache_owners;
@@ -164,7 +165,7 @@ Task<std::uint32_t> CacheOwners::AddOwner(Handle& handle, const records::LeaseRe
     status = co_await descriptors_.SyncWrites(handle, /*is_forced=*/true);
   }
   if (status != Status::kSuccess || !is_caching) co_return kInvalidGrantId;
-  if (leases.WouldCacheWrites(*handle.claim, request)) co_return grant_id;
+  if (records::WouldCacheWrites(leases, *handle.claim, request)) co_return grant_id;
   // Another client's open has prevented the grant, so no acknowledgement will follow.
   std::ignore =
       co_await UpdateOwners(handle, [key](CacheOwnerList& owners) { owners.MarkFlushed(key); });

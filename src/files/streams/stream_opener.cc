@@ -14,6 +14,7 @@
 #include "files/streams/stream_data.h"
 #include "namespace/transactions/attempt_sequence.h"
 #include "namespace/transactions/link_remover.h"
+#include "records/leases/lease_grants.h"
 #include "records/leases/lease_table.h"
 #include "records/lock_service.h"
 
@@ -122,7 +123,7 @@ class StreamOpener::Attempt {
     if (const Access access = GetAccessClasses(options_.access); access != initial_access)
       co_await owner_.locks_.ReduceAccess(*grant->claim, access);
     if (grant->claim->awaits_lease)
-      co_await owner_.locks_.GetLeases().WaitForClaim(GetFileKey(handle_));
+      co_await records::WaitForCachingClaim(owner_.locks_.GetLeases(), GetFileKey(handle_));
     handle_.stream->is_delete_on_close = options_.is_delete_on_close;
     handle_.is_write_through = options_.is_write_through;
     co_return OpenResult{

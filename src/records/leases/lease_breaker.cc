@@ -1,5 +1,7 @@
 #include "records/leases/lease_breaker.h"
 
+#include "records/leases/lease_grants.h"
+#include "records/leases/lease_revocation.h"
 #include "records/origin/router.h"
 
 namespace godwit::records {
@@ -109,20 +111,21 @@ std::shared_ptr<BreakRound> LeaseBreaker::SendRequests(std::uint64_t round_id, c
 }
 
 Task<> LeaseBreaker::BreakOwnLeases(std::uint64_t round_id, RecordKey key, Revocation revocation) {
-  if (table_.HasConflict(key, revocation))
-    co_await table_.Revoke(key, revocation, /*is_remote=*/false);
-  if (table_.HasConflict(key, revocation)) co_await table_.WaitForAcknowledgements(key, revocation);
+  if (HasLeaseConflict(table_, key, revocation))
+    co_await RevokeLeases(table_, key, revocation, /*is_remote=*/false);
+  if (HasLeaseConflict(table_, key, revocation))
+    co_await WaitForAcknowledgements(table_, key, revocation);
   CompleteNode(round_id, environment_.self.id);
 }
 
 Task<> LeaseBreaker::ServeRequest(NodeId sender, std::uint64_t round_id, RecordKey key,
                                   Revocation revocation) {
-  co_await table_.Revoke(key, revocation, /*is_remote=*/true);
+  co_await RevokeLeases(table_, key, revocation, /*is_remote=*/true);
   if (revocation.cause != Caching::kRead) {
-    if (table_.HasConflict(key, revocation)) {
-      co_await table_.WaitForAcknowledgements(key, revocation);
+    if (HasLeaseConflict(table_, key, revocation)) {
+      co_await WaitForAcknowledgements(table_, key, revocation);
     }
-    co_await table_.WaitForClaim(key);
+    co_await WaitForCachingClaim(table_, key);
     // Its answer follows those of the reduction and the closes, which the sender's next attempt
     // could otherwise overtake.
     wire::Operation probe;

@@ -4,7 +4,7 @@
 #include <set>
 #include <vector>
 
-#include "records/leases/lease_table.h"
+#include "records/leases/lease_revocation.h"
 #include "records/protocol/bucket_map.h"
 #include "records/protocol/outbox.h"
 

@@ -1,20 +1,82 @@
-// The methods of LeaseTable for a lease that moves with its connection.
+#include "records/leases/lease_moves.h"
 
 #include <algorithm>
 
 #include "records/leases/lease_codec.h"
-#include "records/leases/lease_table.h"
+#include "records/leases/lease_revocation.h"
 
 namespace godwit::records {
 
 using enum Caching;
 using proto::handover::LiveLease;
 
-void LeaseTable::ExportLease(const HandleClaim& handle, LiveLease& message) const {
+bool CanImportLease(const LeaseTable& table, const RecordKey& key, const LeaseState& state) {
+  if (const HandleClaim* sibling = state.key ? table.FindHandle(*state.key) : nullptr) {
+    const LeaseState current = *LeaseTable::GetState(*sibling);
+    return sibling->file->key == key && !sibling->lease->is_provisional &&
+           (state.caching == kNone ||
+            (!current.is_breaking && HasAll(current.caching, state.caching)));
+  }
+  // The record names no conflict with this node's own handles. That includes an open in progress,
+  // which its master will refuse.
+  const FileClaims* claims = table.GetClaims().Find(key);
+  if (claims == nullptr || state.caching == kNone) return true;
+  const auto conflicts = [&](const HandleClaim& other) {
+    const Caching other_caching =
+        other.lease != nullptr ? LeaseTable::GetState(other)->caching : kNone;
+    return other.HasLocks() || HasAny(other_caching, kWrite) ||
+           (HasAny(state.caching, kWrite) &&
+            (other.intent != OpenIntent::kAttributes || other_caching != kNone));
+  };
+  return claims->change_count == 0 && std::ranges::none_of(claims->handles, conflicts);
+}
+
+void ImportLease(LeaseTable& table, LeaseHandle handle, const LeaseState& state,
+                 const HandleClaim* sibling) {
+  HandleClaim& claim = *handle.claim;
+  if (sibling == nullptr && state.key) sibling = table.FindHandle(*state.key);
+  claim.lease = sibling != nullptr
+                    ? sibling->lease
+                    : &table.AddLease(table.FindOrCreateFile(claim.file->key), FileLease(state));
+  claim.lease->is_provisional |= sibling == nullptr;
+  claim.lease->handles.push_back(handle);
+}
+
+Task<bool> AdoptCaching(LeaseTable& table, HandleClaim& handle) {
+  LeaseEntry& entry = *handle.lease;
+  LeasedFile& file = entry.file;
+  while (file.claim.IsRequestPending()) co_await file.change.Wait();
+  const Caching caching = entry.lease.GetState().caching;
+  if (caching == kNone || !entry.is_provisional) co_return true;
+  CachingClaim::AdoptedHandles adopted;
+  for (const LeaseHandle& member : entry.handles) {
+    adopted.has_data_open |= HasAny(member.claim->open.mode.access, locking::kDataAccess);
+    if (member.claim->transfer && member.claim->transfer->orphan_id != 0)
+      adopted.orphan_ids.push_back(member.claim->transfer->orphan_id);
+  }
+  std::optional<bool> is_granted;
+  file.claim.RequestAdoption(caching, adopted, [&](const wire::OperationResult& result) {
+    is_granted = result.caching() == ToInteger(caching);
+    table.UpdateFile(file);
+  });
+  while (!is_granted.has_value()) co_await file.change.Wait();
+  co_return *is_granted;
+}
+
+void RemoveMovedHandle(LeaseTable& table, HandleClaim& handle) {
+  if (handle.lease == nullptr) return;
+  // Another node may have adopted the lease beside this node's claim. What that has obtained for an
+  // open in progress was kept from the open only by this handle.
+  handle.lease->file.claim.Withhold(kAll);
+  table.RemoveHandle(handle);
+}
+
+void ExportLease(const LeaseTable& table, const HandleClaim& handle, LiveLease& message) {
   const LeaseEntry& entry = *handle.lease;
   entry.lease.ExportState(message);
   if (entry.timeout) {
-    const Duration remaining_time = entry.break_deadline - environment_.scheduler.GetTime();
+    const Duration remaining_time =
+        entry.break_deadline - table.GetEnvironment().scheduler.GetTime();
     message.set_remaining_break_time(std::max(remaining_time, Duration{}).count());
   }
   if (!entry.last_break) return;
@@ -24,15 +86,16 @@ void LeaseTable::ExportLease(const HandleClaim& handle, LiveLease& message) cons
   last_break.set_retained(ToInteger(entry.last_break->retained));
 }
 
-void LeaseTable::ImportLiveLease(std::span<const LeaseHandle> handles, const LiveLease& message) {
+void ImportLiveLease(LeaseTable& table, std::span<const LeaseHandle> handles,
+                     const LiveLease& message) {
   LeaseEntry& entry =
-      AddLease(FindOrCreateFile(handles.front().claim->file->key), FileLease(message));
+      table.AddLease(table.FindOrCreateFile(handles.front().claim->file->key), FileLease(message));
   entry.is_provisional = entry.is_arriving = true;
   entry.handles.assign(handles.begin(), handles.end());
   for (const LeaseHandle& handle : handles) handle.claim->lease = &entry;
 }
 
-Task<bool> LeaseTable::AdoptLiveLease(const HandleClaim& handle) {
+Task<bool> AdoptLiveLease(LeaseTable& table, const HandleClaim& handle) {
   const LeaseEntry& entry = *handle.lease;
   LeasedFile& file = entry.file;
   const Caching caching = entry.lease.GetEnforcedCaching();
@@ -46,43 +109,35 @@ Task<bool> LeaseTable::AdoptLiveLease(const HandleClaim& handle) {
   std::optional<bool> is_contended;
   file.claim.RequestAdoption(caching, adopted, [&](const wire::OperationResult& result) {
     is_contended = result.may_have_read_break();
-    UpdateFile(file);
+    table.UpdateFile(file);
   });
   while (!is_contended.has_value()) co_await file.change.Wait();
   co_return *is_contended;
 }
 
-Task<> LeaseTable::BreakContendedLease(const HandleClaim& handle) {
+Task<> BreakContendedLease(LeaseTable& table, const HandleClaim& handle) {
   const Revocation revocation{.revoked = kAll, .cause = kRead};
-  co_await StartBreaks(handle.file->key, revocation, /*is_remote=*/false);
-  if (MustRevoke(*handle.lease, revocation)) ScheduleReadBreak(*handle.lease);
+  co_await StartBreaks(table, handle.file->key, revocation, /*is_remote=*/false);
+  if (MustRevoke(*handle.lease, revocation)) ScheduleReadBreak(table, *handle.lease);
 }
 
-void LeaseTable::SendDeferredBreak(const HandleClaim& handle) {
-  LeaseEntry& entry = *handle.lease;
-  if (!entry.read_break_timer) return;
-  environment_.counters.Increment("leases.superseded_breaks");
-  ChangeLease(entry, &FileLease::SupersedeBreak);
-  UpdateFile(entry.file);
-}
-
-void LeaseTable::CompleteLiveLease(const HandleClaim& handle, const LiveLease& message) {
+void CompleteLiveLease(LeaseTable& table, const HandleClaim& handle, const LiveLease& message) {
   LeaseEntry& entry = *handle.lease;
   entry.is_provisional = entry.is_arriving = false;
   if (message.has_remaining_break_time())
-    StartBreakTimeout(entry, Duration(message.remaining_break_time()));
+    table.StartBreakTimeout(entry, Duration(message.remaining_break_time()));
   if (message.has_last_break()) {
     const LiveLease::Break& last_break = message.last_break();
     entry.last_break = std::make_unique<LeaseBreak>(LeaseBreak{
         DecodeLease(last_break.previous()), static_cast<Caching>(last_break.retained())});
     entry.last_break->previous.is_breaking = last_break.needs_acknowledgement();
   }
-  ChangeLease(entry, [&](FileLease& lease) {
+  table.ChangeLease(entry, [&](FileLease& lease) {
     lease = FileLease(message);
     // A stream's file has no claim for it on this node.
     return entry.file.key.name_hash != 0 ? lease.Revoke(kHandle) : std::nullopt;
   });
-  UpdateFile(entry.file);
+  table.UpdateFile(entry.file);
 }
 
 }  // namespace godwit::records

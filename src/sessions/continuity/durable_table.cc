@@ -7,6 +7,9 @@
 #include "files/handles/handle_transfer.h"
 #include "files/io/cache_owners.h"
 #include "records/codec.h"
+#include "records/leases/lease_grants.h"
+#include "records/leases/lease_moves.h"
+#include "records/leases/lease_revocation.h"
 #include "sessions/continuity/durable_request.h"
 
 namespace godwit::sessions {
@@ -216,16 +219,17 @@ Result<std::vector<DurableHandlePointer>> DurableTable::ImportHandles(
   if (lease && set.handles(0).is_directory()) lease = records::RemoveCaching(*lease);
   // The record names no conflict with a lease of this node.
   if (set.is_orphaned() &&
-      GetLeases().HasConflict(key, {.revoked = Caching::kWrite,
-                                    .cause = Caching::kWrite,
-                                    .own_key = lease ? lease->key : std::nullopt})) {
+      records::HasLeaseConflict(GetLeases(), key,
+                                {.revoked = Caching::kWrite,
+                                 .cause = Caching::kWrite,
+                                 .own_key = lease ? lease->key : std::nullopt})) {
     return Fail(Status::kObjectNameNotFound);
   }
-  if (lease && !GetLeases().CanImportLease(key, *lease)) {
+  if (lease && !records::CanImportLease(GetLeases(), key, *lease)) {
     if (const Status status = CheckCachingCanEnd(set); status != Status::kSuccess)
       return Fail(status);
     lease = records::RemoveCaching(*lease);
-    if (!GetLeases().CanImportLease(key, *lease)) lease.reset();
+    if (!records::CanImportLease(GetLeases(), key, *lease)) lease.reset();
   }
 
   std::vector<DurableHandlePointer> handles;
@@ -234,8 +238,8 @@ Result<std::vector<DurableHandlePointer>> DurableTable::ImportHandles(
     records::HandleClaim& claim = *open.claim;
     if (set.is_orphaned()) claim.transfer->orphan_id = state.id();
     if (lease) {
-      GetLeases().ImportLease({&claim, state.id()}, *lease,
-                              handles.empty() ? nullptr : handles.front()->claim);
+      records::ImportLease(GetLeases(), {&claim, state.id()}, *lease,
+                           handles.empty() ? nullptr : handles.front()->claim);
     }
     DurableHandle& handle =
         *handles.emplace_back(Insert(HandleId{state.id()}, state.durability(), claim));
@@ -256,7 +260,7 @@ void DurableTable::CompleteImport(std::span<const DurableHandlePointer> handles)
     if (!handle->is_discarded) LeaseTable::SetProvisional(*handle->claim, false);
     handle->is_backup_suspended = false;
     files::HandleTransfer::CompleteAdoption(*handle->handle);
-    GetLeases().NoteLockRequest(handle->claim->file->key);
+    records::NoteLockRequest(GetLeases(), handle->claim->file->key);
   }
   for (const DurableHandlePointer& handle : handles) Settle(handle);
 }
@@ -266,7 +270,7 @@ void DurableTable::DiscardCopies(std::span<const DurableHandlePointer> handles) 
     records::HandleClaim& claim = *handle->claim;
     handle->is_discarded = false;
     Remove(*handle);
-    GetLeases().RemoveMovedHandle(claim);
+    records::RemoveMovedHandle(GetLeases(), claim);
   }
   for (const DurableHandlePointer& handle : handles) {
     files::HandleTransfer(files_).DiscardHandle(*std::exchange(handle->handle, nullptr));

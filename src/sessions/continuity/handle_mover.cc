@@ -4,6 +4,8 @@
 #include "files/handles/handle_transfer.h"
 #include "identity/names.h"
 #include "records/codec.h"
+#include "records/leases/lease_moves.h"
+#include "records/origin/claim_mover.h"
 #include "sessions/continuity/tree_options_codec.h"
 
 namespace godwit::sessions {
@@ -82,7 +84,7 @@ Task<Result<DurableHandlePointer>> HandleMover::AcquireHandle(Message::Locate qu
 Task<> HandleMover::ReclaimClaims(std::span<const DurableHandlePointer> handles) {
   std::vector<Task<Status>> requests;
   for (const DurableHandlePointer& handle : handles)
-    requests.push_back(files_.GetLockService().Reclaim(*handle->claim));
+    requests.push_back(files_.GetLockService().GetClaimMover().Reclaim(*handle->claim));
   const auto statuses = co_await RunConcurrently(environment_.scheduler, std::move(requests));
   for (std::size_t index = 0; index < handles.size(); ++index) {
     if (statuses[index] == Status::kSuccess) continue;
@@ -242,7 +244,7 @@ Task<Status> HandleMover::AdoptOrphans(NodeId holder, const HandleSet& set,
 
 Task<bool> HandleMover::AdoptLease(const HandleSet& set, records::HandleClaim& claim) {
   LeaseTable& leases = files_.GetLockService().GetLeases();
-  if (claim.lease == nullptr || co_await leases.AdoptCaching(claim)) co_return true;
+  if (claim.lease == nullptr || co_await records::AdoptCaching(leases, claim)) co_return true;
   if (CheckCachingCanEnd(set) != Status::kSuccess) co_return false;
   leases.EndCaching(claim);
   co_return true;

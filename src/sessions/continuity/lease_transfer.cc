@@ -4,6 +4,8 @@
 #include "effects/concurrent_tasks.h"
 #include "files/directories/directory_leases.h"
 #include "files/handles/handle.h"
+#include "records/leases/lease_moves.h"
+#include "records/leases/lease_revocation.h"
 
 namespace godwit::sessions {
 
@@ -21,7 +23,7 @@ LeaseTransfer::Leases LeaseTransfer::BeginExport(std::span<const SessionPointer>
       if (entry == nullptr) {
         entry = leases.add_entries();
         LeaseTable::SetProvisional(claim, true);
-        table_.ExportLease(claim, *entry->mutable_state());
+        records::ExportLease(table_, claim, *entry->mutable_state());
       }
       Leases::Handle& handle = *entry->add_handles();
       handle.set_session_id(ToInteger(session->GetId()));
@@ -40,8 +42,8 @@ Task<> LeaseTransfer::BreakContendedLeases(const Leases& leases,
                                            std::vector<std::uint32_t> indexes) {
   for (const std::uint32_t index : indexes) {
     sessions_.GetEnvironment().counters.Increment("handover.contended_leases");
-    co_await table_.BreakContendedLease(
-        GetClaim(leases.entries(static_cast<int>(index)).handles(0)));
+    co_await records::BreakContendedLease(
+        table_, GetClaim(leases.entries(static_cast<int>(index)).handles(0)));
   }
 }
 
@@ -49,9 +51,9 @@ void LeaseTransfer::FinishExport(Leases& leases) {
   for (Leases::Entry& entry : *leases.mutable_entries()) {
     CountBulkStep();
     const records::HandleClaim& claim = GetClaim(entry.handles(0));
-    table_.SendDeferredBreak(claim);
+    records::SendDeferredBreak(table_, claim);
     entry.clear_state();
-    table_.ExportLease(claim, *entry.mutable_state());
+    records::ExportLease(table_, claim, *entry.mutable_state());
     const files::Handle& open = GetHandle(entry.handles(0));
     if (open.is_directory && !open.stream &&
         HasAny(claim.lease->lease.GetEnforcedCaching(), records::Caching::kRead))
@@ -66,14 +68,14 @@ void LeaseTransfer::Import(const Leases& leases) {
     std::vector<records::LeaseHandle> handles;
     for (const Leases::Handle& handle : entry.handles())
       handles.push_back({&GetClaim(handle), handle.handle_id()});
-    table_.ImportLiveLease(handles, entry.state());
+    records::ImportLiveLease(table_, handles, entry.state());
   }
 }
 
 Task<std::vector<std::uint32_t>> LeaseTransfer::Adopt(const Leases& leases) {
   std::vector<Task<bool>> adoptions;
   for (const Leases::Entry& entry : leases.entries())
-    adoptions.push_back(table_.AdoptLiveLease(GetClaim(entry.handles(0))));
+    adoptions.push_back(records::AdoptLiveLease(table_, GetClaim(entry.handles(0))));
   const std::vector<bool> contention_flags =
       co_await RunConcurrently(sessions_.GetEnvironment().scheduler, std::move(adoptions));
   std::vector<std::uint32_t> indexes;
@@ -86,7 +88,7 @@ Task<std::vector<std::uint32_t>> LeaseTransfer::Adopt(const Leases& leases) {
 void LeaseTransfer::CompleteImport(const Leases& leases) {
   for (const Leases::Entry& entry : leases.entries()) {
     const records::HandleClaim& claim = GetClaim(entry.handles(0));
-    table_.CompleteLiveLease(claim, entry.state());
+    records::CompleteLiveLease(table_, claim, entry.state());
     if (entry.has_registration())
       sessions_.GetFiles().GetDirectoryLeases().ImportLease(claim.file->key, entry.registration());
   }

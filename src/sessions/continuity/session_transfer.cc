@@ -6,6 +6,8 @@
 
 #include "base/progress.h"
 #include "records/codec.h"
+#include "records/leases/lease_grants.h"
+#include "records/leases/lease_moves.h"
 #include "sessions/continuity/durable_service.h"
 #include "sessions/continuity/tree_options_codec.h"
 
@@ -208,7 +210,7 @@ void SessionTransfer::DiscardSession(Session& session, const std::string& new_se
   for (const auto& [id, entry] : session.handles_.GetEntries()) {
     if (entry.durable) GetDurableTable().Remove(*entry.durable);
     records::LeaseTable::SetProvisional(*entry.handle->claim, false);
-    GetLeases().RemoveMovedHandle(GetDataClaim(*entry.handle));
+    records::RemoveMovedHandle(GetLeases(), GetDataClaim(*entry.handle));
   }
   for (const HandleId id : session.GetHandles().ListIds()) {
     CountBulkStep();
@@ -325,7 +327,8 @@ Task<bool> SessionTransfer::AdoptSession(SessionPointer session) {
 void SessionTransfer::StartSession(Session& session) {
   for (const auto& [id, entry] : session.handles_.GetEntries()) {
     files::HandleTransfer::CompleteAdoption(*entry.handle);
-    if (entry.lock_count > 0) GetLeases().NoteLockRequest(GetDataClaim(*entry.handle).file->key);
+    if (entry.lock_count > 0)
+      records::NoteLockRequest(GetLeases(), GetDataClaim(*entry.handle).file->key);
   }
   SetQuiesced(session, false);
 }
@@ -375,7 +378,7 @@ Task<> SessionTransfer::DisconnectInterruptedSessions(std::vector<SessionPointer
       records::LeaseTable::SetProvisional(*entry.handle->claim, false);
       if (entry.durable && entry.durable->CanReconnect()) continue;
       if (entry.durable) GetDurableTable().Remove(*entry.durable);
-      GetLeases().RemoveMovedHandle(GetDataClaim(*entry.handle));
+      records::RemoveMovedHandle(GetLeases(), GetDataClaim(*entry.handle));
       handles_.DiscardHandle(session->handles_.Remove(id));
     }
     DisconnectSession(*session);

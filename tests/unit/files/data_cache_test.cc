@@ -2,6 +2,7 @@
 
 #include "files/handles/handle.h"
 #include "files/handles/handle_transfer.h"
+#include "records/leases/lease_grants.h"
 #include "records/leases/lease_table.h"
 #include "unit/files/file_cluster.h"
 
@@ -52,7 +53,8 @@ class DataCacheTest : public testing::Test, public FileCluster {
     OpenOptions options = MakeOptions(access);
     options.lease = &request;
     OpenFile file = reader.Open("file", options);
-    EXPECT_EQ(leases.Grant({file.handle.claim}, request).value().caching, records::Caching::kRead);
+    EXPECT_EQ(records::GrantLease(leases, {file.handle.claim}, request).value().caching,
+              records::Caching::kRead);
     return file;
   }
 

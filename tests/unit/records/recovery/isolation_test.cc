@@ -1,6 +1,7 @@
 // A failed node affects only its own entries and buckets.
 
 #include "godwit/proto/handover.pb.h"
+#include "records/origin/claim_mover.h"
 #include "unit/records/recovery/record_cluster.h"
 
 namespace godwit::recovery {
@@ -281,11 +282,11 @@ class AdoptionBesideReplacedMasterTest : public IsolationTest {
     waiter = &StartWaiter(Open(kLocationMaster));
     ReplaceNode(1, kLocationMaster);
     proto::handover::Claim state;
-    holder.service.ExportClaim(holder.claim, state);
+    holder.service.GetClaimMover().ExportClaim(holder.claim, state);
     records::LockService& destination = GetRecords(2).GetLockService();
-    records::HandleClaim& imported = destination.ImportClaim(state);
-    records::LockService::YieldClaim(holder.claim, NodeId{2});
-    adoption.emplace(destination.Adopt(imported));
+    records::HandleClaim& imported = destination.GetClaimMover().ImportClaim(state);
+    records::ClaimMover::YieldClaim(holder.claim, NodeId{2});
+    adoption.emplace(destination.GetClaimMover().Adopt(imported));
     RunUntilIdle();
   }
 

@@ -1,4 +1,7 @@
 #include "godwit/proto/handover.pb.h"
+#include "records/leases/lease_grants.h"
+#include "records/leases/lease_moves.h"
+#include "records/origin/claim_mover.h"
 #include "unit/records/recovery/record_cluster.h"
 
 namespace godwit::recovery {
@@ -33,7 +36,7 @@ class LeaseTest : public RecordCluster {
       const auto grant = co_await service.Open(
           key, {.mode = kShareAll, .lease = {records::OpenIntent::kData, &request, &wait}});
       if (!grant) continue;
-      GetLeases(node).Grant({grant->claim}, request);
+      records::GrantLease(GetLeases(node), {grant->claim}, request);
       co_return grant->claim;
     }
   }
@@ -63,11 +66,11 @@ TEST_F(LeaseTest, LeaseTakesNoFurtherMessage) {
 TEST_F(LeaseTest, HandleThatMovedToTheNodePreventsWriteCaching) {
   const Handle moving = OpenLeased(1, Caching::kNone);
   proto::handover::Claim state;
-  GetRecords(1).GetLockService().ExportClaim(moving.claim, state);
+  GetRecords(1).GetLockService().GetClaimMover().ExportClaim(moving.claim, state);
   records::LockService& destination = GetRecords(2).GetLockService();
-  records::HandleClaim& imported = destination.ImportClaim(state);
-  GetRecords(1).GetLockService().YieldClaim(moving.claim, NodeId{2});
-  ASSERT_EQ(simulation.RunTask(destination.Adopt(imported)), Status::kSuccess);
+  records::HandleClaim& imported = destination.GetClaimMover().ImportClaim(state);
+  records::ClaimMover::YieldClaim(moving.claim, NodeId{2});
+  ASSERT_EQ(simulation.RunTask(destination.GetClaimMover().Adopt(imported)), Status::kSuccess);
   EXPECT_EQ(GetCaching(OpenLeased(2, Caching::kAll)), Caching::kRead);
 }
 
@@ -77,14 +80,15 @@ TEST_F(LeaseTest, HandleThatLeftTheNodeDuringAnOpenPreventsWriteCaching) {
   const auto grant = simulation.RunTask(moving.service.Open(
       key, {.mode = kShareAll, .lease = {records::OpenIntent::kData, &request}}));
   proto::handover::Claim state;
-  moving.service.ExportClaim(moving.claim, state);
+  moving.service.GetClaimMover().ExportClaim(moving.claim, state);
   records::LockService& destination = GetRecords(2).GetLockService();
-  records::HandleClaim& imported = destination.ImportClaim(state);
-  records::LockService::YieldClaim(moving.claim, NodeId{2});
-  ASSERT_EQ(simulation.RunTask(destination.Adopt(imported)), Status::kSuccess);
-  moving.service.DiscardClaim(moving.claim);
+  records::HandleClaim& imported = destination.GetClaimMover().ImportClaim(state);
+  records::ClaimMover::YieldClaim(moving.claim, NodeId{2});
+  ASSERT_EQ(simulation.RunTask(destination.GetClaimMover().Adopt(imported)), Status::kSuccess);
+  moving.service.GetClaimMover().DiscardClaim(moving.claim);
   RunUntilIdle();
-  EXPECT_FALSE(HasAny(GetLeases(1).Grant({grant->claim}, request)->caching, Caching::kWrite));
+  EXPECT_FALSE(
+      HasAny(records::GrantLease(GetLeases(1), {grant->claim}, request)->caching, Caching::kWrite));
 }
 
 TEST_F(LeaseTest, OriginTimesOutItsClient) {
@@ -119,7 +123,7 @@ TEST_F(LeaseTest, SizeChangeBetweenAnOpenAndItsAnswerPreventsTheLease) {
       key, {.mode = kShareAll, .lease = {records::OpenIntent::kData, &request}}));
   std::ignore = simulation.RunTask(writer.service.ReserveRange(writer.claim, kResizeRange));
   RunUntilIdle();
-  EXPECT_EQ(GetLeases(1).Grant({grant->claim}, request)->caching, Caching::kNone);
+  EXPECT_EQ(records::GrantLease(GetLeases(1), {grant->claim}, request)->caching, Caching::kNone);
 }
 
 TEST_F(LeaseTest, LockFollowsTheBreakOfReadCaching) {
@@ -194,8 +198,8 @@ records::HandleClaim& ImportLease(records::LockService& service, const records::
                                   records::Caching caching) {
   proto::handover::Claim state;
   records::Encode(key, *state.mutable_key());
-  records::HandleClaim& claim = service.ImportClaim(state);
-  service.GetLeases().ImportLease({&claim}, {.caching = caching}, /*sibling=*/nullptr);
+  records::HandleClaim& claim = service.GetClaimMover().ImportClaim(state);
+  records::ImportLease(service.GetLeases(), {&claim}, {.caching = caching}, /*sibling=*/nullptr);
   return claim;
 }
 
@@ -208,9 +212,10 @@ TEST_F(LeaseTest, OpenInProgressGetsNoWriteCachingBesideAnAdoptedLease) {
   const auto grant = simulation.RunTask(holder.service.Open(
       key, {.mode = kShareAll, .lease = {records::OpenIntent::kData, &request}}));
   records::HandleClaim& adopted = ImportLease(GetRecords(2).GetLockService(), key, Caching::kRead);
-  EXPECT_TRUE(simulation.RunTask(GetLeases(2).AdoptCaching(adopted)));
-  GetLeases(1).RemoveMovedHandle(moving);
-  EXPECT_FALSE(HasAny(GetLeases(1).Grant({grant->claim}, request)->caching, Caching::kWrite));
+  EXPECT_TRUE(simulation.RunTask(records::AdoptCaching(GetLeases(2), adopted)));
+  records::RemoveMovedHandle(GetLeases(1), moving);
+  EXPECT_FALSE(
+      HasAny(records::GrantLease(GetLeases(1), {grant->claim}, request)->caching, Caching::kWrite));
 }
 
 class LeaseDelegationTest : public LeaseTest {
@@ -228,7 +233,7 @@ TEST_F(LeaseDelegationTest, AdoptionOfWriteCachingRecallsAnotherNodesOpenDelegat
   const records::Record& record = *GetRecords(kLocationMaster).GetStore().Find(key);
   ASSERT_NE(record.delegations, nullptr);
   records::HandleClaim& adopted = ImportLease(GetRecords(2).GetLockService(), key, Caching::kAll);
-  EXPECT_TRUE(simulation.RunTask(GetLeases(2).AdoptCaching(adopted)));
+  EXPECT_TRUE(simulation.RunTask(records::AdoptCaching(GetLeases(2), adopted)));
   EXPECT_EQ(record.delegations, nullptr);
 }
 

@@ -1,4 +1,5 @@
 #include "godwit/proto/handover.pb.h"
+#include "records/origin/claim_mover.h"
 #include "unit/records/recovery/record_cluster.h"
 
 namespace godwit::recovery {
@@ -181,12 +182,12 @@ class UnansweredAdoptionTest : public EagerRecordCluster {
     const Handle deleter = Open(1);
     const Handle moving = Open(3);
     proto::handover::Claim state;
-    moving.service.ExportClaim(moving.claim, state);
+    moving.service.GetClaimMover().ExportClaim(moving.claim, state);
     source_claim = &moving.claim;
-    imported_claim = &GetRecords(2).GetLockService().ImportClaim(state);
-    records::LockService::YieldClaim(moving.claim, NodeId{2});
+    imported_claim = &GetRecords(2).GetLockService().GetClaimMover().ImportClaim(state);
+    records::ClaimMover::YieldClaim(moving.claim, NodeId{2});
     HoldLink(kLocationMaster, 2);
-    adoption.emplace(GetRecords(2).GetLockService().Adopt(*imported_claim));
+    adoption.emplace(GetRecords(2).GetLockService().GetClaimMover().Adopt(*imported_claim));
     RunUntilIdle();
     deletion.emplace(DeleteAndClose(deleter));
     RunUntilIdle();
@@ -202,8 +203,8 @@ class UnansweredAdoptionTest : public EagerRecordCluster {
     RunUntilIdle();
     ASSERT_TRUE(deletion->IsReady() && adoption->IsReady());
     ASSERT_EQ(adoption->GetResult(), Status::kSuccess);
-    GetRecords(3).GetLockService().DiscardClaim(*source_claim);
-    records::LockService::CompleteAdoption(*imported_claim);
+    GetRecords(3).GetLockService().GetClaimMover().DiscardClaim(*source_claim);
+    records::ClaimMover::CompleteAdoption(*imported_claim);
     RunUntilIdle();
     EXPECT_EQ(unlink_count, 0);
     Close({GetRecords(2).GetLockService(), *imported_claim});

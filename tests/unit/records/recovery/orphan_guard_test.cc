@@ -1,4 +1,6 @@
 #include "godwit/proto/handover.pb.h"
+#include "records/leases/lease_grants.h"
+#include "records/origin/claim_mover.h"
 #include "unit/records/recovery/record_cluster.h"
 
 namespace godwit::recovery {
@@ -26,7 +28,7 @@ class OrphanGuardTest : public RecordCluster {
     ASSERT_TRUE(TryLock(handle));
     durable.emplace(handle);
     backup_.Clear();
-    handle.service.ExportClaim(handle.claim, backup_);
+    handle.service.GetClaimMover().ExportClaim(handle.claim, backup_);
     records::OrphanGuards& guards = GetRecords(holder).GetOrphanGuards();
     guards.SetChangeHandler([=, this, &guards](std::span<const NodeId> dead_nodes) {
       if (std::ranges::count(dead_nodes, NodeId{kOrigin}) == 0) return;
@@ -46,13 +48,13 @@ class OrphanGuardTest : public RecordCluster {
 
   std::optional<Handle> Restore(int node) {
     records::LockService& service = GetRecords(node).GetLockService();
-    records::HandleClaim& claim = service.ImportClaim(backup_);
+    records::HandleClaim& claim = service.GetClaimMover().ImportClaim(backup_);
     claim.transfer->orphan_id = kOrphanId;
-    if (simulation.RunTask(service.Adopt(claim)) != Status::kSuccess) {
-      service.DiscardClaim(claim);
+    if (simulation.RunTask(service.GetClaimMover().Adopt(claim)) != Status::kSuccess) {
+      service.GetClaimMover().DiscardClaim(claim);
       return std::nullopt;
     }
-    records::LockService::CompleteAdoption(claim);
+    records::ClaimMover::CompleteAdoption(claim);
     return Handle{service, claim};
   }
 
@@ -112,7 +114,8 @@ TEST_F(OrphanGuardTest, HandleIsNotRestoredBesideWriteCaching) {
   const records::LeaseRequest request{.caching = locking::Caching::kAll};
   const auto grant = simulation.RunTask(
       service.Open(key, {.mode = kShareAll, .lease = {records::OpenIntent::kData, &request}}));
-  ASSERT_EQ(service.GetLeases().Grant({grant->claim}, request)->caching, locking::Caching::kAll);
+  ASSERT_EQ(records::GrantLease(service.GetLeases(), {grant->claim}, request)->caching,
+            locking::Caching::kAll);
   KillNode(kOrigin);
   EXPECT_FALSE(Restore(2));
 }

@@ -1,6 +1,7 @@
 // A silent node's buckets move at its suspicion, and only what conflicts with its bounds waits.
 
 #include "godwit/proto/handover.pb.h"
+#include "records/origin/claim_mover.h"
 #include "unit/records/recovery/record_cluster.h"
 
 namespace godwit::recovery {
@@ -323,17 +324,17 @@ TEST_F(SuspicionTest, LastCloseOfAMovedHandleUnlinksAlthoughTheSourcesDiscardIsU
   const Handle moving = Open(2);
   ASSERT_EQ(simulation.RunTask(moving.service.UpdateLink(moving.claim, {true})), Status::kSuccess);
   proto::handover::Claim state;
-  moving.service.ExportClaim(moving.claim, state);
+  moving.service.GetClaimMover().ExportClaim(moving.claim, state);
   records::LockService& destination = GetRecords(3).GetLockService();
-  records::HandleClaim& imported = destination.ImportClaim(state);
-  records::LockService::YieldClaim(moving.claim, NodeId{3});
-  ASSERT_EQ(simulation.RunTask(destination.Adopt(imported)), Status::kSuccess);
+  records::HandleClaim& imported = destination.GetClaimMover().ImportClaim(state);
+  records::ClaimMover::YieldClaim(moving.claim, NodeId{3});
+  ASSERT_EQ(simulation.RunTask(destination.GetClaimMover().Adopt(imported)), Status::kSuccess);
   HoldLink(2, 0);
   HoldLink(3, 0);
-  moving.service.DiscardClaim(moving.claim);
+  moving.service.GetClaimMover().DiscardClaim(moving.claim);
   RunUntilIdle();
 
-  records::LockService::CompleteAdoption(imported);
+  records::ClaimMover::CompleteAdoption(imported);
   bool has_client_unlinked = false;
   const auto unlink = [&](const locking::LinkState& /*link*/) -> Task<Status> {
     has_client_unlinked = true;

@@ -1,25 +1,19 @@
-// The methods of LockService that move claims between nodes.
+#include "records/origin/claim_mover.h"
 
 #include <algorithm>
 
-#include "godwit/proto/handover.pb.h"
 #include "records/codec.h"
-#include "records/leases/lease_breaker.h"
-#include "records/leases/lease_table.h"
-#include "records/lock_service.h"
-#include "records/origin/claim_table.h"
-#include "records/origin/link_propagator.h"
-#include "records/origin/range_requests.h"
 #include "records/protocol/entry_origin.h"
 
 namespace godwit::records {
 
-void LockService::ExportClaim(const HandleClaim& handle, proto::handover::Claim& state) const {
+void ClaimMover::ExportClaim(const HandleClaim& handle, proto::handover::Claim& state) const {
   Encode(handle.file->key, *state.mutable_key());
   Encode(handle.open, *state.mutable_open());
   state.set_needs_versions(handle.needs_versions);
   state.set_session(ToInteger(handle.session));
-  if (const locking::LinkState* link = FindLinkState(handle)) Encode(*link, *state.mutable_link());
+  if (const locking::LinkState* link = FindClaimedLink(handle))
+    Encode(*link, *state.mutable_link());
   if (!handle.ranges) return;
   std::vector<locking::RangeEntry> ranges;
   handle.ranges->AppendEntries(ranges);
@@ -30,7 +24,7 @@ void LockService::ExportClaim(const HandleClaim& handle, proto::handover::Claim&
   }
 }
 
-void LockService::ExportWaiter(const LockWait& wait, proto::handover::QueuedLock& state) const {
+void ClaimMover::ExportWaiter(const LockWait& wait, proto::handover::QueuedLock& state) const {
   const WaiterClaim waiter = ranges_.GetWaiterClaim(wait);
   Encode(waiter.request.GetEntry(0), *state.mutable_range());
   if (waiter.request.version != QueuePosition{}) {
@@ -39,7 +33,7 @@ void LockService::ExportWaiter(const LockWait& wait, proto::handover::QueuedLock
   if (const auto time = ranges_.GetRemainingTime(wait)) state.set_remaining_time(time->count());
 }
 
-HandleClaim& LockService::ImportClaim(const proto::handover::Claim& state) {
+HandleClaim& ClaimMover::ImportClaim(const proto::handover::Claim& state) {
   HandleClaim& handle = claims_.AddHandle(Decode(state.key()));
   locking::OpenEntry open = Decode(state.open());
   handle.transfer = std::make_unique<ClaimTransfer>();
@@ -57,9 +51,9 @@ HandleClaim& LockService::ImportClaim(const proto::handover::Claim& state) {
   return handle;
 }
 
-Task<Result<Version>> LockService::ImportWaiter(HandleClaim& handle,
-                                                const proto::handover::QueuedLock& state,
-                                                LockWait& wait) {
+Task<Result<Version>> ClaimMover::ImportWaiter(HandleClaim& handle,
+                                               const proto::handover::QueuedLock& state,
+                                               LockWait& wait) {
   const locking::RangeEntry previous = Decode(state.range());
   if (state.has_position()) wait.imported_waiter_ = {previous.id, Decode(state.position())};
   if (state.has_remaining_time()) wait.timeout_ = Duration(state.remaining_time());
@@ -67,12 +61,12 @@ Task<Result<Version>> LockService::ImportWaiter(HandleClaim& handle,
   co_return grant.map(&RangeRequests::Grant::version);
 }
 
-void LockService::YieldClaim(HandleClaim& handle, NodeId destination) {
+void ClaimMover::YieldClaim(HandleClaim& handle, NodeId destination) {
   handle.EndGuard();
   handle.transfer = std::make_unique<ClaimTransfer>(ClaimTransfer{.destination = destination});
 }
 
-Task<Status> LockService::Adopt(HandleClaim& handle) {
+Task<Status> ClaimMover::Adopt(HandleClaim& handle) {
   const RecordKey key = handle.file->key;
   if (handle.transfer->previous_link)
     co_await deletions_.LockPaths(key, *handle.transfer->previous_link);
@@ -110,10 +104,32 @@ Task<Status> LockService::Adopt(HandleClaim& handle) {
   co_return status;
 }
 
-void LockService::CompleteAdoption(HandleClaim& handle) { handle.transfer.reset(); }
+// After an adoption the record has none of the entries, and ignores these operations.
+void ClaimMover::DiscardClaim(HandleClaim& handle) {
+  handle.EndGuard();
+  // A closing handle continues nowhere.
+  if (handle.open.state != locking::OpenState::kClosing) conflicts_.ExcludeCachingAfterMove(handle);
+  const auto transfer = std::move(handle.transfer);
+  const bool is_adopted =
+      transfer && transfer->destination && router_.IsParticipant(*transfer->destination);
+  ranges_.ReleaseAll(handle);
+  handle.open.mode = {};
+  handle.open.state = locking::OpenState::kClosing;
+  const locking::LinkState* link = FindClaimedLink(handle);
+  if (!is_adopted || link == nullptr || delegate_.HasGrant(handle.open.id))
+    return updater_.GetBackgroundTasks().Spawn(closer_.CloseOrphanedHandle(handle));
+  // A close that a takeover repeats could get the duty to unlink, and the client's close at the
+  // destination would then be acknowledged while the name still exists.
+  leases_.RemoveHandle(handle);
+  updater_.GetBackgroundTasks().Spawn([](ClaimCloser& closer, HandleClaim& claim) -> Task<> {
+    std::ignore = co_await closer.CompleteClose(claim, /*unlink=*/nullptr);
+  }(closer_, handle));
+}
+
+void ClaimMover::CompleteAdoption(HandleClaim& handle) { handle.transfer.reset(); }
 
 // The adoption of a handle by itself changes nothing, and shows whether the record still has it.
-Task<Status> LockService::Reclaim(HandleClaim& handle) {
+Task<Status> ClaimMover::Reclaim(HandleClaim& handle) {
   wire::Operation operation;
   operation.mutable_adopt()->set_previous_id(ToInteger(handle.open.id));
   Encode(handle.open, *operation.mutable_adopt()->mutable_open());
@@ -121,28 +137,6 @@ Task<Status> LockService::Reclaim(HandleClaim& handle) {
                          [&handle](const wire::OperationResult& result) {
                            if (Status{result.status()} == Status::kSuccess) handle.transfer.reset();
                          });
-}
-
-// After an adoption the record has none of the entries, and ignores these operations.
-void LockService::DiscardClaim(HandleClaim& handle) {
-  handle.EndGuard();
-  // A closing handle continues nowhere.
-  if (handle.open.state != locking::OpenState::kClosing) ExcludeCachingAfterMove(handle);
-  const auto transfer = std::move(handle.transfer);
-  const bool is_adopted =
-      transfer && transfer->destination && router_.IsParticipant(*transfer->destination);
-  ranges_.ReleaseAll(handle);
-  handle.open.mode = {};
-  handle.open.state = locking::OpenState::kClosing;
-  const locking::LinkState* link = FindLinkState(handle);
-  if (!is_adopted || link == nullptr || delegate_.HasGrant(handle.open.id))
-    return orphan_tasks_->Spawn(CloseOrphanedHandle(handle));
-  // A close that a takeover repeats could get the duty to unlink, and the client's close at the
-  // destination would then be acknowledged while the name still exists.
-  leases_.RemoveHandle(handle);
-  orphan_tasks_->Spawn([](LockService& service, HandleClaim& claim) -> Task<> {
-    std::ignore = co_await service.CompleteClose(claim, /*unlink=*/nullptr);
-  }(*this, handle));
 }
 
 }  // namespace godwit::records

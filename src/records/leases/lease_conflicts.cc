@@ -1,11 +1,9 @@
-// The methods of LockService that break the leases with which an operation conflicts.
+#include "records/leases/lease_conflicts.h"
+
+#include <algorithm>
 
 #include "effects/interruption.h"
-#include "records/leases/lease_breaker.h"
-#include "records/lock_service.h"
-#include "records/origin/range_requests.h"
-#include "records/origin/router.h"
-#include "records/protocol/entry_origin.h"
+#include "records/leases/lease_revocation.h"
 
 namespace godwit::records {
 namespace {
@@ -23,6 +21,8 @@ Revocation MakeRevocation(const OpenRequest& request) {
   return revocation;
 }
 
+}  // namespace
+
 Revocation MakeRevocation(const HandleClaim& handle, Caching revoked, Caching cause) {
   const std::optional<LeaseState> own_lease = LeaseTable::GetState(handle);
   return {.revoked = revoked,
@@ -31,9 +31,7 @@ Revocation MakeRevocation(const HandleClaim& handle, Caching revoked, Caching ca
           .own_handle = handle.open.id};
 }
 
-}  // namespace
-
-Status LockService::CheckLeaseKey(const RecordKey& key, const OpenRequest& request) const {
+Status LeaseConflicts::CheckLeaseKey(const RecordKey& key, const OpenRequest& request) const {
   const LeaseRequest* lease = request.lease.request;
   if (lease == nullptr || !lease->key) return Status::kSuccess;
   // The open of a file that the request has just created has no BreakWait, and destroys nothing.
@@ -42,26 +40,26 @@ Status LockService::CheckLeaseKey(const RecordKey& key, const OpenRequest& reque
     if (holder != nullptr && holder->file->key != key && request.lease.wait != nullptr)
       return Status::kInvalidParameter;
     // The writes that follow the truncation would fail.
-    if (holder != nullptr && holder->file->key == key && HasOutdatedWrites(*holder))
+    if (holder != nullptr && holder->file->key == key && LockService::HasOutdatedWrites(*holder))
       return Status::kInvalidParameter;
   }
   return leases_.FindFileKey(*lease->key).value_or(key) == key ? Status::kSuccess
                                                                : Status::kInvalidParameter;
 }
 
-bool LockService::HasOwnLeaseConflict(const RecordKey& key, const OpenRequest& request) const {
-  return leases_.HasConflict(key, MakeRevocation(request));
+bool LeaseConflicts::HasOwnLeaseConflict(const RecordKey& key, const OpenRequest& request) const {
+  return HasLeaseConflict(leases_, key, MakeRevocation(request));
 }
 
-void LockService::EncodeLeaseConflicts(const RecordKey& key, const OpenRequest& request,
-                                       wire::Operation::Open& message) const {
+void LeaseConflicts::EncodeLeaseConflicts(const RecordKey& key, const OpenRequest& request,
+                                          wire::Operation::Open& message) const {
   const Revocation revocation = MakeRevocation(request);
   if (!revocation.is_for_oplocks) message.set_conflicting_caching(ToInteger(revocation.cause));
-  message.set_has_own_lease_conflict(leases_.HasConflict(key, revocation));
+  message.set_has_own_lease_conflict(HasLeaseConflict(leases_, key, revocation));
 }
 
-Status LockService::BreakConflictingLeases(const RecordKey& key, const OpenRequest& request,
-                                           const wire::OperationResult& refusal) {
+Status LeaseConflicts::BreakConflictingLeases(const RecordKey& key, const OpenRequest& request,
+                                              const wire::OperationResult& refusal) {
   const Status status{refusal.status()};
   BreakWait* const wait = request.lease.wait;
   Revocation revocation = MakeRevocation(request);
@@ -79,9 +77,9 @@ Status LockService::BreakConflictingLeases(const RecordKey& key, const OpenReque
              : Status::kCancelled;
 }
 
-Task<Result<void>> LockService::BreakReadCaching(RecordKey key, Revocation revocation) {
-  if (leases_.HasConflict(key, revocation))
-    co_await leases_.Revoke(key, revocation, /*is_remote=*/false);
+Task<Result<void>> LeaseConflicts::BreakReadCaching(RecordKey key, Revocation revocation) {
+  if (HasLeaseConflict(leases_, key, revocation))
+    co_await RevokeLeases(leases_, key, revocation, /*is_remote=*/false);
   if (!breaker_.HasReadBreak(key)) co_return {};
   const auto wait_for_breaks = [](LeaseBreaker& breaker, RecordKey file) -> Task<> {
     while (breaker.HasReadBreak(file)) co_await breaker.WaitForReadBreakEnd();
@@ -89,19 +87,16 @@ Task<Result<void>> LockService::BreakReadCaching(RecordKey key, Revocation revoc
   co_return co_await AwaitInterruptibly(wait_for_breaks(breaker_, key));
 }
 
-Task<Status> LockService::WaitForLeaseBreak(BreakWait& wait) { return breaker_.WaitForBreak(wait); }
-
-SessionId LockService::GetSession(const HandleClaim& handle) { return handle.session; }
-
-void LockService::StartHandleBreak(const HandleClaim& handle, const wire::OperationResult& result) {
+void LeaseConflicts::StartHandleBreak(const HandleClaim& handle,
+                                      const wire::OperationResult& result) {
   const Revocation revocation = MakeRevocation(handle, kHandle, kHandle);
   const RecordKey key = handle.file->key;
   if (result.link_state().is_delete_pending()) leases_.NoteDeletion(key);
-  if (result.caching_nodes().empty() && !leases_.HasConflict(key, revocation)) return;
+  if (result.caching_nodes().empty() && !HasLeaseConflict(leases_, key, revocation)) return;
   breaker_.StartBreak(key, revocation, DecodeCachingNodes(result), nullptr);
 }
 
-void LockService::ExcludeCachingAfterMove(const HandleClaim& handle) {
+void LeaseConflicts::ExcludeCachingAfterMove(const HandleClaim& handle) {
   const RecordKey key = handle.file->key;
   leases_.WithholdCaching(key);
   if (handle.open.state == locking::OpenState::kClosing) return;  // It continues nowhere.
@@ -111,11 +106,11 @@ void LockService::ExcludeCachingAfterMove(const HandleClaim& handle) {
   const Revocation revocation{.revoked = kAll, .cause = kRead};
   const bool is_sole_writer =
       HasAny(mode.access, locking::Access::kWrite) && !HasAny(mode.share, locking::kDataAccess);
-  if ((is_sole_writer || handle.HasLocks()) && leases_.HasConflict(key, revocation))
+  if ((is_sole_writer || handle.HasLocks()) && HasLeaseConflict(leases_, key, revocation))
     breaker_.StartBreak(key, revocation, {}, nullptr);
 }
 
-Task<Status> LockService::BreakHandleLeases(HandleClaim& handle, bool is_closing) {
+Task<Status> LeaseConflicts::BreakHandleLeases(HandleClaim& handle, bool is_closing) {
   const RecordKey key = handle.file->key;
   const Revocation revocation = MakeRevocation(handle, kHandle, kHandle);
   // Otherwise two closing handles would each wait for the other's client.
@@ -129,60 +124,10 @@ Task<Status> LockService::BreakHandleLeases(HandleClaim& handle, bool is_closing
       key, std::move(operation),
       [&nodes](const wire::OperationResult& result) { nodes = DecodeCachingNodes(result); });
   if (status == Status::kWithdrawn) co_return status;
-  if (nodes.empty() && !leases_.HasConflict(key, revocation)) co_return Status::kSuccess;
+  if (nodes.empty() && !HasLeaseConflict(leases_, key, revocation)) co_return Status::kSuccess;
   BreakWait wait(handle.session);
   breaker_.StartBreak(key, revocation, nodes, &wait);
   co_return co_await breaker_.WaitForBreak(wait);
-}
-
-Task<Status> LockService::BreakCachedBlockers(RecordKey key, OpenRequest request, BreakWait& wait) {
-  const std::optional<locking::EntryId> blocker = co_await FindConflictingOpen(key, request);
-  if (!blocker) co_return co_await ProbeOpen(key, request);
-  if (!LeaseBreaker::RecordBlocker(wait, *blocker)) co_return Status::kSharingViolation;
-  const Revocation revocation{.revoked = kHandle, .cause = kHandle, .mode = request.mode};
-  const NodeId node = GetOrigin(*blocker);
-  // An evicted node's open stays in force until its death.
-  if (router_.IsEvicted(node)) co_return Status::kSharingViolation;
-  co_return breaker_.StartBreak(key, revocation, {&node, 1}, &wait) ? Status::kRetry
-                                                                    : Status::kCancelled;
-}
-
-Task<Result<Version>> LockService::Lock(HandleClaim& handle,
-                                        std::span<const locking::RangeLock> locks, LockWait* wait) {
-  // `handle` may be destroyed before the request ends.
-  const RecordKey key = handle.file->key;
-  const Revocation revocation = MakeRevocation(handle, kAll, kRead);
-  leases_.NoteLockRequest(key);
-  const auto grant = co_await ranges_.Acquire(handle, locks, wait);
-  if (!grant) co_return Fail(grant.error());
-  if (co_await BreakReadCaching(key, revocation)) co_return grant->version;
-  ranges_.ReleaseGrant(key, {grant->id, revocation.own_handle, {locks.begin(), locks.end()}});
-  co_return Fail(Status::kWithdrawn);
-}
-
-Task<Result<ScopedLock>> LockService::ReserveWrite(HandleClaim& handle,
-                                                   locking::RangeLock reservation) {
-  if (HasOutdatedWrites(handle)) co_return Fail(Status::kUnexpectedIoError);
-  Result<ScopedLock> reserved = co_await AcquireReservation(handle, reservation);
-  if (!reserved) co_return reserved;
-  FileClaims& file = *handle.file;
-  ++file.change_count;
-  file.stable_period = {};
-  ScopedLock change([this, &file, id = handle.open.id, reserved = *std::move(reserved)] {
-    --file.change_count;
-    leases_.NoteCompletedChange(file, id);
-  });
-  Revocation revocation = MakeRevocation(handle, kAll, kRead);
-  if (!revocation.own_key) revocation.own_key = leases_.FindTruncationKey(handle);
-  const auto broken = co_await BreakReadCaching(file.key, revocation);
-  if (!broken) co_return Fail(broken.error());
-  // Another client's write can have completed during the waits.
-  if (HasOutdatedWrites(handle)) co_return Fail(Status::kUnexpectedIoError);
-  co_return change;
-}
-
-bool LockService::HasOutdatedWrites(const HandleClaim& handle) {
-  return handle.lease != nullptr && handle.lease->lease.HasOutdatedWrites();
 }
 
 }  // namespace godwit::records

@@ -28,3 +28,10 @@ def test_defect_is_detected(defect, violation):
         if violation in result.stderr:
             return
     pytest.fail(f"no seed below 2000 reports {violation!r}")
+
+
+def test_run_continues_after_a_seed_that_ends_its_worker():
+    result = run_program("godwit-sim", "--seeds", 5, "--jobs", 2, "--cpu-timeout", 0.001,
+                         check=False)
+    assert result.returncode == 1 and "seed_count=5 failed_seed_count=5 " in result.stdout
+    assert all(f"seed {seed}: timed out" in result.stderr for seed in range(1, 6))

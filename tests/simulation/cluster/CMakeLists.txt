@@ -36,8 +36,8 @@ godwit_add_library(cluster_simulation
     godwit::simulation absl::strings)
 
 godwit_add_executable(godwit-sim
-  SOURCES main.cc report.cc
-  DEPENDS godwit::cluster_simulation CLI11::CLI11 Threads::Threads)
+  SOURCES main.cc report.cc seed_workers.cc
+  DEPENDS godwit::cluster_simulation CLI11::CLI11 absl::time)
 
 godwit_add_test(cluster_simulation
   SOURCES crashed_handle_test.cc durable_handle_test.cc handover_test.cc

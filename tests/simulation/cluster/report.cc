@@ -102,16 +102,17 @@ constexpr std::string_view kRequiredCounters[] = {
 
 }  // namespace
 
-void Report::AddResult(const RunResult& result) {
+void Report::AddSeed(bool has_failed, std::uint64_t event_count, Duration virtual_time) {
   ++seed_count_;
-  failed_seed_count_ += !result.violations.empty();
-  event_count_ += result.event_count;
-  virtual_hours_ += result.virtual_time;
-  for (const auto& [name, count] : result.counts) {
-    CounterTotal& total = counters_[name];
-    total.count += count;
-    ++total.seed_count;
-  }
+  failed_seed_count_ += has_failed;
+  event_count_ += event_count;
+  virtual_hours_ += virtual_time;
+}
+
+void Report::AddCounter(const std::string& name, std::uint64_t count) {
+  CounterTotal& total = counters_[name];
+  total.count += count;
+  ++total.seed_count;
 }
 
 std::string Report::FormatText() const {

@@ -11,7 +11,9 @@ class Report {
   // not tested.
   static constexpr std::uint64_t kCoverageSeedCount = 2000;
 
-  void AddResult(const RunResult& result);
+  void AddSeed(bool has_failed, std::uint64_t event_count, Duration virtual_time);
+  // For one seed.
+  void AddCounter(const std::string& name, std::uint64_t count);
   bool HasPassed() const { return failed_seed_count_ == 0 && FindMissingCounters().empty(); }
   std::string FormatText() const;
 
@@ -23,7 +25,7 @@ class Report {
 
   std::vector<std::string_view> FindMissingCounters() const;
 
-  std::map<std::string_view, CounterTotal> counters_;
+  std::map<std::string, CounterTotal, std::less<>> counters_;
   std::uint64_t seed_count_ = 0;
   std::uint64_t failed_seed_count_ = 0;
   std::uint64_t event_count_ = 0;

@@ -55,6 +55,17 @@ acknowledgement would cost a second or more.
   connections.
 - A written named stream was never synced for a move, so its connection fell back to a disconnection.
 
+## A download that stalled
+
+`smbclient` once timed out in a download whose address moved every 0.3 s, and then continued on the same connection. 540 moves under
+plain downloads did not repeat that. With `tc tbf` on the nodes, which keeps output queued, it took 10 moves. `ss` showed 961 KB as
+unacknowledged that the client had never received, unchanged from move to move.
+
+The export selected the send queue, and only then asked how much of it was unsent. But while that queue is selected, any timer that
+sends (BBR paces with one) marks the whole queue as sent, without a transmission. The destination then waited for its retransmission
+timeout, and each move restarted that. A single move cost up to 4 s. The export now closes the send window first, and reads the unsent
+size before it selects the queue (`TcpRepairTest`). The same load then ran 460 moves without a stall.
+
 ## Failures in a move
 
 `test_connection_move_faults.py` kills a node at each of nine steps. The client continues only if the destination

@@ -70,6 +70,14 @@ class RepairCalls {
   std::string error_;
 };
 
+// Stops the transmission of new bytes, and returns the peer's window.
+std::uint32_t CloseSendWindow(RepairCalls& calls) {
+  auto window = calls.GetOption<tcp_repair_window>(TCP_REPAIR_WINDOW);
+  const std::uint32_t size = std::exchange(window.snd_wnd, 0);
+  calls.SetOption(TCP_REPAIR_WINDOW, window);
+  return size;
+}
+
 void ExportOptions(RepairCalls& calls, const tcp_info& info, proto::TcpSocket& state) {
   state.set_max_segment_size(calls.GetOption<std::uint32_t>(TCP_MAXSEG));
   state.set_has_selective_acknowledgements((info.tcpi_options & TCPI_OPT_SACK) != 0);
@@ -79,7 +87,6 @@ void ExportOptions(RepairCalls& calls, const tcp_info& info, proto::TcpSocket& s
     state.set_window_scales(info.tcpi_snd_wscale | info.tcpi_rcv_wscale << 16);
   const auto window = calls.GetOption<tcp_repair_window>(TCP_REPAIR_WINDOW);
   state.set_window_update_sequence_number(window.snd_wl1);
-  state.set_send_window(window.snd_wnd);
   state.set_max_send_window(window.max_window);
   state.set_receive_window(window.rcv_wnd);
   state.set_receive_window_start(window.rcv_wup);
@@ -119,12 +126,14 @@ Result<proto::TcpSocket, std::string> ExportSocket(DetachedSocket socket) {
   state.set_local_endpoint(Endpoint::GetLocalEndpoint(descriptor).ToString());
   state.set_remote_endpoint(Endpoint::GetRemoteEndpoint(descriptor).ToString());
   calls.SetOption(TCP_REPAIR, TCP_REPAIR_ON);
+  // While the send queue is selected, a pacing timer marks all of it as sent without transmitting
+  // it. The peer would get those bytes only after the importer's retransmission timeout.
+  state.set_send_window(CloseSendWindow(calls));
+  const std::size_t unsent_size = calls.GetQueueSize(SIOCOUTQNSD);
 
   state.set_input(socket.input + calls.ReadQueue(TCP_RECV_QUEUE, SIOCINQ));
   state.set_receive_sequence_number(calls.GetOption<std::uint32_t>(TCP_QUEUE_SEQ));
   const std::string output = calls.ReadQueue(TCP_SEND_QUEUE, SIOCOUTQ);
-  // Only while the send queue is selected does no timer send further bytes.
-  const std::size_t unsent_size = calls.GetQueueSize(SIOCOUTQNSD);
   state.set_send_sequence_number(calls.GetOption<std::uint32_t>(TCP_QUEUE_SEQ) -
                                  static_cast<std::uint32_t>(output.size()));
   ExportOptions(calls, info, state);

@@ -25,3 +25,7 @@ godwit_add_test(sqlite_replica
 godwit_add_test(openssl_cryptography
   SOURCES openssl_cryptography_test.cc
   DEPENDS godwit::openssl_cryptography)
+
+godwit_add_test(tcp_repair
+  SOURCES tcp_repair_test.cc
+  DEPENDS godwit::tcp_repair)

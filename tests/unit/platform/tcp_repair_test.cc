@@ -1,0 +1,62 @@
+#include "platform/network/tcp_repair.h"
+
+#include <gtest/gtest.h>
+#include <netinet/tcp.h>
+
+#include "platform/network/socket.h"
+
+namespace godwit::platform {
+namespace {
+
+// A loopback connection whose server has queued `output_`, and sends it at 10 MB/s.
+class TcpRepairTest : public testing::TestWithParam<int> {
+ protected:
+  static constexpr int kOutputSize = 8 << 20;
+
+  void SetUp() override {
+    if (!CanRepairSockets()) GTEST_SKIP() << "TCP_REPAIR needs CAP_NET_ADMIN";
+    const Endpoint any_port = Endpoint::Parse("127.0.0.1", 0).value();
+    ASSERT_EQ(bind(*listener_, any_port.GetSocketAddress(), any_port.GetSocketAddressSize()), 0);
+    ASSERT_EQ(listen(*listener_, 1), 0);
+    const Endpoint endpoint = Endpoint::GetLocalEndpoint(*listener_);
+    SetSocketOption(*client_, SOL_SOCKET, SO_RCVBUFFORCE, 2 * kOutputSize);
+    SetSocketOption(*client_, SOL_SOCKET, SO_RCVTIMEO, timeval{.tv_sec = 20});
+    SetSocketOption(*client_, IPPROTO_TCP, TCP_MAXSEG, 1400);
+    ASSERT_EQ(connect(*client_, endpoint.GetSocketAddress(), endpoint.GetSocketAddressSize()), 0);
+    server_ = UniqueDescriptor(accept(*listener_, nullptr, nullptr));
+    // Otherwise the host would reset the exported connection.
+    SetSegmentFilter(*listener_, SegmentFilter::kDropAll);
+
+    SetSocketOption(*server_, SOL_SOCKET, SO_SNDBUFFORCE, 2 * kOutputSize);
+    SetSocketOption(*server_, SOL_SOCKET, SO_MAX_PACING_RATE, 10'000'000);
+    for (int index = 0; index < kOutputSize; ++index) output_ += static_cast<char>(index % 251);
+    ASSERT_EQ(send(*server_, output_.data(), output_.size(), 0), kOutputSize);
+  }
+
+  std::string ReceiveBytes(std::size_t size) const {
+    std::string bytes(size, '\0');
+    bytes.resize(std::max<ssize_t>(recv(*client_, bytes.data(), size, MSG_WAITALL), 0));
+    return bytes;
+  }
+
+  UniqueDescriptor listener_{socket(AF_INET, SOCK_STREAM, 0)};
+  UniqueDescriptor client_{socket(AF_INET, SOCK_STREAM, 0)};
+  UniqueDescriptor server_;
+  std::string output_;
+};
+
+// The pacing timer expires during the export. The importer sends no unacknowledged byte before its
+// retransmission timeout, which each further move restarts.
+TEST_P(TcpRepairTest, OnlyTransmittedOutputIsExportedAsUnacknowledged) {
+  std::string received = ReceiveBytes(GetParam());
+  const proto::TcpSocket state = ExportSocket({std::move(server_)}).value();
+  const std::size_t sent_size = output_.size() - state.unsent_output().size();
+  if (sent_size > received.size()) received += ReceiveBytes(sent_size - received.size());
+  ASSERT_EQ(received.size(), sent_size);
+  EXPECT_TRUE(received + state.unsent_output() == output_);
+}
+
+INSTANTIATE_TEST_SUITE_P(ReceivedSizes, TcpRepairTest, testing::Values(100'000, 500'000));
+
+}  // namespace
+}  // namespace godwit::platform

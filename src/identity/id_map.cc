@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <google/protobuf/wire_format_lite.h>
 #include <xxhash.h>
 
 #include "base/parse_integer.h"
@@ -21,6 +22,39 @@ constexpr int kMaxBlockCount = 128;
 
 std::string_view GetTypeName(UnixIdType type) { return type == UnixIdType::kUser ? "uid" : "gid"; }
 
+// Returns the offset of the encoded allocator's fields about volumes. They follow those about IDs,
+// and grow with the number of shares, so a logon or an allocation does not decode them.
+int FindVolumeFields(const std::string& allocator) {
+  using google::protobuf::internal::WireFormatLite;
+  google::protobuf::io::CodedInputStream input(
+      reinterpret_cast<const std::uint8_t*>(allocator.data()), static_cast<int>(allocator.size()));
+  while (true) {
+    const int offset = input.CurrentPosition();
+    const std::uint32_t tag = input.ReadTag();
+    if (tag == 0 ||
+        WireFormatLite::GetTagFieldNumber(tag) >= proto::IdAllocator::kFileSystemIdsFieldNumber) {
+      return offset;
+    }
+    GODWIT_CHECK(WireFormatLite::SkipField(&input, tag), "the stored IdAllocator is malformed");
+  }
+}
+
+proto::IdAllocator ReadIdFields(const Records& records) {
+  const std::string* stored = records.FindEncodedRecord(kAllocator, "");
+  if (stored == nullptr) return ReadAllocator(records);
+  proto::IdAllocator allocator;
+  GODWIT_CHECK(allocator.ParseFromArray(stored->data(), FindVolumeFields(*stored)),
+               "the stored IdAllocator is malformed");
+  return allocator;
+}
+
+void PutIdFields(Records& records, const proto::IdAllocator& allocator) {
+  std::string value = allocator.SerializeAsString();
+  if (const std::string* stored = records.FindEncodedRecord(kAllocator, ""))
+    value.append(*stored, FindVolumeFields(*stored));
+  records.PutEncodedRecord(kAllocator, "", std::move(value));
+}
+
 std::optional<std::uint32_t> FindIdInRanges(const Records& records, std::string_view sid) {
   const std::size_t separator = sid.rfind('-');
   const std::uint32_t relative_id = ParseInteger<std::uint32_t>(sid.substr(separator + 1)).value();
@@ -35,7 +69,7 @@ std::optional<std::uint32_t> FindIdInRanges(const Records& records, std::string_
 }
 
 RequestResult<std::uint32_t> AllocateId(Records& records, UnixIdType type) {
-  proto::IdAllocator allocator = ReadAllocator(records);
+  proto::IdAllocator allocator = ReadIdFields(records);
   std::uint32_t id = allocator.next_unix_id();
   while (records.FindEncodedRecord(GetMappingTable(type), std::to_string(id)) != nullptr) ++id;
   if (id > kLastAllocatedId) {
@@ -43,7 +77,7 @@ RequestResult<std::uint32_t> AllocateId(Records& records, UnixIdType type) {
                        kLastAllocatedId);
   }
   allocator.set_next_unix_id(id + 1);
-  records.PutRecord(kAllocator, "", allocator);
+  PutIdFields(records, allocator);
   return id;
 }
 
@@ -56,12 +90,12 @@ void AdoptRestoredBlock(Records& records, const std::string& first_sid) {
     return !restored;
   });
   if (!restored) return;
-  proto::IdAllocator allocator = ReadAllocator(records);
+  proto::IdAllocator allocator = ReadIdFields(records);
   auto& blocks = *allocator.mutable_blocks();
   const auto own = std::ranges::find(blocks, first_sid, &proto::IdBlock::first_sid);
   if (own != blocks.end() && own->first_id() == restored->first_id()) return;
   (own == blocks.end() ? *blocks.Add() : *own) = *restored;
-  records.PutRecord(kAllocator, "", allocator);
+  PutIdFields(records, allocator);
 }
 
 // Returns nullopt if the ID is taken, or no block is left.
@@ -71,7 +105,7 @@ std::optional<std::uint32_t> AllocateIdInBlock(Records& records, const access::S
   const std::string first_sid =
       FormatSid(sid.GetDomain().GetMember(sid.GetSubauthorities().back() - offset));
   AdoptRestoredBlock(records, first_sid);
-  proto::IdAllocator allocator = ReadAllocator(records);
+  proto::IdAllocator allocator = ReadIdFields(records);
   auto block = std::ranges::find(allocator.blocks(), first_sid, &proto::IdBlock::first_sid);
   if (block == allocator.blocks().end()) {
     if (allocator.blocks_size() >= kMaxBlockCount ||
@@ -82,7 +116,7 @@ std::optional<std::uint32_t> AllocateIdInBlock(Records& records, const access::S
     added.set_first_sid(first_sid);
     added.set_first_id(allocator.next_unix_id());
     allocator.set_next_unix_id(allocator.next_unix_id() + kBlockSize);
-    records.PutRecord(kAllocator, "", allocator);
+    PutIdFields(records, allocator);
     block = std::prev(allocator.blocks().end());
   }
   const std::uint32_t id = block->first_id() + offset;
@@ -144,18 +178,16 @@ proto::IdAllocator ReadAllocator(const Records& records) {
   return allocator;
 }
 
-std::string GetLocalDomainSid(const Records& records) {
-  return ReadAllocator(records).domain_sid();
-}
+std::string GetLocalDomainSid(const Records& records) { return ReadIdFields(records).domain_sid(); }
 
 std::string GenerateSid(Records& records) {
-  proto::IdAllocator allocator = ReadAllocator(records);
+  proto::IdAllocator allocator = ReadIdFields(records);
   std::string sid;
   do {
     sid = fmt::format("{}-{}", allocator.domain_sid(), allocator.next_relative_id());
     allocator.set_next_relative_id(allocator.next_relative_id() + 1);
   } while (records.FindRecord(kMappingsBySid, sid));
-  records.PutRecord(kAllocator, "", allocator);
+  PutIdFields(records, allocator);
   return sid;
 }
 
@@ -172,8 +204,9 @@ RequestResult<proto::IdMapEntry> AllocateMapping(Records& records, const std::st
   }
   if (!requested_id) requested_id = FindIdInRanges(records, sid);
   const auto id = requested_id ? *requested_id : AllocateId(records, type);
-  return id.and_then(
-      [&](std::uint32_t value) { return StoreMapping(records, sid, {type, value}); });
+  return id.and_then([&](std::uint32_t value) {
+    return StoreMapping(records, sid, {type, value});
+  });
 }
 
 RequestResult<proto::IdMapEntry> AllocateDomainMapping(Records& records, const access::Sid& sid,

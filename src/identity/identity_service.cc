@@ -89,19 +89,7 @@ Task<std::vector<proto::ShareEntry>> IdentityService::ListShares() {
 }
 
 Task<std::vector<std::string>> IdentityService::ListReadableShares(const User& user) {
-  const Records records = co_await registry_.ReadRecords();
-  std::vector<std::string> names;
-  std::string home_name;
-  records.ScanRecords(kShares, "", [&](const proto::ShareEntry& share) {
-    if (const auto grant = authorizer_.AuthorizeUser(records, user, share.name())) {
-      names.push_back(share.name());
-      if (!grant->home_name.empty()) home_name = grant->home_name;
-    }
-    return true;
-  });
-  if (!home_name.empty() && records.FindEncodedRecord(kShares, home_name) == nullptr)
-    names.push_back(std::move(home_name));
-  co_return names;
+  co_return authorizer_.ListReadableShares(co_await registry_.ReadRecords(), user);
 }
 
 Task<Roles> IdentityService::GetRoles(const User& user) {

@@ -82,6 +82,16 @@ class Records {
                        });
   }
 
+  // Visits the folded name and the stored value of every stored record.
+  template <typename Record, typename Visitor>
+  void ScanEncodedRecords(Table<Record> table, Visitor visitor) const {
+    store_.ScanEntries(persistent::kReservedDatabase, table.prefix, std::nullopt,
+                       [&](std::string_view key, const std::string& value) {
+                         visitor(key.substr(table.prefix.size()), value);
+                         return true;
+                       });
+  }
+
   // Returns true if `is_match` accepts any record. Sees the collected changes.
   template <typename Record, typename Predicate>
   bool HasRecord(Table<Record> table, Predicate is_match) const {
@@ -101,7 +111,12 @@ class Records {
 
   template <typename Record>
   void PutRecord(Table<Record> table, std::string_view name, const Record& record) {
-    changes_[table.BuildKey(name)] = record.SerializeAsString();
+    PutEncodedRecord(table, name, record.SerializeAsString());
+  }
+
+  template <typename Record>
+  void PutEncodedRecord(Table<Record> table, std::string_view name, std::string value) {
+    changes_[table.BuildKey(name)] = std::move(value);
   }
 
   template <typename Record>

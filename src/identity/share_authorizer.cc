@@ -113,31 +113,76 @@ Result<ShareGrant> ShareAuthorizer::AuthorizeHomeName(const Records& records, co
                                                       const std::string& name) {
   Result<ShareGrant> grant = Fail(Status::kBadNetworkName);
   if (user.IsGuest() || FoldName(name) != FoldName(GetHomeName(records, user))) return grant;
-  records.ScanRecords(kShares, "", [&](const proto::ShareEntry& share) {
-    if (share.has_home_directories()) grant = AuthorizeUser(records, user, share.name());
-    return !grant;
-  });
+  RefreshShareLists(records);
+  for (const CachedSharePointer& cached : home_shares_) {
+    if ((grant = AuthorizeUser(records, user, cached->share->name()))) break;
+  }
   return grant;
+}
+
+std::vector<std::string> ShareAuthorizer::ListReadableShares(const Records& records,
+                                                             const User& user) {
+  RefreshShareLists(records);
+  const std::string user_name = GetRecordName(records, user);
+  const access::TokenPointer token =
+      user.IsGuest() ? nullptr : FindToken(records, user, kAnonymousId, GetTokenRevision(records));
+  std::vector<std::string> names;
+  std::string home_name;
+  for (const CachedSharePointer& cached : all_shares_) {
+    const proto::ShareEntry& share = *cached->share;
+    bool is_readable = false;
+    if (cached->lists_unix_group || (user.IsGuest() && share.allows_guests())) {
+      is_readable = AuthorizeUser(records, user, share.name()).has_value();
+    } else if (token) {
+      is_readable = cached->GetAccess(user_name, *token) != ShareAccessRequest::NONE;
+    }
+    if (!is_readable) continue;
+    names.push_back(share.name());
+    if (share.has_home_directories()) home_name = GetHomeName(records, user);
+  }
+  if (!home_name.empty() && records.FindEncodedRecord(kShares, home_name) == nullptr)
+    names.push_back(std::move(home_name));
+  return names;
+}
+
+void ShareAuthorizer::RefreshShareLists(const Records& records) {
+  const auto settings = records.FindRecord(kSettings, "").value_or(proto::IdentitySettings());
+  if (std::exchange(listed_revision_, settings.revision()) == settings.revision()) return;
+  all_shares_.clear();
+  home_shares_.clear();
+  records.ScanEncodedRecords(kShares, [&](std::string_view name, const std::string& record) {
+    all_shares_.push_back(
+        DecodeShare(records, std::string(name), record, settings.token_revision()));
+    if (all_shares_.back()->share->has_home_directories())
+      home_shares_.push_back(all_shares_.back());
+  });
 }
 
 const ShareAuthorizer::CachedShare* ShareAuthorizer::FindShare(const Records& records,
                                                                const std::string& name,
                                                                const std::string& token_revision) {
-  const std::string* encoded_record = records.FindEncodedRecord(kShares, name);
-  if (encoded_record == nullptr) {
-    shares_.erase(FoldName(name));
-    return nullptr;
-  }
-  CachedShare& cached = shares_[FoldName(name)];
-  if (cached.encoded_record == *encoded_record && cached.token_revision == token_revision)
-    return &cached;
+  if (const std::string* encoded_record = records.FindEncodedRecord(kShares, name))
+    return DecodeShare(records, FoldName(name), *encoded_record, token_revision).get();
+  shares_.erase(FoldName(name));
+  return nullptr;
+}
 
-  cached = {*encoded_record, token_revision};
-  proto::ShareEntry share = records.FindRecord(kShares, name).value();
+const ShareAuthorizer::CachedSharePointer& ShareAuthorizer::DecodeShare(
+    const Records& records, const std::string& folded_name, const std::string& encoded_record,
+    const std::string& token_revision) {
+  CachedSharePointer& entry = shares_[folded_name];
+  if (entry && entry->encoded_record == encoded_record && entry->token_revision == token_revision)
+    return entry;
+
+  CachedShare cached{encoded_record, token_revision};
+  proto::ShareEntry share;
+  GODWIT_CHECK(share.ParseFromString(encoded_record), "a stored ShareEntry is malformed");
   const auto add_list = [&](const auto& names, Access access) {
     for (const std::string& listed_name : names) {
       if (const auto group = records.FindRecord(kGroups, listed_name)) {
-        cached.group_access.emplace_back(access::ParseSid(group->sid()).value(), access);
+        const access::Sid sid = access::ParseSid(group->sid()).value();
+        cached.group_access.emplace_back(sid, access);
+        cached.lists_unix_group |= access::GetUnixId(sid).has_value();
       } else {
         cached.user_access[listed_name] = access;
       }
@@ -146,7 +191,7 @@ const ShareAuthorizer::CachedShare* ShareAuthorizer::FindShare(const Records& re
   add_list(std::exchange(*share.mutable_read_list(), {}), ShareAccessRequest::READ);
   add_list(std::exchange(*share.mutable_write_list(), {}), ShareAccessRequest::WRITE);
   cached.share = std::make_shared<const proto::ShareEntry>(std::move(share));
-  return &cached;
+  return entry = std::make_shared<const CachedShare>(std::move(cached));
 }
 
 access::TokenPointer ShareAuthorizer::FindToken(const Records& records, const User& user,

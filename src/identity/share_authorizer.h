@@ -37,6 +37,10 @@ class ShareAuthorizer {
   Result<ShareGrant> AuthorizeUser(const Records& records, const User& user,
                                    const std::string& share_name);
 
+  // Returns the names of the shares that AuthorizeUser grants, and then that of the user's home
+  // directory, unless a share has it.
+  std::vector<std::string> ListReadableShares(const Records& records, const User& user);
+
   // Returns false also if `user` is not active.
   bool IsInGroup(const Records& records, const User& user, const access::Sid& group);
 
@@ -49,7 +53,9 @@ class ShareAuthorizer {
     std::shared_ptr<const proto::ShareEntry> share;
     boost::unordered_flat_map<std::string, Access> user_access;  // Also for "*".
     std::vector<std::pair<access::Sid, Access>> group_access;
+    bool lists_unix_group = false;  // Only then does the share's GID affect who has access.
   };
+  using CachedSharePointer = std::shared_ptr<const CachedShare>;
 
   struct CachedToken {
     std::string encoded_user;
@@ -62,12 +68,20 @@ class ShareAuthorizer {
   // Returns null if the share does not exist.
   const CachedShare* FindShare(const Records& records, const std::string& name,
                                const std::string& token_revision);
+  const CachedSharePointer& DecodeShare(const Records& records, const std::string& folded_name,
+                                        const std::string& encoded_record,
+                                        const std::string& token_revision);
+  // Updates `all_shares_` and `home_shares_`.
+  void RefreshShareLists(const Records& records);
   // Returns null if the user was removed or disabled.
   access::TokenPointer FindToken(const Records& records, const User& user, std::uint32_t gid,
                                  const std::string& token_revision);
 
   const access::IdentityMap& identities_;
-  boost::unordered_flat_map<std::string, CachedShare> shares_;  // By folded name.
+  boost::unordered_flat_map<std::string, CachedSharePointer> shares_;  // By folded name.
+  std::string listed_revision_;                                        // Of the next two.
+  std::vector<CachedSharePointer> all_shares_;
+  std::vector<CachedSharePointer> home_shares_;
   // By the user's SID and domain groups, and the share's GID.
   boost::unordered_flat_map<std::tuple<std::string, DomainGroups::Digest, std::uint32_t>,
                             CachedToken>

@@ -1,9 +1,11 @@
 #include "identity/volume_records.h"
 
 #include <algorithm>
-#include <map>
 
+#include <absl/container/btree_map.h>
 #include <absl/strings/escaping.h>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <xxhash.h>
 
 #include "identity/id_map.h"
 #include "identity/shares.h"
@@ -35,7 +37,7 @@ std::uint64_t GetCurrentEpoch(const Records& records) {
 
 void UpdateBindings(const Records& records, const std::vector<VolumeRoot>& registered_roots,
                     proto::IdAllocator& allocator) {
-  std::set<std::uint64_t> recorded_ids;
+  boost::unordered_flat_set<std::uint64_t> recorded_ids;
   for (const VolumeRoot& root : ListVolumeRoots(records)) {
     // An adoption replaces the record's volume ID, whose binding must not outlive a change of the
     // file system ID: a restore would return to that ID without a new generation.
@@ -44,7 +46,7 @@ void UpdateBindings(const Records& records, const std::vector<VolumeRoot>& regis
     });
     if (!has_new_id) recorded_ids.insert(root.volume.id);
   }
-  std::map<std::uint64_t, std::uint32_t> ids;
+  absl::btree_map<std::uint64_t, std::uint32_t> ids;
   for (const proto::VolumeBinding& binding : allocator.volume_bindings()) {
     if (recorded_ids.contains(binding.volume_id()))
       ids[binding.volume_id()] = binding.file_system_id();
@@ -100,6 +102,18 @@ std::vector<VolumeRoot> ListVolumeRoots(const Records& records) {
     });
   }
   return roots;
+}
+
+std::uint64_t HashVolumeRoots(const Records& records) {
+  std::uint64_t hash = GetCurrentEpoch(records);
+  const auto add_record = [&hash](std::string_view name, const std::string& value) {
+    hash = XXH3_64bits_withSeed(name.data(), name.size(), hash);
+    hash = XXH3_64bits_withSeed(value.data(), value.size(), hash);
+  };
+  records.ScanEncodedRecords(kShares, add_record);
+  records.ScanEncodedRecords(kNestedVolumes, add_record);
+  records.ScanEncodedRecords(kVolumeSuccessors, add_record);
+  return hash;
 }
 
 std::set<std::uint32_t> ListIssuedFileSystemIds(const Records& records) {

@@ -44,6 +44,9 @@ inline bool IsPathAtOrBelow(std::string_view path, std::string_view directory) {
 // Does not see the changes that `records` has collected.
 std::vector<VolumeRoot> ListVolumeRoots(const Records& records);
 
+// Changes if the result of ListVolumeRoots does, and decodes no root.
+std::uint64_t HashVolumeRoots(const Records& records);
+
 // Returns every ID that this cluster has ever registered.
 std::set<std::uint32_t> ListIssuedFileSystemIds(const Records& records);
 

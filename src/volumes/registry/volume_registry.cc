@@ -21,15 +21,19 @@ std::optional<std::uint32_t> GetRequestedId(const proto::ShareSetRequest& reques
 
 }  // namespace
 
-const std::vector<VolumeRoot>& VolumeRegistry::GetRoots() {
+const std::shared_ptr<const std::vector<VolumeRoot>>& VolumeRegistry::GetSharedRoots() {
   const std::uint64_t version = dependencies_.databases.GetReservedVersion();
-  if (std::exchange(cached_version_, version) == version) return *roots_;
-  roots_ = std::make_shared<std::vector<VolumeRoot>>(
-      ListVolumeRoots(Records(dependencies_.databases.GetStore())));
+  if (std::exchange(cached_version_, version) == version) return roots_;
+  const Records records(dependencies_.databases.GetStore());
+  const std::uint64_t hash = HashVolumeRoots(records);
+  if (std::exchange(roots_hash_, hash) == hash && roots_) return roots_;
+  dependencies_.environment.counters.Increment("volumes.roots_decoded");
+  std::vector<VolumeRoot> roots = ListVolumeRoots(records);
+  if (roots_ && roots == *roots_) return roots_;
   root_paths_ = {};
-  for (const VolumeRoot& root : *roots_)
+  for (const VolumeRoot& root : roots)
     (root.IsNested() ? root_paths_.nested_volumes : root_paths_.shares).insert(root.path);
-  return *roots_;
+  return roots_ = std::make_shared<const std::vector<VolumeRoot>>(std::move(roots));
 }
 
 const RootPaths& VolumeRegistry::GetRootPaths() {
@@ -154,8 +158,7 @@ Task<RequestResult<>> VolumeRegistry::VerifyRoot(VolumeRoot root, std::uint64_t 
     if (auto located = co_await LocateRoot(*record); !located) co_return Fail(located.error());
   }
   root.is_second_mount = !record || record->is_second_mount;
-  GetRoots();
-  const auto roots = roots_;
+  const auto roots = GetSharedRoots();
   auto survey =
       co_await dependencies_.storage.Run(MakeRootJobKey(root.path), [&](FileSystem& file_system) {
         return SurveyRoots(file_system, root, device, *roots, SurveyPurpose::kVerification);
@@ -252,7 +255,7 @@ Task<RequestResult<>> VolumeRegistry::CommitRegistration(const Registration& reg
                           .subject = registration.root,
                           .requested_id = registration.requested_id,
                           .issued_ids = ListIssuedFileSystemIds(stored_records)};
-    const std::vector<VolumeRoot> roots = GetRoots();
+    const auto roots = GetSharedRoots();
     const std::optional<VolumeRoot> previous = FindRoot(selection.subject);
     const bool is_outdated =
         selection.mode == RegistrationMode::kNew
@@ -275,7 +278,7 @@ Task<RequestResult<>> VolumeRegistry::CommitRegistration(const Registration& reg
         co_return Fail(located.error());
       selection.is_served = located.has_value();
     }
-    selection.other_roots = roots;
+    selection.other_roots = *roots;
     std::erase(selection.other_roots, previous);
 
     const auto selected = co_await SelectRoots(std::move(selection), directory);
@@ -283,7 +286,7 @@ Task<RequestResult<>> VolumeRegistry::CommitRegistration(const Registration& reg
     bool was_submitted = false;
     const auto put_roots = [&](Records& records) -> RequestResult<> {
       was_submitted = false;
-      has_changed = ListVolumeRoots(records) != roots;
+      has_changed = GetSharedRoots() != roots;
       if (has_changed) return {};
       if (auto changed = change(records); !changed) return changed;
       if (!selected) return Fail(selected.error());
@@ -317,7 +320,8 @@ Task<RequestResult<VolumeRegistry::SelectedRoots>> VolumeRegistry::SelectRoots(
     return IsOnLocalMount(file_system, subject.path).and_then([&](bool is_local) {
       selection.is_local = is_local;
       return SurveyRoots(file_system, subject, directory.device, selection.other_roots,
-                         SurveyPurpose::kSelection);
+                         selection.mode == RegistrationMode::kNew ? SurveyPurpose::kAddition
+                                                                  : SurveyPurpose::kSelection);
     });
   });
   if (!survey) co_return DescribeFailedCall(subject.path, survey.error());
@@ -434,8 +438,8 @@ Task<> VolumeRegistry::RegisterInBackground() {
   // The change that is being announced is not completely applied yet.
   co_await SleepFor(dependencies_.environment.scheduler, Duration{});
   co_await WaitForLatestRecords();
-  while (examined_roots_ != GetRoots()) {
-    const bool is_first = !std::exchange(examined_roots_, GetRoots());
+  while (examined_roots_ != GetSharedRoots()) {
+    const bool is_first = !std::exchange(examined_roots_, GetSharedRoots());
     for (const VolumeRoot& root : *examined_roots_) {
       if (!root.is_registered) {
         std::ignore = co_await ResolveRoot(root.share_name, root.path);

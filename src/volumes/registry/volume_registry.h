@@ -49,7 +49,7 @@ class VolumeRegistry {
 
   Task<> WaitForLatestRecords() { std::ignore = co_await registry_.ReadRecords(); }
   // These describe the changes that this node has applied. A change invalidates their results.
-  const std::vector<VolumeRoot>& GetRoots();
+  const std::vector<VolumeRoot>& GetRoots() { return *GetSharedRoots(); }
   const RootPaths& GetRootPaths();
   bool IsRegistered(const std::string& share_name, const std::string& path);
 
@@ -66,6 +66,8 @@ class VolumeRegistry {
     std::uint64_t guard_id = 0;  // Zero unless they replace an ID with which clients can connect.
   };
 
+  // Returns the same object for as long as the roots are equal.
+  const std::shared_ptr<const std::vector<VolumeRoot>>& GetSharedRoots();
   std::optional<VolumeRoot> FindRoot(const VolumeRoot& key);
   // Fails if the directory is missing or not on the root's volume.
   Task<RequestResult<FileMetadata>> LocateRoot(const VolumeRoot& root);
@@ -90,12 +92,13 @@ class VolumeRegistry {
   const Dependencies& dependencies_;
   Registry& registry_;
   std::optional<std::uint64_t> cached_version_;
+  std::uint64_t roots_hash_ = 0;                              // See HashVolumeRoots.
   std::shared_ptr<const std::vector<VolumeRoot>> roots_;      // Jobs share it.
   std::map<std::uint32_t, std::uint64_t> confirmed_devices_;  // By ID; see CheckOtherNodes.
   // The reserved version and the device of each AdvanceGeneration that has succeeded.
   std::set<std::pair<std::uint64_t, std::uint64_t>> advanced_devices_;
   RootPaths root_paths_;
-  std::optional<std::vector<VolumeRoot>> examined_roots_;  // By RegisterInBackground.
+  std::shared_ptr<const std::vector<VolumeRoot>> examined_roots_;  // By RegisterInBackground.
   bool is_examining_ = false;
   std::set<std::string> resolving_paths_;
   WaitQueue completion_;

@@ -86,12 +86,17 @@ SystemResult<VolumeSurvey> SurveyRoots(FileSystem& file_system, const VolumeRoot
   std::set<std::uint32_t> related_ids;
   if (!subject.is_second_mount) related_ids.insert(subject.file_system_id);
   for (const VolumeRoot& root : roots) {
-    if (purpose == SurveyPurpose::kSelection && !root.is_second_mount && is_on_own_mount(root))
+    if (purpose != SurveyPurpose::kVerification && !root.is_second_mount && is_on_own_mount(root))
       related_ids.insert(root.file_system_id);
   }
   // A subvolume is another device than its mount, and than its siblings.
   const bool is_subvolume = own_mount.info.is_local && own_mount.device != device;
 
+  const auto get_evidence = [](const VolumeRoot& root) {
+    return std::tuple(root.file_system_id, root.is_registered, root.is_second_mount,
+                      root.volume.id != 0);
+  };
+  std::set<decltype(get_evidence(subject))> found_evidence;
   VolumeSurvey survey;
   for (const VolumeRoot& root : roots) {
     const bool is_on_mount = is_on_own_mount(root);
@@ -101,11 +106,14 @@ SystemResult<VolumeSurvey> SurveyRoots(FileSystem& file_system, const VolumeRoot
         root.file_system_id == subject.file_system_id) {
       continue;
     }
+    const bool is_sampled = purpose == SurveyPurpose::kAddition && is_on_mount && !is_subvolume;
+    if (is_sampled && found_evidence.contains(get_evidence(root))) continue;
     const auto metadata = ProbeRoot(file_system, root);
     if (!metadata) {
       survey.push_back({root, is_on_mount, metadata.error()});
     } else if (*metadata) {
       survey.push_back({root, (*metadata)->device == device});
+      if (is_sampled && survey.back().is_on_same_device) found_evidence.insert(get_evidence(root));
     }
   }
   return survey;

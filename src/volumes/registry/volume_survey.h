@@ -27,6 +27,9 @@ using VolumeSurvey = std::vector<SurveyedRoot>;
 
 enum class SurveyPurpose : std::uint8_t {
   kSelection,
+  // Omits the roots on the subject's mount that add no evidence to one that was found on its
+  // device.
+  kAddition,
   kVerification,  // Omits the roots that agree with the subject in ID and mount.
 };
 

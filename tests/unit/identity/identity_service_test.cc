@@ -236,6 +236,65 @@ TEST_F(IdentityTest, AccessFollowsTheLists) {
   EXPECT_TRUE(AuthorizeShare(User{}).value().is_read_only);
 }
 
+TEST_F(IdentityTest, TheListOfSharesFollowsEachChange) {
+  using Names = std::vector<std::string>;
+  const User alice = AddUser("alice");
+  const auto list_shares = [&](const User& user) {
+    return simulation.RunTask(services[2].ListReadableShares(user));
+  };
+  EXPECT_EQ(list_shares(alice), Names());
+  EXPECT_EQ(AuthorizeShare(alice, "alice"), Fail(kBadNetworkName));
+  ASSERT_EQ(ExecuteChange("group_add { name: 'staff' }"), kSuccess);
+  ASSERT_EQ(ExecuteChange("share_set { create: true name: 'homes' path: '/storage/data/inner' "
+                          "has_home_directories: true write_list: 'staff' }"),
+            kSuccess);
+  EXPECT_EQ(list_shares(alice), Names());
+  ASSERT_EQ(ExecuteChange("group_member { group: 'staff' users: 'alice' is_member: true }"),
+            kSuccess);
+  EXPECT_EQ(list_shares(alice), Names({"homes", "alice"}));
+  EXPECT_EQ(AuthorizeShare(alice, "alice").value().home_name, "alice");
+
+  // Every token in `data` has that share's GID, 50.
+  ASSERT_EQ(ExecuteChange("group_add { name: 'unix' sid: 'S-1-22-2-50' }"), kSuccess);
+  ASSERT_EQ(ExecuteChange("share_access { share: 'data' user: 'unix' access: READ }"), kSuccess);
+  ASSERT_EQ(ExecuteChange("share_remove { name: 'homes' }"), kSuccess);
+  EXPECT_TRUE(AuthorizeShare(alice));
+  EXPECT_EQ(list_shares(alice), Names({"data"}));
+  EXPECT_EQ(AuthorizeShare(alice, "alice"), Fail(kBadNetworkName));
+  EXPECT_EQ(list_shares(User{}), Names());
+  ASSERT_EQ(ExecuteChange("share_set { name: 'data' allows_guests: true }"), kSuccess);
+  EXPECT_EQ(list_shares(User{}), Names({"data"}));
+}
+
+TEST_F(IdentityTest, ANewShareProbesOnlyOneOtherShareOfItsVolume) {
+  simulation.GetVolume().SetMountInfo({.type = "simulated", .is_local = false});
+  std::set<std::string> probed_paths;
+  simulation.GetVolume().SetFaultInjector([&](const simulation::FileCall& call) {
+    if (call.path.starts_with("/storage/share-")) probed_paths.emplace(call.path.substr(0, 17));
+    return std::optional<simulation::FileFault>();
+  });
+  for (int index = 10; index < 30; ++index) {
+    const std::string path = fmt::format("/storage/share-{}", index);
+    simulation.GetVolume().CreateDirectories(path);
+    probed_paths.clear();
+    ASSERT_EQ(ExecuteChange(
+                  fmt::format("share_set {{ create: true name: 's{}' path: '{}' }}", index, path)),
+              kSuccess);
+    EXPECT_EQ(probed_paths, std::set{path});  // The other one is `data`.
+  }
+  simulation.GetVolume().SetFaultInjector(nullptr);
+}
+
+TEST_F(IdentityTest, ANewUserLeavesTheSharesRegisteredAndDecodesNone) {
+  VolumeRegistry& volumes = services[2].GetVolumes();
+  const Counters& counters = GetNode(2).process.GetCounters();
+  ASSERT_TRUE(volumes.IsRegistered("data", "/storage/data"));
+  const std::uint64_t count = counters.GetCount("volumes.roots_decoded");
+  AddUser("alice");
+  EXPECT_TRUE(volumes.IsRegistered("data", "/storage/data"));
+  EXPECT_EQ(counters.GetCount("volumes.roots_decoded"), count);
+}
+
 TEST_F(IdentityTest, TheVersionChangesBeforeAnyNodeSeesAChange) {
   const std::uint64_t version = services[2].GetVersion();
   PutValue("key", "value");

@@ -33,4 +33,8 @@ constexpr RecordKey MakeNameKey(std::uint32_t file_system_id, std::uint64_t pare
 // Equal on every node and in every release, because it selects the location master.
 std::size_t hash_value(const RecordKey& key);
 
+// A bucket is the unit that moves between masters; see BucketMap.
+inline constexpr std::size_t kBucketCount = 8192;
+inline std::size_t GetBucketIndex(const RecordKey& key) { return hash_value(key) % kBucketCount; }
+
 }  // namespace godwit::records

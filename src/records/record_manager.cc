@@ -120,12 +120,12 @@ void RecordManager::HandleChange(const BucketMap::Change& change) {
 void RecordManager::RepeatPropagations(
     std::span<const std::pair<RecordKey, locking::LinkState>> deletions) {
   std::vector<std::pair<RecordKey, locking::LinkState>> claimed_deletions;
-  claims_.VisitFiles([&](const RecordKey& key, const FileClaims& file) {
-    for (const LinkClaim& link : file.links) {
+  for (const RecordKey& key : claims_.GetDeletedFiles()) {
+    for (const LinkClaim& link : claims_.Find(key)->links) {
       if (link.state.is_delete_pending && !link.is_propagated)
         claimed_deletions.emplace_back(key, link.state);
     }
-  });
+  }
   for (const auto& [key, link] : claimed_deletions) lock_service_.RepeatPropagation(key, link);
   for (const auto& [key, link] : deletions) {
     Record* record = GetStore().Find(key);

@@ -138,18 +138,18 @@ void LocationMaster::ResumeAllWork() {
 }
 
 std::optional<NodeId> LocationMaster::FindUser(const RecordKey& key) const {
-  const auto entry = migrations_.find(key);
-  return entry == migrations_.end() ? std::nullopt : std::optional(entry->second.user);
+  const Migration* migration = migrations_.Find(key);
+  return migration == nullptr ? std::nullopt : std::optional(migration->user);
 }
 
 std::optional<NodeId> LocationMaster::RecallRecord(const RecordKey& key) {
-  const auto entry = migrations_.find(key);
-  if (entry == migrations_.end()) return std::nullopt;
-  if (!std::exchange(entry->second.is_recalled, true)) {
-    Encode(key, *outbox_.GetMessage(entry->second.user).add_recalled_records());
+  Migration* const migration = migrations_.Find(key);
+  if (migration == nullptr) return std::nullopt;
+  if (!std::exchange(migration->is_recalled, true)) {
+    Encode(key, *outbox_.GetMessage(migration->user).add_recalled_records());
     environment_.counters.Increment("records.record_recalls");
   }
-  return entry->second.user;
+  return migration->user;
 }
 
 Record* LocationMaster::PrepareRecord(const RecordKey& key, bool has_waiter) {
@@ -376,7 +376,7 @@ void LocationMaster::MigrateRecord(NodeId requester, const RecordKey& key, const
   wire::Record& message = *outbox_.GetMessage(requester).add_replies()->mutable_record();
   data_master_.ExportRecord(key, message);
   Encode(scope, *message.mutable_scope());
-  migrations_[key] = {
+  migrations_.FindOrCreate(key) = {
       .time = environment_.scheduler.GetTime(), .user = requester, .scope = std::move(scope)};
   environment_.counters.Increment("records.migrated");
 }
@@ -407,12 +407,12 @@ void LocationMaster::ExecuteBatch(NodeId requester, const RecordKey& key, Record
 }
 
 void LocationMaster::HandleReturnedRecord(const RecordKey& key, const wire::Record& message) {
-  const auto entry = migrations_.find(key);
+  Migration* const migration = migrations_.Find(key);
   // The sender returned it while it withheld its report, which will have the claims instead.
-  if (entry == migrations_.end()) return;
-  const bool is_recalled = entry->second.is_recalled;
-  const Time migration_time = entry->second.time;
-  migrations_.erase(entry);
+  if (migration == nullptr) return;
+  const bool is_recalled = migration->is_recalled;
+  const Time migration_time = migration->time;
+  migrations_.Erase(key);
   // The key can have a record here too. That has what was granted within the sender's absence, or a
   // closing handle from a takeover: the previous master had applied node A's close and migrated the
   // record to the sender, but the takeover overtook its reply, so A reported the handle.

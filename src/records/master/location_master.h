@@ -7,8 +7,6 @@
 #include <variant>
 #include <vector>
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "records/master/data_master.h"
 #include "records/master/delegator.h"
 #include "records/master/orphan_guards.h"
@@ -202,7 +200,7 @@ class LocationMaster {
   PauseDetector pause_detector_;
   Timer narrowing_timer_{environment_.scheduler};
 
-  boost::unordered_flat_map<RecordKey, Migration> migrations_;
+  BucketedTable<Migration> migrations_;
   // What waits for the whole record: for its return, its takeover, its indexing or a reorder
   // window.
   std::map<RecordKey, std::list<DeferredWork>> deferred_work_;

@@ -13,12 +13,13 @@ constexpr std::size_t kVacuumBatchSize = 256;
 }  // namespace
 
 Record* RecordStore::Find(const RecordKey& key) {
-  const auto entry = records_.find(key);
-  if (entry == records_.end()) return nullptr;
-  std::unique_ptr<Record>& record = entry->second;
-  if (!record) record = BuildFromClaims(key);
-  MarkRecent(key, *record);
-  return record.get();
+  auto entry = records_.find(key);
+  if (entry == records_.end()) {
+    if (!implied_keys_.Erase(key)) return nullptr;
+    entry = records_.emplace(key, BuildFromClaims(key)).first;
+  }
+  MarkRecent(key, *entry->second);
+  return entry->second.get();
 }
 
 Record& RecordStore::FindOrCreate(const RecordKey& key) {
@@ -30,27 +31,28 @@ Record& RecordStore::FindOrCreate(const RecordKey& key) {
 }
 
 void RecordStore::Erase(const RecordKey& key) {
-  records_.erase(key);
+  if (records_.erase(key) == 0) implied_keys_.Erase(key);
   // A new record usually migrates at once. Its key would displace a record that is still here.
   if (!recent_keys_.empty() && recent_keys_.back() == key) recent_keys_.pop_back();
 }
 
 void RecordStore::DiscardRecords(KeyFilter is_selected, KeyFilter may_be_retained) {
-  boost::unordered::erase_if(records_, [&](auto& entry) {
-    auto& [key, record] = entry;
+  const auto is_retained = [&](const RecordKey& key) {
+    return may_be_retained(key) && !claims_.HasTransfer(key);
+  };
+  implied_keys_.EraseEntries(is_selected,
+                             [&](const RecordKey& key, auto) { return !is_retained(key); });
+  boost::unordered::erase_if(records_, [&](const auto& entry) {
+    const auto& [key, record] = entry;
     if (!is_selected(key)) return false;
-    if (!may_be_retained(key) || claims_.HasTransfer(key)) return true;
-    if (!record) return false;
-    if (record->table.GetSize() == 0 || !CanBeImplied(*record)) return true;
-    MakeImplied(record);
-    return false;
+    if (is_retained(key) && record->table.GetSize() != 0 && CanBeImplied(*record))
+      MakeImplied(key, *record);
+    return true;
   });
 }
 
 void RecordStore::VisitRecords(absl::FunctionRef<void(const RecordKey&, Record&)> visitor) {
-  for (auto& [key, record] : records_) {
-    if (record) visitor(key, *record);
-  }
+  for (auto& [key, record] : records_) visitor(key, *record);
 }
 
 std::vector<std::pair<RecordKey, SequenceNumber>> RecordStore::Vacuum() {
@@ -59,7 +61,7 @@ std::vector<std::pair<RecordKey, SequenceNumber>> RecordStore::Vacuum() {
       recent_record_capacity_ - std::min(recent_record_capacity_ / 2, kVacuumBatchSize);
   for (; recent_keys_.size() > target_size; recent_keys_.pop_front()) {
     const auto entry = records_.find(recent_keys_.front());
-    if (entry == records_.end() || !entry->second) continue;
+    if (entry == records_.end()) continue;
     auto& [key, record] = *entry;
     record->is_recent = false;
     if (record->delegations) continue;
@@ -68,7 +70,8 @@ std::vector<std::pair<RecordKey, SequenceNumber>> RecordStore::Vacuum() {
       removed.emplace_back(key, record->sequence_number);
       records_.erase(entry);
     } else if (CanBeImplied(*record) && !claims_.HasTransfer(key)) {
-      MakeImplied(record);
+      MakeImplied(key, *record);
+      records_.erase(entry);
     }
   }
   return removed;
@@ -76,7 +79,7 @@ std::vector<std::pair<RecordKey, SequenceNumber>> RecordStore::Vacuum() {
 
 bool RecordStore::CheckIdleness(const RecordKey& key) {
   const auto entry = records_.find(key);
-  if (entry == records_.end() || !entry->second) return false;
+  if (entry == records_.end()) return false;
   Record& record = *entry->second;
   if (std::exchange(record.is_used, false)) return false;
   const FileClaims* file = claims_.Find(key);
@@ -102,9 +105,9 @@ void RecordStore::MarkRecent(const RecordKey& key, Record& record) {
   if (!std::exchange(record.is_recent, true)) recent_keys_.push_back(key);
 }
 
-void RecordStore::MakeImplied(std::unique_ptr<Record>& record) {
-  ObserveSequenceNumber(record->sequence_number);
-  record.reset();
+void RecordStore::MakeImplied(const RecordKey& key, const Record& record) {
+  ObserveSequenceNumber(record.sequence_number);
+  implied_keys_.FindOrCreate(key);
 }
 
 // The claims lack the queue, and can lag behind a range or a link state of the record.

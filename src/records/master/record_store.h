@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <memory>
+#include <variant>
 #include <vector>
 
 #include <absl/functional/function_ref.h>
@@ -30,7 +31,9 @@ class RecordStore {
   // An added record is empty, and starts above the sequence number of every removed one.
   Record& FindOrCreate(const RecordKey& key);
   // Does nothing if `key` is present.
-  void AddImplied(const RecordKey& key) { records_.try_emplace(key); }
+  void AddImplied(const RecordKey& key) {
+    if (!records_.contains(key)) implied_keys_.FindOrCreate(key);
+  }
 
   void Erase(const RecordKey& key);
   // Notes that another node has removed a record with this sequence number.
@@ -39,14 +42,16 @@ class RecordStore {
   }
 
   // Removes the selected records, except those that `may_be_retained` accepts and that can be
-  // implied. Those become implied.
+  // implied. Those become implied. `is_selected` must depend only on a key's bucket.
   using KeyFilter = absl::FunctionRef<bool(const RecordKey&)>;
   void DiscardRecords(KeyFilter is_selected, KeyFilter may_be_retained);
   // Skips the implied records. `visitor` must not add or remove any.
   void VisitRecords(absl::FunctionRef<void(const RecordKey&, Record&)> visitor);
 
-  bool Contains(const RecordKey& key) const { return records_.contains(key); }
-  std::size_t GetSize() const { return records_.size(); }
+  bool Contains(const RecordKey& key) const {
+    return records_.contains(key) || implied_keys_.Contains(key);
+  }
+  std::size_t GetSize() const { return records_.size() + implied_keys_.GetSize(); }
 
   std::vector<RecordKey> ListRecentKeys() const {
     return {recent_keys_.begin(), recent_keys_.end()};
@@ -65,11 +70,13 @@ class RecordStore {
   std::unique_ptr<Record> BuildFromClaims(const RecordKey& key);
   void MarkRecent(const RecordKey& key, Record& record);
   bool CanBeImplied(const Record& record) const;
-  void MakeImplied(std::unique_ptr<Record>& record);
+  // The caller then erases the record from `records_`.
+  void MakeImplied(const RecordKey& key, const Record& record);
 
   const ClaimTable& claims_;
   std::size_t recent_record_capacity_;
-  boost::unordered_flat_map<RecordKey, std::unique_ptr<Record>> records_;  // Null if implied.
+  boost::unordered_flat_map<RecordKey, std::unique_ptr<Record>> records_;
+  BucketedTable<std::monostate> implied_keys_;  // Disjoint from `records_`.
   SequenceNumber first_sequence_number_{};
   std::deque<RecordKey> recent_keys_;       // Some have since migrated.
   locking::TableContents exported_claims_;  // Reused, to avoid allocations.

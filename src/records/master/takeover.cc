@@ -54,10 +54,9 @@ std::vector<std::pair<RecordKey, PendingOperation>> LocationMaster::DiscardMoved
   store_.DiscardRecords(has_moved, [&](const RecordKey& key) {
     return buckets_.GetPreviousMaster(key) != self && buckets_.GetMaster(key) != self;
   });
-  boost::unordered::erase_if(migrations_, [&](const auto& entry) {
-    const auto& [key, migration] = entry;
-    if (has_moved(key)) bounds_.AddScope(migration.user, key, migration.scope);
-    return has_moved(key);
+  migrations_.EraseEntries(has_moved, [&](const RecordKey& key, const Migration& migration) {
+    bounds_.AddScope(migration.user, key, migration.scope);
+    return true;
   });
   VisitUnmergedScopes([&](NodeId node, const RecordKey& key, const locking::Scope& scope) {
     if (has_moved(key)) bounds_.AddScope(node, key, scope);
@@ -111,9 +110,9 @@ void LocationMaster::AddBounds(std::span<const NodeId> absent_nodes) {
       if (is_absent(node)) bounds_.AddScope(node, key, scope);
     }
   });
-  for (const auto& [key, migration] : migrations_) {
+  migrations_.VisitEntries(kAllBuckets, [&](const RecordKey& key, const Migration& migration) {
     if (is_absent(migration.user)) bounds_.AddScope(migration.user, key, migration.scope);
-  }
+  });
   VisitUnmergedScopes([&](NodeId node, const RecordKey& key, const locking::Scope& scope) {
     if (is_absent(node)) bounds_.AddScope(node, key, scope);
   });
@@ -150,8 +149,9 @@ void LocationMaster::DiscardEvictedOperations() {
 }
 
 void LocationMaster::EraseNode(NodeId node) {
-  boost::unordered::erase_if(migrations_,
-                             [node](const auto& entry) { return entry.second.user == node; });
+  migrations_.EraseEntries(kAllBuckets, [node](const RecordKey&, const Migration& migration) {
+    return migration.user == node;
+  });
   inactive_batches_.remove_if([node](const auto& item) { return item.second.requester == node; });
   for (auto& [epoch, takeover] : takeovers_) {
     if (takeover.omitted_nodes) std::erase(*takeover.omitted_nodes, node);
@@ -182,9 +182,9 @@ void LocationMaster::EraseNode(NodeId node) {
 }
 
 void LocationMaster::AddUser(const RecordKey& key, NodeId user, locking::Scope scope) {
-  const auto [entry, is_new] = migrations_.try_emplace(
-      key, Migration{.time = Time::min(), .user = user, .scope = std::move(scope)});
-  GODWIT_CHECK(is_new, "nodes {} and {} retain one record", user, entry->second.user);
+  const Migration* other = migrations_.Find(key);
+  GODWIT_CHECK(other == nullptr, "nodes {} and {} retain one record", user, other->user);
+  migrations_.FindOrCreate(key) = {.time = Time::min(), .user = user, .scope = std::move(scope)};
   guards_.RemoveGuards(key);
 }
 
@@ -203,7 +203,7 @@ void LocationMaster::MergeOwnClaims(const FileClaims& file) {
   if (!has_grant) return;
   registrations_.RestoreScope(file.key, file.GetScope());
   // A guard must see an entry whose claim ends before the record's next operation.
-  if (!store_.Contains(file.key) && !migrations_.contains(file.key) && !file.HasTransfer() &&
+  if (!store_.Contains(file.key) && !migrations_.Contains(file.key) && !file.HasTransfer() &&
       !guards_.HasGuard(file.key)) {
     return store_.AddImplied(file.key);
   }
@@ -278,10 +278,8 @@ const LocationMaster::Takeover* LocationMaster::FindTakeover(const RecordKey& ke
 }
 
 std::optional<NodeId> LocationMaster::FindBound(const RecordKey& key, BoundFilter is_match) const {
-  const auto migration = migrations_.find(key);
-  if (migration != migrations_.end() && is_match(migration->second.user, migration->second.scope)) {
-    return migration->second.user;
-  }
+  const Migration* migration = migrations_.Find(key);
+  if (migration != nullptr && is_match(migration->user, migration->scope)) return migration->user;
   const Takeover* takeover = FindTakeover(key);
   if (takeover == nullptr) return std::nullopt;
   for (const NodeId node : takeover->omitted_nodes.value()) {

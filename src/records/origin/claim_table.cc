@@ -107,7 +107,7 @@ locking::EntryId ClaimTable::AllocateIds(std::size_t count) {
 locking::EntryId ClaimTable::GetNextId() const { return MakeEntryId(self_, next_serial_number_); }
 
 HandleClaim& ClaimTable::AddHandle(const RecordKey& key) {
-  std::unique_ptr<FileClaims>& file = files_[key];
+  std::unique_ptr<FileClaims>& file = files_.FindOrCreate(key);
   if (!file) file = std::make_unique<FileClaims>(key);
   auto handle = std::make_unique<HandleClaim>();
   handle->file = file.get();
@@ -126,7 +126,8 @@ void ClaimTable::RemoveHandle(HandleClaim& handle) {
                                  std::default_delete<HandleClaim>());
   if (file.handles.empty()) {
     if (!renamed_files_.empty()) renamed_files_.erase(file.key);
-    files_.erase(RecordKey(file.key));
+    if (!deleted_files_.empty()) deleted_files_.erase(file.key);
+    files_.Erase(RecordKey(file.key));
     return;
   }
   // A pending open may turn out to use any link, whose update can overtake the grant.
@@ -136,6 +137,7 @@ void ClaimTable::RemoveHandle(HandleClaim& handle) {
 
 LinkClaim& ClaimTable::StoreLink(FileClaims& file, const locking::LinkState& state) {
   if (!state.names.empty()) renamed_files_.insert(file.key);
+  if (state.is_delete_pending) deleted_files_.insert(file.key);
   LinkClaim* link = file.FindLink(state.id);
   if (link == nullptr) return file.links.emplace_front(state);
   if (link->state.version < state.version) *link = {.state = state, .log = std::move(link->log)};
@@ -143,8 +145,8 @@ LinkClaim& ClaimTable::StoreLink(FileClaims& file, const locking::LinkState& sta
 }
 
 FileClaims* ClaimTable::Find(const RecordKey& key) const {
-  const auto entry = files_.find(key);
-  return entry == files_.end() ? nullptr : entry->second.get();
+  const std::unique_ptr<FileClaims>* file = files_.Find(key);
+  return file == nullptr ? nullptr : file->get();
 }
 
 }  // namespace godwit::records

@@ -10,7 +10,7 @@
 #include "locking/lock_table.h"
 #include "locking/scope.h"
 #include "records/leases/lease_types.h"
-#include "records/record_key.h"
+#include "records/protocol/bucketed_table.h"
 
 namespace godwit::records {
 
@@ -137,16 +137,22 @@ class ClaimTable {
   // Includes each file with a link state that lists names.
   const boost::unordered_flat_set<RecordKey>& GetRenamedFiles() const { return renamed_files_; }
 
-  template <typename Visitor>
-  void VisitFiles(const Visitor& visitor) const {
-    for (const auto& [key, file] : files_) visitor(key, *file);
+  // Includes each file with a link state that is delete-pending.
+  const boost::unordered_flat_set<RecordKey>& GetDeletedFiles() const { return deleted_files_; }
+
+  // `is_selected` must depend only on a key's bucket.
+  void VisitFiles(const auto& visitor, const auto& is_selected) const {
+    files_.VisitEntries(is_selected,
+                        [&](const RecordKey& key, const auto& file) { visitor(key, *file); });
   }
+  void VisitFiles(const auto& visitor) const { VisitFiles(visitor, kAllBuckets); }
 
  private:
   NodeId self_;
   std::uint64_t next_serial_number_;
-  boost::unordered_flat_map<RecordKey, std::unique_ptr<FileClaims>> files_;
+  BucketedTable<std::unique_ptr<FileClaims>> files_;
   boost::unordered_flat_set<RecordKey> renamed_files_;
+  boost::unordered_flat_set<RecordKey> deleted_files_;
 };
 
 }  // namespace godwit::records

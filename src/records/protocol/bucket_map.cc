@@ -125,7 +125,7 @@ Version BucketMap::GetMaxVersion() const {
 bool BucketMap::IsCurrent(const RecordKey& key, NodeId sender, Epoch epoch) const {
   if (sender == self_) return IsCurrent(key, epoch);
   if (!IsPresent(sender) && !IsMember(sender)) return false;
-  return epoch == GetEpoch() || !IsMovedBy(GetIndex(key), ListChangedNodes(sender, epoch));
+  return epoch == GetEpoch() || !IsMovedBy(GetBucketIndex(key), ListChangedNodes(sender, epoch));
 }
 
 bool BucketMap::HasSamePresence(NodeId sender, Epoch epoch) const {
@@ -155,7 +155,7 @@ std::optional<NodeId> BucketMap::FindWitness(NodeId node) const {
 
 std::vector<NodeId> BucketMap::ListSuccessors(const RecordKey& key, NodeId excluded_node,
                                               std::size_t max_count) const {
-  const std::size_t index = GetIndex(key);
+  const std::size_t index = GetBucketIndex(key);
   std::vector<NodeId> nodes = masters_;
   std::erase(nodes, excluded_node);
   const auto end = nodes.begin() + std::ssize(nodes | std::views::take(max_count));

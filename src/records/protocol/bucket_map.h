@@ -122,8 +122,6 @@ class BucketMap {
                                      std::size_t max_count) const;
 
  private:
-  static constexpr std::size_t kBucketCount = 8192;
-
   struct Bucket {
     Epoch epoch{};
     NodeId master{};
@@ -138,8 +136,7 @@ class BucketMap {
     std::vector<Epoch> change_epochs;
   };
 
-  static std::size_t GetIndex(const RecordKey& key) { return hash_value(key) % kBucketCount; }
-  const Bucket& GetBucket(const RecordKey& key) const { return buckets_[GetIndex(key)]; }
+  const Bucket& GetBucket(const RecordKey& key) const { return buckets_[GetBucketIndex(key)]; }
   // Returns the nodes whose counters have changed since `sender`, a peer, was in `epoch`.
   std::vector<NodeId> ListChangedNodes(NodeId sender, Epoch epoch) const;
   bool IsMovedBy(std::size_t index, std::span<const NodeId> changed_nodes) const;

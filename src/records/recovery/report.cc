@@ -80,9 +80,8 @@ void ReportWriter::SendClaims(records::Epoch epoch) {
   const records::BucketMap& buckets = records_.GetBuckets();
   if (buckets.GetLastMoveEpoch() <= epoch) return;
   AddOrphanGuards();
-  records_.GetClaims().VisitFiles([&](const RecordKey& key, const records::FileClaims& file) {
+  const auto report_file = [&](const RecordKey& key, const records::FileClaims& file) {
     CountBulkStep();
-    if (buckets.IsCurrent(key, epoch)) return;
     const NodeId master = buckets.GetMaster(key);
     if (file.HasTransfer()) AddMovingHandles(master, file);
     if (master == self_) {
@@ -94,7 +93,9 @@ void ReportWriter::SendClaims(records::Epoch epoch) {
     } else {
       AddFile(master, file);
     }
-  });
+  };
+  const auto has_moved = [&](const RecordKey& key) { return !buckets.IsCurrent(key, epoch); };
+  records_.GetClaims().VisitFiles(report_file, has_moved);
   for (const auto& [key, request] : records_.GetRangeRequests().ListWaiters()) {
     if (buckets.IsCurrent(key, epoch)) continue;
     if (buckets.GetMaster(key) == self_) {

@@ -204,9 +204,8 @@ RequestResult<proto::IdMapEntry> AllocateMapping(Records& records, const std::st
   }
   if (!requested_id) requested_id = FindIdInRanges(records, sid);
   const auto id = requested_id ? *requested_id : AllocateId(records, type);
-  return id.and_then([&](std::uint32_t value) {
-    return StoreMapping(records, sid, {type, value});
-  });
+  return id.and_then(
+      [&](std::uint32_t value) { return StoreMapping(records, sid, {type, value}); });
 }
 
 RequestResult<proto::IdMapEntry> AllocateDomainMapping(Records& records, const access::Sid& sid,

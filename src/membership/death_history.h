@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/task.h"
+#include "cluster_log/directory.h"
 #include "effects/environment.h"
 #include "effects/storage.h"
 #include "membership/local_node.h"

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "effects/wait_queue.h"
 #include "persistent/log_reader.h"
 #include "persistent/options.h"
 #include "persistent/replica.h"

@@ -34,7 +34,7 @@ class DirectoryLeases final : names::LeaseListener {
   // Takes a round trip unless this node is registered. The caller then reads the directory's
   // attributes. Returns zero if the directory gets no lease, or at an interruption.
   Task<Period> PrepareGrant(const Handle& directory);
-  // Returns true if the handle may get caching. LeaseTable::Grant follows without a suspension.
+  // Returns true if the handle may get caching. GrantLease follows without a suspension.
   bool ConfirmGrant(const Handle& directory, Period period);
   // Ends the directory's current leases by `expiry_time`. It applies to a listing through any
   // handle, because Linux caches what it has read through a handle without a lease.

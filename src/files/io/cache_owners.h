@@ -21,7 +21,7 @@ class CacheOwners {
         descriptors_(descriptors),
         modifications_(modifications) {}
 
-  // Precedes LeaseTable::Grant for a Linux client's open, and returns the handle's grant ID. Sets
+  // Precedes GrantLease for a Linux client's open, and returns the handle's grant ID. Sets
   // `request.lost_cache`, and removes write caching that the file cannot record.
   Task<std::uint32_t> PrepareGrant(const OpenResult& open, records::LeaseRequest& request);
   // See CacheOwnerList::GetLostCache. The handle needs no data access.

@@ -18,7 +18,6 @@ class LeaseConflicts {
   LeaseConflicts(Router& router, ClaimTable& claims, LeaseTable& leases, LeaseBreaker& breaker)
       : router_(router), claims_(claims), leases_(leases), breaker_(breaker) {}
 
-  // These are in lease_conflicts.cc.
   Status CheckLeaseKey(const RecordKey& key, const OpenRequest& request) const;
   bool HasOwnLeaseConflict(const RecordKey& key, const OpenRequest& request) const;
   void EncodeLeaseConflicts(const RecordKey& key, const OpenRequest& request,

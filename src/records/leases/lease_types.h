@@ -113,7 +113,7 @@ class BreakWait {
 // The part of an open that concerns leases.
 struct LeaseOptions {
   OpenIntent intent = OpenIntent::kAttributes;
-  // For LeaseTable::Grant, which follows the open. The caller keeps it alive during the open.
+  // For GrantLease, which follows the open. The caller keeps it alive during the open.
   const LeaseRequest* request = nullptr;
   // An open that starts a break fails with kRetry, and leaves this pending. Without it, the caller
   // polls, and a sharing violation breaks nothing.

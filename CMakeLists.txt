@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(godwit VERSION 0.3.0 DESCRIPTION "Clustered file server" LANGUAGES CXX)
+project(godwit VERSION 0.4.0 DESCRIPTION "Clustered file server" LANGUAGES CXX)
 
 option(GODWIT_BUILD_TESTS "Define the unit_tests target" ON)
 # Off by default because it needs the instrumented libraries of the fuzz preset, which turns it on.

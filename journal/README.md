@@ -116,6 +116,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [Runtime costs](runtime-costs.md)
 - [The event loop and the TLS connection](network-runtime.md)
 - [I/O threads](io-threads.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Processor time per request](processor-time.md)
 - [Peer messages per request](peer-messages.md)
 - [The record thread and its wake-ups](wake-ups.md)

@@ -7,6 +7,7 @@ import json
 import os
 import re
 import shlex
+import shutil
 import statistics
 import subprocess
 import sys
@@ -24,6 +25,7 @@ sys.path += [str(REPOSITORY_DIRECTORY / "tests" / name) for name in ("integratio
 from ceph_storage import CephCluster, CephStorage  # noqa: E402
 from namespace_cluster import NamespaceCluster, wait_until  # noqa: E402
 from slow_storage import SlowStorage  # noqa: E402
+from time_breakdown import TimeBreakdown  # noqa: E402
 
 PROGRAM_DIRECTORY = REPOSITORY_DIRECTORY / "build/release/bin"
 OMITTED_FIELDS = {
@@ -45,6 +47,9 @@ NETWORK_STORAGE_WARMUP_SECONDS = 65
 WARMED_WORKLOADS = ("office-peak", "save-storm")
 SYNC_CALLS = ("fsync", "fsyncdir")
 STORAGE_PROBE_INTERVAL_SECONDS = 0.01
+# The phase that begins with each diagnostic of godwit-bench.
+PHASES = {"preparing": "set-up", "running": "warm-up", "measuring": "measurement",
+          "measured": "clean-up", "finished": "clean-up"}
 
 Report = dict[str, Any]
 
@@ -75,6 +80,7 @@ class Cluster(NamedTuple):
     take_call_counts: Callable[[], collections.Counter[str]] = collections.Counter
     # Its `fstat` makes one storage call that is not counted.
     probe_descriptor: int | None = None
+    breakdown_directory: Path | None = None  # For the files of `--breakdown`.
 
 
 class Usage(NamedTuple):
@@ -196,7 +202,8 @@ def time_storage_calls(descriptor: int | None, stop: threading.Event) -> dict[st
     return {"p50": percentiles[49], "p99": percentiles[98]}
 
 
-def run_bench(cluster: Cluster, workload: str, process_ids: list[int]) -> tuple[Report, bool]:
+def run_bench(cluster: Cluster, workload: str, process_ids: list[int],
+              breakdown: TimeBreakdown | None) -> tuple[Report, bool]:
     """Returns the report with the costs, if there is one, and whether the run has succeeded."""
     command = [str(PROGRAM_DIRECTORY / "godwit-bench"), "--config", str(cluster.config_path),
                "--json", *([] if workload.startswith("replay ") else ["run"]),
@@ -205,6 +212,8 @@ def run_bench(cluster: Cluster, workload: str, process_ids: list[int]) -> tuple[
         command += ["--warmup", str(NETWORK_STORAGE_WARMUP_SECONDS)]
     if "--share-directory" not in workload:
         command += ["--share-directory", str(cluster.share_directory)]
+    if breakdown:
+        command += ["--history", str(breakdown.history_path)]
     start = read_usage(process_ids)
     end = None
     call_counts = collections.Counter[str]()
@@ -217,12 +226,17 @@ def run_bench(cluster: Cluster, workload: str, process_ids: list[int]) -> tuple[
         with subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE, text=True) as process:
             for line in process.stderr or ():
                 diagnostics.append(line)
-                if line == "godwit-bench: measuring\n":
+                phase = PHASES.get(line.removeprefix("godwit-bench: ").partition(" ")[0].strip())
+                if breakdown and phase:
+                    breakdown.start_phase(phase)
+                if phase == "measurement":
                     start = read_usage(process_ids)
                     cluster.take_call_counts()
                     probe = executor.submit(time_storage_calls, cluster.probe_descriptor,
                                             probe_stop)
-                elif line in ("godwit-bench: measured\n", "godwit-bench: finished\n") and not end:
+                    if breakdown:
+                        executor.submit(breakdown.record_activities, probe_stop)
+                elif phase == "clean-up" and not end:
                     end, call_counts = read_usage(process_ids), cluster.take_call_counts()
                     probe_stop.set()
         output.seek(0)
@@ -232,10 +246,13 @@ def run_bench(cluster: Cluster, workload: str, process_ids: list[int]) -> tuple[
     if not report:
         return {}, False
     # A roofline has no nodes, and prints none of those diagnostics.
-    request_count = report["completed_count"] + sum(
-        report[name]["completed_count"] for name in CONCURRENT_RESULTS if name in report)
+    request_count = max(1, report["completed_count"] + sum(
+        report[name]["completed_count"] for name in CONCURRENT_RESULTS if name in report))
     report["storage_call_ms"] = probe.result() if probe else {}
-    report |= summarize_costs(start, end or read_usage([]), call_counts, max(request_count, 1))
+    report |= summarize_costs(start, end or read_usage([]), call_counts, request_count)
+    if breakdown and probe:
+        print(*breakdown.describe_activities(request_count),
+              *breakdown.describe_requests("measurement"), sep="\n")
     return report, process.returncode == 0
 
 
@@ -243,8 +260,10 @@ def run_workload(cluster: Cluster, workload: str) -> tuple[Report, bool]:
     """Prints a line of results, and returns what run_bench does."""
     process_ids = wait_for_all_nodes(cluster.config_path)
     peak_memory_mib = 0
+    directory = cluster.breakdown_directory
+    breakdown = TimeBreakdown(process_ids, directory) if directory else None
     with ThreadPoolExecutor() as executor:
-        run = executor.submit(run_bench, cluster, workload, process_ids)
+        run = executor.submit(run_bench, cluster, workload, process_ids, breakdown)
         while not run.done():
             peak_memory_mib = max(peak_memory_mib, read_anonymous_memory_mib(process_ids))
             time.sleep(MEMORY_SAMPLE_INTERVAL_SECONDS)
@@ -337,7 +356,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--server-directory", type=Path, default=PROGRAM_DIRECTORY,
                         help="has the godwit and godwitd to measure")
     parser.add_argument("--set", action="append", default=[], help="a node setting, KEY=VALUE")
+    parser.add_argument("--breakdown", action="store_true",
+                        help="also prints where the nodes' time goes, and which requests are the "
+                             "slowest; needs root and perf")
     arguments = parser.parse_args()
+    if arguments.breakdown and (os.geteuid() != 0 or not shutil.which("perf")):
+        parser.error("--breakdown needs root and perf, which is in Debian's linux-perf")
     if bool(arguments.suite) == bool(arguments.workloads):
         parser.error("expected either --suite or workloads")
     if arguments.storage is None:
@@ -359,6 +383,8 @@ def main() -> int:
                      else CLUSTER_RUNNERS[arguments.storage])
     with tempfile.TemporaryDirectory(prefix="godwit-", dir=arguments.parent_directory) as directory:
         with start_cluster(Path(directory).resolve(), arguments) as cluster:
+            if arguments.breakdown:
+                cluster = cluster._replace(breakdown_directory=Path(directory))
             successes = [run_workload(cluster, workload)[1] for workload in arguments.workloads]
             if arguments.suite:
                 successes.append(run_suite(cluster, SUITES[arguments.suite]))

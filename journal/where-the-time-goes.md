@@ -1,0 +1,62 @@
+# Where the time goes
+
+## Method
+
+`scripts/benchmark.py --breakdown` measures all of this. `perf` samples every core 199 times per second, and a sample's system call gives its activity.
+The waits for a core are the kernel's run queue delays, and those for the storage are samples of each thread's wait channel. The nodes' phases and the
+slowest requests come from the load generator's history; those latencies count from a request's transmission, not from its scheduled time.
+
+Here a *machine* is a node, and all share one otherwise idle virtual machine with 32 cores. Each column is one run of e1e574d2 over SMB, with at most 1% stolen.
+The measurement itself takes 1% of the host. That matters only for the firm, which has no reserve: without it, the same load's open p50/p99 was 69/460 ms.
+
+## The table
+
+Three figures with slashes are those of the median node, the node at 90%, and the last.
+
+| | Headline: slow storage, 6 nodes, 37,500/s | The firm: tmpfs, 24 nodes, 150,000/s | 800 users load an assembly: tmpfs, 24 nodes |
+|---|---|---|---|
+| **Time, and [its limit](#the-limits)** | | | |
+| Latency, measured | Open p99 7.4 ms, lock 3.9 | Open p99 2,600 ms, lock 2,400 | A load's p50 212 ms, p99 716 |
+| Its limit | Open 1.0 ms, lock 0.4 | 0.4 ms | 60 ms |
+| Processor time per request | 422 us, of which 87 are polling | 171 us | 177 us |
+| Its limit: any server; this design | 24; 160 us | 24; 87 us | 24 us; not counted |
+| **Phases: when the nodes had finished, s** | | | |
+| Logons and first opens | 1.62/2.41/2.41 | 2.62/2.63/2.63 | Not measured |
+| Warm-up, of 40 and 5 s | 40.05/40.06/40.06 | 5.83/6.43/7.63 | None |
+| Measurement, of 10, 10 and 5 s | 10.05/10.50/10.50 | 10.33/10.78/11.37 | 5.10/5.16/5.17 |
+| Requests per node, in 1,000 | 62.6/63.1/63.1 | 64.3/64.8/65.4 | 19.8/20.4/20.4 |
+| Processor time per node, s | 25.1/25.4/25.4 | 9.59/9.70/9.75 | 3.59/3.67/3.73 |
+| **Single requests, ms** | | | |
+| Typical: p50 | 0.93/0.97/0.97 | 129/145/158 | 0.30/0.30/0.31 |
+| Slowest 1%: p99 | 9.1/11/11 | 514/551/564 | 2.5/2.7/2.9 |
+| **The threads' time, us per request** | | | |
+| Computing: record, I/O and storage threads | 105, 38, 37 | 110, -, 9 | 105, -, - |
+| Sending and receiving | 59, on the I/O thread | 19 | 53 |
+| In storage calls, running | 33 | 9 | 8 |
+| Polling, sleeping and waking threads | 87 + 41 | 2 + 3 | 8 + 1 |
+| Waiting for the storage | 889, on storage threads | 0 | 0 |
+| Waiting for a core: record, I/O and storage threads | 0.3, 7, 102 | 9, -, 107 | 14, -, - |
+| A record thread computes, sends, is in the storage, waits | 66%, 0, 0, 34% for input | 69%, 12%, 3%, 16%, a third of it for a core | 41%, 21%, 3%, 35%, mostly for input |
+| The host: nodes, storage server, generator, idle | 49%, 24%, 6%, 20% | 81%, -, 17%, 1% | 51%, -, 18%, 31% |
+| **Why the last were last** | | | |
+| Nodes | Not more work, which differs by 1%. The last waited for a few slow requests | Saturation: 2% more work becomes a backlog of 1 s | Users arrive until 5 s. The long tail is 10 ms |
+| The slowest 1% of requests | 66% renames, with the most serial storage calls. 73% were slow alone, 20% while all nodes stalled, 7% while their own did | 50% opens and 20% listings, which pass the most queues. 99% without a stall | 97% opens, which 800 users make of the same files. 14% while their node stalled |
+
+The shares are over the whole measurement: the nodes' work differs by 2%, so the first 90% are like the rest. A request is charged to a *stall* if the median of
+its 5 ms, on all nodes or on its own, was over three times the usual.
+
+## The limits
+
+- **Latency.** A bare TCP echo with the same connections and rate has a p99 of 0.4 ms. An open must make one storage call, of 0.6 ms. An assembly is 600 serial
+  requests, each of at least 0.1 ms.
+- **Any server** receives and answers each request. [That takes 24 us](io-threads.md#io_uring) at a node's rate, and 15 us in batches.
+- **This design** adds [3.2 to 3.7 peer messages](peer-messages.md) at that cost each, [100,000 instructions](wake-ups.md#the-hardware), which need 15 us without cache
+  misses, and the measured time in storage calls. That is 4.7 x 24 + 15 + 33 us in the headline, and 4.2 x 15 + 15 + 9 us in the firm.
+
+## What it says
+
+- **The firm's nodes are busy**, and two thirds of that is user time. So each must get less to do. Its processor time per request is no measure of a saving:
+  it is simply 24 cores over the rate, because a faster node makes smaller batches. Earlier trials that compared it could not show a gain. The rate that is served under overload can.
+- **The headline's requests wait for the storage**, for 0.9 ms each on average. Creations are 2.6% of the opens, and their median is 5.4 ms, so they set the open's p99.
+  A lock's tail is queueing at a record thread and an I/O thread that are each two thirds busy.
+- No node is slower than another, and none has more work.

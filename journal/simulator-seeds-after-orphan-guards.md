@@ -7,12 +7,19 @@ Each author had run a few thousand seeds without a failure. About 5,500 more fro
 | 560005461 | Freed memory was used | The release of an idle claim started a storage call on a handle that a move then discarded | Fixed, with a unit test |
 | 561000139, 561050021, 561069461, 561000148 | A write lease was restored after another open; a cached read was stale | A guard examined its record only before each operation. An implied record loses an entry with its claim, so the guard missed the master's own client | Fixed; only these seeds test it. By reading, a guard that arrives in another node's report can still miss a write that the new master's client completed earlier in that takeover |
 | 561016790, 561029721 | A reconnection changed a lease | The simulated client executed an acknowledgement after its session had ended, which the SMB front end does not | The client is corrected; the rule is unchanged |
-| 561011821, 561013130, 561029015, 561032555 | A stat found a deleted file | In the two that were traced, a move's destination lost power before its intent was durable, and the source then ended its own intent | Open |
+| 561011821, 561013130, 561029015, 561032555 | A stat found a deleted file | In the two that were traced, a move's destination lost power before its intent was durable, and the source then ended its own intent | Fixed, with `HandoverOfDeletionTest` |
 | 561082071 | `map::at` in `GetYieldedClaims` | A report had claims for an epoch without a takeover, just after the node had handled four views at once. Not traced further | Open |
 
 ## The lost deletion
 
 Wrong guesses were the stat that asks only the directory's master, and the probe that is answered without a record. The failing stats took the older path, and the seeds fail without that probe's shortcut.
 
-The destination could log the deletion before it adopts the handle. But a cancellation that precedes an append need not end it, so a crash could then restore a deletion that a client had
-cancelled, which is worse. A source whose destination has died could instead restore the deletion from its own intent, as `IntentReplayer` does for a dead node's. That needs a model.
+| Option | Result |
+|---|---|
+| The destination logs the deletion before it adopts the handle | A cancellation that precedes an append need not end it, so a crash could restore a cancelled deletion. It also misses a deletion that begins after the commit |
+| The source restores the deletion from its own intent at the destination's death | No other node waits for a live node's log, so a client could open and save the file before that restoration |
+| The source opens the link once more when it logs a deletion of a yielded handle | That open would run inside the acknowledgement of a notice, and can wait for the notice's sender |
+| An adoption leaves a closing entry of the source, if the link has a state | A deletion can begin later, and a copy from the source's other handle could become stale (`ENTRY_ONLY_WITH_LINK_STATE`) |
+| It always does, and a takeover restores that entry even from a void claim | Chosen. The source stays an opener, so every existing rule applies. It already sent that close, so a move has no further message |
+
+`moved_deletion.pml` models it. Three of the test's eight cases failed before, with 2 to 10 of 16 deletions lost. 4,000 new seeds pass.

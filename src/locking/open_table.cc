@@ -60,11 +60,15 @@ void OpenTable::ReduceAccess(EntryId id, Access access) {
 }
 
 bool OpenTable::ReassignOpen(EntryId id, EntryId new_id) {
-  const auto node = opens_.extract(id);
-  if (!node) return false;
-  AddToCounts(id, node.mapped(), -1);
-  opens_.emplace(new_id, node.mapped());
-  AddToCounts(new_id, node.mapped(), 1);
+  if (!Contains(id) || !IsActive(GetHandle(id))) return false;
+  if (id == new_id) return true;
+  Handle& previous = GetHandle(id);
+  AddToCounts(id, previous, -1);
+  const Handle moved =
+      std::exchange(previous, {.link = previous.link, .state = OpenState::kClosing});
+  AddToCounts(id, previous, 1);
+  opens_.emplace(new_id, moved);
+  AddToCounts(new_id, moved, 1);
   return true;
 }
 
@@ -153,8 +157,12 @@ void OpenTable::ReduceCaching(EntryId id, Caching retained) {
 
 void OpenTable::Restore(const OpenEntry& entry) {
   GODWIT_CHECK(!HasShareConflict(entry.mode), "the share mode of open id={} conflicts", entry.id);
-  const auto [open, is_new] = opens_.emplace(entry.id, Handle{entry.link, entry.mode, entry.state});
-  GODWIT_CHECK(is_new, "open id={} exists", entry.id);
+  const Handle restored{entry.link, entry.mode, entry.state};
+  const auto [open, is_new] = opens_.emplace(entry.id, restored);
+  if (!is_new) {
+    GODWIT_CHECK(!IsActive(open->second) && IsActive(restored), "open id={} exists", entry.id);
+    AddToCounts(entry.id, std::exchange(open->second, restored), -1);
+  }
   AddToCounts(entry.id, open->second, 1);
   if (!index_ && opens_.size() >= kMinIndexedOpenCount) {
     index_ = std::make_unique<OpenIndex>();

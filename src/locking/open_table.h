@@ -56,7 +56,7 @@ class OpenTable {
 
   void ReduceAccess(EntryId id, Access access);
 
-  // Changes the ID of an open. Returns false if `id` is absent.
+  // Moves an open to `new_id`, and leaves `id` closing. Returns false if that is absent or closing.
   bool ReassignOpen(EntryId id, EntryId new_id);
 
   // Does nothing if `id` is absent. Releases the share mode. If the link has a LinkState, the entry
@@ -79,7 +79,7 @@ class OpenTable {
 
   bool HasShareConflict(ShareMode mode) const;
 
-  // Adds an open that was granted elsewhere. Aborts if its share mode conflicts.
+  // Adds an open that was granted elsewhere, or reopens its closing entry. Aborts on a conflict.
   void Restore(const OpenEntry& entry);
   // Keeps the state with the higher version.
   void Restore(const LinkState& link);

@@ -14,12 +14,6 @@ def check_seed(seed):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the destination logs the deletion only after its adoption")
-def test_deletion_survives_a_power_loss_of_its_handles_destination():
-    check_seed(561013130)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="a report has claims for a takeover that this node does not have")
 def test_node_that_catches_up_with_several_views_does_not_abort():
     check_seed(561082071)

@@ -29,17 +29,14 @@ void YieldedClaims::ExtractEntries(const RecordKey& key, locking::TableContents&
     const auto entry = handles_.find({key, id});
     return entry == handles_.end() ? nullptr : &entry->second.contents;
   };
-  std::erase_if(contents.opens, [&](const locking::OpenEntry& open) {
+  for (locking::OpenEntry& open : contents.opens) {
     locking::TableContents* yielded = find_contents(open.id);
-    if (yielded == nullptr) return false;
+    if (yielded == nullptr) continue;
     yielded->opens.push_back(open);
     std::ranges::copy_if(contents.links, std::back_inserter(yielded->links),
                          [&](const locking::LinkState& link) { return link.id == open.link; });
-    return true;
-  });
-  std::erase_if(contents.links, [&](const locking::LinkState& link) {
-    return std::ranges::count(contents.opens, link.id, &locking::OpenEntry::link) == 0;
-  });
+    open = {.id = open.id, .link = open.link, .state = locking::OpenState::kClosing};
+  }
   std::erase_if(contents.ranges, [&](const locking::RangeEntry& range) {
     locking::TableContents* yielded = find_contents(range.owner);
     if (yielded != nullptr) yielded->ranges.push_back(range);

@@ -20,6 +20,9 @@ namespace godwit::records {
 // from its adoption on, with its previous ID. So the source's claim is kept out of the record until
 // the destination's report is known, and counts only if that has no such adoption. It is also void
 // if the destination is dead: a master may then have erased the adopted entries and granted others.
+//
+// Even a void claim has a closing entry in the record, as after an adoption. That keeps a deletion
+// which the destination may not have logged; see tests/model/moved_deletion.pml.
 class YieldedClaims {
  public:
   using ScopeVisitor = absl::FunctionRef<void(NodeId, const RecordKey&, const locking::Scope&)>;
@@ -30,7 +33,7 @@ class YieldedClaims {
   }
   void AddVoidHandle(locking::EntryId id) { void_ids_.insert(id); }
 
-  // Moves the entries of the yielded handles here.
+  // Moves the entries of the yielded handles here, and leaves their opens closing.
   void ExtractEntries(const RecordKey& key, locking::TableContents& contents);
   // Returns the claims that count, except those whose destinations are among `omitted_nodes`.
   std::vector<std::pair<RecordKey, locking::TableContents>> TakeDecidedClaims(

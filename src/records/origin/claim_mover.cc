@@ -104,7 +104,8 @@ Task<Status> ClaimMover::Adopt(HandleClaim& handle) {
   co_return status;
 }
 
-// After an adoption the record has none of the entries, and ignores these operations.
+// After an adoption the record has only a closing entry, and ignores the releases. If the
+// destination has died, the close of that entry completes a deletion.
 void ClaimMover::DiscardClaim(HandleClaim& handle) {
   handle.EndGuard();
   // A closing handle continues nowhere.

@@ -545,6 +545,53 @@ TEST_F(HandoverBesideSilentMasterTest, HangAfterTheProbePausesNoSession) {
   ExpectGrantsInOrder(true);
 }
 
+// The source has the only handles of deleted files, whose masters include each node. Its
+// destination fails before it has logged a deletion. The parameters are whether the deletions
+// follow the yield, whether the destination starts its adoptions, and whether it is paused or
+// killed.
+class HandoverOfDeletionTest : public HandoverTest,
+                               public testing::WithParamInterface<std::tuple<bool, bool, bool>> {};
+
+TEST_P(HandoverOfDeletionTest, DeletionSurvivesTheFailureOfItsHandlesDestination) {
+  const auto [follows_yield, is_adopted, is_pause] = GetParam();
+  std::array<std::string, 16> paths;
+  for (std::size_t index = 0; index < paths.size(); ++index)
+    paths[index] = fmt::format("deleted{}", index);
+  ClientSession& deleter = queue_[1].session;
+  const auto delete_files = [&] {
+    for (const std::string& path : paths)
+      ASSERT_EQ(simulation_.RunTask(deleter.RemovePath(path)), Status::kSuccess);
+  };
+  for (const std::string& path : paths) {
+    ASSERT_TRUE(simulation_.RunTask(
+        queue_[0].session.Open({.path = path, .disposition = proto::OpenRequest::OPEN_IF})));
+  }
+  if (!follows_yield) delete_files();
+  DrainSource();
+  ASSERT_TRUE(
+      simulation_.RunUntil([&] { return cluster_.SumCounters().contains("handover.yielded"); }));
+  // The masters execute the adoptions, and their answers are lost.
+  for (const NodeId master : {kThirdNode, kFourthNode})
+    simulation_.GetNetwork().HoldLink(master, kDestination);
+  if (is_adopted) simulation_.RunFor(100ms);
+  ASSERT_FALSE(cluster_.SumCounters().contains("handover.adopted"));
+  is_pause ? GetDaemon(kDestination).GetProcess().Pause() : GetDaemon(kDestination).Kill();
+  cluster_.DelayRestart(kDestination, 1000s);
+  cluster_.FailFenceAgentFor(20s);
+  if (follows_yield) delete_files();
+
+  for (const std::string& path : paths)
+    EXPECT_FALSE(simulation_.RunTask(deleter.Open({.path = path}))) << path;
+  simulation_.RunFor(60s);
+  ASSERT_EQ(cluster_.SumCounters()["handover.destination_lost"], 1);
+  for (const std::string& path : paths)
+    EXPECT_EQ(simulation_.GetVolume().FindInode(GetStoragePath(path)), nullptr) << path;
+  EXPECT_THAT(cluster_.GetViolations(), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Failures, HandoverOfDeletionTest,
+                         testing::Combine(testing::Bool(), testing::Bool(), testing::Bool()));
+
 // Each run suspects every node in turn, so the record's bucket moves in that step.
 class HandoverTakeoverTest : public HandoverTest,
                              public testing::WithParamInterface<std::string_view> {};

@@ -51,6 +51,8 @@ TEST_F(OpenTableTest, FindsTheLastOpenOfALinkAmongMany) {
   table.ReduceAccess(reader, Access::kRead);
   const EntryId moved_reader{UINT32_MAX};
   ASSERT_TRUE(table.ReassignOpen(reader, moved_reader));
+  EXPECT_FALSE(table.ReassignOpen(reader, reader));
+  EXPECT_EQ(table.Close(reader), std::nullopt);
   EXPECT_EQ(table.FindConflictingOpen(std::nullopt, kShareAll), moved_reader);
   EXPECT_EQ(table.FindConflictingOpen(kName, kShareAll), std::nullopt);
   EXPECT_TRUE(table.IsOnlyOpen(moved_reader));

@@ -26,6 +26,7 @@ from godwit._setup import (
     Reconnection,
     shuffle_addresses,
 )
+from godwit._threads import exit_if_requested, join_threads, request_exit, start_thread
 
 _ECHO_INTERVAL = 1.0
 _SILENCE_TIMEOUT = 2.0
@@ -91,7 +92,7 @@ class Channel:
         self._silence_start_time = 0.0
         self._silence_timeout = _SILENCE_TIMEOUT
         _channels.add(self)
-        threading.Thread(target=self._run_monitor, name="godwit-monitor", daemon=True).start()
+        start_thread("godwit-monitor", self._run_monitor)
 
     def submit(
         self, request: messages.Request, handle_epoch: int, data: bytes | memoryview = b""
@@ -224,6 +225,8 @@ class Channel:
             self._exit_thread_id = threading.get_ident()
             if self._calls:
                 self.close_from_finalizer()
+            self._cancel_reconnection()
+            self._state_change.notify_all()
 
     def detach_after_fork(self) -> None:
         """Closes this object in a child process, and leaves the session to the parent."""
@@ -341,6 +344,7 @@ class Channel:
             connection = self._connection
             has_ended = connection is None or connection.wait_for_hangup(_ECHO_INTERVAL)
             with self._mutex:
+                exit_if_requested()
                 if self._connection is not None and self._reader.thread_id is None:
                     self._process_events()
                 elif has_ended and connection is self._connection and not self.is_closed:
@@ -573,8 +577,10 @@ class _ExitHandler:
         pass
 
     def __del__(self) -> None:
+        request_exit()
         for channel in list(_channels):
             channel.prepare_exit()
+        join_threads()
 
 
 def _detach_channels_after_fork() -> None:

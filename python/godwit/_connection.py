@@ -13,6 +13,7 @@ import weakref
 import godwit.proto.client_pb2 as messages
 from godwit._config import Address, Config
 from godwit._decoder import FRAME_LENGTH, TLS_RECORD_SIZE, ResponseDecoder
+from godwit._threads import exit_if_requested, poll_descriptors
 
 MAX_FRAME_SIZE = 2 << 20
 
@@ -40,6 +41,7 @@ class Connection:
 
         Both count from the call, and are equal by default.
         """
+        exit_if_requested()
         deadline = time.monotonic() + (handshake_timeout or timeout)
         self.address = address
         self._decoder = ResponseDecoder()
@@ -127,18 +129,15 @@ class Connection:
     def wait_until_ready(self, timeout: float, wakeup_descriptor: int | None = None) -> bool:
         """Returns True once `flush` or `receive` can make progress, or `wakeup_descriptor` is
         readable. Thread-safe."""
-        poller = select.poll()
-        poller.register(self._descriptor, select.POLLIN | (select.POLLOUT if self._output else 0))
+        events = {self._descriptor: select.POLLIN | (select.POLLOUT if self._output else 0)}
         if wakeup_descriptor is not None:
-            poller.register(wakeup_descriptor, select.POLLIN)
-        return bool(poller.poll(timeout * 1000))
+            events[wakeup_descriptor] = select.POLLIN
+        return poll_descriptors(events, timeout)
 
     def wait_for_hangup(self, timeout: float) -> bool:
         """Returns True once either side has ended the connection; arriving data does not wake the
         caller. Thread-safe."""
-        poller = select.poll()
-        poller.register(self._descriptor, select.POLLRDHUP)
-        return bool(poller.poll(timeout * 1000))
+        return poll_descriptors({self._descriptor: select.POLLRDHUP}, timeout)
 
     def is_host_answering(self) -> bool:
         """Returns False while a retransmission or a window probe is unanswered. The node's kernel

@@ -16,6 +16,7 @@ from godwit._errors import (
     ConnectionFailed, Error, Retry, SessionLost, Status, UserRevoked, make_error
 )
 from godwit._kerberos import add_kerberos_token
+from godwit._threads import start_thread
 
 _ATTEMPT_TIMEOUT = 2.0
 _MAX_SLOW_ATTEMPT_TIMEOUT = 16.0
@@ -191,7 +192,7 @@ class Reconnection:
 
     @staticmethod
     def _start_thread(target: Callable[[], None]) -> None:
-        threading.Thread(target=target, name=RECONNECTION_THREAD_NAME, daemon=True).start()
+        start_thread(RECONNECTION_THREAD_NAME, target)
 
     def _log_on(self, addresses: list[Address], previous_session_id: int) -> None:
         try:

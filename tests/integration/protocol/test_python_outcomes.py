@@ -248,6 +248,28 @@ writer.handle = godwit.connect(sys.argv[1]).open("data", sys.argv[2], "w", "r", 
     assert session.open("data", path, "r", "rw").read(0, 10) == b"saved"
 
 
+@pytest.mark.parametrize("is_reconnecting", [False, True])
+def test_no_thread_outlives_the_interpreter(start_cluster, is_reconnecting):
+    """It could free its OpenSSL state concurrently with OPENSSL_cleanup."""
+    cluster = start_cluster(1)
+    program = f"""import os, signal, sys, threading, time
+import godwit
+class Reporter:
+    def __del__(self, list_threads=threading.enumerate):
+        print(*(thread.name for thread in list_threads()), flush=True)
+reporter = Reporter()
+session = godwit.connect(sys.argv[1])
+if {is_reconnecting}:
+    os.kill(int(sys.argv[2]), signal.SIGKILL)
+    while "godwit-reconnect" not in (thread.name for thread in threading.enumerate()):
+        time.sleep(0.01)"""
+    process_id = cluster.get_node_status(0)["pid"]
+    output = subprocess.check_output(
+        [sys.executable, "-c", program, cluster.config_path, str(process_id)], text=True,
+        env=os.environ | {"PYTHONPATH": str(BUILD_DIRECTORY / "python")})
+    assert output == "MainThread\n"
+
+
 @pytest.fixture
 def written_handle(start_slow_cluster):
     """The cluster, its storage, a session, and that session's written handle of "data/file"."""

@@ -3,7 +3,9 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "base/check.h"
+#include "file_store/blocked_names.h"
 #include "file_store/names.h"
+#include "file_store/snapshot_jobs.h"
 #include "file_store/stream_format.h"
 
 namespace godwit::files {
@@ -19,6 +21,11 @@ void CheckName(std::string_view name, std::string_view pattern) {
   GODWIT_CHECK(MatchPattern("*", name) && MatchPattern(folded, name) &&
                    MatchPattern(pattern, folded) == MatchPattern(pattern, name),
                "name={:?} is matched wrongly; pattern={:?}", name, pattern);
+  // An administrator's patterns have only the wildcards '*' and '?'.
+  if (pattern.empty() || pattern.find_first_of(",<>\"") != std::string_view::npos) return;
+  const TreeOptions options{.blocked_names = std::make_shared<const std::string>(pattern)};
+  GODWIT_CHECK(IsBlockedName(options, name) == MatchPattern(pattern, name),
+               "name={:?} is blocked wrongly; pattern={:?}", name, pattern);
 }
 
 void CheckStreamPath(std::string_view path) {
@@ -34,6 +41,7 @@ void CheckPath(std::string_view path, std::string_view pattern) {
   CheckStreamPath(path);
   // Any bytes can be a stored name.
   if (!path.empty() && path.size() <= kMaxNameSize && path.find('/') == std::string_view::npos) {
+    std::ignore = FindTimeInName(std::string(path));
     const std::string escaped = EscapeName(path);
     GODWIT_CHECK(IsValidName(escaped) && FoldName(escaped) == FoldName(path),
                  "stored name={:?} cannot be reached as {:?}", path, escaped);

@@ -4,6 +4,7 @@
 #include "access/access_check.h"
 #include "access/dos_attribute.h"
 #include "access/inheritance.h"
+#include "access/membership_condition.h"
 #include "access/ntacl_attribute.h"
 #include "access/posix_mapping.h"
 #include "base/check.h"
@@ -36,7 +37,15 @@ void CheckDescriptor(const DescriptorUpdate& update) {
   if (child) std::ignore = GetGrantedAccess(token, *child);
 }
 
+void CheckCondition(std::string_view input) {
+  const auto sids =
+      GetRequiredSids({.type = AceType::kConditionalAllow, .condition = std::string(input)});
+  GODWIT_CHECK(!sids || (!sids->empty() && GetRequiredSids(MakeGrant({}, *sids, {})) == sids),
+               "a condition requires no SID, or encoding changes it");
+}
+
 void CheckInput(std::string_view input) {
+  CheckCondition(input);
   const auto header = DecodeNtaclHeader(input);
   if (const auto update = DecodeDescriptor(input, header ? header->descriptor_offset : 0)) {
     CheckDescriptor(*update);

@@ -1,37 +1,29 @@
 // Writes to and reads from a named pipe. The input selects which, whether a valid bind precedes
-// it, and whether a write is raw or the arguments of a valid request PDU.
+// it, and whether a write is raw or the arguments of a valid request PDU. Between writes, the pipe
+// can move to another node.
 
 #include <fuzzer/FuzzedDataProvider.h>
+#include <google/protobuf/util/message_differencer.h>
 
 #include "base/check.h"
-#include "base/wire_structure.h"
+#include "frontend/rpc/dssetup.h"
 #include "frontend/rpc/lsarpc.h"
 #include "frontend/rpc/pipe.h"
 #include "frontend/rpc/srvsvc.h"
+#include "frontend/rpc/wkssvc.h"
+#include "fuzz/rpc_pdus.h"
+#include "godwit/proto/smb_connection.pb.h"
 
 namespace godwit::frontend::rpc {
 namespace {
 
-using std::string_literals::operator""s;
-
-std::string MakePdu(char type, std::uint8_t flags, const std::string& body) {
-  std::string pdu = "\5\0"s + type + static_cast<char>(flags) + "\x10\0\0\0"s;
-  return pdu.append(GetBytes(ToLe16(16 + body.size()))).append(6, '\0').append(body);
-}
-
-std::string MakeBind(Service service) {
-  const std::string interface =
-      service == Service::kSrvsvc
-          ? "\xC8\x4F\x32\x4B\x70\x16\xD3\x01\x12\x78\x5A\x47\xBF\x6E\xE1\x88\x03\0\0\0"s
-          : "\x78\x57\x34\x12\x34\x12\xCD\xAB\xEF\x00\x01\x23\x45\x67\x89\xAB\0\0\0\0"s;
-  return MakePdu(11, 3,
-                 "\0\0\0\0\0\0\0\0\1\0\0\0\0\0\1\0"s + interface +
-                     "\x04\x5D\x88\x8A\xEB\x1C\xC9\x11\x9F\xE8\x08\x00\x2B\x10\x48\x60\x02\0\0\0"s);
-}
+using google::protobuf::util::MessageDifferencer;
 
 // Knows every text of an even size.
 class FakeLookup final : public identity::PrincipalLookup {
  public:
+  explicit FakeLookup(bool is_joined) : is_joined_(is_joined) {}
+
   Task<identity::PrincipalList> FindPrincipals(std::vector<std::string> texts) override {
     identity::PrincipalList principals(texts.size());
     for (std::size_t index = 0; index < texts.size(); ++index) {
@@ -42,7 +34,13 @@ class FakeLookup final : public identity::PrincipalLookup {
     co_return principals;
   }
   access::Sid GetLocalDomainSid() const override { return {5, {21}}; }
-  std::optional<identity::JoinedDomain> FindJoinedDomain() const override { return {}; }
+  std::optional<identity::JoinedDomain> FindJoinedDomain() const override {
+    if (!is_joined_) return std::nullopt;
+    return identity::JoinedDomain{{5, {21, 1}}, "CORP", "corp.test", "corp.test"};
+  }
+
+ private:
+  bool is_joined_;
 };
 
 // The cluster has one share, and one session with one handle.
@@ -59,37 +57,60 @@ Task<Result<proto::AdminResponse>> AdministerCluster(const proto::AdminRequest& 
 
 Task<Result<bool>> HidesUnreadableEntries(std::string share) { co_return share.size() % 2 == 0; }
 
+Task<CallResult> CallService(const Pipe::Call& call, const std::vector<std::string>& share_names) {
+  FakeLookup lookup(/*is_joined=*/share_names.size() == 1);
+  switch (call.service) {
+    case Service::kSrvsvc:
+      co_return co_await CallServerService(
+          call.operation, call.arguments,
+          {share_names, AdministerCluster, lookup, {}, HidesUnreadableEntries});
+    case Service::kWkssvc:
+      co_return CallWorkstationService(call.operation, call.arguments, lookup.FindJoinedDomain());
+    case Service::kDssetup:
+      co_return CallDirectorySetup(call.operation, call.arguments, lookup.FindJoinedDomain());
+    default:
+      co_return co_await CallLocalSecurityAuthority(call.operation, call.arguments,
+                                                    {"alice", "S-1-5-21-1"}, lookup);
+  }
+}
+
 Task<> ExecuteCall(Pipe& pipe, const std::vector<std::string>& share_names) {
-  const auto call = pipe.TakeCall();
-  if (!call) co_return;
-  FakeLookup lookup;
-  pipe.CompleteCall(call->service == Service::kSrvsvc
-                        ? co_await CallServerService(
-                              call->operation, call->arguments,
-                              {share_names, AdministerCluster, lookup, {}, HidesUnreadableEntries})
-                        : co_await CallLocalSecurityAuthority(call->operation, call->arguments,
-                                                              {"alice", "S-1-5-21-1"}, lookup));
+  if (const auto call = pipe.TakeCall())
+    pipe.CompleteCall(co_await CallService(*call, share_names));
 }
 
 std::string GenerateWrite(FuzzedDataProvider& input) {
   if (input.ConsumeBool()) return input.ConsumeRandomLengthString();
-  const char operation = input.PickValueInArray<char>(
-      {15, 16, 21, 8, 9, 10, 11, 12, 13, 28, 0, 7, 14, 45, 57, 58, 68, '\x82'});
-  const auto flags = static_cast<std::uint8_t>(3 ^ input.ConsumeIntegral<std::uint8_t>());
-  return MakePdu(0, flags,
-                 std::string(6, '\0') + operation + '\0' + input.ConsumeRandomLengthString());
+  const auto operation = input.PickValueInArray<std::uint8_t>(
+      {15, 16, 21, 8, 9, 10, 11, 12, 13, 28, 36, 0, 6, 7, 14, 20, 44, 45, 46, 57, 58, 68, 130});
+  const auto flags = static_cast<std::uint8_t>(kWholePdu ^ input.ConsumeIntegral<std::uint8_t>());
+  return MakePdu(kRequestPdu, flags, MakeRequestBody(operation, input.ConsumeRandomLengthString()));
+}
+
+Pipe MovePipe(const Pipe& pipe) {
+  proto::smb::Pipe state;
+  pipe.ExportState(state);
+  Pipe copy(static_cast<Service>(state.service()));
+  copy.ImportState(state);
+  proto::smb::Pipe copy_state;
+  copy.ExportState(copy_state);
+  GODWIT_CHECK(MessageDifferencer::Equals(state, copy_state), "a move changes the pipe's state");
+  return copy;
 }
 
 void RunPipe(FuzzedDataProvider& input) {
+  using enum Service;
   const std::vector<std::string> share_names(input.PickValueInArray({1, 0, 100}), "data");
-  const Service service = input.ConsumeBool() ? Service::kLsarpc : Service::kSrvsvc;
+  const Service service = input.PickValueInArray({kSrvsvc, kLsarpc, kDssetup, kWkssvc});
   Pipe pipe(service);
   if (!input.ConsumeBool()) {
-    GODWIT_CHECK(pipe.WriteBytes(MakeBind(service)) && pipe.ReadMessage(4096),
+    GODWIT_CHECK(pipe.WriteBytes(MakePdu(kBindPdu, kWholePdu, MakeBindBody(service))) &&
+                     pipe.ReadMessage(4096),
                  "a valid bind has no response");
   }
   while (input.remaining_bytes() > 0 && pipe.WriteBytes(GenerateWrite(input))) {
     TaskScope().Spawn(ExecuteCall(pipe, share_names));
+    if (input.ConsumeBool()) pipe = MovePipe(pipe);
     const auto max_size = input.PickValueInArray<std::size_t>({4280, 7});
     for (auto message = pipe.ReadMessage(max_size); message; message = pipe.ReadMessage(max_size)) {
       GODWIT_CHECK(message->bytes.size() <= max_size, "a read exceeds max_size={}", max_size);

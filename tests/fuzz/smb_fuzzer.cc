@@ -1,9 +1,11 @@
 // Sends frames to an SMB connection whose sessions and files run in the simulator. The input
-// selects how much of a guest's logon precedes them, so that it reaches every handler.
+// selects how much of a guest's logon precedes them, so that it reaches every handler. A move of
+// the connection can begin between frames.
 
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "frontend/smb/client_connection.h"
+#include "frontend/smb/connection_state.h"
 #include "frontend/smb/leases.h"
 #include "frontend/smb/wire/create_contexts.h"
 #include "simulation/memory_socket.h"
@@ -14,9 +16,11 @@ namespace {
 
 using std::string_literals::operator""s;
 
-// Of pipes, sparse files, object IDs, server-side copy and snapshots.
-constexpr std::uint32_t kControlCodes[] = {0x11C017, 0x900C4,  0x940CF,  0x980C8,
-                                           0x900C0,  0x140078, 0x1480F2, 0x144064};
+// Of pipes, sparse files, object IDs, server-side copy, snapshots, referrals, resiliency,
+// compression, reparse points and the connection.
+constexpr std::uint32_t kControlCodes[] = {
+    0x11C017, 0x900C4, 0x940CF, 0x980C8,  0x900C0, 0x140078, 0x1480F2, 0x144064, 0x11400C,
+    0x110018, 0x60194, 0x601B0, 0x1401D4, 0x9C040, 0x900A8,  0x1401FC, 0x140204};
 
 class Harness final : public sessions::SessionFixture {
  public:
@@ -31,6 +35,7 @@ class Harness final : public sessions::SessionFixture {
       // A short delay leaves requests in progress when the next frame arrives. The longest makes
       // them slow.
       simulation.RunFor(input_.PickValueInArray<Duration>({10ms, 100us, 0us, 600ms}));
+      if (input_.ConsumeIntegralInRange(0, 7) == 7) AttemptMove();
     }
     connection_->Reset();
     simulation.RunFor(std::chrono::seconds(10));
@@ -39,9 +44,37 @@ class Harness final : public sessions::SessionFixture {
   }
 
  private:
+  // The sessions do not follow the connection, so its frames continue in ended ones.
+  void AttemptMove() {
+    if (!connection_->IsOpen()) return;
+    connection_->GetFrameGate().Quiesce();
+    simulation.RunFor(input_.PickValueInArray<Duration>({10ms, 0us}));
+    if (connection_->IsOpen() && connection_->GetFrameGate().Quiesce() && input_.ConsumeBool()) {
+      connection_->GetFrameGate().SetPhase(MovePhase::kFrozen);
+      proto::smb::Connection state = ConnectionState::Export(*connection_);
+      connection_->GetFrameGate().ExportHeldFrames(state);
+      connection_->Reset();
+      simulation.RunFor(1000ms);
+      connection_ = CreateConnection(ConnectionState::CreateCodec(state));
+      connection_->GetFrameGate().SetPhase(MovePhase::kFrozen);
+      ConnectionState::Import(state, *connection_);
+    }
+    simulation.RunTask(connection_->GetFrameGate().Resume());
+  }
+
+  ClientConnectionPointer CreateConnection(std::unique_ptr<FrameCodec> imported_keys) {
+    const auto create_socket = [this](auto decoder, auto& /*handler*/) {
+      decoder_ = std::move(decoder);
+      return platform::ClientSocket::Pointer(new godwit::simulation::MemorySocket(
+          [this](std::size_t size) { return response_.assign(size, '\0').data(); }));
+    };
+    return new ClientConnection(server_, ConnectionId{}, create_socket, std::move(imported_keys));
+  }
+
   void LogOn(int step_count) {
     if (step_count < 1) return;
-    SendRequest(Command::kNegotiate, NegotiateRequest{.dialect_count = 1}, "\x10\x02");
+    SendRequest(Command::kNegotiate, NegotiateRequest{.dialect_count = 1},
+                input_.ConsumeBool() ? "\x02\x03" : "\x10\x02");
     if (step_count < 2) return;
     SendNtlmMessage('\1');
     session_id_ = ReadStructure<Header>(response_)->session_id;
@@ -134,6 +167,11 @@ class Harness final : public sessions::SessionFixture {
     const std::string path = EncodeUtf16("file");
     CreateContextWriter contexts;
     contexts.AppendContext("RqLs", MutateRequest(LeaseContext{.state = 7}));
+    if (input_.ConsumeBool()) {
+      const char* const name = input_.PickValueInArray(
+          {"DHnQ", "DHnC", "DH2Q", "DH2C", "MxAc", "QFid", "TWrp", "SecD", "ExtA", "AlSi"});
+      contexts.AppendContext(name, input_.ConsumeRandomLengthString());
+    }
     return MutateRequest(CreateRequest{
                .oplock_level = ToInteger(OplockLevel::kLease),
                .access = 3,
@@ -216,12 +254,7 @@ class Harness final : public sessions::SessionFixture {
   std::uint64_t last_handle_id_ = 0;  // Of the initial handles.
   platform::ClientSocket::Decoder decoder_;
   ServerContext server_{manager};
-  ClientConnectionPointer connection_{
-      new ClientConnection(server_, ConnectionId{}, [this](auto decoder, auto& /*handler*/) {
-        decoder_ = std::move(decoder);
-        return platform::ClientSocket::Pointer(new godwit::simulation::MemorySocket(
-            [this](std::size_t size) { return response_.assign(size, '\0').data(); }));
-      })};
+  ClientConnectionPointer connection_ = CreateConnection(nullptr);
 };
 
 }  // namespace

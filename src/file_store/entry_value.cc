@@ -7,6 +7,9 @@ namespace godwit::files {
 namespace {
 
 constexpr std::size_t kMaxInternedByteCount = std::size_t{1} << 20;
+// Between hosts. Beyond it, a direct change of only an ACL on CephFS can go unnoticed until its
+// value expires.
+constexpr Duration kMaxClockDifference = 30s;
 
 std::string EncodeInfo(const EntryValue& value) {
   const FileMetadata& file = value.metadata;
@@ -38,6 +41,8 @@ std::string EncodeInfo(const EntryValue& value) {
     info.set_explicit_time(std::string(GetBytes(*attributes.explicit_time)));
   info.set_has_read_only_mode(attributes.has_read_only_mode);
   info.set_has_cache_owners(attributes.has_cache_owners);
+  info.set_has_streams(attributes.has_streams);
+  info.set_has_unchecked_permissions(value.has_unchecked_permissions);
   if (!value.link_target.empty()) info.set_link_target(value.link_target);
   return info.SerializeAsString();
 }
@@ -85,6 +90,11 @@ bool IsCacheable(const FileMetadata& file) {
   return (IsDirectory(file) || file.link_count <= 1) && !file.is_mount_point;
 }
 
+bool CanChangeTimeHideChange(const FileMetadata& file, Time read_time, const Scheduler& scheduler) {
+  const WallTime wall_time = scheduler.GetWallTime() - (scheduler.GetTime() - read_time);
+  return file.change_time > wall_time - kMaxClockDifference;
+}
+
 names::Value EncodeEntryValue(const EntryValue& value) {
   // A descriptor that is derived from a very long POSIX ACL has no encoding.
   const bool has_permissions = value.permissions && CanEncode(*value.permissions->descriptor);
@@ -110,13 +120,15 @@ EntryValue EntryDecoder::DecodeValue(const names::Value& value) {
                                 .change_time = WallTime(Duration(info.change_time()))},
                    .attributes = {.has_read_only_mode = info.has_read_only_mode()},
                    .link_target = info.link_target(),
-                   .read_time = value.read_time};
+                   .read_time = value.read_time,
+                   .has_unchecked_permissions = info.has_unchecked_permissions()};
   if (info.has_dos_attributes()) {
     entry.attributes.value = {info.dos_attributes(), info.creation_time(), info.generation()};
   }
   if (info.has_archived_time()) entry.attributes.archived_time = info.archived_time();
   entry.attributes.explicit_time = ReadStructure<ExplicitTime>(info.explicit_time());
   entry.attributes.has_cache_owners = info.has_cache_owners();
+  entry.attributes.has_streams = info.has_streams();
   if (!value.permissions.empty()) entry.permissions = InternPermissions(value.permissions);
   return entry;
 }

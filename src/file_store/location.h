@@ -105,6 +105,7 @@ struct Location {
   std::optional<StoredAttributes> attributes;
   names::Stamp stamp;  // Of the lookup in the parent's record, if there was one.
   Time read_time;      // See EntryValue.
+  bool has_unchecked_permissions = false;  // See EntryValue.
   bool is_undeleted = false;
   OwnedDescriptor lookup_descriptor;  // See ResolveOptions::keeps_descriptor.
 };

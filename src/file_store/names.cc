@@ -21,6 +21,7 @@ constexpr CodePoint kSharpS = 0xDF;
 constexpr CodePoint kEscapeBase = 0xF000;
 // The escapes of these follow those of the control characters.
 constexpr std::string_view kForbiddenCharacters = R"("*:<>?\|)";
+constexpr std::string_view kWildcards = R"(*?<>")";
 // Linux and macOS clients send these for a name's trailing space or period.
 constexpr CodePoint kSpaceEscape = 0xF028;
 constexpr CodePoint kPeriodEscape = 0xF029;
@@ -177,7 +178,7 @@ bool MatchPattern(std::string_view pattern, std::string_view name) {
 
   // Bit i is set if the symbols so far match the first i code points.
   Positions matched = 1;
-  for (const char32_t symbol : DecodeFolded(pattern, R"(*?<>")")) {
+  for (const char32_t symbol : DecodeFolded(pattern, kWildcards)) {
     Positions next;
     if (symbol == '*') {
       next = FillUpwards(matched);
@@ -196,6 +197,10 @@ bool MatchPattern(std::string_view pattern, std::string_view name) {
     matched = next;
   }
   return matched[text.size()];
+}
+
+std::string FoldPatternPrefix(std::string_view pattern) {
+  return FoldName(pattern.substr(0, pattern.find_first_of(kWildcards)));
 }
 
 Result<std::string> NormalizePath(std::string_view path) {

@@ -40,6 +40,8 @@ bool IsValidPattern(std::string_view pattern);
 
 // Implements the wildcards of MS-FSA 2.1.4.4, ignoring case. "*.*" matches every name.
 bool MatchPattern(std::string_view pattern, std::string_view name);
+// Returns what FoldName of each name that matches `pattern` starts with.
+std::string FoldPatternPrefix(std::string_view pattern);
 
 // Returns a client's `path` with '/' before each name, and without "." and "..". The root is "".
 Result<std::string> NormalizePath(std::string_view path);

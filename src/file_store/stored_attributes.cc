@@ -5,6 +5,7 @@
 #include "base/file_time.h"
 #include "base/wire_structure.h"
 #include "file_store/names.h"
+#include "file_store/stream_format.h"
 #include "godwit/proto/files.pb.h"
 
 namespace godwit::files {
@@ -61,7 +62,8 @@ SystemResult<StoredAttributes> WriteAttributes(const ExtendedAttributes& file,
         StoredAttributes written{.value = value,
                                  .explicit_time = previous.explicit_time,
                                  .has_read_only_mode = previous.has_read_only_mode,
-                                 .has_cache_owners = previous.has_cache_owners};
+                                 .has_cache_owners = previous.has_cache_owners,
+                                 .has_streams = previous.has_streams};
         if (IsArchived(info)) written.archived_time = ToWindowsTime(info.modification_time);
         return written;
       });
@@ -89,7 +91,8 @@ SystemResult<StoredAttributes> ReadStoredAttributes(const ExtendedAttributes& fi
   StoredAttributes attributes{.has_read_only_mode = !IsDirectory(metadata) &&
                                                     (metadata.mode & kOwnerWriteBit) == 0 &&
                                                     !file.HasDescriptor(),
-                              .has_cache_owners = file.HasKey(kCacheOwnersKey)};
+                              .has_cache_owners = file.HasKey(kCacheOwnersKey),
+                              .has_streams = !GetStreamNames(file).empty()};
   if (*value) attributes.value = access::DecodeDosAttribute(**value);
   if (*archived_time) attributes.archived_time = ReadStructure<Le64>(**archived_time);
   if (*explicit_time) attributes.explicit_time = DecodeExplicitTime(**explicit_time);

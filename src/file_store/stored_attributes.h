@@ -22,6 +22,7 @@ struct StoredAttributes {
   std::optional<ExplicitTime> explicit_time;
   bool has_read_only_mode = false;  // It lacks the owner's write bit, and has no descriptor.
   bool has_cache_owners = false;    // See cache_owner_format.h.
+  bool has_streams = false;  // A cached value can lack a later one, but none that is being deleted.
 };
 
 SystemResult<StoredAttributes> ReadStoredAttributes(const ExtendedAttributes& file);

@@ -1,5 +1,7 @@
 #include "file_store/validation_jobs.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "effects/concurrent_calls.h"
 #include "file_store/access_rules.h"
 #include "volumes/share_roots.h"
@@ -67,25 +69,38 @@ Result<CheckResult> CheckFile(FileSystem& file_system, const Location& location,
   SystemResult<FileMetadata> metadata;
   SystemResult<FileMetadata> entry = *location.metadata;
   bool has_same_descriptor = true;
-  file_system.RunConcurrently(
-      1 + checks.name + checks.descriptor, [&](FileSystem& own, std::size_t index) {
-        if (index == 0) {
-          metadata = own.GetMetadata(file);
-        } else if (index == 1 && checks.name) {
-          entry = own.GetMetadataAt(*location.parent.descriptor, GetNameInParent(location),
-                                    Coherence::kSkipped);
-        } else {
-          has_same_descriptor =
-              HasSameDescriptor(own, file, *location.metadata, location.permissions.value());
-        }
-      });
+  bool has_same_posix_acl = true;
+  enum Call : std::uint8_t { kMetadata, kName, kDescriptor, kPosixAcl };
+  absl::InlinedVector<Call, 4> calls{kMetadata};
+  if (checks.name) calls.push_back(kName);
+  if (checks.descriptor) calls.push_back(kDescriptor);
+  if (checks.posix_acl) calls.push_back(kPosixAcl);
+  file_system.RunConcurrently(calls.size(), [&](FileSystem& own, std::size_t index) {
+    switch (calls[index]) {
+      case kMetadata:
+        metadata = own.GetMetadata(file);
+        break;
+      case kName:
+        entry = own.GetMetadataAt(*location.parent.descriptor, GetNameInParent(location),
+                                  Coherence::kSkipped);
+        break;
+      case kDescriptor:
+        has_same_descriptor =
+            HasSameDescriptor(own, file, *location.metadata, location.permissions.value());
+        break;
+      case kPosixAcl:
+        has_same_posix_acl =
+            HasSamePosixPermissions(own, file, *location.metadata, location.permissions.value());
+        break;
+    }
+  });
   if (!metadata || !entry) return Fail(ToLookupStatus(metadata ? entry.error() : metadata.error()));
   // A removed file can have left its inode number to the entry's.
   if (!IsSameKind(*metadata, *location.metadata) || entry->inode != metadata->inode ||
       (checks.name && metadata->link_count == 0)) {
     return Fail(Status::kRetry);
   }
-  return CheckResult{*metadata, has_same_descriptor};
+  return CheckResult{*metadata, has_same_descriptor && has_same_posix_acl};
 }
 
 Result<CheckResult> OpenAndCheckFile(FileSystem& file_system, DescriptorCloser& closer,
@@ -114,11 +129,12 @@ Result<CheckResult> OpenAndCheckFile(FileSystem& file_system, DescriptorCloser& 
 }
 
 // Each change of the permissions or attributes advances the change time, except on storage whose
-// hosts set that time by their own clocks. Checks::descriptor covers that for the access check.
+// hosts set that time by their own clocks, and unless a rename overlaps it. Checks covers both for
+// the access check.
 bool ConfirmsAttributes(const CheckResult& result, const Location& location) {
   const FileMetadata& current = result.metadata;
   const FileMetadata& earlier = *location.metadata;
-  return result.has_same_descriptor && current.change_time == earlier.change_time &&
+  return result.has_same_permissions && current.change_time == earlier.change_time &&
          current.mode == earlier.mode && current.uid == earlier.uid && current.gid == earlier.gid;
 }
 
@@ -131,6 +147,7 @@ Status RereadFile(FileSystem& file_system, KeySet expected_keys, Location& locat
   if (!IsSameKind(file->GetMetadata(), *location.metadata)) return Status::kRetry;
   location.metadata = file->GetMetadata();
   location.permissions = *std::move(permissions);
+  location.has_unchecked_permissions = false;
   location.attributes = *attributes;
   return Status::kSuccess;
 }

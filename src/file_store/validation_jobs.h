@@ -12,11 +12,12 @@ namespace godwit::files {
 struct Checks {
   bool name = false;        // For a descriptor that this job has not opened by the name.
   bool descriptor = false;  // The security descriptor, for which the change time usually stands.
+  bool posix_acl = false;   // Likewise.
 };
 
 struct CheckResult {
   FileMetadata metadata;
-  bool has_same_descriptor = true;
+  bool has_same_permissions = true;
 };
 
 Status VerifyName(FileSystem& file_system, const Location& location);

@@ -132,8 +132,8 @@ struct Context {
   TransferMonitor transfers{environment};
   DirectoryDescriptors directory_descriptors{environment.scheduler, storage, closer,
                                              options.max_directory_descriptor_count};
-  EntryReader reader{environment.scheduler, storage, closer, directory_descriptors,
-                     options.volumes};
+  EntryReader reader{environment.scheduler, storage,        closer, decoder,
+                     directory_descriptors, options.volumes};
   RecordFiller filler{environment, names, reader};
   NameLookup lookup{environment.scheduler, storage, entry_locks, names, claims, decoder,
                     directory_descriptors, reader,  filler};
@@ -194,7 +194,7 @@ struct Context {
   NameTransaction::Services transactions{environment.scheduler, storage,  locks,
                                          entry_locks,           resolver, locator,
                                          directory_descriptors, reporter};
-  StreamDeleter stream_deleter{{storage, locks, entry_locks, budget, locator}};
+  StreamDeleter stream_deleter{{storage, locks, claims, entry_locks, budget, locator}};
   StreamCloser stream_closer{storage,        locks,    claims,      budget,
                              handles,        locator,  lost_writes, descriptors,
                              stream_deleter, reporter, syncer,      attribute_jobs};

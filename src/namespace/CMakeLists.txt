@@ -11,12 +11,15 @@ godwit_add_library(namespace
     resolution/entry_claims.cc
     resolution/entry_locks.cc
     resolution/entry_reader.cc
+    resolution/link_targets.cc
     resolution/name_lookup.cc
     resolution/nested_volumes.cc
+    resolution/outer_directories.cc
     resolution/path_cache.cc
     resolution/path_pinner.cc
     resolution/path_resolver.cc
     resolution/record_filler.cc
+    resolution/traversal.cc
     resolution/used_directories.cc
     transactions/attempt_sequence.cc
     transactions/directory_rename_locks.cc

@@ -33,10 +33,6 @@ namespace {
 
 using locking::Access;
 
-// Between hosts. Beyond it, a direct change of only an ACL can go unnoticed until its value
-// expires.
-constexpr Duration kMaxClockDifference = 30s;
-
 constexpr AccessMask kModifyingAccess = AccessMask::kWriteData | AccessMask::kAppendData |
                                         AccessMask::kWriteExtendedAttributes |
                                         AccessMask::kWriteAttributes | AccessMask::kDelete |
@@ -369,7 +365,7 @@ class ExistingFileOpener::Open {
     }
 
     const FileMetadata expected = *location_.metadata;
-    const Checks checks{.name = true, .descriptor = CanChangeTimeHideChange()};
+    const Checks checks = SelectChecks();
     bool has_read_permissions = false;
     const auto validate = [&]() -> Task<Status> {
       DataCache::Observation observation;
@@ -397,13 +393,12 @@ class ExistingFileOpener::Open {
     co_return CheckAccess() == attempt_.options.access ? Status::kSuccess : Status::kRetry;
   }
 
-  // On CephFS, a host whose clock is behind the file's change time leaves that time as it is.
-  bool CanChangeTimeHideChange() const {
-    if (attempt_.HasReadStorage()) return false;
-    const Scheduler& scheduler = owner_.environment_.scheduler;
-    const WallTime read_time =
-        scheduler.GetWallTime() - (scheduler.GetTime() - location_.read_time);
-    return location_.metadata->change_time > read_time - kMaxClockDifference;
+  Checks SelectChecks() const {
+    const bool is_unchecked = location_.has_unchecked_permissions;
+    const bool is_recent = !attempt_.HasReadStorage() &&
+                           CanChangeTimeHideChange(*location_.metadata, location_.read_time,
+                                                   owner_.environment_.scheduler);
+    return {.name = true, .descriptor = is_unchecked || is_recent, .posix_acl = is_unchecked};
   }
 
   bool WasRenamed(const Handle& handle) const {

@@ -16,17 +16,17 @@ JobKey GetJobKey(const Location& location) {
 
 Task<Result<bool>> FileValidator::ValidateFile(const Tree& tree, OpenMode mode, Checks checks,
                                                Location& location) {
-  if (tree.options.is_storage_exclusive) checks.descriptor = false;
+  if (tree.options.is_storage_exclusive) checks = {.name = checks.name};
   const bool is_open = location.descriptor.IsOpen();
   if (mode == OpenMode::kRead && !is_open && co_await TryShareDescriptor(tree, checks, location))
     co_return false;
 
   const KeySet expected_keys = reader_.GetExpectedKeys();
   const auto validate = [&](FileSystem& file_system) -> Result<bool> {
-    const auto result = is_open
-                            ? CheckFile(file_system, location, *location.descriptor,
-                                        {.descriptor = checks.descriptor})
-                            : OpenAndCheckFile(file_system, closer_, tree, mode, checks, location);
+    const auto result =
+        is_open ? CheckFile(file_system, location, *location.descriptor,
+                            {.descriptor = checks.descriptor, .posix_acl = checks.posix_acl})
+                : OpenAndCheckFile(file_system, closer_, tree, mode, checks, location);
     if (!result) return Fail(result.error());
     const bool is_confirmed = ConfirmsAttributes(*result, location);
     location.metadata = result->metadata;
@@ -71,7 +71,8 @@ Task<bool> FileValidator::TryShareDescriptor(const Tree& tree, Checks checks, Lo
   OwnedDescriptor file = shared_descriptors_.FindDescriptor(tree, location);
   if (!file.IsOpen()) co_return false;
   const CheckKey key{*file, checks.name ? location.GetNameHash() : locking::NameHash(),
-                     checks.descriptor ? location.permissions->descriptor.get() : nullptr};
+                     checks.descriptor ? location.permissions->descriptor.get() : nullptr,
+                     checks.posix_acl};
   const Result<CheckResult> result = co_await shared_checks_.Run(key, [&] {
     return storage_.Run(GetJobKey(location), JobLength::kShort, [&](FileSystem& file_system) {
       return CheckFile(file_system, location, *file, checks);

@@ -37,8 +37,9 @@ class FileValidator {
   Task<bool> TryReuseDescriptor(const Tree& tree, PathResolver& resolver, Location& location);
 
  private:
-  // The descriptor, the name and the security descriptor that are compared.
-  using CheckKey = std::tuple<Descriptor, locking::NameHash, const access::SecurityDescriptor*>;
+  // The descriptor, the name and the permissions that are compared, and Checks::posix_acl.
+  using CheckKey =
+      std::tuple<Descriptor, locking::NameHash, const access::SecurityDescriptor*, bool>;
 
   Task<bool> TryShareDescriptor(const Tree& tree, Checks checks, Location& location);
 

@@ -78,6 +78,8 @@ Task<Status> DirectoryLister::PageReader::ListMatchingNames() {
   if (!cursor.empty()) {
     query.key = cursor.starts_with('/') ? FoldName(cursor.substr(1)) : FoldName(cursor) + '\0';
   }
+  const std::string prefix = FoldPatternPrefix(options_.pattern);
+  query.key = std::max(query.key, prefix);
   bool is_continuation = !cursor.empty();
   for (int scan_count = 0; scan_count < kMaxLookupRaceCount;) {
     // Otherwise the page's last entry could take a message for each hidden one before it.
@@ -93,6 +95,7 @@ Task<Status> DirectoryLister::PageReader::ListMatchingNames() {
       continue;
     }
 
+    if (answer.next_key && !answer.next_key->starts_with(prefix)) answer.next_key.reset();
     if (!is_continuation) page_.expiry_time = answer.scan_time + query.max_age;
     for (const names::Entry& entry : answer.entries) {
       if (!entry.value) continue;
@@ -120,14 +123,14 @@ Task<Status> DirectoryLister::PageReader::ListMatchingNames() {
 Task<Result<std::vector<DirectoryLister::PageReader::Equivalents>>>
 DirectoryLister::PageReader::CompleteEntries(names::Answer& answer) {
   std::vector<Equivalents> groups(answer.entries.size());
-  std::vector<const names::Spellings*> unknown_entries;
+  std::vector<const names::Entry*> unknown_entries;
   for (std::size_t index = 0; index < groups.size(); ++index) {
     names::Entry& entry = answer.entries[index];
     if (auto value = owner_.lookup_.DecodeValue(entry);
         value && (value->permissions || !HidesEntries())) {
       groups[index].emplace_back(std::move(entry.spellings.front()), *std::move(value));
     } else {
-      unknown_entries.push_back(&entry.spellings);
+      unknown_entries.push_back(&entry);
     }
   }
   if (unknown_entries.empty()) co_return groups;

@@ -16,24 +16,33 @@ using std::errc;
 constexpr std::size_t kMaxJobCount = 64;
 constexpr std::size_t kEntriesPerLocalJob = 64;
 
+bool HasSameMetadata(const FileMetadata& current, const FileMetadata& earlier) {
+  const auto get_fields = [](const FileMetadata& file) {
+    return std::tie(file.type, file.is_mount_point, file.inode, file.size, file.mode,
+                    file.link_count, file.uid, file.gid, file.modification_time, file.change_time);
+  };
+  return get_fields(current) == get_fields(earlier);
+}
+
 // Reads the entries of one directory, inside a Storage job.
 struct ReadJob {
-  SystemResult<std::vector<StoredEntry>> ReadSpellings(FileSystem& file_system,
-                                                       const names::Spellings& spellings) const {
+  // `expired_value` is from DecodeConfirmableValue.
+  SystemResult<std::vector<StoredEntry>> ReadSpellings(
+      FileSystem& file_system, const names::Spellings& spellings,
+      const std::optional<EntryValue>& expired_value) const {
     std::vector<StoredEntry> entries;
     // A change of case can move the entry from a later spelling to an earlier one, but only once:
     // a second change needs another claim, which the directory's master notices.
     for (std::size_t pass = 0; pass < std::min<std::size_t>(spellings.size(), 2); ++pass) {
       for (const std::string& name : spellings) {
-        auto value = ReadValue(file_system, name);
-        if (!value && value.error() != errc::no_such_file_or_directory) return Fail(value.error());
+        auto found = ReadSpelling(file_system, name, expired_value);
+        if (!found && found.error() != errc::no_such_file_or_directory) return Fail(found.error());
         const auto is_same_link = [&](const StoredEntry& entry) {
-          return IsCacheable(value->metadata) &&
-                 GetIdentity(entry.value.metadata) == GetIdentity(value->metadata);
+          return IsCacheable(found->value.metadata) &&
+                 GetIdentity(entry.value.metadata) == GetIdentity(found->value.metadata);
         };
-        if (value && std::ranges::none_of(entries, is_same_link)) {
-          entries.emplace_back(name, *std::move(value));
-        }
+        if (found && std::ranges::none_of(entries, is_same_link))
+          entries.push_back(*std::move(found));
       }
       if (!entries.empty()) break;
     }
@@ -53,32 +62,63 @@ struct ReadJob {
 
   // Fails with no_such_file_or_directory only if the name was absent, and with kStaleFileError if
   // its file was removed or replaced between two calls.
-  SystemResult<EntryValue> ReadValue(FileSystem& file_system, const std::string& name) const {
+  SystemResult<StoredEntry> ReadSpelling(FileSystem& file_system, const std::string& name,
+                                         const std::optional<EntryValue>& expired_value) const {
     // The escaped form of a stored name can be too long for the storage.
     if (name.size() > kMaxNameSize) return Fail(errc::no_such_file_or_directory);
-    const bool is_own_entry = name == kOwnEntryName;
-    std::optional<ScopedDescriptor> opened;
-    if (root.is_on_fuse && !is_own_entry) {
-      const auto file = file_system.OpenFile(directory, name, OpenMode::kPath);
-      if (!file) return Fail(file.error());
-      opened.emplace(file_system, *file);
-    }
-    SystemResult<ExtendedAttributes> attributes = Fail(kStaleFileError);
-    if (opened && !is_listing) {
-      attributes = ExtendedAttributes::Prefetch(file_system, **opened, *keys);
-      if (attributes) *keys = attributes->GetKeySet();
-    } else if (opened || is_own_entry) {
-      attributes = ExtendedAttributes::List(file_system, opened ? **opened : directory);
-    } else {
+    if (name == kOwnEntryName)
+      return CompleteEntry(ExtendedAttributes::List(file_system, directory), name);
+    if (!root.is_on_fuse) {
       const auto metadata = file_system.GetMetadataAt(directory, name);
       if (!metadata) return Fail(metadata.error());
-      attributes = ExtendedAttributes::List(file_system, directory, name, *metadata);
+      if (auto entry = ConfirmValue(name, expired_value, *metadata)) return *std::move(entry);
+      return CompleteEntry(ExtendedAttributes::List(file_system, directory, name, *metadata), name);
     }
+    const auto opened = file_system.OpenFile(directory, name, OpenMode::kPath);
+    if (!opened) return Fail(opened.error());
+    ScopedDescriptor file(file_system, *opened);
+    SystemResult<StoredEntry> entry = ReadOpenEntry(file_system, *file, name, expired_value);
+    if (entry && kept_file != nullptr && entry->value.metadata.type == FileType::kRegular)
+      *kept_file = file.Release();
+    return entry;
+  }
+
+  // Requires: `file` has just been looked up.
+  SystemResult<StoredEntry> ReadOpenEntry(FileSystem& file_system, Descriptor file,
+                                          const std::string& name,
+                                          const std::optional<EntryValue>& expired_value) const {
+    // The lookup's answer can be slightly older than the lookup. That suffices here, because the
+    // master knows that the cluster has changed nothing.
+    if (const auto metadata = file_system.GetMetadata(file, Coherence::kSkipped)) {
+      if (auto entry = ConfirmValue(name, expired_value, *metadata)) return *std::move(entry);
+    }
+    if (is_listing) return CompleteEntry(ExtendedAttributes::List(file_system, file), name);
+    const auto attributes = ExtendedAttributes::Prefetch(file_system, file, *keys);
+    if (attributes) *keys = attributes->GetKeySet();
+    return CompleteEntry(attributes, name);
+  }
+
+  std::optional<StoredEntry> ConfirmValue(const std::string& name,
+                                          const std::optional<EntryValue>& expired_value,
+                                          const FileMetadata& metadata) const {
+    if (!expired_value || !root.HasDevice(metadata.device) ||
+        !HasSameMetadata(metadata, expired_value->metadata)) {
+      return std::nullopt;
+    }
+    StoredEntry entry{name, *expired_value, /*is_confirmed=*/true};
+    entry.value.metadata = metadata;
+    // The answer to a lookup can lack it.
+    entry.value.metadata.birth_time = expired_value->metadata.birth_time;
+    entry.value.read_time = time;
+    return entry;
+  }
+
+  SystemResult<StoredEntry> CompleteEntry(const SystemResult<ExtendedAttributes>& attributes,
+                                          const std::string& name) const {
     auto value = attributes.and_then(
         [&](const ExtendedAttributes& file) { return CompleteValue(file, name); });
-    if (value && opened && kept_file != nullptr && value->metadata.type == FileType::kRegular)
-      *kept_file = opened->Release();
-    return !value && IsRemovalError(value.error()) ? Fail(kStaleFileError) : value;
+    if (!value) return Fail(IsRemovalError(value.error()) ? kStaleFileError : value.error());
+    return StoredEntry{name, *std::move(value)};
   }
 
   SystemResult<EntryValue> CompleteValue(const ExtendedAttributes& file,
@@ -144,28 +184,32 @@ SystemResult<std::vector<names::ScannedName>> ReadNames(FileSystem& file_system,
 
 Task<Result<std::vector<StoredEntry>>> EntryReader::ReadEntry(const Tree& tree,
                                                               const Directory& directory,
-                                                              const names::Spellings& spellings,
-                                                              OwnedDescriptor* file) {
+                                                              const names::Entry& entry,
+                                                              ReadOptions options) {
+  const names::Spellings& spellings = entry.spellings;
+  const std::optional<EntryValue> expired_value = DecodeConfirmableValue(
+      tree, entry, /*needs_permissions=*/true, options.needs_directory_times);
   const auto descriptor = co_await descriptors_.AcquireDescriptor(tree, directory);
   if (!descriptor) co_return Fail(descriptor.error());
   ReadJob job{*tree.root, **descriptor, /*needs_permissions=*/true, scheduler_.GetTime()};
   KeySet keys = GetExpectedKeys();
   job.keys = &keys;
   std::optional<Descriptor> kept_file;
-  if (file != nullptr && spellings.size() == 1) job.kept_file = &kept_file;
+  if (options.file != nullptr && spellings.size() == 1) job.kept_file = &kept_file;
   auto entries = co_await storage_.Run(
       MakePathJobKey(directory.file_system_id, JoinPath(directory.path, spellings.front())),
-      JobLength::kShort,
-      [&](FileSystem& file_system) { return job.ReadSpellings(file_system, spellings); });
+      JobLength::kShort, [&](FileSystem& file_system) {
+        return job.ReadSpellings(file_system, spellings, expired_value);
+      });
   previous_keys_ = std::exchange(latest_keys_, keys);
-  if (kept_file) *file = OwnedDescriptor(closer_, *kept_file);
+  if (kept_file) *options.file = OwnedDescriptor(closer_, *kept_file);
   if (!entries) co_return Fail(ToDirectoryStatus(directory, entries.error()));
   MarkMissingMounts(directory, *entries);
   co_return *std::move(entries);
 }
 
 Task<Result<std::vector<std::vector<StoredEntry>>>> EntryReader::ReadEntries(
-    const Tree& tree, const Directory& directory, std::span<const names::Spellings* const> entries,
+    const Tree& tree, const Directory& directory, std::span<const names::Entry* const> entries,
     bool needs_permissions) {
   const auto descriptor = co_await descriptors_.AcquireDescriptor(tree, directory);
   if (!descriptor) co_return Fail(descriptor.error());
@@ -176,13 +220,20 @@ Task<Result<std::vector<std::vector<StoredEntry>>>> EntryReader::ReadEntries(
                                     : (entries.size() + kMaxJobCount - 1) / kMaxJobCount;
   const JobLength length = entries.size() <= part_size ? JobLength::kShort : JobLength::kLong;
 
+  std::vector<std::optional<EntryValue>> expired_values;
+  expired_values.reserve(entries.size());
+  for (const names::Entry* entry : entries) {
+    expired_values.push_back(
+        DecodeConfirmableValue(tree, *entry, needs_permissions, /*needs_directory_times=*/true));
+  }
   std::vector<std::vector<StoredEntry>> results(entries.size());
   std::vector<Task<SystemResult<>>> parts;
   for (std::size_t start = 0; start < entries.size(); start += part_size) {
     const auto read_part = [&, start](FileSystem& file_system) -> SystemResult<> {
       const std::size_t end = std::min(start + part_size, entries.size());
       for (std::size_t index = start; index < end; ++index) {
-        auto found = job.ReadSpellings(file_system, *entries[index]);
+        auto found =
+            job.ReadSpellings(file_system, entries[index]->spellings, expired_values[index]);
         // The caller looks up each entry that it does not get, and so one that was replaced too.
         if (!found && found.error() != kStaleFileError) return Fail(found.error());
         if (found) results[index] = *std::move(found);
@@ -237,6 +288,24 @@ Task<Result<std::vector<names::ScannedName>>> EntryReader::ScanDirectory(const T
   const Status status = co_await ConfirmMountSession(storage_, *tree.root);
   if (status != Status::kSuccess) co_return Fail(status);
   co_return *std::move(scanned);
+}
+
+// On CephFS, only the expiry reveals a change from a host whose clock is far behind. The cluster
+// changes a directory's times without a claim, so those need more than a lookup's answer.
+std::optional<EntryValue> EntryReader::DecodeConfirmableValue(const Tree& tree,
+                                                              const names::Entry& entry,
+                                                              bool needs_permissions,
+                                                              bool needs_directory_times) {
+  if (!entry.expired_value || IsCephfs(tree.root->mount.info)) return std::nullopt;
+  EntryValue value = decoder_.DecodeValue(*entry.expired_value);
+  const bool has_suitable_type = value.metadata.type == FileType::kRegular ||
+                                 (IsDirectory(value.metadata) && !needs_directory_times);
+  if (!has_suitable_type || value.has_unchecked_permissions ||
+      (needs_permissions && !value.permissions) ||
+      CanChangeTimeHideChange(value.metadata, value.read_time, scheduler_)) {
+    return std::nullopt;
+  }
+  return value;
 }
 
 // The directory below a mount that this host lacks must be neither served nor cached.

@@ -14,6 +14,14 @@ namespace godwit::files {
 struct StoredEntry {
   std::string name;
   EntryValue value;
+  bool is_confirmed = false;  // `value` is an expired one, whose metadata the storage still has.
+};
+
+struct ReadOptions {
+  bool needs_directory_times = true;
+  // If the read opens the only spelling, which it does on FUSE, and that is a regular file, the
+  // empty `*file` gets that descriptor.
+  OwnedDescriptor* file = nullptr;
 };
 
 // Reads what a directory's record lacks from the storage, with the daemon's credentials. Each
@@ -21,24 +29,26 @@ struct StoredEntry {
 class EntryReader {
  public:
   EntryReader(Scheduler& scheduler, Storage& storage, DescriptorCloser& closer,
-              DirectoryDescriptors& descriptors, const VolumeCallbacks& volumes)
+              EntryDecoder& decoder, DirectoryDescriptors& descriptors,
+              const VolumeCallbacks& volumes)
       : scheduler_(scheduler),
         storage_(storage),
         closer_(closer),
+        decoder_(decoder),
         descriptors_(descriptors),
         volumes_(volumes) {}
 
-  // Returns those of `spellings` that exist, with their permissions. If it opens the only one,
-  // which it does on FUSE, and that is a regular file, the empty `*file` gets that descriptor.
+  // Returns those spellings of `entry` that exist, with their permissions. One call suffices if it
+  // confirms the entry's expired value.
   Task<Result<std::vector<StoredEntry>>> ReadEntry(const Tree& tree, const Directory& directory,
-                                                   const names::Spellings& spellings,
-                                                   OwnedDescriptor* file = nullptr);
+                                                   const names::Entry& entry,
+                                                   ReadOptions options = {});
 
   // Does the same for each of `entries`, concurrently. An entry lacks its permissions unless
   // `needs_permissions`, and if the daemon may not read them.
   Task<Result<std::vector<std::vector<StoredEntry>>>> ReadEntries(
-      const Tree& tree, const Directory& directory,
-      std::span<const names::Spellings* const> entries, bool needs_permissions);
+      const Tree& tree, const Directory& directory, std::span<const names::Entry* const> entries,
+      bool needs_permissions);
 
   // Gives the cached `entry` of a subdirectory its current times. Returns false, and leaves it as
   // it is, if more than its entries may have changed.
@@ -53,12 +63,17 @@ class EntryReader {
   KeySet GetExpectedKeys() const { return latest_keys_ & previous_keys_; }
 
  private:
+  // Returns the expired value, if unchanged metadata would prove that all of it is unchanged.
+  std::optional<EntryValue> DecodeConfirmableValue(const Tree& tree, const names::Entry& entry,
+                                                   bool needs_permissions,
+                                                   bool needs_directory_times);
   void MarkMissingMounts(const Directory& directory, std::vector<StoredEntry>& entries) const;
   Status ToDirectoryStatus(const Directory& directory, std::errc error);
 
   Scheduler& scheduler_;
   Storage& storage_;
   DescriptorCloser& closer_;
+  EntryDecoder& decoder_;
   DirectoryDescriptors& descriptors_;
   const VolumeCallbacks& volumes_;
   KeySet latest_keys_ = 0;

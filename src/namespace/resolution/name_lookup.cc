@@ -17,10 +17,10 @@ Task<Result<LookupResult>> NameLookup::LookUpName(const Tree& tree, const Direct
     co_return Fail(Status::kObjectNameInvalid);
   if (options.lock != nullptr && !options.lock->Covers(directory, name)) options.lock = nullptr;
   const bool is_local = tree.root->mount.info.is_local;
-  const names::Spellings spellings{name};
+  const names::Entry exact_name{.spellings = {name}};
   const bool reads_first = is_local && !options.requests_hold;
   if (reads_first) {
-    auto entries = co_await reader_.ReadEntry(tree, directory, spellings);
+    auto entries = co_await reader_.ReadEntry(tree, directory, exact_name);
     if (!entries) co_return Fail(entries.error());
     if (!entries->empty()) {
       if (options.lock != nullptr) options.lock->RecordEntry(entries->front());
@@ -35,7 +35,7 @@ Task<Result<LookupResult>> NameLookup::LookUpName(const Tree& tree, const Direct
   const Status status = co_await descriptors_.VerifyPath(tree, directory);
   if (status != Status::kSuccess) co_return Fail(status);
   if (reads_first) co_return result;
-  const auto entries = co_await reader_.ReadEntry(tree, directory, spellings);
+  const auto entries = co_await reader_.ReadEntry(tree, directory, exact_name);
   if (!entries) co_return Fail(entries.error());
   if (entries->empty()) co_return result;
   std::ignore = co_await claims_.ClaimEntry(directory.GetKey(), name);  // Adds the spelling.
@@ -97,8 +97,11 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
       }
     }
 
+    if (options.bypasses_cache) entry.expired_value.reset();
     auto found = co_await reader_.ReadEntry(
-        tree, directory, entry.spellings, options.keeps_descriptor ? &result.descriptor : nullptr);
+        tree, directory, entry,
+        {.needs_directory_times = !options.requests_hold,
+         .file = options.keeps_descriptor ? &result.descriptor : nullptr});
     if (!found) co_return Fail(found.error());
     if (found->empty()) {
       const Status status = co_await ConfirmMountSession(storage_, *tree.root);
@@ -131,6 +134,9 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
     result.entry = std::move(exact_match != found->end()
                                  ? *exact_match
                                  : *std::ranges::min_element(*found, {}, &StoredEntry::name));
+    // An open must check it as it does any cached value; see OpenAttempt::HasReadStorage.
+    if (result.entry->is_confirmed && !options.requests_hold)
+      result.entry->value.read_time = entry.expired_value.value().read_time;
     result.entry->value.is_undeleted = is_undeleted;
     if (lock != nullptr) lock->RecordEntry(*result.entry);
     co_return result;

@@ -17,7 +17,7 @@ struct LookupOptions {
   bool bypasses_cache = false;    // The storage is read, and the record corrected.
   bool requests_hold = false;     // See names::NameService::LookUpName.
   bool can_lock_name = false;     // Requires: the caller holds no entry lock.
-  bool keeps_descriptor = false;  // See EntryReader::ReadEntry.
+  bool keeps_descriptor = false;  // See ReadOptions::file.
   EntryLock* lock = nullptr;      // If it covers the name, its grant is the master's first answer.
 };
 

@@ -1,6 +1,7 @@
 #include "namespace/resolution/path_pinner.h"
 
 #include "effects/interruption.h"
+#include "namespace/resolution/outer_directories.h"
 #include "volumes/share_roots.h"
 
 namespace godwit::files {
@@ -35,7 +36,7 @@ Task<Status> PathPinner::PinRoot(const Tree& tree) {
     if (!ancestors && !IsRemovalError(ancestors.error())) co_return Status::kUnexpectedIoError;
     if (!ancestors || ancestors->back() != root.inode) co_return Status::kBadNetworkName;
     if (std::exchange(locked, *ancestors) == *ancestors) {
-      auto limiting_paths = co_await resolver_.ListLimitingPaths(tree);
+      auto limiting_paths = co_await ListLimitingPaths(storage_, tree);
       if (!limiting_paths) co_return limiting_paths.error();
       root.limiting_paths = *std::move(limiting_paths);
       used_directories_.PinRoot(tree.root, tree.options.file_system_id, locked);

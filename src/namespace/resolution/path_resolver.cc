@@ -1,9 +1,10 @@
 #include "namespace/resolution/path_resolver.h"
 
-#include "access/access_check.h"
-#include "access/posix_mapping.h"
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
+#include "namespace/resolution/link_targets.h"
+#include "namespace/resolution/outer_directories.h"
+#include "namespace/resolution/traversal.h"
 #include "namespace/resolution/used_directories.h"
 #include "volumes/share_roots.h"
 
@@ -13,23 +14,6 @@ namespace {
 constexpr int kMaxSymbolicLinkCount = 16;
 constexpr int kMaxUnlockedRaceCount = 2;
 
-// Samba leaves traversal to the kernel, so its trees can have descriptors that do not allow it. The
-// kernel cannot tell the users of an unprivileged daemon apart, nor a guest from another user.
-bool IsTraversable(const Tree& tree, const FilePermissions& directory) {
-  if (CanTraverse(tree, directory)) return true;
-  const access::TokenOptions& user = tree.token->GetOptions();
-  if (!directory.is_stored || !directory.enforces_posix || user.is_guest) return false;
-  access::PosixPermissions posix = directory.posix;
-  // Every user has the share's GID, but its bits can stand for an entry of that group's members.
-  if (std::ranges::count(user.supplementary_gids, user.gid) == 0) {
-    if (posix.gid == user.gid) posix.acl.group &= posix.acl.other;
-    const auto entry = posix.acl.named_entries.find({access::UnixIdType::kGroup, user.gid});
-    if (entry != posix.acl.named_entries.end()) entry->second &= posix.acl.other;
-  }
-  return HasAny(access::GetGrantedAccess(*tree.token, access::DeriveDescriptor(posix)),
-                AccessMask::kExecute);
-}
-
 bool HasOwnPermissions(const Tree& tree, const FilePermissions& directory) {
   return directory.enforces_posix && !directory.is_stored &&
          tree.root->mount.info.type.starts_with("nfs") && !CanOverridePosix(tree);
@@ -37,54 +21,6 @@ bool HasOwnPermissions(const Tree& tree, const FilePermissions& directory) {
 
 bool IsOnOtherVolume(const Tree& tree, const FileMetadata& file) {
   return file.is_mount_point && !tree.root->HasDevice(file.device);
-}
-
-// Removes the first name from `path`, and returns it. It is empty between two separators.
-std::string_view TakeFirstName(std::string_view& path) {
-  const std::string_view name = path.substr(0, path.find('/'));
-  path.remove_prefix(std::min(path.size(), name.size() + 1));
-  return name;
-}
-
-// Resolves the absolute, escaped `path` until it enters the share at `root`. Returns the rest,
-// which can contain ".." after its first name. Only the names of `root` are known to be no symbolic
-// links, so no other name outside the share is followed.
-Result<std::string> EnterShare(std::string_view root, std::string_view path) {
-  std::string directory;
-  std::string rest;
-  while (!path.empty()) {
-    const std::string_view name = TakeFirstName(path);
-    if (name.empty() || name == ".") continue;
-    if (name == ".." && rest.empty()) {
-      directory.resize(GetParentPath(directory).size());
-    } else if (directory != root) {
-      directory = JoinPath(directory, name);
-      if (!IsAtOrBelow(root, directory)) return Fail(Status::kAccessDenied);
-    } else {
-      if (name != ".." && !IsValidName(name)) return Fail(Status::kAccessDenied);
-      rest.append("/").append(name);
-    }
-  }
-  if (directory != root) return Fail(Status::kAccessDenied);
-  return rest;
-}
-
-// Sets the metadata and permissions of the directory at `directory.path`, inside a Storage job.
-SystemResult<> ReadDirectoryByPath(FileSystem& file_system, Directory& directory) {
-  const auto opened = file_system.OpenRoot(ToSystemPath(directory.path));
-  if (!opened) return Fail(opened.error());
-  const ScopedDescriptor descriptor(file_system, *opened);
-  return ExtendedAttributes::List(file_system, *opened)
-      .and_then([&](const ExtendedAttributes& attributes) {
-        directory.metadata = attributes.GetMetadata();
-        return ReadPermissions(attributes);
-      })
-      .map([&](FilePermissions permissions) { directory.permissions = std::move(permissions); });
-}
-
-bool LimitsDescendants(const Directory& directory) {
-  return directory.permissions.value().descriptor->HasControl(
-      access::SecurityDescriptor::kDaclLimitsDescendants);
 }
 
 }  // namespace
@@ -111,7 +47,7 @@ class PathResolver::Walk {
 
   Task<Result<Location>> FindEntry() {
     if (!tree_.root->limiting_paths.empty()) {
-      const auto limit = co_await resolver_.ReadOuterLimit(tree_);
+      const auto limit = co_await ReadOuterLimit(resolver_.storage_, tree_);
       if (!limit) co_return Fail(limit.error());
       if (*limit == AccessMask::kNone) co_return Fail(Status::kAccessDenied);
       outer_limit_ = *limit;
@@ -157,11 +93,10 @@ class PathResolver::Walk {
     if (tree_.root->path.size() + path_.size() > kMaxPathSize) co_return Status::kObjectNameInvalid;
     directory_ = {.file_system_id = tree_.options.file_system_id,
                   .metadata = {.type = FileType::kDirectory, .inode = tree_.root->inode},
-                  .descendant_limit = outer_limit_,
                   .path = tree_.root->path};
     directory_.path.reserve(directory_.path.size() + path_.size());
     entry_ = nullptr;
-    is_bypassing_ = false;
+    traversal_ = {tree_, outer_limit_};
     for (std::size_t start = 0, end = 0;; start = end + 1, end = FindNameEnd(start)) {
       const bool is_root = end == 0;
       const std::string_view name =
@@ -190,14 +125,15 @@ class PathResolver::Walk {
       // permissions, which are then one object.
       const bool is_checked = !is_for_user_ || path_.empty() ||
                               (entry_ && entry_->value.permissions == value.permissions);
-      if (!is_checked && !CheckTraversal(*entry)) co_return co_await HandleRefusal(*entry);
+      if (!is_checked && !traversal_.EnterDirectory(*value.permissions))
+        co_return co_await HandleRefusal(*entry);
       directory_.metadata = value.metadata;
       // A snapshot's directories cannot be renamed, and can have the inode numbers of live ones.
       if (tree_.root->protected_paths != nullptr)
         directory_.ancestors.push_back(value.metadata.inode);
       if (!is_root) directory_.path.append("/").append(entry->name);
       // Nobody can correct the permissions in a snapshot, and its path does not tell its time.
-      if (is_bypassing_ && tree_.root->IsInSnapshots(directory_.path))
+      if (traversal_.IsBypassing() && tree_.root->IsInSnapshots(directory_.path))
         co_return Status::kAccessDenied;
       entry_ = std::move(entry);
       if (is_for_user_ && !path_.empty() && HasOwnPermissions(tree_, *value.permissions)) {
@@ -208,41 +144,10 @@ class PathResolver::Walk {
     }
   }
 
-  // Returns true if the user may enter the directory `entry`, and updates `is_bypassing_` and the
-  // descendant limit.
-  bool CheckTraversal(const PathEntry& entry) {
-    const FilePermissions& permissions = *entry.value.permissions;
-    directory_.descendant_limit &= GetDescendantLimit(tree_, permissions);
-    if (directory_.descendant_limit == AccessMask::kNone) return false;
-    const bool is_traversable = IsTraversable(tree_, permissions);
-    if (!permissions.is_stored) return is_traversable;
-    if (is_bypassing_ && HasImpliedEntries(permissions)) return tree_.token->IsPrivileged();
-    is_bypassing_ = !is_traversable;
-    // The limit can come from a chmod that was meant to close the directory.
-    return is_traversable ||
-           (tree_.options.traverse_bypass_time && !permissions.is_limited_by_posix);
-  }
-
-  // POSIX permissions rely on those of the directories above, so only a stored descriptor can grant
-  // what is below a bypassed directory. `entry` is in `directory_`, and null for an absent name.
+  // `entry` is in `directory_`, and null for an absent name.
   bool IsProtectedByAncestor(const StoredEntry* entry) const {
-    // An administrator must reach a file to give it a descriptor.
-    if (!is_bypassing_ || tree_.token->IsPrivileged()) return false;
-    if (entry == nullptr) return !entry_->value.permissions->is_stored;
-    // Such a file is private, and gets its descriptor before its creator releases the name.
-    return HasImpliedEntries(*entry->value.permissions) && !IsIncomplete(entry->value.metadata);
-  }
-
-  // Returns true if the entries were neither set nor inherited, as after a change of only the
-  // owner.
-  static bool HasImpliedEntries(const FilePermissions& permissions) {
-    const auto is_inherited = [](const access::Ace& entry) {
-      return entry.HasAnyFlag(access::Ace::kInherited);
-    };
-    const access::SecurityDescriptor& descriptor = *permissions.descriptor;
-    return !permissions.is_stored ||
-           (descriptor.HasControl(access::SecurityDescriptor::kDaclDefaulted) &&
-            std::ranges::none_of(access::GetEffectiveDacl(descriptor), is_inherited));
+    return entry != nullptr ? traversal_.IsEntryProtected(entry->value)
+                            : traversal_.IsAbsentNameProtected();
   }
 
   bool IsDfsLink(std::string_view target) const {
@@ -333,6 +238,7 @@ class PathResolver::Walk {
                    .attributes = value.attributes,
                    .stamp = found->stamp,
                    .read_time = value.read_time,
+                   .has_unchecked_permissions = value.has_unchecked_permissions,
                    .is_undeleted = value.is_undeleted && !is_root && !is_restoring,
                    .lookup_descriptor = std::move(found->descriptor)};
     }
@@ -356,7 +262,8 @@ class PathResolver::Walk {
 
   Directory TakeDirectory() {
     directory_.permissions = *entry_->value.permissions;
-    directory_.is_write_refused = IsProtectedByAncestor(nullptr);
+    directory_.is_write_refused = traversal_.IsAbsentNameProtected();
+    directory_.descendant_limit = traversal_.GetDescendantLimit();
     return std::move(directory_);
   }
 
@@ -405,10 +312,8 @@ class PathResolver::Walk {
   std::optional<MountPoint> mount_point_;
   std::optional<DfsLink> dfs_link_;
   AccessMask outer_limit_ = AccessMask::kFileAll;
+  Traversal traversal_{tree_, outer_limit_};
   bool is_path_suspect_ = false;  // Every name is read from the storage.
-  // The user may not traverse the last directory with a stored descriptor that the walk has
-  // entered.
-  bool is_bypassing_ = false;
   bool is_restart_planned_ = false;
   int link_count_ = 0;
   int race_count_ = 0;
@@ -444,53 +349,11 @@ Task<Result<MountPoint>> PathResolver::FindMountPoint(const Tree& tree, std::str
 }
 
 Task<Result<Directory>> PathResolver::FindDirectory(const Tree& tree, std::string path) {
-  if (!IsAtOrBelow(path, tree.root->path)) co_return co_await ReadOuterDirectory(tree, path);
+  if (!IsAtOrBelow(path, tree.root->path))
+    co_return co_await ReadOuterDirectory(storage_, tree, path);
   path.erase(0, tree.root->path.size());
   co_return co_await Walk(*this, tree, std::move(path), {}, /*is_for_user=*/false)
       .FindDirectory(/*bypasses_cache=*/false);
-}
-
-Task<Result<Directory>> PathResolver::ReadOuterDirectory(const Tree& tree, std::string path) {
-  Directory directory{.file_system_id = tree.options.file_system_id, .path = std::move(path)};
-  const SystemResult<> read = co_await storage_.Run(
-      MakePathJobKey(directory.file_system_id, directory.path),
-      [&](FileSystem& file_system) { return ReadDirectoryByPath(file_system, directory); });
-  if (read) co_return directory;
-  co_return Fail(IsRemovalError(read.error()) ? Status::kObjectPathNotFound : ToStatus(read));
-}
-
-Task<Result<std::vector<std::string>>> PathResolver::ListLimitingPaths(const Tree& tree) {
-  std::vector<std::string> paths;
-  // "/" never gets a name.
-  const std::string_view parent_path = GetParentPath(tree.root->path);
-  if (parent_path.empty()) co_return paths;
-  const SystemResult<> listed = co_await storage_.Run(
-      MakePathJobKey(tree.options.file_system_id, tree.root->path),
-      [&](FileSystem& file_system) -> SystemResult<> {
-        for (std::string_view path = parent_path; !path.empty(); path = GetParentPath(path)) {
-          Directory directory{.path = std::string(path)};
-          const SystemResult<> read = ReadDirectoryByPath(file_system, directory);
-          // A daemon can read the descriptor of each directory that it has restricted.
-          if (!read && read.error() != std::errc::permission_denied) return read;
-          if (read && LimitsDescendants(directory)) paths.emplace_back(path);
-        }
-        return {};
-      });
-  if (listed) co_return paths;
-  co_return Fail(IsRemovalError(listed.error()) ? Status::kBadNetworkName
-                                                : Status::kUnexpectedIoError);
-}
-
-// No hold covers a directory outside the tree, so each request reads its current entries.
-Task<Result<AccessMask>> PathResolver::ReadOuterLimit(const Tree& tree) {
-  AccessMask limit = AccessMask::kFileAll;
-  const std::vector<std::string> paths = tree.root->limiting_paths;
-  for (const std::string& path : paths) {
-    const auto directory = co_await ReadOuterDirectory(tree, path);
-    if (!directory) co_return Fail(directory.error());
-    limit &= GetDescendantLimit(tree, directory->permissions.value());
-  }
-  co_return limit;
 }
 
 Task<Status> PathResolver::OpenDirectory(const Tree& tree, Directory& directory) {

@@ -2,7 +2,6 @@
 
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "file_store/dfs_format.h"
 #include "file_store/location.h"
@@ -77,9 +76,6 @@ class PathResolver {
   // access and follows no link. Fails with kObjectPathNotFound if there is none.
   Task<Result<Directory>> FindDirectory(const Tree& tree, std::string path);
 
-  // Reads ShareRoot::limiting_paths from the storage, on any volume and in any share or none.
-  Task<Result<std::vector<std::string>>> ListLimitingPaths(const Tree& tree);
-
   // Sets `directory.descriptor`. Fails with kRetry if the directory no longer has its path; the
   // next lookup then does not find it there.
   Task<Status> OpenDirectory(const Tree& tree, Directory& directory);
@@ -103,9 +99,6 @@ class PathResolver {
  private:
   class Walk;
 
-  Task<Result<Directory>> ReadOuterDirectory(const Tree& tree, std::string path);
-  // Returns the most that the directories above the tree's root allow its user.
-  Task<Result<AccessMask>> ReadOuterLimit(const Tree& tree);
   // Reads every name of the directory's path from the storage, which corrects the caches.
   Task<> RefreshPath(const Tree& tree, const Directory& directory);
 

@@ -72,7 +72,8 @@ Task<Status> RecordFiller::RereadItems(const Tree& tree, const Directory& direct
     if (status != Status::kSuccess) co_return status;
   }
   for (const names::Entry& entry : answer.entries) {
-    const auto found = co_await reader_.ReadEntry(tree, directory, entry.spellings);
+    const auto found =
+        co_await reader_.ReadEntry(tree, directory, entry, {.needs_directory_times = false});
     if (!found) co_return found.error();
     if (!found->empty()) StoreEntries(directory, answer.stamp, *found);
   }

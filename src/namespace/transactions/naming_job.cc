@@ -196,6 +196,8 @@ std::optional<EntryValue> NamingJob::CompleteEntry(FileSystem& file_system,
   const FileIdentity file = GetIdentity(*source.metadata);
   // The new change time would hide a direct change that the value lacks.
   if (value && value->metadata.change_time != source_change_time) value.reset();
+  // So it does one that has overlapped the rename.
+  if (value) value->has_unchecked_permissions = true;
   if (!creation_time) {
     if (!value) return std::nullopt;
     const auto metadata = file_system.GetMetadataAt(directory, new_name);

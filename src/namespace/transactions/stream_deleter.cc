@@ -111,6 +111,8 @@ Task<Status> StreamDeleter::RequestStreamDeletion(Handle& handle,
     if (!location) co_return location.error();
     entry = *std::move(location);
     if (!entry_lock->Covers(entry.parent, entry.GetName())) continue;
+    // It discards a cached value that lacks the stream. No listing changes.
+    (co_await services_.claims.ClaimEntry(entry.parent.GetKey(), entry.GetName())).SuppressReport();
     if (acknowledgement == DeletionAcknowledgement::kImmediate &&
         IsDeletionAbandoned(services_.locks, handle))
       co_return Status::kCancelled;
@@ -141,7 +143,7 @@ Task<> StreamDeleter::RemoveStreamLink(records::RecordKey stream_key, proto::Rem
 }
 
 Task<Status> StreamDeleter::CheckNoStreamIsDeleted(const Handle& handle, const Location& entry) {
-  if (handle.is_special_file) co_return Status::kSuccess;
+  if (!entry.attributes.value().has_streams) co_return Status::kSuccess;
   // The entry's lock keeps the name on the file, so this needs no descriptor.
   const auto names = co_await services_.storage.Run(
       GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {

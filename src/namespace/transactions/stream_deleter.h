@@ -7,6 +7,7 @@
 namespace godwit::files {
 
 class DescriptorBudget;
+class EntryClaims;
 class EntryLocks;
 class LinkLocator;
 
@@ -26,6 +27,7 @@ class StreamDeleter {
   struct Services {
     Storage& storage;
     records::LockService& locks;
+    EntryClaims& claims;
     EntryLocks& entry_locks;
     DescriptorBudget& budget;
     LinkLocator& locator;
@@ -40,7 +42,7 @@ class StreamDeleter {
 
   // Refuses a rename or link with kSharingViolation, since a stream's deletion may know one path.
   // Fails with kRetry as ProbeOpen does. Requires: the caller holds the lock of `entry`,
-  // which is the handle's, and has opened its parent.
+  // which is the handle's, has read it under that lock, and has opened its parent.
   Task<Status> CheckNoStreamIsDeleted(const Handle& handle, const Location& entry);
 
  private:

@@ -30,12 +30,14 @@ inline void EncodeEntry(Entry entry, Time now, wire::Entry& message) {
   if (entry.value) EncodeValue(*std::move(entry.value), now, *message.mutable_value());
 }
 
+inline Value DecodeValue(const wire::Value& message, Time now) {
+  return {message.info(), message.permissions(), now - Duration(message.age())};
+}
+
 inline Entry DecodeEntry(const wire::Entry& message, Time now) {
   Entry entry{.spellings = {message.spellings().begin(), message.spellings().end()}};
-  if (message.has_value()) {
-    const wire::Value& value = message.value();
-    entry.value = {value.info(), value.permissions(), now - Duration(value.age())};
-  }
+  if (message.has_value()) entry.value = DecodeValue(message.value(), now);
+  if (message.has_expired_value()) entry.expired_value = DecodeValue(message.expired_value(), now);
   return entry;
 }
 

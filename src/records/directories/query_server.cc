@@ -171,7 +171,8 @@ void QueryServer::ListNames(const Query& query) {
     CopySpellings(candidate->second, entry);
     CopyValue(query.record, candidate->first, kValueAgeFactor * query.max_age,
               list.needs_permissions(), query.stamp, entry);
-    permissions_size += entry.value().permissions().size();
+    permissions_size +=
+        entry.value().permissions().size() + entry.expired_value().permissions().size();
   }
 }
 
@@ -196,11 +197,19 @@ void QueryServer::PlanRefresh(DirectoryRecord& record, NodeId sender,
     record.scan.is_refresh = GetAge(entries.GetScanEndStamp(), stamp) < max_age;
     reply.set_needs_scan(true);
   }
+  std::size_t permissions_size = 0;
   for (const auto& [key, deadline] : record.refresh.GetValueKeys()) {
     const EntryTable::CachedValue* cached = entries.FindValue(key);
     if (cached == nullptr || !is_due(cached->read_stamp)) continue;
-    CopySpellings(*entries.FindCandidate(key), *reply.add_entries());
-    if (std::cmp_equal(reply.entries_size(), kMaxExaminedEntryCount)) break;
+    wire::Entry& entry = *reply.add_entries();
+    CopySpellings(*entries.FindCandidate(key), entry);
+    CopyValue(record, key, RefreshState::GetDueAge(max_age), /*needs_permissions=*/true, stamp,
+              entry);
+    permissions_size += entry.expired_value().permissions().size();
+    if (std::cmp_equal(reply.entries_size(), kMaxExaminedEntryCount) ||
+        permissions_size >= kMaxPermissionsSize) {
+      break;
+    }
   }
 }
 
@@ -242,12 +251,14 @@ void QueryServer::StoreNames(DirectoryRecord& record, NodeId sender, const wire:
 void QueryServer::CopyValue(const DirectoryRecord& record, const std::string& key, Duration max_age,
                             bool needs_permissions, std::uint64_t stamp, wire::Entry& entry) const {
   const EntryTable::CachedValue* cached = record.entries.FindValue(key);
-  if (cached == nullptr || GetAge(cached->read_stamp, stamp) >= max_age) return;
+  if (cached == nullptr || max_age == Duration()) return;
   const auto death = death_stamps_.find(cached->supplier);
   if (death != death_stamps_.end() && cached->read_stamp <= death->second) return;
-  wire::Value& value = *entry.mutable_value();
+  const bool is_expired = GetAge(cached->read_stamp, stamp) >= max_age;
+  wire::Value& value = is_expired ? *entry.mutable_expired_value() : *entry.mutable_value();
   value.set_info(cached->info);
-  if (needs_permissions) value.set_permissions(*cached->permissions);
+  // The requester stores the whole value again if the storage confirms it.
+  if (needs_permissions || is_expired) value.set_permissions(*cached->permissions);
   value.set_age(stamp - cached->read_stamp);
 }
 

@@ -26,7 +26,8 @@ class QueryServer {
   void StoreEntry(DirectoryRecord& record, NodeId sender, const wire::Request& request);
   void StoreNames(DirectoryRecord& record, NodeId sender, const wire::Request& request);
 
-  // Sets `entry`'s value if one is cached that is younger than `max_age`.
+  // Sets `entry`'s value if one is cached that is younger than `max_age`, or else its expired
+  // value.
   void CopyValue(const DirectoryRecord& record, const std::string& key, Duration max_age,
                  bool needs_permissions, std::uint64_t stamp, wire::Entry& entry) const;
 

@@ -19,7 +19,8 @@ class RefreshState {
  public:
   // How often the refresher asks.
   static Duration GetInterval(Duration max_age) { return max_age / 3; }
-  static bool IsDue(Duration age, Duration max_age) { return age > max_age / 2; }
+  static Duration GetDueAge(Duration max_age) { return max_age / 2; }
+  static bool IsDue(Duration age, Duration max_age) { return age > GetDueAge(max_age); }
 
   void RecordNamesUse(Time now, Duration age, Duration max_age) {
     if (IsDue(age, max_age) || NeedsNames(now)) names_deadline_ = GetDeadline(now, max_age);

@@ -42,6 +42,8 @@ struct Value {
 struct Entry {
   Spellings spellings;
   std::optional<Value> value;  // Requires one spelling. Without it, the storage must be read.
+  // In an answer without `value`. No claim has followed its read, but a direct change may have.
+  std::optional<Value> expired_value;
 };
 
 // The moment of a master's reply. What the requester reads after that moment is cached only if no

@@ -10,6 +10,7 @@ godwit_add_test(files
     directory_test.cc
     directory_use_test.cc
     durability_test.cc
+    expired_values_test.cc
     file_cluster.cc
     io_test.cc
     listing_test.cc

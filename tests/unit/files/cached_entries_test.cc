@@ -1,7 +1,5 @@
 // What the directory records answer on network storage, and what they must not.
 
-#include <gtest/gtest-spi.h>
-
 #include "access/posix_acl.h"
 #include "file_store/extended_attributes.h"
 #include "files/handles/handle_transfer.h"
@@ -150,7 +148,6 @@ TEST_F(CachedEntriesTest, HandleThatIsPreparedForExportStartsNoCall) {
   EXPECT_FALSE(simulation.RunUntil([&] { return file.handle.call_count > 0; }, 1s));
 }
 
-// An expected failure; see docs/known-issues.md.
 TEST_F(CachedEntriesTest, RenameHidesNoSimultaneousDirectChangeOfThePermissions) {
   access::PosixAcl acl = access::PosixAcl::FromMode(0644);
   acl.named_entries[{access::UnixIdType::kUser, 7}] = 0;
@@ -171,9 +168,6 @@ TEST_F(CachedEntriesTest, RenameHidesNoSimultaneousDirectChangeOfThePermissions)
   ASSERT_EQ(file.Rename("directory/new"), kSuccess);
   volume.SetFaultInjector(nullptr);
   simulation.RunFor(1s);
-  const Status status = user.TryOpen("directory/new", MakeOptions("r"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, kAccessDenied), "kAccessDenied");
-  simulation.RunFor(60s);
   EXPECT_EQ(user.TryOpen("directory/new", MakeOptions("r")), kAccessDenied);
 }
 
@@ -375,6 +369,16 @@ TEST_F(CachedEntriesTest, OpenForDataSeesADirectChangeOfOnlyTheDescriptor) {
   EXPECT_EQ(user.TryOpen("directory/file", MakeOptions("r")), kSuccess);
   volume.FindInode("/share/directory/file")->extended_attributes[kNtaclKey] = "undecodable";
   EXPECT_EQ(user.TryOpen("directory/file", MakeOptions("r")), kAccessDenied);
+}
+
+TEST_F(CachedEntriesTest, RenameSeesTheDeletionOfAStreamThatItsCachedValueLacks) {
+  volume.FindInode("/share/directory/file")->extended_attributes["user.DosStream.s:$DATA"] =
+      std::string("direct\0", 7);
+  OpenOptions options = MakeOptions("d");
+  options.stream_name = "s";
+  OpenFile stream = first.Open("directory/file", options);
+  ASSERT_EQ(stream.SetDeletePending(), kSuccess);
+  EXPECT_EQ(second.Rename("directory/file", "directory/new"), kSharingViolation);
 }
 
 TEST_F(CachedEntriesTest, StaleEntryNeverCostsAFileThatWasStoredDirectly) {

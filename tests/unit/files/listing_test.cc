@@ -75,6 +75,31 @@ TEST(ListingTest, ScanThatMissesAChangeOfCaseHidesNoName) {
 
 // The reader reads the old spelling before a replacement that changes the case, and the new one
 // after it.
+TEST_F(FileClusterTest, PatternWithAPrefixExaminesOnlyTheNamesNearIt) {
+  for (int index = 0; index < 20'000; ++index)
+    volume.WriteFile(fmt::format("/share/directory/{}{:05}", index % 2 == 0 ? "a" : "z", index),
+                     "");
+  for (const char* name : {"mÄ", "Mä.x", "mä:y", "mb", "m"})
+    volume.WriteFile(JoinPath("/share/directory", name), "");
+  const auto list_names = [&](ListOptions options) {
+    const ListPage page =
+        simulation.RunTask(first.service.ListPath(*first.tree, "directory", options)).value();
+    std::vector<std::string> names;
+    for (const ListEntry& entry : page.entries) names.push_back(entry.name);
+    return names;
+  };
+  const auto time_listing = [&](std::string_view pattern) {
+    const Duration start_time = simulation.GetTime();
+    EXPECT_THAT(list_names({.pattern = pattern}), ElementsAre("mÄ", "Mä.x", EscapeName("mä:y")));
+    return simulation.GetTime() - start_time;
+  };
+  time_listing("?ä*");  // It scans the directory.
+  EXPECT_LT(3 * time_listing("Mä*"), time_listing("?ä*"));
+  EXPECT_THAT(list_names({.cursor = "mÄ", .pattern = "Mä.*"}), ElementsAre("Mä.x"));
+  EXPECT_THAT(list_names({.cursor = "mb", .pattern = "m\"*"}), ElementsAre());
+  EXPECT_THAT(list_names({.pattern = "m\""}), ElementsAre("m"));
+}
+
 TEST_F(FileClusterTest, ReplacementInAnotherCaseIsNeverListedTwice) {
   volume.WriteFile("/share/directory/A", "old");
   ASSERT_THAT(first.ListNames("directory"), ElementsAre("A"));

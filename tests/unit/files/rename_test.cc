@@ -455,32 +455,42 @@ TEST_F(OvertakenOpenTest, GrantAfterTheRenameRefusesNoReplacement) {
 }
 
 // The overwrite of "report" is granted between the link and the unlink of a rename that is undone.
-TEST_F(FileClusterTest, OpenOfAnUndoneNameDoesNotFollowALaterRename) {
-  volume.DisableNoReplaceRename();
-  volume.SetFaultInjector([](const FileCall& call) {
-    const bool should_fail = call.operation == FileOperation::kUnlink && call.path == "/share/file";
-    return should_fail ? std::optional(simulation::FileFault{}) : std::nullopt;
-  });
-  const auto unlink_stall = StallCalls(0, FileOperation::kUnlink);
-  const Future rename(first.StartRename("file", "report"));
-  RunUntilIdle();
-  Future open(second.StartOpen("report", MakeOptions("w", "rwd", Disposition::kOverwriteIf)));
-  RunUntilIdle();
-  ASSERT_FALSE(open.IsReady());
-  const auto open_stall = simulation.StallStorage([](const FileCall& call) {
-    return ToInteger(call.caller.id) == 1 && call.path == "/share/report" &&
-           (call.operation == FileOperation::kOpen || call.operation == FileOperation::kCreate);
-  });
-  simulation.EndStall(unlink_stall);
-  simulation.RunFor(4s);
-  volume.SetFaultInjector(nullptr);
-  ASSERT_EQ(first.Rename("file", "final"), kSuccess);
-  ASSERT_FALSE(open.IsReady());
-  simulation.EndStall(open_stall);
-  RunUntilIdle();
-  EXPECT_EQ(GetStatus(open.GetResult()), kSuccess);
-  EXPECT_EQ(volume.ReadFile("/share/final"), "old");
-  EXPECT_EQ(volume.ReadFile("/share/report"), "");
+TEST(UndoneRenameTest, OpenOfAnUndoneNameDoesNotFollowALaterRename) {
+  int stalled_open_count = 0;
+  for (std::uint64_t seed = 1; seed <= 16; ++seed) {
+    SCOPED_TRACE(seed);
+    FileCluster cluster({}, seed);
+    Client first = cluster.Connect(0);
+    Client second = cluster.Connect(1);
+    cluster.volume.DisableNoReplaceRename();
+    cluster.volume.SetFaultInjector([](const FileCall& call) {
+      const bool should_fail =
+          call.operation == FileOperation::kUnlink && call.path == "/share/file";
+      return should_fail ? std::optional(simulation::FileFault{}) : std::nullopt;
+    });
+    const auto unlink_stall = cluster.StallCalls(0, FileOperation::kUnlink);
+    const Future rename(first.StartRename("file", "report"));
+    cluster.RunUntilIdle();
+    Future open(second.StartOpen("report", MakeOptions("w", "rwd", Disposition::kOverwriteIf)));
+    cluster.RunUntilIdle();
+    ASSERT_FALSE(open.IsReady());
+    const auto open_stall = cluster.simulation.StallStorage([](const FileCall& call) {
+      return ToInteger(call.caller.id) == 1 && call.path == "/share/report" &&
+             call.operation == FileOperation::kOpen;
+    });
+    cluster.simulation.EndStall(unlink_stall);
+    cluster.simulation.RunFor(4s);
+    cluster.volume.SetFaultInjector(nullptr);
+    ASSERT_EQ(first.Rename("file", "final"), kSuccess);
+    // If the link's names are resolved first, the open creates a file instead.
+    stalled_open_count += open.IsReady() ? 0 : 1;
+    cluster.simulation.EndStall(open_stall);
+    cluster.RunUntilIdle();
+    EXPECT_EQ(GetStatus(open.GetResult()), kSuccess);
+    EXPECT_EQ(cluster.volume.ReadFile("/share/final"), "old");
+    EXPECT_EQ(cluster.volume.ReadFile("/share/report"), "");
+  }
+  EXPECT_GT(stalled_open_count, 0);
 }
 
 }  // namespace

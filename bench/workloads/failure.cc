@@ -41,8 +41,9 @@ class FailureWorkload : public TimedWorkload {
   std::uint32_t GetClientCount() const override {
     return layout_.first_record_holder + layout_.record_holder_count;
   }
+  // The ID also selects the client's user, and the node to which it reconnects.
   std::uint32_t GetClientId(std::uint32_t client_index) const override {
-    return layout_.GetNodeIndex(client_index);
+    return client_index - client_index % layout_.node_count + layout_.GetNodeIndex(client_index);
   }
 
   bool WillReconnect(std::uint32_t client_index) const override {

@@ -115,7 +115,8 @@ Result<ShareGrant> ShareAuthorizer::AuthorizeHomeName(const Records& records, co
   if (user.IsGuest() || FoldName(name) != FoldName(GetHomeName(records, user))) return grant;
   RefreshShareLists(records);
   for (const CachedSharePointer& cached : home_shares_) {
-    if ((grant = AuthorizeUser(records, user, cached->share->name()))) break;
+    grant = AuthorizeUser(records, user, cached->share->name());
+    if (grant) break;
   }
   return grant;
 }

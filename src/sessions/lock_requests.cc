@@ -162,12 +162,14 @@ Task<Result<Version>> LockRequests::Unlock(HandleId handle_id,
     // the request would fail at the first one.
     const bool is_disconnected = durable && durable->claim != nullptr && session_.has_ended;
     Result<Version> result;
+    unlocking_ids_.push_back(handle_id);
     do {  // For the same reason, only the first range can be withdrawn.
       result = co_await (is_disconnected
                              ? files_.ChangeLocks(*durable->handle, {&element, 1})
                              : operations_.CallOnHandle(handle_id, &files::FileService::ChangeLocks,
                                                         {&element, 1}, nullptr));
     } while (IsWithdrawn(result) && &element != elements.data());
+    unlocking_ids_.erase(std::ranges::find(unlocking_ids_, handle_id));
     if (!result) co_return result;
     handles_.AdjustLockCount(handle_id, -1);
     if (quota.Consume()) co_await quota.Yield();
@@ -246,6 +248,10 @@ bool LockRequests::HasUndecidedRequest() const {
          std::ranges::any_of(waiters_, [](const auto& entry) {
            return !entry.second.is_queued && !entry.second.outcome;
          });
+}
+
+bool LockRequests::IsUnlocking(HandleId handle_id) const {
+  return std::ranges::find(unlocking_ids_, handle_id) != unlocking_ids_.end();
 }
 
 bool LockRequests::IsQueued(RequestId request_id) const {

@@ -52,6 +52,8 @@ class LockRequests {
   // Returns the lock requests in progress whose `on_queued` has run.
   std::vector<RequestId> GetQueuedRequests() const;
   bool IsQueued(RequestId request_id) const;
+  // Returns true while an unlock awaits its result. The handle's claim can already lack that range.
+  bool IsUnlocking(HandleId handle_id) const;
   // Returns true while a node is absent and a blocking lock request has no queue position.
   bool HasUndecidedRequest() const;
   // Returns true for a lock request that another node started. The client repeats it, and the front
@@ -90,6 +92,7 @@ class LockRequests {
   RequestWithdrawer& withdrawer_;
   FileOperations& operations_;
   Waiters waiters_;
+  std::vector<HandleId> unlocking_ids_;  // Once for each request.
 };
 
 }  // namespace godwit::sessions

@@ -46,7 +46,7 @@ bool SessionDrainer::PrepareDisconnections(bool can_release_locks) {
     for (const auto& [id, entry] : session.handles_.GetEntries()) {
       const files::Handle& handle = *entry.handle;
       if (entry.durable && entry.durable->CanReconnect()) continue;
-      has_lock |= HasLocks(handle);
+      has_lock |= HasLocks(handle) || session.GetLocks().IsUnlocking(id);
       const records::HandleClaim& claim = GetDataClaim(handle);
       has_write_caching |= HasWriteCaching(claim);
       if (HasWriteCaching(claim) && !records::LeaseTable::GetState(claim)->is_breaking)

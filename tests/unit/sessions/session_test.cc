@@ -34,6 +34,21 @@ TEST_F(SessionTest, HandleIdOfEndedSessionNamesNoHandleOfLaterSession) {
   EXPECT_TRUE(IsFileOpen());
 }
 
+TEST_F(SessionTest, DrainAwaitsTheAnswerToTheLastUnlock) {
+  // The record stays at the other node, so an unlock takes a round trip.
+  second.Open("file", MakeOptions("rw"));
+  const HandleId handle_id = OpenHandle();
+  ASSERT_EQ(ChangeLocks(handle_id, {kSharedLock}), Status::kSuccess);
+  manager.AttachSession(*session, {.link = &link, .is_transferable = false});
+  Future unlock(session->GetLocks().ChangeLocks(handle_id, {&kUnlock, 1}));
+  ASSERT_FALSE(unlock.IsReady());
+  while (!unlock.IsReady()) {
+    ASSERT_FALSE(manager.GetDrainer().PrepareDisconnections(/*can_release_locks=*/true));
+    simulation.RunFor(10us);
+  }
+  EXPECT_TRUE(manager.GetDrainer().PrepareDisconnections(/*can_release_locks=*/true));
+}
+
 TEST_F(SessionTest, RequestWaitsForEarlierConnectOfItsTree) {
   Future connect(session->GetTrees().Connect(TreeId{2}, "share"));
   ASSERT_FALSE(connect.IsReady());

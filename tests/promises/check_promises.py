@@ -159,10 +159,8 @@ def record_history(arguments, directory):
             promise_load.record_final_values(cluster.config_path, directory / "final.history")
             failures += promise_load.check_movable_names(cluster.data_directory)
         failures += [
-            ("daemon_crash", f"node={node.id} time={exit_time:.3f} returncode={code}")
-            for node in cluster.nodes
-            for exit_time, code in node.exits
-            if code not in (0, -signal.SIGKILL)
+            ("daemon_crash", f"node={node_id} time={exit_time:.3f} returncode={code}")
+            for node_id, exit_time, code in cluster.list_crashes()
         ]
     if fuse:
         fuse.__exit__()

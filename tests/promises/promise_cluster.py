@@ -353,6 +353,23 @@ class Cluster:
         self.faults.append(fault)
         return fault
 
+    def list_crashes(self):
+        """Returns (node ID, time, return code). A daemon whose first read of the log gets ESTALE
+        exits with 1, so that its supervisor replaces the mount; that is no crash."""
+        refusals = self.list_log_events(
+            r"started: .*\n\S+ error node=\d+ (cannot .*: Stale file handle)$"
+        )
+        return [
+            (node.id, end, code)
+            for node in self.nodes
+            for (start, _), (end, code) in itertools.pairwise([(0, 0), *node.exits])
+            if code not in (0, -signal.SIGKILL)
+            and not (code == 1 and any(
+                node_id == node.id and start < refusal_time <= end
+                for refusal_time, node_id, _ in refusals
+            ))
+        ]
+
     def list_log_events(self, pattern):
         """Returns (time, node ID, match of the group in `pattern`) in order of time."""
         offset = time.monotonic() - time.time()

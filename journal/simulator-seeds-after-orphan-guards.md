@@ -5,10 +5,18 @@ Each author had run a few thousand seeds without a failure. About 5,500 more fro
 | Seeds | Report | Cause | State |
 |---|---|---|---|
 | 560005461 | Freed memory was used | The release of an idle claim started a storage call on a handle that a move then discarded | Fixed, with a unit test |
-| 561000139, 561050021, 561069461, 561000148 | A write lease was restored after another open; a cached read was stale | A guard examined its record only before each operation. An implied record loses an entry with its claim, so the guard missed the master's own client | Fixed; only these seeds test it. By reading, a guard that arrives in another node's report can still miss a write that the new master's client completed earlier in that takeover |
+| 561000139, 561050021, 561069461, 561000148 | A write lease was restored after another open; a cached read was stale | A guard examined its record only before each operation. An implied record loses an entry with its claim, so the guard missed the master's own client | Fixed, with tests in `orphan_guard_test.cc`. A guard that arrived in another node's report also missed a write that the new master's client had completed earlier in that takeover, and now loses its read caching then |
 | 561016790, 561029721 | A reconnection changed a lease | The simulated client executed an acknowledgement after its session had ended, which the SMB front end does not | The client is corrected; the rule is unchanged |
 | 561011821, 561013130, 561029015, 561032555 | A stat found a deleted file | In the two that were traced, a move's destination lost power before its intent was durable, and the source then ended its own intent | Fixed, with `HandoverOfDeletionTest` |
-| 561082071 | `map::at` in `GetYieldedClaims` | A report had claims for an epoch without a takeover, just after the node had handled four views at once. Not traced further | Open |
+| 561082071 | `map::at` in `GetYieldedClaims` | A node that had returned did not await a later joiner's report | Fixed, with `ReturningNodeAwaitsTheReportOfALaterJoiner` |
+
+## The takeover without its joiner
+
+The four views at once were a wrong guess. A paused node learned of its absence before it had read the view that admitted another node, so its takeover awaited only the earlier
+participants: "a joiner has no claims yet". The others still held it absent, and granted the joiner's opens. The abort was the harmless outcome. Between the last
+awaited marker and the joiner's report, the node served those buckets without the joiner's claims, and the directed test got two conflicting opens.
+
+Every unserved takeover could await each joiner, but a joiner that fails at once would then delay the takeover of a dead node's buckets until its lease ends. Only an inactive node does it.
 
 ## The lost deletion
 

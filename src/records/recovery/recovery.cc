@@ -116,9 +116,15 @@ void Recovery::StartEpoch(std::span<const NodeId> dead_nodes) {
   const records::BucketMap& buckets = records_.GetBuckets();
   // A node's next incarnation can join in the view that declares it dead. It has no claims yet.
   for (auto& [epoch, takeover] : takeovers_) {
-    std::erase_if(takeover.awaited_nodes, [&](NodeId node) {
-      return !buckets.IsFromParticipant(node, takeover.generation);
-    });
+    for (const NodeId node : dead_nodes) takeover.awaited_nodes.erase(node);
+    // But it can get some from masters that still hold this node absent.
+    for (const Member member : view_.members) {
+      if (!takeover.IsServed() && !buckets.IsActive(environment_.self.id) &&
+          !buckets.IsFromParticipant(member.id, takeover.generation)) {
+        takeover.awaited_nodes.insert(member.id);
+      }
+    }
+    takeover.generation = view_.generation;
   }
   if (buckets.GetLastMoveEpoch() == buckets.GetEpoch()) {
     wire::RecoveryMessage announcement;

@@ -39,7 +39,7 @@ struct RecoverySummary {
 struct Takeover {
   bool IsServed() const { return omitted_node_count.has_value(); }
 
-  Generation generation{};
+  Generation generation{};  // Of the latest view that `awaited_nodes` reflects.
   records::Presence presence;
   std::set<NodeId> awaited_nodes;                 // Those whose markers it lacks.
   std::optional<std::size_t> omitted_node_count;  // When it was last served.

@@ -282,6 +282,30 @@ TEST_F(SuspicionTest, JoinerServesItsBucketsWithinAnUnfencedNodesBounds) {
   EXPECT_FALSE(writer.IsReady());
 }
 
+// Node 0 learns of its absence before the view that admits node 4, and the others afterwards.
+TEST_F(SuspicionTest, ReturningNodeAwaitsTheReportOfALaterJoiner) {
+  DeclareDead(4);
+  SilenceNode(0);
+  for (int node = 1; node < kNodeCount; ++node) HoldLink(0, node);
+  ResumeNode(0);
+  RunUntilIdle();
+  StartNode(4);
+  StartRecovery();
+  RunUntilIdle();
+  ASSERT_NE(GetLocationMaster(4), 0);
+  Open(4, kDenyAll);
+  HoldLink(4, 0);
+  for (int node = 1; node < kNodeCount; ++node) ReleaseLink(0, node);
+  RunUntilIdle();
+  ASSERT_EQ(GetLocationMaster(1), 0);
+  Future open(StartOpen(1, kShareAll));
+  RunUntilIdle();
+  ASSERT_FALSE(open.IsReady());
+  ReleaseLink(4, 0);
+  RunUntilIdle();
+  EXPECT_EQ(open.GetResult().error(), Status::kSharingViolation);
+}
+
 // Node 3 does not hear of the return, and relies on the old bounds when node 0 is suspected.
 TEST_F(SuspicionTest, ReturningNodeObtainsNothingUntilAllHaveAnnouncedIt) {
   SilenceNode(2);

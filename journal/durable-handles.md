@@ -98,3 +98,31 @@ An unlock of a shared file now has 4 messages instead of 3, because its backup i
 
 The simulator found two defects. The acknowledgement of an oplock's break stored no new backup (seed 391162). And a persistent create on a single
 node waited although it had no backup, so a break preceded a response that still granted read caching (seed 510012398 of a later commit).
+
+## Copies of guards
+
+Only its master guarded an orphan, so that master's failure lost the handle, with its locks. The backups on other nodes proved nothing,
+because the master could have granted a conflicting open before it died.
+
+| Option | Why not |
+|---|---|
+| Prove that the master executed nothing after the view: no survivor has heard from it since | It says nothing of the master's own clients, or of a requester that died too. It also leaves the second crash a second later unsolved |
+| The master notes each view in its lease file first | A storage write in every failover, and again only simultaneous crashes |
+| Delay the view to collect more deaths | A timer that guesses, with the same limit |
+| The master tells the requester, and its witness, of each guard that ends | Two more deaths could hide such a notice, so with 8 of 24 no copy would be valid |
+| Every death's release waits for all members' orphans | A silent node would delay all buckets |
+| **The master withdraws the copies before a conflict** | Chosen. A copy is valid while it exists, so no reasoning about views remains |
+
+The price is one round trip for the first conflicting request or waiter, and for each restoration. If a holder is silent, that request waits for its eviction.
+A suspicion is not enough: the nodes that know of it can all die.
+
+A backup that the origin had sent is a copy too, if every master that can serve the record knows its holder. That took three rules, each found while the design was written down:
+
+| Without the rule | Rule |
+|---|---|
+| The origin dies while it withdraws its backups. The master has none, grants an open and dies, and a further backup restores write caching | Backups are sent in rank order and removed in reverse, each step confirmed. The first change of an idle handle takes two round trips, and its withdrawal three |
+| With one anchor, the views "master, origin, next master" lost the handle | Each backup is an anchor of all later ones |
+| A holder has moved the bucket to its anchor before the death, and the anchor does so only afterwards, without a report | The holder needs the anchor's announcement (`ANCHOR_UNAWARE_OF_MOVE`) |
+
+By reading, two more defects appeared. A guard took its orphan's own locks for a conflict when the record erased over 1,024 of them in the background. And a barrier that
+holds the waiters during a withdrawal would have aborted the master if the dead node had already handed its lock off.

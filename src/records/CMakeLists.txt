@@ -16,8 +16,10 @@ godwit_add_library(records
     master/data_master.cc
     master/delegation_policy.cc
     master/delegator.cc
+    master/guard_withdrawals.cc
     master/location_master.cc
     master/migration_policy.cc
+    master/orphan_guard.cc
     master/orphan_guards.cc
     master/pause_detector.cc
     master/record.cc

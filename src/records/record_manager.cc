@@ -20,7 +20,7 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
       bounds_(environment.self.id, buckets_),
       registrations_(environment, options.registration_idle_time, claims_, buckets_, outbox_,
                      bounds_),
-      guards_(environment, claims_, buckets_, bounds_, data_master_, location_master_),
+      guards_(environment, claims_, buckets_, outbox_, bounds_, data_master_, location_master_),
       location_master_(environment, options, buckets_, clock_, outbox_, data_master_,
                        registrations_, bounds_, guards_),
       withheld_grants_(environment, buckets_, data_master_, location_master_),
@@ -55,6 +55,7 @@ void RecordManager::HandleMessage(NodeId sender, const wire::RecordMessage& mess
     const RecordKey key = Decode(recalled);
     if (buckets_.IsCurrent(key, sender, epoch)) data_master_.ReturnRecord(key);
   }
+  guards_.HandleMessage(sender, message);
   location_master_.HandleMessage(sender, message);
   withheld_grants_.HandleMessage(sender, message);
 }
@@ -139,6 +140,7 @@ void RecordManager::Thaw() {
   registrations_.RepeatRegistrations();
   router_.Thaw();
   location_master_.ResumeAllWork();
+  guards_.HandleProgress();
   outbox_.Flush();
 }
 
@@ -146,6 +148,7 @@ void RecordManager::ActivatePresence(Epoch epoch, const Presence& presence) {
   buckets_.ActivatePresence(epoch, presence);
   registrations_.HandleActivation();
   location_master_.ResumeAllWork();
+  guards_.HandleProgress();
 }
 
 void RecordManager::HandleCommit() { bounds_.HandleCommit(); }

@@ -70,7 +70,7 @@ FAILOVER_CLIENT_COUNTS = {
     "appender": 2, "remover": 8, "lister": 12, "watcher": 5, "survivor": 50, "crowd": 1}
 FAILOVER_EPISODES = ["kill_in_move"] * 6 + ["lasting_kill"] * 3 + [
     "restart", "drain", "rebalance", "short_pause", "long_pause", "partition", "silent_host",
-    "triple_kill", "short_partition"]
+    "triple_kill", "successive_kills", "short_partition"]
 MOVE_STEPS = [
     "prepared", "connections_frozen", "imported", "committed", "yielded", "adopted",
     "connections_exported", "connections_restored", "address_arrivals"]
@@ -111,7 +111,15 @@ class ContinuityFaultInjector(promise_cluster.FaultInjector):
         first.may_start.set()
         time.sleep(max(0, self.cluster.faults[-1].start + 17 - time.monotonic()))
 
+    def inject_successive_kills(self, first, second, *_):
+        time.sleep(failover_checker.REPLICATION_DELAY + 2)
+        self.kill_node(first, "successive kill")
+        self.sleep_between(0, 4)
+        self.kill_node(second, "successive kill")
+        self.sleep_between(2, 6)
+
     def inject_triple_kill(self, *nodes):
+        time.sleep(failover_checker.REPLICATION_DELAY + 2)
         self.cluster.record_fault("kill of three nodes", nodes[:3])
         for wait in (False, True):
             for node in nodes[:3]:

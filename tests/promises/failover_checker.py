@@ -8,6 +8,10 @@ from promise_checker import INFINITY, RELEASE_DEADLINE
 
 # Only some links fail in these, and docs/smb-caching.md lets a directory's break wait for that.
 LINK_FAULT_NAMES = ("partial partition", "one-way partition", "dead record link")
+# A handle survives so many simultaneous failures once it, and the cluster, have not changed for
+# 3 s. The rest of this time is for its lock, a colleague's first break, and the messages.
+MAX_FAILED_NODE_COUNT = 3
+REPLICATION_DELAY = 5
 
 
 def get_close_time(handle):
@@ -119,8 +123,16 @@ def explain_loss(attempts, operations, faults):
         return None
     if is_needed and (not handle.is_persistent or end_time > start_time + ENFORCEMENT_PERIOD):
         return "conflict"
+    if len(node_ids) > MAX_FAILED_NODE_COUNT:
+        return f"failure of over {MAX_FAILED_NODE_COUNT} nodes"
     if len(node_ids) > 1:
-        return "failure of several nodes, a known issue"
+        first_time = min(fault.start for fault in failures)
+        if first_time < REPLICATION_DELAY + max(
+                [handle.answered] + [fault.end for fault in faults if fault.start < first_time]):
+            return "failure of several nodes before the further copies"
+        if any(attempts[0].sent - BACKUP_DELAY < fault.start for fault in failures
+               if fault.start > first_time):
+            return "further failure during the reconnection"
     if any(start_time <= fault.end and fault.start <= end_time and (
             fault.suspect_id not in (None, *node_ids)
             or "SIGTERM" in fault.name) for fault in faults):

@@ -26,6 +26,7 @@ class KeySweep {
     keys_ = std::move(keys);
     VisitBatch(0);
   }
+  void Cancel() { timer_.Cancel(); }
 
  private:
   void VisitBatch(std::size_t start_index) {

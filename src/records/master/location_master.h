@@ -87,6 +87,8 @@ class LocationMaster {
   void ServeTakeover(Epoch epoch, std::vector<NodeId> omitted_nodes,
                      std::set<NodeId> unbounded_nodes);
   bool IsServing(const RecordKey& key) const;
+  // Returns true if this node has ended a claim on a range, and the release awaits the takeover.
+  bool HasDeferredRelease(const RecordKey& key) const;
 
   bool HasBound(const RecordKey& key) const;
   // Every node has the bounds, so this also answers for a key of another master.

@@ -11,49 +11,15 @@ namespace {
 
 using locking::Access;
 using locking::Caching;
-using locking::RangeLock;
-using locking::RangeMode;
-using locking::ShareMode;
 
 // Each expiry visits all guards.
 constexpr Duration kMinExpiryInterval = 50ms;
-// It conflicts with every open that has any access.
-constexpr ShareMode kExclusiveMode{Access::kRead, Access::kNone};
-// It conflicts only with a handle that can write without a reservation.
-constexpr ShareMode kReaderMode{Access::kRead, Access::kAll};
-// Every change of the data or the size conflicts with one of these.
-constexpr std::array kWholeFileLocks = {
-    RangeLock{locking::MakeUnboundedRange(0), RangeMode::kShared},
-    RangeLock{locking::MakeUnboundedRange(0), RangeMode::kLockedWrite}};
+constexpr std::size_t kHolderCount = 2;
 
-// What an orphan's handle, or its lease, excludes.
-struct Exclusion {
-  ShareMode mode;
-  std::span<const RangeLock> locks;
-};
-
-Exclusion GetCachingExclusion(Caching caching) {
-  if (HasAny(caching, Caching::kWrite)) return {kExclusiveMode};
-  return caching != Caching::kNone ? Exclusion{kReaderMode, kWholeFileLocks} : Exclusion();
-}
-
-bool HasConflict(Record& record, Exclusion exclusion) {
-  if (record.table.GetOpens().HasShareConflict(exclusion.mode)) return true;
-  if (record.delegations) {
-    std::vector<locking::EntryId> ids;
-    record.delegations->scopes.AppendConflicts(exclusion.mode, ids);
-    record.delegations->scopes.AppendConflicts(exclusion.locks, ids);
-    if (!ids.empty()) return true;
-  }
-  return std::ranges::any_of(exclusion.locks, [&](RangeLock lock) {
-    return record.table.GetRanges().MayHaveGrantedConflict(lock);
-  });
-}
-
-bool HasConflict(const locking::Scope& bound, Exclusion exclusion) {
-  return HasModeConflict(bound.mode, exclusion.mode) ||
-         std::ranges::any_of(exclusion.locks,
-                             [&](RangeLock lock) { return bound.HasRangeConflict(lock); });
+locking::Scope GetRequestScope(const locking::RangeRequest& request) {
+  locking::Scope scope;
+  for (const locking::RangeLock lock : request.locks) scope.AddRange(lock);
+  return scope;
 }
 
 // Returns the caching of a new lease that would end one of `guards`.
@@ -79,23 +45,32 @@ std::vector<NodeId> OrphanGuards::ListBackupNodes(const RecordKey& key, NodeId n
   return buckets_.ListSuccessors(key, node, max_count);
 }
 
-bool OrphanGuards::AddGuard(const RecordKey& key, OrphanGuard guard) {
-  if (!HasSeenAllOperations(key, guard)) return false;
-  InsertGuard(key, std::move(guard));
-  return true;
+bool OrphanGuards::AddGuard(const RecordKey& key, OrphanGuard guard, const BackupLinks& links) {
+  const bool can_start = CanStartGuard(key, guard, links.anchors);
+  if (buckets_.GetMaster(key) != environment_.self.id) {
+    if (!buckets_.HasJustMoved(key)) guard.RemoveReadCaching();
+    if (can_start) copies_.Add(key, std::move(guard));
+    return can_start;
+  }
+  Entry entry{std::move(guard)};
+  for (const NodeId node : links.holders) AddHolder(entry, node);
+  can_start ? InsertGuard(key, std::move(entry)) : WithdrawCopies(key, entry);
+  return can_start;
 }
 
-bool OrphanGuards::HasSeenAllOperations(const RecordKey& key, const OrphanGuard& guard) const {
+bool OrphanGuards::CanStartGuard(const RecordKey& key, const OrphanGuard& guard,
+                                 std::span<const Incarnation> anchors) const {
   const NodeId self = environment_.self.id;
   // Until this node is active, another master can have served the record after the death.
   if (!buckets_.IsActive(self) || location_master_.FindUser(key)) return false;
+  const NodeId master = buckets_.GetMaster(key);
   const bool has_moved = buckets_.HasJustMoved(key);
-  // A new master awaits this node's report, which will have the guard.
-  if (buckets_.GetMaster(key) != self &&
-      !(has_moved && (buckets_.GetPreviousMaster(key) == self ||
-                      std::ranges::count(dead_nodes_, buckets_.GetPreviousMaster(key)) != 0))) {
-    return false;
-  }
+  // A new master awaits this node's report, which will have the copy.
+  const bool is_reported =
+      has_moved && (buckets_.GetPreviousMaster(key) == self ||
+                    std::ranges::count(dead_nodes_, buckets_.GetPreviousMaster(key)) != 0);
+  const bool is_anchored = std::ranges::count(anchors, buckets_.GetIncarnation(master)) != 0;
+  if (master != self && !is_reported && !(is_anchored && KnowsOwnBuckets(master))) return false;
   if (!buckets_.HasAbsentNode()) return true;
   // An absent member can take itself for the master, and use all of its bound after the death.
   return std::ranges::none_of(buckets_.GetMembers(), [&](Member member) {
@@ -104,37 +79,46 @@ bool OrphanGuards::HasSeenAllOperations(const RecordKey& key, const OrphanGuard&
       return true;
     const locking::Scope* bound = bounds_.FindScope(member.id, key);
     return bound != nullptr &&
-           (bound->has_link_state || HasConflict(*bound, {guard.mode, guard.locks}) ||
-            HasConflict(*bound, GetCachingExclusion(guard.caching)));
+           (bound->has_link_state || OrphanExclusion{guard.mode, guard.locks}.HasConflict(*bound) ||
+            OrphanExclusion::ForCaching(guard.caching).HasConflict(*bound));
   });
 }
 
+bool OrphanGuards::KnowsOwnBuckets(NodeId master) const {
+  const Presence& presence = buckets_.GetPresence();
+  const auto has_lost_buckets = [&](NodeId node) {
+    return buckets_.IsMember(node) && (!presence.IsPresent(node) || presence.IsDegraded(node));
+  };
+  return buckets_.IsActive(master) &&
+         std::ranges::none_of(presence.ListAdvancedNodes(buckets_.GetAnnouncedPresence(master)),
+                              has_lost_buckets);
+}
+
 void OrphanGuards::EnforceGuard(const RecordKey& key, std::uint64_t id, Time enforcement_end) {
-  if (!HasGuard(key) || !files_.at(key).contains(id)) return;
-  Entry& entry = files_.at(key).at(id);
-  entry.enforcement_end = std::max(entry.enforcement_end, enforcement_end);
-  if (!std::exchange(entry.is_enforced, true)) AddBarriers(key, entry);
-  ScheduleExpiry(entry.enforcement_end);
+  Entry* const entry = FindEntry(key, id);
+  if (entry == nullptr) return;
+  entry->enforcement_end = std::max(entry->enforcement_end, enforcement_end);
+  if (!std::exchange(entry->is_enforced, true)) AddBarriers(key, *entry);
+  ScheduleExpiry(entry->enforcement_end);
 }
 
 void OrphanGuards::RemoveGuard(const RecordKey& key, std::uint64_t id) {
+  copies_.Remove(key, id);
   const auto file = files_.find(key);
   if (file == files_.end()) return;
-  if (auto entry = file->second.extract(id)) EndEnforcement(key, entry.mapped());
+  if (auto entry = file->second.extract(id)) EndGuard(key, entry.mapped());
   if (file->second.empty()) files_.erase(file);
 }
 
 void OrphanGuards::RemoveGuards(const RecordKey& key) {
-  while (HasGuard(key)) RemoveGuard(key, files_.at(key).begin()->first);
+  while (files_.contains(key)) RemoveGuard(key, files_.at(key).begin()->first);
 }
 
 bool OrphanGuards::MayHaveGuard(const RecordKey& key, std::uint64_t id) {
-  // It can be on its way back to this node.
-  if (buckets_.GetMaster(key) != environment_.self.id || !location_master_.IsServing(key))
-    return true;
+  if (FindEntry(key, id) == nullptr) return copies_.Contains(key, id);
   Record* const record = data_master_.GetStore().Find(key);
   if (record != nullptr && record->table.IsComplete()) ExamineRecord(key, *record);
-  return HasGuard(key) && files_.at(key).contains(id);
+  return FindEntry(key, id) != nullptr;
 }
 
 std::set<std::uint32_t> OrphanGuards::ListFileSystemIds() const {
@@ -145,16 +129,27 @@ std::set<std::uint32_t> OrphanGuards::ListFileSystemIds() const {
 
 bool OrphanGuards::MustWait(const RecordKey& key, Record& record,
                             const wire::Operation& operation) {
+  if (!operation.has_open() && !operation.has_acquire() && !operation.has_update_link() &&
+      !IsRestoration(operation)) {
+    return false;
+  }
+  if (Entries* entries = ExamineRecord(key, record)) {
+    // InterceptOperation refuses an open.
+    if (HasEnforcedConflict(*entries, operation)) return !operation.has_open();
+    for (auto& [id, entry] : *entries) {
+      if (!entry.holders.empty() && OutdatesCopies(entry, operation)) WithdrawCopies(key, entry);
+    }
+  }
   // A waiter that is about to be granted can already have its lock, from a hand-off.
-  if (operation.adopt().orphan_id() != 0) return record.table.HasWork();
-  if (!operation.has_update_link()) return false;
-  const Entries* entries = ExamineRecord(key, record);
-  return entries != nullptr && HasEnforcedConflict(*entries, operation);
+  return withdrawals_.IsPending(key) ||
+         (operation.adopt().orphan_id() != 0 && record.table.HasWork());
 }
 
 std::optional<wire::OperationResult> OrphanGuards::InterceptOperation(
     const RecordKey& key, Record& record, const wire::Operation& operation) {
   Entries* const entries = ExamineRecord(key, record);
+  if (operation.has_hand_off())
+    withdrawals_.AdmitSuccessor(key, record, locking::EntryId{operation.hand_off()});
   if (operation.adopt().orphan_id() != 0)
     return RestoreHandle(key, record, entries, operation.adopt());
   if (const auto& ids = operation.acquire_caching().orphan_ids(); !ids.empty()) {
@@ -232,6 +227,38 @@ wire::OperationResult OrphanGuards::RestoreHandle(const RecordKey& key, Record& 
   return result;
 }
 
+void OrphanGuards::PrepareWaiter(const RecordKey& key, const locking::RangeRequest& waiter) {
+  const auto file = files_.find(key);
+  if (file == files_.end()) return;
+  const locking::Scope scope = GetRequestScope(waiter);
+  for (auto& [id, entry] : file->second) {
+    if (!entry.is_enforced && OrphanExclusion{.locks = entry.locks}.HasConflict(scope))
+      WithdrawCopies(key, entry);
+  }
+}
+
+void OrphanGuards::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
+  const auto visit_current_items = [&](const auto& items, const auto& visitor) {
+    for (const auto& item : items) {
+      const RecordKey key = Decode(item.key());
+      if (buckets_.IsCurrent(key, sender, Epoch{message.epoch()})) visitor(key, item);
+    }
+  };
+  visit_current_items(message.guard_copies(), [&](const RecordKey& key, const auto& item) {
+    OrphanGuard guard = Decode(item, environment_.scheduler.GetTime());
+    guard.RemoveReadCaching();
+    if (handle_arrival_) handle_arrival_(guard);
+    copies_.Add(key, std::move(guard));
+  });
+  visit_current_items(message.withdrawn_guards(), [&](const RecordKey& key, const auto& item) {
+    copies_.Remove(key, item.id());
+    *outbox_.GetMessage(sender).add_discarded_guards() = item;
+  });
+  visit_current_items(message.discarded_guards(), [&](const RecordKey& key, const auto& item) {
+    withdrawals_.HandleAnswer(sender, key, item.id());
+  });
+}
+
 void OrphanGuards::ExamineRecords() {
   for (auto next = files_.begin(); next != files_.end();) {
     const RecordKey key = next++->first;
@@ -240,54 +267,177 @@ void OrphanGuards::ExamineRecords() {
 }
 
 void OrphanGuards::HandleChange(const BucketMap::Change& change) {
-  // While this node was absent, others can have served its buckets.
-  if (std::ranges::count(change.nodes, environment_.self.id) != 0) {
-    while (!files_.empty()) {
-      environment_.counters.Increment("durable.lost.master_was_absent");
-      RemoveGuards(RecordKey(files_.begin()->first));
-    }
-  }
-  for (auto& [key, entries] : files_) {
-    if (!buckets_.HasJustMoved(key) || change.nodes.empty()) continue;
-    for (auto& [id, entry] : entries) AddBarriers(key, entry);  // The record was discarded.
-  }
+  if (!change.nodes.empty()) MoveGuards(change);
   dead_nodes_ = change.dead_nodes;
   if (handle_change_) handle_change_(change.dead_nodes);
   dead_nodes_ = {};
 }
 
-std::vector<std::pair<RecordKey, OrphanGuard>> OrphanGuards::ExtractMovedGuards() {
-  std::vector<std::pair<RecordKey, OrphanGuard>> guards;
-  std::erase_if(files_, [&](const auto& file) {
-    if (buckets_.GetMaster(file.first) == environment_.self.id) return false;
-    for (const auto& [id, entry] : file.second) guards.emplace_back(file.first, entry);
-    return true;
+void OrphanGuards::MoveGuards(const BucketMap::Change& change) {
+  const NodeId self = environment_.self.id;
+  const auto has_changed = [&](NodeId node) { return std::ranges::count(change.nodes, node) != 0; };
+  withdrawals_.DiscardMovedBuckets();
+  // While this node was absent, other masters can have served without its report.
+  if (has_changed(self)) {
+    files_.clear();
+    copies_.Clear();
+  }
+  for (auto file = files_.begin(); file != files_.end();) {
+    auto& [key, entries] = *file;
+    const bool has_moved = buckets_.HasJustMoved(key);
+    for (auto next = entries.begin(); next != entries.end();) {
+      Entry& entry = next->second;
+      std::erase_if(entry.copied_nodes, has_changed);
+      // The same holds for the nodes that have reported a provisional guard.
+      const bool is_unfounded = entry.is_provisional && entry.copied_nodes.empty();
+      if (is_unfounded && !has_moved) EndGuard(key, entry);
+      if (has_moved && !entry.is_provisional) copies_.Add(key, static_cast<OrphanGuard&&>(entry));
+      next = has_moved || is_unfounded ? entries.erase(next) : std::next(next);
+    }
+    file = entries.empty() ? files_.erase(file) : std::next(file);
+  }
+  const Time now = environment_.scheduler.GetTime();
+  std::vector<std::pair<RecordKey, OrphanGuard>> own_guards;
+  copies_.RemoveIf([&](const RecordKey& key, const OrphanGuard& guard) {
+    if (guard.expiry_time <= now) return true;
+    if (buckets_.GetMaster(key) == self) own_guards.emplace_back(key, guard);
+    return buckets_.GetMaster(key) == self;
   });
-  return guards;
+  for (auto& [key, guard] : own_guards) InsertGuard(key, {std::move(guard)});
 }
 
-void OrphanGuards::MergeGuard(const RecordKey& key, OrphanGuard guard) {
-  if (location_master_.IsServing(key) || location_master_.FindUser(key))
-    return environment_.counters.Increment("durable.lost.late_report");
-  InsertGuard(key, std::move(guard));
+void OrphanGuards::ReportCopies(Epoch epoch, GuardCopies::Visitor visitor) {
+  copies_.Visit([&](const RecordKey& key, OrphanGuard& guard) {
+    if (buckets_.IsCurrent(key, epoch)) return;
+    visitor(key, guard);
+    guard.RemoveReadCaching();
+  });
 }
 
-void OrphanGuards::InsertGuard(const RecordKey& key, OrphanGuard guard) {
-  RemoveGuard(key, guard.id);
-  const bool is_enforced = environment_.scheduler.GetTime() < guard.enforcement_end;
-  ScheduleExpiry(is_enforced ? guard.enforcement_end : guard.expiry_time);
-  Entry& entry = files_[key][guard.id];
-  entry = {std::move(guard), is_enforced};
+void OrphanGuards::MergeGuard(NodeId sender, const RecordKey& key, OrphanGuard guard) {
+  // A sender that has been absent discards its copy when it learns of that.
+  if (location_master_.IsServing(key) || buckets_.GetAnnouncedPresence(sender).GetCounter(sender) !=
+                                             buckets_.GetPresence().GetCounter(sender)) {
+    return environment_.counters.Increment("durable.late_reports");
+  }
+  // An implied record lacks the write that this node's client has completed during the takeover.
+  if (location_master_.HasDeferredRelease(key)) guard.RemoveReadCaching();
+  Entry reported{std::move(guard)};
+  Entry* const existing = FindEntry(key, reported.id);
+  Entry& entry = existing != nullptr ? *existing : reported;
+  AddHolder(entry, sender);
+  entry.copied_nodes.push_back(sender);
+  if (existing != nullptr) {
+    // Only the previous master reports read caching.
+    if (entry.caching == Caching::kNone && !HasAny(reported.caching, Caching::kWrite))
+      entry.caching = reported.caching;
+    if (Record* record = data_master_.GetStore().Find(key)) ExamineRecord(key, *record);
+    return;
+  }
+  if (location_master_.FindUser(key)) return WithdrawCopies(key, reported);
+  reported.is_provisional = true;
+  const OrphanGuard arrived = reported;
+  InsertGuard(key, std::move(reported));
+  if (handle_arrival_ && !arrived.backup.empty()) handle_arrival_(arrived);
+}
+
+void OrphanGuards::HandleProgress() {
+  withdrawals_.ReleaseEvictedHolders();
+  std::vector<RecordKey> keys;
+  for (auto& [key, entries] : files_) {
+    if (!location_master_.IsServing(key)) continue;
+    keys.push_back(key);
+    for (auto& [id, entry] : entries) entry.is_provisional = false;
+  }
+  copy_sweep_.Cancel();
+  copy_sweep_.Start(std::move(keys));
+}
+
+OrphanGuards::Entry* OrphanGuards::FindEntry(const RecordKey& key, std::uint64_t id) {
+  const auto file = files_.find(key);
+  if (file == files_.end()) return nullptr;
+  const auto entry = file->second.find(id);
+  return entry == file->second.end() ? nullptr : &entry->second;
+}
+
+void OrphanGuards::InsertGuard(const RecordKey& key, Entry entry) {
+  if (FindEntry(key, entry.id) != nullptr) RemoveGuard(key, entry.id);
+  entry.is_enforced = environment_.scheduler.GetTime() < entry.enforcement_end;
+  ScheduleExpiry(entry.is_enforced ? entry.enforcement_end : entry.expiry_time);
   AddBarriers(key, entry);
-  if (buckets_.GetMaster(key) != environment_.self.id) return;
+  if (!entry.holders.empty() && HasConflictingWaiter(key, entry)) WithdrawCopies(key, entry);
+  files_[key].emplace(std::uint64_t{entry.id}, std::move(entry));
   // An implied record loses an entry with its claim, before the operation that removes it.
   if (Record* record = data_master_.GetStore().Find(key)) ExamineRecord(key, *record);
 }
 
+void OrphanGuards::EndGuard(const RecordKey& key, Entry& entry) {
+  EndEnforcement(key, entry);
+  // The record of a bucket that has just moved is examined before it is discarded.
+  if (buckets_.GetMaster(key) == environment_.self.id) WithdrawCopies(key, entry);
+}
+
+void OrphanGuards::AddHolder(Entry& entry, NodeId node) const {
+  if (node == environment_.self.id || !buckets_.IsParticipant(node)) return;
+  const Member holder{node, buckets_.GetIncarnation(node)};
+  if (std::ranges::count(entry.holders, holder) == 0) entry.holders.push_back(holder);
+}
+
+void OrphanGuards::SendCopies(const RecordKey& key) {
+  if (!files_.contains(key) || !location_master_.IsServing(key)) return;
+  Record* const record = data_master_.GetStore().Find(key);
+  Entries* const entries = record != nullptr ? ExamineRecord(key, *record) : &files_.at(key);
+  if (entries == nullptr) return;
+  // A withdrawal that is still in the outbox would remove the new copy.
+  if (withdrawals_.IsPending(key)) outbox_.Flush();
+  const std::vector<NodeId> nodes =
+      buckets_.ListSuccessors(key, environment_.self.id, kHolderCount);
+  for (auto& [id, entry] : *entries) {
+    if (entry.backup.empty() || HasConflictingWaiter(key, entry)) continue;
+    for (const NodeId node : nodes) {
+      if (std::ranges::count(entry.copied_nodes, node) != 0) continue;
+      Encode(key, entry, environment_.scheduler.GetTime(),
+             *outbox_.GetMessage(node).add_guard_copies());
+      AddHolder(entry, node);
+      entry.copied_nodes.push_back(node);
+      environment_.counters.Increment("durable.guard_copies");
+    }
+  }
+}
+
+void OrphanGuards::WithdrawCopies(const RecordKey& key, Entry& entry) {
+  if (entry.holders.empty()) return;
+  environment_.counters.Increment("durable.guard_withdrawals");
+  entry.copied_nodes.clear();
+  withdrawals_.Start(key, entry, std::exchange(entry.holders, {}));
+}
+
+bool OrphanGuards::HasConflictingWaiter(const RecordKey& key, const Entry& entry) const {
+  if (entry.is_enforced || entry.locks.empty()) return false;
+  Record* const record = data_master_.GetStore().Find(key);
+  return record != nullptr &&
+         std::ranges::any_of(record->table.GetRanges().GetWaiters(), [&](const auto& waiter) {
+           return OrphanExclusion{.locks = entry.locks}.HasConflict(GetRequestScope(waiter));
+         });
+}
+
+bool OrphanGuards::OutdatesCopies(const Entry& entry, const wire::Operation& operation) {
+  if (operation.has_open()) {
+    const locking::Scope scope = GetScope(operation);
+    return operation.open().is_replacing() || OrphanExclusion{entry.mode}.HasConflict(scope) ||
+           OrphanExclusion::ForCaching(entry.caching & Caching::kWrite).HasConflict(scope);
+  }
+  if (operation.has_acquire()) {
+    return !entry.is_enforced && OrphanExclusion{.locks = entry.locks}.HasConflict(
+                                     GetRequestScope(Decode(operation.acquire())));
+  }
+  return operation.has_update_link() || operation.adopt().orphan_id() == entry.id ||
+         std::ranges::count(operation.acquire_caching().orphan_ids(), entry.id) != 0;
+}
+
 void OrphanGuards::AddBarriers(const RecordKey& key, Entry& entry) {
   entry.barrier_id = {};
-  if (!entry.is_enforced || entry.locks.empty() || buckets_.GetMaster(key) != environment_.self.id)
-    return;
+  if (!entry.is_enforced || entry.locks.empty()) return;
   entry.barrier_id = claims_.AllocateIds(entry.locks.size());
   data_master_.GetStore().FindOrCreate(key).table.GetRanges().AddBarriers(entry.barrier_id,
                                                                           entry.locks);
@@ -309,12 +459,16 @@ OrphanGuards::Entries* OrphanGuards::ExamineRecord(const RecordKey& key, Record&
   Entries& entries = file->second;
   for (auto next = entries.begin(); next != entries.end();) {
     Entry& entry = next++->second;
-    const bool has_caching_conflict = HasConflict(record, GetCachingExclusion(entry.caching));
+    const bool has_caching_conflict =
+        OrphanExclusion::ForCaching(entry.caching).HasConflict(record);
+    // An incomplete table can still have the orphan's own locks, and grants or releases none.
+    OrphanExclusion exclusion{entry.mode};
+    if (record.table.IsComplete()) exclusion.locks = entry.locks;
     // The client's cached writes cannot be sent after another client has opened the file.
     if (is_deleted || (has_caching_conflict && HasAny(entry.caching, Caching::kWrite)) ||
-        HasConflict(record, {entry.mode, entry.locks})) {
+        exclusion.HasConflict(record)) {
       environment_.counters.Increment("durable.lost.conflict");
-      EndEnforcement(key, entry);
+      EndGuard(key, entry);
       entries.erase(std::uint64_t{entry.id});
     } else if (has_caching_conflict) {
       entry.caching = Caching::kNone;
@@ -351,10 +505,14 @@ void OrphanGuards::ExpireGuards() {
     auto& [key, entries] = *file;
     for (auto next = entries.begin(); next != entries.end();) {
       Entry& entry = next->second;
-      if (now >= std::min(entry.enforcement_end, entry.expiry_time)) EndEnforcement(key, entry);
       if (now >= entry.expiry_time) {
+        EndGuard(key, entry);
         next = entries.erase(next);
         continue;
+      }
+      if (entry.is_enforced && now >= entry.enforcement_end) {
+        EndEnforcement(key, entry);
+        if (HasConflictingWaiter(key, entry)) WithdrawCopies(key, entry);
       }
       next_time = std::min(
           {next_time, entry.expiry_time, entry.is_enforced ? entry.enforcement_end : Time::max()});

@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "records/master/bound_table.h"
-#include "records/master/data_master.h"
+#include "records/master/guard_copies.h"
+#include "records/master/guard_withdrawals.h"
+#include "records/master/key_sweep.h"
 
 namespace godwit::records {
 
@@ -16,34 +18,35 @@ inline bool IsRestoration(const wire::Operation& operation) {
   return operation.adopt().orphan_id() != 0 || !operation.acquire_caching().orphan_ids().empty();
 }
 
-// What an *orphan*, a durable handle of a dead node, held in its file's record.
-struct OrphanGuard {
-  std::uint64_t id = 0;  // Of the handle. Not zero.
-  locking::ShareMode mode;
-  locking::Caching caching = locking::Caching::kNone;
-  std::vector<locking::RangeLock> locks;
-  // Until then, a request that conflicts with the orphan is refused or waits.
-  Time enforcement_end;
-  Time expiry_time;
-};
-
 // Proves that nothing has conflicted with an orphan, and puts it into its record again for the node
 // through which its client reconnects. tests/model/restoration.pml has the rules.
 //
 // A guard starts at its location master in the callback that erases the dead node's entries. It is
 // no entry, so it delays nobody unless it is enforced. Instead it examines the record before each
 // operation: a conflicting entry is still there before the operation that removes it. Its record
-// neither migrates nor delegates meanwhile, and the guard moves with its bucket.
+// neither migrates nor delegates meanwhile.
+//
+// A guard outlives its master as copies on the next nodes in rank. Like claims, those are reported
+// in each takeover. The master withdraws them before it grants anything that could end the guard.
 class OrphanGuards {
  public:
   using ChangeHandler = Function<void(std::span<const NodeId> dead_nodes)>;
+  using ArrivalHandler = Function<void(const OrphanGuard&)>;
+
+  // How the dead node had distributed a backup. Each copy knows the later ones, and outlives them.
+  // Those name its node as an *anchor*.
+  struct BackupLinks {
+    std::vector<NodeId> holders;
+    std::vector<Incarnation> anchors;
+  };
 
   OrphanGuards(Environment environment, ClaimTable& claims, const BucketMap& buckets,
-               const BoundTable& bounds, DataMaster& data_master,
+               Outbox& outbox, const BoundTable& bounds, DataMaster& data_master,
                const LocationMaster& location_master)
       : environment_(environment),
         claims_(claims),
         buckets_(buckets),
+        outbox_(outbox),
         bounds_(bounds),
         data_master_(data_master),
         location_master_(location_master) {}
@@ -56,46 +59,77 @@ class OrphanGuards {
   // `handler` runs whenever that may have changed, and before any operation that the deaths of
   // `dead_nodes` have released.
   void SetChangeHandler(ChangeHandler handler) { handle_change_ = std::move(handler); }
+  // `handler` runs for each guard or copy with a backup that another node has sent.
+  void SetArrivalHandler(ArrivalHandler handler) { handle_arrival_ = std::move(handler); }
   // Returns false if another master may have served the record since the death. Must be called by
   // the ChangeHandler.
-  bool AddGuard(const RecordKey& key, OrphanGuard guard);
+  bool AddGuard(const RecordKey& key, OrphanGuard guard, const BackupLinks& links = {});
+  NodeId GetMaster(const RecordKey& key) const { return buckets_.GetMaster(key); }
   // These two do nothing if the guard has ended or moved.
   void EnforceGuard(const RecordKey& key, std::uint64_t id, Time enforcement_end);
   void RemoveGuard(const RecordKey& key, std::uint64_t id);
-  // Returns false if the guard is known to have ended.
+  // Returns false if this node has neither the guard nor a copy.
   bool MayHaveGuard(const RecordKey& key, std::uint64_t id);
   std::set<std::uint32_t> ListFileSystemIds() const;
 
   // The methods for the LocationMaster.
 
-  bool HasGuard(const RecordKey& key) const { return !files_.empty() && files_.contains(key); }
+  bool HasGuard(const RecordKey& key) const {
+    return (!files_.empty() && files_.contains(key)) || withdrawals_.IsPending(key);
+  }
   // These two require that the record's table is complete.
   bool MustWait(const RecordKey& key, Record& record, const wire::Operation& operation);
   // Returns nullopt if the data master can execute `operation` as it is.
   std::optional<wire::OperationResult> InterceptOperation(const RecordKey& key, Record& record,
                                                           const wire::Operation& operation);
+  // Precedes the insertion of a waiter of a takeover into its record.
+  void PrepareWaiter(const RecordKey& key, const locking::RangeRequest& waiter);
   // For a record that turns out to be at another node.
   void RemoveGuards(const RecordKey& key);
+
+  void HandleMessage(NodeId sender, const wire::RecordMessage& message);
 
   // The steps of a change of the BucketMap, in their order.
 
   // Precedes the removal of records and entries.
   void ExamineRecords();
   void HandleChange(const BucketMap::Change& change);
-  // Returns the guards whose buckets have moved away, for this node's reports.
-  std::vector<std::pair<RecordKey, OrphanGuard>> ExtractMovedGuards();
+  // Visits the copies for this node's reports on the buckets that have moved after `epoch`.
+  void ReportCopies(Epoch epoch, GuardCopies::Visitor visitor);
   // For a guard in another node's report.
-  void MergeGuard(const RecordKey& key, OrphanGuard guard);
+  void MergeGuard(NodeId sender, const RecordKey& key, OrphanGuard guard);
+  // Follows the report, and each takeover that is served.
+  void HandleProgress();
 
  private:
   struct Entry : OrphanGuard {
     bool is_enforced = false;
+    // It is known only from reports, in a takeover that is not served yet.
+    bool is_provisional = false;
     locking::EntryId barrier_id{};  // Zero unless the record has its locks as barriers.
+    std::vector<Member> holders;    // The nodes that may have a copy.
+    // Those that have been sent or have reported one, and have not been absent since.
+    std::vector<NodeId> copied_nodes;
   };
   using Entries = std::map<std::uint64_t, Entry>;
 
-  bool HasSeenAllOperations(const RecordKey& key, const OrphanGuard& guard) const;
-  void InsertGuard(const RecordKey& key, OrphanGuard guard);
+  bool CanStartGuard(const RecordKey& key, const OrphanGuard& guard,
+                     std::span<const Incarnation> anchors) const;
+  // Returns true if `master` has learned of its buckets, or does so from the views.
+  bool KnowsOwnBuckets(NodeId master) const;
+  Entry* FindEntry(const RecordKey& key, std::uint64_t id);
+  // The guard can end inside this call.
+  void InsertGuard(const RecordKey& key, Entry entry);
+  // Precedes the erasure of `entry`.
+  void EndGuard(const RecordKey& key, Entry& entry);
+  void MoveGuards(const BucketMap::Change& change);
+  void AddHolder(Entry& entry, NodeId node) const;
+  void SendCopies(const RecordKey& key);
+  void WithdrawCopies(const RecordKey& key, Entry& entry);
+  // Returns true if a waiter could end the guard without any further operation.
+  bool HasConflictingWaiter(const RecordKey& key, const Entry& entry) const;
+  // Returns true if the guard must have no copy when `operation` is executed.
+  static bool OutdatesCopies(const Entry& entry, const wire::Operation& operation);
   void AddBarriers(const RecordKey& key, Entry& entry);
   void EndEnforcement(const RecordKey& key, Entry& entry);
   // Ends the guards, or their caching, with which an entry of the record conflicts. Returns the
@@ -110,12 +144,17 @@ class OrphanGuards {
   Environment environment_;
   ClaimTable& claims_;
   const BucketMap& buckets_;
+  Outbox& outbox_;
   const BoundTable& bounds_;
   DataMaster& data_master_;
   const LocationMaster& location_master_;
   ChangeHandler handle_change_;
+  ArrivalHandler handle_arrival_;
   std::span<const NodeId> dead_nodes_;  // During `handle_change_`.
-  std::map<RecordKey, Entries> files_;
+  std::map<RecordKey, Entries> files_;  // Of this node's buckets.
+  GuardCopies copies_;
+  GuardWithdrawals withdrawals_{claims_, buckets_, outbox_, data_master_};
+  KeySweep copy_sweep_{environment_.scheduler, [this](const RecordKey& key) { SendCopies(key); }};
   Time next_expiry_time_ = Time::max();
   Timer expiry_timer_{environment_.scheduler};
 };

@@ -252,6 +252,7 @@ void LocationMaster::RestoreWaiter(Takeover& takeover, const RecordKey& key,
     takeover.held_waiters[key].Append(std::move(waiter));
     return;
   }
+  guards_.PrepareWaiter(key, waiter);
   Record& record = store_.FindOrCreate(key);
   record.table.GetRanges().Restore(std::move(waiter));
   data_master_.StartWork(key, record);
@@ -269,6 +270,14 @@ void LocationMaster::RestoreHeldWaiters(const RecordKey& key) {
 bool LocationMaster::IsServing(const RecordKey& key) const {
   const Takeover* takeover = FindTakeover(key);
   return takeover == nullptr || takeover->omitted_nodes;
+}
+
+bool LocationMaster::HasDeferredRelease(const RecordKey& key) const {
+  const auto items = deferred_work_.find(key);
+  return items != deferred_work_.end() && std::ranges::any_of(items->second, [](const auto& work) {
+           const auto* pending = std::get_if<PendingOperation>(&work);
+           return pending != nullptr && pending->operation.has_release();
+         });
 }
 
 const LocationMaster::Takeover* LocationMaster::FindTakeover(const RecordKey& key) const {

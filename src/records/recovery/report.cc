@@ -16,6 +16,8 @@ using records::RecordKey;
 
 // A file with more is sent in several items, so that no message is large.
 constexpr std::size_t kMaxRangeCountPerItem = 16384;
+// A guard's backup is as large as this many claims.
+constexpr std::size_t kGuardItemCount = 16;
 
 void EncodeContribution(const BoundTable::Contribution& contribution,
                         wire::Bounds::Contribution& message) {
@@ -63,23 +65,16 @@ void MergeMovingHandle(Generation generation, const wire::MovingHandle& item,
   }
 }
 
-void MergeOrphanGuard(const wire::OrphanGuard& item, records::RecordManager& records) {
-  const Time now = records.GetTime();
-  records::OrphanGuard guard{.id = item.id(),
-                             .mode = records::DecodeShareMode(item),
-                             .caching = static_cast<locking::Caching>(item.caching()),
-                             .enforcement_end = now + Duration(item.remaining_enforcement()),
-                             .expiry_time = now + Duration(item.remaining_lifetime())};
-  for (const auto& lock : item.locks()) guard.locks.push_back(Decode(lock).lock);
-  records.GetOrphanGuards().MergeGuard(Decode(item.key()), std::move(guard));
-}
-
 }  // namespace
 
 void ReportWriter::SendClaims(records::Epoch epoch) {
   const records::BucketMap& buckets = records_.GetBuckets();
   if (buckets.GetLastMoveEpoch() <= epoch) return;
-  AddOrphanGuards();
+  records_.GetOrphanGuards().ReportCopies(epoch, [&](const RecordKey& key, const auto& guard) {
+    Encode(key, guard, records_.GetTime(),
+           *AddItems(buckets.GetMaster(key), kGuardItemCount + guard.locks.size())
+                .add_orphan_guards());
+  });
   const auto report_file = [&](const RecordKey& key, const records::FileClaims& file) {
     CountBulkStep();
     const NodeId master = buckets.GetMaster(key);
@@ -158,21 +153,6 @@ void ReportWriter::AddMovingHandles(NodeId master, const records::FileClaims& fi
   if (master == self_) sender_(master, std::exchange(chunks_[master], {}).message);
 }
 
-void ReportWriter::AddOrphanGuards() {
-  const Time now = records_.GetTime();
-  for (const auto& [key, guard] : records_.GetOrphanGuards().ExtractMovedGuards()) {
-    wire::OrphanGuard& item =
-        *AddItems(records_.GetBuckets().GetMaster(key), 1 + guard.locks.size()).add_orphan_guards();
-    Encode(key, *item.mutable_key());
-    item.set_id(guard.id);
-    records::EncodeShareMode(guard.mode, item);
-    item.set_caching(ToInteger(guard.caching));
-    for (const locking::RangeLock lock : guard.locks) Encode({.lock = lock}, *item.add_locks());
-    item.set_remaining_enforcement((std::max(guard.enforcement_end, now) - now).count());
-    item.set_remaining_lifetime((guard.expiry_time - now).count());
-  }
-}
-
 void ReportWriter::AddFile(NodeId master, const records::FileClaims& file) {
   file.ExportContents(exported_claims_);
   const std::vector<locking::RangeEntry> ranges = std::exchange(exported_claims_.ranges, {});
@@ -211,8 +191,10 @@ void MergeReport(NodeId sender, const wire::RecoveryMessage& message,
     const RecordKey key = Decode(claims.key());
     if (is_current(key)) master.MergeClaims(key, Decode(claims.contents()));
   }
-  for (const wire::OrphanGuard& item : message.orphan_guards()) {
-    if (is_current(Decode(item.key()))) MergeOrphanGuard(item, records);
+  for (const records::wire::OrphanGuard& item : message.orphan_guards()) {
+    const RecordKey key = Decode(item.key());
+    if (is_current(key))
+      records.GetOrphanGuards().MergeGuard(sender, key, Decode(item, records.GetTime()));
   }
   for (const wire::Bounds& bounds : message.bounds()) {
     MergeBounds(sender, generation, bounds, records);

@@ -37,7 +37,6 @@ class ReportWriter {
   wire::RecoveryMessage& AddItems(NodeId recipient, std::size_t item_count);
   wire::Bounds& AddBoundsItem(NodeId recipient, NodeId absent_node);
   void AddMovingHandles(NodeId master, const records::FileClaims& file);
-  void AddOrphanGuards();
   void AddFile(NodeId master, const records::FileClaims& file);
   void AddContents(NodeId master, const records::RecordKey& key,
                    const locking::TableContents& contents);

@@ -48,7 +48,7 @@ bool BackupSender::SendFirstCopy(DurableHandle& handle) {
 }
 
 void BackupSender::AddCopies(DurableHandle& handle, std::span<const NodeId> nodes,
-                             std::optional<NodeId> destination) {
+                             std::optional<NodeId> destination, const Change& links) {
   // The arena saves an allocation for each part of the message.
   alignas(std::max_align_t) std::array<char, kArenaBlockSize> block;
   google::protobuf::Arena arena(block.data(), block.size());
@@ -60,6 +60,7 @@ void BackupSender::AddCopies(DurableHandle& handle, std::span<const NodeId> node
     Change& change = AddChange(node, handle.id);
     backup.SerializeToString(change.mutable_backup());
     if (destination) change.set_destination(ToInteger(*destination));
+    change.MergeFrom(links);
     if (handle.durability.has_replay_action()) change.set_create_id(handle.durability.create_id());
   }
   // An earlier copy can have caching until its replacement is confirmed.
@@ -67,11 +68,44 @@ void BackupSender::AddCopies(DurableHandle& handle, std::span<const NodeId> node
   environment_.counters.Increment("durable.backups");
 }
 
-void BackupSender::RemoveCopies(DurableHandle& handle) {
+void BackupSender::RemoveCopies(DurableHandle& handle, std::size_t kept_count) {
   ++handle.backup_version;
-  for (const NodeId node : std::exchange(handle.backup_nodes, {})) {
-    AddChange(node, handle.id);
+  for (; handle.backup_nodes.size() > kept_count; handle.backup_nodes.pop_back()) {
+    const NodeId node = handle.backup_nodes.back();
+    if (std::ranges::count(handle.anchors, node) == 0) AddChange(node, handle.id);
     handle.outdated_nodes.push_back(node);
+  }
+}
+
+bool BackupSender::HasOutdatedAnchor(const DurableHandle& handle) {
+  return std::ranges::find_first_of(handle.anchors, handle.outdated_nodes) != handle.anchors.end();
+}
+
+void BackupSender::RemoveLastAnchor(DurableHandle& handle) {
+  const NodeId node = handle.anchors.back();
+  if (std::ranges::count(handle.outdated_nodes, node) != 0) AddChange(node, handle.id);
+  handle.anchors.pop_back();
+  ++handle.anchor_version;
+}
+
+Task<> BackupSender::RemoveAnchors(std::vector<DurableHandlePointer> handles) {
+  while (true) {
+    std::erase_if(handles, [](const auto& handle) { return !HasOutdatedAnchor(*handle); });
+    if (handles.empty()) co_return;
+    std::set<NodeId> nodes;
+    std::vector<std::uint32_t> versions;
+    for (const DurableHandlePointer& handle : handles) {
+      versions.push_back(handle->anchor_version);
+      for (const auto* copies : {&handle->backup_nodes, &handle->outdated_nodes}) {
+        std::ranges::copy_if(*copies, std::inserter(nodes, nodes.end()), [&](NodeId node) {
+          return std::ranges::count(handle->anchors, node) == 0;
+        });
+      }
+    }
+    co_await WaitForNodes(std::move(nodes));
+    for (std::size_t index = 0; index < handles.size(); ++index) {
+      if (handles[index]->anchor_version == versions[index]) RemoveLastAnchor(*handles[index]);
+    }
   }
 }
 
@@ -88,6 +122,11 @@ void BackupSender::Relocate(DurableHandle& handle) {
 }
 
 Task<> BackupSender::Synchronize(DurableHandlePointer handle) {
+  // An anchor without write caching would let opens pass that conflict with the further copies.
+  if (handle->acknowledgement_count > 0 && !handle->anchors.empty()) {
+    RemoveCopies(*handle, /*kept_count=*/1);
+    co_await ConfirmChanges(*handle);
+  }
   if (SendFirstCopy(*handle)) {
     co_await ConfirmChanges(*handle);
   } else {
@@ -118,6 +157,7 @@ Task<> BackupSender::Withdraw(DurableHandlePointer handle) {
 
 void BackupSender::Abandon(DurableHandle& handle) {
   RemoveCopies(handle);
+  while (!handle.anchors.empty()) RemoveLastAnchor(handle);
   handle.outdated_nodes.clear();
   UpdateLeaseFlags(handle, /*has_caching=*/false);
 }
@@ -183,6 +223,7 @@ std::vector<NodeId> BackupSender::ListBackupNodes(const DurableHandle& handle,
 }
 
 Task<> BackupSender::ConfirmChanges(DurableHandle& handle) {
+  if (HasOutdatedAnchor(handle)) co_await RemoveAnchors({handle.shared_from_this()});
   std::set<NodeId> nodes(handle.outdated_nodes.begin(), handle.outdated_nodes.end());
   nodes.insert(handle.backup_nodes.begin(), handle.backup_nodes.end());
   const std::uint32_t version = handle.backup_version;
@@ -191,12 +232,14 @@ Task<> BackupSender::ConfirmChanges(DurableHandle& handle) {
 }
 
 Task<> BackupSender::ConfirmChanges(std::span<const DurableHandlePointer> handles) {
+  const std::vector<DurableHandlePointer> copied_handles(handles.begin(), handles.end());
+  co_await RemoveAnchors(copied_handles);
   std::set<NodeId> nodes;
-  for (const DurableHandlePointer& handle : handles) {
+  for (const DurableHandlePointer& handle : copied_handles) {
     nodes.insert(handle->outdated_nodes.begin(), handle->outdated_nodes.end());
     nodes.insert(handle->backup_nodes.begin(), handle->backup_nodes.end());
   }
-  return WaitForNodes(std::move(nodes));
+  co_await WaitForNodes(std::move(nodes));
 }
 
 void BackupSender::ScheduleReplication(DurableHandle& handle) {
@@ -208,23 +251,61 @@ void BackupSender::ScheduleReplication(DurableHandle& handle) {
 
 void BackupSender::ReplicateHandles() {
   const Time now = environment_.scheduler.GetTime();
+  std::map<NodeId, std::vector<DurableHandlePointer>> handles_by_anchor;
   for (std::size_t count = 0;
        count < kReplicationBatchSize && !replications_.empty() && replications_.front().time <= now;
        replications_.pop_front()) {
     const DurableHandlePointer handle = replications_.front().handle.lock();
     if (!handle || handle->backup_version != replications_.front().backup_version ||
-        !CanStore(*handle)) {
+        !CanStore(*handle) || handle->backup_nodes.size() != 1) {
       continue;
     }
-    std::vector<NodeId> nodes = ListBackupNodes(*handle, kCopyCount);
-    std::erase_if(nodes,
-                  [&](NodeId node) { return std::ranges::count(handle->backup_nodes, node); });
-    if (!nodes.empty()) AddCopies(*handle, nodes);
+    handles_by_anchor[handle->backup_nodes.front()].push_back(handle);
     ++count;
   }
+  for (auto& [anchor, handles] : handles_by_anchor)
+    tasks_.Spawn(SendFurtherCopies(std::move(handles)));
   if (replications_.empty()) return;
   replication_timer_.Start(std::max(replications_.front().time - now, kReplicationInterval),
                            [this] { ReplicateHandles(); });
+}
+
+Task<> BackupSender::SendFurtherCopies(std::vector<DurableHandlePointer> handles) {
+  struct Plan {
+    DurableHandlePointer handle;
+    std::uint32_t backup_version = 0;
+    std::vector<NodeId> nodes;  // Of all copies.
+  };
+  const auto add_holders = [](const Plan& plan, std::size_t first_index, Change& change) {
+    for (const NodeId node : std::span(plan.nodes).subspan(first_index))
+      change.add_holders(ToInteger(node));
+  };
+  std::vector<Plan> plans;
+  for (const DurableHandlePointer& handle : handles) {
+    Plan plan{handle, handle->backup_version, ListBackupNodes(*handle, kCopyCount)};
+    if (plan.nodes.size() < 2 || plan.nodes.front() != handle->backup_nodes.front()) continue;
+    add_holders(plan, 1, AddChange(plan.nodes.front(), handle->id));
+    plans.push_back(std::move(plan));
+  }
+  const std::vector<Member> members = poll_.GetView().members;
+  for (std::size_t index = 1; !plans.empty(); ++index) {
+    co_await ConfirmChanges(handles);
+    std::erase_if(plans, [&](const Plan& plan) {
+      DurableHandle& handle = *plan.handle;
+      if (handle.backup_version != plan.backup_version || !CanStore(handle)) return true;
+      handle.outdated_nodes.clear();
+      handle.anchors = handle.backup_nodes;
+      ++handle.anchor_version;
+      Change links;
+      for (const Member member : members) {
+        if (std::ranges::count(handle.anchors, member.id) != 0)
+          links.add_anchors(ToInteger(member.incarnation));
+      }
+      add_holders(plan, index + 1, links);
+      AddCopies(handle, {&plan.nodes[index], 1}, std::nullopt, links);
+      return index + 1 == plan.nodes.size();
+    });
+  }
 }
 
 BackupSender::Change& BackupSender::AddChange(NodeId node, HandleId id) {

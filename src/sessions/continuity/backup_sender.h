@@ -13,7 +13,8 @@ using DurablePoll = membership::MemberPoll<proto::durable::Message>;
 
 // Keeps a copy of each restorable handle on the node that would be its record's master if this node
 // died. A handle that has not changed for some seconds gets further copies, on that node's
-// successors.
+// successors. Each relies on the nodes before it, its *anchors*. Those learn of it before it is
+// sent, and lose their copies after it.
 //
 // A new copy is sent without waiting: if it is lost, so is only the handle. An outdated copy could
 // restore too much, so whatever outdates it waits until it is replaced or withdrawn.
@@ -66,11 +67,18 @@ class BackupSender {
   // Returns false if the handle gets no copy.
   bool SendFirstCopy(DurableHandle& handle);
   void AddCopies(DurableHandle& handle, std::span<const NodeId> nodes,
-                 std::optional<NodeId> destination = std::nullopt);
-  void RemoveCopies(DurableHandle& handle);
+                 std::optional<NodeId> destination = std::nullopt,
+                 const Change& links = Change::default_instance());
+  // Keeps the first `kept_count`. An anchor's removal is sent by RemoveAnchors.
+  void RemoveCopies(DurableHandle& handle, std::size_t kept_count = 0);
+  static bool HasOutdatedAnchor(const DurableHandle& handle);
+  void RemoveLastAnchor(DurableHandle& handle);
+  // Completes when none of `handles` has an outdated anchor whose removal is not sent.
+  Task<> RemoveAnchors(std::vector<DurableHandlePointer> handles);
   Task<> ConfirmChanges(DurableHandle& handle);
   void ScheduleReplication(DurableHandle& handle);
   void ReplicateHandles();
+  Task<> SendFurtherCopies(std::vector<DurableHandlePointer> handles);
   void SendHeartbeats();
 
   // A change waits for the next message to `node`, for a limited time.
@@ -90,6 +98,7 @@ class BackupSender {
   Timer batch_timer_{environment_.scheduler};
   Timer replication_timer_{environment_.scheduler};
   Timer heartbeat_timer_{environment_.scheduler};
+  TaskScope tasks_;
 };
 
 }  // namespace godwit::sessions

@@ -10,13 +10,32 @@ namespace {
 constexpr Duration kExpectedReconnectionTimeout = 5s;
 constexpr Duration kExpiryInterval = 10s;  // The guards expire on time.
 
+HandleSet ParseBackup(const std::string& encoding) {
+  HandleSet backup;
+  GODWIT_CHECK(backup.ParseFromString(encoding), "a backup of size={} is malformed",
+               encoding.size());
+  return backup;
+}
+
 }  // namespace
+
+BackupStore::BackupStore(Environment environment, records::OrphanGuards& guards)
+    : environment_(environment), guards_(guards) {
+  guards.SetArrivalHandler([this](const records::OrphanGuard& guard) {
+    InsertOrphan({ParseBackup(guard.backup), guard.enforcement_end, guard.expiry_time});
+  });
+}
 
 void BackupStore::ApplyChanges(NodeId origin, const proto::durable::Message::Backups& batch) {
   auto& [backups, message_time, moves] = origins_[origin];
   message_time = environment_.scheduler.GetTime();
   for (const auto& change : batch.changes()) {
     const HandleId id{change.id()};
+    if (change.backup().empty() && !change.holders().empty()) {
+      if (const auto backup = backups.find(id); backup != backups.end())
+        backup->second.UpdateLinks(change);
+      continue;
+    }
     if (!change.ends_replay()) moves.erase(id);
     if (change.has_destination())
       moves[id] = {static_cast<NodeId>(change.destination()), message_time};
@@ -28,7 +47,10 @@ void BackupStore::ApplyChanges(NodeId origin, const proto::durable::Message::Bac
     const auto previous = backups.find(id);
     if (previous != backups.end()) EndReplay(previous->second);
     if (!change.backup().empty()) {
-      backups[id] = {change.backup(), change.create_id()};
+      Backup& backup = backups[id];
+      backup.encoding = change.backup();
+      backup.create_id = change.create_id();
+      backup.UpdateLinks(change);
       if (!change.create_id().empty()) ++create_counts_[change.create_id()];
     } else if (previous != backups.end() && !change.ends_replay()) {
       backups.erase(previous);
@@ -59,7 +81,7 @@ void BackupStore::HandleDeadNodes(std::span<const NodeId> dead_nodes) {
     const auto origin = origins_.extract(node);
     if (!origin) continue;
     for (auto& [id, backup] : origin.mapped().backups) {
-      AddOrphan(backup.Decode(), origin.mapped().message_time, std::nullopt);
+      AddOrphan(backup, origin.mapped().message_time, std::nullopt);
       EndReplay(backup);
     }
   }
@@ -69,7 +91,7 @@ void BackupStore::HandleDeadNodes(std::span<const NodeId> dead_nodes) {
       if (auto backup = origin.backups.find(entry.first); backup != origin.backups.end()) {
         // The source is about to withdraw its copy if the destination has stored its own.
         if (!orphans_.contains(entry.first))
-          AddOrphan(backup->second.Decode(), entry.second.start_time, source);
+          AddOrphan(backup->second, entry.second.start_time, source);
         EndReplay(backup->second);
         origin.backups.erase(backup);
       }
@@ -78,7 +100,8 @@ void BackupStore::HandleDeadNodes(std::span<const NodeId> dead_nodes) {
   }
 }
 
-void BackupStore::AddOrphan(HandleSet set, Time message_time, std::optional<NodeId> source) {
+void BackupStore::AddOrphan(const Backup& backup, Time message_time, std::optional<NodeId> source) {
+  HandleSet set = backup.Decode();
   const HandleState& state = set.handles(0);
   const Durability& durability = state.durability();
   const HandleId id{state.id()};
@@ -92,12 +115,21 @@ void BackupStore::AddOrphan(HandleSet set, Time message_time, std::optional<Node
       .expiry_time = now + Duration(durability.timeout() - state.disconnected_duration())};
   for (const auto& lock : state.claim().ranges())
     guard.locks.push_back(records::Decode(lock.range()).lock);
-  if (!guards_.AddGuard(GetFileKey(set), guard)) return;
+  // The source of a move can keep the handle, and would not reach the copies of its guard.
+  if (!source) guard.backup = set.SerializeAsString();
+  if (!guards_.AddGuard(GetFileKey(set), guard, backup.links ? *backup.links : BackupLinks()))
+    return;
   environment_.counters.Increment("durable.orphans");
+  InsertOrphan({std::move(set), guard.enforcement_end, guard.expiry_time, source});
+}
+
+void BackupStore::InsertOrphan(Orphan orphan) {
+  const HandleId id{orphan.set.handles(0).id()};
+  const HandleSet& set = (orphans_[id] = std::move(orphan)).set;
+  const Durability& durability = set.handles(0).durability();
   if (durability.has_replay_action()) orphans_by_create_[durability.create_id()] = id;
   if (!set.lease().key().empty()) orphans_by_lease_.emplace(set.lease().key(), id);
   AwaitReconnection(set);
-  orphans_[id] = {std::move(set), guard.enforcement_end, guard.expiry_time, source};
   if (!expiry_timer_.IsPending()) expiry_timer_.Start(kExpiryInterval, [this] { ExpireOrphans(); });
 }
 
@@ -151,8 +183,9 @@ void BackupStore::RemoveOrphans(absl::FunctionRef<bool(const HandleState&)> is_s
 
 bool BackupStore::IsEnforcingOrphans() const {
   const Time now = environment_.scheduler.GetTime();
-  return std::ranges::any_of(
-      orphans_, [now](const auto& entry) { return now < entry.second.enforcement_end; });
+  return std::ranges::any_of(orphans_, [now](const auto& entry) {
+    return entry.second.source && now < entry.second.enforcement_end;
+  });
 }
 
 void BackupStore::ExpectReconnections(const std::string& client) {
@@ -189,11 +222,21 @@ void BackupStore::ExpireOrphans() {
 }
 
 HandleSet BackupStore::Backup::Decode() const {
-  HandleSet backup;
-  GODWIT_CHECK(backup.ParseFromString(encoding), "a backup of size={} is malformed",
-               encoding.size());
+  HandleSet backup = ParseBackup(encoding);
   if (create_id.empty()) backup.mutable_handles(0)->mutable_durability()->clear_replay_action();
   return backup;
+}
+
+// The holders of a replaced backup can still have that.
+void BackupStore::Backup::UpdateLinks(const proto::durable::Message::Backups::Change& change) {
+  if (!links && change.holders().empty() && change.anchors().empty()) return;
+  if (!links) links = std::make_unique<BackupLinks>();
+  for (const std::uint32_t holder : change.holders()) {
+    const auto node = static_cast<NodeId>(holder);
+    if (std::ranges::count(links->holders, node) == 0) links->holders.push_back(node);
+  }
+  links->anchors.clear();
+  for (const std::uint64_t anchor : change.anchors()) links->anchors.push_back(Incarnation{anchor});
 }
 
 void BackupStore::EndReplay(Backup& backup) {

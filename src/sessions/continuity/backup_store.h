@@ -12,14 +12,14 @@
 
 namespace godwit::sessions {
 
-// The backups that other nodes keep here. When such a node dies, those whose records this node can
-// guard become *orphans*, which the node of a reconnection fetches and restores.
+// The backups that other nodes keep here. When such a node dies, those whose records are guarded
+// become *orphans*, which the node of a reconnection fetches and restores. An orphan follows its
+// guard to other nodes.
 class BackupStore {
  public:
   using Locate = proto::durable::Message::Locate;
 
-  BackupStore(Environment environment, records::OrphanGuards& guards)
-      : environment_(environment), guards_(guards) {}
+  BackupStore(Environment environment, records::OrphanGuards& guards);
 
   void ApplyChanges(NodeId origin, const proto::durable::Message::Backups& batch);
   // Returns true if a node that is not declared dead has such a backup here.
@@ -33,7 +33,7 @@ class BackupStore {
   std::optional<HandleSet> FindOrphans(const Locate& query);
   void RemoveOrphan(HandleId id);
   void RemoveOrphans(absl::FunctionRef<bool(const HandleState&)> is_selected);
-  // Returns true while the clients of persistent orphans are awaited.
+  // Returns true while the client of a persistent orphan is awaited that only this node has.
   bool IsEnforcingOrphans() const;
 
   // `client` is as in Message::returning_client. Its write caching is not broken for 5 s, or until
@@ -43,11 +43,15 @@ class BackupStore {
   Time GetReconnectionDeadline(const records::LeaseKey& key, const std::string& user_sid) const;
 
  private:
+  using BackupLinks = records::OrphanGuards::BackupLinks;
+
   struct Backup {
     HandleSet Decode() const;
+    void UpdateLinks(const proto::durable::Message::Backups::Change& change);
 
     std::string encoding;
-    std::string create_id;  // Empty unless its create can be replayed.
+    std::string create_id;               // Empty unless its create can be replayed.
+    std::unique_ptr<BackupLinks> links;  // Null if it is the only copy.
   };
 
   struct Move {
@@ -70,7 +74,8 @@ class BackupStore {
   };
 
   void EndReplay(Backup& backup);
-  void AddOrphan(HandleSet set, Time message_time, std::optional<NodeId> source);
+  void AddOrphan(const Backup& backup, Time message_time, std::optional<NodeId> source);
+  void InsertOrphan(Orphan orphan);
   // Returns null, and removes the orphan, if its guard has ended.
   const Orphan* FindOrphan(HandleId id);
   void AwaitReconnection(const HandleSet& set);

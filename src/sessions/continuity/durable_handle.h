@@ -110,6 +110,10 @@ struct DurableHandle : std::enable_shared_from_this<DurableHandle> {
   std::vector<NodeId> backup_nodes;    // Those that have been sent its latest copy, by rank.
   std::vector<NodeId> outdated_nodes;  // Those that have not confirmed the removal of theirs.
   std::uint32_t backup_version = 0;
+  // The nodes on whose copies later ones rely, in that order. Each keeps its copy, even an outdated
+  // one, until the later ones are gone.
+  std::vector<NodeId> anchors;
+  std::uint32_t anchor_version = 0;  // Counts the changes of `anchors`.
   int withdrawal_count = 0;          // In progress.
   int caching_withdrawal_count = 0;  // In progress.
   int acknowledgement_count = 0;     // In progress. Its client has sent its cached writes.

@@ -156,9 +156,17 @@ Task<Status> HandleMover::FetchHandle(const Message::Locate& query, const Target
     is_pending |= refusal == Status::kPending;
   }
   if (is_pending) co_return Status::kPending;
-  for (auto& [node, response] : outcome.responses) {
-    if (response.has_handle_set())
-      co_return co_await RestoreOrphans(node, std::move(*response.mutable_handle_set()), target);
+  // The other nodes' copies of an orphan can be older than its master's.
+  const records::OrphanGuards& guards = files_.GetLockService().GetOrphanGuards();
+  auto holder = std::ranges::find_if(outcome.responses, [&](const auto& entry) {
+    return is_orphan(entry) &&
+           guards.GetMaster(GetFileKey(entry.second.handle_set())) == entry.first;
+  });
+  if (holder == outcome.responses.end())
+    holder = std::ranges::find_if(outcome.responses, is_orphan);
+  if (holder != outcome.responses.end()) {
+    co_return co_await RestoreOrphans(holder->first,
+                                      std::move(*holder->second.mutable_handle_set()), target);
   }
   co_return outcome.silent_members.empty() ? Status::kObjectNameNotFound : Status::kPending;
 }

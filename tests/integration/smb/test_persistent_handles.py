@@ -139,7 +139,6 @@ def test_closed_handle_delays_nobody_after_a_crash(available_cluster, connect_pe
     assert {other.lock_range(other.open_file(path, share="")) for path in PATHS} == {Status.SUCCESS}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its master guards an orphan")
 def test_handles_survive_a_second_crash_before_their_reconnection(
         available_cluster, connect_persistent):
     old_client = connect_persistent(available_cluster, 0)

@@ -14,6 +14,15 @@ constexpr std::uint64_t kLockSpacing = 1024;
 constexpr std::uint32_t kLock =
     files::LockElement::kExclusive | files::LockElement::kFailImmediately;
 constexpr std::uint32_t kUnlock = files::LockElement::kUnlock;
+constexpr Duration kMaxMessageDelay = 2500ms;
+
+// Returns a time before which the node has neither crashed nor become silent for good.
+Duration GetFailureTime(Daemon* daemon) {
+  constexpr Duration kMaxEvictionDelay = 4s;
+  const DaemonHistory& history = daemon->GetHistory();
+  const Duration removal_time = std::min(history.eviction_time, history.death_time);
+  return history.stop_time <= removal_time ? history.stop_time : removal_time - kMaxEvictionDelay;
+}
 
 }  // namespace
 
@@ -141,8 +150,9 @@ Task<Status> CachingClient::Open() {
 
 Task<bool> CachingClient::Reconnect() {
   if (!is_durable_ && !is_resilient_) co_return false;
-  co_await SleepFor(scheduler_, random_.DrawOneOf<Duration>({0ms, 1ms, 100ms}));
+  co_await SleepFor(scheduler_, random_.DrawOneOf<Duration>({0ms, 1ms, 100ms, 100ms, 8s}));
   if (co_await Connect() != Status::kSuccess) co_return false;
+  reconnection_time_ = simulation_.GetTime();
   const Status status = co_await CallOnNode([this]() -> Task<Status> {
     const auto opened = co_await session_->GetDurableOpener().Reconnect(
         kTreeId, model_.GetPath(), {.handle_id = handle_id_, .lease_key = request_.key});
@@ -152,6 +162,8 @@ Task<bool> CachingClient::Reconnect() {
     if (!IsConnected()) co_return Status::kSessionLost;
     if (MustReconnect()) cluster_.RecordEvent("client.required_reconnection", daemon_->GetId());
     if (MustSurviveFailure()) {
+      if (ListFailures().size() > 1)
+        cluster_.RecordEvent("client.required_after_failures", daemon_->GetId());
       cluster_.RecordEvent(
           is_persistent_ ? "client.required_persistence" : "client.required_restoration",
           daemon_->GetId());
@@ -223,32 +235,46 @@ bool CachingClient::MustReconnect() const {
          !cluster_.GetShareFaults().HasErrorSince({});
 }
 
-bool CachingClient::HasSingleFailure() const {
-  std::vector<NodeId> failed_nodes;
+std::vector<Daemon*> CachingClient::ListFailures() const {
+  std::vector<Daemon*> failures;
+  std::set<NodeId> failed_nodes;
   for (Daemon& daemon : cluster_.GetDaemons()) {
     const DaemonHistory& history = daemon.GetHistory();
     if (history.death_time < open_time_) continue;
-    if (history.is_stopping) return false;
-    if (std::min({history.eviction_time, history.stop_time, history.death_time}) != kNever)
-      failed_nodes.push_back(daemon.GetId());
+    if (history.is_stopping) return {};
+    if (GetFailureTime(&daemon) == kNever) continue;
+    failures.push_back(&daemon);
+    failed_nodes.insert(daemon.GetId());
   }
-  const std::vector<Daemon*> daemons = cluster_.GetRunningDaemons();
+  std::ranges::sort(failures, {}, GetFailureTime);
   const auto is_present = [this](NodeId node) { return presence_.IsPresent(node); };
-  return failed_nodes.size() == 1 && cluster_.GetNodeIds().size() > 1 &&
-         std::ranges::all_of(cluster_.GetNodeIds(), is_present) &&
-         std::ranges::all_of(daemons, [&](Daemon* daemon) {
-           const auto& presence = daemon->GetNode().GetRecordManager().GetBuckets().GetPresence();
-           const std::vector<NodeId> nodes = presence.ListAdvancedNodes(presence_);
-           return nodes.empty() || nodes == failed_nodes;
-         });
+  const auto has_same_masters = [&](Daemon* daemon) {
+    const auto& presence = daemon->GetNode().GetRecordManager().GetBuckets().GetPresence();
+    return std::ranges::includes(failed_nodes, presence.ListAdvancedNodes(presence_));
+  };
+  if (failed_nodes.size() == cluster_.GetNodeIds().size() ||
+      !std::ranges::all_of(cluster_.GetNodeIds(), is_present) ||
+      !std::ranges::all_of(cluster_.GetRunningDaemons(), has_same_masters)) {
+    return {};
+  }
+  return failures;
+}
+
+bool CachingClient::HasCopiesAtFailures(std::span<Daemon* const> failures) const {
+  if (failures.size() <= 1) return !failures.empty();
+  // The restoration itself withdraws the copies.
+  if (GetFailureTime(failures.back()) >= reconnection_time_) return false;
+  const auto is_early = [](Daemon* previous, Daemon* next) {
+    return GetFailureTime(next) - kMaxMessageDelay < previous->GetHistory().death_time;
+  };
+  return std::ranges::adjacent_find(failures, is_early) == failures.end();
 }
 
 // The backup of a handle that is not persistent can be on its way.
 bool CachingClient::MustSurviveFailure() const {
-  constexpr Duration kMaxMessageDelay = 2500ms;
   const Duration now = simulation_.GetTime();
   if (now >= loss_time_ + 10s || (cache_.break_time != kNever && now >= cache_.break_time + 10s) ||
-      !HasSingleFailure() || cluster_.GetShareFaults().HasErrorSince({})) {
+      !HasCopiesAtFailures(ListFailures()) || cluster_.GetShareFaults().HasErrorSince({})) {
     return false;
   }
   return is_persistent_ ||

@@ -29,8 +29,11 @@ class CachingClient final : NodeClient {
   bool IsAwaited() const;
   // Returns true if neither a conflict, a timeout nor a failure can have closed its handle.
   bool MustReconnect() const;
-  // Returns true if one node has failed since its open, and nothing else has changed the masters.
-  bool HasSingleFailure() const;
+  // Returns the nodes that have failed since its open, in that order. Returns none if one has
+  // stopped, if no other remains, or if anything else has changed the masters.
+  std::vector<Daemon*> ListFailures() const;
+  // Returns true if the backups and guards had their copies before each of `failures`.
+  bool HasCopiesAtFailures(std::span<Daemon* const> failures) const;
   bool MustSurviveFailure() const;
   Task<Status> ChangeLock(std::uint64_t offset, std::uint32_t flags);
   Task<> ToggleLock();
@@ -55,8 +58,9 @@ class CachingClient final : NodeClient {
   bool is_persistent_ = false;
   records::Presence presence_;  // Before its open.
   Duration open_time_{};
-  Duration backup_time_{};   // Of the latest change that has sent a backup without waiting.
-  bool is_drained_ = false;  // From a forced drain until the reconnection.
+  Duration backup_time_{};        // Of the latest change that has sent a backup without waiting.
+  Duration reconnection_time_{};  // When the latest began.
+  bool is_drained_ = false;       // From a forced drain until the reconnection.
   bool has_moving_handle_ =
       false;  // Its cache counts as unprotected from the export to the import.
 

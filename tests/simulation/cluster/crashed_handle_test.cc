@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "godwit/proto/admin.pb.h"
+#include "sessions/continuity/durable_service.h"
 #include "sessions/session_manager.h"
 #include "simulation/cluster/clients.h"
 
@@ -16,11 +17,12 @@ constexpr std::uint32_t kImmediateLock = LockElement::kExclusive | LockElement::
 constexpr std::uint32_t kUnlock = LockElement::kUnlock;
 constexpr int kNodeCount = 4;  // The last has the other client.
 
-Scenario CreateCrashScenario() {
+Scenario CreateCrashScenario(int node_count = kNodeCount) {
   Scenario scenario;
   node::Options& options = scenario.node_options;
   options.membership.cluster_directory = options.addresses.cluster_directory = kClusterDirectory;
-  options.membership.node_ids = {NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}};
+  for (int node = 0; node < node_count; ++node)
+    options.membership.node_ids.push_back(static_cast<NodeId>(node));
   options.bootstrap = {kUserName, kPassword, {{kShareName, std::string(kShareDirectory)}}};
   scenario.max_network_latency = 2ms;
   scenario.max_storage_latency = 100us;
@@ -227,6 +229,142 @@ INSTANTIATE_TEST_SUITE_P(Handles, CrashTest,
                                          Parameters{true, Caching::kAll},
                                          Parameters{false, Caching::kRead | Caching::kHandle},
                                          Parameters{false, Caching::kAll}));
+
+// Persistent handles on a cluster whose nodes stay down.
+class PersistentCluster : sessions::ClientLink {
+ public:
+  explicit PersistentCluster(int node_count)
+      : cluster_(simulation, CreateCrashScenario(node_count)) {
+    simulation.RunFor(2s);
+    daemons = cluster_.GetRunningDaemons();
+    proto::AdminRequest request;
+    request.mutable_share_set()->set_name(kShareName);
+    request.mutable_share_set()->set_is_continuously_available(true);
+    EXPECT_TRUE(simulation.RunTask(Connect(0)->Administer(request)));
+  }
+
+  sessions::SessionPointer Connect(int node) {
+    sessions::SessionManager& manager = daemons[node]->GetNode().GetSessionManager();
+    const auto user = simulation.RunTask(manager.Authenticate({kUserName}, kPassword));
+    auto session = manager.CreateSession(user.value(), {.link = this, .is_transferable = false});
+    EXPECT_EQ(simulation.RunTask(session.value()->GetTrees().Connect(kCrashedTreeId, kShareName)),
+              Status::kSuccess);
+    return *session;
+  }
+
+  static Task<Result<sessions::OpenedFile>> Open(sessions::Session& session, std::string path,
+                                                 const records::LeaseRequest* lease = nullptr) {
+    co_return co_await session.GetDurableOpener().Open(
+        kCrashedTreeId, path,
+        {.access = AccessMask::kReadData | AccessMask::kWriteData,
+         .share = locking::Access::kAll,
+         .disposition = files::Disposition::kOpenIf,
+         .lease = lease},
+        {.create_id = fmt::format("{}{}", path, lease != nullptr), .is_persistent = true});
+  }
+
+  Status ChangeLock(sessions::Session& session, sessions::HandleId id, std::uint32_t flags) {
+    const LockElement element{{0, 1}, flags};
+    const auto version =
+        simulation.RunTask(session.GetLocks().ChangeLocks(id, {&element, 1}, {}, {}));
+    return version ? Status::kSuccess : version.error();
+  }
+
+  void Kill(int node) {
+    cluster_.DelayRestart(static_cast<NodeId>(node), 60s);
+    daemons[node]->Kill();
+  }
+  void WaitForDeath(int node) {
+    ASSERT_TRUE(
+        simulation.RunUntil([&] { return daemons[node]->GetHistory().death_time != kNever; }, 9s));
+  }
+
+  Simulation simulation;
+  std::vector<Daemon*> daemons;
+  Callback on_break;
+
+ private:
+  void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
+  void SendLeaseBreak(SessionId /*session_id*/, sessions::HandleId /*handle_id*/,
+                      const records::LeaseBreak& /*notification*/) override {
+    if (on_break) on_break();
+  }
+  void HandleDetached() override {}
+
+  Cluster cluster_;
+};
+
+// Node 1 has the handles. The other victims stop at once, but each is declared dead in its own
+// view.
+TEST(SeveralCrashesTest, IdleHandlesSurviveCrashesOfThreeNodesInAnyOrderOfViews) {
+  std::array victims{1, 2, 3};
+  do {
+    SCOPED_TRACE(testing::PrintToString(victims));
+    PersistentCluster cluster(5);
+    sessions::SessionPointer session = cluster.Connect(1);
+    std::vector<sessions::HandleId> ids;
+    for (int index = 0; index < 60; ++index) {
+      const auto file = cluster.simulation.RunTask(cluster.Open(*session, fmt::to_string(index)));
+      ids.push_back(file.value().handle_id);
+      ASSERT_EQ(cluster.ChangeLock(*session, ids.back(), kImmediateLock), Status::kSuccess);
+    }
+    cluster.simulation.RunFor(4s);
+    for (const int node : victims) cluster.daemons[node]->GetProcess().Pause();
+    for (const int node : victims) {
+      cluster.Kill(node);
+      cluster.WaitForDeath(node);
+      cluster.simulation.RunFor(30ms);
+    }
+    session = cluster.Connect(4);
+    for (std::size_t index = 0; index < ids.size(); ++index) {
+      ASSERT_TRUE(cluster.simulation.RunTask(session->GetDurableOpener().Reconnect(
+          kCrashedTreeId, fmt::to_string(index), {.handle_id = ids[index]})))
+          << index;
+      EXPECT_EQ(cluster.ChangeLock(*session, ids[index], kUnlock), Status::kSuccess);
+    }
+  } while (std::ranges::next_permutation(victims).found);
+}
+
+TEST(SeveralCrashesTest, NewHandlesSurviveOnlyWithTheirFirstBackup) {
+  PersistentCluster cluster(5);
+  sessions::SessionPointer session = cluster.Connect(1);
+  auto& table = cluster.daemons[1]->GetNode().GetSessionManager().GetDurableService().GetTable();
+  std::vector<std::pair<sessions::HandleId, NodeId>> backups;
+  for (int index = 0; index < 20; ++index) {
+    const auto file = cluster.simulation.RunTask(cluster.Open(*session, fmt::to_string(index)));
+    backups.emplace_back(file.value().handle_id, table.Find(file->handle_id)->backup_nodes.at(0));
+  }
+  const NodeId victim = backups.front().second;
+  cluster.Kill(1);
+  cluster.Kill(ToInteger(victim));
+  cluster.simulation.RunFor(1s);
+  session = cluster.Connect(victim == NodeId{4} ? 3 : 4);
+  for (std::size_t index = 0; index < backups.size(); ++index) {
+    const auto file = cluster.simulation.RunTask(session->GetDurableOpener().Reconnect(
+        kCrashedTreeId, fmt::to_string(index), {.handle_id = backups[index].first}));
+    EXPECT_EQ(file ? Status::kSuccess : file.error(),
+              backups[index].second == victim ? Status::kObjectNameNotFound : Status::kSuccess);
+  }
+}
+
+// A client ignores a break that precedes the response to its create.
+TEST(PersistentCreateTest, GrantsNoCachingThatWasBrokenBeforeItsResponse) {
+  for (const int node_count : {1, 2}) {
+    PersistentCluster cluster(node_count);
+    const sessions::SessionPointer session = cluster.Connect(0);
+    const auto writer = cluster.simulation.RunTask(cluster.Open(*session, "file")).value();
+    const records::LeaseRequest lease{.key = records::LeaseKey(), .caching = Caching::kRead};
+    Future reader(cluster.Open(*session, "file", &lease));
+    bool is_break_delivered = false;
+    cluster.on_break = [&] { is_break_delivered = reader.IsReady(); };
+    auto& table = cluster.daemons[0]->GetNode().GetSessionManager().GetDurableService().GetTable();
+    ASSERT_TRUE(cluster.simulation.RunUntil([&] { return table.ListHandleIds().size() == 2; }, 1s));
+    EXPECT_EQ(cluster.ChangeLock(*session, writer.handle_id, kImmediateLock), Status::kSuccess);
+    cluster.simulation.RunFor(1s);
+    EXPECT_TRUE(is_break_delivered || reader.GetResult().value().lease->caching == Caching::kNone)
+        << node_count;
+  }
+}
 
 }  // namespace
 }  // namespace godwit::simulation

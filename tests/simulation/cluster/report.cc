@@ -15,6 +15,8 @@ constexpr std::string_view kRequiredCounters[] = {
     "client.outlived_source",
     "client.required_persistence",
     "durable.adopted",
+    "durable.guard_copies",
+    "durable.guard_withdrawals",
     "durable.not_restored",
     "durable.restored",
     "fault.clone",

@@ -7,6 +7,7 @@ namespace godwit::recovery {
 namespace {
 
 using locking::Access;
+using simulation::Future;
 
 constexpr int kOrigin = 1;
 constexpr std::uint64_t kOrphanId = 77;
@@ -21,24 +22,75 @@ class OrphanGuardTest : public RecordCluster {
     StartCluster({.delegation_threshold = 1, .recall_penalty = 0});
   }
 
-  // Opens the file on kOrigin with kLock, and keeps a backup on `holder`.
+  // Opens the file on kOrigin with `locks`, and keeps a backup on `holder`.
   void OpenDurable(locking::ShareMode mode, Duration enforcement = {},
                    int holder = kLocationMaster) {
     const Handle handle = Open(kOrigin, mode);
-    ASSERT_TRUE(TryLock(handle));
+    for (const locking::RangeLock& lock : locks)
+      ASSERT_TRUE(simulation.RunTask(handle.service.Lock(handle.claim, {&lock, 1})));
+    mode_ = mode;
     durable.emplace(handle);
     backup_.Clear();
     handle.service.GetClaimMover().ExportClaim(handle.claim, backup_);
+    StoreBackup(holder, enforcement);
+  }
+
+  void StoreBackup(int holder, Duration enforcement = {},
+                   const records::OrphanGuards::BackupLinks& links = {}) {
     records::OrphanGuards& guards = GetRecords(holder).GetOrphanGuards();
     guards.SetChangeHandler([=, this, &guards](std::span<const NodeId> dead_nodes) {
       if (std::ranges::count(dead_nodes, NodeId{kOrigin}) == 0) return;
       const Time now = GetScheduler(holder).GetTime();
-      guards.AddGuard(key, {.id = kOrphanId,
-                            .mode = mode,
-                            .locks = {kLock},
-                            .enforcement_end = now + enforcement,
-                            .expiry_time = now + 60s});
+      guards.AddGuard(key,
+                      {.id = kOrphanId,
+                       .mode = mode_,
+                       .caching = caching,
+                       .locks = locks,
+                       .enforcement_end = now + enforcement,
+                       .expiry_time = now + 60s,
+                       .backup = "backup"},
+                      links);
     });
+  }
+
+  // Has the origin give the next two nodes further copies.
+  void StoreFurtherBackups() {
+    const std::vector<int> nodes = RankSurvivors();
+    StoreBackup(nodes[0], {},
+                {.holders = {static_cast<NodeId>(nodes[1]), static_cast<NodeId>(nodes[2])}});
+    const Incarnation anchor =
+        GetRecords(kOrigin).GetBuckets().GetIncarnation(static_cast<NodeId>(nodes[0]));
+    for (const int node : {nodes[1], nodes[2]}) StoreBackup(node, {}, {.anchors = {anchor}});
+  }
+
+  // Returns the key's masters after the origin's death, and after their own.
+  std::vector<int> RankSurvivors() {
+    std::vector<int> nodes;
+    for (const NodeId node :
+         GetRecords(2).GetOrphanGuards().ListBackupNodes(key, NodeId{kOrigin}, kNodeCount))
+      nodes.push_back(ToInteger(node));
+    return nodes;
+  }
+
+  void HoldLinksFrom(int sender) {
+    for (int node = 0; node < kNodeCount; ++node) {
+      if (node != sender) HoldLink(sender, node);
+    }
+  }
+
+  // Returns true if the master lets the orphan's lease keep `caching`.
+  bool CanRestoreCaching(int master) {
+    records::wire::Operation operation;
+    auto& request = *operation.mutable_acquire_caching();
+    request.set_id(ToInteger(Open(master, {}).claim.open.id) + 1000);
+    request.set_caching(ToInteger(caching));
+    request.set_is_adoption(true);
+    request.add_orphan_ids(kOrphanId);
+    std::optional<std::uint32_t> granted;
+    GetRecords(master).GetLocationMaster().SubmitOperation(
+        key, {operation, [&](const auto& result) { granted = result.caching(); }});
+    RunUntilIdle();
+    return granted.value() == ToInteger(caching);
   }
 
   void KillNode(int node) {
@@ -59,8 +111,11 @@ class OrphanGuardTest : public RecordCluster {
   }
 
   std::optional<Handle> durable;
+  std::vector<locking::RangeLock> locks{kLock};
+  locking::Caching caching = locking::Caching::kNone;
 
  private:
+  locking::ShareMode mode_;
   proto::handover::Claim backup_;
 };
 
@@ -161,7 +216,7 @@ TEST_F(OrphanGuardTest, GuardFollowsItsBucketToTheRestartedNode) {
   }
 }
 
-TEST_F(OrphanGuardTest, GuardEndsIfItsMasterWasAbsent) {
+TEST_F(OrphanGuardTest, ConflictDuringTheMastersAbsencePreventsRestoration) {
   OpenDurable(kDenyWrite);
   KillNode(kOrigin);
   SilenceNode(kLocationMaster);
@@ -210,6 +265,179 @@ TEST_F(OrphanGuardTest, GuardOutlastsItsEnforcementUntilItExpires) {
     StartNode(kOrigin);
     Recover();
   }
+}
+
+TEST_F(OrphanGuardTest, GuardSurvivesEachFurtherDeath) {
+  OpenDurable(kDenyWrite, 10s);
+  const std::vector<int> nodes = RankSurvivors();
+  KillNode(kOrigin);
+  for (const int node : std::span(nodes).first(3)) {
+    KillNode(node);
+    EXPECT_EQ(Probe(nodes[3], kShareAll), Status::kRetry);
+  }
+  EXPECT_TRUE(Restore(nodes[3]));
+}
+
+TEST_F(OrphanGuardTest, GuardSurvivesItsMastersAbsence) {
+  OpenDurable(kDenyWrite, 10s);
+  KillNode(kOrigin);
+  SilenceNode(kLocationMaster);
+  EXPECT_EQ(Probe(3, kShareAll), Status::kRetry);
+  ResumeNode(kLocationMaster);
+  RunUntilIdle();
+  ASSERT_EQ(GetLocationMaster(2), kLocationMaster);
+  EXPECT_TRUE(Restore(2));
+}
+
+TEST_F(OrphanGuardTest, FurtherBackupSurvivesAMasterThatDiesInTheNextView) {
+  OpenDurable(kDenyWrite);
+  StoreFurtherBackups();
+  HoldLinksFrom(kLocationMaster);
+  CrashNode(kOrigin);
+  StartRecovery();
+  RunUntilIdle();
+  KillNode(kLocationMaster);
+  EXPECT_TRUE(Restore(2));
+}
+
+TEST_F(OrphanGuardTest, RestoredOrphanHasNoCopy) {
+  OpenDurable(kDenyWrite);
+  KillNode(kOrigin);
+  Close(Restore(2).value());
+  KillNode(kLocationMaster);
+  EXPECT_FALSE(Restore(2));
+}
+
+TEST_F(OrphanGuardTest, OnlyAConflictAwaitsTheWithdrawalOfTheCopies) {
+  OpenDurable(kDenyWrite);
+  const std::vector<int> nodes = RankSurvivors();
+  KillNode(kOrigin);
+  HoldLink(kLocationMaster, nodes[2]);
+  Close(Open(nodes[3], kReadOnly));
+  records::LockService& service = GetRecords(nodes[3]).GetLockService();
+  Future writer(service.Open(key, {kShareAll}));
+  RunUntilIdle();
+  ASSERT_FALSE(writer.IsReady());
+  ReleaseLink(kLocationMaster, nodes[2]);
+  RunUntilIdle();
+  Close({service, *writer.GetResult().value().claim});
+  KillNode(kLocationMaster);
+  EXPECT_FALSE(Restore(2));
+}
+
+TEST_F(OrphanGuardTest, WaiterAwaitsASilentHolderUntilItsEviction) {
+  OpenDurable(kShareAll);
+  StoreFurtherBackups();
+  const std::vector<int> nodes = RankSurvivors();
+  Waiter& waiter = StartWaiter(Open(nodes[3]));
+  SilenceNode(nodes[2]);
+  CrashNode(kOrigin);
+  StartRecovery();
+  RunUntilIdle();
+  EXPECT_EQ(waiter.GetStatus(), Status::kPending);
+  EvictNode(nodes[2]);
+  StartRecovery();
+  RunUntilIdle();
+  EXPECT_EQ(waiter.GetStatus(), Status::kSuccess);
+}
+
+TEST_F(OrphanGuardTest, WaiterOfATakeoverPreventsRestorationFromAnyCopy) {
+  OpenDurable(kShareAll);
+  StoreFurtherBackups();
+  const std::vector<int> nodes = RankSurvivors();
+  Waiter& waiter = StartWaiter(Open(nodes[3]));
+  CrashNode(kOrigin);
+  KillNode(kLocationMaster);
+  ASSERT_EQ(waiter.GetStatus(), Status::kSuccess);
+  Unlock(waiter.handle);
+  KillNode(nodes[1]);
+  EXPECT_FALSE(Restore(nodes[3]));
+}
+
+// The origin's client unlocks, and its node dies before the backup or the master knows.
+TEST_F(OrphanGuardTest, WithdrawalDoesNotBlockAHandOff) {
+  const std::vector<int> nodes = RankSurvivors();
+  locks.clear();
+  OpenDurable(kShareAll);
+  locks = {kLock};
+  StoreFurtherBackups();
+  const Handle first = Open(nodes[2]);
+  ASSERT_TRUE(TryLock(first));
+  StartWaiter(*durable);
+  Waiter& successor = StartWaiter(Open(nodes[3]));
+  Unlock(first);
+  RunUntilIdle();
+  HoldLink(kOrigin, kLocationMaster);
+  HoldLink(nodes[3], kLocationMaster);
+  HoldLink(nodes[1], kLocationMaster);
+  const Future unlock(durable->service.Unlock(durable->claim, kLock.range));
+  RunUntilIdle();
+  ASSERT_EQ(successor.GetStatus(), Status::kSuccess);
+  CrashNode(kOrigin);
+  StartRecovery();
+  for (const int node : {nodes[3], nodes[1]}) {
+    RunUntilIdle();
+    ReleaseLink(node, kLocationMaster);
+  }
+  RunUntilIdle();
+  EXPECT_FALSE(Restore(nodes[2]));
+}
+
+// The record erases so many locks in the background.
+TEST_F(OrphanGuardTest, OrphansOwnLocksAreNoConflict) {
+  for (std::uint64_t offset = 100; offset < 2000; ++offset)
+    locks.push_back({{offset, 1}, locking::RangeMode::kExclusive});
+  Open(3, kReadOnly);
+  OpenDurable(kShareAll, 10s);
+  KillNode(kOrigin);
+  EXPECT_TRUE(Restore(2));
+}
+
+// The new master's own client has a write in progress at the death, or had ended it before. The
+// guard starts at that master, or arrives in a report after the write's end.
+TEST_F(OrphanGuardTest, WriteThatEndsDuringTheTakeoverEndsReadCaching) {
+  caching = locking::Caching::kRead;
+  locks.clear();
+  for (const int holder_rank : {0, 1}) {
+    for (const bool has_write : {false, true}) {
+      SCOPED_TRACE(fmt::format("holder_rank={} has_write={}", holder_rank, has_write));
+      SelectKeyOf(kOrigin);
+      const std::vector<int> nodes = RankSurvivors();
+      OpenDurable(kShareAll, {}, nodes[holder_rank]);
+      const Handle writer = Open(nodes[0]);
+      std::optional<records::ScopedLock> write;
+      if (has_write) {
+        write = simulation
+                    .RunTask(writer.service.ReserveRange(writer.claim,
+                                                         {kLock.range, locking::RangeMode::kWrite}))
+                    .value();
+      }
+      HoldLink(nodes[1], nodes[0]);
+      CrashNode(kOrigin);
+      StartRecovery();
+      write.reset();
+      RunUntilIdle();
+      ReleaseLink(nodes[1], nodes[0]);
+      RunUntilIdle();
+      EXPECT_EQ(CanRestoreCaching(nodes[0]), !has_write);
+      GetRecords(nodes[holder_rank]).GetOrphanGuards().SetChangeHandler({});
+      StartNode(kOrigin);
+      Recover();
+    }
+  }
+}
+
+class ImpliedOrphanGuardTest : public OrphanGuardTest {
+ protected:
+  void SetUp() override { StartCluster({.recent_record_capacity = 0}); }
+};
+
+// An implied record is rebuilt from claims that lack a closing handle.
+TEST_F(ImpliedOrphanGuardTest, ConflictingOpenOfTheMastersOwnClientPreventsRestoration) {
+  OpenDurable(kDenyWrite);
+  KillNode(kOrigin);
+  Close(Open(kLocationMaster));
+  EXPECT_FALSE(Restore(2));
 }
 
 }  // namespace

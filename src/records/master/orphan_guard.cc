@@ -1,0 +1,65 @@
+#include "records/master/orphan_guard.h"
+
+#include <algorithm>
+#include <array>
+
+namespace godwit::records {
+
+void Encode(const RecordKey& key, const OrphanGuard& guard, Time now, wire::OrphanGuard& message) {
+  Encode(key, *message.mutable_key());
+  message.set_id(guard.id);
+  EncodeShareMode(guard.mode, message);
+  message.set_caching(ToInteger(guard.caching));
+  for (const locking::RangeLock lock : guard.locks) Encode({.lock = lock}, *message.add_locks());
+  message.set_remaining_enforcement((std::max(guard.enforcement_end, now) - now).count());
+  message.set_remaining_lifetime((guard.expiry_time - now).count());
+  message.set_backup(guard.backup);
+}
+
+OrphanGuard Decode(const wire::OrphanGuard& message, Time now) {
+  OrphanGuard guard{.id = message.id(),
+                    .mode = DecodeShareMode(message),
+                    .caching = static_cast<locking::Caching>(message.caching()),
+                    .enforcement_end = now + Duration(message.remaining_enforcement()),
+                    .expiry_time = now + Duration(message.remaining_lifetime()),
+                    .backup = message.backup()};
+  for (const auto& lock : message.locks()) guard.locks.push_back(Decode(lock).lock);
+  return guard;
+}
+
+OrphanExclusion OrphanExclusion::ForCaching(locking::Caching caching) {
+  using locking::Access;
+  // It conflicts with every open that has any access.
+  constexpr locking::ShareMode kExclusiveMode{Access::kRead, Access::kNone};
+  // It conflicts only with a handle that can write without a reservation.
+  constexpr locking::ShareMode kReaderMode{Access::kRead, Access::kAll};
+  // Every change of the data or the size conflicts with one of these.
+  static constexpr std::array kWholeFileLocks = {
+      locking::RangeLock{locking::MakeUnboundedRange(0), locking::RangeMode::kShared},
+      locking::RangeLock{locking::MakeUnboundedRange(0), locking::RangeMode::kLockedWrite}};
+
+  if (HasAny(caching, locking::Caching::kWrite)) return {kExclusiveMode};
+  if (caching == locking::Caching::kNone) return {};
+  return {kReaderMode, kWholeFileLocks};
+}
+
+bool OrphanExclusion::HasConflict(Record& record) const {
+  if (record.table.GetOpens().HasShareConflict(mode)) return true;
+  if (record.delegations) {
+    std::vector<locking::EntryId> ids;
+    record.delegations->scopes.AppendConflicts(mode, ids);
+    record.delegations->scopes.AppendConflicts(locks, ids);
+    if (!ids.empty()) return true;
+  }
+  return std::ranges::any_of(locks, [&](locking::RangeLock lock) {
+    return record.table.GetRanges().MayHaveGrantedConflict(lock);
+  });
+}
+
+bool OrphanExclusion::HasConflict(const locking::Scope& scope) const {
+  return HasModeConflict(scope.mode, mode) ||
+         std::ranges::any_of(locks,
+                             [&](locking::RangeLock lock) { return scope.HasRangeConflict(lock); });
+}
+
+}  // namespace godwit::records

@@ -21,7 +21,8 @@ struct EntryValue {
   std::shared_ptr<const FilePermissions> permissions;  // Null if they were not read.
   std::string link_target;                             // Of a symbolic link.
   Time read_time;  // When its oldest part was read from the storage.
-  // A rename has given it a later change time, which therefore does not prove the permissions.
+  // A rename or its creator's write has given it a later change time, which therefore does not
+  // prove the permissions.
   bool has_unchecked_permissions = false;
   // The lookup's answer says that the link is not delete-pending. It is not cached.
   bool is_undeleted = false;

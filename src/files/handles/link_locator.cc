@@ -1,5 +1,6 @@
 #include "files/handles/link_locator.h"
 
+#include "file_store/entry_jobs.h"
 #include "files/handles/handle_table.h"
 #include "volumes/mount_session.h"
 
@@ -33,13 +34,13 @@ SystemResult<> OpenParent(FileSystem& file_system, DescriptorCloser& closer, con
 
 SystemResult<FileMetadata> OpenEntry(FileSystem& file_system, DescriptorCloser& closer,
                                      const ShareRoot& root, std::optional<OpenMode> mode,
-                                     Location& location) {
+                                     Coherence coherence, Location& location) {
   const Descriptor directory = *location.parent.descriptor;
   if (!mode) return file_system.GetMetadataAt(directory, location.GetName());
   return file_system.OpenFile(directory, location.GetName(), *mode, root.io_mode)
       .and_then([&](Descriptor file) {
         location.descriptor = OwnedDescriptor(closer, file);
-        return file_system.GetMetadata(file);
+        return file_system.GetMetadata(file, coherence);
       });
 }
 
@@ -166,15 +167,28 @@ Task<SystemResult<>> LinkLocator::OpenLocation(const Handle& handle, std::option
                                                Location& location) {
   while (closer_.IsCongested()) co_await closer_.WaitForBatch();
   const ShareRoot& root = *handle.tree->root;
-  co_return co_await storage_.Run(
-      GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
+  // A caller that accesses data needs only the identity, which the lookup has returned.
+  const Coherence coherence =
+      root.is_on_fuse && AccessesData(mode) && handle.claim != nullptr && !WasRenamed(handle)
+          ? GetIdentityCoherence(handle.identity)
+          : Coherence::kEnforced;
+  const SystemResult<> result =
+      co_await storage_.Run(GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
         SystemResult<> opened;
         if (!location.parent.descriptor.IsOpen())
           opened = OpenParent(file_system, closer_, root, location.parent);
         return opened
-            .and_then([&] { return OpenEntry(file_system, closer_, root, mode, location); })
+            .and_then(
+                [&] { return OpenEntry(file_system, closer_, root, mode, coherence, location); })
             .map([&](const FileMetadata& file) { location.metadata = file; });
       });
+  if (coherence == Coherence::kSkipped && WasRenamed(handle)) co_return Fail(kStaleFileError);
+  co_return result;
+}
+
+bool LinkLocator::WasRenamed(const Handle& handle) const {
+  const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
+  return link != nullptr && !link->names.empty();
 }
 
 }  // namespace godwit::files

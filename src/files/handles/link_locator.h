@@ -33,6 +33,10 @@ class LinkLocator {
   // a direct change it need not contain that entry.
   Task<std::optional<Directory>> OpenCachedParent(const Tree& tree, std::string_view path);
 
+  // Returns true if a rename or replacement of the link has begun while it was open. Some FUSE
+  // servers bind a lookup to its path, so the open that follows one can then find another file.
+  bool WasRenamed(const Handle& handle) const;
+
   // The remaining methods verify the file's identity on the storage, and open the parent and, with
   // a `mode`, the file. The caller holds a permit for Location::kDescriptorCount descriptors.
 
@@ -44,7 +48,7 @@ class LinkLocator {
   Task<Result<Location>> FindLink(const Handle& handle, std::optional<OpenMode> mode);
 
   // Returns the first of `paths` that refers to the handle's file, or fails with
-  // kObjectNameNotFound. Does not use the handle's claim.
+  // kObjectNameNotFound. The handle need not have a claim.
   Task<Result<Location>> SearchPaths(const Handle& handle, std::vector<std::string> paths,
                                      std::optional<OpenMode> mode);
 

@@ -53,9 +53,11 @@ Task<std::optional<FileInfo>> ModificationClaims::ReadInfo(const Handle& handle,
     co_return std::nullopt;
   }
   value.metadata = *metadata;
-  state->value_state = value.permissions && !handle.tree->options.is_storage_exclusive
-                           ? ValueState::kHasMetadata
-                           : ValueState::kComplete;
+  // Most new files are renamed or deleted before an open would have to compare their permissions.
+  value.has_unchecked_permissions |= handle.has_created_file;
+  const bool needs_comparison = value.permissions && !value.has_unchecked_permissions &&
+                                !handle.tree->options.is_storage_exclusive;
+  state->value_state = needs_comparison ? ValueState::kHasMetadata : ValueState::kComplete;
   co_return ToFileInfo(value.metadata, value.attributes);
 }
 

@@ -378,9 +378,7 @@ class ExistingFileOpener::Open {
     };
     Status status = co_await attempt_.OpenParent();
     if (status == Status::kSuccess) status = co_await validate();
-    // Some FUSE servers bind a lookup to its path, so a rename can separate the open from its
-    // check.
-    if (status == Status::kSuccess && tree_.root->is_on_fuse && WasRenamed(handle))
+    if (status == Status::kSuccess && tree_.root->is_on_fuse && owner_.locator_.WasRenamed(handle))
       status = co_await validate();
     if (status != Status::kSuccess || has_read_permissions ||
         location_.metadata->size != expected.size ||
@@ -401,11 +399,6 @@ class ExistingFileOpener::Open {
     return {.name = true, .descriptor = is_unchecked || is_recent, .posix_acl = is_unchecked};
   }
 
-  bool WasRenamed(const Handle& handle) const {
-    const locking::LinkState* link = owner_.locks_.FindLinkState(*handle.claim);
-    return link != nullptr && !link->names.empty();
-  }
-
   // The storage contradicts the lookup. Unless a claim explains that, the change was a direct one.
   Task<> DiscardCachedValue() {
     if (attempt_.HasReadStorage() || !co_await owner_.resolver_.IsUnchanged(location_)) co_return;
@@ -417,7 +410,7 @@ class ExistingFileOpener::Open {
   // have caused a refusal. So does one that was granted before a replacement. Returns false if its
   // link has no other name, or no longer exists.
   Task<bool> FollowRename(const Handle& handle, OpenMode mode) {
-    if (!WasRenamed(handle) || was_name_tentative_) co_return false;
+    if (!owner_.locator_.WasRenamed(handle) || was_name_tentative_) co_return false;
     location_.CloseDescriptors();  // The permit covers one location.
     auto location = co_await owner_.locator_.FindLink(handle, mode);
     if (location) location_.descriptor = std::move(location->descriptor);

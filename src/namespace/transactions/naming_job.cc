@@ -1,5 +1,6 @@
 #include "namespace/transactions/naming_job.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include "effects/concurrent_calls.h"
@@ -102,11 +103,21 @@ SystemResult<> LinkAndReplaceTarget(FileSystem& file_system, NamingJob& job) {
   return result;
 }
 
+// Opens the entry with OpenMode::kPath if `file` is not null.
+SystemResult<FileMetadata> ReadMetadata(FileSystem& file_system, const EntryName& entry,
+                                        Coherence coherence, std::optional<Descriptor>* file) {
+  if (file == nullptr) return file_system.GetMetadataAt(entry.directory, entry.name, coherence);
+  return file_system.OpenFile(entry.directory, entry.name, OpenMode::kPath)
+      .and_then([&](Descriptor opened) {
+        *file = opened;
+        return file_system.GetMetadata(opened, coherence);
+      });
+}
+
 // Returns the entry's change time.
 SystemResult<WallTime> VerifyEntry(FileSystem& file_system, const Location& location,
-                                   Coherence coherence) {
-  const EntryName entry = GetEntryName(location);
-  const auto current = file_system.GetMetadataAt(entry.directory, entry.name, coherence);
+                                   Coherence coherence, std::optional<Descriptor>* file = nullptr) {
+  const auto current = ReadMetadata(file_system, GetEntryName(location), coherence, file);
   if (!location.metadata) {
     if (current) return Fail(errc::file_exists);
     if (IsRemovalError(current.error())) return WallTime();
@@ -123,14 +134,17 @@ SystemResult<WallTime> VerifyEntry(FileSystem& file_system, const Location& loca
 // The lookups can predate a direct change. Without this check, the job could then move another
 // file, or replace one whose permissions and handles were not checked. Returns the source's change
 // time.
-SystemResult<WallTime> VerifyEntries(FileSystem& file_system, const NamingJob& job) {
+SystemResult<WallTime> VerifyEntries(FileSystem& file_system, const NamingJob& job,
+                                     std::optional<Descriptor>* source_file) {
   if (!job.can_replace) {
     return VerifyEntry(file_system, job.source,
-                       GetIdentityCoherence(GetIdentity(*job.source.metadata)));
+                       GetIdentityCoherence(GetIdentity(*job.source.metadata)), source_file);
   }
   const auto [source, target] = CallConcurrently(
       file_system,
-      [&](FileSystem& own) { return VerifyEntry(own, job.source, Coherence::kEnforced); },
+      [&](FileSystem& own) {
+        return VerifyEntry(own, job.source, Coherence::kEnforced, source_file);
+      },
       [&](FileSystem& own) { return VerifyEntry(own, job.target, Coherence::kEnforced); });
   return source && !target ? target : source;
 }
@@ -188,34 +202,33 @@ SystemResult<> ChangeEntries(FileSystem& file_system, NamingJob& job) {
       .map_error([](errc) { return errc::io_error; });
 }
 
-}  // namespace
-
-std::optional<EntryValue> NamingJob::CompleteEntry(FileSystem& file_system,
-                                                   std::optional<EntryValue> value) const {
-  const Descriptor directory = *target.parent.descriptor;
-  const FileIdentity file = GetIdentity(*source.metadata);
-  // The new change time would hide a direct change that the value lacks.
-  if (value && value->metadata.change_time != source_change_time) value.reset();
-  // So it does one that has overlapped the rename.
-  if (value) value->has_unchecked_permissions = true;
-  if (!creation_time) {
+// Stores the job's creation time, which may fail, and returns `value` with what has changed. It
+// opens `file` if it needs a descriptor.
+std::optional<EntryValue> CompleteEntry(FileSystem& file_system, const NamingJob& job,
+                                        std::optional<Descriptor>& file,
+                                        std::optional<EntryValue> value) {
+  const EntryName entry{*job.target.parent.descriptor, job.new_name};
+  const FileIdentity identity = GetIdentity(*job.source.metadata);
+  if (!job.creation_time) {
     if (!value) return std::nullopt;
-    const auto metadata = file_system.GetMetadataAt(directory, new_name);
-    if (!metadata || GetIdentity(*metadata) != file) return std::nullopt;
+    const auto metadata = file ? file_system.GetMetadata(*file)
+                               : file_system.GetMetadataAt(entry.directory, entry.name);
+    if (!metadata || GetIdentity(*metadata) != identity) return std::nullopt;
     value->metadata = *metadata;
     return value;
   }
-  const auto opened = file_system.OpenFile(directory, new_name, OpenMode::kPath);
-  if (!opened) return std::nullopt;
-  const ScopedDescriptor descriptor(file_system, *opened);
-  const auto keys = ExtendedAttributes::PrefetchInfo(file_system, *opened);
-  if (!keys || GetIdentity(keys->GetMetadata()) != file) return std::nullopt;
-  const auto applied = ApplyAttributes(*keys, {.creation_time = creation_time});
+  if (!file) std::ignore = ReadMetadata(file_system, entry, Coherence::kSkipped, &file);
+  if (!file) return std::nullopt;
+  const auto keys = ExtendedAttributes::PrefetchInfo(file_system, *file);
+  if (!keys || GetIdentity(keys->GetMetadata()) != identity) return std::nullopt;
+  const auto applied = ApplyAttributes(*keys, {.creation_time = job.creation_time});
   if (!applied || !value) return std::nullopt;
   value->metadata = applied->metadata;
   value->attributes = applied->attributes;
   return value;
 }
+
+}  // namespace
 
 std::string NamingJob::GetUnlinkedTargetPath() const {
   return GetHiddenLinkPath(tree, GetIdentity(*target.metadata),
@@ -229,11 +242,23 @@ bool NamingJob::NeedsIntent(bool splits_renames) const {
          !IsDirectory(*source.metadata);
 }
 
-SystemResult<> NamingJob::Run(FileSystem& file_system) {
-  return VerifyEntries(file_system, *this).and_then([&](WallTime change_time) {
-    source_change_time = change_time;
-    return ChangeEntries(file_system, *this);
-  });
+SystemResult<> NamingJob::Run(FileSystem& file_system, std::optional<EntryValue>& value) {
+  std::optional<Descriptor> file;
+  const absl::Cleanup cleanup = [&] {
+    if (file) std::ignore = file_system.CloseFile(*file);
+  };
+  // The descriptor saves FUSE the lookup of the new name. A job with an intent can unlink the
+  // source, which must then not be open; see RenamesOpenFiles.
+  const bool keeps_source = tree.root->is_on_fuse && !has_intent && (value || creation_time);
+  const auto change_time = VerifyEntries(file_system, *this, keeps_source ? &file : nullptr);
+  if (!change_time) return Fail(change_time.error());
+  if (const auto changed = ChangeEntries(file_system, *this); !changed) return changed;
+  // The new change time would hide a direct change that the value lacks.
+  if (value && value->metadata.change_time != *change_time) value.reset();
+  // It also hides one that has overlapped the rename.
+  if (value) value->has_unchecked_permissions = true;
+  value = CompleteEntry(file_system, *this, file, std::move(value));
+  return {};
 }
 
 }  // namespace godwit::files

@@ -14,8 +14,9 @@ namespace godwit::files {
 // the user's permissions.
 struct NamingJob {
   // Fails with file_exists or a removal error only if nothing has changed. That happens if a
-  // program that bypasses the cluster has changed either entry.
-  SystemResult<> Run(FileSystem& file_system);
+  // program that bypasses the cluster has changed either entry. A success makes `value`, which is
+  // the source's, that of the new entry, or resets it.
+  SystemResult<> Run(FileSystem& file_system, std::optional<EntryValue>& value);
 
   bool CanRemoveTargetFirst() const {
     return unlinks_target_first || (is_replacing && IsNfs(tree.root->mount.info));
@@ -27,11 +28,6 @@ struct NamingJob {
 
   // Returns the hidden link that keeps the target if CanRemoveTargetFirst.
   std::string GetUnlinkedTargetPath() const;
-
-  // Follows a successful Run: stores `creation_time`, which may fail. Returns `value`, which is the
-  // source's from before, with what has changed.
-  std::optional<EntryValue> CompleteEntry(FileSystem& file_system,
-                                          std::optional<EntryValue> value) const;
 
   const Tree& tree;
   Location& source;
@@ -45,7 +41,7 @@ struct NamingJob {
   // Where the target's handles will find its content, if it has any.
   std::optional<std::string> hidden_path;
   std::optional<FilePermissions> source_permissions;  // From AuthorizeNaming.
-  std::optional<FileTime> creation_time;              // From the TunnelCache.
+  std::optional<FileTime> creation_time;  // From the TunnelCache. Run ignores its errors.
   bool has_intent = false;  // Once the job has ended, NameRecovery must then complete it.
 
   // Set by Run if it changed nothing because the storage cannot give the target that path.
@@ -55,7 +51,6 @@ struct NamingJob {
   bool lacks_intent = false;
   // Set by Run; see WriteDurablePermissions.
   SystemResult<> sync_result;
-  WallTime source_change_time;  // Set by Run, to that before its changes.
 };
 
 }  // namespace godwit::files

@@ -58,11 +58,7 @@ Task<records::ScopedLock> NamingJobRunner::CloseDescriptorsOfRemovedName(const N
 // cannot end goes to NameRecovery.
 Task<SystemResult<>> NamingJobRunner::RunWithIntent(JobKey key, NamingJob& job,
                                                     std::optional<EntryValue>& value) {
-  const auto run_job = [&](FileSystem& file_system) {
-    return job.Run(file_system).map([&] {
-      value = job.CompleteEntry(file_system, std::move(value));
-    });
-  };
+  const auto run_job = [&](FileSystem& file_system) { return job.Run(file_system, value); };
   const std::uint32_t volume = job.tree.options.file_system_id;
   if (!job.NeedsIntent(volumes_with_split_renames_.contains(volume))) {
     const SystemResult<> changed = co_await services_.storage.Run(key, JobLength::kShort, run_job);

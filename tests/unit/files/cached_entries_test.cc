@@ -192,9 +192,10 @@ TEST_F(CachedEntriesTest, ChangeThroughTheClusterHidesNoDirectChangeOfThePermiss
   acl.named_entries[{access::UnixIdType::kUser, 7}] = 0;
   acl.mask = acl.group;
   Client user = Connect(2, {.root_path = "/share", .credentials = Credentials{7, 7}});
-  for (const std::string name : {"close", "idle", "rename"}) {
+  for (const std::string name : {"close", "idle", "rename", "close existing", "idle existing"}) {
     std::string path = "directory/" + name;
-    OpenFile file = first.Open(path, MakeOptions("wd", "rwd", Disposition::kCreate));
+    if (name.ends_with("existing")) ASSERT_EQ(first.Create(path), kSuccess);
+    OpenFile file = first.Open(path, MakeOptions("wd", "rwd", Disposition::kOpenIf));
     const auto inode = volume.FindInode("/share/" + path);
     inode->metadata.mode = 0644;
     RunUntilIdle();
@@ -209,7 +210,7 @@ TEST_F(CachedEntriesTest, ChangeThroughTheClusterHidesNoDirectChangeOfThePermiss
     } else {
       ASSERT_EQ(file.Write("new"), kSuccess);
     }
-    if (name == "close") ASSERT_EQ(file.Close(), kSuccess);
+    if (name.starts_with("close")) ASSERT_EQ(file.Close(), kSuccess);
     simulation.RunFor(1s);
     EXPECT_EQ(user.TryOpen(path, MakeOptions("r")), kAccessDenied) << name;
   }

@@ -58,6 +58,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [Blocked storage calls](blocked-storage-calls.md)
 - [The storage thread pool](storage-thread-pool.md)
 - [The storage calls of changes](storage-calls-of-changes.md)
+- [The headline's storage calls, by cause](headline-storage-calls.md)
 - [Tying a share to its volume](share-volumes.md)
 - [Stored formats](stored-formats.md)
 - [One version for the whole cluster](cluster-version.md)

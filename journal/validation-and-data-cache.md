@@ -63,7 +63,7 @@ The first row's guess was 0.2. It took the lookups without a value for those of 
 **A bug, found by reading.** A close or rename gave the cached value its new change time, and kept the cached permissions. An earlier
 direct `chown` or `setfacl` then stayed hidden from opens for up to 60 s, since they trust an equal change time. Storing values at idle times would have made that
 common. A writer now lists the keys after it has read the metadata, and a rename keeps the value only if the change time before it was the cached one. A
-direct change between that check and the read after the rename, three calls later, can still be hidden until the value expires.
+direct change between that check and the read after the rename, three calls later, could still be hidden; [opens now compare the permissions](headline-storage-calls.md#a-renames-change-time) after a rename.
 
 ## A path
 
@@ -119,7 +119,7 @@ the other models as given.
 
 | Idea | Estimated gain per request | Objection |
 |---|--:|---|
-| Confirm an expired value by its change time | 0.1 | The lookup's own answer can be outdated, so it still takes two calls. A change that keeps the time would stay hidden without a limit |
+| Confirm an expired value by its change time ([since built](headline-storage-calls.md#confirming-an-expired-value)) | 0.1 | The lookup's own answer can be outdated, so it still takes two calls. A change that keeps the time would stay hidden without a limit |
 | Confirm a scan by the directory's change time | 0.04 | It adds a call to each scan of a directory that has changed |
 | Remember per descriptor that a recent change's security descriptor was compared | 0.06 | It is unsafe on CephFS, and popular files change every few seconds |
 | Share the lookups of common ancestors | Under 0.05 | See above |

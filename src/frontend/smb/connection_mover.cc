@@ -63,12 +63,12 @@ void ConnectionMover::ApplyPhase(ClientConnection& connection) const {
   if (phase != phases_.end()) connection.GetFrameGate().SetPhase(phase->second);
 }
 
-bool ConnectionMover::Quiesce(const std::string& address) {
+std::size_t ConnectionMover::Quiesce(const std::string& address) {
   phases_[address] = MovePhase::kQuiescing;
-  bool is_idle = true;
+  std::size_t busy_count = 0;
   for (const ClientConnectionPointer& connection : ListConnections(address))
-    is_idle &= connection->GetFrameGate().Quiesce();
-  return is_idle;
+    busy_count += connection->GetFrameGate().Quiesce() ? 0 : 1;
+  return busy_count;
 }
 
 void ConnectionMover::Freeze(const std::string& address) {

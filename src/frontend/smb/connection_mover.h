@@ -21,7 +21,7 @@ class ConnectionMover final : public sessions::MovableConnections {
   // For each new connection.
   void ApplyPhase(ClientConnection& connection) const;
 
-  bool Quiesce(const std::string& address) override;
+  std::size_t Quiesce(const std::string& address) override;
   void Freeze(const std::string& address) override;
   void Export(const std::string& address, ExportHandler completion) override {
     server_.requests.Spawn(ExportConnections(address, std::move(completion)));

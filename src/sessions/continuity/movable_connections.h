@@ -26,11 +26,11 @@ class MovableConnections {
 
   // The source's steps. The first two include the connections that are accepted afterwards.
 
-  // Holds new requests back. Returns true once each request in progress is a lock request with a
-  // queue position, or is suspended. It suspends a request that has had no effect when
+  // Holds new requests back. Counts the connections with a request that is neither a lock request
+  // with a queue position nor suspended. It suspends a request that has had no effect when
   // HandleOpener::InterruptBreakWaits fails it, so each such call must follow a call of this.
-  virtual bool Quiesce(const std::string& address) = 0;
-  // Lets no request proceed. Requires: Quiesce has just returned true.
+  virtual std::size_t Quiesce(const std::string& address) = 0;
+  // Lets no request proceed. Requires: Quiesce has just returned zero.
   virtual void Freeze(const std::string& address) = 0;
   // Passes the state of each connection to `completion`, and closes it without a sign to its
   // client. After its return, it needs the sessions no more, and sends nothing. Requires: Freeze.

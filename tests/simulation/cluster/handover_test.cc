@@ -545,6 +545,75 @@ TEST_F(HandoverBesideSilentMasterTest, HangAfterTheProbePausesNoSession) {
   ExpectGrantsInOrder(true);
 }
 
+// The destination has the source's address, with connections whose requests end at given times
+// after the start of a failback's freeze.
+class FailbackOfConnectionsTest : public HandoverTest {
+ protected:
+  struct BusySocket final : MovableSocket {
+    BusySocket(Simulation& simulation, Duration request_duration)
+        : simulation(simulation), request_duration(request_duration) {}
+
+    bool HasRequest() const override {
+      if (!freeze_time) freeze_time = simulation.GetTime();
+      return simulation.GetTime() < *freeze_time + request_duration;
+    }
+    void HandleExport() override {}
+    void HandleImport(Daemon& daemon) override { importer = daemon.GetId(); }
+    void HandleResumption() override {
+      if (freeze_time) pauses.push_back(simulation.GetTime() - *std::exchange(freeze_time, {}));
+    }
+    void HandleReset() override { ADD_FAILURE() << "the connection is reset"; }
+
+    Simulation& simulation;
+    Duration request_duration;
+    mutable std::optional<Duration> freeze_time;
+    std::vector<Duration> pauses;
+    std::optional<NodeId> importer;
+  };
+
+  void RunFailback(std::span<const Duration> request_durations) {
+    DrainSource();
+    simulation_.RunFor(15s);
+    Daemon& destination = GetDaemon(kDestination);
+    ASSERT_TRUE(destination.GetAddressBackend().IsHolding("192.0.2.1"));
+    for (const Duration duration : request_durations) {
+      sockets_.emplace_back(simulation_, duration).address = "192.0.2.1";
+      destination.GetSockets().AddSocket(sockets_.back());
+    }
+    sessions::SessionManager& manager = destination.GetNode().GetSessionManager();
+    const auto user = simulation_.RunTask(manager.Authenticate({kUserName}, kPassword));
+    ASSERT_TRUE(manager.CreateSession(
+        user.value(),
+        {.link = &link_, .server_address = "192.0.2.1:445", .is_transferable = false}));
+    GetDaemon(kSource).GetNode().SetHealthy(true);
+    simulation_.RunFor(8s);
+  }
+
+  struct IdleLink : sessions::ClientLink {
+    void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
+    void HandleDetached() override {}
+  } link_;
+  std::deque<BusySocket> sockets_;
+};
+
+TEST_F(FailbackOfConnectionsTest, FirstAttemptOutlastsABacklog) {
+  std::array<Duration, 20> request_durations{};
+  for (std::size_t index = 0; index < request_durations.size(); ++index)
+    request_durations[index] = static_cast<int>(index) * 100ms;
+  RunFailback(request_durations);
+  for (const BusySocket& socket : sockets_) {
+    EXPECT_EQ(socket.importer, kSource);
+    EXPECT_EQ(socket.pauses.size(), 1);
+  }
+}
+
+TEST_F(FailbackOfConnectionsTest, BlockedRequestPausesTheOthersOnlyBriefly) {
+  RunFailback(std::array<Duration, 3>{1ms, 50ms, 1000s});
+  EXPECT_EQ(sockets_.front().importer, std::nullopt);
+  EXPECT_THAT(sockets_.front().pauses,
+              testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(testing::Lt(410ms))));
+}
+
 // The source has the only handles of deleted files, whose masters include each node. Its
 // destination fails before it has logged a deletion. The parameters are whether the deletions
 // follow the yield, whether the destination starts its adoptions, and whether it is paused or

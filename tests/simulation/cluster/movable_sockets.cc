@@ -29,9 +29,9 @@ class MovableSockets::ImportedSockets final : public Arrival {
   std::vector<std::string> ids_;
 };
 
-bool MovableSockets::Quiesce(const std::string& address) {
+std::size_t MovableSockets::Quiesce(const std::string& address) {
   held_addresses_.insert(address);
-  return std::ranges::none_of(ListSockets(address), &MovableSocket::HasRequest);
+  return std::ranges::count_if(ListSockets(address), &MovableSocket::HasRequest);
 }
 
 void MovableSockets::Export(const std::string& address, ExportHandler completion) {

@@ -44,7 +44,7 @@ class MovableSockets final : public sessions::MovableConnections {
     return held_addresses_.contains(socket.address);
   }
 
-  bool Quiesce(const std::string& address) override;
+  std::size_t Quiesce(const std::string& address) override;
   void Freeze(const std::string& /*address*/) override {}
   void Export(const std::string& address, ExportHandler completion) override;
   void Reset(const std::string& address) override;

@@ -1,6 +1,7 @@
 #include "sessions/continuity/handover/connection_export.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "sessions/continuity/durable_service.h"
 
@@ -14,6 +15,10 @@ constexpr Duration kExportPollInterval = 1ms;
 constexpr Duration kSyncTimeout = 2s;
 // Most breaks end by then. A deletion cannot be repeated, so it no longer waits for a later end.
 constexpr Duration kBreakInterruptionDelay = 100ms;
+// An overloaded node needs longer for its backlog than any timeout that suits a blocked request. A
+// failed attempt would pause its clients as well, and leave it overloaded.
+constexpr Duration kProgressTimeout = 200ms;
+constexpr Duration kMaxFreezeTimeout = 5s;
 
 }  // namespace
 
@@ -36,25 +41,33 @@ ConnectionExport::ConnectionExport(sessions::SessionManager& manager, records::L
       address_(std::move(address)) {}
 
 Task<std::optional<SessionList>> ConnectionExport::Freeze(Duration timeout) {
-  const Time deadline = scheduler_.GetTime() + timeout;
-  if (!co_await QuiesceRequests(deadline)) {
+  const Time start_time = scheduler_.GetTime();
+  const Time deadline = start_time + timeout;
+  const Time max_deadline = start_time + kMaxFreezeTimeout;
+  const auto quiesce_requests = [&] {
+    const std::size_t busy_count = connections_.Quiesce(address_);
+    if (busy_count > 0 && scheduler_.GetTime() >= start_time + kBreakInterruptionDelay) {
+      for (const SessionPointer& session : ListSessions())
+        session->GetOpener().InterruptBreakWaits();
+    }
+    return busy_count;
+  };
+  if (!co_await WaitUntilIdle(quiesce_requests, deadline, max_deadline)) {
     Resume();
     co_return std::nullopt;
   }
   connections_.Freeze(address_);
   sessions_ = ListSessions();
   for (const SessionPointer& session : sessions_) transfer_.SetQuiesced(*session, true);
-  while (true) {
-    bool is_prepared = true;
-    for (const SessionPointer& session : sessions_)
-      is_prepared &= transfer_.PrepareExport(*session);
-    if (is_prepared) break;
-    if (scheduler_.GetTime() >= deadline) {
-      for (const SessionPointer& session : sessions_) transfer_.SetQuiesced(*session, false);
-      Resume();
-      co_return std::nullopt;
-    }
-    co_await SleepFor(scheduler_, kExportPollInterval);
+  const auto prepare_sessions = [this] {
+    return std::ranges::count_if(sessions_, [this](const SessionPointer& session) {
+      return !transfer_.PrepareExport(*session);
+    });
+  };
+  if (!co_await WaitUntilIdle(prepare_sessions, deadline, max_deadline)) {
+    for (const SessionPointer& session : sessions_) transfer_.SetQuiesced(*session, false);
+    Resume();
+    co_return std::nullopt;
   }
   // A handshake cannot move, so those in progress get the time of the transfer to complete.
   holder_.SetAdmission(address_, Admission::kNoNewHandshake);
@@ -76,14 +89,16 @@ Task<> ConnectionExport::SyncFiles() {
   }
 }
 
-Task<bool> ConnectionExport::QuiesceRequests(Time deadline) {
-  const Time interruption_time = scheduler_.GetTime() + kBreakInterruptionDelay;
-  while (!connections_.Quiesce(address_)) {
-    if (scheduler_.GetTime() >= deadline) co_return false;
-    if (scheduler_.GetTime() >= interruption_time) {
-      for (const SessionPointer& session : ListSessions())
-        session->GetOpener().InterruptBreakWaits();
+Task<bool> ConnectionExport::WaitUntilIdle(Function<std::size_t()> count_busy, Time deadline,
+                                           Time max_deadline) {
+  std::size_t min_count = std::numeric_limits<std::size_t>::max();
+  while (const std::size_t count = count_busy()) {
+    const Time now = scheduler_.GetTime();
+    if (count < min_count) {
+      min_count = count;
+      deadline = std::max(deadline, std::min(now + kProgressTimeout, max_deadline));
     }
+    if (now >= deadline) co_return false;
     co_await SleepFor(scheduler_, kExportPollInterval);
   }
   co_return true;

@@ -25,8 +25,8 @@ class ConnectionExport {
 
   // Syncs the written files while their sessions are served.
   Task<> SyncFiles();
-  // Stops the requests, and returns the sessions, prepared for their export. If that takes longer
-  // than `timeout`, they continue.
+  // Stops the requests, and returns the sessions, prepared for their export. They continue if that
+  // takes longer than `timeout`, unless it is still making progress.
   Task<std::optional<SessionList>> Freeze(Duration timeout);
   void AddToCommit(Message::Commit& commit, NodeId destination);
   // Ends a frozen export until the sessions are yielded. They must continue first.
@@ -43,7 +43,9 @@ class ConnectionExport {
   void HandOverAddress(std::optional<Member> successor);
 
  private:
-  Task<bool> QuiesceRequests(Time deadline);
+  // Polls `count_busy` until it returns zero. Returns false at the `deadline`, which a falling
+  // count postpones.
+  Task<bool> WaitUntilIdle(Function<std::size_t()> count_busy, Time deadline, Time max_deadline);
 
   sessions::SessionManager& manager_;
   Scheduler& scheduler_ = manager_.GetEnvironment().scheduler;

@@ -120,7 +120,7 @@ A backup that the origin had sent is a copy too, if every master that can serve 
 
 | Without the rule | Rule |
 |---|---|
-| The origin dies while it withdraws its backups. The master has none, grants an open and dies, and a further backup restores write caching | Backups are sent in rank order and removed in reverse, each step confirmed. The first change of an idle handle takes two round trips, and its withdrawal three |
+| The origin dies while it withdraws its backups. The master has none, grants an open and dies, and a further backup restores write caching | Backups are sent in rank order and removed in reverse, each step confirmed. The withdrawal of an idle handle takes three round trips. A change replaces the anchors' backups instead, and takes one |
 | With one anchor, the views "master, origin, next master" lost the handle | Each backup is an anchor of all later ones |
 | A holder has moved the bucket to its anchor before the death, and the anchor does so only afterwards, without a report | The holder needs the anchor's announcement (`ANCHOR_UNAWARE_OF_MOVE`) |
 

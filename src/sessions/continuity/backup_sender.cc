@@ -17,8 +17,10 @@ using records::LeaseTable;
 // A handle survives the simultaneous crash of this many nodes, including its own.
 constexpr std::size_t kCopyCount = 3;
 // Most handles are closed sooner, and cost no message for the further copies.
-constexpr Duration kReplicationDelay = 3s;
-constexpr Duration kReplicationInterval = 10ms;
+constexpr Duration kReplicationDelay = 2500ms;
+// The handles of one interval share their round trips.
+constexpr Duration kReplicationInterval = 400ms;
+constexpr Duration kFullBatchInterval = 10ms;
 constexpr std::size_t kReplicationBatchSize = 512;
 constexpr Duration kMaxBatchDelay = 20ms;
 constexpr Duration kHeartbeatInterval = 500ms;
@@ -38,9 +40,14 @@ void BackupSender::Store(DurableHandle& handle) {
 
 bool BackupSender::SendFirstCopy(DurableHandle& handle) {
   if (!CanStore(handle)) return false;
-  const std::vector<NodeId> nodes = ListBackupNodes(handle, 1);
+  std::vector<NodeId> nodes = ListBackupNodes(handle, 1);
   if (nodes.empty()) return false;
-  std::erase(handle.backup_nodes, nodes.front());
+  // An anchor's removal would take a further round trip, and its replacement does not.
+  if (!handle.anchors.empty() && handle.anchors.front() == nodes.front() &&
+      !HasOutdatedAnchor(handle)) {
+    nodes = handle.anchors;
+  }
+  for (const NodeId node : nodes) std::erase(handle.backup_nodes, node);
   RemoveCopies(handle);
   AddCopies(handle, nodes);
   ScheduleReplication(handle);
@@ -228,7 +235,9 @@ Task<> BackupSender::ConfirmChanges(DurableHandle& handle) {
   nodes.insert(handle.backup_nodes.begin(), handle.backup_nodes.end());
   const std::uint32_t version = handle.backup_version;
   co_await WaitForNodes(std::move(nodes));
-  if (handle.backup_version == version) handle.outdated_nodes.clear();
+  if (handle.backup_version != version || handle.outdated_nodes.empty()) co_return;
+  handle.outdated_nodes.clear();
+  while (!handle.anchors.empty()) RemoveLastAnchor(handle);  // No copy relies on them any more.
 }
 
 Task<> BackupSender::ConfirmChanges(std::span<const DurableHandlePointer> handles) {
@@ -251,30 +260,30 @@ void BackupSender::ScheduleReplication(DurableHandle& handle) {
 
 void BackupSender::ReplicateHandles() {
   const Time now = environment_.scheduler.GetTime();
-  std::map<NodeId, std::vector<DurableHandlePointer>> handles_by_anchor;
-  for (std::size_t count = 0;
-       count < kReplicationBatchSize && !replications_.empty() && replications_.front().time <= now;
+  std::vector<DurableHandlePointer> handles;
+  for (; handles.size() < kReplicationBatchSize && !replications_.empty() &&
+         replications_.front().time <= now;
        replications_.pop_front()) {
     const DurableHandlePointer handle = replications_.front().handle.lock();
     if (!handle || handle->backup_version != replications_.front().backup_version ||
-        !CanStore(*handle) || handle->backup_nodes.size() != 1) {
+        !CanStore(*handle) || handle->backup_nodes.empty()) {
       continue;
     }
-    handles_by_anchor[handle->backup_nodes.front()].push_back(handle);
-    ++count;
+    handles.push_back(handle);
   }
-  for (auto& [anchor, handles] : handles_by_anchor)
-    tasks_.Spawn(SendFurtherCopies(std::move(handles)));
+  const Duration interval =
+      handles.size() == kReplicationBatchSize ? kFullBatchInterval : kReplicationInterval;
+  tasks_.Spawn(SendFurtherCopies(std::move(handles)));
   if (replications_.empty()) return;
-  replication_timer_.Start(std::max(replications_.front().time - now, kReplicationInterval),
+  replication_timer_.Start(std::max(replications_.front().time - now, interval),
                            [this] { ReplicateHandles(); });
 }
 
 Task<> BackupSender::SendFurtherCopies(std::vector<DurableHandlePointer> handles) {
   struct Plan {
     DurableHandlePointer handle;
-    std::uint32_t backup_version = 0;
     std::vector<NodeId> nodes;  // Of all copies.
+    std::uint32_t backup_version = 0;
   };
   const auto add_holders = [](const Plan& plan, std::size_t first_index, Change& change) {
     for (const NodeId node : std::span(plan.nodes).subspan(first_index))
@@ -282,8 +291,10 @@ Task<> BackupSender::SendFurtherCopies(std::vector<DurableHandlePointer> handles
   };
   std::vector<Plan> plans;
   for (const DurableHandlePointer& handle : handles) {
-    Plan plan{handle, handle->backup_version, ListBackupNodes(*handle, kCopyCount)};
+    Plan plan{handle, ListBackupNodes(*handle, kCopyCount)};
     if (plan.nodes.size() < 2 || plan.nodes.front() != handle->backup_nodes.front()) continue;
+    RemoveCopies(*handle, /*kept_count=*/1);
+    plan.backup_version = handle->backup_version;
     add_holders(plan, 1, AddChange(plan.nodes.front(), handle->id));
     plans.push_back(std::move(plan));
   }

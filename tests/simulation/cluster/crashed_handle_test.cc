@@ -306,9 +306,11 @@ TEST(SeveralCrashesTest, IdleHandlesSurviveCrashesOfThreeNodesInAnyOrderOfViews)
     for (int index = 0; index < 60; ++index) {
       const auto file = cluster.simulation.RunTask(cluster.Open(*session, fmt::to_string(index)));
       ids.push_back(file.value().handle_id);
-      ASSERT_EQ(cluster.ChangeLock(*session, ids.back(), kImmediateLock), Status::kSuccess);
     }
-    cluster.simulation.RunFor(4s);
+    cluster.simulation.RunFor(3100ms);
+    for (const sessions::HandleId id : ids)
+      ASSERT_EQ(cluster.ChangeLock(*session, id, kImmediateLock), Status::kSuccess);
+    cluster.simulation.RunFor(3100ms);
     for (const int node : victims) cluster.daemons[node]->GetProcess().Pause();
     for (const int node : victims) {
       cluster.Kill(node);

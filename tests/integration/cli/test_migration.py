@@ -81,7 +81,8 @@ def test_defaults_copies_includes_and_repeated_sections_apply_in_order(tmp_path)
 
 @pytest.mark.parametrize("line", [
     "allow hosts = 10.", "invalid users = root bob", "veto files = /*.key/",
-    "smb encrypt = required", "include = registry", "include = %m.conf", "vfs objects = acl worm"])
+    "smb encrypt = required", "include = registry", "include = %m.conf", "vfs objects = acl worm",
+    r"msdfs proxy = \other\share"])
 def test_share_with_another_restriction_needs_consent(line):
     text = f"[global]\n{line}\n[s]\npath = /s"
     assert parse_shares(run_plan(text).stdout) == {}
@@ -94,10 +95,18 @@ def test_share_with_another_restriction_needs_consent(line):
     ("hide unwriteable files = yes", True), ("hide unwriteable files = no", False),
     ("create mask = 0600", True), ("directory mask = 0777", False),
     ("follow symlinks = no", True), ("follow symlinks = yes", False),
+    ("ntlm auth = disabled", True), ("ntlm auth = ntlmv2-only", False),
+    ("obey pam restrictions = yes", True), ("inherit owner = yes", True),
     ("veto oplock files = /*.mdb/", True), ("veto files = /*.key/", True), ("comment = x", False)])
 def test_dropped_setting_that_protects_data_is_marked(line, is_marked):
     output = run_plan(f"[s]\npath = /s\n{line}").stdout
     assert line in output and (f"{line}\n      PROTECTS DATA: " in output) == is_marked
+
+
+@pytest.mark.parametrize("name", ["msdfs root", "continuous availability"])
+def test_invalid_flag_is_not_taken_for_yes(name):
+    result = run_plan(f"[s]\npath = /s\n{name} = nein", check=False)
+    assert result.returncode == 2 and "expected yes or no" in result.stderr
 
 
 def test_hide_unreadable_is_carried_over(start_cluster):

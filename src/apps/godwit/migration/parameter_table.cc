@@ -54,6 +54,12 @@ constexpr std::pair<KeyList, std::string_view> kExplanations[] = {
     {"passdbbackend smbpasswdfile", "import the users with `godwit user import`"},
     {"interfaces bindinterfacesonly", "each node listens on its client and public addresses"},
     {"smbports", "see smb.port"},
+    {"servermultichannelsupport", "see smb.multichannel, which is off by default"},
+    {"msdfsproxy", "a share cannot be a link; add a link inside one with `godwit dfs add`"},
+    {"getquotacommand setquotacommand dfreecommand maxdisksize", "see `godwit quota set`"},
+    {"ntlmauth", "NTLMv2 is always accepted for local users, and NTLMv1 never"},
+    {"obeypamrestrictions", "PAM is not consulted; limit the users with each share's lists"},
+    {"inheritowner", "a new file belongs to its creator, who can change its permissions"},
     {"serversigning", "see smb.signing, which is required by default"},
     {"serversmbencrypt", "smb.encryption applies to all shares"},
     {"maptoguest guestaccount guestonly onlyguest",
@@ -105,7 +111,7 @@ bool CanRestrictAccess(std::string_view key) {
   return HasKey(
       "hostsallow hostsdeny invalidusers vetofiles dontdescend serversmbencrypt include vfsobjects "
       "preexecclose rootpreexecclose configfile configbackend rootdirectory usernamemap "
-      "usernamemapscript",
+      "usernamemapscript msdfsproxy",
       key);
 }
 
@@ -144,11 +150,13 @@ bool ProtectsData(const Parameter& parameter) {
   if (HasKey("followsymlinks oplocks level2oplocks smb2leases", key)) return is_off;
   if (HasKey("createmask createmode directorymask directorymode", key))
     return !value.ends_with("777");
+  if (key == "ntlmauth") return value == "disabled";
   if (HasKey("serverminprotocol minprotocol", key)) return value.starts_with("smb3");
   return !is_off &&
          HasKey(
              "hideunreadable hidefiles hideunwriteablefiles hidespecialfiles hidenewfilestimeout "
-             "vetooplockfiles syncalways strictallocate maxdisksize",
+             "vetooplockfiles syncalways strictallocate maxdisksize obeypamrestrictions "
+             "inheritowner",
              key);
 }
 

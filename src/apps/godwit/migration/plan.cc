@@ -95,7 +95,8 @@ class Planner {
     if (parameter.IsHeader()) return {};
     const std::string key(ResolveSynonym(parameter.key));
     const bool is_flag = key == "readonly" || key == "guestok" || key == "available" ||
-                         key == "-valid" || key == "printable" || key == "hideunreadable";
+                         key == "-valid" || key == "printable" || key == "hideunreadable" ||
+                         key == "msdfsroot" || key == "continuousavailability";
     if (is_flag && !ParseBoolean(parameter).has_value()) return FailValue(parameter, "yes or no");
 
     if (options_.ignored_keys.contains(key)) {

@@ -86,6 +86,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [A disconnected handle stays in its record](disconnected-handles.md)
 - [Linux's lost handles](linux-lost-handles.md)
 - [Named streams](named-streams.md)
+- [Multichannel](multichannel.md)
 
 ## Identities and permissions
 

@@ -19,6 +19,12 @@ Task<> LoadClient::ConnectShare(SmbCredentials credentials, std::string_view sha
   return ExpectSuccess("connect", channel_.ConnectShare(std::move(credentials), share));
 }
 
+Task<> LoadClient::BindSession(SmbCredentials credentials, const LoadClient& first,
+                               std::uint16_t channel_index) {
+  return ExpectSuccess("bind",
+                       channel_.BindSession(std::move(credentials), first.channel_, channel_index));
+}
+
 Task<smb::FileId> LoadClient::OpenFile(std::string_view path) {
   const std::string name = smb::EncodeUtf16(path);
   const smb::CreateRequest request{

@@ -6,7 +6,7 @@
 
 namespace godwit::bench {
 
-// One session. A lost connection or a failed request ends the process with a message.
+// One connection. A lost connection or a failed request ends the process with a message.
 class LoadClient {
  public:
   // Is called for each response.
@@ -18,6 +18,9 @@ class LoadClient {
   void SetObserver(Observer observer) { observer_ = std::move(observer); }
 
   Task<> ConnectShare(SmbCredentials credentials, std::string_view share);
+  // See SmbChannel::BindSession.
+  Task<> BindSession(SmbCredentials credentials, const LoadClient& first,
+                     std::uint16_t channel_index);
   // Opens an existing file for reading and writing, and shares all access.
   Task<smb::FileId> OpenFile(std::string_view path);
   Task<> CloseFile(smb::FileId file_id);

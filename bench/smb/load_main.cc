@@ -36,6 +36,7 @@ struct LoadOptions {
   std::string share = "data";
   SmbCredentials credentials;
   std::size_t client_count = 1;
+  std::size_t channel_count = 1;  // This many consecutive clients are the channels of one session.
   std::size_t thread_count = 8;
   std::size_t file_count = 100'000;
   int duration_seconds = 10;
@@ -50,10 +51,28 @@ class Worker {
         zipf_distribution_(options.file_count, 0.5, static_cast<double>(options.file_count) + 0.5,
                            [](double rank) { return std::pow(rank, -kZipfExponent); }) {}
 
-  void RunWorkload(std::barrier<>& barrier) {
+  // `all_clients` is shared by the workers.
+  void RunWorkload(std::barrier<>& barrier, std::span<const LoadClient*> all_clients) {
     for (std::size_t index = index_; index < options_.client_count;
          index += options_.thread_count) {
-      clients_.emplace_back(loop_, options_.servers[index % options_.servers.size()]);
+      const std::size_t session_index = index / options_.channel_count;
+      all_clients[index] =
+          &clients_.emplace_back(loop_, options_.servers[session_index % options_.servers.size()]);
+    }
+    for (const bool is_binding : {false, true}) {
+      RunTasks(1, [&](std::size_t) -> Task<> {
+        for (std::size_t index = 0; index < clients_.size(); ++index) {
+          const std::uint16_t channel_index = GetChannelIndex(index);
+          if (channel_index == 0 && !is_binding) {
+            co_await clients_[index].ConnectShare(options_.credentials, options_.share);
+          } else if (channel_index > 0 && is_binding) {
+            co_await clients_[index].BindSession(
+                options_.credentials, *all_clients[GetClientIndex(index) - channel_index],
+                channel_index);
+          }
+        }
+      });
+      barrier.arrive_and_wait();
     }
     RunTasks(1, [this](std::size_t) -> Task<> {
       for (std::size_t index = 0; index < clients_.size(); ++index) co_await PrepareClient(index);
@@ -99,6 +118,10 @@ class Worker {
     return index_ + local_index * options_.thread_count;
   }
 
+  std::uint16_t GetChannelIndex(std::size_t local_index) const {
+    return static_cast<std::uint16_t>(GetClientIndex(local_index) % options_.channel_count);
+  }
+
   void RecordResponse(Time send_time, Time receive_time) {
     if (receive_time < start_time_ || send_time >= end_time_) return;
     latencies_.push_back(receive_time - send_time);
@@ -107,10 +130,11 @@ class Worker {
 
   Task<> PrepareClient(std::size_t local_index) {
     LoadClient& client = clients_[local_index];
-    co_await client.ConnectShare(options_.credentials, options_.share);
     if (options_.workload == "hot-lock") file_ids_.push_back(co_await client.OpenFile("hot"));
     if (!IsTransferWorkload()) co_return;
-    file_ids_.push_back(co_await client.OpenFile(GetPath(GetClientIndex(local_index))));
+    // The channels of a session transfer different parts of one file.
+    file_ids_.push_back(
+        co_await client.OpenFile(GetPath(GetClientIndex(local_index) / options_.channel_count)));
     for (std::size_t block = 0; block < kBlockCountPerFile; ++block) {
       co_await TransferBlock(local_index, block, &LoadClient::WriteBlock);
     }
@@ -127,7 +151,8 @@ class Worker {
   Task<> TransferBlock(std::size_t local_index, std::size_t block_index,
                        decltype(&LoadClient::ReadBlock) transfer) {
     return (clients_[local_index].*transfer)(
-        file_ids_[local_index], block_index * kBlockSize,
+        file_ids_[local_index],
+        (GetChannelIndex(local_index) * kBlockCountPerFile + block_index) * kBlockSize,
         GetBlockContent(GetClientIndex(local_index), block_index));
   }
 
@@ -187,10 +212,11 @@ class Worker {
 boost::json::object MeasureLoad(const LoadOptions& options) {
   std::deque<Worker> workers;
   std::barrier barrier(static_cast<std::ptrdiff_t>(options.thread_count));
+  std::vector<const LoadClient*> clients(options.client_count);
   std::vector<std::jthread> threads(options.thread_count);
   for (std::size_t index = 0; index < options.thread_count; ++index) {
     threads[index] = std::jthread(&Worker::RunWorkload, &workers.emplace_back(options, index),
-                                  std::ref(barrier));
+                                  std::ref(barrier), std::span(clients));
   }
   threads.clear();
 
@@ -224,11 +250,15 @@ int RunProgram(int argument_count, char** arguments) {
   program.add_option("--user", options.credentials.user, "Encrypts; by default a guest");
   program.add_option("--password", options.credentials.password);
   program.add_option("--clients", options.client_count)->check(CLI::PositiveNumber);
+  program.add_option("--channels", options.channel_count, "So many clients share a session")
+      ->check(CLI::Range(1, 32));
   program.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
   program.add_option("--files", options.file_count, "The limit of N")->check(CLI::PositiveNumber);
   program.add_option("--duration", options.duration_seconds, "In seconds")
       ->check(CLI::PositiveNumber);
   program.callback([&] {
+    if (options.channel_count > 1 && options.credentials.user.empty())
+      throw CLI::ValidationError("--channels", "expected --user, because a guest has one channel");
     if (options.file_count < options.client_count)
       throw CLI::ValidationError("--files", "expected at least the value of --clients");
   });

@@ -21,6 +21,7 @@ constexpr std::uint16_t kCreditCount = 1024;
 constexpr std::uint64_t kNotificationId = UINT64_MAX;
 constexpr std::size_t kKeySize = 16;
 constexpr std::uint32_t kLeasingCapability = 0x2;
+constexpr std::uint32_t kMultichannelCapability = 0x8;
 constexpr std::uint32_t kEncryptionCapability = 0x40;
 
 // What follows a NegotiateRequest for SMB 3.1.1 (MS-SMB2 2.2.3.1).
@@ -67,8 +68,11 @@ Task<Status> SmbChannel::ConnectShare(SmbCredentials credentials, std::string_vi
   const std::string path = smb::EncodeUtf16(
       fmt::format(R"(\\{}\{})", connection_->GetRemoteEndpoint().GetAddress(), share));
   Status status = co_await Negotiate(/*is_guest=*/credentials.user.empty());
-  if (status == Status::kSuccess) status = co_await LogOn(std::move(credentials));
   if (status != Status::kSuccess) co_return status;
+  auto keys = co_await LogOn(std::move(credentials));
+  if (!keys) co_return keys.error();
+  keys_ = *std::move(keys);
+  if (!keys_.encryption.empty()) cipher_.emplace(session_id_, keys_.encryption, keys_.decryption);
   const smb::TreeConnectRequest request{
       .path = {kPayloadOffset<smb::TreeConnectRequest>, ToLe16(path.size())}};
   SmbCompound compound(Command::kTreeConnect, request, path);
@@ -76,6 +80,25 @@ Task<Status> SmbChannel::ConnectShare(SmbCredentials credentials, std::string_vi
   status = co_await ExecuteAndStore(std::move(compound), nullptr);
   tree_id_ = latest_header_.tree_id;
   co_return status;
+}
+
+Task<Status> SmbChannel::BindSession(SmbCredentials credentials, const SmbChannel& first,
+                                     std::uint16_t channel_index) {
+  client_guid_ = first.client_guid_;
+  const Status status = co_await Negotiate(/*is_guest=*/false);
+  if (status != Status::kSuccess) co_return status;
+  session_id_ = first.session_id_;
+  binding_signer_.emplace(smb::SigningAlgorithm::kAesCmac, first.keys_.signing);
+  const auto keys = co_await LogOn(std::move(credentials));
+  binding_signer_.reset();
+  if (!keys) co_return keys.error();
+  tree_id_ = first.tree_id_;
+  cipher_.emplace(session_id_, first.keys_.encryption, first.keys_.decryption,
+                  smb::CipherAlgorithm::kAes128Gcm,
+                  smb::NonceRange{.channel_index = channel_index});
+  SmbCompound echo(Command::kEcho, smb::EmptyBody{});
+  echo.CompleteHeaders([](smb::Header& header) { header.credit_count = kCreditCount; });
+  co_return co_await ExecuteAndStore(std::move(echo), nullptr);
 }
 
 Task<SmbResponses> SmbChannel::ExecuteCompound(SmbCompound compound,
@@ -90,6 +113,7 @@ Task<SmbResponses> SmbChannel::ExecuteCompound(SmbCompound compound,
     header.message_id = std::exchange(next_message_id_, next_message_id_ + header.credit_charge);
     header.tree_id = tree_id_;
     header.session_id = session_id_;
+    if (binding_signer_) header.flags |= smb::Header::kSigned;
     pending.message_ids.push_back(header.message_id);
   });
   pending.interim_handler = std::move(interim_handler);
@@ -199,8 +223,8 @@ Task<Status> SmbChannel::Negotiate(bool is_guest) {
   request.context_offset =
       kPayloadOffset<smb::NegotiateRequest> + offsetof(NegotiatePayload, preauth_header);
   request.context_count = 2;
-  // Without the second, Samba ignores the ciphers.
-  request.capabilities = kLeasingCapability | kEncryptionCapability;
+  // Without the last, Samba ignores the ciphers.
+  request.capabilities = kLeasingCapability | kMultichannelCapability | kEncryptionCapability;
   preauth_hash_.emplace();
   const NegotiatePayload payload{.salt = GenerateRandomArray<sizeof(NegotiatePayload::salt)>()};
   const Status status = co_await ExecuteRequest(Command::kNegotiate, request, GetBytes(payload));
@@ -208,31 +232,34 @@ Task<Status> SmbChannel::Negotiate(bool is_guest) {
   co_return status;
 }
 
-Task<Status> SmbChannel::LogOn(SmbCredentials credentials) {
+Task<Result<SmbChannel::Keys>> SmbChannel::LogOn(SmbCredentials credentials) {
   Status status = co_await SendToken(CreateNtlmNegotiateMessage(credentials));
-  if (status != smb::kMoreProcessingRequired) co_return status;
+  if (status != smb::kMoreProcessingRequired) co_return Fail(status);
   session_id_ = latest_header_.session_id;
   if (preauth_hash_) preauth_hash_->AddMessage(GetResponse());
   const NtlmAuthentication authentication = AnswerNtlmChallenge(
       credentials,
       GetResponseBody<smb::SessionSetupResponse>().token.ReadFrom(GetResponse()).value());
   status = co_await SendToken(authentication.message);
-  if (status != Status::kSuccess || !preauth_hash_) co_return status;
+  if (status != Status::kSuccess) co_return Fail(status);
+  if (!preauth_hash_) co_return Keys{};
 
   // MS-SMB2 3.2.5.3.1.
   const std::string context = std::exchange(preauth_hash_, std::nullopt)->GetValue();
   const auto derive_key = [&](std::string_view label) {
     return smb::DeriveKey(authentication.session_key, smb::AddTerminator(label), context, kKeySize);
   };
-  smb::MessageSigner signer(smb::SigningAlgorithm::kAesCmac, derive_key("SMBSigningKey"));
+  Keys keys{derive_key("SMBSigningKey"), derive_key("SMBC2SCipherKey"),
+            derive_key("SMBS2CCipherKey")};
+  smb::MessageSigner signer(smb::SigningAlgorithm::kAesCmac, keys.signing);
   GODWIT_CHECK(signer.VerifyMessage(GetResponse()),
                "the logon response for user={} has no valid signature", credentials.user);
-  cipher_.emplace(session_id_, derive_key("SMBC2SCipherKey"), derive_key("SMBS2CCipherKey"));
-  co_return status;
+  co_return keys;
 }
 
 Task<Status> SmbChannel::SendToken(std::string_view token) {
   const smb::SessionSetupRequest request{
+      .flags = binding_signer_ ? smb::SessionSetupRequest::kBinding : std::uint8_t{0},
       .token = {kPayloadOffset<smb::SessionSetupRequest>, ToLe16(token.size())},
       .previous_session_id = previous_session_id_};
   return ExecuteRequest(Command::kSessionSetup, request, token);
@@ -240,6 +267,11 @@ Task<Status> SmbChannel::SendToken(std::string_view token) {
 
 void SmbChannel::SendFrame(std::string_view plaintext) {
   if (is_closed_) return;
+  std::string signed_message;
+  if (binding_signer_) {
+    binding_signer_->SignMessage(signed_message.assign(plaintext));
+    plaintext = signed_message;
+  }
   if (preauth_hash_) preauth_hash_->AddMessage(plaintext);
   if (!cipher_) return connection_->SendFrame(plaintext);
   cipher_->EncryptFrame(

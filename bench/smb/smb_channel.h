@@ -42,6 +42,11 @@ class SmbChannel final : private platform::Connection::Handler {
   // Negotiates, logs on and connects to `share`. Precedes every other request.
   Task<Status> ConnectShare(SmbCredentials credentials, std::string_view share);
 
+  // Replaces ConnectShare, and makes this a further channel of the user's session and tree at
+  // `first`, which can belong to another thread. Each channel has its own `channel_index`.
+  Task<Status> BindSession(SmbCredentials credentials, const SmbChannel& first,
+                           std::uint16_t channel_index);
+
   // Sends the compound when the task starts, or as soon as there are enough credits.
   Task<SmbResponses> ExecuteCompound(SmbCompound compound,
                                      InterimHandler interim_handler = nullptr);
@@ -68,6 +73,12 @@ class SmbChannel final : private platform::Connection::Handler {
   }
 
  private:
+  struct Keys {
+    std::string signing;
+    std::string encryption;
+    std::string decryption;
+  };
+
   struct PendingCompound : boost::intrusive::list_base_hook<
                                boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     explicit PendingCompound(Scheduler& scheduler) : completion(scheduler) {}
@@ -87,14 +98,17 @@ class SmbChannel final : private platform::Connection::Handler {
 
   Task<Status> ExecuteAndStore(SmbCompound compound, Callback interim_handler);
   Task<Status> Negotiate(bool is_guest);
-  Task<Status> LogOn(SmbCredentials credentials);
+  // Returns the keys that the logon yields, which are empty for a guest.
+  Task<Result<Keys>> LogOn(SmbCredentials credentials);
   Task<Status> SendToken(std::string_view token);
   void SendFrame(std::string_view plaintext);
 
   Scheduler& scheduler_;
   std::unique_ptr<platform::Connection> connection_;
   bool is_closed_ = false;
-  std::optional<smb::PreauthHash> preauth_hash_;  // Exists during a user's logon.
+  std::optional<smb::PreauthHash> preauth_hash_;      // Exists during a user's logon.
+  std::optional<smb::MessageSigner> binding_signer_;  // Exists during a binding.
+  Keys keys_;                                         // Of the session's first channel.
   std::optional<smb::MessageCipher> cipher_;
   smb::Guid client_guid_;
   smb::Le64 previous_session_id_ = 0;

@@ -39,6 +39,11 @@ Task<> ClientCaches::PrepareAcknowledgement(HandleId handle_id, records::Caching
     co_await durable_table_.PrepareAcknowledgement(GetDataClaim(*handle));
 }
 
+void ClientCaches::RepeatBreaks() {
+  for (const auto& [handle_id, entry] : handles_.GetEntries())
+    GetLeases().RepeatBreak(GetDataClaim(*entry.handle));
+}
+
 Task<Result<LostFile>> ClientCaches::InspectLostFile(TreeId tree_id, std::string_view path,
                                                      std::optional<files::VersionTime> version_time,
                                                      std::optional<records::LeaseKey> key,

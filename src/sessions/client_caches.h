@@ -31,6 +31,8 @@ class ClientCaches {
   // One of these directly precedes each acknowledgement.
   Task<> PrepareAcknowledgement(records::LeaseKey key, records::Caching retained);
   Task<> PrepareAcknowledgement(HandleId handle_id, records::Caching retained);
+  // Sends the breaks again that a lost connection may not have delivered.
+  void RepeatBreaks();
 
   // These four are for a Linux client; see files::CacheOwners.
 

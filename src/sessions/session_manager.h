@@ -84,6 +84,10 @@ class SessionManager {
   Result<SessionPointer> CreateSession(User user, Attachment attachment,
                                        std::optional<SessionId> id = std::nullopt);
   SessionId GenerateSessionId();
+  // For a further connection of a session; see Dependencies::publish_connection.
+  void PublishConnection(const Attachment& attachment) {
+    dependencies_.publish_connection(attachment);
+  }
   // Stands for a session that has ended on the previous node of its connection.
   SessionPointer CreateEndedSession(SessionId id);
 

@@ -13,7 +13,7 @@ godwit_add_fuzzer(request
 godwit_add_fuzzer(rpc SOURCES rpc_fuzzer.cc DEPENDS godwit::rpc)
 godwit_add_fuzzer(smb
   SOURCES ../unit/files/file_cluster.cc smb_fuzzer.cc
-  DEPENDS godwit::recovery godwit::simulation godwit::smb_frontend GTest::gmock)
+  DEPENDS godwit::recovery godwit::simulation godwit::smb_channel GTest::gmock)
 godwit_add_fuzzer(smb_token SOURCES smb_token_fuzzer.cc DEPENDS godwit::smb_frontend)
 godwit_add_fuzzer(stored_attribute SOURCES stored_attribute_fuzzer.cc DEPENDS godwit::files)
 godwit_add_fuzzer(tls_record SOURCES tls_record_fuzzer.cc DEPENDS godwit::network)

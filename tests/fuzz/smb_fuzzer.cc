@@ -1,20 +1,23 @@
 // Sends frames to an SMB connection whose sessions and files run in the simulator. The input
-// selects how much of a guest's logon precedes them, so that it reaches every handler. A move of
-// the connection can begin between frames.
+// selects how much of a logon precedes them, so that it reaches every handler. Between frames, a
+// move of the connection can begin, and a user's session can gain, change and lose channels.
 
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include "bench/smb/ntlm_client.h"
 #include "frontend/smb/client_connection.h"
 #include "frontend/smb/connection_state.h"
 #include "frontend/smb/leases.h"
 #include "frontend/smb/wire/create_contexts.h"
+#include "frontend/smb/wire/status_codes.h"
 #include "simulation/memory_socket.h"
 #include "unit/sessions/session_fixture.h"
 
 namespace godwit::frontend::smb {
 namespace {
 
-using std::string_literals::operator""s;
+constexpr std::uint32_t kMultichannelCapability = 0x8;
+constexpr std::size_t kMaxChannelCount = 4;
 
 // Of pipes, sparse files, object IDs, server-side copy, snapshots, referrals, resiliency,
 // compression, reparse points and the connection.
@@ -24,62 +27,136 @@ constexpr std::uint32_t kControlCodes[] = {
 
 class Harness final : public sessions::SessionFixture {
  public:
-  explicit Harness(FuzzedDataProvider& input) : input_(input) {}
+  explicit Harness(FuzzedDataProvider& input) : input_(input) {
+    for (Channel& channel : channels_) CreateConnection(channel, nullptr);
+  }
 
   void TestBody() override {
     volume.SetCapacity(1 << 20);
-    LogOn(input_.ConsumeIntegralInRange(0, 3));
-    while (input_.remaining_bytes() > 0 && connection_->IsOpen()) {
+    // A watch compares tokens, which the daemon's policy always provides.
+    policy.SetAccess(
+        files::TreeOptions{.root_path = "/share",
+                           .token = std::make_shared<access::Token>(access::TokenOptions{
+                               .user_sid = access::MakeUnixSid({access::UnixIdType::kUser, 0})})});
+    if (input_.ConsumeBool()) credentials_ = {.user = "user", .nt_hash = std::string(16, 'h')};
+    LogOn(credentials_.user.empty() ? input_.ConsumeIntegralInRange(0, 3) : 3);
+    if (signer_) ChangeChannel();
+    while (input_.remaining_bytes() > 0 && channel_->connection->IsOpen()) {
       SendFrame(input_.ConsumeIntegralInRange(0, 15) == 15 ? input_.ConsumeRandomLengthString()
                                                            : GenerateCompound());
       // A short delay leaves requests in progress when the next frame arrives. The longest makes
       // them slow.
       simulation.RunFor(input_.PickValueInArray<Duration>({10ms, 100us, 0us, 600ms}));
       if (input_.ConsumeIntegralInRange(0, 7) == 7) AttemptMove();
+      if (signer_ && input_.ConsumeBool()) ChangeChannel();
     }
-    connection_->Reset();
+    for (const Channel& channel : channels_) channel.connection->Reset();
     simulation.RunFor(std::chrono::seconds(10));
     GODWIT_CHECK(server_.requests.IsEmpty(), "a request outlived its connection");
+    if (signer_ && first.service.GetHandleCount() > 0) {  // A user's handles can be durable.
+      lease.ExtendTo(environment.scheduler.GetTime() + 2 * sessions::kMaxDurableTimeout);
+      simulation.RunFor(sessions::kMaxDurableTimeout + 10s);
+    }
     GODWIT_CHECK(first.service.GetHandleCount() == 0, "a handle outlived its connection");
   }
 
  private:
-  // The sessions do not follow the connection, so its frames continue in ended ones.
-  void AttemptMove() {
-    if (!connection_->IsOpen()) return;
-    connection_->GetFrameGate().Quiesce();
-    simulation.RunFor(input_.PickValueInArray<Duration>({10ms, 0us}));
-    if (connection_->IsOpen() && connection_->GetFrameGate().Quiesce() && input_.ConsumeBool()) {
-      connection_->GetFrameGate().SetPhase(MovePhase::kFrozen);
-      proto::smb::Connection state = ConnectionState::Export(*connection_);
-      connection_->GetFrameGate().ExportHeldFrames(state);
-      connection_->Reset();
-      simulation.RunFor(1000ms);
-      connection_ = CreateConnection(ConnectionState::CreateCodec(state));
-      connection_->GetFrameGate().SetPhase(MovePhase::kFrozen);
-      ConnectionState::Import(state, *connection_);
+  struct Channel {
+    ClientConnectionPointer connection;
+    platform::ClientSocket::Decoder decoder;
+    std::uint64_t message_id = 0;
+  };
+
+  void ChangeChannel() {
+    if (input_.ConsumeIntegralInRange(0, 7) == 7) channel_->connection->Reset();
+    channel_ = &channels_[input_.ConsumeIntegralInRange<std::size_t>(0, kMaxChannelCount - 1)];
+    if (channel_->connection->IsOpen() && channel_->message_id > 0 && input_.ConsumeBool()) return;
+    if (!channel_->connection->IsOpen()) {
+      CreateConnection(*channel_, nullptr);
+      channel_->message_id = 0;
     }
-    simulation.RunTask(connection_->GetFrameGate().Resume());
+    if (channel_->message_id == 0) Negotiate();
+    SendBinding(bench::CreateNtlmNegotiateMessage(credentials_));
+    if (!channel_->connection->IsOpen() || !HasChallenge()) return;
+    const std::string token = AnswerChallenge().message;
+    if (input_.ConsumeIntegralInRange(0, 7) == 7) AttemptMove();
+    SendBinding(token);
   }
 
-  ClientConnectionPointer CreateConnection(std::unique_ptr<FrameCodec> imported_keys) {
-    const auto create_socket = [this](auto decoder, auto& /*handler*/) {
-      decoder_ = std::move(decoder);
+  // The signature is valid for any content.
+  void SendBinding(std::string token) {
+    if (input_.ConsumeIntegralInRange(0, 7) == 7) token = input_.ConsumeRandomLengthString(1024);
+    Header header = CreateHeader(Command::kSessionSetup);
+    header.flags = Header::kSigned;
+    std::string message =
+        std::string(GetBytes(header)) +
+        MutateRequest(SessionSetupRequest{
+            .flags = SessionSetupRequest::kBinding,
+            .token = {kPayloadOffset<SessionSetupRequest>, ToLe16(token.size())}}) +
+        token;
+    signer_->SignMessage(message);
+    response_.clear();
+    SendFrame(message);
+    simulation.RunFor(10ms);
+  }
+
+  bool HasChallenge() const {
+    const auto header = ReadStructure<Header>(response_);
+    return header && header->status == ToInteger(kMoreProcessingRequired) &&
+           response_.find("NTLMSSP") == kPayloadOffset<SessionSetupResponse>;
+  }
+
+  bench::NtlmAuthentication AnswerChallenge() const {
+    return bench::AnswerNtlmChallenge(
+        credentials_, std::string_view(response_).substr(kPayloadOffset<SessionSetupResponse>));
+  }
+
+  // The sessions do not follow the connection, so its frames continue in ended ones.
+  void AttemptMove() {
+    ClientConnectionPointer& connection = channel_->connection;
+    if (!connection->IsOpen()) return;
+    connection->GetFrameGate().Quiesce();
+    simulation.RunFor(input_.PickValueInArray<Duration>({10ms, 0us}));
+    if (connection->IsOpen() && connection->GetFrameGate().Quiesce() && input_.ConsumeBool()) {
+      connection->GetFrameGate().SetPhase(MovePhase::kFrozen);
+      proto::smb::Connection state = ConnectionState::Export(*connection);
+      connection->GetFrameGate().ExportHeldFrames(state);
+      connection->Reset();
+      simulation.RunFor(1000ms);
+      CreateConnection(*channel_, ConnectionState::CreateCodec(state));
+      connection->GetFrameGate().SetPhase(MovePhase::kFrozen);
+      ConnectionState::Import(state, *connection);
+    }
+    simulation.RunTask(connection->GetFrameGate().Resume());
+  }
+
+  void CreateConnection(Channel& channel, std::unique_ptr<FrameCodec> imported_keys) {
+    const auto create_socket = [this, &channel](auto decoder, auto& /*handler*/) {
+      channel.decoder = std::move(decoder);
       return platform::ClientSocket::Pointer(new godwit::simulation::MemorySocket(
           [this](std::size_t size) { return response_.assign(size, '\0').data(); }));
     };
-    return new ClientConnection(server_, ConnectionId{}, create_socket, std::move(imported_keys));
+    channel.connection =
+        new ClientConnection(server_, ConnectionId{}, create_socket, std::move(imported_keys));
+  }
+
+  void Negotiate() {
+    SendRequest(Command::kNegotiate,
+                NegotiateRequest{.dialect_count = 1, .capabilities = kMultichannelCapability},
+                credentials_.user.empty() && input_.ConsumeBool() ? "\x10\x02" : "\x02\x03");
   }
 
   void LogOn(int step_count) {
     if (step_count < 1) return;
-    SendRequest(Command::kNegotiate, NegotiateRequest{.dialect_count = 1},
-                input_.ConsumeBool() ? "\x02\x03" : "\x10\x02");
+    Negotiate();
     if (step_count < 2) return;
-    SendNtlmMessage('\1');
+    SendToken(bench::CreateNtlmNegotiateMessage(credentials_));
     session_id_ = ReadStructure<Header>(response_)->session_id;
     if (step_count < 3) return;
-    SendNtlmMessage('\3');
+    const bench::NtlmAuthentication authentication = AnswerChallenge();
+    SendToken(authentication.message);
+    if (!credentials_.user.empty())
+      signer_ = channel_->connection->GetNegotiation().DeriveSigner({authentication.session_key});
     const bool is_ipc = input_.ConsumeIntegralInRange(0, 7) == 7;
     const std::string share = EncodeUtf16(is_ipc ? "IPC$" : "s");
     SendRequest(
@@ -102,8 +179,7 @@ class Harness final : public sessions::SessionFixture {
     }
   }
 
-  void SendNtlmMessage(char type) {
-    const std::string token = "NTLMSSP\0"s + type + std::string(55, '\0');
+  void SendToken(std::string_view token) {
     SendRequest(
         Command::kSessionSetup,
         SessionSetupRequest{.token = {kPayloadOffset<SessionSetupRequest>, ToLe16(token.size())}},
@@ -118,7 +194,7 @@ class Harness final : public sessions::SessionFixture {
   Header CreateHeader(Command command) {
     return {.command = ToInteger(command),
             .credit_count = 64,
-            .message_id = message_id_++,
+            .message_id = channel_->message_id++,
             .tree_id = tree_id_,
             .session_id = session_id_};
   }
@@ -130,6 +206,10 @@ class Harness final : public sessions::SessionFixture {
       Header header = CreateHeader(command);
       has_next = input_.ConsumeBool();
       if (!frame.empty() && input_.ConsumeBool()) header.flags = Header::kRelated;
+      if (signer_ && input_.ConsumeBool()) {
+        header.flags |= Header::kReplay;
+        header.status = input_.ConsumeIntegral<std::uint8_t>();  // The channel sequence.
+      }
       std::string body = GenerateBody(command);
       if (has_next) {
         PadTo8(body);
@@ -147,7 +227,9 @@ class Harness final : public sessions::SessionFixture {
       const std::uint64_t id = last_handle_id_ - 2 + input_.ConsumeIntegralInRange(0, 4);
       request.file_id = {id, id ^ session_id_};
     }
-    std::string body = input_.ConsumeRandomLengthString(sizeof(request));
+    std::string body = input_.ConsumeIntegralInRange(0, 3) == 3
+                           ? input_.ConsumeRandomLengthString(sizeof(request))
+                           : "";
     body.resize(sizeof(request));
     std::ranges::transform(body, GetBytes(request), body.begin(), std::bit_xor<char>());
     return body;
@@ -210,7 +292,7 @@ class Harness final : public sessions::SessionFixture {
       case kWrite:
         return MutateRequest(WriteRequest{.data = {kPayloadOffset<WriteRequest>, size}});
       case kLock:
-        return MutateRequest(LockRequest{.element_count = 1}) +
+        return MutateRequest(LockRequest{.element_count = 1, .sequence = 0x10 | size % 4U}) +
                MutateRequest(LockRequestElement{0, 1, files::LockElement::kExclusive});
       case kIoctl:
         return MutateRequest(
@@ -243,18 +325,19 @@ class Harness final : public sessions::SessionFixture {
   }
 
   void SendFrame(std::string_view frame) {
-    if (connection_->IsOpen()) decoder_(frame)();
+    if (channel_->connection->IsOpen()) channel_->decoder(frame)();
   }
 
   FuzzedDataProvider& input_;
   std::string response_;  // The last frame.
-  std::uint64_t message_id_ = 0;
+  bench::SmbCredentials credentials_;
+  std::optional<MessageSigner> signer_;  // Of a user's session. Only its bindings are signed.
   std::uint64_t session_id_ = 0;
   std::uint32_t tree_id_ = 0;
   std::uint64_t last_handle_id_ = 0;  // Of the initial handles.
-  platform::ClientSocket::Decoder decoder_;
-  ServerContext server_{manager};
-  ClientConnectionPointer connection_ = CreateConnection(nullptr);
+  ServerContext server_{manager, {.requires_signing = false, .has_multichannel = true}};
+  std::array<Channel, kMaxChannelCount> channels_;
+  Channel* channel_ = channels_.data();  // It gets the next frame.
 };
 
 }  // namespace

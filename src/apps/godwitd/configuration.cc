@@ -199,6 +199,9 @@ void ReadSmb(const Setting& table, Configuration& configuration) {
     if (configuration.smb_ports.contains(port)) setting.ReportError("a port that SMB does not use");
     configuration.smb.witness_port = port;
   }
+  if (const Setting multichannel = table["multichannel"]; multichannel.IsPresent()) {
+    configuration.smb.has_multichannel = multichannel.GetBoolean();
+  }
   if (const Setting moves = table["connection_moves"]; moves.IsPresent()) {
     configuration.smb.has_connection_moves = moves.GetBoolean();
   }

@@ -59,6 +59,7 @@ std::map<std::string, std::string> ListFixedSettings(const Configuration& config
       {"smb.additional_port", fmt::to_string(fmt::join(additional_ports, ""))},
       {"smb.connection_moves", fmt::to_string(configuration.smb.has_connection_moves)},
       {"smb.leases", fmt::to_string(configuration.smb.has_leases)},
+      {"smb.multichannel", fmt::to_string(configuration.smb.has_multichannel)},
       {"smb.snapshot_directory", node.files.snapshot_directory}};
   for (const NodeId id : node.membership.node_ids) {
     settings[GetNodeKey(id)] = DescribeNode(configuration, id);

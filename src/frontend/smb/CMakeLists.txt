@@ -5,6 +5,7 @@ godwit_add_library(smb_frontend
     authentication/negotiation.cc
     authentication/ntlm.cc
     authentication/spnego.cc
+    channel_set.cc
     client_connection.cc
     commands/break_commands.cc
     commands/commands.cc

@@ -30,8 +30,7 @@ ClientConnection::ClientConnection(ServerContext& server, ConnectionId id,
           std::move(create_socket),
           imported_keys ? std::move(imported_keys) : std::make_unique<FrameCodec>(),
           static_cast<Transport::Handler&>(*this))),
-      attachment_{.link = this,
-                  .client_address = transport_->GetSocket().GetRemoteEndpoint().ToString(),
+      attachment_{.client_address = transport_->GetSocket().GetRemoteEndpoint().ToString(),
                   .server_address = transport_->GetSocket().GetLocalEndpoint().ToString(),
                   .is_transferable = false},
       request_gate_(server.sessions.GetBudget()->GetScheduler(), attachment_.client_address),
@@ -39,8 +38,8 @@ ClientConnection::ClientConnection(ServerContext& server, ConnectionId id,
                   std::bind_front(&ClientConnection::StartFrame, this),
                   [this] { UpdateFlowControl(); }),
       reset_timer_(server.environment.scheduler),
-      reconnection_state_(server.environment.scheduler),
-      negotiation_(server.options, server.sessions.GetMaxTicketSize() > 0),
+      reconnection_state_(std::make_shared<ReconnectionState>(server.environment.scheduler)),
+      negotiation_(server.options, server.sessions.GetMaxTicketSize() > 0, local_address_),
       request_window_(server.sessions.GetSlowRequestMonitor(),
                       server.sessions.GetLimits().max_request_count, kMaxRequestBytes),
       break_timer_(server.environment.scheduler) {
@@ -53,22 +52,54 @@ void ClientConnection::LimitUnauthenticatedFrames() {
                                           server_.sessions.GetMaxTicketSize());
 }
 
-SmbSessionPointer ClientConnection::AddSession() {
+bool ClientConnection::IsRedundant() const {
+  return std::ranges::all_of(sessions_, [this](const auto& entry) {
+    return !entry.second->IsAttached() || entry.second->channels.SurvivesLossOf(*this);
+  });
+}
+
+std::unique_ptr<Authenticator> ClientConnection::CreateAuthenticator() const {
+  return std::make_unique<Authenticator>(server_.sessions.GetPolicy().GetLogonService(),
+                                         attachment_.client_address);
+}
+
+bool ClientConnection::CanAddSession() {
   // Each unfinished logon can retain one token, which counts against no user's memory.
   constexpr std::size_t kMaxUnauthenticatedSessionCount = 4;
   constexpr std::ptrdiff_t kMaxUnfinishedLogonCount = 16;
   RemoveEndedSessions();
   const auto is_unfinished = [](const auto& entry) { return !entry.second->core; };
-  if (sessions_.size() >= (has_authenticated_ ? server_.options.max_session_count
-                                              : kMaxUnauthenticatedSessionCount) ||
-      std::ranges::count_if(sessions_, is_unfinished) >= kMaxUnfinishedLogonCount) {
-    return nullptr;
-  }
-  SmbSessionPointer session(new SmbSession);
+  return sessions_.size() < (has_authenticated_ ? server_.options.max_session_count
+                                                : kMaxUnauthenticatedSessionCount) &&
+         std::ranges::count_if(sessions_, is_unfinished) < kMaxUnfinishedLogonCount;
+}
+
+SmbSessionPointer ClientConnection::AddSession() {
+  if (!CanAddSession()) return nullptr;
+  SmbSessionPointer session(new SmbSession(negotiation_));
   session->id = ToInteger(server_.sessions.GenerateSessionId());
   session->preauth_hash = negotiation_.GetPreauthHash();
+  session->reconnection_state = reconnection_state_;
+  session->channels.Add({this});
   sessions_.emplace(session->id, session);
   return session;
+}
+
+bool ClientConnection::BindSession(SmbSession& session, KeyMaterial signing_material) {
+  // The other half is for first connections, which another node's failure can bring at once.
+  if (server_.connections.size() > server_.options.max_connection_count / 2 || !CanAddSession())
+    return false;
+  const std::optional<std::uint16_t> index = session.channels.AllocateIndex();
+  if (!index) return false;
+  session.channels.Add({this, *index, std::move(signing_material)});
+  sessions_.emplace(session.id, &session);
+  // The client's later sessions on this connection can have lost handles too.
+  reconnection_state_->has_predecessor |= session.has_predecessor;
+  AddKeys(session);
+  MarkAuthenticated(session.core->GetUser());
+  server_.sessions.PublishConnection(attachment_);
+  server_.environment.counters.Increment("smb.bound_channels");
+  return true;
 }
 
 SmbSessionPointer ClientConnection::FindSession(std::uint64_t session_id) const {
@@ -84,15 +115,16 @@ const sessions::UserQueuePointer& ClientConnection::FindUserQueue(const RequestF
 
 Task<Status> ClientConnection::EndSession(SmbSessionPointer session) {
   if (session->core) co_return co_await server_.sessions.EndSession(session->core);
-  sessions_.erase(session->id);
+  if (sessions_.erase(session->id) > 0) session->channels.Remove(*this);
   co_return Status::kSuccess;
 }
 
-void ClientConnection::AddKeys(SmbSession& session, KeyMaterial material) {
-  if (transport_)
-    transport_->AddKeys(session.id,
-                        negotiation_.DeriveSessionKeys(session.id, material, move_count_));
-  session.key_material = std::move(material);
+void ClientConnection::AddKeys(const SmbSession& session) {
+  if (!transport_) return;
+  const ChannelSet::Channel& channel = session.channels.GetChannel(*this);
+  transport_->AddKeys(session.id, negotiation_.DeriveSessionKeys(
+                                      session.id, session.key_material.value(),
+                                      channel.signing_material, {move_count_, channel.index}));
 }
 
 void ClientConnection::MarkAuthenticated(const sessions::User& user) {
@@ -110,8 +142,16 @@ void ClientConnection::CancelRequest(std::uint64_t message_id) {
   const auto callback = cancel_callbacks_.find(message_id);
   if (callback != cancel_callbacks_.end()) return callback->second();
   for (const auto& [id, session] : sessions_) {
-    if (session->core) session->core->GetLocks().Cancel(sessions::RequestId{message_id});
+    if (session->core) session->core->GetLocks().Cancel(GetRequestId(message_id));
   }
+}
+
+// Latest first, because the cancellation of a lock request can grant those behind it.
+void ClientConnection::CancelRequests() {
+  std::set<std::uint64_t, std::greater<>> message_ids;
+  for (const auto& [message_id, is_cancelled] : cancel_flags_) message_ids.insert(message_id);
+  for (const auto& [message_id, callback] : cancel_callbacks_) message_ids.insert(message_id);
+  for (const std::uint64_t message_id : message_ids) CancelRequest(message_id);
 }
 
 void ClientConnection::InterruptRequest(std::uint64_t message_id) {
@@ -140,7 +180,7 @@ void ClientConnection::SendLeaseBreak(SessionId session_id, sessions::HandleId h
                                       const records::LeaseBreak& notification) {
   const SmbSessionPointer session = FindSession(ToInteger(session_id));
   if (!session) return;
-  for (UnsentGrant& grant : unsent_grants_) grant.send_responses_();
+  SendUnsentGrants();
   const bool is_oplock = !notification.previous.key;
   std::string message =
       is_oplock ? EncodeOplockBreak(notification, session->id, session->GetFileId(handle_id))
@@ -153,6 +193,17 @@ void ClientConnection::SendLeaseBreak(SessionId session_id, sessions::HandleId h
     return deferred_breaks_.push_back(std::move(message));
   }
   SendResponses(message, is_oplock && session->requires_encryption ? session->id : 0);
+}
+
+void ClientConnection::SendUnsentGrants() {
+  for (UnsentGrant& grant : unsent_grants_) grant.send_responses_();
+}
+
+void ClientConnection::ExpectAcknowledgement(std::chrono::seconds timeout) {
+  if (!IsOpen()) return;
+  transport_->GetSocket().PostWriter(0, [timeout](platform::Connection& connection) {
+    connection.ExpectAcknowledgement(timeout);
+  });
 }
 
 void ClientConnection::ScheduleDeferredBreaks(Duration delay) {
@@ -194,24 +245,27 @@ void ClientConnection::Reset() {
   std::ignore = request_window_.SetBufferedBytes(0);
   reset_timer_.Cancel();
   request_gate_.TakeHeldFrame();
-  frame_gate_.Close();
   server_.unauthenticated_ids.erase(id_);
   server_.connections.erase(id_);
-  for (const auto& [id, session] : std::exchange(sessions_, {})) {
-    // The session manager is already ending a session that has no link.
-    if (session->core && session->core->GetAttachment().link != nullptr) {
-      server_.sessions.AbandonSession(*session->core);
-    }
+  const auto survives = [this](const auto& entry) {
+    return entry.second->channels.SurvivesLossOf(*this);
+  };
+  if (std::ranges::any_of(sessions_, survives)) {
+    server_.lost_channels.push_back(*this);
+    CancelRequests();
   }
-  if (on_closed_) std::exchange(on_closed_, nullptr)();
+  for (const auto& [id, session] : std::exchange(sessions_, {}))
+    session->channels.HandleLoss(*this);
+  frame_gate_.Close();
+  for (Callback& on_closed : std::exchange(close_callbacks_, {})) on_closed();
 }
 
 // A reset would discard queued responses, and a reconnected handle would then hold a lock whose
 // grant its client has not received.
-void ClientConnection::HandleDrained(Callback on_closed) {
-  if (!IsOpen()) return on_closed();
-  for (UnsentGrant& grant : unsent_grants_) grant.send_responses_();
-  on_closed_ = std::move(on_closed);
+void ClientConnection::CloseAfterResponses(Callback on_closed) {
+  SendUnsentGrants();
+  close_callbacks_.push_back(std::move(on_closed));
+  if (close_callbacks_.size() > 1) return;
   platform::ClientSocket& socket = transport_->GetSocket();
   socket.PostWriter(0, [](platform::Connection& connection) { connection.FinishOutput(); });
   socket.ResumeReading();
@@ -222,7 +276,7 @@ void ClientConnection::Detach(Function<void(platform::DetachedSocket)> on_detach
                               Callback on_closed) {
   SendDeferredBreaks();
   ReleaseHeldFrame();
-  on_closed_ = std::move(on_closed);
+  close_callbacks_.push_back(std::move(on_closed));
   transport_->GetSocket().Detach(
       [this, on_detached = std::move(on_detached)](platform::DetachedSocket socket) mutable {
         on_detached(std::move(socket));
@@ -286,10 +340,8 @@ void ClientConnection::HandleClosed(std::string_view protocol_error) {
 }
 
 // Without a session, the connection would count against no user's limit.
-void ClientConnection::HandleEnded() {
-  const auto has_session = [](const auto& entry) {
-    return entry.second->core && entry.second->core->GetAttachment().link != nullptr;
-  };
+void ClientConnection::HandleSessionEnd() {
+  const auto has_session = [](const auto& entry) { return entry.second->IsAttached(); };
   if (!reset_timer_.IsPending() && std::ranges::none_of(sessions_, has_session)) {
     AwaitAuthentication();
   }
@@ -312,11 +364,12 @@ Task<> ClientConnection::HandleAuthenticationTimeout() {
 // A session stays while it releases its handles, and while a request refers to it.
 void ClientConnection::RemoveEndedSessions() {
   boost::unordered::erase_if(sessions_, [this](const auto& entry) {
-    const SmbSession& session = *entry.second;
-    const bool is_unused =
-        session.core && session.core->GetAttachment().link == nullptr && session.use_count() == 1;
-    if (is_unused) transport_->RemoveKeys(session.id);
-    return is_unused;
+    SmbSession& session = *entry.second;
+    if (!session.core || session.IsAttached() || session.use_count() > session.channels.GetCount())
+      return false;
+    transport_->RemoveKeys(session.id);
+    session.channels.Remove(*this);
+    return true;
   });
 }
 

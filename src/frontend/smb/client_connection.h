@@ -21,12 +21,14 @@ struct ServerContext;
 
 enum class ConnectionId : std::uint64_t {};  // In the order of acceptance.
 
-// One client's connection: its sessions, credits and flow control. The sessions end with it.
+// One client's connection: its sessions, credits and flow control. A session ends with it, unless
+// that has another channel.
 // Requests in progress keep the object alive, and may call every method after the socket is closed.
 class ClientConnection final
     : public boost::intrusive_ref_counter<ClientConnection, boost::thread_unsafe_counter>,
-      private Transport::Handler,
-      private sessions::ClientLink {
+      public boost::intrusive::list_base_hook<
+          boost::intrusive::link_mode<boost::intrusive::auto_unlink>>,
+      private Transport::Handler {
  public:
   // While it exists, a CANCEL for `message_id` calls `cancel`. An earlier one does so at once.
   class CancelScope {
@@ -87,25 +89,39 @@ class ClientConnection final
   Negotiation& GetNegotiation() { return negotiation_; }
   CreditWindow& GetCreditWindow() { return credit_window_; }
   sessions::RequestWindow& GetRequestWindow() { return request_window_; }
+  // It has no link; see ChannelSet::MakeAttachment.
   const sessions::Attachment& GetAttachment() const { return attachment_; }
   const std::string& GetLocalAddress() const { return local_address_; }
   FrameGate& GetFrameGate() { return frame_gate_; }
   bool HasAuthenticated() const { return has_authenticated_; }
-  bool IsOpen() const { return transport_ != nullptr && !on_closed_; }
+  bool IsOpen() const { return transport_ != nullptr && close_callbacks_.empty(); }
+  bool IsFrozen() const { return frame_gate_.GetPhase() == MovePhase::kFrozen; }
+  // Returns true if all of its sessions would continue without it.
+  bool IsRedundant() const;
 
+  std::unique_ptr<Authenticator> CreateAuthenticator() const;
   // Returns null at the limit.
   SmbSessionPointer AddSession();
+  // Makes this connection a channel of `session`. Returns false at a limit.
+  bool BindSession(SmbSession& session, KeyMaterial signing_material);
+  // By session ID, between two steps.
+  std::map<std::uint64_t, Binding>& GetBindings() { return bindings_; }
   SmbSessionPointer FindSession(std::uint64_t session_id) const;
   // Returns that of the frame's session, or else of the first user, or else null.
   const sessions::UserQueuePointer& FindUserQueue(const RequestFrame& frame) const;
   // Returns the first error of closing a handle.
   Task<Status> EndSession(SmbSessionPointer session);
-  void AddKeys(SmbSession& session, KeyMaterial material);
+  // Requires: `session` has key material.
+  void AddKeys(const SmbSession& session);
   // Removes the limits of an unauthenticated connection. Its buffers count against its first user.
   void MarkAuthenticated(const sessions::User& user);
   // An AsyncId is the MessageId XOR a random value of this connection, so that a CANCEL for a
   // request of a lost connection matches no request. This function converts in both directions.
   std::uint64_t ConvertAsyncId(std::uint64_t id) const { return id ^ async_id_mask_; }
+  // The result differs from those of the session's other channels, and keeps the order of the IDs.
+  sessions::RequestId GetRequestId(std::uint64_t message_id) const {
+    return sessions::RequestId{message_id + async_id_mask_ / 2};
+  }
   void CancelRequest(std::uint64_t message_id);
   // Runs the request's CancelScope, if it has one, without making it IsCancelled.
   void InterruptRequest(std::uint64_t message_id);
@@ -114,16 +130,20 @@ class ClientConnection final
   void RemoveCancellableRequest(std::uint64_t message_id) { cancel_flags_.erase(message_id); }
   bool IsCancelled(std::uint64_t message_id) const;
 
-  ReconnectionState& GetReconnectionState() { return reconnection_state_; }
-
   // See Transport::SendResponses.
   void SendResponses(std::span<char> messages, std::uint64_t encrypting_session_id);
   // The same without a copy.
   void SendResponses(Buffer&& messages, std::uint64_t encrypting_session_id);
   void SendLeaseBreak(SessionId session_id, sessions::HandleId handle_id,
-                      const records::LeaseBreak& notification) override;
-  void UpdateFlowControl() override;
+                      const records::LeaseBreak& notification);
+  void SendUnsentGrants();
+  // See platform::Connection::ExpectAcknowledgement.
+  void ExpectAcknowledgement(std::chrono::seconds timeout);
+  void UpdateFlowControl();
+  void HandleSessionEnd();
 
+  // See sessions::ClientLink::HandleDrained.
+  void CloseAfterResponses(Callback on_closed);
   // Sends nothing more, and gives its socket to `on_detached` unless that fails first. The frames
   // that were received are held by then. `on_closed` runs last, in both cases.
   void Detach(Function<void(platform::DetachedSocket)> on_detached, Callback on_closed);
@@ -138,11 +158,9 @@ class ClientConnection final
   void HandleRequests(std::unique_ptr<RequestFrame> frame) override;
   void HandleBufferChange() override { UpdateFlowControl(); }
   void HandleClosed(std::string_view protocol_error) override;
-  void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
-  void HandleDetached() override { Reset(); }
-  void HandleDrained(Callback on_closed) override;
-  void HandleEnded() override;
 
+  bool CanAddSession();
+  void CancelRequests();
   // Passes the frame that awaits its turn, if any, to `frame_gate_`.
   void ReleaseHeldFrame();
   void StartFrame(std::unique_ptr<RequestFrame> frame, std::unique_ptr<FrameProgress> progress);
@@ -157,8 +175,8 @@ class ClientConnection final
   ServerContext& server_;
   ConnectionId id_;
   std::uint32_t move_count_;
-  std::unique_ptr<Transport> transport_;  // Null after Reset.
-  Callback on_closed_;                    // Set from HandleDrained or Detach to Reset.
+  std::unique_ptr<Transport> transport_;   // Null after Reset.
+  std::vector<Callback> close_callbacks_;  // From CloseAfterResponses or Detach to Reset.
   sessions::Attachment attachment_;
   const std::string local_address_ = sessions::GetHost(attachment_.server_address);
   sessions::RequestGate request_gate_;  // Each frame passes it before `frame_gate_`.
@@ -166,12 +184,13 @@ class ClientConnection final
   bool has_authenticated_ = false;
   Timer reset_timer_;  // Pending without an authenticated session, or after an overflow or a drain.
   bool has_overflowed_ = false;
-  ReconnectionState reconnection_state_;
+  std::shared_ptr<ReconnectionState> reconnection_state_;
   Negotiation negotiation_;
   CreditWindow credit_window_;
   std::uint64_t async_id_mask_ = platform::GenerateRandomInteger();
   sessions::RequestWindow request_window_;
   boost::unordered_flat_map<std::uint64_t, SmbSessionPointer> sessions_;
+  std::map<std::uint64_t, Binding> bindings_;
   boost::unordered_flat_map<std::uint64_t, Callback> cancel_callbacks_;  // By MessageId.
   boost::unordered_flat_map<std::uint64_t, bool> cancel_flags_;          // Likewise.
   boost::intrusive::list<UnsentGrant, boost::intrusive::constant_time_size<false>> unsent_grants_;
@@ -189,6 +208,9 @@ struct ServerContext {
   Environment environment = sessions.GetEnvironment();
   CachedWrites cached_writes{environment.scheduler};  // It outlives `requests`.
   boost::unordered_flat_map<ConnectionId, ClientConnectionPointer> connections;
+  // The closed connections that a session has outlived, while their requests are in progress.
+  boost::intrusive::list<ClientConnection, boost::intrusive::constant_time_size<false>>
+      lost_channels;
   absl::btree_set<ConnectionId> unauthenticated_ids;
   boost::unordered_flat_map<std::size_t, LatencyHistogram*> latency_histograms;  // By command.
   TaskScope requests;

@@ -78,6 +78,12 @@ bool IsRename(const RequestFrame& frame, const Request& request) {
          body->info_type == InfoType::kFile && body->info_class == ToInteger(FileClass::kRename);
 }
 
+bool IsBinding(const RequestFrame& frame, const Request& request) {
+  const auto body = ReadBody<SessionSetupRequest>(frame, request);
+  return request.header.GetCommand() == Command::kSessionSetup && body &&
+         (body->flags & SessionSetupRequest::kBinding) != 0;
+}
+
 // No limit refuses a request that releases something, or that keeps the connection alive.
 bool IsAlwaysAdmitted(const RequestFrame& frame, const Request& request) {
   using enum Command;
@@ -172,8 +178,7 @@ class Compound final : public FrameGate::StartedFrame {
     if (is_suspended_) return true;
     const Header& header = frame_.requests[index_].header;
     if (header.GetCommand() == Command::kLock && chain_.session && chain_.session->core)
-      return chain_.session->core->GetLocks().IsQueued(
-          sessions::RequestId{header.message_id.value()});
+      return chain_.session->core->GetLocks().IsQueued(connection_.GetRequestId(header.message_id));
     is_interrupted_ = true;
     if (MayWaitForOutput(header.GetCommand())) connection_.InterruptRequest(header.message_id);
     return false;
@@ -262,12 +267,33 @@ class Compound final : public FrameGate::StartedFrame {
       if (IsCancellable(frame_, request))
         connection_.RemoveCancellableRequest(request.header.message_id);
       FinishResponse(exchange, status);
+      if (status == Status::kSuccess && request.header.GetCommand() == Command::kCreate &&
+          !exchange.is_replayable && connection_.GetNegotiation().HasMultichannel()) {
+        new_handles_.push_back({chain_.session, *chain_.handle_id, writer_.GetFinishedSize()});
+      }
       ++index_;
     }
     writer_.SendLastResponses();
+    if (!connection_.IsOpen()) co_await CloseUnreportedHandles();
   }
 
  private:
+  struct NewHandle {
+    SmbSessionPointer session;
+    sessions::HandleId id;
+    std::size_t response_end;  // See ResponseWriter::GetFinishedSize.
+  };
+
+  // A session that outlives this connection would keep them, and their share modes, until its end.
+  Task<> CloseUnreportedHandles() {
+    for (const auto& [session, handle_id, response_end] : new_handles_) {
+      if (response_end > writer_.GetSentSize() && session->IsAttached() &&
+          session->pipes.erase(handle_id) == 0) {
+        std::ignore = co_await session->core->GetCloser().Close(handle_id);
+      }
+    }
+  }
+
   // Returns true if a move may have ended the request's wait, and the request has had no effect.
   bool MustRepeat(const Request& request, Status status) const {
     if (MayWaitForOutput(request.header.GetCommand()))
@@ -296,7 +322,9 @@ class Compound final : public FrameGate::StartedFrame {
       return chain_.session == encrypting_session_ ? Status::kSuccess : Status::kSessionLost;
     }
     const bool is_signed = header.HasFlag(Header::kSigned);
-    if (!chain_.session) return is_signed ? Status::kSessionLost : Status::kSuccess;
+    // The handler of a binding verifies its signature.
+    if (!chain_.session)
+      return is_signed && !IsBinding(frame_, request) ? Status::kSessionLost : Status::kSuccess;
     const SmbSession& session = *chain_.session;
     if (!session.key_material) return Status::kSuccess;
     const bool is_authentic = is_signed ? request.signing_session_id == session.id
@@ -345,9 +373,11 @@ class Compound final : public FrameGate::StartedFrame {
       // For a session without keys, clients expect the request's signature to be repeated.
       header.signature = request.signature;
     }
-    const std::string_view response =
+    const std::span<char> response =
         writer_.FinishResponse(header, /*is_last=*/index_ + 1 == frame_.requests.size());
-    if (exchange.preauth_hash != nullptr) exchange.preauth_hash->AddMessage(response);
+    if (exchange.signer) exchange.signer->SignMessage(response);
+    if (exchange.preauth_hash != nullptr)
+      exchange.preauth_hash->AddMessage({response.data(), response.size()});
     if (async_requests_[index_]) writer_.SendFinishedResponses();
     if (exchange.has_grant && index_ + 1 < frame_.requests.size() && !unsent_grant_) {
       unsent_grant_.emplace(connection_, [this] { writer_.SendFinishedResponses(); });
@@ -391,6 +421,7 @@ class Compound final : public FrameGate::StartedFrame {
   std::optional<std::size_t> imported_index_;  // Of the request that another node has admitted.
   bool is_interrupted_ = false;                // A move has waited for the request in progress.
   bool is_suspended_ = false;
+  std::vector<NewHandle> new_handles_;  // Those that no replay would return.
   Timer interim_timer_;
   std::optional<ClientConnection::UnsentGrant> unsent_grant_;
 };

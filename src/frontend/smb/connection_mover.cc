@@ -68,6 +68,10 @@ std::size_t ConnectionMover::Quiesce(const std::string& address) {
   std::size_t busy_count = 0;
   for (const ClientConnectionPointer& connection : ListConnections(address))
     busy_count += connection->GetFrameGate().Quiesce() ? 0 : 1;
+  for (ClientConnection& connection : server_.lost_channels) {
+    if (connection.GetLocalAddress() == address && connection.GetFrameGate().HasStartedFrames())
+      ++busy_count;
+  }
   return busy_count;
 }
 
@@ -136,6 +140,22 @@ std::unique_ptr<ConnectionMover::Arrival> ConnectionMover::Import(std::string ad
     if (!connection.socket) ReportLoss(connection.client_address, connection.socket.error());
     return !connection.socket;
   });
+  // A session that lacks a channel can have lock requests that no connection would continue.
+  for (std::size_t dropped_count = 1; dropped_count > 0;) {
+    boost::unordered_flat_map<std::uint64_t, std::uint32_t> channel_counts;  // By session ID.
+    for (const MovingConnection& connection : connections) {
+      for (const auto& session : connection.state.sessions()) ++channel_counts[session.id()];
+    }
+    dropped_count = std::erase_if(connections, [&](const MovingConnection& connection) {
+      const bool is_incomplete =
+          std::ranges::any_of(connection.state.sessions(), [&](const auto& session) {
+            return channel_counts[session.id()] < session.channel_count();
+          });
+      if (is_incomplete)
+        ReportLoss(connection.client_address, "another channel of its session is lost");
+      return is_incomplete;
+    });
+  }
   return std::make_unique<ImportedConnections>(*this, std::move(address), std::move(connections));
 }
 

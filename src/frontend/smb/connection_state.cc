@@ -17,6 +17,13 @@ void ExportOpen(const OpenState& open, wire::Open& state) {
     state.mutable_enumeration()->set_cursor(enumeration->cursor);
     state.mutable_enumeration()->set_phase(ToInteger(enumeration->phase));
   }
+  // A request in progress begins again.
+  if (open.lock_sequences) {
+    for (const auto& [index, entry] : open.lock_sequences->GetEntries()) {
+      if (entry.state == LockSequences::State::kSucceeded)
+        (*state.mutable_lock_sequences())[index] = entry.number;
+    }
+  }
   if (open.watch_options) {
     state.mutable_watch()->set_filter(ToInteger(open.watch_options->filter));
     state.mutable_watch()->set_is_recursive(open.watch_options->is_recursive);
@@ -33,6 +40,11 @@ void ImportOpen(const wire::Open& state, OpenState& open) {
         Enumeration{enumeration.pattern(), enumeration.cursor(),
                     static_cast<Enumeration::Phase>(enumeration.phase())});
   }
+  if (!state.lock_sequences().empty()) open.lock_sequences = std::make_shared<LockSequences>();
+  for (const auto& [index, number] : state.lock_sequences()) {
+    open.lock_sequences->BeginRequest({index, number});
+    open.lock_sequences->EndRequest({index, number}, /*has_succeeded=*/true);
+  }
   if (state.has_watch()) {
     open.watch_options = {static_cast<notification::Filter>(state.watch().filter()),
                           state.watch().is_recursive()};
@@ -44,21 +56,33 @@ void ExportPipe(const OpenPipe& open, wire::Pipe& state) {
   open.pipe.ExportState(state);
 }
 
-void ExportSession(const SmbSession& session, wire::Session& state) {
+void EncodeKeyMaterial(const KeyMaterial& material, wire::Session::KeyMaterial& state) {
+  state.set_session_key(material.session_key);
+  state.set_preauth_hash(material.preauth_hash.GetValue());
+  state.set_can_encrypt(material.can_encrypt);
+}
+
+void ExportSession(const SmbSession& session, const ClientConnection& connection,
+                   wire::Session& state) {
   state.set_id(session.id);
+  session.negotiation.ExportState(*state.mutable_negotiation());
+  const ChannelSet::Channel& channel = session.channels.GetChannel(connection);
+  state.set_channel_index(channel.index);
+  if (channel.signing_material)
+    EncodeKeyMaterial(*channel.signing_material, *state.mutable_signing_material());
   if (session.core)
     state.set_phase(session.IsEstablished() ? wire::Session::ESTABLISHED : wire::Session::ENDED);
   if (session.authenticator) session.authenticator->ExportState(*state.mutable_authenticator());
   state.set_preauth_hash(session.preauth_hash.GetValue());
-  if (const auto& material = session.key_material) {
-    state.mutable_key_material()->set_session_key(material->session_key);
-    state.mutable_key_material()->set_preauth_hash(material->preauth_hash.GetValue());
-    state.mutable_key_material()->set_can_encrypt(material->can_encrypt);
-  }
+  if (session.key_material) EncodeKeyMaterial(*session.key_material, *state.mutable_key_material());
   state.set_has_predecessor(session.has_predecessor);
   state.set_requires_signing(session.requires_signing);
   state.set_requires_encryption(session.requires_encryption);
   if (!session.IsEstablished()) return;
+  state.set_channel_count(static_cast<std::uint32_t>(session.channels.GetCount()));
+  if (&channel != &session.channels.GetOldest()) return;
+  state.set_is_oldest_channel(true);
+  state.set_last_channel_index(session.channels.GetLastIndex());
   state.set_last_tree_id(session.last_tree_id);
   for (const auto& [id, kind] : session.trees)
     (*state.mutable_trees())[ToInteger(id)] = ToInteger(kind);
@@ -79,29 +103,51 @@ KeyMaterial DecodeKeyMaterial(const wire::Session::KeyMaterial& state) {
   return {state.session_key(), PreauthHash(state.preauth_hash()), state.can_encrypt()};
 }
 
-SmbSessionPointer ImportSession(const wire::Session& state, ClientConnection& connection) {
+std::optional<KeyMaterial> DecodeSigningMaterial(const wire::Session& state) {
+  if (!state.has_signing_material()) return std::nullopt;
+  return DecodeKeyMaterial(state.signing_material());
+}
+
+std::unique_ptr<Authenticator> ImportAuthenticator(const wire::Authenticator& state,
+                                                   const ClientConnection& connection) {
+  std::unique_ptr<Authenticator> authenticator = connection.CreateAuthenticator();
+  authenticator->ImportState(state);
+  return authenticator;
+}
+
+// The result has no channel, unless another connection has imported it.
+SmbSessionPointer FindOrCreateSession(const wire::Session& state,
+                                      const ClientConnection& connection) {
   sessions::SessionManager& manager = connection.GetServer().sessions;
-  SmbSessionPointer session(new SmbSession);
+  const SessionId id{state.id()};
+  const sessions::SessionPointer core =
+      state.phase() == wire::Session::ESTABLISHED ? manager.FindSession(id) : nullptr;
+  if (SmbSession* session = core ? ChannelSet::FindSession(core->GetAttachment().link) : nullptr)
+    return session;
+  SmbSessionPointer session(new SmbSession(Negotiation(state.negotiation())));
   session->id = state.id();
-  if (state.has_authenticator()) {
-    session->authenticator = std::make_unique<Authenticator>(
-        manager.GetPolicy().GetLogonService(), connection.GetAttachment().client_address);
-    session->authenticator->ImportState(state.authenticator());
-  }
+  if (state.has_authenticator())
+    session->authenticator = ImportAuthenticator(state.authenticator(), connection);
   session->preauth_hash = PreauthHash(state.preauth_hash());
   if (state.has_key_material()) session->key_material = DecodeKeyMaterial(state.key_material());
   session->has_predecessor = state.has_predecessor();
   session->requires_signing = state.requires_signing();
   session->requires_encryption = state.requires_encryption();
-  if (state.phase() == wire::Session::AUTHENTICATING) return session;
+  if (state.phase() != wire::Session::AUTHENTICATING)
+    session->core = core ? core : manager.CreateEndedSession(id);
+  return session;
+}
 
-  const SessionId id{state.id()};
-  if (state.phase() == wire::Session::ESTABLISHED) session->core = manager.FindSession(id);
-  if (!session->core) {
-    session->core = manager.CreateEndedSession(id);
-    return session;
-  }
-  manager.AttachSession(*session->core, connection.GetAttachment());
+SmbSessionPointer ImportSession(const wire::Session& state, ClientConnection& connection) {
+  sessions::SessionManager& manager = connection.GetServer().sessions;
+  SmbSessionPointer session = FindOrCreateSession(state, connection);
+  session->channels.Add({&connection, static_cast<std::uint16_t>(state.channel_index()),
+                         DecodeSigningMaterial(state)});
+  if (!session->IsEstablished()) return session;
+  if (!session->IsAttached())
+    manager.AttachSession(*session->core, session->channels.MakeAttachment());
+  if (!state.is_oldest_channel()) return session;
+  session->channels.SetLastIndex(static_cast<std::uint16_t>(state.last_channel_index()));
   session->last_tree_id = state.last_tree_id();
   for (const auto& [tree_id, kind] : state.trees())
     session->trees.emplace(TreeId{tree_id}, static_cast<TreeKind>(kind));
@@ -159,8 +205,14 @@ wire::Connection ConnectionState::Export(ClientConnection& connection) {
   state.set_end_message_id(credits.GetEndId());
   for (const std::uint64_t id : credits.ListUsedIds()) state.add_used_message_ids(id);
   for (const auto& [id, session] : connection.sessions_)
-    ExportSession(*session, *state.add_sessions());
-  ExportReconnectionState(connection.reconnection_state_, state);
+    ExportSession(*session, connection, *state.add_sessions());
+  for (const auto& [id, binding] : connection.bindings_) {
+    wire::Binding& message = *state.add_bindings();
+    message.set_session_id(id);
+    binding.authenticator->ExportState(*message.mutable_authenticator());
+    message.set_preauth_hash(binding.preauth_hash.GetValue());
+  }
+  ExportReconnectionState(*connection.reconnection_state_, state);
   return state;
 }
 
@@ -169,9 +221,11 @@ std::unique_ptr<FrameCodec> ConnectionState::CreateCodec(const wire::Connection&
   const Negotiation negotiation(state.negotiation());
   for (const wire::Session& session : state.sessions()) {
     if (!session.has_key_material()) continue;
-    codec->AddKeys(session.id(), negotiation.DeriveSessionKeys(
-                                     session.id(), DecodeKeyMaterial(session.key_material()),
-                                     state.move_count()));
+    codec->AddKeys(
+        session.id(),
+        negotiation.DeriveSessionKeys(
+            session.id(), DecodeKeyMaterial(session.key_material()), DecodeSigningMaterial(session),
+            {state.move_count(), static_cast<std::uint16_t>(session.channel_index())}));
   }
   return codec;
 }
@@ -187,11 +241,18 @@ void ConnectionState::Import(const wire::Connection& state, ClientConnection& co
   if (!state.has_authenticated()) connection.LimitUnauthenticatedFrames();
   for (const wire::Session& message : state.sessions()) {
     const SmbSessionPointer session = ImportSession(message, connection);
+    if (message.is_oldest_channel() || !session->reconnection_state)
+      session->reconnection_state = connection.reconnection_state_;
     connection.sessions_.emplace(session->id, session);
     if (state.has_authenticated() && session->IsEstablished())
       connection.MarkAuthenticated(session->core->GetUser());
   }
-  ImportReconnectionState(state, connection.reconnection_state_);
+  for (const wire::Binding& message : state.bindings()) {
+    connection.bindings_[message.session_id()] = {
+        ImportAuthenticator(message.authenticator(), connection),
+        PreauthHash(message.preauth_hash())};
+  }
+  ImportReconnectionState(state, *connection.reconnection_state_);
   connection.frame_gate_.ImportFrames(state);
 }
 

@@ -30,6 +30,11 @@ struct Exchange {
     return header.IsFromLinux() || connection.GetNegotiation().IsLinuxClient();
   }
 
+  // Returns true if the client repeats a request that it has sent on another channel.
+  bool IsChannelReplay() const {
+    return header.HasFlag(Header::kReplay) && chain.session->channels.GetLastIndex() > 0;
+  }
+
   // Sets the chain's handle, unless the request inherits one, and checks that it is open.
   Status SelectHandle(const FileId& file_id) {
     const bool is_inherited =
@@ -119,9 +124,12 @@ struct Exchange {
   std::size_t request_count_to_close = 0;
   bool is_encrypted = false;
   bool has_grant = false;         // Set by the handler that has granted a lease or a lock.
+  bool is_replayable = false;     // Set by a CREATE whose replay would return the same handle.
   bool has_begun_change = false;  // See ChannelSequence.
   // If the handler sets it, the response is added to it.
   PreauthHash* preauth_hash = nullptr;
+  // If the handler sets it, it signs the response. The connection has no keys during a binding.
+  std::unique_ptr<MessageSigner> signer;
 };
 
 }  // namespace godwit::frontend::smb

@@ -48,6 +48,7 @@ class FrameGate {
   // `start_frame` may destroy this object.
   void AddFrame(std::unique_ptr<RequestFrame> frame);
   void AddStartedFrame(StartedFrame& frame) { started_frames_.push_back(frame); }
+  bool HasStartedFrames() const { return !started_frames_.empty(); }
   bool HasHeldFrames() const { return !held_frames_.empty(); }
 
   MovePhase GetPhase() const { return phase_; }

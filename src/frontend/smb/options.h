@@ -25,6 +25,10 @@ struct Options {
   bool has_leases = true;
   // A planned move takes a public address's connections along, if the daemon has the privilege.
   bool has_connection_moves = true;
+  // Lets a session have several connections, which about doubles one client's large transfers. It
+  // is off because Windows then takes four descriptors per desktop, and is untested. Turn it on for
+  // a few workstations on a fast network. See journal/multichannel.md.
+  bool has_multichannel = false;
   // The witness service, which tells a client at once that its node has failed. It is off because
   // it needs a further port, and a public address resets its clients anyway. Turn it on for Windows
   // servers that use a continuously available share. See journal/durable-handles.md.

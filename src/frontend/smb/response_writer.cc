@@ -18,7 +18,7 @@ Buffer& ResponseWriter::StartResponse() {
   return output_;
 }
 
-std::string_view ResponseWriter::FinishResponse(Header header, bool is_last) {
+std::span<char> ResponseWriter::FinishResponse(Header header, bool is_last) {
   // A failed server-side copy reports its progress or the limits.
   const bool keeps_body =
       header.GetCommand() == Command::kIoctl || HasResponseBody(Status{header.status.value()});
@@ -29,20 +29,21 @@ std::string_view ResponseWriter::FinishResponse(Header header, bool is_last) {
   last_finished_offset_ = std::exchange(finished_size_, output_.size());
   header.next_command = ToLe32(is_last ? 0 : finished_size_ - last_finished_offset_);
   StoreStructure(output_, last_finished_offset_, header);
-  return GetBytes(output_).substr(last_finished_offset_);
+  return std::span(output_).subspan(last_finished_offset_);
 }
 
 void ResponseWriter::SendFinishedResponses() {
-  if (unsent_offset_ == finished_size_) return;
+  if (sent_size_ == finished_size_ || !connection_.IsOpen()) return;
   StoreStructure(output_, last_finished_offset_ + offsetof(Header, next_command), Le32(0));
-  const std::size_t offset = std::exchange(unsent_offset_, finished_size_);
+  const std::size_t offset = std::exchange(sent_size_, finished_size_);
   connection_.SendResponses({output_.data() + offset, finished_size_ - offset},
                             encrypting_session_id_);
 }
 
 void ResponseWriter::SendLastResponses() {
-  if (unsent_offset_ > 0 || finished_size_ == 0) return SendFinishedResponses();
-  unsent_offset_ = finished_size_;
+  if (sent_size_ > 0 || finished_size_ == 0 || !connection_.IsOpen())
+    return SendFinishedResponses();
+  sent_size_ = finished_size_;
   connection_.SendResponses(std::move(output_), encrypting_session_id_);
 }
 

@@ -18,7 +18,10 @@ class ResponseWriter {
   // Returns the buffer to which the handler appends the body of the next response.
   Buffer& StartResponse();
   // Adds `header`, and replaces the body if its status has none. Returns the whole response.
-  std::string_view FinishResponse(Header header, bool is_last);
+  std::span<char> FinishResponse(Header header, bool is_last);
+  // The responses so far have been passed to an open connection once GetSentSize reaches this.
+  std::size_t GetFinishedSize() const { return finished_size_; }
+  std::size_t GetSentSize() const { return sent_size_; }
 
   // These two leave an unfinished response in place, since a storage job may be writing to it.
   void SendFinishedResponses();
@@ -33,7 +36,7 @@ class ResponseWriter {
   const std::uint64_t encrypting_session_id_;
   const bool is_compound_;
   Buffer output_;
-  std::size_t unsent_offset_ = 0;
+  std::size_t sent_size_ = 0;
   std::size_t last_finished_offset_ = 0;
   std::size_t finished_size_ = 0;
 };

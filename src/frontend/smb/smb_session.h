@@ -15,6 +15,9 @@
 #include "frontend/smb/authentication/authenticator.h"
 #include "frontend/smb/authentication/negotiation.h"
 #include "frontend/smb/channel_sequence.h"
+#include "frontend/smb/channel_set.h"
+#include "frontend/smb/linux_client/reconnection_state.h"
+#include "frontend/smb/lock_sequences.h"
 #include "frontend/smb/wire/file_id.h"
 #include "platform/tls/random.h"
 #include "sessions/session.h"
@@ -34,13 +37,25 @@ struct Enumeration {
   Phase phase = Phase::kSelf;
 };
 
-struct WatchState;
+// What a handle keeps from its first CHANGE_NOTIFY on this node.
+struct WatchState {
+  WatchState(std::shared_ptr<files::DirectoryWatch> directory_watch,
+             std::shared_ptr<sessions::NodeBudget> budget, const sessions::User& user)
+      : watch(std::move(directory_watch)), charge(std::move(budget), user) {}
+  WatchState(const WatchState&) = delete;
+  WatchState& operator=(const WatchState&) = delete;
+  ~WatchState() { watch->Stop(); }
+
+  std::shared_ptr<files::DirectoryWatch> watch;  // Each waiting request has a reference too.
+  sessions::ResourceCharge charge;
+};
 
 // What the protocol adds to a handle.
 struct OpenState final : sessions::HandleExtension {
   std::uint64_t position = 0;  // FilePositionInformation; no read or write depends on it.
   std::uint32_t next_attribute_index = 0;  // Of a scan of the extended attributes.
   ChannelSequence channel_sequence;
+  std::shared_ptr<LockSequences> lock_sequences;  // Only with multichannel.
   std::unique_ptr<Enumeration> enumeration;
   // Keeps pipelined requests from returning the same entries.
   std::shared_ptr<Semaphore> enumeration_mutex;
@@ -70,8 +85,12 @@ enum class TreeKind : std::uint8_t { kShare, kIpc };
 // What the protocol adds to a sessions::Session. It exists from the first step of the logon.
 // It outlives a logoff, because the responses to later requests still need its keys.
 struct SmbSession : boost::intrusive_ref_counter<SmbSession, boost::thread_unsafe_counter> {
+  explicit SmbSession(Negotiation logon_negotiation) : negotiation(std::move(logon_negotiation)) {}
+
   // True from the end of the logon to the logoff, or to a logon that replaces this session.
   bool IsEstablished() const { return core && !core->HasEnded(); }
+  // True while `core` refers to `channels`.
+  bool IsAttached() const { return core && core->GetAttachment().link != nullptr; }
 
   FileId GetFileId(sessions::HandleId handle_id,
                    const std::optional<HandleTags>& tags = std::nullopt) const {
@@ -97,6 +116,10 @@ struct SmbSession : boost::intrusive_ref_counter<SmbSession, boost::thread_unsaf
   std::uint64_t id = 0;                          // That of `core` too.
   sessions::SessionPointer core;                 // Null until the logon is complete.
   std::unique_ptr<Authenticator> authenticator;  // Between two steps of a logon.
+  ChannelSet channels{*this};
+  // These two are those of the logon's connection.
+  const Negotiation negotiation;
+  std::shared_ptr<ReconnectionState> reconnection_state;
   PreauthHash preauth_hash;
   std::optional<KeyMaterial> key_material;  // Of the Transport's keys. A guest can have none.
   bool has_predecessor = false;             // Its logon has named a previous session.
@@ -110,5 +133,11 @@ struct SmbSession : boost::intrusive_ref_counter<SmbSession, boost::thread_unsaf
 };
 
 using SmbSessionPointer = boost::intrusive_ptr<SmbSession>;
+
+// The logon that makes a connection a channel of an existing session.
+struct Binding {
+  std::unique_ptr<Authenticator> authenticator;
+  PreauthHash preauth_hash;
+};
 
 }  // namespace godwit::frontend::smb

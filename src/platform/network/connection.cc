@@ -107,6 +107,10 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
 
   bool HasInputBacklog() const override { return is_delivery_pending_; }
 
+  void ExpectAcknowledgement(std::chrono::seconds timeout) override {
+    if (socket_.IsOpen()) output_monitor_.value().ShortenTimeout(timeout);
+  }
+
   bool IsPeerHostAnswering() const override {
     return socket_.IsOpen() && GetUnansweredSegmentCount(*socket_) == 0;
   }

@@ -99,6 +99,9 @@ class Connection {
   // Returns false while a retransmission or a window probe is unanswered. The peer's kernel answers
   // those, however slow its process is.
   virtual bool IsPeerHostAnswering() const { return false; }
+  // Replaces ConnectionOptions::user_timeout until the peer's host has acknowledged all output.
+  // Requires: ConnectionOptions::can_peer_pause.
+  virtual void ExpectAcknowledgement(std::chrono::seconds /*timeout*/) {}
 
   // While paused, no frame and no orderly close is delivered. A reset is.
   virtual void PauseReading() = 0;

@@ -14,13 +14,21 @@ class OutputMonitor {
  public:
   // `on_timeout` may destroy this object.
   OutputMonitor(Scheduler& scheduler, int socket, std::chrono::seconds timeout, Callback on_timeout)
-      : socket_(socket), timeout_(timeout), on_timeout_(std::move(on_timeout)), timer_(scheduler) {
+      : socket_(socket),
+        usual_timeout_(timeout),
+        on_timeout_(std::move(on_timeout)),
+        timer_(scheduler) {
     ConfigurePausableSocket(socket, timeout);
   }
 
   // Follows each send.
   void HandleOutput() {
     if (!timer_.IsPending()) timer_.Start(Duration(timeout_) / kCheckCount, [this] { Check(); });
+  }
+  // Applies until all output is acknowledged.
+  void ShortenTimeout(std::chrono::seconds timeout) {
+    if (std::exchange(timeout_, timeout) != timeout) timer_.Cancel();
+    HandleOutput();
   }
   // Precedes the closing of the socket.
   void Stop() { timer_.Cancel(); }
@@ -30,12 +38,14 @@ class OutputMonitor {
 
   void Check() {
     const OutputState state = GetOutputState(socket_, timeout_);
+    if (state == OutputState::kAcknowledged) timeout_ = usual_timeout_;
     if (state == OutputState::kPending) HandleOutput();
     if (state == OutputState::kTimedOut) std::exchange(on_timeout_, nullptr)();
   }
 
   int socket_;
-  std::chrono::seconds timeout_;
+  const std::chrono::seconds usual_timeout_;
+  std::chrono::seconds timeout_ = usual_timeout_;
   Callback on_timeout_;
   Timer timer_;
 };

@@ -71,6 +71,7 @@ class Status(enum.IntEnum):
     PIPE_BROKEN = 0xC000014B
     NOT_SUPPORTED = 0xC00000BB
     NETWORK_NAME_DELETED = 0xC00000C9
+    REQUEST_NOT_ACCEPTED = 0xC00000D0
     UNEXPECTED_IO_ERROR = 0xC00000E9
     CANCELLED = 0xC0000120
     FILE_CLOSED = 0xC0000128
@@ -132,6 +133,16 @@ def encode_ntlm_response(user, nt_response, domain=""):
         fields += struct.pack("<HHI", len(value), len(value), 64 + len(payload))
         payload += value
     return b"NTLMSSP\0\3\0\0\0" + fields + struct.pack("<I", 0x201) + payload
+
+
+def answer_challenge(challenge, user, password, domain="", hashed_domain=""):
+    """Returns the NTLMv2 token and the session key, which is None without `user`."""
+    nt_hash = MD4.new(encode_text(password)).digest()
+    key = hmac.digest(nt_hash, encode_text(user.upper() + hashed_domain), "md5")
+    client_challenge = b"\1\1" + bytes(14) + os.urandom(8) + bytes(8)
+    proof = hmac.digest(key, challenge + client_challenge, "md5")
+    token = encode_ntlm_response(user, proof + client_challenge if user else b"", domain)
+    return token, hmac.digest(key, proof, "md5") if user else None
 
 
 class RawClient:
@@ -217,13 +228,10 @@ class RawClient:
     def log_on(self, user="", password="", previous_session_id=0, domain="", hashed_domain=""):
         """Uses NTLMv2, or logs on anonymously without `user`."""
         assert self.negotiate_dialect().status == Status.SUCCESS
-        nt_hash = MD4.new(encode_text(password)).digest()
-        key = hmac.digest(nt_hash, encode_text(user.upper() + hashed_domain), "md5")
-        client_challenge = b"\1\1" + bytes(14) + os.urandom(8) + bytes(8)
-        proof = hmac.digest(key, self.request_challenge() + client_challenge, "md5")
-        token = encode_ntlm_response(user, proof + client_challenge if user else b"", domain)
+        token, session_key = answer_challenge(self.request_challenge(), user, password, domain,
+                                              hashed_domain)
         status = self.send_token(token, previous_session_id).status
-        self.session_key = hmac.digest(key, proof, "md5") if user else None
+        self.session_key = session_key
         return status
 
     def connect_tree(self, share="data"):

@@ -15,9 +15,11 @@ constexpr std::uint32_t kDfsCapability = 0x1;
 constexpr std::uint32_t kLeasingCapability = 0x2;
 constexpr std::uint32_t kDirectoryLeasingCapability = 0x20;
 constexpr std::uint32_t kLargeMtuCapability = 0x4;
+constexpr std::uint32_t kMultichannelCapability = 0x8;
 constexpr std::uint32_t kPersistentHandlesCapability = 0x10;
 constexpr std::uint32_t kEncryptionCapability = 0x40;  // Of SMB 3.0 and 3.0.2.
 constexpr std::uint16_t kSaltSize = 32;
+constexpr std::size_t kShortKeySize = 16;
 
 enum class ContextType : std::uint16_t { kPreauthIntegrity = 1, kEncryption = 2, kSigning = 8 };
 enum class HashAlgorithm : std::uint16_t { kSha512 = 1 };
@@ -76,6 +78,11 @@ const Guid& GetServerGuid() {
   return guid;
 }
 
+// A client binds only connections with one GUID, which must therefore follow a moving address.
+Guid GetAddressGuid(std::string_view address) {
+  return ReadStructure<Guid>(ComputeSha512(address)).value();
+}
+
 }  // namespace
 
 struct Negotiation::ContextList {
@@ -90,20 +97,30 @@ struct Negotiation::ContextList {
   std::uint16_t count = 0;
 };
 
+// SMB 3.1.1 has its own labels, and the hash as the context.
+struct Negotiation::KeyLabels {
+  std::string_view label_311;
+  std::string_view label_300;
+  std::string_view context_300;
+};
+
 void PreauthHash::AddMessage(std::string_view message) {
   value_ = ComputeSha512(value_.append(message));
 }
 
-Negotiation::Negotiation(const Options& options, bool offers_kerberos)
+Negotiation::Negotiation(const Options& options, bool offers_kerberos,
+                         std::string_view local_address)
     : offers_kerberos_(offers_kerberos),
       security_mode_(kSigningEnabled | (options.requires_signing ? kSigningRequired : 0)),
       has_leases_(options.has_leases),
-      server_guid_(GetServerGuid()) {}
+      offers_multichannel_(options.has_multichannel),
+      server_guid_(offers_multichannel_ ? GetAddressGuid(local_address) : GetServerGuid()) {}
 
 Negotiation::Negotiation(const proto::smb::Negotiation& state)
     : offers_kerberos_(state.offers_kerberos()),
       security_mode_(static_cast<std::uint16_t>(state.security_mode())),
       has_leases_(state.has_leases()),
+      offers_multichannel_(state.offers_multichannel()),
       server_guid_(ReadStructure<Guid>(state.server_guid()).value()),
       is_linux_client_(state.is_linux_client()),
       dialect_(static_cast<Dialect>(state.dialect())),
@@ -116,6 +133,7 @@ void Negotiation::ExportState(proto::smb::Negotiation& state) const {
   state.set_offers_kerberos(offers_kerberos_);
   state.set_security_mode(security_mode_);
   state.set_has_leases(has_leases_);
+  state.set_offers_multichannel(offers_multichannel_);
   state.set_server_guid(std::string(GetBytes(server_guid_)));
   state.set_is_linux_client(is_linux_client_);
   state.set_dialect(ToInteger(dialect_));
@@ -123,6 +141,11 @@ void Negotiation::ExportState(proto::smb::Negotiation& state) const {
   state.set_cipher_algorithm(ToInteger(cipher_algorithm_));
   if (request_) state.set_request(std::string(GetBytes(*request_)));
   state.set_preauth_hash(preauth_hash_.GetValue());
+}
+
+bool Negotiation::HasMultichannel() const {
+  return offers_multichannel_ && dialect_ >= Dialect::kSmb300 && request_ &&
+         (request_->capabilities & kMultichannelCapability) != 0;
 }
 
 Result<std::string> Negotiation::AcceptMultiProtocolRequest(std::string_view message,
@@ -251,29 +274,34 @@ std::optional<std::string> Negotiation::ValidateRequest(std::string_view input) 
 }
 
 SessionKeys Negotiation::DeriveSessionKeys(std::uint64_t session_id, const KeyMaterial& material,
-                                           std::uint32_t move_count) const {
-  const std::string& session_key = material.session_key;
-  constexpr std::size_t kShortKeySize = 16;
-  // Kerberos can give a longer key, all of which only a cipher of 256 bits uses.
-  const std::string short_key = session_key.substr(0, kShortKeySize);
-  if (dialect_ < Dialect::kSmb300) return {MessageSigner(signing_algorithm_, short_key)};
-  // SMB 3.1.1 has its own labels, and the hash as the context.
-  const auto derive_key = [&](std::string_view label_311, std::string_view label_300,
-                              std::string_view context_300, std::size_t size) {
-    const std::string& key = size > kShortKeySize ? session_key : short_key;
-    return dialect_ == Dialect::kSmb311
-               ? DeriveKey(key, AddTerminator(label_311), material.preauth_hash.GetValue(), size)
-               : DeriveKey(key, AddTerminator(label_300), AddTerminator(context_300), size);
-  };
-  SessionKeys keys{MessageSigner(
-      signing_algorithm_, derive_key("SMBSigningKey", "SMB2AESCMAC", "SmbSign", kShortKeySize))};
+                                           const std::optional<KeyMaterial>& signing_material,
+                                           NonceRange nonces) const {
+  SessionKeys keys{DeriveSigner(signing_material ? *signing_material : material)};
   if (!CanEncrypt() || !material.can_encrypt) return keys;
   const std::size_t size =
       cipher_algorithm_ >= CipherAlgorithm::kAes256Ccm ? 2 * kShortKeySize : kShortKeySize;
-  keys.cipher.emplace(session_id, derive_key("SMBS2CCipherKey", "SMB2AESCCM", "ServerOut", size),
-                      derive_key("SMBC2SCipherKey", "SMB2AESCCM", "ServerIn ", size),
-                      cipher_algorithm_, move_count);
+  keys.cipher.emplace(
+      session_id, DeriveLabeledKey(material, {"SMBS2CCipherKey", "SMB2AESCCM", "ServerOut"}, size),
+      DeriveLabeledKey(material, {"SMBC2SCipherKey", "SMB2AESCCM", "ServerIn "}, size),
+      cipher_algorithm_, nonces);
   return keys;
+}
+
+MessageSigner Negotiation::DeriveSigner(const KeyMaterial& material) const {
+  return {signing_algorithm_,
+          DeriveLabeledKey(material, {"SMBSigningKey", "SMB2AESCMAC", "SmbSign"}, kShortKeySize)};
+}
+
+std::string Negotiation::DeriveLabeledKey(const KeyMaterial& material, const KeyLabels& labels,
+                                          std::size_t size) const {
+  // Kerberos can give a longer key, all of which only a cipher of 256 bits uses.
+  std::string key =
+      size > kShortKeySize ? material.session_key : material.session_key.substr(0, kShortKeySize);
+  if (dialect_ < Dialect::kSmb300) return key;
+  return dialect_ == Dialect::kSmb311 ? DeriveKey(key, AddTerminator(labels.label_311),
+                                                  material.preauth_hash.GetValue(), size)
+                                      : DeriveKey(key, AddTerminator(labels.label_300),
+                                                  AddTerminator(labels.context_300), size);
 }
 
 std::uint32_t Negotiation::GetCapabilities() const {
@@ -281,6 +309,7 @@ std::uint32_t Negotiation::GetCapabilities() const {
   return kDfsCapability | kLargeMtuCapability | (has_leases_ ? kLeasingCapability : 0) |
          (has_leases_ && dialect_ >= Dialect::kSmb300 ? kDirectoryLeasingCapability : 0) |
          (dialect_ >= Dialect::kSmb300 ? kPersistentHandlesCapability : 0) |
+         (HasMultichannel() ? kMultichannelCapability : 0) |
          (CanEncrypt() && dialect_ != Dialect::kSmb311 ? kEncryptionCapability : 0);
 }
 

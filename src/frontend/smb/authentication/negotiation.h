@@ -38,7 +38,8 @@ struct KeyMaterial {
 // The dialect and algorithms of one connection (MS-SMB2 3.3.5.3 and 3.3.5.4).
 class Negotiation {
  public:
-  explicit Negotiation(const Options& options, bool offers_kerberos = false);
+  explicit Negotiation(const Options& options, bool offers_kerberos = false,
+                       std::string_view local_address = {});
   // These two are for a move of the connection.
   explicit Negotiation(const proto::smb::Negotiation& state);
   void ExportState(proto::smb::Negotiation& state) const;
@@ -46,7 +47,9 @@ class Negotiation {
   bool IsComplete() const { return dialect_ != Dialect::kNone && dialect_ != Dialect::kWildcard; }
   Dialect GetDialect() const { return dialect_; }
   Guid GetClientGuid() const { return request_ ? request_->client_guid : Guid{}; }
+  CipherAlgorithm GetCipherAlgorithm() const { return cipher_algorithm_; }
   bool CanEncrypt() const { return cipher_algorithm_ != CipherAlgorithm::kNone; }
+  bool HasMultichannel() const;
   bool IsLinuxClient() const { return is_linux_client_; }
   // Linux reopens its files at a reconnection only on a continuously available share. Elsewhere it
   // goes on using the leases and locks of the lost connection, which no break can reach.
@@ -68,13 +71,18 @@ class Negotiation {
   // request was altered in transit.
   std::optional<std::string> ValidateRequest(std::string_view input) const;
 
-  // MS-SMB2 3.3.5.5.3. Each `move_count` of the connection has its own nonces.
+  // MS-SMB2 3.3.5.5.3. A channel that a binding has added signs with `signing_material`.
   SessionKeys DeriveSessionKeys(std::uint64_t session_id, const KeyMaterial& material,
-                                std::uint32_t move_count) const;
+                                const std::optional<KeyMaterial>& signing_material,
+                                NonceRange nonces) const;
+  MessageSigner DeriveSigner(const KeyMaterial& material) const;
 
  private:
   struct ContextList;
+  struct KeyLabels;
 
+  std::string DeriveLabeledKey(const KeyMaterial& material, const KeyLabels& labels,
+                               std::size_t size) const;
   std::uint32_t GetCapabilities() const;
   Result<ContextList> AcceptContexts(const NegotiateRequest& request, std::string_view message);
   std::string EncodeResponse(const ContextList& contexts, WallTime now) const;
@@ -82,6 +90,7 @@ class Negotiation {
   bool offers_kerberos_;
   std::uint16_t security_mode_;
   bool has_leases_;
+  bool offers_multichannel_;
   Guid server_guid_;
   bool is_linux_client_ = false;
   Dialect dialect_ = Dialect::kNone;

@@ -3,6 +3,7 @@
 #include "frontend/smb/commands/commands.h"
 #include "frontend/smb/commands/dfs_controls.h"
 #include "frontend/smb/commands/file_controls.h"
+#include "frontend/smb/wire/network_interfaces.h"
 
 namespace godwit::frontend::smb {
 namespace {
@@ -58,6 +59,16 @@ Status ValidateNegotiation(Exchange& exchange, const IoctlRequest& request,
   return Status::kSuccess;
 }
 
+// It has only the address of this connection, so that all channels of a session move together.
+Status QueryNetworkInterfaces(Exchange& exchange, const IoctlRequest& request) {
+  if (!exchange.connection.GetNegotiation().HasMultichannel()) return kFsDriverRequired;
+  const std::string output = EncodeNetworkInterface(
+      platform::Endpoint::Parse(exchange.connection.GetAttachment().server_address).value());
+  if (output.size() > request.max_output_size) return kBufferTooSmall;
+  AppendResponse(exchange, request, output);
+  return Status::kSuccess;
+}
+
 }  // namespace
 
 Task<Status> ExecuteNegotiate(Exchange& exchange, NegotiateRequest request) {
@@ -87,7 +98,7 @@ Task<Status> ExecuteIoctl(Exchange& exchange, IoctlRequest request) {
     case ControlCode::kGetDfsReferralsEx:
       co_return co_await ReferClient(exchange, request, *input);
     case ControlCode::kQueryNetworkInterfaces:
-      co_return kFsDriverRequired;
+      co_return QueryNetworkInterfaces(exchange, request);
     case ControlCode::kWaitForPipe:
       AppendResponse(exchange, request, "");
       co_return FindPipeName(*input);

@@ -32,6 +32,67 @@ std::optional<CachedWrites::Owner> FindCacheOwner(const Exchange& exchange) {
   return lease->key ? CachedWrites::Owner(*lease->key) : handle_id;
 }
 
+Task<Status> ChangeLocks(Exchange& exchange, LockRequest request, sessions::LockSequence sequence) {
+  boost::container::small_vector<files::LockElement, 1> elements;
+  for (std::size_t index = 0; index < request.element_count; ++index) {
+    const auto element = ReadStructure<LockRequestElement>(
+        exchange.message, kPayloadOffset<LockRequest> + index * sizeof(LockRequestElement));
+    if (!element) co_return Status::kInvalidParameter;
+    elements.push_back({{element->offset, element->length}, element->flags});
+  }
+  // An unlock follows the handle's earlier changes, and a later lock must not overtake it.
+  co_await WaitForCopies(exchange, locking::MakeUnboundedRange(0));
+  ServerContext& server = exchange.connection.GetServer();
+  const sessions::RequestId request_id =
+      exchange.connection.GetRequestId(exchange.header.message_id);
+  // Such a request has its queue position, and any cancellation, from another node.
+  const bool is_imported = exchange.GetCoreSession().GetLocks().HasImportedRequest(request_id);
+  if (is_imported) exchange.send_interim_response();
+  while (!is_imported && server.sessions.GetDrainer().ShouldDelayLock(exchange.GetCoreSession(),
+                                                                      *exchange.chain.handle_id)) {
+    co_await SleepFor(server.environment.scheduler, kDrainPollInterval);
+  }
+  constexpr std::uint32_t kNonBlockingFlags =
+      files::LockElement::kUnlock | files::LockElement::kFailImmediately;
+  std::optional<sessions::WaitOptions> wait_options;
+  const bool is_blocking =
+      elements.size() == 1 && (elements.front().flags & kNonBlockingFlags) == 0;
+  const bool is_cancelled =
+      is_blocking && !is_imported && exchange.connection.IsCancelled(exchange.header.message_id);
+  if (is_cancelled) {
+    elements.front().flags |= files::LockElement::kFailImmediately;
+  } else if (is_blocking) {
+    wait_options = {.request_id = request_id, .on_queued = exchange.send_interim_response};
+  }
+  const auto version = co_await exchange.GetCoreSession().GetLocks().ChangeLocks(
+      *exchange.chain.handle_id, {elements.data(), elements.size()}, std::move(wait_options),
+      sequence);
+  if (is_cancelled && version == Fail(Status::kLockNotGranted)) co_return Status::kCancelled;
+  if (!version) co_return version.error();
+  exchange.has_grant = true;
+  AppendStructure(exchange.output, EmptyBody{});
+  co_return Status::kSuccess;
+}
+
+// Executes the request unless it repeats one of another channel.
+Task<Status> ChangeLocksOnce(Exchange& exchange, LockRequest request,
+                             sessions::LockSequence sequence) {
+  OpenState& open = *exchange.FindOpen();
+  if (!open.lock_sequences) open.lock_sequences = std::make_shared<LockSequences>();
+  // A durable handle can leave its session, with this state, before the request ends.
+  const std::shared_ptr<LockSequences> sequences = open.lock_sequences;
+  const LockSequences::State state = sequences->BeginRequest(sequence);
+  if (state == LockSequences::State::kInProgress) co_return Status::kRetry;
+  if (state == LockSequences::State::kSucceeded) {
+    co_await exchange.GetCoreSession().GetLeaseConfirmer().Confirm();
+    AppendStructure(exchange.output, EmptyBody{});
+    co_return Status::kSuccess;
+  }
+  const Status status = co_await ChangeLocks(exchange, request, sequence);
+  sequences->EndRequest(sequence, status == Status::kSuccess);
+  co_return status;
+}
+
 }  // namespace
 
 using files::FileService;
@@ -75,44 +136,12 @@ Task<Status> ExecuteFlush(Exchange& exchange, FlushRequest /*request*/) {
 }
 
 Task<Status> ExecuteLock(Exchange& exchange, LockRequest request) {
-  boost::container::small_vector<files::LockElement, 1> elements;
-  for (std::size_t index = 0; index < request.element_count; ++index) {
-    const auto element = ReadStructure<LockRequestElement>(
-        exchange.message, kPayloadOffset<LockRequest> + index * sizeof(LockRequestElement));
-    if (!element) co_return Status::kInvalidParameter;
-    elements.push_back({{element->offset, element->length}, element->flags});
-  }
-  // An unlock follows the handle's earlier changes, and a later lock must not overtake it.
-  co_await WaitForCopies(exchange, locking::MakeUnboundedRange(0));
-  ServerContext& server = exchange.connection.GetServer();
-  const sessions::RequestId request_id{exchange.header.message_id.value()};
-  // Such a request has its queue position, and any cancellation, from another node.
-  const bool is_imported = exchange.GetCoreSession().GetLocks().HasImportedRequest(request_id);
-  if (is_imported) exchange.send_interim_response();
-  while (!is_imported && server.sessions.GetDrainer().ShouldDelayLock(exchange.GetCoreSession(),
-                                                                      *exchange.chain.handle_id)) {
-    co_await SleepFor(server.environment.scheduler, kDrainPollInterval);
-  }
-  constexpr std::uint32_t kNonBlockingFlags =
-      files::LockElement::kUnlock | files::LockElement::kFailImmediately;
-  std::optional<sessions::WaitOptions> wait_options;
-  const bool is_blocking =
-      elements.size() == 1 && (elements.front().flags & kNonBlockingFlags) == 0;
-  const bool is_cancelled =
-      is_blocking && !is_imported && exchange.connection.IsCancelled(exchange.header.message_id);
-  if (is_cancelled) {
-    elements.front().flags |= files::LockElement::kFailImmediately;
-  } else if (is_blocking) {
-    wait_options = {.request_id = request_id, .on_queued = exchange.send_interim_response};
-  }
-  const auto version = co_await exchange.GetCoreSession().GetLocks().ChangeLocks(
-      *exchange.chain.handle_id, {elements.data(), elements.size()}, std::move(wait_options),
-      ParseLockSequence(exchange, request));
-  if (is_cancelled && version == Fail(Status::kLockNotGranted)) co_return Status::kCancelled;
-  if (!version) co_return version.error();
-  exchange.has_grant = true;
-  AppendStructure(exchange.output, EmptyBody{});
-  co_return Status::kSuccess;
+  const sessions::LockSequence sequence = ParseLockSequence(exchange, request);
+  const bool can_be_replayed = sequence.index != 0 &&
+                               exchange.connection.GetNegotiation().HasMultichannel() &&
+                               exchange.FindOpen() != nullptr;
+  return can_be_replayed ? ChangeLocksOnce(exchange, request, sequence)
+                         : ChangeLocks(exchange, request, sequence);
 }
 
 }  // namespace godwit::frontend::smb

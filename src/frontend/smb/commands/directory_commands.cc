@@ -144,7 +144,11 @@ Result<Enumeration> SelectEnumeration(Exchange& exchange, const QueryDirectoryRe
   constexpr std::uint8_t kRestartFlags =
       QueryDirectoryRequest::kRestart | QueryDirectoryRequest::kReopen;
   const Enumeration* const current = exchange.FindOpen()->enumeration.get();
-  if (current != nullptr && (request.flags & kRestartFlags) == 0) return *current;
+  if (current != nullptr && (request.flags & kRestartFlags) == 0) {
+    // The lost response may have had the previous page, so the next one could skip entries.
+    if (exchange.IsChannelReplay()) return Fail(Status::kUnexpectedIoError);
+    return *current;
+  }
 
   // FileService::List checks these too, but a response can consist of "." and "..".
   const auto handle = exchange.GetCoreSession().GetHandles().GetInfo(*exchange.chain.handle_id);

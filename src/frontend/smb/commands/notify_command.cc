@@ -6,21 +6,6 @@
 #include "frontend/smb/commands/commands.h"
 
 namespace godwit::frontend::smb {
-
-// What a handle keeps from its first CHANGE_NOTIFY on this node.
-struct WatchState {
-  WatchState(std::shared_ptr<files::DirectoryWatch> directory_watch, const Exchange& exchange)
-      : watch(std::move(directory_watch)),
-        charge(exchange.connection.GetServer().sessions.GetBudget(),
-               exchange.GetCoreSession().GetUser()) {}
-  WatchState(const WatchState&) = delete;
-  WatchState& operator=(const WatchState&) = delete;
-  ~WatchState() { watch->Stop(); }
-
-  std::shared_ptr<files::DirectoryWatch> watch;  // Each waiting request has a reference too.
-  sessions::ResourceCharge charge;
-};
-
 namespace {
 
 constexpr std::uint16_t kWatchTree = 0x1;
@@ -65,7 +50,9 @@ Task<Result<std::shared_ptr<files::DirectoryWatch>>> AcquireWatch(Exchange& exch
   if (!open->watch) {
     // The handle's previous node can have missed changes.
     if (std::exchange(open->watch_options, options)) (*watch)->OverflowOnceActive();
-    open->watch = std::make_shared<WatchState>(*std::move(watch), exchange);
+    open->watch = std::make_shared<WatchState>(*std::move(watch),
+                                               exchange.connection.GetServer().sessions.GetBudget(),
+                                               exchange.GetCoreSession().GetUser());
     open->watch->charge.Adjust(sessions::Resource::kMemoryBytes, kWatchBytes);
   }
   co_return open->watch->watch;
@@ -116,6 +103,8 @@ Task<Status> ExecuteChangeNotify(Exchange& exchange, ChangeNotifyRequest request
   charge.Adjust(sessions::Resource::kMemoryBytes, kRequestBytes);
   const auto watch = co_await AcquireWatch(exchange, request);
   if (!watch) co_return watch.error();
+  // The lost response can have had events.
+  if (exchange.IsChannelReplay()) (*watch)->ForceOverflow();
 
   auto events = co_await WaitForEvents(exchange, **watch, request.max_output_size / kMinEntrySize);
   if (!events && events.error() != Status::kFileClosed) co_return events.error();

@@ -109,14 +109,19 @@ Task<Result<sessions::OpenedFile>> OpenHandle(Exchange& exchange, const OpenExtr
   if (extras.lease && connection.GetServer().options.has_leases) options.lease = &*extras.lease;
   sessions::Session& session = exchange.GetCoreSession();
   records::BreakWait break_wait(session.GetId());
-  const ClientConnection::CancelScope cancel_scope(connection, exchange.header.message_id,
-                                                   [&break_wait] { break_wait.Cancel(); });
+  const auto* const durable = std::get_if<sessions::DurableRequest>(&extras.durability);
+  const bool has_create_id = durable != nullptr && !durable->create_id.empty();
+  // After the loss of this channel, a replay on another one awaits this open.
+  const ClientConnection::CancelScope cancel_scope(connection, exchange.header.message_id, [&] {
+    if (connection.IsOpen() || !has_create_id) break_wait.Cancel();
+  });
   options.break_wait = &break_wait;
   const sessions::TreeId tree_id = exchange.chain.tree_id;
-  if (const auto* durable = std::get_if<sessions::DurableRequest>(&extras.durability)) {
-    co_return co_await session.GetDurableOpener().Open(tree_id, path, options, *durable);
-  }
-  co_return co_await session.GetOpener().Open(tree_id, path, options);
+  if (durable == nullptr) co_return co_await session.GetOpener().Open(tree_id, path, options);
+  auto file = co_await session.GetDurableOpener().Open(tree_id, path, options, *durable);
+  exchange.is_replayable =
+      file && has_create_id && session.GetHandles().FindDurable(file->handle_id);
+  co_return file;
 }
 
 Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequest& request,

@@ -70,7 +70,7 @@ Task<Status> ExecuteTreeConnect(Exchange& exchange, TreeConnectRequest request) 
   const bool reconnects_at_once = !is_ipc && negotiation.OffersContinuousAvailability();
   if (reconnects_at_once)
     co_await session.core->GetDurableOpener().AnnounceReconnections(negotiation.GetClientGuid());
-  exchange.connection.GetReconnectionState().has_predecessor |= session.has_predecessor;
+  session.reconnection_state->has_predecessor |= session.has_predecessor;
   session.trees.emplace(tree_id, is_ipc ? TreeKind::kIpc : TreeKind::kShare);
   exchange.chain.tree_id = tree_id;
   using enum files::AccessMask;

@@ -52,7 +52,7 @@ void EndCaching(const Exchange& exchange, const records::LeaseKey& key,
 // because it has an open with that key in progress.
 Task<bool> BreakLostLease(const Exchange& exchange, records::LeaseKey key) {
   const Environment& environment = exchange.connection.GetServer().environment;
-  ReconnectionState& state = exchange.connection.GetReconnectionState();
+  ReconnectionState& state = *exchange.chain.session->reconnection_state;
   ReconnectionState::PendingBreak& pending = state.pending_breaks[key];
   ++pending.open_count;
   Scheduler& scheduler = environment.scheduler;
@@ -80,7 +80,7 @@ Task<Result<sessions::OpenedFile>> ReplaceLostHandle(Exchange& exchange, session
                                                      files::OpenOptions options,
                                                      std::optional<records::LeaseRequest>& lease,
                                                      OpenFunction open) {
-  auto& replacements = exchange.connection.GetReconnectionState().replacements;
+  auto& replacements = exchange.chain.session->reconnection_state->replacements;
   const HandleTags tags = replacements.at(lost_id).tags;
   const bool can_cache = lease && lease->key && lease->caching != Caching::kNone;
   if (lease && lease->key) {
@@ -133,7 +133,7 @@ Task<Status> DecideReplacement(Exchange& exchange, std::string path,
                                std::optional<files::VersionTime> version_time,
                                sessions::ReconnectRequest request, Status status) {
   sessions::Session& session = exchange.GetCoreSession();
-  ReconnectionState& state = exchange.connection.GetReconnectionState();
+  ReconnectionState& state = *exchange.chain.session->reconnection_state;
   state.has_predecessor = true;
   state.replacements.erase(request.handle_id);
   const auto tags = DecodeHandleTags({request.persistent_id, request.volatile_id});
@@ -165,7 +165,7 @@ Task<Status> DecideReplacement(Exchange& exchange, std::string path,
 
 void CompleteReconnection(const Exchange& exchange, const sessions::OpenedFile& file) {
   if (file.lease && file.lease->key && file.lease->caching == Caching::kNone &&
-      !exchange.connection.GetReconnectionState().pending_breaks.contains(*file.lease->key)) {
+      !exchange.chain.session->reconnection_state->pending_breaks.contains(*file.lease->key)) {
     EndCaching(exchange, *file.lease->key, /*needs_acknowledgement=*/false);
   }
 }
@@ -175,9 +175,13 @@ Task<Result<sessions::OpenedFile>> OpenLinuxHandle(Exchange& exchange, std::stri
                                                    std::optional<records::LeaseRequest>& lease,
                                                    const sessions::DurableRequest* durable,
                                                    OpenFunction open) {
-  ReconnectionState& state = exchange.connection.GetReconnectionState();
+  ReconnectionState& state = *exchange.chain.session->reconnection_state;
   // The protection of a lost handle's cached writes covers only a file's own data.
   if (lease && !options.stream_name.empty()) lease->caching = Caching::kNone;
+  // Linux relies on the order of one connection: it acknowledges a break without awaiting its
+  // cached writes, which another channel could then deliver after another client's open.
+  if (lease && exchange.connection.GetNegotiation().HasMultichannel())
+    lease->caching = Caching::kNone;
   if (lease && options.kind == files::FileKind::kDirectory)
     co_return co_await OpenDirectory(options, *lease, open);
   // Linux 6.12 has the key in the compound of a rename, deletion or truncation, so that it spares
@@ -226,7 +230,7 @@ std::optional<HandleTags> MakeHandleTags(const Exchange& exchange,
 }
 
 bool AcknowledgePendingBreak(const Exchange& exchange, const records::LeaseKey& key) {
-  ReconnectionState& state = exchange.connection.GetReconnectionState();
+  ReconnectionState& state = *exchange.chain.session->reconnection_state;
   const auto pending = state.pending_breaks.find(key);
   if (pending == state.pending_breaks.end()) return false;
   pending->second.is_acknowledged = true;

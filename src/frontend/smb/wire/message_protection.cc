@@ -81,9 +81,10 @@ Signature MessageSigner::ComputeSignature(std::string_view message) {
 
 MessageCipher::MessageCipher(std::uint64_t session_id, std::string_view encryption_key,
                              std::string_view decryption_key, CipherAlgorithm algorithm,
-                             std::uint32_t nonce_prefix)
+                             NonceRange nonces)
     : session_id_(session_id),
-      nonce_prefix_(nonce_prefix),
+      nonce_prefix_(nonces.move_count),
+      last_nonce_(std::uint64_t{nonces.channel_index} << 48),
       encryption_(CreateAead(algorithm, encryption_key)),
       decryption_(CreateAead(algorithm, decryption_key)) {}
 

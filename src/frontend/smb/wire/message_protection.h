@@ -39,14 +39,18 @@ class MessageSigner {
   platform::OpenSslPointer<EVP_MAC_CTX, EVP_MAC_CTX_free> state_;
 };
 
+// Ciphers with one key need different ranges. Each has 2^48 nonces.
+struct NonceRange {
+  std::uint32_t move_count = 0;  // Of the connection. It is below 2^24.
+  std::uint16_t channel_index = 0;
+};
+
 // A `frame` is a TransformHeader and the ciphertext.
 class MessageCipher {
  public:
-  // Ciphers with one key need different values of `nonce_prefix`, below 2^24.
   MessageCipher(std::uint64_t session_id, std::string_view encryption_key,
                 std::string_view decryption_key,
-                CipherAlgorithm algorithm = CipherAlgorithm::kAes128Gcm,
-                std::uint32_t nonce_prefix = 0);
+                CipherAlgorithm algorithm = CipherAlgorithm::kAes128Gcm, NonceRange nonces = {});
 
   // Writes sizeof(TransformHeader) + plaintext.size() bytes.
   void EncryptFrame(std::string_view plaintext, char* frame);
@@ -56,7 +60,7 @@ class MessageCipher {
  private:
   std::uint64_t session_id_;
   std::uint32_t nonce_prefix_;
-  std::uint64_t last_nonce_ = 0;
+  std::uint64_t last_nonce_;
   std::unique_ptr<platform::Aead> encryption_;
   std::unique_ptr<platform::Aead> decryption_;
 };

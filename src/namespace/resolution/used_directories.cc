@@ -15,6 +15,9 @@ namespace {
 
 // For one to two times this long after its last use, a silent node delays a directory's rename.
 constexpr Duration kIdleTime = 5s;
+// A check of all locks at once would stop the loop for milliseconds; see journal/processor-time.md.
+constexpr std::size_t kIdleCheckBatchSize = 64;
+constexpr Duration kIdleCheckBatchInterval = 1ms;
 
 using Level = std::pair<records::RecordKey, std::string_view>;
 using Levels = absl::InlinedVector<Level, 16>;
@@ -174,15 +177,21 @@ PathUse UsedDirectories::FindUse(const Key& key, const Use& use) {
   return result;
 }
 
-void UsedDirectories::ReleaseIdleLocks() {
+void UsedDirectories::ReleaseIdleLocks(const Key& first_key) {
   verified_directories_.clear();
-  for (auto entry = uses_.begin(); entry != uses_.end();) {
+  auto entry = uses_.lower_bound(first_key);
+  for (std::size_t count = 0; count < kIdleCheckBatchSize && entry != uses_.end(); ++count) {
     auto& [key, use] = *entry;
     const bool is_idle =
         !std::exchange(use.is_recent, false) && FindUse(key, use) == PathUse::kNone;
     entry = is_idle ? uses_.erase(entry) : std::next(entry);
   }
-  if (!uses_.empty()) idle_timer_.Start(kIdleTime, [this] { ReleaseIdleLocks(); });
+  if (entry != uses_.end()) {
+    idle_timer_.Start(kIdleCheckBatchInterval,
+                      [this, key = entry->first] { ReleaseIdleLocks(key); });
+  } else if (!uses_.empty()) {
+    idle_timer_.Start(kIdleTime, [this] { ReleaseIdleLocks(); });
+  }
 }
 
 }  // namespace godwit::files

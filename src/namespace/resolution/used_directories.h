@@ -95,7 +95,8 @@ class UsedDirectories {
   Use& FindOrLock(const KeyOrder::View& level);
   Task<> AcquireLock(records::RecordKey directory, Use& use);
   PathUse FindUse(const Key& key, const Use& use);
-  void ReleaseIdleLocks();
+  // Checks one batch, from `first_key` on, and schedules the next.
+  void ReleaseIdleLocks(const Key& first_key = {});
 
   Environment environment_;
   names::NameService& names_;

@@ -52,6 +52,19 @@ TEST_F(DirectoryUseTest, IdleLockEndsButThatOfAHandleStays) {
   EXPECT_EQ(first.Rename("directory", "moved"), kSuccess);
 }
 
+TEST_F(DirectoryUseTest, IdleLocksEndAlsoIfTheirCheckTakesSeveralBatches) {
+  constexpr int kDirectoryCount = 150;
+  for (int index = 0; index < kDirectoryCount; ++index)
+    volume.WriteFile(fmt::format("/share/old{}/file", index), "content");
+  for (int index = 0; index < kDirectoryCount; ++index)
+    ASSERT_EQ(second.TryOpen(fmt::format("old{}/file", index)), kSuccess);
+  ASSERT_GE(second.GetCount("files.use_locks"), kDirectoryCount);
+  simulation.RunFor(11s);
+  for (int index = 0; index < kDirectoryCount; ++index)
+    EXPECT_EQ(first.Rename(fmt::format("old{}", index), fmt::format("new{}", index)), kSuccess);
+  EXPECT_EQ(second.GetCount("files.use_lock_recalls"), 0);
+}
+
 // Some directory's buckets stay where they are. A move of one makes the rename wait for the lease.
 TEST_F(DirectoryUseTest, SilentMemberDelaysNoRenameOfADirectoryThatItHasNotUsed) {
   constexpr int kDirectoryCount = 8;

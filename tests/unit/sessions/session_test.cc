@@ -185,6 +185,7 @@ TEST_F(SessionTest, DisconnectReleasesAWrittenFileWithoutWaitingForASync) {
 TEST_F(SessionTest, HandlesOfAllSessionsCountTowardTheNodesLimit) {
   // The user may hold three of the four.
   Context limited_context{environment, lease, first.service, policy, {.max_node_handle_count = 4}};
+  limited_context.durable_service = context.durable_service;
   std::vector<SessionPointer> sessions;
   for (const Status expected :
        {Status::kSuccess, Status::kSuccess, Status::kSuccess, Status::kInsufficientResources}) {
@@ -198,6 +199,7 @@ TEST_F(SessionTest, HandlesOfAllSessionsCountTowardTheNodesLimit) {
 
 TEST_F(SessionTest, DisconnectOfManyHandlesYieldsToAClose) {
   Context default_context{environment, lease, first.service, policy};
+  default_context.durable_service = context.durable_service;
   session = new Session(default_context, SessionId{1}, {}, "", 0);
   ASSERT_EQ(simulation.RunTask(session->GetTrees().Connect(kTree, "share")), Status::kSuccess);
   for (int index = 0; index < 5000; ++index) OpenHandle();

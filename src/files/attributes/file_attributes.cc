@@ -116,8 +116,9 @@ Task<Result<FileInfo>> FileAttributes::QueryFinalInfo(Handle& handle) {
     if (const auto info = co_await modifications_.ReadInfo(handle, *(*pin)->descriptor))
       co_return *info;
   }
-  // A modified file has no cached value, and a local call costs less than a message.
-  if (!handle.stream && !handle.is_modified && !handle.tree->root->mount.info.is_local) {
+  // A claimed entry has no cached value, and a local call costs less than a message.
+  if (!handle.stream && !modifications_.HasClaims(handle) &&
+      !handle.tree->root->mount.info.is_local) {
     if (const auto location = co_await locator_.LookUpLink(handle))
       co_return ToFileInfo(*location->metadata, location->attributes.value());
   }

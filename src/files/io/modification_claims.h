@@ -66,6 +66,7 @@ class ModificationClaims {
   // Takes the claim under which the handle's open has created or truncated its file.
   void AdoptClaim(const Handle& handle, EntryClaim claim, std::optional<EntryValue> value);
 
+  bool HasClaims(const Handle& handle) const { return states_.contains(&handle); }
   // Returns true if the release could store a value after CompleteValue.
   bool NeedsCompletion(const Handle& handle) const;
   // Reads what the modifications have changed of that value from the handle's `file`. A few calls

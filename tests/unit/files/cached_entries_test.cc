@@ -298,6 +298,24 @@ TEST_F(CachedEntriesTest, FinalQueryOfAReaderUsesTheRecord) {
   EXPECT_EQ(query_size(), 6);
 }
 
+TEST_F(CachedEntriesTest, FinalQueryOfAnIdleWriterUsesTheRecord) {
+  OpenFile writer = first.Open("directory/file", "w");
+  const auto query_size = [&] {
+    return simulation.RunTask(first.service.QueryFinalInfo(writer.handle)).value().size;
+  };
+  // Only the first write changes the stored attributes.
+  for (const std::string_view data : {"long", "longer"}) {
+    EXPECT_EQ(writer.Write(data), kSuccess);
+    EXPECT_EQ(query_size(), data.size());
+    simulation.RunFor(1s);
+  }
+  call_count = 0;
+  EXPECT_EQ(query_size(), 6);
+  EXPECT_EQ(call_count, 0);
+  EXPECT_EQ(second.Open("directory/file", "w").Write("longest"), kSuccess);
+  EXPECT_EQ(query_size(), 7);
+}
+
 TEST_F(CachedEntriesTest, ExclusiveShareOpensAFileAgainWithoutACallUntilAClientChangesIt) {
   Client reader = Connect(2, {.root_path = "/share", .is_storage_exclusive = true});
   const auto read_file = [&] {

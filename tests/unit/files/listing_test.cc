@@ -85,6 +85,7 @@ TEST_F(FileClusterTest, PatternWithAPrefixExaminesOnlyTheNamesNearIt) {
     const ListPage page =
         simulation.RunTask(first.service.ListPath(*first.tree, "directory", options)).value();
     std::vector<std::string> names;
+    names.reserve(page.entries.size());
     for (const ListEntry& entry : page.entries) names.push_back(entry.name);
     return names;
   };

@@ -31,7 +31,7 @@ The files were over 30 s old at its start. Both builds ran at the same time, onc
 | A listed directory's times | Lookup, `getattr` | 0.04 | 0.04 |
 | **All, by the FUSE server's count** | | **2.67** | **2.25** |
 
-If the load starts as soon as the files are created, the result is 2.47 instead of 2.25.
+"After" has the first three [changes](#what-each-change-gained); all of them give 2.18. If the load starts as soon as the files are created, the result is 2.47 instead of 2.25.
 
 **The limit is about 1.5.** That is the table without expiry, scans, queries and reads of descriptors. The rest transfers or syncs data, or shows a direct change at once.
 
@@ -62,8 +62,9 @@ Nearly every creation is among the slowest 5%. But free creations would leave th
 | A rename's sync takes the identity from the lookup | | 8 | 47, 118 |
 | A rename keeps its source's descriptor, which saves FUSE one lookup | | | 46, 117 |
 | A creator's close leaves the comparison of the permissions to the opens | | | 45, 115 |
+| An idle writer's close takes its attributes from the record | -0.07, with the three rows above | | |
 
-The last two columns are from `budget_test`. Rows 2 to 4 were measured together, and so were the last three; the traces separate them.
+The last two columns are from `budget_test`. Rows 2 to 4 were measured together, and so were rows 5 to 7; the traces separate them.
 
 ### Confirming an expired value
 
@@ -76,7 +77,7 @@ The first call of the ordinary read, which on FUSE is the lookup, therefore deci
 | A change can keep the change time, and would then be hidden without a limit | Only within the storage's resolution of the previous change, so a value that was read within 30 s of that is not confirmed |
 | On CephFS, a host whose clock is far behind keeps it too | CephFS is excepted |
 
-The simulator's runs end before a value can be confirmed, so `expired_values_test.cc` has a case for each rule instead of a seeded defect.
+The simulator's runs end before a value can be confirmed, so `expired_values_test.cc` has a case for each rule instead of a seeded defect. Each fails without its rule.
 
 ### A rename's change time
 
@@ -110,14 +111,23 @@ nothing else would notice the move.
 
 ## A whole save
 
-One user's save as Word took a median of 60 ms on a busy host, before the table's last three rows. About 70 FUSE requests in a row make three quarters of that. The simulator counts fewer,
+One user's save as Word took a median of 60 ms on a busy host, before that table's row 5. About 70 FUSE requests in a row make three quarters of that. The simulator counts fewer,
 because the kernel adds a lookup to a creation and an unlink and two to a rename, and each write, sync and close has a flush. AutoCAD's save has one more file. **A p99 of 50 ms needs fewer syncs or checks than the promises allow.**
+
+`save-storm --protocol smb --clients 120 --readers 0 --files 5000 --rate 25` on three nodes, in three alternating runs on a busy host, where a call's p99 was 3.2 to 4.3 ms:
+
+| | A save's median, ms | Its p99, ms | Calls per request |
+|---|--:|--:|--:|
+| Before all of these changes | 66, 68, 71 | 129, 128, 146 | 8.97 |
+| After them | 62, 63, 60 | 116, 128, 122 | 8.53 |
 
 | Not built | Gain, in FUSE requests of a save | Objection |
 |---|--:|---|
 | A value says that its file is synced, and a rename then skips that | 8 | A wrong value loses confirmed data silently |
+| Answer a close after its sync, and close the descriptor later | 2 | The storage can report a lost write to that close |
 | Read the new change time beside the directory's sync | 2 | The entries stay locked for that sync |
 | Claim the entry in the message that verifies a deletion's open | 2 round trips, and it would meet the deletion's budget | The handle would have to keep its open's lookup. On this storage the path's check already hides that round trip |
+| Look a deletion's or rename's name up under a shared lock, and omit that verification | 4 round trips | The lock does not exclude a change of the permissions between the lookup and the grant |
 
 ## Processor time
 
@@ -131,3 +141,5 @@ One run each on four nodes and tmpfs, on a busy host.
 | `first-listing` of a million files, on three nodes | 12.8 s, and 17 us of the nodes' time per entry | 60% is in the storage threads, which make two calls per entry. The pages are read one after the other |
 
 A pattern's prefix now selects a range of the sorted names. It took a round trip for every 2,048 names of the directory.
+
+The first creation in a directory of a million entries still waits 1.2 s for its scan, which alone proves that no other case of the name exists. By the same profile, `getdents64` is at least a quarter of that.

@@ -14,7 +14,7 @@ enum class Request : std::uint8_t { kStat, kListing };
 class ExpiredValue {
  public:
   // The value is read `file_age` after the file's last change.
-  ExpiredValue(const char* mount_type, Request request, Duration file_age)
+  ExpiredValue(const std::string& mount_type, Request request, Duration file_age)
       : cluster_({}, /*seed=*/1, MountInfo{.type = mount_type}), request_(request) {
     cluster_.volume.WriteFile(kStoragePath, "old");
     cluster_.simulation.RunFor(file_age);
@@ -64,7 +64,7 @@ class ExpiredValue {
   int call_count_ = 0;
 };
 
-class ExpiredValuesTest : public testing::TestWithParam<std::tuple<const char*, Request>> {
+class ExpiredValuesTest : public testing::TestWithParam<std::tuple<std::string, Request>> {
  protected:
   static ExpiredValue CacheValue(Duration file_age) {
     return {std::get<0>(GetParam()), std::get<1>(GetParam()), file_age};

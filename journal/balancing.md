@@ -39,3 +39,6 @@ four nodes at once.
   takes the one with the largest gain first.
 - With 24 nodes, a returning node first got a foreign address and later gave it back, because the holders of its own had
   not reported yet. Other moves than those home now wait for every member's report.
+- For the same reason, a second address went home from a node that had become even, while a busier node's report was in transit, and one
+  had to leave again. `test_balancing.py` failed in 1 of 64 runs with random pauses of the daemons. Moves home now wait for the report
+  of each node that holds a foreign address.

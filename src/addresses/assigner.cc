@@ -219,6 +219,11 @@ Placements Assigner::PlanMoves(bool is_paused) const {
   // instead.
   const auto lacks_report = [this](Member member) { return !FindCurrentReport(member.id); };
   if (std::ranges::any_of(view_.members, lacks_report)) balancing = Balancing::kHomeOnly;
+  is_paused |= std::ranges::any_of(placements, [&](const auto& entry) {
+    const std::optional<Member> holder = FindHolder(entry.first);
+    return holder && holder->id != entry.second.home && view_.HasMember(*holder) &&
+           lacks_report(*holder);
+  });
   return PlanPlacements(std::move(placements), GetEligibleNodes(),
                         is_paused ? Balancing::kPaused : balancing);
 }

@@ -60,7 +60,7 @@ struct TestNode final : Backend, Clients {
   }
   bool IsPinned(const std::string& address) const override { return connections.contains(address); }
   bool IsMoving(const std::string& /*address*/) const override { return false; }
-  std::map<std::string, std::int64_t> CountClients() const override { return {}; }
+  std::map<std::string, std::int64_t> CountClients() const override { return client_counts; }
   bool DrainAddress(const std::string& address, NodeId /*destination*/) override {
     return !IsPinned(address);
   }
@@ -71,6 +71,7 @@ struct TestNode final : Backend, Clients {
 
   const std::deque<TestNode>& nodes;
   std::set<std::string> held;
+  std::map<std::string, std::int64_t> client_counts;
   std::map<std::string, TcpConnections> connections;
   std::map<std::string, TcpConnections> logon_connections;  // These pin no address.
   std::map<std::string, TcpConnections> tickled;
@@ -200,6 +201,23 @@ TEST_F(RunningAddressServiceTest, AddressReturnsHomeOnlyWhenUnused) {
   EXPECT_EQ(log_.ReadState().value(), state);
   live_[1]->connections.clear();
   EXPECT_EQ(GetHoldersAfter(500ms), "ab|cd|ef");
+}
+
+// If "c" returned first, it would have to leave again after "d".
+TEST_F(RunningAddressServiceTest, ReturnAwaitsTheReportOfEachHolderOfAForeignAddress) {
+  CrashNode(1);
+  ASSERT_EQ(GetHoldersAfter(1s), "abc||def");
+  const std::map<std::string, std::int64_t> counts{{"a", 5},  {"b", 5},  {"c", 10},
+                                                   {"d", 30}, {"e", 20}, {"f", 20}};
+  for (const auto& [index, node] : live_) node->client_counts = counts;
+  simulation_.RunFor(1500ms);
+  ASSERT_EQ(GetHoldersAfter(0s), "abc||def");
+  live_[2]->process.Pause();
+  JoinNode(1);
+  live_[1]->client_counts = counts;
+  EXPECT_EQ(GetHoldersAfter(200ms), "abc||def");
+  live_[2]->process.Resume();
+  EXPECT_EQ(GetHoldersAfter(200ms), "abc|d|ef");
 }
 
 TEST_F(RunningAddressServiceTest, ClientThatArrivesBeforeReleaseRequestKeepsAddress) {

@@ -346,8 +346,14 @@ TEST_F(OrphanGuardTest, WaiterOfATakeoverPreventsRestorationFromAnyCopy) {
   StoreFurtherBackups();
   const std::vector<int> nodes = RankSurvivors();
   Waiter& waiter = StartWaiter(Open(nodes[3]));
+  HoldLink(nodes[1], nodes[2]);
   CrashNode(kOrigin);
-  KillNode(kLocationMaster);
+  CrashNode(kLocationMaster);
+  StartRecovery();
+  RunUntilIdle();
+  EXPECT_EQ(waiter.GetStatus(), Status::kPending);
+  ReleaseLink(nodes[1], nodes[2]);
+  RunUntilIdle();
   ASSERT_EQ(waiter.GetStatus(), Status::kSuccess);
   Unlock(waiter.handle);
   KillNode(nodes[1]);

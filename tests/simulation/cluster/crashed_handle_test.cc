@@ -349,6 +349,40 @@ TEST(SeveralCrashesTest, NewHandlesSurviveOnlyWithTheirFirstBackup) {
   }
 }
 
+// The rejoin takes some buckets back from the nodes with the orphans, which then cannot know that
+// the other client's opens have ended the guards.
+TEST(CrashedHandleTest, ReconnectionBesideAConflictingOpenFailsAtOnce) {
+  PersistentCluster cluster(3);
+  sessions::SessionPointer session = cluster.Connect(1);
+  std::vector<sessions::ReconnectRequest> requests;
+  for (char index = 0; index < 20; ++index) {
+    const records::LeaseRequest lease{.key = records::LeaseKey{.client = {index}},
+                                      .caching = Caching::kAll};
+    const auto file = cluster.simulation.RunTask(
+        session->GetDurableOpener().Open(kCrashedTreeId, fmt::to_string(requests.size()),
+                                         {.access = AccessMask::kReadData,
+                                          .share = locking::Access::kAll,
+                                          .disposition = files::Disposition::kOpenIf,
+                                          .lease = &lease},
+                                         {}));
+    ASSERT_EQ(file.value().lease.value().caching, Caching::kAll);
+    requests.push_back({.handle_id = file->handle_id, .lease_key = lease.key});
+  }
+  cluster.simulation.RunFor(1s);
+  cluster.daemons[1]->Kill();
+  cluster.simulation.RunFor(10s);
+  session = cluster.Connect(2);
+  const sessions::SessionPointer other = cluster.Connect(2);
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    const std::string path = fmt::to_string(index);
+    ASSERT_TRUE(cluster.simulation.RunTask(cluster.Open(*other, path)));
+    Future file(session->GetDurableOpener().Reconnect(kCrashedTreeId, path, requests[index]));
+    EXPECT_TRUE(cluster.simulation.RunUntil([&] { return file.IsReady(); }, 1s)) << index;
+    ASSERT_TRUE(cluster.simulation.RunUntil([&] { return file.IsReady(); }, 40s));
+    EXPECT_EQ(file.GetResult().error(), Status::kObjectNameNotFound);
+  }
+}
+
 // A client ignores a break that precedes the response to its create.
 TEST(PersistentCreateTest, GrantsNoCachingThatWasBrokenBeforeItsResponse) {
   for (const int node_count : {1, 2}) {

@@ -273,6 +273,14 @@ def run_workload(cluster: Cluster, workload: str) -> tuple[Report, bool]:
     return report, has_succeeded
 
 
+def measure_idle_nodes(cluster: Cluster, duration: float) -> None:
+    process_ids = wait_for_all_nodes(cluster.config_path)
+    start = read_usage(process_ids)
+    time.sleep(duration)
+    seconds = (read_usage(process_ids).node_ticks - start.node_ticks) / os.sysconf("SC_CLK_TCK")
+    print(f"idle: cpu_percent_per_node={100 * seconds / duration / len(process_ids):.2f}")
+
+
 def run_suite(cluster: Cluster, suite: Suite) -> bool:
     """Ends with a line for each workload. Returns whether all have succeeded."""
     echo_report, has_echo_succeeded = run_workload(cluster, suite.echo)
@@ -356,6 +364,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--server-directory", type=Path, default=PROGRAM_DIRECTORY,
                         help="has the godwit and godwitd to measure")
     parser.add_argument("--set", action="append", default=[], help="a node setting, KEY=VALUE")
+    parser.add_argument("--idle", type=float, default=0, metavar="SECONDS",
+                        help="first measures the idle nodes' processor time for so long")
     parser.add_argument("--breakdown", action="store_true",
                         help="also prints where the nodes' time goes, and which requests are the "
                              "slowest; needs root and perf")
@@ -385,6 +395,8 @@ def main() -> int:
         with start_cluster(Path(directory).resolve(), arguments) as cluster:
             if arguments.breakdown:
                 cluster = cluster._replace(breakdown_directory=Path(directory))
+            if arguments.idle > 0:
+                measure_idle_nodes(cluster, arguments.idle)
             successes = [run_workload(cluster, workload)[1] for workload in arguments.workloads]
             if arguments.suite:
                 successes.append(run_suite(cluster, SUITES[arguments.suite]))

@@ -2,7 +2,10 @@
 
 import contextlib
 import dataclasses
+import http.client
 import json
+import re
+import socket
 import subprocess
 import tempfile
 from collections.abc import Iterator
@@ -19,6 +22,17 @@ class Cluster:
     config: Path
     process_ids: list[int]
     smb_addresses: list[str]
+    monitoring_addresses: list[str]
+
+    def get_event_count(self, name: str) -> int:
+        """Returns the sum of all nodes' counters `godwit_NAME_total`."""
+        count = 0
+        for address in self.monitoring_addresses:
+            with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+                connection.request("GET", "/metrics")
+                metrics = connection.getresponse().read().decode()
+            count += sum(map(int, re.findall(rf"^godwit_{name}_total (\d+)$", metrics, re.M)))
+        return count
 
     def get_resident_size(self) -> int:
         """Returns the bytes of anonymous memory that all nodes have resident."""
@@ -31,15 +45,24 @@ def run_program(name: str, *arguments: object) -> bytes:
     return subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout
 
 
+def find_free_addresses(count: int) -> list[str]:
+    with contextlib.ExitStack() as stack:
+        servers = [stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+                   for _ in range(count)]
+        return ["{}:{}".format(*server.getsockname()) for server in servers]
+
+
 @contextlib.contextmanager
 def run_cluster() -> Iterator[Cluster]:
+    addresses = find_free_addresses(NODE_COUNT)
     with tempfile.TemporaryDirectory(prefix="godwit-", dir="/dev/shm") as directory:
         try:
             run_program("godwit", "cluster", "start", "--dir", directory, "--nodes", NODE_COUNT,
-                        "--no-restart")
+                        "--no-restart", *(f"--set={node_id}:monitoring.address={address}"
+                                          for node_id, address in enumerate(addresses)))
             config = Path(directory, "client.toml")
             status = json.loads(run_program("godwit", "--config", config, "status", "--json"))
             yield Cluster(Path(directory), config, [node["pid"] for node in status["nodes"]],
-                          [node["smb_address"] for node in status["nodes"]])
+                          [node["smb_address"] for node in status["nodes"]], addresses)
         finally:
             run_program("godwit", "cluster", "stop", "--dir", directory)

@@ -1,10 +1,11 @@
-"""Measures a node's costs with very many accounts, shares, watches and records.
+"""Measures a node's costs with very many accounts, shares, watches, records and names.
 
 Each case runs on a new 3-node cluster, checks its answers, and prints table rows with the longest
 echo of another client.
 """
 
 import collections
+import os
 import select
 import struct
 import time
@@ -24,6 +25,8 @@ SAMPLE_COUNT = 100
 WATCHES_PER_CONNECTION = 30
 FILE_NAME_FILTER = 0x1
 FILE_ADDED = 1
+USED_DIRECTORY_COUNT = 200
+FILES_PER_DIRECTORY = 1000
 
 
 def check_answer(description: str, actual: object, expected: object) -> None:
@@ -160,7 +163,40 @@ def measure_records(load: Load) -> None:
         check_held_records(load, record_count)
 
 
-CASES = [measure_accounts, measure_watches, measure_records]
+def create_directories(load: Load, prefix: str, count: int, names: list[str]) -> list[str]:
+    paths = [f"{prefix}-{index}" for index in range(count)]
+    for path in paths:
+        (load.share_directory / path).mkdir()
+        for name in names:
+            os.mknod(f"{load.share_directory}/{path}/{name}")
+    return paths
+
+
+def list_directories(load: Load, description: str, paths: list[str], names: list[str]) -> None:
+    counters = ("names_scans", "names_evictions")
+    counts = {name: load.cluster.get_event_count(name) for name in counters}
+    with load.measure(description), godwit.connect(load.cluster.config, node=0) as session:
+        for path in paths:
+            check_answer(f"the listing of {path}", sorted(session.listdir(SHARE, path)), names)
+        for name, count in counts.items():
+            load.statuses[name] = load.cluster.get_event_count(name) - count
+
+
+def measure_scan(load: Load) -> None:
+    """The scan's long names exceed the nodes' caches with fewer files."""
+    load.run_cli("share", "set", SHARE, "--max-cache-age", 3600)  # So only evictions cause scans.
+    names = [f"{index:0250}" for index in range(FILES_PER_DIRECTORY)]
+    used_paths = create_directories(load, "used", USED_DIRECTORY_COUNT, names[:50])
+    scanned_paths = create_directories(load, "scanned", load.scale_count(2000), names)
+    for ordinal in ("first", "second"):
+        list_directories(load, f"{len(used_paths)} directories, the {ordinal} time", used_paths,
+                         names[:50])
+    list_directories(load, f"A scan of {len(scanned_paths) * len(names):,} other names",
+                     scanned_paths, names)
+    list_directories(load, f"The {len(used_paths)} directories again", used_paths, names[:50])
+
+
+CASES = [measure_accounts, measure_watches, measure_records, measure_scan]
 
 if __name__ == "__main__":
     raise SystemExit(run_cases(__doc__, CASES))

@@ -49,7 +49,8 @@ def find_free_addresses(count: int) -> list[str]:
     with contextlib.ExitStack() as stack:
         servers = [stack.enter_context(socket.create_server(("127.0.0.1", 0)))
                    for _ in range(count)]
-        return ["{}:{}".format(*server.getsockname()) for server in servers]
+        addresses = ["{}:{}".format(*server.getsockname()) for server in servers]
+    return addresses
 
 
 @contextlib.contextmanager

@@ -7,6 +7,7 @@ godwit_add_library(bench_checker
     checker/lock_checker.cc
     checker/name_checker.cc
     checker/register.cc
+    history/clock_offset.cc
     history/operation.cc
   DEPENDS godwit::base absl::btree absl::function_ref)
 target_include_directories(godwit_bench_checker PUBLIC ${PROJECT_SOURCE_DIR})
@@ -28,6 +29,7 @@ godwit_add_executable(godwit-bench
     driver/cluster_control.cc
     driver/connect.cc
     driver/data_set_builder.cc
+    driver/host_group.cc
     driver/run_workload.cc
     main.cc
     sessions/native_session.cc

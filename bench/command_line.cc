@@ -243,6 +243,27 @@ void AddWorkloadCommand(CLI::App& run, const WorkloadDefinition& workload, Comma
   }
 }
 
+void AddHostOptions(CLI::App& app, CommandLine& result) {
+  CLI::Option* hosts = app.add_option("--hosts", result.host_count,
+                                      "Hosts among which the clients are divided, with this one")
+                           ->check(CLI::Range(2, 1024).description(""));
+  CLI::Option* listen = app.add_option("--listen", result.listen_address,
+                                       "ADDRESS:PORT at which the other --hosts join this one")
+                            ->needs(hosts);
+  hosts->needs(listen);
+  app.add_option("--join", result.join_address, "The --listen of the host that coordinates the run")
+      ->excludes(listen);
+}
+
+// The other commands signal local processes, or their clients share memory.
+bool CanUseSeveralHosts(const Command& command) {
+  if (const auto* failure = std::get_if<FailureCommand>(&command)) {
+    return failure->signal_number == 0;
+  }
+  return std::holds_alternative<ReplayCommand>(command) ||
+         (std::holds_alternative<WorkloadFactory>(command) && !IsWorkload(command, MakePersistent));
+}
+
 }  // namespace
 
 CommandLine ParseCommandLine(int argc, char** argv) {
@@ -275,6 +296,12 @@ CommandLine ParseCommandLine(int argc, char** argv) {
   app.add_option("--workers", result.worker_count,
                  "Client processes [a quarter to three quarters of the cores, by workload]")
       ->check(CLI::Range(1, 4096).description(""));
+  result.setup_worker_count = static_cast<std::uint32_t>(platform::GetCoreCount());
+  app.add_option("--setup-workers", result.setup_worker_count,
+                 "Processes that create files [one per core]")
+      ->check(CLI::Range(1, 4096).description(""));
+  app.add_flag("--by-node", result.has_node_results, "Also report each node's requests");
+  AddHostOptions(app, result);
   CLI::Option* share_directory = app.add_option_function<std::string>(
       "--share-directory", [&](const std::string& path) { result.share_directory = path; },
       "Directory of the share `data`, in which the set-up creates files directly; \"\" creates "
@@ -318,6 +345,12 @@ CommandLine ParseCommandLine(int argc, char** argv) {
   }
   if (result.protocol == Protocol::kSmb && IsWorkload(result.command, MakePersistent)) {
     ExitWithError("--protocol smb is invalid for `persistent`; SMB has no transactions");
+  }
+  if ((result.host_count > 1 || !result.join_address.empty()) &&
+      !CanUseSeveralHosts(result.command)) {
+    ExitWithError(
+        "--hosts and --join exclude the rooflines, `persistent`, `logon-storm`, `rolling-restart`, "
+        "`hold`, and a --fault other than external or none");
   }
   // Only SMB clients have users of their own.
   const bool needs_users = std::holds_alternative<StormCommand>(result.command) ||

@@ -53,10 +53,16 @@ struct CommandLine {
   std::string history_path;
   std::optional<std::string> share_directory;
   std::uint32_t worker_count = 0;  // Zero selects it from the core count.
+  std::uint32_t setup_worker_count = 0;
+  // The coordinator of several hosts listens on this address, and the others join it.
+  std::string listen_address;
+  std::string join_address;
+  std::uint32_t host_count = 1;
   std::uint32_t timeline_period_ms = 0;
   bool requests_leases = true;
   bool requests_durability = true;
   bool has_json_output = false;
+  bool has_node_results = false;
 };
 
 // Exits after printing the help or an error.

@@ -66,24 +66,49 @@ std::optional<client::Configuration> LoadConfigurationUnlessForeign(
   return LoadConfiguration(command_line);
 }
 
+platform::Endpoint ResolveOrExit(std::string_view option_name, const std::string& address) {
+  const auto endpoint = platform::Endpoint::Resolve(address);
+  if (!endpoint) {
+    ExitWithError(fmt::format("{}={:?} is invalid; expected ADDRESS:PORT", option_name, address));
+  }
+  return *endpoint;
+}
+
+HostGroup ConnectHosts(const CommandLine& command_line, const Workload& workload) {
+  HostGroup hosts;
+  if (!command_line.join_address.empty()) {
+    hosts = HostGroup::Join(ResolveOrExit("--join", command_line.join_address));
+  } else if (command_line.host_count > 1) {
+    hosts = HostGroup::Listen(ResolveOrExit("--listen", command_line.listen_address),
+                              command_line.host_count);
+  }
+  const WorkloadOptions& options = command_line.options;
+  const std::string parameters =
+      fmt::format("clients={} paths={} rate={} seconds={} workers={}", workload.GetClientCount(),
+                  workload.GetPathCount(), options.requests_per_second,
+                  (options.warmup_duration + options.duration) / 1.0s,
+                  ChooseWorkerCount(command_line, workload.GetClientCount()));
+  if (const std::string expected = hosts.Broadcast(parameters); parameters != expected) {
+    ExitWithError(
+        fmt::format("this host has {}; expected the coordinator's {:?}", parameters, expected));
+  }
+  return hosts;
+}
+
 Target PrepareTarget(const CommandLine& command_line,
                      const std::optional<client::Configuration>& configuration,
-                     const Workload& workload) {
+                     const Workload& workload, const HostGroup& hosts) {
   Target target{configuration};
   if (!configuration) {
     target.smb = {.users = {command_line.smb_user}, .password = command_line.smb_password};
     for (const std::string& server : command_line.smb_servers) {
-      const auto endpoint = platform::Endpoint::Parse(server);
-      if (!endpoint) {
-        ExitWithError(fmt::format("--smb-server={:?} is invalid; expected ADDRESS:PORT", server));
-      }
-      target.smb->servers.push_back(*endpoint);
+      target.smb->servers.push_back(ResolveOrExit("--smb-server", server));
     }
   } else if (command_line.protocol == Protocol::kSmb) {
     const std::uint32_t user_count =
         std::clamp(workload.GetClientCount(), 1U, command_line.user_count);
     const bool has_neighbor = command_line.options.noise != Noise::kNone;
-    target.smb = PrepareSmbAccess(*configuration, user_count + (has_neighbor ? 1 : 0));
+    target.smb = PrepareSmbAccess(*configuration, user_count + (has_neighbor ? 1 : 0), hosts);
     if (std::holds_alternative<RestartCommand>(command_line.command))
       target.smb->servers = FindPublicServers(*configuration);
     if (has_neighbor) {
@@ -142,7 +167,10 @@ void PrintReport(const CommandLine& command_line, const Measurement& measurement
 bool EvaluateRun(const WorkloadRun& run, const RunResult& result, const Target& target,
                  Timestamp start_time, boost::json::object& report) {
   const Measurement measurement{run.history.GetOperations(), result.measured_interval};
-  CheckResult check = CheckHistory(measurement.history, run.workload);
+  CheckResult check =
+      result.max_clock_error == Duration::zero()
+          ? CheckHistory(measurement.history, run.workload)
+          : CheckHistory(WidenIntervals(measurement.history, result.max_clock_error), run.workload);
   run.workload.AddViolations(measurement, check.violations);
   std::vector<Timestamp> recovery_times;
   if (target.configuration &&
@@ -158,6 +186,9 @@ bool EvaluateRun(const WorkloadRun& run, const RunResult& result, const Target& 
   report["lost_session_count"] = result.lost_session_count;
   report["max_worker_cpu_percent"] = result.max_worker_cpu_percent;
   report["generator_delay_ms"] = SummarizeGeneratorDelays(measurement);
+  if (result.max_clock_error > Duration::zero()) {
+    report["max_clock_error_ms"] = ToMilliseconds(result.max_clock_error);
+  }
   if (target.smb) {
     report["timeout_count"] = result.timeout_count;
     report["durable_percent"] = GetDurablePercent(measurement);
@@ -168,9 +199,39 @@ bool EvaluateRun(const WorkloadRun& run, const RunResult& result, const Target& 
   return PrintFindings(measurement.history, run.workload, result, check, recovery_times);
 }
 
+// Checks and prints the results of `runs`, of which all but the first belong to `others`. Returns
+// false if one has failed.
+bool ReportRuns(const CommandLine& command_line, std::span<const WorkloadRun> runs,
+                std::span<const ConcurrentWorkload> others, std::span<const RunResult> results,
+                const Target& target, Timestamp start_time) {
+  PrintDiagnostic("checking the answers");
+  boost::json::object report;
+  bool has_succeeded = EvaluateRun(runs.front(), results.front(), target, start_time, report);
+  for (std::size_t index = 1; index < runs.size(); ++index) {
+    has_succeeded &= EvaluateRun(runs[index], results[index], target, start_time,
+                                 report[others[index - 1].name].emplace_object());
+  }
+  const Workload& workload = runs.front().workload;
+  const Measurement measurement{runs.front().history.GetOperations(),
+                                results.front().measured_interval};
+  if (command_line.has_node_results) {
+    const std::size_t node_count =
+        target.smb ? target.smb->servers.size() : command_line.options.node_count;
+    report["nodes"] = SummarizeNodes(measurement, node_count, [&](std::uint32_t client) {
+      return workload.GetClientId(client) % node_count;
+    });
+  }
+  PrintReport(command_line, measurement, std::move(report));
+  if (!command_line.history_path.empty()) {
+    WriteHistory(command_line.history_path, measurement.history, workload);
+  }
+  return has_succeeded;
+}
+
 int MeasureWorkload(const CommandLine& command_line,
                     const std::optional<client::Configuration>& configuration, Workload& workload) {
-  const Target target = PrepareTarget(command_line, configuration, workload);
+  const HostGroup hosts = ConnectHosts(command_line, workload);
+  const Target target = PrepareTarget(command_line, configuration, workload, hosts);
   const std::vector<ConcurrentWorkload> others = MakeConcurrentWorkloads(command_line.options);
   std::vector<History> histories(1 + others.size());
   std::vector<WorkloadRun> runs = {
@@ -186,31 +247,21 @@ int MeasureWorkload(const CommandLine& command_line,
   for (const WorkloadRun& run : runs) {
     auto& run_builders = builders.emplace_back();
     for (const DataSet* data_set : run.workload.GetDataSets()) {
-      run_builders.emplace_back(*data_set, target, ChooseShareDirectory(command_line)).Build();
+      run_builders
+          .emplace_back(*data_set, target, ChooseShareDirectory(command_line), hosts,
+                        command_line.setup_worker_count)
+          .Build();
     }
   }
 
   PrintDiagnostic(fmt::format("preparing {} clients", workload.GetClientCount()));
   const Timestamp start_time = Clock::now();
-  const std::vector<RunResult> results = RunWorkloads(runs, target);
-
-  PrintDiagnostic("checking the answers");
-  boost::json::object report;
-  bool has_succeeded = EvaluateRun(runs.front(), results.front(), target, start_time, report);
-  for (std::size_t index = 1; index < runs.size(); ++index) {
-    has_succeeded &= EvaluateRun(runs[index], results[index], target, start_time,
-                                 report[others[index - 1].name].emplace_object());
-  }
-  const Measurement measurement{histories.front().GetOperations(),
-                                results.front().measured_interval};
-  PrintReport(command_line, measurement, std::move(report));
-  if (!command_line.history_path.empty()) {
-    WriteHistory(command_line.history_path, measurement.history, workload);
-  }
-
+  const std::vector<RunResult> results = RunWorkloads(runs, target, hosts);
+  const bool has_succeeded = hosts.BroadcastFlag(
+      hosts.IsCoordinator() && ReportRuns(command_line, runs, others, results, target, start_time));
   if (!has_succeeded) return kFailureExitCode;
   for (std::size_t index = 0; index < runs.size(); ++index) {
-    builders[index].front().Restore(histories[index].GetOperations());
+    builders[index].front().Restore(results[index].local_history);
   }
   return 0;
 }
@@ -304,13 +355,16 @@ int RunCommand(const CommandLine& command_line, HoldCommand hold) {
   const client::Configuration configuration = LoadConfiguration(command_line);
   const auto node_count = static_cast<std::uint32_t>(configuration.node_addresses.size());
   const auto workload = MakeHold(hold.record_count, std::max(node_count, 1U));
-  const Target target = PrepareTarget(command_line, configuration, *workload);
-  DataSetBuilder(*workload, target, ChooseShareDirectory(command_line)).Build();
+  const HostGroup hosts;
+  const Target target = PrepareTarget(command_line, configuration, *workload, hosts);
+  DataSetBuilder(*workload, target, ChooseShareDirectory(command_line), hosts,
+                 command_line.setup_worker_count)
+      .Build();
   StopHoldOnSignals();
   History history;
   const WorkloadRun run{*workload, ChooseWorkerCount(command_line, workload->GetClientCount()),
                         history};
-  RunWorkloads({&run, 1}, target);
+  RunWorkloads({&run, 1}, target, hosts);
   return 0;
 }
 

@@ -158,14 +158,16 @@ std::vector<platform::Endpoint> FindPublicServers(const client::Configuration& c
   return servers;
 }
 
-SmbAccess PrepareSmbAccess(const client::Configuration& configuration, std::uint32_t user_count) {
+SmbAccess PrepareSmbAccess(const client::Configuration& configuration, std::uint32_t user_count,
+                           const HostGroup& hosts) {
   constexpr std::size_t kPasswordByteCount = 16;
-  SmbAccess access{
-      .servers = FindSmbServers(configuration),
-      .password = boost::algorithm::hex(platform::GenerateRandomBytes(kPasswordByteCount))};
+  SmbAccess access{.servers = FindSmbServers(configuration),
+                   .password = hosts.Broadcast(
+                       boost::algorithm::hex(platform::GenerateRandomBytes(kPasswordByteCount)))};
   for (std::uint32_t index = 0; index < user_count; ++index) {
     access.users.push_back(fmt::format("godwit-bench-{}", index));
   }
+  if (!hosts.IsCoordinator()) return access;
   // A node hashes two passwords at a time.
   platform::EventLoop loop;
   const auto prepare_user = [&](std::size_t index) -> Task<> {

@@ -7,6 +7,7 @@
 
 #include "base/function.h"
 #include "bench/driver/connect.h"
+#include "bench/driver/host_group.h"
 #include "bench/history/operation.h"
 #include "client/configuration.h"
 #include "godwit/proto/admin.pb.h"
@@ -38,7 +39,8 @@ Callback MakeSignalSender(const client::Configuration& configuration,
 std::vector<platform::Endpoint> FindPublicServers(const client::Configuration& configuration);
 
 // Gives `user_count` ordinary users a new random password and write access to the share. Creates
-// those that do not exist.
-SmbAccess PrepareSmbAccess(const client::Configuration& configuration, std::uint32_t user_count);
+// those that do not exist. The coordinator does that for all `hosts`.
+SmbAccess PrepareSmbAccess(const client::Configuration& configuration, std::uint32_t user_count,
+                           const HostGroup& hosts);
 
 }  // namespace godwit::bench

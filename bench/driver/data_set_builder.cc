@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <fcntl.h>
@@ -14,13 +15,12 @@
 #include "bench/driver/cluster_control.h"
 #include "bench/driver/tasks.h"
 #include "bench/driver/workers.h"
-#include "platform/runtime/core_count.h"
 #include "platform/runtime/unique_descriptor.h"
 
 namespace godwit::bench {
 namespace {
 
-constexpr std::size_t kMinFilesPerWorker = 256;
+constexpr std::size_t kMinFilesPerWorker = 64;
 constexpr std::size_t kConcurrentFilesPerWorker = 32;
 
 [[noreturn]] void ExitWithCreationError(std::string_view path, std::string_view cause) {
@@ -34,10 +34,18 @@ std::string MakeChunk(const PathState& state, std::uint64_t offset) {
                      static_cast<char>(state.fill_byte));
 }
 
-// Sets errno on failure.
+std::span<const PathId> GetPart(std::span<const PathId> ids, std::size_t index, std::size_t count) {
+  return {ids.begin() + ids.size() * index / count, ids.begin() + ids.size() * (index + 1) / count};
+}
+
+// Sets errno on failure. A file that has the right size is overwritten without a truncation, which
+// is slow on network storage, and would race with another host's write of the same data.
 bool WriteFile(const std::filesystem::path& path, const PathState& state) {
-  const platform::UniqueDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC, 0666));
-  if (!file.IsOpen()) return false;
+  const platform::UniqueDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT, 0666));
+  struct stat status;
+  if (!file.IsOpen() || fstat(*file, &status) != 0) return false;
+  const bool is_reusable = state.fill_byte != 0 && std::cmp_equal(status.st_size, state.size);
+  if (status.st_size > 0 && !is_reusable && ftruncate(*file, 0) != 0) return false;
   std::uint64_t offset = 0;
   for (std::string chunk; !(chunk = MakeChunk(state, offset)).empty();) {
     const ssize_t count = write(*file, chunk.data(), chunk.size());
@@ -132,23 +140,30 @@ class RemoteWriter {
 }  // namespace
 
 DataSetBuilder::DataSetBuilder(const DataSet& data_set, const Target& target,
-                               std::filesystem::path share_directory)
+                               std::filesystem::path share_directory, const HostGroup& hosts,
+                               std::size_t max_worker_count)
     : data_set_(data_set),
       configuration_(target.configuration),
       share_directory_(std::move(share_directory)),
+      hosts_(hosts),
+      max_worker_count_(max_worker_count),
       stores_acls_(target.smb && !share_directory_.empty() && geteuid() == 0) {}
 
 void DataSetBuilder::Build() const {
-  if (data_set_.GetMarkerPath().empty() || !DeleteMarkers()) {
+  const bool may_have_marker = hosts_.IsCoordinator() && !data_set_.GetMarkerPath().empty();
+  if (!hosts_.BroadcastFlag(may_have_marker && DeleteMarkers())) {
     std::vector<PathId> ids;
     for (PathId id = 0; id < data_set_.GetPathCount(); ++id) {
       if (data_set_.GetInitialState(id).type == PathType::kFile) ids.push_back(id);
     }
     if (ids.size() > kMinFilesPerWorker)
       PrintDiagnostic(fmt::format("creating {} files", ids.size()));
-    CreateFiles(ids);
+    const bool is_direct = !ids.empty() && CanCreateDirectly(ids);
+    hosts_.Synchronize();
+    CreateFiles(GetPart(ids, hosts_.GetIndex(), hosts_.GetCount()), is_direct);
   }
-  if (data_set_.IsReadOnly()) CreateMarker();
+  hosts_.Synchronize();
+  if (data_set_.IsReadOnly() && hosts_.IsCoordinator()) CreateMarker();
 }
 
 void DataSetBuilder::Restore(std::span<const Operation> history) const {
@@ -157,19 +172,18 @@ void DataSetBuilder::Restore(std::span<const Operation> history) const {
   for (const Operation& operation : history) {
     if (operation.kind == OperationKind::kWrite) ids.insert(operation.path);
   }
-  CreateFiles(std::vector(ids.begin(), ids.end()));
-  CreateMarker();
+  const std::vector written_ids(ids.begin(), ids.end());
+  CreateFiles(written_ids, !ids.empty() && CanCreateDirectly(written_ids));
+  hosts_.Synchronize();
+  if (hosts_.IsCoordinator()) CreateMarker();
 }
 
-void DataSetBuilder::CreateFiles(std::span<const PathId> ids) const {
+void DataSetBuilder::CreateFiles(std::span<const PathId> ids, bool is_direct) const {
   if (ids.empty()) return;
-  const bool is_direct = CanCreateDirectly(ids);
   // Consecutive IDs tend to have the same directory, for which workers should not contend.
-  const std::size_t worker_count =
-      std::min(ids.size() / kMinFilesPerWorker + 1, platform::GetCoreCount());
+  const std::size_t worker_count = std::min(ids.size() / kMinFilesPerWorker + 1, max_worker_count_);
   RunWorkers(worker_count, [&](std::size_t index) {
-    const std::span part(ids.begin() + ids.size() * index / worker_count,
-                         ids.begin() + ids.size() * (index + 1) / worker_count);
+    const std::span part = GetPart(ids, index, worker_count);
     is_direct ? CreateFilesDirectly(part) : CreateFilesThroughCluster(part);
   });
   if (!is_direct) return;

@@ -1,6 +1,7 @@
 #include "bench/driver/run_workload.h"
 
 #include <ctime>
+#include <thread>
 #include <vector>
 
 #include "bench/driver/tasks.h"
@@ -55,23 +56,70 @@ std::vector<std::optional<Client>> ConnectClients(const Workload& workload, cons
   return clients;
 }
 
+// Returns when `worker_count` workers have arrived at `barrier`, and so have those of all `hosts`.
+void WaitForWorkers(const Barrier& barrier, std::size_t worker_count, const HostGroup& hosts) {
+  while (barrier.GetArrivalCount() < worker_count) {
+    std::this_thread::sleep_for(Barrier::kPollInterval);
+  }
+  hosts.Synchronize();
+}
+
+void AddResult(const RunResult& result, RunResult& total) {
+  total.timeout_count += result.timeout_count;
+  total.reclaimed_handle_count += result.reclaimed_handle_count;
+  total.unreclaimed_handle_count += result.unreclaimed_handle_count;
+  total.lost_session_count += result.lost_session_count;
+  total.unexpected_loss_count += result.unexpected_loss_count;
+  total.max_worker_cpu_percent =
+      std::max(total.max_worker_cpu_percent, result.max_worker_cpu_percent);
+}
+
+// Adds the other hosts' results and histories to those of the coordinator.
+void MergeHosts(const HostGroup& hosts, std::span<const ClockOffset> first_offsets,
+                std::span<const ClockOffset> last_offsets, History& history, RunResult& total) {
+  total.local_history = history.GetOperations();
+  const auto results = hosts.Gather<RunResult>({&total, 1});
+  auto histories = hosts.Gather(total.local_history);
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    AddResult(results[index].front(), total);
+    total.max_clock_error = std::max(
+        {total.max_clock_error, first_offsets[index].max_error, last_offsets[index].max_error});
+    ConvertTimes(histories[index], first_offsets[index], last_offsets[index]);
+    history.Merge(std::exchange(histories[index], {}));
+  }
+}
+
 }  // namespace
 
-std::vector<RunResult> RunWorkloads(std::span<const WorkloadRun> runs, const Target& target) {
+std::vector<RunResult> RunWorkloads(std::span<const WorkloadRun> runs, const Target& target,
+                                    const HostGroup& hosts) {
   struct Worker {
     std::size_t run_index = 0;
     ClientIndexes clients;
   };
   std::vector<Worker> workers;
   for (std::size_t index = 0; index < runs.size(); ++index) {
-    for (ClientIndexes& clients : AssignClients(runs[index].workload, runs[index].worker_count)) {
-      workers.push_back({index, std::move(clients)});
+    auto clients = AssignClients(runs[index].workload, runs[index].worker_count * hosts.GetCount());
+    for (std::size_t part = hosts.GetIndex(); part < clients.size(); part += hosts.GetCount()) {
+      workers.push_back({index, std::move(clients[part])});
     }
   }
-  Barrier start_barrier(workers.size());
-  Barrier end_barrier(workers.size());
-  const SharedArray<RunResult> worker_results(workers.size());
-  RunWorkers(workers.size(), [&](std::size_t worker_index) {
+  // A further process, which has no clients to serve meanwhile, waits for the other hosts.
+  const std::size_t process_count = workers.size() + 1;
+  Barrier start_barrier(process_count);
+  Barrier end_barrier(process_count);
+  const SharedArray<RunResult> worker_results(process_count);
+  const std::vector<ClockOffset> first_offsets = hosts.MeasureClockOffsets();
+  RunWorkers(process_count, [&](std::size_t worker_index) {
+    if (worker_index == workers.size()) {
+      WaitForWorkers(start_barrier, workers.size(), hosts);
+      start_barrier.Arrive();
+      runs.front().workload.HandlePrepared();
+      WaitForWorkers(end_barrier, workers.size(), hosts);
+      PrintDiagnostic("finished");
+      end_barrier.Arrive();
+      return;
+    }
     const WorkloadRun& run = runs[workers[worker_index].run_index];
     Workload& workload = run.workload;
     platform::EventLoop loop;
@@ -84,7 +132,7 @@ std::vector<RunResult> RunWorkloads(std::span<const WorkloadRun> runs, const Tar
 
     const auto prepare = [&](std::size_t index) { return workload.Prepare(get_client(index)); };
     RunTasks(loop, task_count, prepare, kMaxConcurrentSetUpTasks);
-    if (start_barrier.Arrive()) runs.front().workload.HandlePrepared();
+    start_barrier.Arrive();
     const Timestamp start_time = WaitForRelease(loop, start_barrier);
     Timer start_timer(loop);
     Timer end_timer(loop);
@@ -112,7 +160,7 @@ std::vector<RunResult> RunWorkloads(std::span<const WorkloadRun> runs, const Tar
       if (workload.WillReconnect(client->GetIndex())) continue;
       result.unexpected_loss_count += client->GetLostSessionCount();
     }
-    if (end_barrier.Arrive()) PrintDiagnostic("finished");
+    end_barrier.Arrive();
     WaitForRelease(loop, end_barrier);
 
     const auto clean_up = [&](std::size_t index) -> Task<> {
@@ -128,15 +176,11 @@ std::vector<RunResult> RunWorkloads(std::span<const WorkloadRun> runs, const Tar
     totals.push_back({run.workload.GetMeasuredInterval(*start_barrier.GetReleaseTime())});
   }
   for (std::size_t index = 0; index < workers.size(); ++index) {
-    const RunResult& result = worker_results[index];
-    RunResult& total = totals[workers[index].run_index];
-    total.timeout_count += result.timeout_count;
-    total.reclaimed_handle_count += result.reclaimed_handle_count;
-    total.unreclaimed_handle_count += result.unreclaimed_handle_count;
-    total.lost_session_count += result.lost_session_count;
-    total.unexpected_loss_count += result.unexpected_loss_count;
-    total.max_worker_cpu_percent =
-        std::max(total.max_worker_cpu_percent, result.max_worker_cpu_percent);
+    AddResult(worker_results[index], totals[workers[index].run_index]);
+  }
+  const std::vector<ClockOffset> last_offsets = hosts.MeasureClockOffsets();
+  for (std::size_t index = 0; index < runs.size(); ++index) {
+    MergeHosts(hosts, first_offsets, last_offsets, runs[index].history, totals[index]);
   }
   return totals;
 }

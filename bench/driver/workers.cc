@@ -53,10 +53,9 @@ void RunWorkers(std::size_t worker_count, absl::FunctionRef<void(std::size_t)> f
   }
 }
 
-bool Barrier::Arrive() {
-  if (++state_[0].arrival_count < worker_count_) return false;
+void Barrier::Arrive() {
+  if (++state_[0].arrival_count < worker_count_) return;
   state_[0].release_time = Clock::now() + 5 * kPollInterval;
-  return true;
 }
 
 std::optional<Timestamp> Barrier::GetReleaseTime() const {

@@ -33,8 +33,9 @@ class Barrier {
  public:
   explicit Barrier(std::size_t worker_count) : worker_count_(worker_count) {}
 
-  // Returns true in the last worker to arrive.
-  bool Arrive();
+  void Arrive();
+
+  std::size_t GetArrivalCount() const { return state_[0].arrival_count; }
 
   // Once all workers have arrived, returns a common time by which each has noticed.
   std::optional<Timestamp> GetReleaseTime() const;

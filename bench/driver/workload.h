@@ -47,7 +47,7 @@ class Workload : public DataSet {
   // Builds the client's initial state. Its requests are checked, but not measured.
   virtual Task<> Prepare(Client& /*client*/) { co_return; }
 
-  // Called in one worker, when the clients of all workers are prepared.
+  // Called in one process of each host, when the clients of all workers are prepared.
   virtual void HandlePrepared() { PrintDiagnostic("running"); }
 
   // Called at `start_time`, which is the same for all clients.

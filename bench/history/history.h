@@ -23,6 +23,19 @@ class History {
     return next_index_++;
   }
 
+  // Appends another host's whole history. Requires: the workers have exited.
+  void Merge(std::span<const Operation> history) {
+    const OperationIndex first_index = size_[0];
+    GODWIT_CHECK(first_index + history.size() <= kCapacity, "a run is limited to {} requests",
+                 kCapacity);
+    OperationIndex index = first_index;
+    for (const Operation& operation : history) {
+      operations_[index] = operation;
+      operations_[index++].handle += first_index;
+    }
+    size_[0] = index;
+  }
+
   Operation& operator[](OperationIndex index) { return operations_[index]; }
 
   // Includes entries of OperationKind::kNone. Requires: the workers have exited.

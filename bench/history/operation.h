@@ -11,7 +11,7 @@
 
 namespace godwit::bench {
 
-// All workers run on one host, so their readings of this clock are comparable.
+// The readings of one host's workers are comparable. See ConvertTimes for those of another host.
 using Clock = std::chrono::steady_clock;
 using Timestamp = Clock::time_point;
 

@@ -169,6 +169,32 @@ boost::json::array MakeTimeline(const Measurement& measurement, Duration period)
   return timeline;
 }
 
+boost::json::array SummarizeNodes(const Measurement& measurement, std::size_t node_count,
+                                  absl::FunctionRef<std::size_t(std::uint32_t)> get_node_index) {
+  struct Node {
+    std::vector<Duration> latencies;
+    std::vector<Duration> response_times;
+    Duration last_answer_time{};
+  };
+  std::vector<Node> nodes(node_count);
+  for (const Operation& request : measurement.GetScheduledRequests()) {
+    Node& node = nodes[get_node_index(request.client)];
+    node.latencies.push_back(request.GetLatency());
+    if (!request.IsRequest()) continue;
+    node.response_times.push_back(request.answer_time - request.send_time);
+    node.last_answer_time =
+        std::max(node.last_answer_time, request.answer_time - measurement.interval.start);
+  }
+  boost::json::array summary;
+  for (const Node& node : nodes) {
+    summary.push_back({{"request_count", node.response_times.size()},
+                       {"last_answer_ms", ToMilliseconds(node.last_answer_time)},
+                       {"latency_ms", SummarizeDurations(node.latencies)},
+                       {"response_time_ms", SummarizeDurations(node.response_times)}});
+  }
+  return summary;
+}
+
 double GetMebibytesPerSecond(const Measurement& measurement, OperationKind kind) {
   double byte_count = 0;
   Interval span{Timestamp::max(), Timestamp::min()};

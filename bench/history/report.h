@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
 #include <boost/json/object.hpp>
 
 #include "bench/history/operation.h"
@@ -55,6 +56,11 @@ boost::json::object SummarizeGeneratorDelays(const Measurement& measurement);
 
 // Summarizes the requests that were scheduled in each `period` of the measurement.
 boost::json::array MakeTimeline(const Measurement& measurement, Duration period);
+
+// Summarizes the requests of the clients that start on each node. `get_node_index` maps a client to
+// an index below `node_count`.
+boost::json::array SummarizeNodes(const Measurement& measurement, std::size_t node_count,
+                                  absl::FunctionRef<std::size_t(std::uint32_t)> get_node_index);
 
 // Returns the rate at which requests of `kind` transferred data, from the first to the last.
 double GetMebibytesPerSecond(const Measurement& measurement, OperationKind kind);

@@ -249,6 +249,35 @@ def test_a_suite_ends_with_the_figures_of_its_target(fuse_support):
     assert float(values["storage_call_ms"].split("/")[0]) >= 0.5
 
 
+def select_host_options(host_count):
+    """Returns the options of the coordinator, and those of the other hosts."""
+    address = f"{select_loopback_subnet()}.1:4470"
+    return ["--hosts", str(host_count), "--listen", address], ["--join", address]
+
+
+def test_hosts_divide_the_clients_and_share_one_report(cluster, start_bench, protocol):
+    listen, join = select_host_options(3)
+    arguments = ["--workers", "1", *protocol, "run", *SMALL_OFFICE.split(), "--duration", "1"]
+    for is_reused in (False, True):
+        others = [start_bench(cluster, *join, *arguments) for _ in range(2)]
+        result = run_bench(cluster, *listen, *arguments, "--json", "--by-node")
+        assert [(other.communicate(timeout=60)[0], other.returncode) for other in others] == [
+            ("", 0)] * 2
+        assert ("creating" in result.stderr) != is_reused
+        report = json.loads(result.stdout)
+        assert (report["violation_count"], report["error_count"]) == (0, 0)
+        assert report["handle_count"]["start"] > 100  # One host has about 40.
+        assert sum(node["request_count"] for node in report["nodes"]) == report["request_count"]
+
+
+def test_hosts_with_different_workloads_do_not_start(cluster, start_bench):
+    listen, join = select_host_options(2)
+    other = start_bench(cluster, *join, "run", "hot-file", "--clients", "7")
+    result = run_bench(cluster, *listen, "run", "hot-file", "--clients", "6", check=False)
+    assert "this host has clients=7" in other.communicate(timeout=60)[1]
+    assert (result.returncode, other.returncode, result.stdout) == (2, 2, "")
+
+
 def test_another_smb_server_needs_no_configuration(cluster):
     cluster.run_cli("user", "add", "alice", input="Test-Passw0rd\n")
     cluster.run_cli("share", "access", "data", "alice", "write")

@@ -179,8 +179,30 @@ Task<Result<LostCache>> CacheOwners::ReadLostCache(Handle& handle, records::Guid
   });
 }
 
+// Repeats the open's test, which needs no lock. Times do not matter to it, and on CephFS reading
+// current ones would stall every host's writes; see journal/full-size-on-separate-machines.md.
+Task<bool> CacheOwners::HasPreparedAttributes(Handle& handle) {
+  const auto pin = co_await descriptors_.AcquireDescriptor(handle);
+  if (!pin) co_return false;
+  const Descriptor file = *(*pin)->descriptor;
+  co_return co_await storage_.Run(
+      GetJobKey(handle), JobLength::kShort, [file](FileSystem& file_system) {
+        const auto metadata = file_system.GetMetadata(file, Coherence::kSkipped);
+        if (!metadata) return false;
+        const auto attributes = ExtendedAttributes::List(file_system, file, "", *metadata)
+                                    .and_then(ReadStoredAttributes);
+        return attributes && !DependsOnModificationTime(*metadata, *attributes);
+      });
+}
+
 Task<Status> CacheOwners::PrepareChange(Handle& handle) {
   const HandleTable::Call call(handles_, handle);
+  // Of the writers that have opened a file before its first change, only one has to store anything.
+  if (handle.has_checked_cache_owners && HasAny(handle.share, locking::Access::kWrite) &&
+      co_await HasPreparedAttributes(handle)) {
+    handle.has_prepared_attributes = true;
+    if (handle.has_checked_cache_owners) co_return Status::kSuccess;
+  }
   const auto key =
       records::LockService::HasOutdatedWrites(*handle.claim) ? std::nullopt : FindLeaseKey(handle);
   SystemResult<bool> needs_sync = false;

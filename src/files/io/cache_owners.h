@@ -49,6 +49,7 @@ class CacheOwners {
   Task<std::uint32_t> AddOwner(Handle& handle, const records::LeaseRequest& request,
                                bool needs_sync);
   Task<Result<CacheOwnerList>> ReadOwners(Handle& handle);
+  Task<bool> HasPreparedAttributes(Handle& handle);
   template <typename Update>
   Task<Status> UpdateOwners(Handle& handle, Update update);
   // Runs `job(file_system, descriptor)` under the attribute lock, unless `is_exclusive`.

@@ -102,5 +102,28 @@ TEST_F(FileClusterTest, FirstChangeStoresACreationTimeThatFollowsTheModification
   }
 }
 
+TEST_F(FileClusterTest, OnlyTheFirstOfSeveralWritersTakesTheAttributeLock) {
+  volume.DisableBirthTimes();
+  volume.WriteFile("/share/model", "old");
+  ExpireCaches();
+  const FileTime creation_time = GetCreationTime(second, "model");
+  OpenFile early_writer = first.Open("model", "wt");
+  OpenFile late_writer = second.Open("model", "w");
+  simulation.RunFor(1s);
+  ASSERT_EQ(early_writer.Write("1"), kSuccess);
+
+  const auto stall = StallCalls(0, FileOperation::kSetAttributes);
+  Future lock_holder(first.service.SetAttributes(early_writer.handle, {.is_sparse = true}));
+  RunUntilIdle();
+  Future write(second.service.Write(late_writer.handle, 1, "2"));
+  RunUntilIdle();
+  EXPECT_FALSE(lock_holder.IsReady());
+  EXPECT_TRUE(write.IsReady());
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  EXPECT_EQ(volume.ReadFile("/share/model"), "12d");
+  EXPECT_EQ(ToWindowsTime(GetCreationTime(second, "model")), ToWindowsTime(creation_time));
+}
+
 }  // namespace
 }  // namespace godwit::files

@@ -84,19 +84,21 @@ handling and to rescans of directories, and a fifth to sessions, SMB and the net
 
 ## smbtorture 4.25
 
-One run of smbtorture 4.25.4 against three nodes on ext4, with one share per test and signing required, passes
-450 of 465 tests; release 0.2.0 passed 431. These 465 are the tests that Samba 4.25 passes, without those
-that need multichannel, compression, snapshots, special share settings or Samba's test builds.
-`scripts/test` does not run this version. The failures:
+smbtorture 4.25.4 against three nodes on ext4, with one share per test and signing required, passes 452 of 465 tests;
+release 0.2.0 passed 431. These 465 are the tests that Samba 4.25 passes, without those that need multichannel,
+compression, snapshots, special share settings or Samba's test builds. [The manual](../docs/internals/smb.md#smbtorture)
+lists the failures.
 
-| Test in `smb2` | Cause |
+Up to two more failed intermittently, such as `durable-v2-open.open-oplock`: a new file got no write caching. The first guess
+was another node's delegation on a reused inode number. A log of each reduced grant showed a handle on the same node instead,
+which had removed the previous file and still had its claim. With three clients that create and delete files through one node,
+181 of 4,500 opens got no write caching. Since such a handle is ignored, none of 18,000 did.
+
+The goal of 455 is missed. Eight of the 13 failures contradict a documented rule about owners, locks, appends or saves, and one is
+the test's own fault. Three of the other four would be needed:
+
+| Test | Why it stays |
 |---|---|
-| `durable-v2-open.open-oplock`, `durable-v2-open.reopen1a` | Intermittent, like `durable-open.open-lease` in another run: an open gets less caching than expected while other tests run. The cause is unknown |
-| `create.aclfile`, `create.acldir`, `acls-with-sysacl.SDFLAGSVSCHOWN` | The test's user lacks the privilege to give a file to another owner |
-| `durable-open.lock-noW-lease`, `durable-v2-open.lock-noW-lease` | A disconnected handle keeps its locks without write caching, deliberately |
-| `lease.v2_complex1` | A break goes to the connection of the lease's handle, not to the client's oldest |
-| `lease.v2_rename_target_overwrite`, `notify.mask` | A rename replaces an open target whose handles share delete access |
-| `getinfo.getinfo_access`, `name-mangling.mangle` | No generated short names |
-| `streams.attributes1` | Basic information is returned without `FILE_READ_ATTRIBUTES`, [deliberately](bugs/attributes-read-without-right.md) |
-| `rw.append` | A handle with only append access never overwrites |
-| `session-id` | The test truncates the 64-bit session ID to 32 bits |
+| `streams.attributes1` | The refusal [protects nothing](bugs/attributes-read-without-right.md) |
+| `lease.v2_complex1` | A client's oldest connection can be a dead one, and a break on it can overtake the grant |
+| `getinfo.getinfo_access`, `name-mangling.mangle` | A short name that no open accepts would pass the first, and be a wrong answer. Real ones need a stored table per directory |

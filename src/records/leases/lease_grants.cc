@@ -60,6 +60,8 @@ Caching GetAllowedCaching(LeaseTable& table, LeasedFile& file, const HandleClaim
   if (IsStream(file.key) && !CanCacheStreamHandle(table, file.key)) allowed = allowed - kHandle;
   const auto excludes_write_caching = [&](const HandleClaim& other) {
     if (&other == &handle || (own_entry != nullptr && other.lease == own_entry)) return false;
+    // It is closed. A new file can have the inode number before its claim is removed.
+    if (other.open.state == locking::OpenState::kUnlinking) return false;
     return other.intent != OpenIntent::kAttributes ||
            (other.lease != nullptr && other.lease->lease.GetState().caching != kNone);
   };

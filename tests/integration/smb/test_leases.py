@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from smb.leasing_client import BATCH_OPLOCK, Break
-from smb.raw_client import EXCLUSIVE, Command, Status, encode_lock, encode_text
+from smb.raw_client import EXCLUSIVE, Command, Status, encode_close, encode_lock, encode_text
 
 DISPOSITION, END_OF_FILE, RENAME = 13, 20, 10
 OPEN, CREATE, OVERWRITE = 1, 2, 4
@@ -267,3 +267,19 @@ def test_leases_can_be_turned_off(start_cluster, connect_leasing):
     client = connect_leasing(start_cluster(1, arguments=["--set", "smb.leases=false"]))
     assert client.open_leased("file").oplock_level == 0
     assert client.open_leased("other", oplock_level=BATCH_OPLOCK).oplock_level == 0
+
+
+def test_handle_that_is_removing_its_name_prevents_no_write_caching(start_slow_cluster,
+                                                                    connect_leasing):
+    """The hard link stands for a new file that has reused the inode number."""
+    cluster, storage = start_slow_cluster(1)
+    (cluster.share_directory / "kept").mkdir()
+    (cluster.share_directory / "deleted").write_text("data")
+    (cluster.share_directory / "kept/file").hardlink_to(cluster.share_directory / "deleted")
+    deleter, holder = connect_leasing(cluster), connect_leasing(cluster)
+    file_id = deleter.open_file("deleted", "rd")
+    assert deleter.set_info(file_id, DISPOSITION, b"\1") == Status.SUCCESS
+    with storage.add_rule("unlink", path="data/deleted", block=True) as rule:
+        deleter.send_request(Command.CLOSE, encode_close(file_id))
+        rule.wait_until_blocked()
+        assert holder.open_leased("kept/file").caching == "RHW"

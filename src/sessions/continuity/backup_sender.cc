@@ -22,6 +22,9 @@ constexpr Duration kReplicationDelay = 2500ms;
 constexpr Duration kReplicationInterval = 400ms;
 constexpr Duration kFullBatchInterval = 10ms;
 constexpr std::size_t kReplicationBatchSize = 512;
+// The export of a whole batch would stop the loop for milliseconds; see journal/processor-time.md.
+constexpr std::size_t kExportsPerPause = 16;
+constexpr Duration kExportPause = 500us;
 constexpr Duration kMaxBatchDelay = 20ms;
 constexpr Duration kHeartbeatInterval = 500ms;
 constexpr Duration kAnswerPollInterval = 1ms;
@@ -301,9 +304,12 @@ Task<> BackupSender::SendFurtherCopies(std::vector<DurableHandlePointer> handles
   const std::vector<Member> members = poll_.GetView().members;
   for (std::size_t index = 1; !plans.empty(); ++index) {
     co_await ConfirmChanges(handles);
-    std::erase_if(plans, [&](const Plan& plan) {
+    std::size_t visited_count = 0;
+    for (Plan& plan : std::exchange(plans, {})) {
+      if (++visited_count % kExportsPerPause == 0)
+        co_await SleepFor(environment_.scheduler, kExportPause);
       DurableHandle& handle = *plan.handle;
-      if (handle.backup_version != plan.backup_version || !CanStore(handle)) return true;
+      if (handle.backup_version != plan.backup_version || !CanStore(handle)) continue;
       handle.outdated_nodes.clear();
       handle.anchors = handle.backup_nodes;
       ++handle.anchor_version;
@@ -314,8 +320,8 @@ Task<> BackupSender::SendFurtherCopies(std::vector<DurableHandlePointer> handles
       }
       add_holders(plan, index + 1, links);
       AddCopies(handle, {&plan.nodes[index], 1}, std::nullopt, links);
-      return index + 1 == plan.nodes.size();
-    });
+      if (index + 1 < plan.nodes.size()) plans.push_back(std::move(plan));
+    }
   }
 }
 

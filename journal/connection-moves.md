@@ -66,6 +66,16 @@ sends (BBR paces with one) marks the whole queue as sent, without a transmission
 timeout, and each move restarted that. A single move cost up to 4 s. The export now closes the send window first, and reads the unsent
 size before it selects the queue (`TcpRepairTest`). The same load then ran 460 moves without a stall.
 
+A segment that the network really loses just before the export still waits for those timers: 1.0 s if further output follows, and
+otherwise 4.1 s, on a host that has no cached metrics of the client. No option was built:
+
+| Option | Why not |
+|---|---|
+| Restore the unacknowledged bytes as unsent | The kernel discards an acknowledgement beyond what it has sent, so a client that has them stalls for ever |
+| Send the last segment as new, so that its selective acknowledgement reveals the loss | The restored bytes exceed the initial congestion window |
+| Repeat the first segment through a raw socket | It gives a round-trip sample only with timestamps, which Windows does not use by default |
+| Wait for the acknowledgements before the export | One slow client would extend the pause of all |
+
 ## Failures in a move
 
 `test_connection_move_faults.py` kills a node at each of nine steps. The client continues only if the destination
@@ -106,10 +116,27 @@ On a quiet host with 32 cores, in network namespaces, on tmpfs. No run with 6 no
 | 24, 150,000 | 1 | No result: the restarts took 167 s, and the load ended after 110 | | |
 | 24, 150,000 | 4 | No result: `node restart` timed out at the first node | | |
 
-With one address per node the goal of 1 s is missed. The likely cause is that one survivor then has twice its load, but
-the waits were not traced. Neither was the timeout. That load alone saturates the host; with 4,800 clients and 1,500 requests/s,
-24 nodes with four addresses restart in about 2 s each. Three overloaded nodes moved their addresses too, but their quiesce took
-170-420 ms, and a failback gives up after 400. A longer queue would thus keep an address from returning, and `node restart` waiting.
+That load alone saturates the host; with 4,800 clients and 1,500 requests/s, 24 nodes with four addresses restart in about 2 s each.
+
+## Failback from an overloaded node
+
+With one address per node, a survivor has twice its load. On a busy host its record thread was then 70-80% busy, with a flat profile, and
+the requests that it had started took over 400 ms to end. A failback gave up at that time, and tried again after 0.5 s. Three restarts had
+12 failed attempts. Each paused 1,250 clients and prolonged the overload.
+
+Doubling that timeout, as a drain does, would pause everybody for up to 3.2 s beside one blocked request, for a move that is optional.
+The freeze now continues while the number of busy connections falls every 200 ms, for at most 5 s. By itself, that left 1 failed attempt, and
+shortened the three restarts from 30 to 16 s (single runs). On a quiet host with 32 cores:
+
+| Nodes, requests/s | Addresses per node | Failed attempts | Longest wait, ms | Open p99, ms | Restarts, s |
+|---|--:|--:|--:|--:|--:|
+| 6, 37,500 | 4 | 0 | 1,096 | 144 | 15 |
+| 6, 37,500 | 1 | 0, 0 | 6,851, 1,708 | 1,932, 1,503 | 20, 19 |
+| 24, 150,000 | 4 | 5 | No result: the load ended after 150 s | | 202, all complete |
+
+The goal of 1 s is still missed. A move of 1,250 connections takes 0.35-1.0 s, and the survivor then has its double load and that backlog
+for about 2 s, until the failback. The wait of 6.9 s was not traced. In a run on the busy host, the one such outlier was a listing.
+With 24 nodes on the saturated host, each move takes about 2 s, half of it in the adoption.
 
 ## Real clients
 

@@ -1,5 +1,6 @@
 #include "platform/network/tcp_repair.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <netinet/tcp.h>
 
@@ -54,6 +55,18 @@ TEST_P(TcpRepairTest, OnlyTransmittedOutputIsExportedAsUnacknowledged) {
   if (sent_size > received.size()) received += ReceiveBytes(sent_size - received.size());
   ASSERT_EQ(received.size(), sent_size);
   EXPECT_TRUE(received + state.unsent_output() == output_);
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST_P(TcpRepairTest, ImportedSocketKeepsItsRoundTripEstimate) {
+  ReceiveBytes(GetParam());
+  SetSegmentFilter(*client_, SegmentFilter::kDropAll);
+  const DetachedSocket socket = ImportSocket(ExportSocket({std::move(server_)}).value()).value();
+  StartImportedSocket(socket);
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ASSERT_EQ(getsockopt(*socket.descriptor, IPPROTO_TCP, TCP_INFO, &info, &size), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(info.tcpi_rtt, 0), "tcpi_rtt");
 }
 
 INSTANTIATE_TEST_SUITE_P(ReceivedSizes, TcpRepairTest, testing::Values(100'000, 500'000));

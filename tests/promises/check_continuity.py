@@ -292,6 +292,7 @@ def record_history(arguments, directory):
             print("moves outside all faults:", sum(
                 not any(fault.start <= move_time <= fault.end + 1 for fault in cluster.faults)
                 for move_time, _, _ in cluster.list_log_events("(handed SMB connections) over")))
+            cluster.record_moves()
             cluster.record_suspicions()
         failures += list_unplanned_exits(cluster)
     (directory / "run.pickle").write_bytes(pickle.dumps((cluster.faults, stored_files, failures)))

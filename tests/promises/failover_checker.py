@@ -127,8 +127,9 @@ def explain_loss(attempts, operations, faults):
         return f"failure of over {MAX_FAILED_NODE_COUNT} nodes"
     if len(node_ids) > 1:
         first_time = min(fault.start for fault in failures)
-        if first_time < REPLICATION_DELAY + max(
-                [handle.answered] + [fault.end for fault in faults if fault.start < first_time]):
+        change_times = [fault.end for fault in faults if fault.start < first_time] + [
+            fault.move_time for fault in failures if handle.session.uses_public_address]
+        if first_time < REPLICATION_DELAY + max([handle.answered, *change_times]):
             return "failure of several nodes before the further copies"
         if any(attempts[0].sent - BACKUP_DELAY < fault.start for fault in failures
                if fault.start > first_time):

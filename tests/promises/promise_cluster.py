@@ -133,6 +133,7 @@ class Fault:
     stop: float = float("inf")  # The killed process had exited by then.
     address_ids: tuple = ()  # The home nodes of the public addresses that its nodes had.
     suspect_id: int | None = None  # Of a logged suspicion.
+    move_time: float = 0  # When one of its nodes had last received connections.
 
 
 class Node:
@@ -388,6 +389,13 @@ class Cluster:
         for start, _, _ in self.list_log_events(r"suspecting node (\d+)"):
             if not any(fault.start <= start <= fault.end for fault in self.faults):
                 self.faults.append(Fault("false suspicion", start, end=start))
+
+    def record_moves(self):
+        for move_time, _, node_id in self.list_log_events(
+                r"handed SMB connections over: destination=(\d+)"):
+            for fault in self.faults:
+                if move_time < fault.start and int(node_id) in fault.lethal_node_ids:
+                    fault.move_time = move_time
 
     def record_suspicions(self):
         for start, _, node_id in self.list_log_events(r"suspecting node (\d+)"):

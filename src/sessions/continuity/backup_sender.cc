@@ -125,9 +125,12 @@ void BackupSender::EndReplay(DurableHandle& handle) {
 
 void BackupSender::Relocate(DurableHandle& handle) {
   if (handle.claim == nullptr) return;
-  if (handle.backup_nodes.empty() ||
-      handle.backup_nodes != ListBackupNodes(handle, handle.backup_nodes.size())) {
+  const std::vector<NodeId> nodes = ListBackupNodes(handle, kCopyCount);
+  const auto [wrong_node, missing_node] = std::ranges::mismatch(handle.backup_nodes, nodes);
+  if (handle.backup_nodes.empty() || wrong_node != handle.backup_nodes.end()) {
     Store(handle);
+  } else if (missing_node != nodes.end()) {
+    ScheduleReplication(handle);  // The cluster can have had too few nodes.
   }
 }
 

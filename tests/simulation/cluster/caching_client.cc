@@ -20,8 +20,13 @@ constexpr Duration kMaxMessageDelay = 2500ms;
 Duration GetFailureTime(Daemon* daemon) {
   constexpr Duration kMaxEvictionDelay = 4s;
   const DaemonHistory& history = daemon->GetHistory();
-  const Duration removal_time = std::min(history.eviction_time, history.death_time);
-  return history.stop_time <= removal_time ? history.stop_time : removal_time - kMaxEvictionDelay;
+  const Duration time = std::min({history.stop_time, history.eviction_time, history.death_time});
+  if (time == kNever) return kNever;
+  // A silent node is killed at its eviction.
+  const auto fault = std::ranges::lower_bound(history.fault_times, time - kMaxEvictionDelay);
+  const bool is_crash = fault != history.fault_times.end() && *fault == history.stop_time &&
+                        history.stop_time == time;
+  return is_crash ? time : time - kMaxEvictionDelay;
 }
 
 }  // namespace

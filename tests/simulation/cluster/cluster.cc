@@ -119,6 +119,10 @@ void Cluster::FailFenceAgentFor(Duration duration) {
 void Cluster::RecordEvent(std::string_view name, NodeId node) {
   logger_.info("{}: node={}", name, node);
   counters_.Increment(name);
+  if (const auto host = hosts_.find(node);
+      name.starts_with("fault.") && host != hosts_.end() && host->second.daemon != nullptr) {
+    host->second.daemon->GetHistory().fault_times.push_back(simulation_.GetTime());
+  }
 }
 
 std::map<std::string_view, std::uint64_t> Cluster::SumCounters() {

@@ -233,14 +233,19 @@ INSTANTIATE_TEST_SUITE_P(Handles, CrashTest,
 // Persistent handles on a cluster whose nodes stay down.
 class PersistentCluster : sessions::ClientLink {
  public:
-  explicit PersistentCluster(int node_count)
-      : cluster_(simulation, CreateCrashScenario(node_count)) {
-    simulation.RunFor(2s);
-    daemons = cluster_.GetRunningDaemons();
+  explicit PersistentCluster(Scenario scenario = CreateCrashScenario(5))
+      : cluster_(simulation, std::move(scenario)) {
+    WaitForStart(2s);
     proto::AdminRequest request;
     request.mutable_share_set()->set_name(kShareName);
     request.mutable_share_set()->set_is_continuously_available(true);
     EXPECT_TRUE(simulation.RunTask(Connect(0)->Administer(request)));
+  }
+
+  void WaitForStart(Duration duration) {
+    simulation.RunFor(duration);
+    daemons = cluster_.GetRunningDaemons();
+    std::ranges::sort(daemons, {}, &Daemon::GetId);
   }
 
   sessions::SessionPointer Connect(int node) {
@@ -300,7 +305,13 @@ TEST(SeveralCrashesTest, IdleHandlesSurviveCrashesOfThreeNodesInAnyOrderOfViews)
   std::array victims{1, 2, 3};
   do {
     SCOPED_TRACE(testing::PrintToString(victims));
-    PersistentCluster cluster(5);
+    PersistentCluster cluster;
+    // In half of the runs, the backups are sent while the cluster has only the victims.
+    const bool has_late_nodes = victims[1] < victims[2];
+    if (has_late_nodes) {
+      for (const int node : {0, 4}) cluster.Kill(node);
+      cluster.simulation.RunFor(1s);
+    }
     sessions::SessionPointer session = cluster.Connect(1);
     std::vector<sessions::HandleId> ids;
     for (int index = 0; index < 60; ++index) {
@@ -310,7 +321,7 @@ TEST(SeveralCrashesTest, IdleHandlesSurviveCrashesOfThreeNodesInAnyOrderOfViews)
     cluster.simulation.RunFor(3100ms);
     for (const sessions::HandleId id : ids)
       ASSERT_EQ(cluster.ChangeLock(*session, id, kImmediateLock), Status::kSuccess);
-    cluster.simulation.RunFor(3100ms);
+    cluster.WaitForStart(has_late_nodes ? 70s : 3100ms);
     for (const int node : victims) cluster.daemons[node]->GetProcess().Pause();
     for (const int node : victims) {
       cluster.Kill(node);
@@ -328,7 +339,7 @@ TEST(SeveralCrashesTest, IdleHandlesSurviveCrashesOfThreeNodesInAnyOrderOfViews)
 }
 
 TEST(SeveralCrashesTest, NewHandlesSurviveOnlyWithTheirFirstBackup) {
-  PersistentCluster cluster(5);
+  PersistentCluster cluster;
   sessions::SessionPointer session = cluster.Connect(1);
   auto& table = cluster.daemons[1]->GetNode().GetSessionManager().GetDurableService().GetTable();
   std::vector<std::pair<sessions::HandleId, NodeId>> backups;
@@ -352,7 +363,7 @@ TEST(SeveralCrashesTest, NewHandlesSurviveOnlyWithTheirFirstBackup) {
 // The rejoin takes some buckets back from the nodes with the orphans, which then cannot know that
 // the other client's opens have ended the guards.
 TEST(CrashedHandleTest, ReconnectionBesideAConflictingOpenFailsAtOnce) {
-  PersistentCluster cluster(3);
+  PersistentCluster cluster(CreateCrashScenario(3));
   sessions::SessionPointer session = cluster.Connect(1);
   std::vector<sessions::ReconnectRequest> requests;
   for (char index = 0; index < 20; ++index) {
@@ -386,7 +397,9 @@ TEST(CrashedHandleTest, ReconnectionBesideAConflictingOpenFailsAtOnce) {
 // A client ignores a break that precedes the response to its create.
 TEST(PersistentCreateTest, GrantsNoCachingThatWasBrokenBeforeItsResponse) {
   for (const int node_count : {1, 2}) {
-    PersistentCluster cluster(node_count);
+    Scenario scenario = CreateCrashScenario(node_count);
+    scenario.node_options.membership.needs_lease_confirmations = true;  // So the create waits.
+    PersistentCluster cluster(scenario);
     const sessions::SessionPointer session = cluster.Connect(0);
     const auto writer = cluster.simulation.RunTask(cluster.Open(*session, "file")).value();
     const records::LeaseRequest lease{.key = records::LeaseKey(), .caching = Caching::kRead};
@@ -395,7 +408,10 @@ TEST(PersistentCreateTest, GrantsNoCachingThatWasBrokenBeforeItsResponse) {
     cluster.on_break = [&] { is_break_delivered = reader.IsReady(); };
     auto& table = cluster.daemons[0]->GetNode().GetSessionManager().GetDurableService().GetTable();
     ASSERT_TRUE(cluster.simulation.RunUntil([&] { return table.ListHandleIds().size() == 2; }, 1s));
-    EXPECT_EQ(cluster.ChangeLock(*session, writer.handle_id, kImmediateLock), Status::kSuccess);
+    const locking::RangeLock lock{{0, 1}, locking::RangeMode::kExclusive};
+    records::LockService& locks = cluster.daemons[0]->GetNode().GetRecordManager().GetLockService();
+    ASSERT_TRUE(
+        cluster.simulation.RunTask(locks.Lock(*table.Find(writer.handle_id)->claim, {&lock, 1})));
     cluster.simulation.RunFor(1s);
     EXPECT_TRUE(is_break_delivered || reader.GetResult().value().lease->caching == Caching::kNone)
         << node_count;

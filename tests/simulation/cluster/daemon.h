@@ -28,6 +28,7 @@ struct DaemonHistory {
   bool has_stopped_clocks = false;     // They have omitted a pause.
   Duration stop_time = kNever;         // When the process crashed or was killed.
   std::vector<Duration> return_times;  // When it learned that it had been absent.
+  std::vector<Duration> fault_times;   // When a fault of its node began.
 };
 
 // One simulated godwitd: a Node, and the operating system services that it uses.

@@ -53,6 +53,34 @@ directories and reopened files. So a mount with `multichannel` gets leases witho
 In 50 resets of one channel under a program's writes and reads, the mount always reconnected, and returned no wrong data. One write failed with
 `ECONNABORTED`, which the client returns when it sends into a reset socket. The longest pause was 6.3 s.
 
+## What it gains and costs
+
+All runs shared a host of 32 cores whose load average was 35 to 55, so the rates are lower bounds and the latencies mean little.
+The two variants alternated.
+
+`godwit-smb-load write` and `read` with `--clients N --channels N`: one encrypted session and one file on tmpfs, through one node, with
+a thread and four requests of 1 MiB per channel. In MiB/s, of six runs:
+
+| Channels | Write | Read |
+|--:|--:|--:|
+| 1 | 698, 809, 866, 916, 991, 1,055 | 629, 688, 694, 767, 880, 916 |
+| 4 | 1,000, 1,667, 1,986, 2,071, 2,134, 2,396 | 1,048, 1,342, 1,383, 1,454, 2,140, 3,435 |
+
+The headline's `office-peak` (6 nodes, 7,500 desktops, 37,500 requests/s) on tmpfs, with `io_thread_count=2`. A temporary patch made each desktop bind
+three further channels, which stayed idle. Every run served the whole rate.
+
+| Channels per desktop | Processor time per request, us | Memory of the nodes, MiB | Open p99, ms |
+|--:|--:|--:|--:|
+| 1, with the setting off | 221, 219, 212 | 809, 829, 748 | 27, 62, 45 |
+| 4 | 222, 210, 198 | 1,022, 981, 1,025 | 23, 69, 107 |
+
+So a channel takes about 10 KiB and a descriptor, and no measurable processor time. The runs cannot show a change of 3% in latency, and
+the pause of a move with four times the sockets was not timed. A first series showed no cost in memory either: its patch had missed the first logon.
+
+It is off by default. An office's requests gain nothing from it, a node would hold four times the connections, and its main
+client, Windows, is untested. A node refuses bindings above half of its connection limit, so that extra channels never keep
+a desktop out after another node's failure.
+
 ## smbtorture
 
 With version 4.25, every test of multichannel, binding and replay that Samba passes with the same options passes. Two that bind with another client GUID

@@ -131,11 +131,13 @@ Task<> Assigner::AdvanceMoves() {
   cluster_log::AddressAssignment assignment;
   std::map<NodeId, proto::AddressesMessage> requests;
   for (const auto& [address, placement] : PlanMoves(IsMovingClients())) {
+    if (!placement.may_be_leaving) leaving_holders_.erase(address);
     if (const std::optional<Member> holder = FindHolder(address)) {
       assignment[address] = *holder;
       if (placement.holder == holder->id) continue;
       proto::AddressReleaseRequest& request = *requests[holder->id].mutable_release_request();
       request.add_addresses(address);
+      leaving_holders_[address] = *holder;
       request.add_destination_ids(ToInteger(*placement.holder));
     } else if (placement.holder) {
       assignment[address] = *std::ranges::find(view_.members, *placement.holder, &Member::id);
@@ -202,7 +204,10 @@ Placements Assigner::PlanMoves(bool is_paused) const {
       const proto::AddressReport* report = FindCurrentReport(holder->id);
       const bool is_pinned =
           report == nullptr || std::ranges::count(report->used_addresses(), address) > 0;
+      const auto leaving = leaving_holders_.find(address);
       placements[address] = {home, holder->id, is_pinned};
+      placements[address].may_be_leaving =
+          is_pinned && leaving != leaving_holders_.end() && leaving->second == *holder;
     } else if (const std::optional<NodeId> successor = FindSuccessor(address)) {
       placements[address] = {home, successor, /*is_pinned=*/true};
     } else if (!awaited_nodes_.contains(home) && !added_nodes_.contains(home)) {

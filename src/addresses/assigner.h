@@ -61,6 +61,8 @@ class Assigner {
   std::map<std::string, std::int64_t> client_counts_;
   Time stable_time_ = Time::min();  // From then on, those counts can be compared.
   Time exact_balancing_deadline_ = Time::min();
+  // The holder that each address is planned to leave. It pins that address during the move.
+  std::map<std::string, Member> leaving_holders_;
   std::set<NodeId> requested_nodes_;  // Sent a release request for `state_`.
   std::set<NodeId> awaited_nodes_;    // Home nodes that have not joined since a cold start.
   std::set<NodeId> added_nodes_;      // Home nodes that have not joined since they were added.

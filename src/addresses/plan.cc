@@ -69,7 +69,7 @@ class Loads {
 
 using Addresses = std::vector<Placement*>;
 
-void PlaceUnusedAddresses(Addresses addresses, Loads& loads) {
+void PlaceUnusedAddresses(Addresses addresses, bool can_spread, Loads& loads) {
   std::erase_if(addresses, [&](Placement* placement) {
     if (loads.HasNode(placement->home)) loads.MoveAddress(*placement, placement->home);
     return loads.HasNode(placement->home);
@@ -81,7 +81,7 @@ void PlaceUnusedAddresses(Addresses addresses, Loads& loads) {
   const auto get_holder_count = [&](const Placement* placement) {
     return loads.Get(*placement->holder).address_count;
   };
-  while (!addresses.empty()) {
+  while (can_spread && !addresses.empty()) {
     Placement* placement = std::ranges::max(addresses, {}, get_holder_count);
     const NodeId node = loads.FindMinimum(&Load::address_count);
     if (get_holder_count(placement) - loads.Get(node).address_count < 2) break;
@@ -143,7 +143,9 @@ Placements PlanPlacements(Placements placements, const std::set<NodeId>& eligibl
   }
   PlaceOrphanedAddresses(orphaned, loads);
   if (orphaned.empty() && balancing != Balancing::kPaused) MoveOneAddress(held, balancing, loads);
-  PlaceUnusedAddresses(std::move(unused), loads);
+  const bool can_spread =
+      std::ranges::none_of(placements | std::views::values, &Placement::may_be_leaving);
+  PlaceUnusedAddresses(std::move(unused), can_spread, loads);
   return placements;
 }
 

@@ -15,6 +15,8 @@ struct Placement {
   std::optional<NodeId> holder;
   bool is_pinned = false;         // It must stay with `holder`.
   std::int64_t client_count = 0;  // Of the clients that would move with it.
+  // It may be pinned by its own move, so that `holder` seems to have too many addresses.
+  bool may_be_leaving = false;
 };
 
 using Placements = std::map<std::string, Placement>;
@@ -30,10 +32,10 @@ enum class Balancing : std::uint8_t {
 // Returns `placements` with new holders, none of them for a pinned address.
 //
 // An address without clients goes to its home if that is eligible, and the others are spread evenly
-// with the fewest moves. One with clients and without an eligible holder goes to a node with the
-// fewest clients. Otherwise at most one address with clients moves. Repeated plans converge, and
-// none undoes an earlier move unless two nodes' difference has changed by 2.5% of the mean and
-// by 4.
+// with the fewest moves, unless an address may be leaving. One with clients and without an eligible
+// holder goes to a node with the fewest clients. Otherwise at most one address with clients moves.
+// Repeated plans converge, and none undoes an earlier move unless two nodes' difference has changed
+// by 2.5% of the mean and by 4.
 Placements PlanPlacements(Placements placements, const std::set<NodeId>& eligible_nodes,
                           Balancing balancing = Balancing::kTolerant);
 

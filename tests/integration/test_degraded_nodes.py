@@ -88,11 +88,12 @@ def exhaust_reserve(cluster, storage):
     wait_until(lambda: len(list(reserve.glob("*"))) == 32)
     with storage.add_rule("create", path="cluster/temporary/*", error=errno.ENOSPC):
         for command in ["drain", "enable"] * 40:
-            # A command takes up to three files, so the last ones can wait for space.
+            # A command takes a file for its view and each round of moves, and can use up the rest.
             file_count = len(list(reserve.iterdir()))
             with contextlib.suppress(subprocess.TimeoutExpired):
-                cluster.run_cli("--node", 0, "node", command, 2, check=file_count > 5,
-                                timeout=60 if file_count > 5 else 2)
+                result = cluster.run_cli("--node", 0, "node", command, 2, check=False,
+                                         timeout=60 if file_count > 5 else 2)
+                assert result.returncode == 0 or not any(reserve.iterdir()), result.stderr
             if file_count == 0:
                 break
         assert file_count == 0

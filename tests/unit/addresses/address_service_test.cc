@@ -58,10 +58,16 @@ struct TestNode final : Backend, Clients {
     tickled[address] = old;
     co_return;
   }
-  bool IsPinned(const std::string& address) const override { return connections.contains(address); }
+  bool IsPinned(const std::string& address) const override {
+    const auto move = move_end_times.find(address);
+    return connections.contains(address) ||
+           (move != move_end_times.end() && process.GetEventLoop().GetTime() < move->second);
+  }
   bool IsMoving(const std::string& /*address*/) const override { return false; }
   std::map<std::string, std::int64_t> CountClients() const override { return client_counts; }
   bool DrainAddress(const std::string& address, NodeId /*destination*/) override {
+    if (move_time > Duration())
+      move_end_times.emplace(address, process.GetEventLoop().GetTime() + move_time);
     return !IsPinned(address);
   }
   TcpConnections ListConnections(const std::string& address) const override {
@@ -76,10 +82,12 @@ struct TestNode final : Backend, Clients {
   std::map<std::string, TcpConnections> logon_connections;  // These pin no address.
   std::map<std::string, TcpConnections> tickled;
   Duration release_time = 20ms;
+  Duration move_time{};  // For so long, the first request for an address pins it.
+  std::map<std::string, Time> move_end_times;
   bool is_suspended = false;
   bool is_releasing = false;
   bool has_failed_interface = false;
-  simulation::Process process;
+  mutable simulation::Process process;
   membership::NodeLease lease;
   AddressService service;
 };
@@ -172,6 +180,16 @@ TEST_F(RunningAddressServiceTest, SpreadsDeadMastersAddressesAndTicklesItsClient
   CrashNode(0);
   EXPECT_EQ(GetHoldersAfter(50ms), "|acd|bef");
   EXPECT_EQ(live_[2]->tickled["b"], expected);
+}
+
+TEST_F(RunningAddressServiceTest, AddressesThatAreMovingMakeNoOtherMove) {
+  CrashNode(0);
+  CrashNode(1);
+  ASSERT_EQ(GetHoldersAfter(1s), "||abcdef");
+  live_[2]->move_time = 500ms;
+  JoinNode(1);
+  EXPECT_EQ(GetHoldersAfter(5s), "|acd|bef");
+  EXPECT_EQ(live_[2]->move_end_times.size(), 3);
 }
 
 TEST_F(RunningAddressServiceTest, EvictedNodeKeepsAddressesUntilDeclaredDead) {

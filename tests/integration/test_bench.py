@@ -12,7 +12,8 @@ import urllib.request
 import pytest
 
 import godwit
-from local_cluster import REPOSITORY_DIRECTORY, get_program_path, run_program, wait_until
+from local_cluster import (BUILD_DIRECTORY, REPOSITORY_DIRECTORY, get_program_path, run_program,
+                           wait_until)
 from mounted_cluster import select_loopback_subnet
 
 OFFICE_SIZES = "--clients 30 --handles 120 --hot-clients 9 --files 1010 --rate 1000"
@@ -215,6 +216,11 @@ def test_a_request_that_was_never_sent_counts_as_slow(start_slow_cluster, start_
     assert report["latency_ms"]["stat"]["p50"] > 5000
 
 
+needs_release_build = pytest.mark.skipif(
+    BUILD_DIRECTORY.name != "release", reason="scripts/benchmark.py runs the release build")
+
+
+@needs_release_build
 @pytest.mark.parametrize("storage", ["tmpfs", "slow", "cephfs"])
 def test_the_benchmark_script_reports_costs(request, storage):
     if storage != "tmpfs":
@@ -229,6 +235,7 @@ def test_the_benchmark_script_reports_costs(request, storage):
     assert ("open:" in fields.get("storage_calls_by_kind", "")) == (storage == "slow")
 
 
+@needs_release_build
 def test_a_suite_ends_with_the_figures_of_its_target(fuse_support):
     suite = ("slow", "open-loop-echo --clients 4 --servers 2 --rate 100 --duration 0.2 --warmup 0",
              {"small": f"{SMALL_OFFICE} --protocol smb --users 2 --warmup 0 --duration 1 "

@@ -4,9 +4,10 @@ import os
 
 import pytest
 
-from local_cluster import run_program
+from local_cluster import BUILD_DIRECTORY, run_program
 
 
+@pytest.mark.skipif(BUILD_DIRECTORY.name != "release", reason="a sanitizer exceeds the timeout")
 @pytest.mark.parametrize("defect, violation", [
     ("unbroken-write-lease", "an open broke no write lease"),
     ("unbroken-read-lease", "a change broke no read lease"),

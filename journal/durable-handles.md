@@ -126,3 +126,26 @@ A backup that the origin had sent is a copy too, if every master that can serve 
 
 By reading, two more defects appeared. A guard took its orphan's own locks for a conflict when the record erased over 1,024 of them in the background. And a barrier that
 holds the waiters during a withdrawal would have aborted the master if the dead node had already handed its lock off.
+
+The first version confirmed the further backups every 10 ms, for each first node separately. By an estimate, that added a fifth to the office's peer messages, so they now share two rounds every 400 ms.
+
+`check_continuity.py --failover` then found a loss that no model had: a handle that was opened while only three nodes ran kept two backups after the others had joined.
+
+### Results
+
+| `logon-storm --event crash`, 8 of 24 nodes, 480 clients, 1,920 handles; one run each on a busy host | Before | After |
+|---|--:|--:|
+| 2,400 requests/s, the office's rate per client | 438 of 567 | 472 of 566 |
+| 100 requests/s, so most handles are older than 3 s | 549 of 604 | 571 of 601 |
+
+**The office's figure stays at 83%, and the separate views were only a part of its cause.** That workload replaces its handles every few seconds, and a handle with one backup loses it with a probability of 7/23.
+Three backups all die with 2%. The losses were not counted by cause. A delay of 1 s would roughly halve the first kind, and double the handles that get further backups; that was not tried.
+
+On five nodes, 132 handles that nobody needed survived simultaneous kills of three, and 29 two kills in a row. Seven were lost that had changed within 5 s (seed 9102).
+
+| Requests/s with persistent handles, against durable ones | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| `overload`, 600 desktops, during the surge | 41,400 / 44,600 | 40,400 / 42,700 | 36,000 / 41,200 |
+| `private-files`, 96 clients | 31,000 / 34,400 | 38,000 / 42,300 | 39,700 / 44,700 |
+
+That is 87 to 95%, against a target of 80%. Two clusters of three nodes ran at the same time on tmpfs, at a load average of 40. On storage with slow syncs, the share's write-through costs more.

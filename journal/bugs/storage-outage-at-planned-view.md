@@ -12,3 +12,7 @@ that finds most members stalled blames itself. With fewer, it would have evicted
 after a common outage. The leases decide about that member, and the recovery repeats its request every 6 s.
 
 **Test.** `HandoverTest.StorageOutageAtThePlannedViewEvictsNobody`.
+
+With other seeds of its fixture, that test later failed in 13 of 500 runs, without an eviction. In 12, the outage had made nodes degraded, and their return 30 s later
+moved sessions while the test unlocked. Its client follows a quarter of all moves 12 s late, and the test waits 1 s for each grant. Two of those were traced. The test now starts after those moves.
+In the other run, every member had read the view before the outage, so the test's precondition failed.

@@ -430,7 +430,8 @@ TEST_F(HandoverTest, StorageOutageAtThePlannedViewEvictsNobody) {
   simulation_.RunFor(20s);
   ASSERT_GT(cluster_.SumCounters()["recovery.stalled"], 0);
   simulation_.EndStall(stall);
-  simulation_.RunFor(30s);
+  // Degraded nodes take their sessions back after 30 s, and a client can follow its session late.
+  simulation_.RunFor(60s);
   EXPECT_EQ(GetDaemon(kFourthNode).GetNode().GetView().members, members);
   ExpectGrantsInOrder(true);
 }

@@ -31,3 +31,9 @@ Wrong guesses were the stat that asks only the directory's master, and the probe
 | It always does, and a takeover restores that entry even from a void claim | Chosen. The source stays an opener, so every existing rule applies. It already sent that close, so a move has no further message |
 
 `moved_deletion.pml` models it. Three of the test's eight cases failed before, with 2 to 10 of 16 deletions lost. 4,000 new seeds pass.
+
+## A joiner that refused to serve
+
+In seed 600003894 two joiners took a challenge that a fenced master had lost for proof of an incoherent mount. A failed proof counted once the master's
+lease counter was 4 above its value at the failure, but after a partition that value was seconds old, and one heartbeat passed it. A joiner now counts
+the advances that it sees. The two tests of that rule had become vacuous: the challenge is a direct write, so the loss of the master's cache no longer lost it.

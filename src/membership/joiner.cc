@@ -12,9 +12,9 @@ constexpr Duration kReachabilityProbeInterval = 400ms;
 constexpr Duration kReachabilityTimeout = 1s;
 
 // A master that loses power or is fenced loses its unsynced challenge, also on coherent storage. A
-// failed proof therefore counts only once that master's lease counter has advanced this far. The
-// first values can be from renewals that began before the failure.
-constexpr std::uint64_t kRefusalRenewalCount = 4;
+// failed proof therefore counts only once that master's lease counter was seen to advance this
+// often. The first advances, of any size, can be from renewals that began before the failure.
+constexpr int kRefusalAdvanceCount = 5;
 
 }  // namespace
 
@@ -74,8 +74,10 @@ void Joiner::HandleChallenge(Member sender, const proto::JoinChallenge& challeng
                         sender.id));
   } else if (!proof_->incoherence) {
     tasks_.Spawn(VerifyProof());
-  } else if (GetLeaseCounter(sender) >= proof_->refusal_counter) {
-    refuse_(*proof_->incoherence);
+  } else if (const std::uint64_t counter = GetLeaseCounter(sender);
+             counter > proof_->lease_counter) {
+    proof_->lease_counter = counter;
+    if (++proof_->advance_count >= kRefusalAdvanceCount) refuse_(*proof_->incoherence);
   }
 }
 
@@ -112,7 +114,7 @@ Task<> Joiner::VerifyProof() {
   if (*incoherence && !detector_.GetPeers().contains(proof_->master)) co_return;
   if (*incoherence) {
     proof_->incoherence = *incoherence;
-    proof_->refusal_counter = GetLeaseCounter(proof_->master) + kRefusalRenewalCount;
+    proof_->lease_counter = GetLeaseCounter(proof_->master);
     co_return;
   }
   DiscardProof();

@@ -40,7 +40,8 @@ class Joiner {
     Member master;
     Descriptor file;
     std::optional<std::string> incoherence;
-    std::uint64_t refusal_counter = 0;  // A value of the master's lease counter.
+    std::uint64_t lease_counter = 0;  // The master's latest.
+    int advance_count = 0;            // Of `lease_counter`, since the proof has failed.
   };
 
   std::optional<NodeId> FindUnreachableMember() const;

@@ -167,16 +167,24 @@ void ExpectNoRefusalAfterLostChallenge(absl::FunctionRef<void(TestCluster&)> fai
   TestCluster cluster(2, kCephFs);
   cluster.StartNode(0);
   ASSERT_TRUE(cluster.WaitForMembers({0}, 1s));
+  std::string challenge_path;
   const auto stall = cluster.StallStorage([&](const FileCall& call) {
-    return call.operation == FileOperation::kRead &&
-           cluster.GetVolume().ReadFile(call.path) == "master";
+    if (call.operation != FileOperation::kRead ||
+        cluster.GetVolume().ReadFile(call.path) != "master")
+      return false;
+    challenge_path = call.path;
+    return true;
   });
   cluster.StartNode(1);
   const TestDaemon& joiner = cluster.GetDaemon(1);
   cluster.RunFor(500ms);
   fail_master(cluster);
-  cluster.GetVolume().LoseCachedData(NodeId{0});
+  const auto challenge = cluster.GetVolume().FindInode(challenge_path);
+  ASSERT_NE(challenge->data, challenge->synced_data);
+  challenge->data = challenge->synced_data;
   cluster.EndStall(stall);
+  cluster.RunFor(100ms);
+  cluster.RestoreLinks();
   cluster.RunFor(3s);
   cluster.PowerOffNode(0);
   EXPECT_TRUE(cluster.WaitForMembers({1}, 10s));
@@ -189,6 +197,16 @@ TEST(AdmissionTest, MasterPowerLossAfterChallengeIsNoIncoherence) {
 
 TEST(AdmissionTest, MasterFenceAfterChallengeIsNoIncoherence) {
   ExpectNoRefusalAfterLostChallenge([](TestCluster& cluster) { cluster.StallStorage(NodeId{0}); });
+}
+
+TEST(AdmissionTest, RenewalsDuringAPartitionProveNoIncoherence) {
+  ExpectNoRefusalAfterLostChallenge([](TestCluster& cluster) {
+    cluster.Partition({0}, {1});
+    cluster.RunFor(2s);
+    cluster.StallStorage([](const FileCall& call) {
+      return call.caller.id == NodeId{0} && call.operation == FileOperation::kWrite;
+    });
+  });
 }
 
 TEST(AdmissionTest, ViewIsDurableBeforeAnyNodeActsOnIt) {

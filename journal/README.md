@@ -125,6 +125,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [TLS records](tls-records.md)
 - [mimalloc in place of our own allocators](allocator.md)
 - [Memory under file churn](memory-under-churn.md)
+- [What grows faster than the work](scale.md)
 
 ## Measuring
 

@@ -24,6 +24,19 @@ die in each step of a move. That needs godwitd-instrumented. The roles are appen
   survivor    A crash ends only the durable handles that another client needs. A persistent handle's
               grant is enforced for 11 s, released within 15 s, and never reconnected twice.
 
+--channels extends either of those two. Each SMB session spreads its requests over three channels,
+loses some, and replays their requests. It adds a role:
+
+  replayer    A replayed open, lock or write takes effect once, and no lease break is lost.
+
+--attributes is a variant of --moves for --fuse, and needs 60 s. Its roles are remover and:
+
+  coauthor    Simultaneous first writes keep the creation time, and set the archive attribute. A
+              close's attributes show each confirmed write.
+  restorer    A cached value that one call confirms hides no direct change.
+
+The episode `join` adds a node, and kills another beside that.
+
 Run it like check_promises.py, whose clients, faults and exit status it shares. Each run also shows
 by mutated histories that its rules can fail. Apart from the above, only a hang of 60 s is late.
 """
@@ -38,6 +51,7 @@ import logging
 import os
 import pickle
 import random
+import shutil
 import signal
 import sys
 import threading
@@ -45,6 +59,10 @@ import time
 from pathlib import Path
 
 import promise_cluster
+import attribute_checker
+import attribute_load
+import channel_checker
+import channel_load
 import continuity_checker
 import continuity_load
 import failover_checker
@@ -55,6 +73,7 @@ from promise_cluster import wait_until
 
 sys.path += ["tests", "tests/integration", "tests/storage"]
 
+from ceph_storage import CephStorage  # noqa: E402
 from fault.runner.injector import create_control  # noqa: E402
 from slow_storage import SlowStorage  # noqa: E402
 
@@ -71,6 +90,7 @@ FAILOVER_CLIENT_COUNTS = {
 FAILOVER_EPISODES = ["kill_in_move"] * 6 + ["lasting_kill"] * 3 + [
     "restart", "drain", "rebalance", "short_pause", "long_pause", "partition", "silent_host",
     "triple_kill", "successive_kills", "short_partition"]
+ATTRIBUTE_CLIENT_COUNTS = {"remover": 10, "coauthor": 30, "restorer": 40}
 MOVE_STEPS = [
     "prepared", "connections_frozen", "imported", "committed", "yielded", "adopted",
     "connections_exported", "connections_restored", "address_arrivals"]
@@ -125,6 +145,13 @@ class ContinuityFaultInjector(promise_cluster.FaultInjector):
             for node in nodes[:3]:
                 node.kill_process(wait=wait)
         self.sleep_between(2, 6)
+
+    def inject_join(self, first, second, *_):
+        self.cluster.record_fault("join", is_handover=True)
+        self.cluster.add_node(second)
+        if self.random.random() < 0.5:
+            self.sleep_between(0, 1)
+            self.kill_node(first, "kill beside a join")
 
     def inject_rebalance(self, first, *_):
         self.cluster.record_fault("rebalance", is_handover=True)
@@ -181,13 +208,21 @@ def parse_arguments():
     parser.add_argument("--episodes", nargs="+", help="those of check_promises.py, and more")
     parser.add_argument("--fuse", action="store_true",
                         help="gives each node a mount that blocks calls, and a fence agent")
+    parser.add_argument("--cephfs", action="store_true", help="gives each node a ceph-fuse mount")
     parser.add_argument("--moves", action="store_true", help="uses the public addresses")
     parser.add_argument("--failover", action="store_true", help="checks handles and listings")
+    parser.add_argument("--channels", action="store_true", help="uses SMB multichannel")
+    parser.add_argument("--attributes", action="store_true", help="checks cached attributes")
     parser.add_argument("--recycle-bin", action="store_true", help="gives the share one")
     parser.add_argument("--exclusive", action="store_true", help="declares the storage access so")
     parser.add_argument("--storage-delay", type=float, default=0, help="seconds per call of --fuse")
     parser.add_argument("--check-only", action="store_true", help="checks the existing history")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.channels and not (arguments.moves or arguments.failover):
+        parser.error("--channels requires --moves or --failover")
+    if (arguments.fuse or arguments.cephfs) and "join" in (arguments.episodes or ()):
+        parser.error("the episode `join` supports neither --fuse nor --cephfs")
+    return arguments
 
 
 def prepare_share(cluster, roles, arguments):
@@ -202,6 +237,8 @@ def prepare_share(cluster, roles, arguments):
     run_cli("share", "set", "data", "--continuously-available", "yes")
     if arguments.failover:  # An expiry would hide a missing break of a directory lease.
         run_cli("share", "set", "data", "--max-cache-age", 60)
+    if arguments.attributes:
+        run_cli("share", "set", "data", "--max-cache-age", attribute_load.MAX_CACHE_AGE)
     if arguments.exclusive:
         run_cli("share", "set", "data", "--storage-access", "exclusive")
     if arguments.recycle_bin:
@@ -216,7 +253,8 @@ def inject_faults(cluster, arguments):
     # The clients here unlock by themselves, and read no request.
     injector = ContinuityFaultInjector(cluster, generator, 0.2, unlock_requests={})
     default_names = (FAILOVER_EPISODES if arguments.failover
-                     else MOVE_EPISODES if arguments.moves else DEFAULT_EPISODES)
+                     else MOVE_EPISODES if arguments.moves or arguments.attributes
+                     else DEFAULT_EPISODES)
     names = arguments.episodes or default_names + (FUSE_EPISODES if arguments.fuse else [])
     deadline, schedule = time.monotonic() + arguments.duration, []
     while time.monotonic() < deadline:
@@ -242,16 +280,35 @@ def list_unplanned_exits(cluster):
             for fault in cluster.faults))]
 
 
+def bind_storage(cluster, node, mount_point):
+    node.prefix += ["unshare", "--mount", "sh", "-c", 'mount --bind "$1" "$2" && shift 2'
+                    ' && exec "$@"', "sh", mount_point, cluster.storage_directory]
+
+
+def mount_cephfs(cluster, ceph, directory):
+    """The mounts are in this process's network namespace, so no fault reaches them."""
+    shutil.rmtree(cluster.storage_directory)
+    ceph.mount_client("checker", cluster.storage_directory)
+    cluster.create_storage_directories()
+    for node in cluster.nodes:
+        ceph.mount_client(f"node{node.id}", mount_point := directory / f"mount-{node.id}")
+        bind_storage(cluster, node, mount_point)
+
+
 def record_history(arguments, directory):
     promise_cluster.enter_private_namespaces()
     # Separate FUSE mounts share no file locks, so their nodes must count as separate hosts.
-    fencing = "command" if arguments.fuse else arguments.fencing
+    fencing = "command" if arguments.fuse or arguments.cephfs else arguments.fencing
     load_class, client_counts = (
         (failover_load.FailoverLoad, FAILOVER_CLIENT_COUNTS) if arguments.failover
+        else (attribute_load.AttributeLoad, ATTRIBUTE_CLIENT_COUNTS) if arguments.attributes
         else (move_load.MoveLoad, MOVE_CLIENT_COUNTS) if arguments.moves
         else (continuity_load.ContinuityLoad, CLIENT_COUNTS))
     cluster = promise_cluster.Cluster(
-        directory / "cluster", 5, fencing, addresses_per_node=load_class.addresses_per_node)
+        directory / "cluster", 5, fencing, ["smb.multichannel=true"] * arguments.channels,
+        addresses_per_node=load_class.addresses_per_node)
+    if arguments.channels:
+        load_class, client_counts = channel_load.ChannelLoad, dict(client_counts, replayer=12)
     if arguments.failover:
         promise_cluster.Node.program_name = "godwitd-instrumented"
         os.environ["GODWIT_FAULT_CONTROL"] = str(directory / "control")
@@ -262,14 +319,17 @@ def record_history(arguments, directory):
             mount_point = directory / f"mount-{node.id}"
             cluster.storages.append(resources.enter_context(
                 SlowStorage(cluster.storage_directory, mount_point, arguments.storage_delay, 32)))
-            node.prefix += ["unshare", "--mount", "sh", "-c", 'mount --bind "$1" "$2" && shift 2'
-                            ' && exec "$@"', "sh", mount_point, cluster.storage_directory]
+            bind_storage(cluster, node, mount_point)
+        if arguments.cephfs:
+            mount_cephfs(cluster, resources.enter_context(
+                CephStorage(directory / "ceph", "192.0.2.254")), directory)
         resources.enter_context(cluster)
         for storage in cluster.storages:
             resources.callback(storage.disable_rules)
         prepare_share(cluster, client_counts, arguments)
         stop_event = threading.Event()
         load = load_class(cluster.config_path, arguments.seed, cluster.storages, stop_event)
+        load.addresses_per_node = cluster.addresses_per_node
         load.data_directory, load.has_recycle_bin = cluster.data_directory, arguments.recycle_bin
         with concurrent.futures.ThreadPoolExecutor() as executor:
             clients = executor.submit(asyncio.run, load.run_clients(client_counts))
@@ -280,7 +340,7 @@ def record_history(arguments, directory):
             failures += [("client_hangs", name) for name in clients.result()]
         counters = cluster.sample_counters()
         print("counters:", {name: count for name, count in counters.items()
-                            if "move" in name or name.startswith("addresses")
+                            if "move" in name or "confirmed" in name or name.startswith("addresses")
                             or name in move_checker.REQUIRED_COUNTERS})
         failures += [("mechanism_not_exercised", name) for name in move_checker.REQUIRED_COUNTERS
                      if arguments.moves and arguments.fuse and not counters.get(name)]
@@ -294,6 +354,8 @@ def record_history(arguments, directory):
                 for move_time, _, _ in cluster.list_log_events("(handed SMB connections) over")))
             cluster.record_moves()
             cluster.record_suspicions()
+        if arguments.channels:
+            channel_checker.record_moves(load.sessions, cluster)
         failures += list_unplanned_exits(cluster)
     (directory / "run.pickle").write_bytes(pickle.dumps((cluster.faults, stored_files, failures)))
     (directory / "0.history").write_bytes(pickle.dumps((load.sessions, load.operations)))
@@ -316,12 +378,17 @@ def main():
     faults, stored_files, failures = pickle.loads((directory / "run.pickle").read_bytes())
     sessions, operations = pickle.loads((directory / "0.history").read_bytes())
     checker = (failover_checker if arguments.failover
+               else attribute_checker if arguments.attributes
                else move_checker if arguments.moves else continuity_checker)
     mutations = checker.MUTATIONS + (
         [continuity_checker.RECYCLE_BIN_MUTATION] if arguments.recycle_bin else [])
+    mutations += channel_checker.MUTATIONS if arguments.channels else []
     report, undetected_rules = continuity_checker.check_history(
-        operations, stored_files, faults, checker.CHECKS_BY_ROLE, mutations)
-    if arguments.moves or arguments.failover:
+        operations, stored_files, faults, checker.CHECKS_BY_ROLE | channel_checker.CHECKS_BY_ROLE,
+        mutations)
+    if arguments.channels:
+        undetected_rules += channel_checker.check_channels(sessions, report)
+    if checker is not continuity_checker:
         undetected_rules += move_checker.check_sessions(sessions, faults, report)
     violations = failures + report.violations
     (directory / "findings.txt").write_text(

@@ -310,7 +310,7 @@ class FailoverClient(MoveClient):
         guard = self.random.choice(["share_mode", "lock"])
         behavior = self.random.choice([None, "bystander", "contender"])
         is_persistent, is_public = self.draw_chance(0.5), self.draw_chance(0.6)
-        return_delay = 0
+        return_delay = self.random.choice([0, 0, self.random.uniform(4, 8)])
         if self.draw_chance(0.25):
             behavior, is_persistent, is_public = "contender", True, False
             return_delay = self.random.choice([self.random.uniform(10, 13), 17])

@@ -89,6 +89,8 @@ def check_sessions(sessions, faults, report):
         if any(fault.lethal_node_ids and fault.start <= session.lost
                and session.last_input <= fault.end for fault in faults):
             report.counts["SMB sessions lost in a failure"] += 1
+        elif getattr(session, "has_lost_channel_in_move", False):
+            report.counts["SMB sessions that lost a channel during a move, and ended"] += 1
         else:
             report.add_violation("session_lost_in_move", vars(session))
 

@@ -21,6 +21,15 @@ def encode_version(version):
     return (b"%d" % version).ljust(100 + version // 2, b".")
 
 
+def split_compound(frame):
+    """Yields the header's fields and the bytes of each message."""
+    while frame:
+        header = SMB_HEADER.unpack_from(frame)
+        size = header[7] or len(frame)
+        yield header, frame[:size]
+        frame = frame[size:]
+
+
 class CompoundSmbSession(ContinuitySmbSession):
     messages = None  # The compound that is being built.
     creates_directory = False
@@ -57,9 +66,7 @@ class CompoundSmbSession(ContinuitySmbSession):
                 64 + len(body) if index < 2 else 0, message_id, self.tree_id << 32,
                 self.session_id, b"") + body
             for index, (command, body, message_id) in enumerate(messages))
-        header = struct.pack("<11s5xI2xHQ", os.urandom(11), len(frame), 1, self.session_id)
-        ciphertext = self.encryptor.encrypt(header[:11], frame, header)
-        self.connection.send_frame(b"\xfdSMB" + ciphertext[-16:] + header + ciphertext[:-16])
+        self.send_frame(frame)
         operations = await asyncio.gather(*futures)
         if handle.status == "SUCCESS":
             operations[1].expects = operations[1].expects or ("SUCCESS", "END_OF_FILE")
@@ -67,11 +74,7 @@ class CompoundSmbSession(ContinuitySmbSession):
         return operations
 
     def handle_frame(self, frame):
-        remainder = self.decrypt_frame(frame)
-        while remainder:
-            header = SMB_HEADER.unpack_from(remainder)
-            size = header[7] or len(remainder)
-            message, remainder = remainder[:size], remainder[size:]
+        for header, message in split_compound(self.decrypt_frame(frame)):
             operation, _ = self.calls.get(header[8], (None, None))
             super().handle_frame(message)
             if operation and (operation.kind, operation.status) == ("query", "SUCCESS"):

@@ -547,6 +547,11 @@ def compute_md4(data):
     return struct.pack("<4I", *state)
 
 
+def derive_key(session_key, label, context):
+    key_input = b"\0\0\0\1" + label + b"\0\0" + context + b"\0\0\0\0\x80"
+    return hmac.digest(session_key, key_input, "sha256")[:16]
+
+
 SMB_HEADER = struct.Struct("<4sHHIHHIIQQQ16s")
 CACHING_BY_OPLOCK_LEVEL = {0: 0, 1: 1, 8: 5, 9: 7}
 SMB_DISPOSITIONS = ["SUPERSEDE", "OPEN", "CREATE", "OPEN_IF", "OVERWRITE", "OVERWRITE_IF"]
@@ -555,7 +560,8 @@ SMB_DISPOSITIONS = ["SUPERSEDE", "OPEN", "CREATE", "OPEN_IF", "OVERWRITE", "OVER
 class SmbSession(Session):
     """SMB has no lock timeout, so `timeout` must be 0 or WAIT_FOREVER."""
 
-    message_id = session_id = tree_id = 0
+    message_id = session_id = tree_id = previous_session_id = setup_flags = 0
+    capabilities = 0x46  # Leases, large requests and encryption.
     encryptor = decryptor = on_break = None
 
     def send_message(self, command, body, message_id=None, async_id=None):
@@ -579,12 +585,16 @@ class SmbSession(Session):
             )
             + body
         )
-        if self.encryptor:
-            header = struct.pack("<11s5xI2xHQ", os.urandom(11), len(message), 1, self.session_id)
-            ciphertext = self.encryptor.encrypt(header[:11], message, header)
-            message = b"\xfdSMB" + ciphertext[-16:] + header + ciphertext[:-16]
-        self.connection.send_frame(message)
+        self.send_frame(message)
         return message_id
+
+    def send_frame(self, frame):
+        self.connection.send_frame(self.encrypt_frame(frame) if self.encryptor else frame)
+
+    def encrypt_frame(self, frame):
+        header = struct.pack("<11s5xI2xHQ", os.urandom(11), len(frame), 1, self.session_id)
+        ciphertext = self.encryptor.encrypt(header[:11], frame, header)
+        return b"\xfdSMB" + ciphertext[-16:] + header + ciphertext[:-16]
 
     def decrypt_frame(self, frame):
         return (
@@ -608,10 +618,7 @@ class SmbSession(Session):
         self.tree_id, self.session_id = header[9] >> 32 if command == 3 else 0, header[10]
         return frame[64:]
 
-    async def log_on(self, host):
-        def encode_setup(token):
-            return struct.pack("<H10xHHQ", 25, 88, len(token), self.previous_session_id) + token
-
+    async def negotiate_dialect(self, host):
         _, self.connection = await asyncio.get_running_loop().create_connection(
             Connection, host, promise_cluster.SMB_PORT
         )
@@ -622,11 +629,18 @@ class SmbSession(Session):
                 36,
                 1,
                 1,
-                0x46,
+                self.capabilities,
                 self.record.name.partition("#")[0].encode()[-16:],
                 0x302,
             ),
         )
+
+    async def authenticate_user(self):
+        """Returns the session key."""
+        def encode_setup(token):
+            return struct.pack(
+                "<HB9xHHQ", 25, self.setup_flags, 88, len(token), self.previous_session_id) + token
+
         body = await self.exchange_messages(
             1, encode_setup(b"NTLMSSP\0" + struct.pack("<II16x", 1, 0x201)), 0xC0000016
         )
@@ -645,14 +659,13 @@ class SmbSession(Session):
         await self.exchange_messages(
             1, encode_setup(b"NTLMSSP\0\3\0\0\0" + fields + struct.pack("<I", 0x201) + payload)
         )
+        return hmac.digest(key, proof, "md5")
+
+    async def log_on(self, host):
+        await self.negotiate_dialect(host)
+        self.session_key = await self.authenticate_user()
         self.encryptor, self.decryptor = (
-            AESCCM(
-                hmac.digest(
-                    hmac.digest(key, proof, "md5"),
-                    b"\0\0\0\1SMB2AESCCM\0\0" + context + b"\0\0\0\0\x80",
-                    "sha256",
-                )[:16]
-            )
+            AESCCM(derive_key(self.session_key, b"SMB2AESCCM", context))
             for context in (b"ServerIn ", b"ServerOut")
         )
         path = r"\\server\data".encode("utf-16-le")

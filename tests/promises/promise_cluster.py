@@ -206,7 +206,7 @@ class Cluster:
         self.data_directory = self.storage_directory / "data"
         self.config_path = directory / "client.toml"
         self.nodes = [Node(node_id, directory) for node_id in range(node_count)]
-        self.faults, self.fencing = [], fencing
+        self.faults, self.fencing, self.addresses_per_node = [], fencing, addresses_per_node
         self.counters_by_process = {}
         overrides = settings
         settings = [
@@ -240,11 +240,14 @@ class Cluster:
         )
         (directory / "fence_agent.py").write_text(FENCE_AGENT)
         self.set_agent_mode("0")
+        self.create_storage_directories()
+        for node in self.nodes:
+            self.create_network(node)
+
+    def create_storage_directories(self):
         for name in ("cluster", "data"):
             (self.storage_directory / name).mkdir(parents=True, exist_ok=True)
         self.data_directory.chmod(0o777)
-        for node in self.nodes:
-            self.create_network(node)
 
     def create_network(self, node):
         path = self.directory / f"network-{node.id}"
@@ -261,6 +264,22 @@ class Cluster:
             ),
         )
         run_command("ip", "link", "set", f"port{node.id}", "master", "bridge0", "up")
+
+    def add_node(self, observer):
+        """Starts a further node with a public address. Requires `process` fencing."""
+        node = Node(len(self.nodes), self.directory)
+        host = get_node_host(node.id)
+        run_command(
+            BUILD_DIRECTORY / "bin/godwit", "cluster", "add-node", "--dir", self.directory,
+            "--host", host, "--public-address", f"{get_public_host(100 + node.id)}/24",
+            f"--set={node.id}:monitoring.address={host}:{MONITORING_PORT}",
+        )
+        self.create_network(node)
+        self.run_cli(observer, "node", "reload").check_returncode()
+        self.nodes.append(node)
+        node.may_start.set()
+        node.supervisor.start()
+        wait_until(lambda: node.process, "the daemon's start")
 
     def __enter__(self):
         run_command(

@@ -217,17 +217,20 @@ void DataCache::ReadAhead(File& file, CachedDescriptor& entry, std::uint64_t off
 Task<> DataCache::LoadExtent(ExtentPointer extent, OwnedDescriptor descriptor) {
   const records::RecordKey key = extent->file->key;
   const StablePeriod period = extent->file->data_period;
-  auto data = std::make_unique_for_overwrite<char[]>(extent->size);
+  // A further byte shows whether the file has grown.
+  const bool is_last = extent->offset + extent->size == extent->file->metadata.size;
+  const std::size_t read_size = extent->size + (is_last ? 1 : 0);
+  auto data = std::make_unique_for_overwrite<char[]>(read_size);
   const SystemResult<std::size_t> byte_count = co_await storage_.Run(
       MakeFileJobKey(key.file_system_id, key.inode),
       extent->size <= options_.block_size ? JobLength::kShort : JobLength::kLong,
       [&](FileSystem& file_system) {
-        return file_system.ReadFile(*descriptor, extent->offset, {data.get(), extent->size});
+        return file_system.ReadFile(*descriptor, extent->offset, {data.get(), read_size});
       });
   if (byte_count == extent->size && locks_.IsStable(key, period)) {
     extent->data = std::move(data);
   } else if (extent->is_linked()) {
-    // A short read follows a direct change.
+    // Another size follows a direct change.
     if (byte_count != extent->size) extent->file->observation.period = {};
     DiscardExtent(*extent);
   }

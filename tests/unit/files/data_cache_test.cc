@@ -193,6 +193,12 @@ TEST_F(DataCacheTest, DirectTruncationEndsTheRead) {
   EXPECT_EQ(file.Read(), content.substr(0, 10));
 }
 
+TEST_F(DataCacheTest, DirectlyExtendedFileIsNotCutToItsEarlierSize) {
+  OpenFile file = reader.Open("file", "r", "r");
+  volume.WriteFile("/share/file", "new text");
+  EXPECT_EQ(file.Read(), "new text");
+}
+
 TEST_F(DataCacheTest, SimultaneousMissesShareOneRead) {
   std::vector<OpenFile> files;
   while (files.size() < 20) files.push_back(reader.Open("file", "r", "r"));

@@ -61,7 +61,8 @@ TEST_P(TcpRepairTest, OnlyTransmittedOutputIsExportedAsUnacknowledged) {
 TEST_P(TcpRepairTest, ImportedSocketKeepsItsRoundTripEstimate) {
   ReceiveBytes(GetParam());
   SetSegmentFilter(*client_, SegmentFilter::kDropAll);
-  const DetachedSocket socket = ImportSocket(ExportSocket({std::move(server_)}).value()).value();
+  const proto::TcpSocket state = ExportSocket({std::move(server_)}).value();
+  const DetachedSocket socket = ImportSocket(state).value();
   StartImportedSocket(socket);
   tcp_info info{};
   socklen_t size = sizeof(info);

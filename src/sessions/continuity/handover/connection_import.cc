@@ -56,6 +56,8 @@ Task<> ConnectionImport::WithdrawBrokenLeases() {
 
 Task<> ConnectionImport::StartSessions(SessionList sessions) {
   const Environment& environment = manager_.GetEnvironment();
+  // A new connection can precede the arrival, and name one of these sessions.
+  manager_.GetMovableConnections()->Freeze(address_);
   if (co_await WaitForAddress()) {
     arrival_->Attach();
     environment.counters.Increment("handover.address_arrivals");

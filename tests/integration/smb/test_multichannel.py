@@ -354,21 +354,26 @@ def test_no_nonce_repeats_across_channels_and_moves(cluster, moving, connect_soc
 
 
 @needs_root
-def test_channels_that_come_and_go_during_moves_leave_no_lock(cluster, moving, connect_channels,
-                                                              other, path):
+def test_channels_that_come_and_go_during_moves_leave_no_lock(cluster, moving, exit_stack, other,
+                                                              path):
     other_id = other.open_file(path)
     assert other.lock_range(other_id) == Status.SUCCESS
-    [first] = connect_channels(cluster, 1)
+    first = None
     with moving.keep_moving() as moves:
         while len(moves) < 6:
             try:
+                if first is None:  # While node 1 is drained, its own SMB address is another.
+                    first = ChannelClient(moving.address)
+                    exit_stack.callback(first.close)
+                    assert first.log_on(*get_credentials(cluster)) == Status.SUCCESS
+                    assert first.connect_tree() == Status.SUCCESS
                 with contextlib.closing(ChannelClient(moving.address)) as channel:
                     status = channel.bind_session(first, *get_credentials(cluster))
                     file_id = first.open_file(path)
                     assert status == Status.SUCCESS
                     queue_lock(channel, file_id)
             except ConnectionError:  # The loss of a frozen channel ends its session.
-                [first] = connect_channels(cluster, 1)
+                first = None
     assert other.lock_range(other_id, flags=UNLOCK) == Status.SUCCESS
     wait_until(lambda: other.lock_range(other_id) == Status.SUCCESS)
 

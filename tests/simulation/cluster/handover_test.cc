@@ -572,7 +572,7 @@ class FailbackOfConnectionsTest : public HandoverTest {
     std::optional<NodeId> importer;
   };
 
-  void RunFailback(std::span<const Duration> request_durations) {
+  void StartFailback(std::span<const Duration> request_durations) {
     DrainSource();
     simulation_.RunFor(15s);
     Daemon& destination = GetDaemon(kDestination);
@@ -587,6 +587,10 @@ class FailbackOfConnectionsTest : public HandoverTest {
         user.value(),
         {.link = &link_, .server_address = "192.0.2.1:445", .is_transferable = false}));
     GetDaemon(kSource).GetNode().SetHealthy(true);
+  }
+
+  void RunFailback(std::span<const Duration> request_durations) {
+    StartFailback(request_durations);
     simulation_.RunFor(8s);
   }
 
@@ -606,6 +610,17 @@ TEST_F(FailbackOfConnectionsTest, FirstAttemptOutlastsABacklog) {
     EXPECT_EQ(socket.importer, kSource);
     EXPECT_EQ(socket.pauses.size(), 1);
   }
+}
+
+TEST_F(FailbackOfConnectionsTest, NewConnectionAwaitsTheMovedOnes) {
+  StartFailback(std::array<Duration, 1>{0ms});
+  Daemon& home = GetDaemon(kSource);
+  ASSERT_TRUE(
+      simulation_.RunUntil([&] { return home.GetAddressBackend().IsHolding("192.0.2.1"); }));
+  ASSERT_EQ(sockets_.front().importer, std::nullopt);
+  EXPECT_TRUE(home.GetSockets().IsHeld(sockets_.front()));
+  simulation_.RunFor(1s);
+  EXPECT_FALSE(home.GetSockets().IsHeld(sockets_.front()));
 }
 
 TEST_F(FailbackOfConnectionsTest, BlockedRequestPausesTheOthersOnlyBriefly) {

@@ -45,7 +45,7 @@ class MovableSockets final : public sessions::MovableConnections {
   }
 
   std::size_t Quiesce(const std::string& address) override;
-  void Freeze(const std::string& /*address*/) override {}
+  void Freeze(const std::string& address) override { held_addresses_.insert(address); }
   void Export(const std::string& address, ExportHandler completion) override;
   void Reset(const std::string& address) override;
   std::unique_ptr<Arrival> Import(std::string address, std::vector<std::string> states) override;

@@ -135,6 +135,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [Measuring the office at its full rate](measuring-the-full-load.md)
 - [Asserting the cost of each operation](operation-budgets.md)
 - [Separate hosts on a network file system](separate-hosts.md)
+- [The full size on separate machines](full-size-on-separate-machines.md)
 - [Figures of the first release](first-release-figures.md)
 - [Figures of earlier builds](earlier-figures.md)
 

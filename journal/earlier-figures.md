@@ -147,3 +147,19 @@ access waits for two round trips between nodes and at least four calls in a row;
 to each step. The nodes use 320-340 us of processor time per request there, including their polling, and 155 us
 on tmpfs, where the target is 60. Version 0.1.0 [served](measuring-over-smb.md) 2,700-3,100
 requests/s on slow storage.
+
+## Four hosts on CephFS, version 0.2.0
+
+Four machines of 4 cores on `ceph-fuse`, one metadata server, tunnelled links and no leases. The roofline is
+[the probe](full-size-on-separate-machines.md#method), and *direct* the same without a name cache.
+
+| Workload | Godwit | Samba | Roofline | Direct | Target |
+|---|--:|--:|--:|--:|---|
+| `office-peak` at saturation, requests/s | 7,507, 7,826, 8,099 | 1,071, 1,093, 1,431 | 11,900-13,000 | 8,400-8,700 | 10 x Samba, 80% of the roofline, 2 x direct: **missed** |
+| `save-storm` in one directory, 1 user, saves/s | 1.9, 2.2, 2.9 | | 0.3, 0.3, 0.7 | | 80% of the roofline: met |
+| 4 users | 13, 14, 17 | 0.2, 0.3, 1.3 (1) | 24, 43, 45 | | **Missed** |
+| 16 users | 39, 52, 62 | | 41, 58, 74 | | Met by the medians |
+| 64 users | 58, 73, 81 | | 77, 83, 91 | | Met by the medians |
+| `assembly-storm`, p99 load time, s | 40, 42, 55 | | 1.3, 2.0, 2.7 | | 1.5 x the roofline: **missed** |
+
+1. The checker rejected answers in that run.

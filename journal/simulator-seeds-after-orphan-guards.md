@@ -37,3 +37,8 @@ Wrong guesses were the stat that asks only the directory's master, and the probe
 In seed 600003894 two joiners took a challenge that a fenced master had lost for proof of an incoherent mount. A failed proof counted once the master's
 lease counter was 4 above its value at the failure, but after a partition that value was seconds old, and one heartbeat passed it. A joiner now counts
 the advances that it sees. The two tests of that rule had become vacuous: the challenge is a direct write, so the loss of the master's cache no longer lost it.
+
+## Two seeds that the rule for persistent handles rejects
+
+In seeds 700028680 and 700075637, on f60bce47, a node hangs or pauses, its client notices that 4 to 5 s later, and reconnects after another 8 s. By their logs a conflict
+has ended the handle just before, 12 s after the node's last heartbeat, as documented. `MustSurviveFailure` counts its 10 s from the loss of the connection instead. The rule is unchanged.

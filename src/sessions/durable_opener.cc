@@ -248,6 +248,9 @@ Task<Result<OpenedFile>> DurableOpener::ReplayCreate(TreeId tree_id,
     query.set_user_sid(session_.user.sid);
     const auto acquired = co_await AcquireHandle(tree_id, std::move(query));
     if (!acquired) {
+      // The replay can have overtaken its original on another channel.
+      const std::optional<HandleId> own_id = GetDurableTable().FindCreate(create_id);
+      if (own_id && handles_.Contains(*own_id)) co_return Fail(Status::kRetry);
       co_return Fail(acquired.error() == kHandleAttached ? Status::kDuplicateObjectId
                                                          : acquired.error());
     }

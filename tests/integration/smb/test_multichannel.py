@@ -5,6 +5,7 @@ import os
 import re
 import socket
 import struct
+import time
 import tomllib
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -205,6 +206,27 @@ def test_replayed_lock_takes_effect_once(cluster, connect_channels, other, path)
     for channel in (first, second):
         assert send_lock(channel, file_id, UNLOCK, 1, 8) == Status.SUCCESS
     assert other.lock_range(other_id) == Status.SUCCESS
+
+
+def test_replay_that_overtakes_its_open_gets_the_handle(start_cluster, connect_channels, path):
+    cluster = start_cluster(arguments=["--set", SETTING])
+    first, second = connect_channels(cluster)
+    for index in range(12):  # The paused node can be the master of some files.
+        fields = dict(path=f"{path}{index}", key=os.urandom(16),
+                      DH2Q=struct.pack("<II8x16s", 0, 0, os.urandom(16)))
+        first.close_file(first.open_file(fields["path"]))  # A creation would await every node.
+        cluster.pause_node(2)  # The replay's search for the handle awaits this node.
+        second.send_open(flags=REPLAY, **fields)
+        time.sleep(0.02)
+        first.send_open(**fields)
+        time.sleep(0.05)
+        cluster.resume_node(2)
+        original, replay = first.receive_open(), second.receive_open()
+        while replay.status == Status.FILE_NOT_AVAILABLE:
+            second.send_open(flags=REPLAY, **fields)
+            replay = second.receive_open()
+        assert replay.status == Status.SUCCESS
+        assert original.status != Status.SUCCESS or original.file_id == replay.file_id
 
 
 def test_lost_channel_leaves_no_waiting_open(cluster, connect_channels, other, path):

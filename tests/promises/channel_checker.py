@@ -15,16 +15,13 @@ EVENT_MUTATIONS = [
     ("binding_refused", "refused binding", "status=0xc0000203")]
 
 
-def record_moves(sessions, cluster):
+def mark_losses_in_moves(sessions, cluster):
     """docs/internals/smb.md lets the loss of a channel end its session while a move has frozen it.
-    Sets `has_lost_channel_in_move` if a session ended soon after such a loss. A move may also
-    refuse a binding, so the event of that gets another name."""
+    Sets `has_lost_channel_in_move` if a session ended soon after such a loss."""
     move_times = [time for time, _, _ in cluster.list_log_events(r".*(SMB connections)")]
+    # A node that is killed in a move does not log it.
+    move_times += [fault.start for fault in cluster.faults if "handover" in fault.name]
     for session in (each for each in sessions if each.uses_public_address):
-        session.events = [
-            (time, f"{name} during a move", value) if name == "refused binding" and any(
-                abs(time - move_time) < 0.5 for move_time in move_times) else (time, name, value)
-            for time, name, value in session.events]
         session.has_lost_channel_in_move = session.lost and any(
             name == "lost channel" and session.lost < time + MAX_FREEZE_DURATION
             and any(time - 1 < move_time < session.lost + 1 for move_time in move_times)
@@ -34,7 +31,7 @@ def record_moves(sessions, cluster):
 def check_events(session, report):
     rules = {name: rule for rule, name, _ in EVENT_MUTATIONS}
     for time, name, value in session.events:
-        if name.startswith("refused binding") and session.last_alive < time:
+        if name == "refused binding" and session.last_alive < time:
             continue  # The session may have ended.
         report.counts[f"{name} {value}" if isinstance(value, str) else name] += 1
         if name in rules and (name != "late write" or value == "SUCCESS"):

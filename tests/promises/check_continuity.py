@@ -355,7 +355,7 @@ def record_history(arguments, directory):
             cluster.record_moves()
             cluster.record_suspicions()
         if arguments.channels:
-            channel_checker.record_moves(load.sessions, cluster)
+            channel_checker.mark_losses_in_moves(load.sessions, cluster)
         failures += list_unplanned_exits(cluster)
     (directory / "run.pickle").write_bytes(pickle.dumps((cluster.faults, stored_files, failures)))
     (directory / "0.history").write_bytes(pickle.dumps((load.sessions, load.operations)))

@@ -84,6 +84,13 @@ def lose_channel(channel):
     assert_reset(channel)
 
 
+def assert_no_waiting_lock_is_left(cluster, holder, file_id, path):
+    """A cancellation travels to the file's master, and an earlier unlock would still grant it."""
+    wait_until(lambda: not query_cli(cluster, "who", f"data/{path}")["waiters"])
+    assert holder.lock_range(file_id, flags=UNLOCK) == Status.SUCCESS
+    wait_until(lambda: holder.lock_range(file_id) == Status.SUCCESS)
+
+
 def send_lock(channel, file_id, flags, index, number):
     channel.send_request(Command.LOCK, struct.pack(
         "<HHI16sQQI4x", 48, 1, index << 4 | number, file_id, 0, 10, flags))
@@ -189,9 +196,9 @@ def test_lost_channel_leaves_no_waiting_lock(cluster, connect_channels, other, p
     other_id = other.open_file(path)
     assert other.lock_range(other_id) == Status.SUCCESS
     queue_lock(second, first.open_file(path))
+    assert query_cli(cluster, "who", f"data/{path}")["waiters"]
     lose_channel(second)
-    assert other.lock_range(other_id, flags=UNLOCK) == Status.SUCCESS
-    wait_until(lambda: other.lock_range(other_id) == Status.SUCCESS)
+    assert_no_waiting_lock_is_left(cluster, other, other_id, path)
 
 
 def test_replayed_lock_takes_effect_once(cluster, connect_channels, other, path):
@@ -396,8 +403,7 @@ def test_channels_that_come_and_go_during_moves_leave_no_lock(cluster, moving, e
                     queue_lock(channel, file_id)
             except ConnectionError:  # The loss of a frozen channel ends its session.
                 first = None
-    assert other.lock_range(other_id, flags=UNLOCK) == Status.SUCCESS
-    wait_until(lambda: other.lock_range(other_id) == Status.SUCCESS)
+    assert_no_waiting_lock_is_left(cluster, other, other_id, path)
 
 
 def test_stop_and_crash_keep_a_durable_handle(start_cluster, connect_smb, connect_socket,

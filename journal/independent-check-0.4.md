@@ -240,3 +240,102 @@ The replaced tests are as strict or stricter, apart from these:
 | A lost interim answer | The survivors' input equals that of a lost request only because the later request's interim answer does not name the waiters ahead of it |
 | An agent without `reboot` | If it has `off` and `on`, those make a power cycle. The argument holds for a cluster of one |
 | A silent CephFS reader | It needs the release to be a change of the file system. A vote of the nodes, or a RADOS object, would not wait for that reader |
+
+# The independent check after multichannel and the guards' copies
+
+## New rules
+
+With `--channels`, each SMB session spreads its requests over three channels, resets some, discards breaks with them, and replays what was unanswered.
+It also delays a write on its channel until the replay has succeeded. All rules of `--moves` and `--failover` apply to those sessions too.
+
+| Promise | Rules | Can fail |
+|---|---|---|
+| A replayed open, lock, unlock or write takes effect once, and leaves no second handle | `replay_changed_status`, `replay_changed_data` | Mutations; the control 5511; finding 3 |
+| A lost channel's write never follows its replay | `late_write_accepted` | Mutation; the control 5511 |
+| A lost channel's break is repeated, and cached writes precede the other client's open | `break_lost`, `replay_changed_data` | Mutations |
+| All channels move together, a binding succeeds, each response uses its request's channel, and no nonce repeats | `session_lost_in_move`, `binding_refused`, `response_without_request`, `nonce_repeated` | Mutations; finding 2 |
+| A handle survives a second or simultaneous crash | `handle_lost`; a quarter of the holders now return after 4 to 8 s | Mutation; the control 5512 |
+| Simultaneous first writes keep the creation time, and set the archive attribute | `creation_time_changed`, `archive_attribute_missing` | Mutations |
+| An idle writer's close shows every confirmed write | `write_missing_from_size` | Mutation |
+| A cached value of a file that is over 30 s old hides no direct change | `direct_change_not_visible`, `direct_permissions_ignored` | Mutations |
+
+A deletion whose handle's move fails has only the existing `name_change_lost`, under kills in the steps of a move. Write caching beside a handle that removes its name
+has only `open_beside_lease`. No load aims at either race. No counter shows that one call has confirmed a value; the load only meets the conditions for that.
+
+Not recorded: the kernel's and Windows' clients, signed channels without encryption, SMB 3.1.1, a silent channel, replays of listings and watches, multichannel in a mixed cluster,
+Ceph's own fencing under leases, NFS, joins on network storage, and more than seven nodes.
+
+## Runs
+
+Five nodes on one host, at a load average of 27 to 87. Every run with a verdict is listed. e3ade9ac is the final server code.
+
+| Commit | Program and arguments | Requests | Faults | Violations |
+|---|---|--:|--:|---|
+| Before 1495c661 | Control: `continuity --failover --seed 5512`, with only multiple kills | 150,362 | 7 | `handle_lost=1` |
+| 24424c3d | Control whose client sends no replay flag or sequences: `continuity --moves --channels --seed 5511` | 58,824 | 10 | 152, among them `late_write_accepted=61` and `replay_changed_status=68` |
+| 24424c3d | `continuity --failover --seed 5501` | 460,518 | 43 | None |
+| 24424c3d | `continuity --moves --fuse --storage-delay 0.0005 --seed 5502` | 198,668 | 40 | `stale_data=2`: finding 1 |
+| 24424c3d | `continuity --moves --channels --seed 5503` | 59,967 | 7 | 1,113 by an error of the rule, which took an unencrypted lease break for a repeated nonce |
+| 24424c3d | `continuity --moves --channels --fuse --seed 5504` | 161,205 | 32 | `binding_refused=1`: finding 2 |
+| 24424c3d | `promises --fuse --fencing command --seed 5505` | 711,045 | 52 | None |
+| 24424c3d | `continuity --failover --channels --seed 5507`, with joins | 275,919 | 26 | `binding_refused=2`: finding 2 |
+| 24424c3d | `continuity --attributes --fuse --seed 5509` | 70,784 | 24 | None |
+| 24424c3d | `continuity --failover --channels --cephfs --seed 5510` | 158,520 | 29 | None |
+| 24424c3d | `continuity --failover --seed 5513`, with joins and multiple kills | 283,270 | 34 | None |
+| 5f267b38 | `continuity --moves --channels --cephfs --seed 5514` | 177,960 | 30 | `torn_read=3`: finding 5 |
+| 5f267b38 | `promises --once --seed 5601`, with persistent handles | 1,600,838 | 70 | `late_answer=4`: finding 6 |
+| c6e9607d | `continuity --moves --fuse --storage-delay 0.0005 --seed 5602` | 137,432 | 33 | None |
+| c6e9607d | `continuity --moves --channels --fuse --seed 5603` | 225,311 | 38 | None |
+| c6e9607d | `continuity --attributes --fuse --seed 5604` | 54,582 | 32 | None |
+| c6e9607d | `continuity --fuse --seed 5605` | 51,134 | 27 | None |
+| c6e9607d | `continuity --failover --channels --seed 5606` | 508,839 | 62 | `replay_changed_status=1`: finding 3. `session_lost_in_move=1`: see below |
+| c6e9607d | `continuity --failover --recycle-bin --seed 5607` | 282,256 | 25 | None |
+| c6e9607d | `promises --fuse --fencing command --seed 5608` | 529,320 | 31 | None |
+| e3ade9ac | `continuity --moves --channels --seed 5701`, with only stops and drains | 352,080 | 86 | None |
+| e3ade9ac | `continuity --moves --channels --fuse --seed 5702` | 203,137 | 30 | None |
+| e3ade9ac | `continuity --attributes --fuse --seed 5703` | 68,904 | 39 | None |
+| e3ade9ac | `continuity --failover --channels --cephfs --seed 5704` | 212,615 | 28 | None |
+| e3ade9ac | `continuity --failover --channels --seed 5705` | 518,982 | 57 | `directory_lease_not_broken=1`: finding 4 |
+| e3ade9ac | `promises --once --mutations --seed 5706` | 1,610,550 | 73 | None |
+| e3ade9ac | `continuity --failover --seed 5707`, with joins and multiple kills | 254,494 | 17 | None |
+| e3ade9ac | `promises --fuse --fencing command --seed 5708` | 708,359 | 28 | None |
+
+Seeds 5506 and 5508 ended with an exception of the new load. In 5507, 5510, 5605, 5607 and 5707, up to three mutations of older rules were not detected; other runs detected each of them.
+On e3ade9ac, `rolling-upgrade`, `promises-persistent` and `promises-restarts` passed with seed 5710, and so did 600 simulator seeds from 5700000000.
+
+The final runs had 53,324 bindings, 34,361 lost channels, 3,539 discarded breaks, 772 replayed opens and 2,946 refused late writes. The rules only count these:
+
+| In the final runs | Count | Because |
+|---|--:|---|
+| Sessions that ended after they had lost a channel | 33 | A move was logged within 1 s, and a frozen channel's loss ends its session. After seed 5606, a kill in a move counts too, because its node logs none |
+| Handles that were refused for a conflict, beside 369 reconnections | 109 | Another client needed them |
+| Handles that were lost in a failure of several nodes | 8 | Seven had changed or moved, or the cluster had, in the 5 s before. One met four failures |
+
+The last excuse is wide: it also covered 7 of the 8 such losses of the control 5512.
+
+## Findings
+
+| | Finding | State |
+|---|---|---|
+| 1 | A file has `old`, a handle that may cache it is open, and a direct write stores `new text`. A read returned `new`: the data cache cut new content to the old size | Fixed in c6e9607d. The load of a file's last block now takes a `getattr` besides its `read`, which `budget_test` does not count |
+| 2 | A binding within milliseconds of its session's move got `USER_SESSION_DELETED`: 3 of 18,636 | Fixed in 5bfee7a8; none of 53,324 since. In between, seeds 5510 to 5606 only counted it |
+| 3 | A replayed open that overtook its original got `DUPLICATE_OBJECTID`, and the original's handle stayed until the session's end | Fixed in e3ade9ac |
+| 4 | In a partition of two nodes from three, one of the two acknowledged a rename. A client of the others got its directory's break 2.5 s later, at the eviction | The known issue of failed links, which now names this case. The rule still reports it |
+| 5 | On `ceph-fuse`, an unlocked read beside an extending write returned the old content with the new size | The storage does that: 892 of 2,122 direct reads were torn without Godwit. So `--moves --cephfs` can report it |
+| 6 | Four opens waited 17 to 18 s for a persistent handle, whose client had disconnected and returned 18.6 s later | The manual allows it. The load repeats a failed logon at the same node, probably the degraded one. It is unchanged, and only `LOAD_PERSISTENT_HANDLES` is affected |
+
+## Review of the changed tests
+
+These assert less than before:
+
+| Test | Change |
+|---|---|
+| `daemon_crash` in `check_promises.py` | It excuses exit code 1 if the line after `started:` is a stale file handle. That is narrow, but does not require an injected error |
+| `OpenOfAnUndoneNameDoesNotFollowALaterRename` | It no longer stalls the open's creation, and only one of its 16 seeds must reach the stall. Each keeps the final assertions |
+| `StorageOutageAtThePlannedViewEvictsNobody` | It unlocks after 60 s instead of 30 s, so no longer during the failback, which its client can follow 12 s late |
+| `exhaust_reserve` | A command may also fail with more than five files, if it has used them up. With five or fewer it is stricter. It is only a set-up |
+| The simulator's reconnections | A fifth now start after 8 s, so more exceed the 10 s within which a handle must survive. `MustSurviveFailure` itself is stricter, but few seeds reach its case of several failures, and no required counter shows that |
+| `test_defect_is_detected` and two tests of `benchmark.py` | They are skipped under the sanitizers |
+
+These are as strict or stricter: `explain_loss`, `triple_kill`, the two expected failures that now pass, the two seeds of known issues that directed tests replace, `OrphanGuardTest`,
+`OpenTableTest`, `AdmissionTest`, the test of channels during moves, and the simulator's worker processes. The other removed lines are renamings.

@@ -118,6 +118,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [Runtime costs](runtime-costs.md)
 - [The event loop and the TLS connection](network-runtime.md)
 - [I/O threads](io-threads.md)
+- [Figures of 0.2.0 and 0.3.0](figures-of-0.2-and-0.3.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Processor time per request](processor-time.md)
 - [Peer messages per request](peer-messages.md)

@@ -108,3 +108,43 @@ changes were made together. Each figure is its function's share of that thread's
 Together they saved 1 to 3% of the nodes' time (local, two nodes at 12,500 requests/s: 191 to 189 us without I/O threads, and 340 to 329 with them).
 No function is left whose removal would save over 3%. The periodic checks for idle locks, records and registrations each stall the loop for 2 to 4 ms
 every 5 s, which is below the 99th percentile.
+
+## Builds, page sizes and free lists
+
+[The breakdown](where-the-time-goes.md) showed that a record thread computes for 105 to 110 us per request, and that the firm's time per request
+cannot show a saving. So seven clusters of three nodes ran at the same time on an otherwise idle host, under `office-peak` over SMB on tmpfs: twice at 13,500
+requests/s, and twice overloaded. Its cores have 512 KiB of L2 cache, which five requests replace.
+
+| Variant | User time, us | All time, us | Requests/s, overloaded |
+|---|--:|--:|--:|
+| The default build | 123, 118 | 201, 202 | 21,620, 24,980 |
+| `-Os` | 131, 125 | 206, 206 | 19,770, 23,500 |
+| A profile, with `-fno-pie`, `-fno-plt` and a static libprotobuf | 109, 102 | 187, 190 | 23,390, 26,620 |
+| That with ThinLTO | 110, 103 | 191, 194 | 22,830, 27,020 |
+| That without ThinLTO, and the program on a tmpfs with huge pages | 108, 102 | 189, 189 | 22,840, 26,660 |
+| The [block cache](allocator.md#reusing-freed-blocks) keeps its blocks in arrays | 124, 121 | 197, 203 | 21,310, 24,230 |
+| That with huge pages for the heap | 122, 114 | 200, 199 | 21,710, 25,060 |
+
+In single runs of 24 nodes, the default served 161,000 requests/s, ThinLTO 165,000, the profile 167,000 and both 178,000.
+
+- **The profile is an option**, `scripts/build-with-profile`, which changes no other flag. Three clusters of each build, at the same time, took 193-195 us against 203-206, and served
+  27,700-28,600 requests/s against 27,300-27,900 when overloaded. That does not justify three compilations by default, or a profile of 3.4 MB in the repository.
+- **The block cache's arrays were a wrong guess.** 3.4% of all samples were in `operator new`, on the load of a free block's link. With arrays it had 1.2%, and the total did not fall: the
+  callers took the same misses.
+- **Huge pages gain 2% at most.** A pointer chase over 16 to 256 MiB is twice as fast with them, but a request's misses are on pages that it keeps using.
+- **io_uring** was not built again. The record thread of the headline makes no system call besides its polling, and the I/O thread's time is the work inside `send`: see [the earlier trial](io-threads.md#io_uring).
+
+## Stalls of the record thread
+
+A lock passes two or three record threads that are two thirds busy, so stalls that add up to 0.3% of their time set its p99. `perf` sampled one such thread 3,000 times
+per second, with call chains, and a script listed the functions with consecutive samples.
+
+| Stall | Length | Change |
+|---|---|---|
+| The check of the directories' use locks, every 5 s | 2.3 and 3.3 ms, at the headline's rate | It checks 64 per millisecond, and no longer appears |
+| The export of the further backups of durable handles, twice every 400 ms | 1 to 2.3 ms, at 40% of that rate | It pauses for 0.5 ms after each 16, and no longer appears |
+| The count of the sessions for the address report, every second | About 1 ms with 1,250 sessions. Each public address adds a further pass | None. It needs an index of the sessions by address |
+| The growth of the hash table of a large directory's values | 3 to 8 ms, three times in 22 s | None |
+| The return of free memory, every 15 s | 1 ms | None |
+
+The two changes were not timed by themselves: a p99 varies more with the stolen time.

@@ -60,3 +60,35 @@ its 5 ms, on all nodes or on its own, was over three times the usual.
 - **The headline's requests wait for the storage**, for 0.9 ms each on average. Creations are 2.6% of the opens, and their median is 5.4 ms, so they set the open's p99.
   A lock's tail is queueing at a record thread and an I/O thread that are each two thirds busy.
 - No node is slower than another, and none has more work.
+
+## The table again, for 0.4.0
+
+One run each of 5f267b38, with the same method and limits, and at most 0.7% stolen. [The manual](../docs/performance.md) has three runs without the profiler.
+
+| | Headline | The firm | The assembly |
+|---|---|---|---|
+| Latency; its limit, ms | Open p99 12.7, lock 8.4; 1.0 and 0.4 | Open p99 358, lock 296; 0.4 | A load's p50 209, p99 761; 60 |
+| Processor time per request; this design's limit, us | 424; 160 | 166; 87 | 179; not counted |
+| Logons and first opens end, s | 1.86/2.50/2.50 | 2.37/2.38/2.39 | Not measured |
+| Warm-up ends, s | 40.05/40.06/40.06 | 5.33/5.42/5.44 | None |
+| Measurement ends, s | 10.29/10.33/10.33 | 10.06/10.93/10.99 | 5.10/5.16/5.17 |
+| Requests per node, in 1,000 | 62.5/62.6/62.6 | 62.6/63.0/63.2 | 19.8/20.4/20.4 |
+| Typical request: p50, ms | 0.98/1.02/1.02 | 42/52/64 | 0.29/0.30/0.31 |
+| Slowest 1%: p99, ms | 10.3/15.6/15.6 | 206/237/286 | 2.8/3.0/3.1 |
+| Computing: record, I/O and storage threads, us per request | 110, 40, 37 | 113, -, 5 | 98, -, - |
+| Sending and receiving | 60 | 26 | 48 |
+| In storage calls, running | 33 | 9 | 7 |
+| Polling, sleeping and waking threads | 82 + 39 | 2 + 3 | 7 + 1 |
+| Waiting for the storage | 725 | 0 | 0 |
+| Waiting for a core: record, I/O and storage threads | 0.1, 7, 97 | 9, -, 33 | 12, -, - |
+| The host: nodes, storage server, generator, idle | 49%, 24%, 6%, 21% | 78%, -, 15%, 6% | 50%, -, 16%, 33% |
+| Why the last were last | 81% of the slowest 1% fell into stalls of all nodes. The probe's storage call had a p99 of 3.9 ms, against 0.9 without the profiler | Saturated nodes, whose work differs by 1%. 98% of the slowest 1% were in no stall; 45% were opens and 26% listings | 98% opens of the same files, 15% while their node stalled |
+
+## What stands in the way
+
+- **The record thread's 110 us are first accesses to code and data**, in hundreds of functions. [Compiler options, page sizes and the allocator](processor-time.md#builds-page-sizes-and-free-lists)
+  saved 12% of them at best. The firm's target needs a request path with half the footprint, or several record threads per node on a larger host.
+- **The headline's opens make serial storage calls**: see [their causes](headline-storage-calls.md).
+- **Three results are worse than those of 0.3.0 by over 10%.** Their causes were not isolated. A killed node's clients work again after 3.5-4.2 s instead of 1.1-1.9, and the survivors wait
+  longer; but those clients now reclaim about 1,700 more handles, on saturated nodes. A lock of `shared-database` has a median of 1.1-1.6 ms instead of 0.3-0.4, presumably because it awaits its backup. The
+  firm's median open is 54-217 ms instead of 32-75, where a few percent more work multiply the queues.

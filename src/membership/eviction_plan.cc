@@ -63,18 +63,19 @@ NodeSet FindCandidates(const std::vector<MemberHealth>& members) {
 }
 
 // The greedy approximation of a maximum independent set. It is exact when the failed links isolate
-// single nodes or separate groups. Of the two ends of one failed link, it keeps the one with fewer
-// `late_links`, because a node that loses packets loses them on all its links. Further ties favor
-// the master, then low IDs.
+// single nodes or separate groups. Of the two ends of one failed link, it keeps the one that is not
+// `degraded`, and then the one with fewer `late_links`, because a node that loses packets loses
+// them on all its links. Further ties favor the master, then low IDs.
 NodeSet SelectConnectedSubset(const FailedLinks& links, const FailedLinks& late_links,
-                              NodeSet candidates, NodeId master, std::optional<NodeId> first) {
+                              const NodeSet& degraded, NodeSet candidates, NodeId master,
+                              std::optional<NodeId> first) {
   NodeSet side;
   while (candidates.any()) {
-    std::optional<std::tuple<bool, std::size_t, std::size_t, bool, NodeId>> best;
+    std::optional<std::tuple<bool, std::size_t, bool, std::size_t, bool, NodeId>> best;
     for (const auto& [id, peers] : links) {
       if (!candidates.test(ToInteger(id))) continue;
-      const std::tuple cost(id != first, (peers & candidates).count(), late_links.at(id).count(),
-                            id != master, id);
+      const std::tuple cost(id != first, (peers & candidates).count(), degraded.test(ToInteger(id)),
+                            late_links.at(id).count(), id != master, id);
       if (!best || cost < *best) best = cost;
     }
     const auto chosen = std::get<NodeId>(*best);
@@ -130,7 +131,10 @@ EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self
   const FailedLinks evictable_links = CollectLinks(members, &MemberHealth::evictable_ids);
   const FailedLinks late_links = CollectLinks(members, &MemberHealth::late_ids);
   const NodeSet candidates = FindCandidates(members);
-  const NodeSet side = SelectConnectedSubset(silent_links, late_links, candidates, master, self);
+  NodeSet degraded;
+  for (const MemberHealth& member : members) degraded.set(ToInteger(member.id), member.is_degraded);
+  const NodeSet side =
+      SelectConnectedSubset(silent_links, late_links, degraded, candidates, master, self);
 
   EvictionPlan plan;
   std::size_t renewing_count = 0;  // Outside `side`.
@@ -146,7 +150,7 @@ EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self
   plan.is_master_task = self != master && !std::ranges::binary_search(plan.evicted_ids, master);
   if (plan.is_master_task && !IsEvictionUndisputed(members, plan.evicted_ids, master)) return {};
   const bool is_excluded =
-      !SelectConnectedSubset(silent_links, late_links, candidates, master, std::nullopt)
+      !SelectConnectedSubset(silent_links, late_links, degraded, candidates, master, std::nullopt)
            .test(ToInteger(self));
   if (is_excluded) {
     plan.delay = kExcludedDelay;

@@ -18,6 +18,7 @@ struct MemberHealth {
   bool has_failed = false;   // To be evicted whoever can reach it.
   bool is_renewing = false;  // Its heartbeats or its counter show that it reaches the storage.
   bool has_report = false;   // It is heard, so the lists below are current.
+  bool is_degraded = false;  // By its report.
   std::vector<NodeId> late_ids;
   std::vector<NodeId> lossy_ids;      // Those of `late_ids` that one pause does not explain.
   std::vector<NodeId> silent_ids;     // A subset of `late_ids`.

@@ -149,7 +149,8 @@ void FailureDetector::AddReport(proto::Heartbeat& heartbeat) const {
 }
 
 MemberHealth FailureDetector::GetOwnHealth() const {
-  MemberHealth health{.id = node_.self.id, .has_report = true};
+  MemberHealth health{
+      .id = node_.self.id, .has_report = true, .is_degraded = !node_.degradation_cause.empty()};
   for (const auto& [member, peer] : peers_) {
     const Duration silence = GetSilence(peer);
     if (IsHeartbeatOverdue(peer) || node_.running_clock.GetElapsed() < peer.late_until) {
@@ -174,6 +175,7 @@ MemberHealth FailureDetector::GetHealth(Member member) const {
   if (health.has_report) {
     const Generation generation{peer.message.generation()};
     health.is_renewing = !peer.suspended_since;
+    health.is_degraded = !peer.message.heartbeat().degradation_cause().empty();
     health.late_ids = FilterReport(peer.message.heartbeat().late_node_ids(), generation);
     health.lossy_ids = FilterReport(peer.message.heartbeat().lossy_node_ids(), generation);
     health.silent_ids = FilterReport(peer.message.heartbeat().silent_node_ids(), generation);

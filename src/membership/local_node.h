@@ -24,6 +24,7 @@ struct LocalNode {
   cluster_log::ClusterState cluster;  // The latest that this node has read.
   MountNames mounts;                  // This incarnation's.
   Time lease_expiry = Time::min();
+  std::string degradation_cause;  // Empty unless it is degraded.
   bool is_ready_to_join = true;
   bool is_record_loop_overloaded = false;
   bool is_record_loop_stuck = false;

@@ -430,7 +430,7 @@ proto::MembershipMessage Membership::BuildHeartbeat() const {
   heartbeat.set_lease_counter(lease_renewer_.GetCounter());
   heartbeat.set_has_pending_moves(move_progress_.idle_generation != node_.GetView().generation);
   heartbeat.set_is_vacant(move_progress_.is_vacant);
-  heartbeat.set_degradation_cause(degradation_cause_);
+  heartbeat.set_degradation_cause(node_.degradation_cause);
   heartbeat.set_sequence_number(heartbeat_sequence_number_);
   detector_.AddReport(heartbeat);
   fencer_.ReportResults(heartbeat);

@@ -84,7 +84,7 @@ class Membership {
   void ConfirmLease(Callback completion) { lease_renewer_.ConfirmLease(std::move(completion)); }
 
   // Heartbeats carry these to the peers, for their GetStatus.
-  void SetDegradationCause(std::string cause) { degradation_cause_ = std::move(cause); }
+  void SetDegradationCause(std::string cause) { node_.degradation_cause = std::move(cause); }
   void SetMoveProgress(MoveProgress progress) { move_progress_ = progress; }
 
   // An administrator's statement that the evicted node `id` can no longer write. Completes when
@@ -161,7 +161,6 @@ class Membership {
   Time next_heartbeat_time_;
   std::uint64_t heartbeat_sequence_number_ = 0;
   MoveProgress move_progress_;
-  std::string degradation_cause_;
   // This node's latest announcements, by the generation that precedes each.
   std::map<Generation, std::string> announcements_;
   bool is_any_member_overloaded_ = false;

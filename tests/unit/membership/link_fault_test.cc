@@ -41,6 +41,18 @@ TEST(LinkFaultTest, PacketLossOnOneNodeEvictsNoOther) {
   EXPECT_GT(eviction_count, 100);
 }
 
+TEST(LinkFaultTest, FailedLinkOfADegradedMasterEvictsThatMaster) {
+  TestCluster cluster(5);
+  cluster.StartAllNodes();
+  const int master = ToInteger(cluster.latest_view.recovery_master);
+  std::vector<Member> healthy = cluster.latest_view.members;
+  healthy.erase(healthy.begin() + master);
+  cluster.GetDaemon(master).membership->SetDegradationCause("its messages are slow");
+  cluster.CutLinks({(master + 1) % 5}, {master});
+  cluster.RunFor(10s);
+  EXPECT_EQ(cluster.latest_view.members, healthy);
+}
+
 TEST(LinkFaultTest, StalledRecoveryEvictsARepeatedlyLateMemberInsteadOfTheOneThatWaits) {
   for (const int delay_count : {1, 3}) {
     TestCluster cluster(4);

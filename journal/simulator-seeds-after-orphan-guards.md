@@ -42,3 +42,7 @@ the advances that it sees. The two tests of that rule had become vacuous: the ch
 
 In seeds 700028680 and 700075637, on f60bce47, a node hangs or pauses, its client notices that 4 to 5 s later, and reconnects after another 8 s. By their logs a conflict
 has ended the handle just before, 12 s after the node's last heartbeat, as documented. `MustSurviveFailure` counts its 10 s from the loss of the connection instead. The rule is unchanged.
+
+In all, 85,000 seeds from 700000000 ran on f60bce47, and 65,000 from 710000000 on e3ade9ac. Five failed. The logs of 700081604 and 710063775 also show a conflict before the
+reconnection; their times were not compared with the 12 s. In 710054301 a virtual machine pauses just after the read that confirms its lease, and answers an earlier request
+0.7 ms after it resumes. Its later calls were fenced, so that read preceded its death; `MayAnswer` allows such an answer only 0.2 ms. That rule is unchanged too.

@@ -41,6 +41,18 @@ TEST(LinkFaultTest, PacketLossOnOneNodeEvictsNoOther) {
   EXPECT_GT(eviction_count, 100);
 }
 
+TEST(LinkFaultTest, TieBetweenTheEndsOfAFailedLinkFavorsTheMaster) {
+  TestCluster cluster(5);
+  cluster.StartAllNodes();
+  const int master = ToInteger(cluster.latest_view.recovery_master);
+  const int unheard = (master + 1) % 5;
+  std::vector<Member> expected = cluster.latest_view.members;
+  expected.erase(expected.begin() + unheard);
+  cluster.CutLinks({unheard}, {master});
+  cluster.RunFor(10s);
+  EXPECT_EQ(cluster.latest_view.members, expected);
+}
+
 TEST(LinkFaultTest, FailedLinkOfADegradedMasterEvictsThatMaster) {
   TestCluster cluster(5);
   cluster.StartAllNodes();

@@ -1,8 +1,8 @@
 # The release check of 0.4.0
 
 Everything ran on one host with 32 cores, beside builds and other tests, at a load average of 40 to 80. No failed run was
-repeated to make it pass. The final server is e3ade9ac. **The last round ran on 0b98df4f's server**, which lacks only its three lines for a
-replayed open in `durable_opener.cc`.
+repeated to make it pass. **The last round ran on 0b98df4f's server.** It lacks two later changes: three lines for a replayed open
+in `durable_opener.cc` (e3ade9ac), and the eviction of a degraded master, below.
 
 ## Runs
 
@@ -10,6 +10,7 @@ replayed open in `durable_opener.cc`.
 |---|---|---|
 | All fault scenarios but `thousand-processes`, seed 20270110 | e1e574d2 | 123 of 125 |
 | The same, seed 20270758 | 0b98df4f | **118 of 125** |
+| `thousand-processes`, seed 1, on the idle host | e3ade9ac | Passes |
 | `--quick`, seed 1; 31 scenarios of moves, names and saves, seed 7310 | 5ff43611, before a rebase; 24424c3d | All pass |
 | The 144 reproductions of 0.2.0's bugs | e1e574d2, 24424c3d, 0b98df4f | 142 each time. One more passes in a full build tree, which the copies were not |
 | The 80 reproductions of other releases' faults, without those for Windows and smbtorture | e1e574d2 | 78 |
@@ -36,7 +37,7 @@ directory times, and by an audit gap for the kill. Every command, option and con
 
 | Failure | Cause |
 |---|---|
-| `promises-all-faults` and `promises-streams`: 47 and 37 sessions were lost without a fault | **A defect.** The node with 45% packet loss was the recovery master. It had found itself degraded, and 1.5 s later evicted a healthy node that it alone did not hear |
+| `promises-all-faults` and `promises-streams`: 47 and 37 sessions were lost without a fault | **A defect.** The node with 45% packet loss was the recovery master. It had found itself degraded, and 1.5 s later evicted a healthy node that it alone did not hear. A degraded node now loses the tie between the ends of a failed link. That a tie decided these two runs is inferred from the code, not traced |
 | `cephfs-kill`: a forced close answered `OBJECT_NAME_NOT_FOUND`, but ended its session | **A defect.** It reached both copies of a moving session. By the code, each resets its connection, waits for the move, and then finds the session ended |
 | `isolation-staggered-failures`, in both rounds: a directory's rename took 18 s | The [known wait for two fences](bugs/request-waits-for-two-failed-nodes.md) |
 | `promises-fuse`, second round: two renames took 15.2 s | Two nodes were being fenced by a slow agent, so probably the same |

@@ -46,3 +46,6 @@ has ended the handle just before, 12 s after the node's last heartbeat, as docum
 In all, 85,000 seeds from 700000000 ran on f60bce47, and 65,000 from 710000000 on e3ade9ac. Five failed. The logs of 700081604 and 710063775 also show a conflict before the
 reconnection; their times were not compared with the 12 s. In 710054301 a virtual machine pauses just after the read that confirms its lease, and answers an earlier request
 0.7 ms after it resumes. Its later calls were fenced, so that read preceded its death; `MayAnswer` allows such an answer only 0.2 ms. That rule is unchanged too.
+
+After the change for a degraded master, a run from 720000000 reached its time limit after more than 15,000 seeds. Seed 720015848 fails with and without that change, with the
+same trace hash: it makes no progress in virtual time. Its profile shows the simulated client's `ResumeMovedSession` in a loop. That was not traced further.

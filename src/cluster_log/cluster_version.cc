@@ -3,7 +3,7 @@
 namespace godwit::cluster_log {
 
 ClusterVersionRange GetSupportedVersions() {
-  return {.min = ClusterVersion{4}, .max = ClusterVersion{4}};
+  return {.min = kRelease04Version, .max = kRelease05Version};
 }
 
 }  // namespace godwit::cluster_log

@@ -10,6 +10,9 @@ namespace godwit::cluster_log {
 // releases up to 0.3.0.
 enum class ClusterVersion : std::uint32_t {};
 
+inline constexpr ClusterVersion kRelease04Version{4};
+inline constexpr ClusterVersion kRelease05Version{5};
+
 struct ClusterVersionRange {
   bool Contains(ClusterVersion version) const { return min <= version && version <= max; }
 

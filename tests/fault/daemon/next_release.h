@@ -6,8 +6,8 @@
 
 #include "cluster_log/cluster_version.h"
 
-inline constexpr godwit::cluster_log::ClusterVersion kCurrentVersion{4};
-inline constexpr godwit::cluster_log::ClusterVersion kNextVersion{5};
+inline constexpr godwit::cluster_log::ClusterVersion kCurrentVersion{5};
+inline constexpr godwit::cluster_log::ClusterVersion kNextVersion{6};
 inline constexpr int kNextModuleOffset = 100;
 
 inline std::atomic<bool> is_next_version_final = false;

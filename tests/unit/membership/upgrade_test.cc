@@ -62,7 +62,7 @@ TEST_F(UpgradeTest, OldProgramIsRefusedAfterTheFinalization) {
   RequestVersion(0, 1);
   StartNode(2);
   RunFor(10s);
-  EXPECT_THAT(GetDaemon(2).exit_reason, HasSubstr("cluster_version=5"));
+  EXPECT_THAT(GetDaemon(2).exit_reason, HasSubstr("cluster_version=6"));
   EXPECT_TRUE(WaitForMembers({0, 1}, 1s));
 
   // It does not take a stopped cluster over either.
@@ -70,7 +70,7 @@ TEST_F(UpgradeTest, OldProgramIsRefusedAfterTheFinalization) {
   CrashNode(1);
   StartNode(2);
   RunFor(20s);
-  EXPECT_THAT(GetDaemon(2).exit_reason, HasSubstr("cluster_version=5"));
+  EXPECT_THAT(GetDaemon(2).exit_reason, HasSubstr("cluster_version=6"));
   EXPECT_FALSE(latest_view.HasNode(NodeId{2}));
 }
 

@@ -37,7 +37,7 @@ def upgrade_nodes(experiment):
         install_program(experiment, node, NEW_PROGRAM)
     check_upgraded_nodes(experiment, [0, 1])
     refusal = finalize_upgrade(experiment, first, check=False)
-    if "node 2 has max_cluster_version=4" not in refusal.stderr:
+    if "node 2 has max_cluster_version=5" not in refusal.stderr:
         raise ScenarioFailure(f"finalize-upgrade did not name the old node: {refusal}")
     for node in third, first:
         experiment.kill_nodes(node)

@@ -8,6 +8,9 @@ from godwit._errors import Error, LockUndecided, Status, make_error
 
 WAIT_FOREVER_MS = 0xFFFFFFFF
 
+# The cluster recognizes a repeated change for 300 s. The rest of that time is for the repetition.
+MAX_REPEATED_CHANGE_AGE = 120.0
+
 _REPEATABLE_DISPOSITIONS = (messages.OpenRequest.OPEN, messages.OpenRequest.OPEN_IF)
 # These failures of a repeated change do not show the outcome of its earlier copy.
 _INCONCLUSIVE_STATUSES = (
@@ -46,7 +49,7 @@ class Call:
         self.request = request
         self.handle_epoch = handle_epoch
         self.data = data
-        self.start_time = time.monotonic()
+        self.start_time = self._creation_time = time.monotonic()
 
     def encode_head(self) -> bytes:
         """Returns the part of the serialized request that precedes `data`."""
@@ -100,6 +103,8 @@ class Call:
         if operation == "open":
             body = self.request.open
             return body.disposition in _REPEATABLE_DISPOSITIONS and not body.delete_on_close
+        if self._get_idempotency() == admin_messages.IDEMPOTENT:
+            return time.monotonic() - self._creation_time < MAX_REPEATED_CHANGE_AGE
         if operation == "admin":
             return bool(self._get_idempotency() != admin_messages.NOT_IDEMPOTENT)
         return operation in ("echo", "get_acl", "list", "stat", "tree_connect")

@@ -12,6 +12,8 @@ namespace godwit::client {
 namespace {
 
 constexpr std::uint32_t kMinLockTimeoutMs = 1;
+// The cluster recognizes a repeated change for 300 s. The rest of that time is for the repetition.
+constexpr Duration kMaxRepeatedChangeAge = 120s;
 constexpr Duration kEchoInterval = 1s;
 constexpr Duration kInitialSilenceTimeout = 2s;
 // With kInitialSilenceTimeout, this is about the time after which a silent node is declared dead.
@@ -386,7 +388,12 @@ void Session::HandleLoss(const std::string& cause) {
   StartNextEpoch();
   ReportEvent(SessionEvent::kLost);
   channel.reset();
-  sent_calls_.remove_and_dispose_if([](const Call& call) { return !IsSafeToRepeat(call.request_); },
+  const auto has_unknown_outcome = [this](const Call& call) {
+    return !IsSafeToRepeat(call.request_) ||
+           (platform::GetIdempotency(call.request_.admin()) == proto::IDEMPOTENT &&
+            loop_.GetTime() - call.start_time_ >= kMaxRepeatedChangeAge);
+  };
+  sent_calls_.remove_and_dispose_if(has_unknown_outcome,
                                     [this](Call* call) { call->FinishWithError(GetLossError()); });
   for (Call& call : sent_calls_) {
     call.has_earlier_copy_ = platform::GetIdempotency(call.request_.admin()) == proto::IDEMPOTENT;

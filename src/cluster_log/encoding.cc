@@ -88,9 +88,9 @@ StateReference LinkedEntry::GetLatestState() const {
   return state == nullptr ? previous_state : StateReference{state->index, state->view.generation};
 }
 
-std::string EncodeFile(std::string body) {
+std::string EncodeFile(std::string body, std::uint32_t format_version) {
   proto::LogFile file;
-  file.set_format_version(kFormatVersion);
+  file.set_format_version(format_version);
   file.set_checksum(ComputeChecksum(body));
   file.set_body(std::move(body));
   return file.SerializeAsString();
@@ -101,9 +101,9 @@ Result<std::string, std::string> DecodeFile(const std::string& content) {
   if (!file.ParseFromString(content) || file.format_version() == 0) {
     return Fail(std::string("is damaged: it is not a cluster log file"));
   }
-  if (file.format_version() != kFormatVersion) {
-    return Fail(fmt::format("has format_version={}; this program reads format_version={}",
-                            file.format_version(), kFormatVersion));
+  if (file.format_version() > kVersionedStateFormatVersion) {
+    return Fail(fmt::format("has format_version={}; this program reads format_version<={}",
+                            file.format_version(), kVersionedStateFormatVersion));
   }
   if (const std::uint64_t checksum = ComputeChecksum(file.body()); checksum != file.checksum()) {
     return Fail(
@@ -138,7 +138,9 @@ std::string EncodeState(StateReference previous_state, const ClusterState& state
     assignment.set_address(address);
     EncodeMember(holder, assignment.mutable_holder());
   }
-  return EncodeFile(entry.SerializeAsString());
+  return EncodeFile(entry.SerializeAsString(), state.view.cluster_version >= kRelease05Version
+                                                   ? kVersionedStateFormatVersion
+                                                   : kFormatVersion);
 }
 
 std::string EncodeBatch(StateReference previous_state, std::string payload) {

@@ -12,6 +12,9 @@
 namespace godwit::cluster_log {
 
 inline constexpr std::uint32_t kFormatVersion = 1;
+// The same encoding, for a view whose cluster version no release before 0.5.0 implements. Those up
+// to 0.3.0 ignore the cluster version, but refuse this.
+inline constexpr std::uint32_t kVersionedStateFormatVersion = 2;
 
 // Identifies the latest state at some index of the log.
 struct StateReference {
@@ -29,7 +32,7 @@ struct LinkedEntry {
 };
 
 // Adds, or verifies and removes, the format version and the checksum.
-std::string EncodeFile(std::string body);
+std::string EncodeFile(std::string body, std::uint32_t format_version = kFormatVersion);
 Result<std::string, std::string> DecodeFile(const std::string& content);
 
 // These return a file's content. A view whose generation is zero gets that of its entry's index.

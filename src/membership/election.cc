@@ -305,8 +305,10 @@ View Election::BuildView(const std::vector<NodeId>& evicted_ids, const Joiners& 
             .modes = node_.GetView().modes,
             .unlinked_ids = node_.GetView().unlinked_ids,
             .mounts = node_.GetView().mounts};
-  // Only a takeover can find an earlier version than this program implements.
-  view.cluster_version = std::max(node_.GetView().cluster_version, options_.versions.min);
+  // Only a takeover can find an earlier version than this program implements. That upgrade has no
+  // way back, and only the latest version keeps the earlier release from taking the cluster over.
+  view.cluster_version = node_.GetView().cluster_version;
+  if (view.cluster_version < options_.versions.min) view.cluster_version = options_.versions.max;
   for (const auto& [member, mounts] : joiners) {
     view.members.push_back(member);
     if (!mounts.empty()) view.mounts[member] = mounts;

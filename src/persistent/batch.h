@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -9,6 +10,7 @@
 #include <utility>
 
 #include "base/status.h"
+#include "base/time.h"
 #include "godwit/proto/persistent.pb.h"
 
 namespace godwit::persistent {
@@ -21,8 +23,14 @@ using TransactionId = std::pair<std::uint64_t, std::uint64_t>;
 inline constexpr std::uint32_t kBatchFormatVersion = 1;
 inline constexpr std::size_t kTransactionIdSize = 16;
 
-// A repeated transaction ID is recognized until this many later transactions have been decided.
+// A repeated transaction ID is recognized until this many later transactions have been decided, and
+// for this long. The client libraries start no repetition that could arrive later.
 inline constexpr std::size_t kRetainedOutcomeCount = 500'000;
+inline constexpr Duration kOutcomeRetention = 300s;
+
+inline std::size_t GetRetainedOutcomeCount(const Batch& batch) {
+  return std::max<std::size_t>(kRetainedOutcomeCount, batch.retained_outcome_count());
+}
 
 // Holds users, ID mappings and shares. No client can name it.
 inline constexpr std::string_view kReservedDatabase;

@@ -26,6 +26,8 @@ constexpr std::uint64_t kLogEntryOverhead = 4096;
 
 constexpr int kMaxAppendAttemptCount = 25;
 
+constexpr std::size_t kMaxForgottenOutcomeCount = 10'000;
+
 constexpr Duration kStepCheckInterval = 250ms;
 
 // A joiner reads the entries since the snapshot while commits wait, so a snapshot is written as
@@ -141,6 +143,10 @@ Task<> Coordinator::CommitQueuedTransactions() {
   while (true) {
     co_await participant_.WaitUntilViewApplied();
     if (queue_.empty()) co_return;
+    if (participant_.CountRecentOutcomes() >= options_.max_recent_outcome_count) {
+      co_await SleepFor(environment_.scheduler, kStepCheckInterval);
+      continue;
+    }
     Group group = BuildGroup();
     const bool is_restore = group.batch.has_erase_from();
     if (is_restore) co_await FetchRestoredMutations(group);
@@ -176,6 +182,11 @@ Coordinator::Group Coordinator::BuildGroup() const {
     group.batch.set_erase_from(first.restore().erase_from());
     if (IsReservedKey(group.batch.erase_from())) AddRetainedEntries(store, group.batch);
   }
+  // The count shrinks in steps, because forgetting millions of outcomes would stall the event loop.
+  const std::size_t stored_count = store.GetTransactionIds().size();
+  group.batch.set_retained_outcome_count(
+      std::max(participant_.CountRecentOutcomes() + group.batch.outcomes_size(),
+               stored_count - std::min(stored_count, kMaxForgottenOutcomeCount)));
   *group.batch.mutable_previous_position() = store.GetPosition();
   Batch::Position& position = *group.batch.mutable_position();
   position.set_index(participant_.GetAppliedIndex() + 1);

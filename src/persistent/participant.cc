@@ -111,6 +111,7 @@ bool Participant::IsViewApplied() const {
 
 Task<> Participant::LoadStore() {
   co_await ReplaceStore(co_await replica_.LoadStore());
+  CountAllOutcomesAsRecent();
   SetAppliedIndex(store_.GetPosition().index());
   // The members keep committing, so this continues only while the backlog shrinks.
   LogIndex backlog = std::numeric_limits<LogIndex>::max();
@@ -146,8 +147,11 @@ Task<> Participant::ExecuteStep(Message step) {
   if (step.has_prepare()) {
     co_await PrepareBatch(generation, *step.mutable_prepare());
   } else if (step.has_apply()) {
+    const Time start_time = environment_.scheduler.GetTime();
     if (step.apply().is_prepared_batch() && prepared_) co_await ApplyBatch(prepared_->batch);
     co_await ApplyLogThrough(step.apply().index());
+    // After a rollback of the storage, only the replicas have the acknowledged commits.
+    co_await replica_.WaitUntilWritten(start_time);
   } else {
     DiscardPreparedBatch();
   }
@@ -201,6 +205,7 @@ Task<> Participant::ApplyBatch(BatchPointer batch) {
     if (ChangesRevision(*batch)) AnnounceReservedChange();
   }
   SetAppliedIndex(batch->position().index());
+  recent_outcomes_.AddOutcomes(environment_.scheduler.GetTime(), batch->outcomes_size());
   replica_.AddBatch(std::move(batch), store_.GetChecksum());
   environment_.counters.Increment("persistent.batch_applied");
 }
@@ -211,6 +216,7 @@ Task<> Participant::ApplySnapshot(BatchPointer snapshot) {
     store.ApplyBatch(*snapshot);
     return store;
   }));
+  CountAllOutcomesAsRecent();
   replica_.AddSnapshot(std::move(snapshot), store_.GetChecksum());
   environment_.counters.Increment("persistent.snapshot_loaded");
 }
@@ -220,6 +226,11 @@ Task<> Participant::ReplaceStore(Store store) {
   std::swap(store_, store);
   AnnounceReservedChange();
   co_await FreeInJob(storage_, std::move(store));
+}
+
+void Participant::CountAllOutcomesAsRecent() {
+  recent_outcomes_ = {};
+  recent_outcomes_.AddOutcomes(environment_.scheduler.GetTime(), store_.GetTransactionIds().size());
 }
 
 void Participant::AnnounceReservedChange() {

@@ -9,6 +9,7 @@
 #include "membership/node_lease.h"
 #include "persistent/log_reader.h"
 #include "persistent/messenger.h"
+#include "persistent/recent_outcomes.h"
 #include "persistent/replica_cache.h"
 #include "persistent/store.h"
 
@@ -42,6 +43,10 @@ class Participant {
 
   const Store& GetStore() const { return store_; }
   cluster_log::LogIndex GetAppliedIndex() const { return applied_index_; }
+  // Returns at least the number of the store's outcomes that are younger than kOutcomeRetention.
+  std::size_t CountRecentOutcomes() {
+    return recent_outcomes_.CountOutcomes(environment_.scheduler.GetTime());
+  }
   std::uint64_t GetReservedVersion() const { return reserved_version_; }
   void SetReservedChangeHandler(Callback handler) { on_reserved_change_ = std::move(handler); }
   void SetGuardCheck(GuardCheck check) { check_guard_ = std::move(check); }
@@ -63,6 +68,7 @@ class Participant {
   Task<> ApplyBatch(BatchPointer batch);
   Task<> ApplySnapshot(BatchPointer snapshot);
   Task<> ReplaceStore(Store store);
+  void CountAllOutcomesAsRecent();
   void AnnounceReservedChange();
   void SetAppliedIndex(cluster_log::LogIndex index);
   void DiscardPreparedBatch();
@@ -74,6 +80,7 @@ class Participant {
   LogReader& log_;
   ReplicaCache& replica_;
   Store store_;
+  RecentOutcomes recent_outcomes_;
   cluster_log::LogIndex applied_index_ = 0;
   bool is_loaded_ = false;
   Generation admitting_generation_{};

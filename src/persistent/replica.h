@@ -28,12 +28,15 @@ struct LastView {
 class Replica {
  public:
   struct Image {
-    Batch contents;  // Every key, the latest kRetainedOutcomeCount outcomes, the latest position.
+    Batch contents;  // Every key, the retained outcomes, the latest position.
     std::uint64_t checksum = 0;
     LastView last_view;
   };
 
   virtual ~Replica() = default;
+
+  // Increases while a call makes progress. Unlike the others, it is thread-safe and does not block.
+  virtual std::uint64_t GetProgressCount() const = 0;
 
   // A replica that was never written has the position index 0.
   virtual Result<Image, std::string> LoadImage() = 0;
@@ -44,7 +47,7 @@ class Replica {
   // Requires: the previous call succeeded, and `last_view` has a cluster ID.
   virtual Result<void, std::string> StoreLastView(LastView last_view) = 0;
 
-  // Applies `batches` and stores `checksum`, atomically.
+  // Applies `batches` and stores `checksum`, atomically and durably.
   // Requires: the previous call succeeded, and `batches` is not empty.
   virtual Result<void, std::string> ApplyBatches(std::span<const BatchPointer> batches,
                                                  std::uint64_t checksum) = 0;

@@ -9,6 +9,8 @@ namespace {
 // Bounds the memory that a stalled local disk can occupy, in bytes of log.
 constexpr std::uint64_t kMaxBacklogSize = std::uint64_t{256} << 20;
 
+constexpr Duration kLoadWarningDelay = 10s;
+
 }  // namespace
 
 Task<Store> ReplicaCache::LoadStore() {
@@ -53,25 +55,19 @@ Task<> ReplicaCache::BackUpReplica(const Store& store) {
 }
 
 Task<VerifiedReplica> ReplicaCache::LoadReplica() {
-  tasks_.Spawn(RunLoadJob());
-  Timer timeout(environment_.scheduler);
-  timeout.Start(options_.replica_load_timeout, [this] { load_completion_.NotifyAll(); });
-  co_await load_completion_.Wait();
-  if (!loaded_replica_) {
-    DisableWrites(fmt::format("it has not loaded after {} s", options_.replica_load_timeout / 1s));
-    co_return VerifiedReplica();
-  }
-  auto replica = *std::exchange(loaded_replica_, std::nullopt);
+  Timer warning_timer(environment_.scheduler);
+  warning_timer.Start(kLoadWarningDelay, [this] {
+    environment_.logger.warn(
+        "the local replica has not loaded after {} s, and this node joins only after it; if the "
+        "disk "
+        "has failed, start with an empty state_directory",
+        kLoadWarningDelay / 1s);
+  });
+  auto replica = co_await storage_.Run(
+      [this](FileSystem& /*file_system*/) { return LoadVerifiedReplica(replica_); });
   if (replica) co_return std::move(*replica);
   RejectReplica(replica.error());
   co_return VerifiedReplica();
-}
-
-Task<> ReplicaCache::RunLoadJob() {
-  auto replica = co_await storage_.Run(
-      [this](FileSystem& /*file_system*/) { return LoadVerifiedReplica(replica_); });
-  if (!is_disabled_) loaded_replica_ = std::move(replica);
-  load_completion_.NotifyAll();
 }
 
 void ReplicaCache::RejectReplica(std::string_view reason) {
@@ -106,25 +102,41 @@ void ReplicaCache::AddSnapshot(BatchPointer snapshot, std::uint64_t checksum) {
   AddBatch(std::move(snapshot), checksum);
 }
 
-void ReplicaCache::FlushBatches(Callback completion) {
-  constexpr Duration kFlushTimeout = 400ms;
-  PollFlush(added_count_, environment_.scheduler.GetTime() + kFlushTimeout, std::move(completion));
+Task<> ReplicaCache::WaitUntilWritten(Time start_time) {
+  if (is_lagging_ || co_await WaitForWrites(start_time + (options_.step_timeout / 2))) co_return;
+  is_lagging_ = true;
+  environment_.logger.warn("commits do not wait for the local replica until it has caught up");
+  environment_.counters.Increment("persistent.replica_lagged");
 }
 
-void ReplicaCache::PollFlush(std::uint64_t batch_count, Time deadline, Callback completion) {
-  constexpr Duration kPollInterval = 10ms;
-  if (is_disabled_ || written_count_ >= batch_count ||
-      environment_.scheduler.GetTime() >= deadline) {
-    return completion();
+void ReplicaCache::FlushBatches(Callback completion) {
+  flush_tasks_.Spawn(RunFlush(std::move(completion)));
+}
+
+Task<> ReplicaCache::RunFlush(Callback completion) {
+  std::ignore = co_await WaitForWrites(Time::max());
+  completion();
+}
+
+Task<bool> ReplicaCache::WaitForWrites(Time deadline) {
+  const std::uint64_t batch_count = added_count_;
+  const auto is_pending = [&] { return !is_disabled_ && written_count_ < batch_count; };
+  const auto get_progress = [&] { return replica_.GetProgressCount() + written_count_; };
+  Timer check_timer(environment_.scheduler);
+  while (is_pending()) {
+    if (environment_.scheduler.GetTime() >= deadline) co_return false;
+    const std::uint64_t progress = get_progress();
+    check_timer.Start(options_.replica_stall_timeout, [this] { write_completion_.NotifyAll(); });
+    while (is_pending() && check_timer.IsPending()) co_await write_completion_.Wait();
+    if (is_pending() && get_progress() == progress) co_return false;
   }
-  flush_timer_.Start(kPollInterval, [=, this, completion = std::move(completion)]() mutable {
-    PollFlush(batch_count, deadline, std::move(completion));
-  });
+  co_return true;
 }
 
 Task<> ReplicaCache::WriteChanges() {
   while (!unwritten_batches_.empty() || written_view_ != last_view_) {
-    co_await SleepFor(environment_.scheduler, options_.replica_write_delay);
+    // The batches of one callback share a write.
+    co_await SleepFor(environment_.scheduler, Duration{});
     if (is_disabled_) co_return;
     std::vector<BatchPointer> batches = std::exchange(unwritten_batches_, {});
     const bool should_discard = std::exchange(should_discard_, false);
@@ -148,6 +160,8 @@ Task<> ReplicaCache::WriteChanges() {
     });
     if (!written) co_return DisableWrites(written.error());
     written_count_ = added_count;
+    if (written_count_ == added_count_) is_lagging_ = false;
+    write_completion_.NotifyAll();
   }
 }
 
@@ -156,6 +170,7 @@ void ReplicaCache::DisableWrites(std::string_view reason) {
   environment_.counters.Increment("persistent.replica_disabled");
   is_disabled_ = true;
   unwritten_batches_.clear();
+  write_completion_.NotifyAll();
 }
 
 }  // namespace godwit::persistent

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -14,8 +13,8 @@
 
 namespace godwit::persistent {
 
-// Verifies the Replica at the start, and then updates it in the background, so that no commit
-// waits for a local disk. After a failed write the replica keeps its older state.
+// Verifies the Replica at the start, and then writes each batch and view to it. After a failed
+// write the replica keeps its older state.
 class ReplicaCache {
  public:
   // Unlike `storage`, `unleased_storage` writes before the node has a lease.
@@ -27,11 +26,10 @@ class ReplicaCache {
         log_(log),
         replica_(replica),
         options_(options),
-        load_completion_(environment.scheduler),
-        flush_timer_(environment.scheduler) {}
+        write_completion_(environment.scheduler) {}
 
-  // Returns an empty store unless the replica loads in time, is intact, and its position is in the
-  // cluster log. If it proves a rollback of the log, the node refuses to serve.
+  // Returns an empty store unless the replica is intact, and its position is in the cluster log. If
+  // it proves a rollback of the log, the node refuses to serve. So this has no timeout.
   Task<Store> LoadStore();
 
   // Requires: every batch that precedes the latest view was added. A recovery from a rollback
@@ -42,17 +40,21 @@ class ReplicaCache {
   void AddBatch(BatchPointer batch, std::uint64_t checksum);
   void AddSnapshot(BatchPointer snapshot, std::uint64_t checksum);
 
-  // Calls `completion` when the batches that were added so far are written, or after a timeout.
-  // A second call replaces the first.
+  // Returns when the batches that were added so far are written, for a step of a commit that began
+  // at `start_time`. A replica that stalls, or needs half of the step's timeout, is *lagging*: no
+  // commit waits for it until it has caught up.
+  Task<> WaitUntilWritten(Time start_time);
+  // Calls `completion` when those batches are written, also to a lagging replica, unless it stalls.
   void FlushBatches(Callback completion);
 
  private:
   Task<VerifiedReplica> LoadReplica();
-  Task<> RunLoadJob();
   // If that fails, the replica is left as it is.
   Task<> BackUpReplica(const Store& store);
   void RejectReplica(std::string_view reason);
-  void PollFlush(std::uint64_t batch_count, Time deadline, Callback completion);
+  // Returns false after a stall, or at the first check of the progress after `deadline`.
+  Task<bool> WaitForWrites(Time deadline);
+  Task<> RunFlush(Callback completion);
   Task<> WriteChanges();
   void DisableWrites(std::string_view reason);
 
@@ -62,18 +64,18 @@ class ReplicaCache {
   LogReader& log_;
   Replica& replica_;
   const Options options_;
-  std::optional<Result<VerifiedReplica, std::string>> loaded_replica_;
-  WaitQueue load_completion_;
+  WaitQueue write_completion_;
   std::vector<BatchPointer> unwritten_batches_;
   std::uint64_t added_count_ = 0;    // Of batches.
   std::uint64_t written_count_ = 0;  // Or replaced by a snapshot.
-  Timer flush_timer_;
   std::uint64_t checksum_ = 0;
   LastView last_view_;
   LastView written_view_;
   bool should_discard_ = false;  // Before the next write.
+  bool is_lagging_ = false;
   bool is_disabled_ = false;
   TaskScope tasks_;
+  TaskScope flush_tasks_;
 };
 
 }  // namespace godwit::persistent

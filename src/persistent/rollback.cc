@@ -29,12 +29,10 @@ LogIndex GetLastIndex(const VerifiedReplica& replica) {
 // entries are compacted.
 bool LacksTransactionOf(const Store& store, const Store& other) {
   const auto& ids = other.GetTransactionIds();
-  auto first = ids.begin();
-  if (store.GetTransactionIds().size() == kRetainedOutcomeCount) {
-    first = std::ranges::find(ids, store.GetTransactionIds().front());
-  }
-  return !std::all_of(first, ids.end(),
-                      [&](TransactionId id) { return store.FindOutcome(id).has_value(); });
+  const auto is_known = [&](TransactionId id) { return store.FindOutcome(id).has_value(); };
+  const bool has_forgotten_ids = store.GetTransactionIds().size() >= kRetainedOutcomeCount;
+  return !std::all_of(has_forgotten_ids ? std::ranges::find_if(ids, is_known) : ids.begin(),
+                      ids.end(), is_known);
 }
 
 bool HasCommonTransaction(const Store& store, const Store& other) {

@@ -65,6 +65,7 @@ void Store::ApplyBatch(const Batch& batch) {
   for (const Batch::Outcome& outcome : batch.outcomes()) {
     RecordOutcome(GetTransactionId(outcome), Status{outcome.status()});
   }
+  while (outcome_order_.size() > GetRetainedOutcomeCount(batch)) ForgetOldestOutcome();
   position_ = batch.position();
 }
 
@@ -95,6 +96,7 @@ Batch Store::ExportSnapshot() const {
   for (const TransactionId& id : outcome_order_) {
     *batch.add_outcomes() = BuildOutcome(id, outcomes_.at(id));
   }
+  batch.set_retained_outcome_count(outcome_order_.size());
   *batch.mutable_position() = position_;
   return batch;
 }
@@ -125,7 +127,9 @@ void Store::RecordOutcome(TransactionId id, Status status) {
   if (!outcomes_.emplace(id, status).second) return;
   outcome_order_.push_back(id);
   hash_sum_ += HashOutcome(id, status);
-  if (outcome_order_.size() <= kRetainedOutcomeCount) return;
+}
+
+void Store::ForgetOldestOutcome() {
   const auto oldest = outcomes_.find(outcome_order_.front());
   hash_sum_ -= HashOutcome(oldest->first, oldest->second);
   outcomes_.erase(oldest);

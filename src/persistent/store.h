@@ -35,7 +35,7 @@ class Store {
   // Returns the ordinary databases that have a key and whose names follow `start_after`, in order.
   std::vector<std::string> ListDatabases(std::string_view start_after, std::size_t max_count) const;
   std::optional<Status> FindOutcome(TransactionId id) const;
-  // The latest kRetainedOutcomeCount transactions, oldest first.
+  // Those whose outcomes are retained, oldest first.
   const std::deque<TransactionId>& GetTransactionIds() const { return outcome_order_; }
 
   const Batch::Position& GetPosition() const { return position_; }
@@ -61,6 +61,7 @@ class Store {
   void EraseEntry(const std::string& stored_key);
   void AccountForEntry(std::string_view stored_key, std::string_view value, int sign);
   void RecordOutcome(TransactionId id, Status status);
+  void ForgetOldestOutcome();
 
   absl::btree_map<std::string, std::string> entries_;
   // Not a hash table, whose growth would stall the event loop.

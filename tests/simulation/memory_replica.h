@@ -7,6 +7,8 @@ namespace godwit::simulation {
 
 // A host's local disk. Tests copy it to keep an old replica, and modify it to damage one.
 struct MemoryReplica final : persistent::Replica {
+  std::uint64_t GetProgressCount() const override { return progress_count; }
+
   Result<Image, std::string> LoadImage() override {
     return Image{store.ExportSnapshot(), stored_checksum, stored_view};
   }
@@ -37,6 +39,7 @@ struct MemoryReplica final : persistent::Replica {
   persistent::Store store;
   std::uint64_t stored_checksum = 0;
   persistent::LastView stored_view;
+  std::uint64_t progress_count = 0;
   bool is_full = false;
   bool rejects_batches = false;  // The disk still has space for a view.
 };

@@ -15,10 +15,10 @@ namespace {
 
 using persistent::Batch;
 
-// The replica is never synced: its reader verifies a checksum, and can rebuild it from the log.
+// Each transaction is synced, because a power loss must not remove the proof of a rollback.
 constexpr const char* kSettings = R"(
   PRAGMA locking_mode = EXCLUSIVE;
-  PRAGMA synchronous = OFF;
+  PRAGMA synchronous = FULL;
   PRAGMA journal_mode = WAL;
 )";
 
@@ -121,15 +121,16 @@ bool WriteEntries(sqlite3* database, std::span<const persistent::BatchPointer> b
 
 bool WriteOutcomes(sqlite3* database, std::span<const persistent::BatchPointer> batches) {
   Statement insert(database, "INSERT INTO outcomes VALUES (NULL, ?, ?, ?)");
+  Statement erase(database,
+                  "DELETE FROM outcomes WHERE sequence_number <= "
+                  "(SELECT max(sequence_number) FROM outcomes) - ?");
   for (const persistent::BatchPointer& batch : batches) {
     for (const Batch::Outcome& outcome : batch->outcomes()) {
       if (!insert.ExecuteWith(outcome.id_high(), outcome.id_low(), outcome.status())) return false;
     }
+    if (!erase.ExecuteWith(persistent::GetRetainedOutcomeCount(*batch))) return false;
   }
-  return Statement(database,
-                   "DELETE FROM outcomes WHERE sequence_number <= "
-                   "(SELECT max(sequence_number) FROM outcomes) - ?")
-      .ExecuteWith(persistent::kRetainedOutcomeCount);
+  return true;
 }
 
 bool WriteNodeModes(sqlite3* database, const cluster_log::NodeModes& modes) {
@@ -181,6 +182,7 @@ Result<persistent::Replica::Image, std::string> SqliteReplica::LoadImage() {
       Statement(database, "SELECT * FROM outcomes ORDER BY sequence_number")
           .VisitRows(add_outcome) &&
       Statement(database, "SELECT * FROM position").VisitRows(set_position)) {
+    image.contents.set_retained_outcome_count(image.contents.outcomes_size());
     return image;
   }
   return Fail(DescribeError(sqlite3_errmsg(database)));
@@ -239,6 +241,12 @@ Result<void, std::string> SqliteReplica::OpenDatabase() {
   const int status = sqlite3_open_v2(path_.c_str(), &database, SQLITE_OPEN_READWRITE, nullptr);
   database_.reset(database);
   if (status != SQLITE_OK) return Fail(DescribeError(sqlite3_errmsg(database)));
+  constexpr int kProgressInstructionCount = 1000;
+  const auto count_progress = [](void* replica) {
+    ++static_cast<SqliteReplica*>(replica)->progress_count_;
+    return 0;
+  };
+  sqlite3_progress_handler(database, kProgressInstructionCount, count_progress, this);
   return PrepareSchema(database).map_error(
       [this](const std::string& cause) { return DescribeError(cause); });
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
 
@@ -18,6 +19,7 @@ class SqliteReplica final : public persistent::Replica {
 
   bool Exists() const;
 
+  std::uint64_t GetProgressCount() const override { return progress_count_; }
   Result<Image, std::string> LoadImage() override;
   Result<void, std::string> DiscardImage() override;
   Result<void, std::string> StoreLastView(persistent::LastView last_view) override;
@@ -31,6 +33,7 @@ class SqliteReplica final : public persistent::Replica {
   std::string DescribeError(std::string_view cause) const;
 
   const std::filesystem::path path_;
+  std::atomic<std::uint64_t> progress_count_ = 0;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> database_;
 };
 

@@ -127,6 +127,14 @@ def test_failure_of_repeated_commit_has_unknown_outcome(executor, server, connec
     assert isinstance(future.exception(), godwit.SessionLost)
 
 
+def test_commit_is_not_repeated_once_the_cluster_may_have_forgotten_it(
+        executor, server, connect_to_server, monkeypatch):
+    monkeypatch.setattr("godwit._call.MAX_REPEATED_CHANGE_AGE", 0)
+    future = executor.submit(connect_to_server().commit, "settings", put={b"key": b"value"})
+    server.answer_request(status=Status.USER_SESSION_DELETED)
+    assert isinstance(future.exception(timeout=20), godwit.SessionLost)
+
+
 def test_retry_timeout_starts_again_after_a_move(executor, server, connect_to_server):
     future = executor.submit(connect_to_server(timeout=3).commit, "settings", put={b"key": b""})
     server.answer_request(status=Status.FILE_NOT_AVAILABLE)

@@ -34,7 +34,7 @@ node::Options DrawNodeOptions(Random& random) {
   options.records.min_consecutive_release_count = random.DrawOneOf({1, 1, 3});
   options.records.delegation_idle_time = random.DrawOneOf({20ms, 500ms, 5000ms});
   options.persistent.max_compaction_interval = random.DrawOneOf({1, 50'000, 1'000'000});
-  options.persistent.replica_write_delay = random.DrawOneOf({1ms, 100ms, 5000ms});
+  options.persistent.replica_stall_timeout = random.DrawOneOf({1ms, 100ms, 5000ms});
 
   const auto shrink_limit = [&random]<typename Limit>(Limit& limit) {
     if (random.DrawBool(0.5)) limit = static_cast<Limit>(random.DrawBetween(1, 3));

@@ -219,11 +219,22 @@ TEST_F(ClusterLogTest, RefusesEveryFlippedByteAndEveryTruncation) {
 TEST_F(ClusterLogTest, RefusesUnknownFormatVersion) {
   proto::LogFile file;
   ASSERT_TRUE(file.ParseFromString(volume_.ReadFile(GetEntryPath(1)).value()));
-  file.set_format_version(2);
+  file.set_format_version(3);
   volume_.WriteFile(GetEntryPath(1), file.SerializeAsString());
   const auto entries = log_.ReadEntry(1);
   ASSERT_EQ(GetErrorCode(entries), kDamaged);
-  EXPECT_THAT(entries.error().message, HasSubstr("format_version=2"));
+  EXPECT_THAT(entries.error().message, HasSubstr("format_version=3"));
+}
+
+// Releases up to 0.3.0 ignore the cluster version, and 0.4.0 reads only the first format.
+TEST_F(ClusterLogTest, ViewHasTheFirstFormatOnlyUntilTheUpgradeIsFinal) {
+  const auto get_format_version = [](ClusterVersion version) {
+    proto::LogFile file;
+    EXPECT_TRUE(file.ParseFromString(EncodeState({}, {.view = {.cluster_version = version}})));
+    return file.format_version();
+  };
+  EXPECT_EQ(get_format_version(kRelease04Version), 1);
+  EXPECT_EQ(get_format_version(kRelease05Version), 2);
 }
 
 TEST_F(ClusterLogTest, ReadEntryReturnsNothingPastTheTail) {

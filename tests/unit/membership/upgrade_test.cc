@@ -100,7 +100,7 @@ TEST_F(UpgradeTest, ProgramWithoutTheCurrentVersionWaitsUntilAllNodesHaveStopped
   CrashNode(0);
   CrashNode(1);
   ASSERT_TRUE(WaitForMembers({2}, 20s));
-  EXPECT_EQ(latest_view.cluster_version, GetVersion(1));
+  EXPECT_EQ(latest_view.cluster_version, GetVersion(2));
 }
 
 }  // namespace

@@ -23,18 +23,23 @@ using ReadFuture = simulation::Future<std::optional<std::string>>;
 
 Status GetStatus(const auto& result) { return result ? Status::kSuccess : result.error().status; }
 
-// A node's first job loads its replica, which makes no call that the simulation could stall.
+// Holds back one job on the replica, which makes no call that the simulation could stall. A node's
+// first job loads it, and the only jobs of a member that is not the master write it.
 struct LoadBlockingStorage final : Storage {
   LoadBlockingStorage(Storage& node_storage, bool blocks_load)
-      : storage(node_storage), should_drop_job(blocks_load) {}
+      : storage(node_storage), should_hold_job(blocks_load) {}
 
   void Submit(Job job, Callback completion) override {
-    if (!std::exchange(should_drop_job, false))
+    if (!std::exchange(should_hold_job, false))
+      return storage.Submit(std::move(job), std::move(completion));
+    release_job = [this, job = std::move(job), completion = std::move(completion)]() mutable {
       storage.Submit(std::move(job), std::move(completion));
+    };
   }
 
   Storage& storage;
-  bool should_drop_job;
+  bool should_hold_job;
+  Callback release_job;
 };
 
 // One incarnation of a node.

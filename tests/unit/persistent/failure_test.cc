@@ -213,15 +213,43 @@ TEST_F(CommitFailureTest, AMasterThatCannotCatchUpEvictsItselfOnlyUnderALease) {
   EXPECT_THAT(master.eviction_requests, testing::ElementsAre(NodeId{0}));
 }
 
-TEST_F(CommitFailureTest, ANodeWhoseReplicaNeverLoadsStartsFromTheLog) {
-  PutValue("key", "old");
+TEST_F(CommitFailureTest, AStalledReplicaDelaysOnlyOneCommitAndCatchesUp) {
+  DatabaseNode& node = GetNode(2);
+  node.storage.should_hold_job = true;
+  CommitFuture delayed = StartCommit(0, BuildPut("key", "1"));
   simulation.RunFor(1s);
-  blocks_replica_loads = true;
-  DatabaseNode& node = RejoinNode(2);
-  ASSERT_TRUE(
-      simulation.RunUntil([&] { return node.GetCount("persistent.replica_disabled") == 1; }, 11s));
-  PutValue("other", "new");
-  EXPECT_EQ(ReadValue(2, "key"), "old");
+  EXPECT_FALSE(delayed.IsReady());
+  simulation.RunFor(2s);
+  EXPECT_TRUE(delayed.IsReady());
+  CommitFuture next = StartCommit(0, BuildPut("key", "2"));
+  simulation.RunFor(1s);
+  EXPECT_TRUE(next.IsReady());
+
+  node.storage.release_job();
+  simulation.RunFor(1s);
+  PutValue("key", "3");
+  EXPECT_EQ(replicas[2].store.GetChecksum(), node.service.GetStore().GetChecksum());
+}
+
+TEST_F(CommitFailureTest, ASlowReplicaDelaysTheStopButCostsNoEviction) {
+  DatabaseNode& node = GetNode(2);
+  node.storage.should_hold_job = true;
+  const auto make_progress = [&](int second_count) {
+    for (int second = 0; second < second_count; ++second, ++replicas[2].progress_count)
+      simulation.RunFor(1s);
+  };
+  CommitFuture commit = StartCommit(0, BuildPut("key", "1"));
+  make_progress(10);
+  EXPECT_FALSE(commit.IsReady());
+  bool is_flushed = false;
+  node.service.FlushReplica([&] { is_flushed = true; });
+  make_progress(50);
+  EXPECT_TRUE(commit.IsReady());
+  EXPECT_THAT(GetNode(0).eviction_requests, testing::IsEmpty());
+  EXPECT_FALSE(is_flushed);
+  node.storage.release_job();
+  simulation.RunFor(1s);
+  EXPECT_TRUE(is_flushed);
 }
 
 }  // namespace

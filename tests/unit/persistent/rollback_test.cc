@@ -57,6 +57,24 @@ TEST_F(RollbackTest, ALostCommitIsRefusedAtEveryStartAndRecoveredFromAReplica) {
   EXPECT_EQ(CommitOn(2, BuildSwap("key", "new", "newest")), Status::kSuccess);
 }
 
+TEST_F(RollbackTest, ACommitIsInEveryReplicaWhenItIsAcknowledged) {
+  PutValue("key", "new");
+  for (const int id : {0, 1, 2})
+    EXPECT_EQ(*replicas[id].store.FindValue(BuildStoredKey("test", "key")), "new") << id;
+}
+
+TEST_F(RollbackTest, IsDetectedByAReplicaThatLoadsSlowly) {
+  PutValue("key", "new");
+  RollBackLog();
+  blocks_replica_loads = true;
+  RestartCluster();
+  ReadFuture read = StartRead(0, "key");
+  simulation.RunFor(600s);
+  EXPECT_FALSE(read.IsReady());
+  GetNode(0).storage.release_job();
+  ExpectRefusal(0);
+}
+
 TEST_F(RollbackTest, ALostViewIsRefusedAndItsGenerationIsNotIssuedAgain) {
   for (int count = 0; count < 3; ++count) PublishView({0, 1, 2});
   const Generation lost_generation = GetLog().ReadState().value().view.generation;

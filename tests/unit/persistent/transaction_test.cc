@@ -100,6 +100,44 @@ TEST_F(TransactionTest, RefusesInvalidTransactionsAtOnce) {
   EXPECT_THAT(get_error(commit), HasSubstr("size=5"));
 }
 
+TEST_F(TransactionTest, ARecentIdIsRecognizedAfterAnyNumberOfTransactions) {
+  const auto first = BuildPut("key", "first");
+  Batch batch;
+  batch.set_format_version(kBatchFormatVersion);
+  *batch.add_outcomes() = BuildOutcome(DecodeTransactionId(first.transaction_id()), kSuccess);
+  for (std::uint64_t index = 1; index < kRetainedOutcomeCount; ++index)
+    *batch.add_outcomes() = BuildOutcome({0, index}, kSuccess);
+  const Generation generation = AppendView({0, 1, 2}).generation;
+  batch.mutable_position()->set_index(ToInteger(generation) + 1);
+  ASSERT_TRUE(
+      GetLog().AppendBatch(batch.position().index(), generation, batch.SerializeAsString()));
+  PublishView({0, 1, 2});
+  PutValue("key", "second");
+  RestartCluster();
+  PutValue("key", "third");
+  EXPECT_EQ(CommitOn(1, first), kSuccess);
+  EXPECT_EQ(ReadValue(0, "key"), "third");
+
+  simulation.RunFor(kOutcomeRetention + 2s);
+  PutValue("key", "fourth");
+  EXPECT_EQ(GetNode(1).service.GetStore().GetTransactionIds().size(), kRetainedOutcomeCount);
+}
+
+class TransactionRateTest : public DatabaseCluster {
+ protected:
+  TransactionRateTest() : DatabaseCluster({.max_recent_outcome_count = 2}) {}
+};
+
+TEST_F(TransactionRateTest, CommitsWaitWhileTooManyOutcomesAreRecent) {
+  PutValue("key", "1");
+  PutValue("key", "2");
+  CommitFuture commit = StartCommit(1, BuildPut("key", "3"));
+  simulation.RunFor(kOutcomeRetention - 2s);
+  EXPECT_FALSE(commit.IsReady());
+  EXPECT_TRUE(WaitForResult(commit));
+  EXPECT_THAT(GetNode(0).eviction_requests, testing::IsEmpty());
+}
+
 TEST(StoreTest, ForgetsOnlyTheOldestOutcomes) {
   Batch batch;
   for (std::uint64_t index = 0; index <= kRetainedOutcomeCount; ++index) {

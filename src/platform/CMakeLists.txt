@@ -49,6 +49,7 @@ godwit_add_library(platform
     runtime/isolated_thread.cc
     storage/call_limiter.cc
     storage/descriptor_key_file.cc
+    storage/direct_transfers.cc
     storage/inline_storage.cc
     storage/lease_guard.cc
     storage/limited_file_system.cc

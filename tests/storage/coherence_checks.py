@@ -3,6 +3,8 @@
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
+import godwit
+
 
 def open_on_each_node(sessions, name, access="rw"):
     return [session.open("data", name, access=access, share_mode="rw", disposition="open_if")
@@ -41,6 +43,46 @@ def assert_sizes_are_current(sessions):
         assert sessions[reader].stat("data", "sized").size == size
         assert [entry.info.size for entry in sessions[reader].scandir("data")
                 if entry.name == "sized"] == [size]
+
+
+def assert_size_changes_ignore_cached_sizes(sessions):
+    files = open_on_each_node(sessions, "journal")
+    for size in (0, 0, 100, 100):  # The second of each pair equals the first host's cached size.
+        files[1].truncate(0)
+        files[1].write(0, b"record")
+        files[1].flush()
+        files[0].truncate(size)
+        files[0].flush()
+        assert len(files[1].read(0, 1000)) == size
+
+
+def assert_appends_are_read_beside_a_local_writer(sessions):
+    reader, writer, updater = open_on_each_node([*sessions[:2], sessions[0]], "database")
+    writer.write(0, bytes(4096))
+
+    def append_and_read():
+        for index in range(1, 40):
+            record = bytes([index]) * 4096
+            writer.write(index * len(record), record)
+            assert reader.read(index * len(record), len(record)) == record
+
+    with ThreadPoolExecutor(1) as executor:
+        appends = executor.submit(append_and_read)
+        while not appends.done():
+            updater.write(0, b"header")
+        appends.result()
+
+
+def assert_attributes_are_current_beside_an_idle_writer(sessions):
+    for name, access, disposition in [("created", "rw", "create"), ("opened", "w", "open")]:
+        if disposition == "open":
+            sessions[1].open("data", name, "w", disposition="create").close()
+        with sessions[0].open("data", name, access, share_mode="rwd", disposition=disposition):
+            for rights in (godwit.Rights.READ, godwit.Rights.MODIFY):
+                sessions[0].get_acl("data", name)
+                sessions[1].set_acl("data", name, [godwit.AclEntry("admin", godwit.Rights.FULL),
+                                                   godwit.AclEntry("Everyone", rights)])
+                assert sessions[0].get_acl("data", name) == sessions[1].get_acl("data", name)
 
 
 def assert_concurrent_appends_are_kept(sessions):
@@ -93,6 +135,9 @@ def assert_coherence(cluster, connect):
     assert_locked_increments_are_kept(sessions)
     assert_neighboring_writes_are_kept(sessions)
     assert_sizes_are_current(sessions)
+    assert_size_changes_ignore_cached_sizes(sessions)
+    assert_appends_are_read_beside_a_local_writer(sessions)
+    assert_attributes_are_current_beside_an_idle_writer(sessions)
     assert_concurrent_appends_are_kept(sessions)
     assert_cached_transfers_are_current(sessions)
     assert_cached_reads_see_direct_writes(sessions[0])

@@ -1,6 +1,9 @@
 """File data on a real CephFS, through ceph-fuse."""
 
+import contextlib
 import os
+import signal
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,6 +13,8 @@ import pytest
 from ceph_storage import CephCluster, CephStorage
 from coherence_checks import assert_coherence
 from local_cluster import wait_until
+from smb.raw_client import Control, RawClient, Status
+from smb.samba_programs import get_credentials, get_smb_address
 
 UNIT_OPTIONS = ["--client_oc=false"]  # What `godwitd --remount` adds.
 
@@ -41,6 +46,21 @@ def test_a_stat_sees_another_hosts_truncation(start_ceph_cluster, connect):
                 session.open("data", "file", share_mode="rw").close()
                 session.stat("data", "file")
         truncations.result()
+
+
+def test_host_failure_keeps_the_size_after_its_end_was_zeroed(start_ceph_cluster, connect):
+    cluster = start_ceph_cluster(2)
+    reader = connect(cluster, 1, timeout=100)
+    with contextlib.closing(RawClient(get_smb_address(cluster, 0))) as client:
+        assert client.log_on(*get_credentials(cluster)) == client.connect_tree() == Status.SUCCESS
+        file_id = client.open_file("database")
+        assert client.write_data(file_id, 0, b"r" * 8192) == Status.SUCCESS
+        hole = struct.pack("<QQ", 4096, 8192)
+        assert client.control_file(file_id, Control.SET_ZERO_DATA, hole)[0] == Status.SUCCESS
+        os.kill(cluster.ceph.get_client_pid(cluster.clients[0]), signal.SIGKILL)
+        cluster.kill_node(0)
+    with reader.open("data", "database", share_mode="rw") as file:
+        assert file.read(0, 10000) == b"r" * 4096 + bytes(4096)
 
 
 def is_successful(function, *arguments):

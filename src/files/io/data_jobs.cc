@@ -271,6 +271,13 @@ Task<Status> DataJobs::WriteData(CachedDescriptor& entry, std::uint64_t offset,
 }
 
 Task<Status> DataJobs::PunchHole(CachedDescriptor& entry, locking::ByteRange range) {
+  // After a host's failure, CephFS recovers an unsynced size from the objects, which a hole at the
+  // end shortens.
+  const Handle& handle = entry.handle;
+  if (IsCephfs(handle.tree->root->mount.info) && HasAny(handle.share, locking::kDataAccess)) {
+    const Status status = co_await descriptors_.SyncWrites(entry.handle, /*is_forced=*/true);
+    if (status != Status::kSuccess) co_return status;
+  }
   bool is_supported = true;
   const auto punch = [&](FileSystem& file_system, Descriptor file) {
     const SystemResult<> punched = file_system.PunchHole(file, range.offset, range.length);

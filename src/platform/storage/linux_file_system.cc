@@ -19,6 +19,7 @@
 #include "base/ids.h"
 #include "platform/runtime/clock.h"
 #include "platform/runtime/unique_descriptor.h"
+#include "platform/storage/direct_transfers.h"
 #include "platform/storage/mount_table.h"
 #include "platform/storage/space_usage.h"
 #include "platform/storage/thread_credentials.h"
@@ -152,6 +153,14 @@ SystemResult<std::uint64_t> RevalidateSize(Descriptor file) {
   return status.stx_size;
 }
 
+// As RevalidateSize, but also updates the size at which direct reads end. FUSE discards an answer
+// that overlaps a write by this host, and a seek to the end excludes those.
+SystemResult<std::uint64_t> ReloadSize(Descriptor file) {
+  return CheckTransfer(file, lseek(ToInteger(file), 0, SEEK_END)).and_then([file] {
+    return RevalidateSize(file);
+  });
+}
+
 // fchmod and futimens reject an O_PATH descriptor; its name under /proc works with every kind.
 std::string GetProcPath(Descriptor file) {
   return fmt::format("/proc/self/fd/{}", ToInteger(file));
@@ -178,6 +187,8 @@ SystemResult<std::string> ReadAttributeData(auto read) {
 
 constexpr std::string_view kCephFuseType = "fuse.ceph-fuse";
 
+bool IsNfs(std::string_view mount_type) { return mount_type.starts_with("nfs"); }
+
 class LinuxFileSystem final : public FileSystem {
  public:
   explicit LinuxFileSystem(LeaseGuard* lease_guard) : lease_guard_(lease_guard) {}
@@ -194,6 +205,7 @@ class LinuxFileSystem final : public FileSystem {
 
   SystemResult<Descriptor> OpenFile(Descriptor directory, const std::string& path, OpenMode mode,
                                     IoMode io_mode) override {
+    const std::optional<ScopedDescriptor> reader = PrepareWriter(directory, path, mode, io_mode);
     if (path.empty() && mode != OpenMode::kPath) return OpenAgain(directory, mode, io_mode);
     if (path.empty()) return CheckDescriptor(fcntl(ToInteger(directory), F_DUPFD_CLOEXEC, 0));
     const open_how how{.flags = static_cast<std::uint64_t>(ToOpenFlags(mode, io_mode)),
@@ -222,16 +234,19 @@ class LinuxFileSystem final : public FileSystem {
   SystemResult<Descriptor> CreateFile(Descriptor directory, const std::string& name,
                                       std::uint32_t mode, IoMode io_mode) override {
     credentials_.ApplyGroupId();
-    return CheckDescriptor(RunWrite([&] {
+    const auto created = CheckDescriptor(RunWrite([&] {
       return openat(ToInteger(directory), name.c_str(),
                     ToOpenFlags(OpenMode::kReadWrite, io_mode) | O_CREAT | O_EXCL, mode);
     }));
+    if (created && io_mode != IoMode::kBuffered && IsOnNfs(directory))
+      SelectDirectNfsMode(*created);
+    return created;
   }
 
   SystemResult<> CloseFile(Descriptor file) override { return CheckResult(close(ToInteger(file))); }
 
   SystemResult<> ReopenFile(Descriptor file, OpenMode mode, IoMode io_mode) override {
-    return OpenAgain(file, mode, io_mode).and_then([&](Descriptor opened) {
+    return OpenFile(file, "", mode, io_mode).and_then([&](Descriptor opened) {
       return ReplaceDescriptor(file, *ScopedDescriptor(*this, opened));
     });
   }
@@ -359,6 +374,7 @@ class LinuxFileSystem final : public FileSystem {
 
   SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset, std::span<char> buffer,
                                      Coherence coherence) override {
+    const DirectReadLock lock(file);
     const auto read_from = [&](std::size_t position) -> SystemResult<std::size_t> {
       const ssize_t size = pread(ToInteger(file), buffer.data() + position,
                                  buffer.size() - position, offset + position);
@@ -370,33 +386,36 @@ class LinuxFileSystem final : public FileSystem {
     if (!first_size || *first_size == buffer.size() || (*first_size == 0 && is_size_current))
       return first_size;
     const std::uint64_t first_end = offset + *first_size;
-    const SystemResult<std::uint64_t> known_end =
+    SystemResult<std::uint64_t> known_end =
         is_size_current
             ? read_from(*first_size).map([&](std::size_t size) { return first_end + size; })
             : RevalidateSize(file);
     if (!known_end) return Fail(known_end.error());
     if (*known_end <= first_end) return first_size;
     // The write that has extended the file can also have changed the bytes that were read.
+    constexpr int kMaxReloadCount = 100;
     std::size_t total_size = 0;
-    while (total_size < std::min(buffer.size(), *known_end - offset)) {
+    for (int reload_count = 0; total_size < buffer.size() && offset + total_size < *known_end;) {
       const SystemResult<std::size_t> size = read_from(total_size);
       if (!size) return size;
-      if (*size == 0) break;
       total_size += *size;
+      if (*size > 0) continue;
+      if (is_size_current) break;
+      // Either the file has been truncated, or this host's cache still has the old size.
+      if (++reload_count > kMaxReloadCount) return Fail(std::errc::io_error);
+      known_end = ReloadSize(file);
+      if (!known_end) return Fail(known_end.error());
     }
     return total_size;
   }
 
   SystemResult<> WriteFile(Descriptor file, std::uint64_t offset, std::string_view data,
                            Coherence coherence) override {
-    while (!data.empty()) {
-      const ssize_t size =
-          RunWrite([&] { return pwrite(ToInteger(file), data.data(), data.size(), offset); });
-      if (size < 0) return Fail(CheckTransfer(file, size).error());
-      data.remove_prefix(size);
-      offset += size;
-    }
-    return coherence == Coherence::kEnforced ? PublishWrites(file) : SystemResult<>();
+    const auto write = [&] { return WriteAll(file, offset, data); };
+    const SystemResult<> written = ExceedsCachedFuseSize(file, offset + data.size())
+                                       ? RunWithoutDirectFlag(file, write)
+                                       : write();
+    return written && coherence == Coherence::kEnforced ? PublishWrites(file) : written;
   }
 
   // The kernel calls a file system's flush operation at the close of every duplicate.
@@ -412,9 +431,15 @@ class LinuxFileSystem final : public FileSystem {
   }
 
   SystemResult<> TruncateFile(Descriptor file, std::uint64_t size) override {
+    const std::string type = GetMountType(file);
+    // The NFS client does not send a size that equals its cached one.
+    if (IsNfs(type)) {
+      if (const auto current_size = RevalidateSize(file); !current_size)
+        return Fail(current_size.error());
+    }
     const auto truncated =
         CheckDescriptorCall(RunWrite([&] { return ftruncate(ToInteger(file), size); }));
-    if (!truncated || GetMountType(file) != kCephFuseType) return truncated;
+    if (!truncated || type != kCephFuseType) return truncated;
     // It sets the time of an enlarged file to 1970, and keeps that of one whose size is unchanged.
     return CheckDescriptorCall(RunWrite([&] { return futimens(ToInteger(file), nullptr); }));
   }
@@ -513,6 +538,39 @@ class LinuxFileSystem final : public FileSystem {
   long RunWrite(auto write) {
     return lease_guard_ == nullptr ? write() : lease_guard_->RunWrite(write);
   }
+
+  SystemResult<> WriteAll(Descriptor file, std::uint64_t offset, std::string_view data) {
+    while (!data.empty()) {
+      const ssize_t size =
+          RunWrite([&] { return pwrite(ToInteger(file), data.data(), data.size(), offset); });
+      if (size < 0) return Fail(CheckTransfer(file, size).error());
+      data.remove_prefix(size);
+      offset += size;
+    }
+    return {};
+  }
+
+  // Sends no request to the storage.
+  bool ExceedsCachedFuseSize(Descriptor file, std::uint64_t end) {
+    struct statx status{};
+    return statx(ToInteger(file), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID | STATX_SIZE,
+                 &status) == 0 &&
+           end > status.stx_size && GetMountType(status).starts_with("fuse");
+  }
+
+  // Precedes an open with these arguments, which the result must outlast. See SelectDirectNfsMode.
+  std::optional<ScopedDescriptor> PrepareWriter(Descriptor directory, const std::string& path,
+                                                OpenMode mode, IoMode io_mode) {
+    const bool is_writer = mode == OpenMode::kWrite || mode == OpenMode::kReadWrite;
+    if (!is_writer || io_mode == IoMode::kBuffered || !IsOnNfs(directory)) return std::nullopt;
+    // A user who may only write still gets the writer.
+    const auto reader = OpenFile(directory, path, OpenMode::kRead, io_mode);
+    if (!reader) return std::nullopt;
+    SelectDirectNfsMode(*reader);
+    return ScopedDescriptor(*this, *reader);
+  }
+
+  bool IsOnNfs(Descriptor file) { return IsNfs(GetMountType(file)); }
 
   // Returns "" if the mount is unknown, as after a lazy unmount. Sends no request to the storage.
   std::string GetMountType(Descriptor file) {

@@ -35,8 +35,8 @@ bool IsInRecycleBin(std::string_view path) {
   });
 }
 
-bool IsBlockedPath(const Tree& tree, std::string_view path) {
-  if (IsBlockedName(tree.options, GetLastName(path))) return true;
+bool IsBlockedPath(const Tree& tree, std::string_view path, bool is_existing_name) {
+  if (!is_existing_name && IsBlockedName(tree.options, GetLastName(path))) return true;
   return tree.options.recycle_days > 0 && !tree.token->GetOptions().has_backup_intent &&
          IsInRecycleBin(path.substr(std::min(path.size(), tree.root->path.size())));
 }

@@ -17,6 +17,8 @@ bool IsInRecycleBin(std::string_view path);
 
 // Returns true if the user may not add the stored, absolute `path`, whatever its permissions. Only
 // a restore from a backup adds to a recycle bin, since the bin's expiry ignores permissions.
-bool IsBlockedPath(const Tree& tree, std::string_view path);
+// With `is_existing_name` the share's patterns do not apply: a file has that name, moves with it,
+// or has just lost it in a save, which a refusal would leave without either version.
+bool IsBlockedPath(const Tree& tree, std::string_view path, bool is_existing_name);
 
 }  // namespace godwit::files

@@ -70,6 +70,32 @@ def test_blocked_name_cannot_be_added_through_any_node(fresh_cluster, connect):
     file.rename("plan.locky")
 
 
+def test_existing_file_with_a_blocked_name_can_be_saved_and_moved(start_cluster, connect):
+    cluster = start_cluster(1)
+    session = connect(cluster)
+
+    def save_file(path):
+        with session.open("data", path, "w", disposition="create") as file:
+            file.write(0, path.encode())
+
+    save_file("build.bat")
+    cluster.run_cli("share", "set", "data", "--block-names", "*.bat")
+    save_file("replacement")
+    session.rename("data", "replacement", "build.bat", replace=True)
+    session.rename("data", "build.bat", "BUILD.bat")
+    session.rename("data", "BUILD.bat", "backup")
+    session.rename("data", "backup", "build.bat")
+    session.delete("data", "build.bat")
+    save_file("build.bat")
+    session.mkdir("data", "tools")
+    session.rename("data", "build.bat", "tools/build.bat")
+    with pytest.raises(godwit.AccessDenied):
+        session.rename("data", "tools/build.bat", "tools/other.bat")
+    with pytest.raises(godwit.AccessDenied):
+        session.link("data", "tools/build.bat", "other.bat")
+    assert (cluster.share_directory / "tools/build.bat").read_text() == "build.bat"
+
+
 @pytest.mark.parametrize("patterns", ["a,,b", "cad/*.exe", "*.a, *.b", "x" * 256])
 def test_invalid_pattern_is_refused(cluster, patterns):
     result = cluster.run_cli("share", "set", "data", "--block-names", patterns, check=False)

@@ -36,7 +36,9 @@ class FileCreator::Creation {
         is_directory_(options_.kind == FileKind::kDirectory) {}
 
   Task<Result<OpenResult>> Run() {
-    const auto access = CheckNewFile(tree_, location_, options_);
+    const bool is_existing_name =
+        services_.tunnels.FindCreationTime(location_.parent, location_.GetName()).has_value();
+    const auto access = CheckNewFile(tree_, location_, options_, is_existing_name);
     if (!access) co_return Fail(access.error());
     if (IsLeaseKeyUsed()) co_return Fail(Status::kInvalidParameter);
     attempt_.options.access = *access;

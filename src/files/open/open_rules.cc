@@ -72,10 +72,11 @@ Result<AccessMask> CheckExistingFile(const Tree& tree, const Location& location,
 }
 
 Result<AccessMask> CheckNewFile(const Tree& tree, const Location& location,
-                                const OpenOptions& options) {
+                                const OpenOptions& options, bool is_existing_name) {
   if (!CanCreate(options.disposition) || location.is_root) return Fail(Status::kObjectNameNotFound);
   if (!CanAddEntry(tree, location.parent, options.kind == FileKind::kDirectory) ||
-      tree.root->IsInSnapshots(location.path) || IsBlockedPath(tree, location.path)) {
+      tree.root->IsInSnapshots(location.path) ||
+      IsBlockedPath(tree, location.path, is_existing_name)) {
     return Fail(Status::kAccessDenied);
   }
   if (options.is_delete_on_close && options.is_created_read_only)

@@ -24,8 +24,9 @@ Status CheckOptions(const Tree& tree, const OpenOptions& options);
 // These return the access that the handle gets.
 Result<AccessMask> CheckExistingFile(const Tree& tree, const Location& location,
                                      const OpenOptions& options);
+// `is_existing_name` is as in IsBlockedPath.
 Result<AccessMask> CheckNewFile(const Tree& tree, const Location& location,
-                                const OpenOptions& options);
+                                const OpenOptions& options, bool is_existing_name);
 
 // Returns the change of attributes that an open makes by creating or overwriting the file `info`.
 std::optional<AttributeUpdate> GetAttributeUpdate(const OpenOptions& options, const FileInfo& info);

@@ -22,6 +22,7 @@
 #include "namespace/transactions/link_names.h"
 #include "namespace/transactions/naming_job_runner.h"
 #include "namespace/transactions/naming_rules.h"
+#include "namespace/transactions/tunnel_cache.h"
 #include "volumes/share_roots.h"
 
 namespace godwit::files {
@@ -224,7 +225,7 @@ class LinkRenamer::Attempt {
     if (status != Status::kSuccess) co_return status;
     const bool replaces = IsReplacing() && request_.can_replace;
     const auto authorized =
-        AuthorizeNaming(tree_, source_, target_, request_.is_hard_link, replaces);
+        AuthorizeNaming(tree_, source_, target_, request_.is_hard_link, replaces, IsExistingName());
     if (!authorized) co_return authorized.error();
     if (replaces && !request_.is_hard_link) {
       source_permissions_ = co_await PlanSavePermissions(services_.transactions.resolver, tree_,
@@ -384,6 +385,13 @@ class LinkRenamer::Attempt {
   // A target is replaced under its stored name, so that the directory never has both spellings.
   std::string GetInitialPath() const { return IsReplacing() ? target_.path : GetNewPath(); }
 
+  // See IsBlockedPath.
+  bool IsExistingName() const {
+    return target_.metadata ||
+           services_.tunnels.FindCreationTime(target_.parent, target_.GetName()) ||
+           (!request_.is_hard_link && FoldName(source_.GetName()) == FoldName(target_.GetName()));
+  }
+
   bool HasOneParent() const { return source_.parent.GetKey() == target_.parent.GetKey(); }
   bool IsOwnName() const { return !request_.is_hard_link && target_.path == source_.path; }
   bool IsReplacing() const { return target_.metadata && !IsOwnName(); }
@@ -429,7 +437,9 @@ Task<Status> LinkRenamer::AddName(Handle& handle, Request request) {
   if (handle.stream) co_return Status::kNotSupported;
   if (request.tree.options.path_in_share != handle.tree->options.path_in_share) {
     if (!request.is_hard_link && !CanRemoveName(handle)) co_return Status::kAccessDenied;
+    std::optional<HandleTable::Call> call(std::in_place, services_.handles, handle);
     const auto nested = co_await services_.volumes.EnterVolume(request.tree, request.path);
+    call.reset();  // An attempt counts the handle's calls, so AddName's own must be the only one.
     if (!nested) co_return nested.error();
     if (nested->path.empty()) co_return Status::kAccessDenied;
     co_return co_await AddName(handle, {*nested->tree, nested->path, request.can_replace,

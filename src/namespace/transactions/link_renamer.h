@@ -22,6 +22,7 @@ class NamingJobRunner;
 class NestedVolumes;
 class PathPinner;
 class StreamDeleter;
+class TunnelCache;
 
 // Gives an open file a new name. FileService documents the methods of the same names.
 class LinkRenamer {
@@ -49,6 +50,7 @@ class LinkRenamer {
     NamingJobRunner& jobs;
     HiddenLinkSweeper& sweeper;
     NameRecovery& name_recovery;
+    TunnelCache& tunnels;
   };
 
   explicit LinkRenamer(Services services) : services_(services) {}

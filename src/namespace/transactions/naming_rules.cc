@@ -9,9 +9,10 @@
 namespace godwit::files {
 
 Result<void> AuthorizeNaming(const Tree& tree, const Location& source, const Location& target,
-                             bool is_hard_link, bool is_replacing) {
+                             bool is_hard_link, bool is_replacing, bool is_existing_name) {
   if (tree.root->IsInSnapshots(source.path) || tree.root->IsInSnapshots(target.path) ||
-      tree.root->CanReceiveSnapshots(target.path) || IsBlockedPath(tree, target.path)) {
+      tree.root->CanReceiveSnapshots(target.path) ||
+      IsBlockedPath(tree, target.path, is_existing_name)) {
     return Fail(Status::kAccessDenied);
   }
   const FileMetadata& metadata = source.metadata.value();

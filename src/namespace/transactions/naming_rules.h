@@ -11,9 +11,9 @@ namespace godwit::files {
 class PathResolver;
 
 // Checks that the tree's user may give `source` the name of `target`. A rename's right to remove
-// the old name is its handle's.
+// the old name is its handle's. `is_existing_name` is as in IsBlockedPath.
 Result<void> AuthorizeNaming(const Tree& tree, const Location& source, const Location& target,
-                             bool is_hard_link, bool is_replacing);
+                             bool is_hard_link, bool is_replacing, bool is_existing_name);
 
 // Returns the permissions that `source` must get before a rename replaces `target`, if any; see
 // PlanReplacement. `target_path` is relative to the tree.

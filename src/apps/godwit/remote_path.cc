@@ -12,7 +12,10 @@ RemotePath RemotePath::Parse(std::string_view argument) {
   for (const std::filesystem::path& name : std::filesystem::path(text).relative_path()) {
     if (result.share.empty()) {
       result.share = name;
-    } else if (!name.empty()) {
+    } else if (name == ".." && !result.path.empty() && result.GetFileName() != "..") {
+      const std::size_t separator = result.path.rfind('/');
+      result.path.resize(separator == std::string::npos ? 0 : separator);
+    } else if (!name.empty() && name != ".") {
       result = result.GetChild(name.native());
     }
   }

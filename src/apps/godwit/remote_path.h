@@ -9,8 +9,8 @@ namespace godwit::cli {
 
 // An argument of the form SHARE/PATH.
 struct RemotePath {
-  // Ignores leading and repeated separators, which are slashes or backslashes. The server validates
-  // the names.
+  // Ignores leading and repeated separators, which are slashes or backslashes, and resolves "." and
+  // "..", so that the last name is that of the file. The server validates the names.
   static RemotePath Parse(std::string_view argument);
 
   client::Share GetShare(client::Session& session) const { return {session, share}; }

@@ -55,3 +55,13 @@ def test_directory_is_not_copied_without_the_option(
     source = create_tree(tmp_path / "cad", CONTENTS)
     assert cluster.run_cli("put", source, remote_directory, check=False).returncode != 0
     assert read_tree(storage_directory) == {}
+
+
+def test_get_of_a_path_that_ends_in_dots_stays_in_the_destination(
+        cluster, remote_directory, storage_directory, tmp_path):
+    contents = {"parts": None, "plan": b"remote"}
+    create_tree(storage_directory / "cad", contents)
+    local = create_tree(tmp_path / "local", {"output": None, "plan": b"local"})
+    cluster.run_cli("get", "-r", f"{remote_directory}/cad/parts/./..", local / "output")
+    assert (local / "plan").read_bytes() == b"local"
+    assert read_tree(local / "output/cad") == contents

@@ -41,9 +41,8 @@ class RangeSet {
 
   std::size_t GetSize() const { return size_; }
   // Ignores reservations.
-  bool HasLocks() const {
-    return !GetIndex(RangeMode::kShared).IsEmpty() || !GetIndex(RangeMode::kExclusive).IsEmpty();
-  }
+  bool HasLocks() const { return HasMode(RangeMode::kShared) || HasMode(RangeMode::kExclusive); }
+  bool HasMode(RangeMode mode) const { return !GetIndex(mode).IsEmpty(); }
   bool Contains(const RangeEntry& entry) const;
   // Appends entries until `entries` has `max_size`.
   void AppendEntries(std::vector<RangeEntry>& entries,

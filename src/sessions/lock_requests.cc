@@ -12,14 +12,13 @@ namespace {
 
 constexpr std::size_t kBatchSize = 256;  // Of unlocks and cancellations.
 
-Task<> UndoLocks(files::FileService& files, files::Handle& handle,
-                 std::span<const files::LockElement> locks) {
+std::vector<files::LockElement> MakeUnlocks(std::span<const files::LockElement> locks) {
   std::vector<files::LockElement> unlocks;
   for (const files::LockElement& lock : locks) {
     const bool is_shared = (lock.flags & files::LockElement::kShared) != 0;
     unlocks.push_back({lock.range, files::LockElement::kUnlock, is_shared});
   }
-  std::ignore = co_await files.ChangeLocks(handle, unlocks);
+  return unlocks;
 }
 
 // Returns true if a backup can show the request as successful from its start, so that the two share
@@ -226,8 +225,9 @@ Task<Result<Version>> LockRequests::ChangeDurableLocks(DurableHandlePointer hand
   // The client cannot receive this grant, and its repeated request would conflict with it.
   if (version && !has_sequence && session_.attachment.link == nullptr && handle->claim != nullptr &&
       elements.front().flags != files::LockElement::kUnlock) {
-    co_await UndoLocks(files_, *handle->handle, elements);
-    co_await backups.Synchronize(handle);
+    const std::vector<files::LockElement> unlocks = MakeUnlocks(elements);
+    std::ignore = co_await ChangeDurableLocks(handle, files_.ChangeLocks(*handle->handle, unlocks),
+                                              unlocks, {});
   }
   --handle->running_lock_request_count;
   co_return version;

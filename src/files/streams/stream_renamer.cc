@@ -29,6 +29,8 @@ Task<Status> StreamRenamer::RenameStream(Handle& handle, std::string_view new_pa
   if (!parts->file.empty() || parts->stream.empty()) co_return Status::kNotSupported;
   if (!HasAny(handle.stream->access, AccessMask::kDelete)) co_return Status::kAccessDenied;
   const HandleTable::Call call(handles_, handle);
+  // An earlier rename replaces the stream's claim. A later one is refused because of `call`.
+  if (handle.is_unlocking && !co_await handles_.WaitForUnlock(handle)) co_return Status::kWithdrawn;
   Status status = co_await BreakLeases(handle, GetStreamKey(handle, parts->stream));
   if (status != Status::kSuccess) co_return status;
   if (handle.call_count > 1 || handle.stream->claim->HasLocks())

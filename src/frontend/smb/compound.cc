@@ -176,6 +176,7 @@ class Compound final : public FrameGate::StartedFrame {
 
   bool Suspend() override {
     if (is_suspended_) return true;
+    if (!HasCurrentRequest()) return false;
     const Header& header = frame_.requests[index_].header;
     if (header.GetCommand() == Command::kLock && chain_.session && chain_.session->core)
       return chain_.session->core->GetLocks().IsQueued(connection_.GetRequestId(header.message_id));
@@ -384,7 +385,11 @@ class Compound final : public FrameGate::StartedFrame {
     }
   }
 
+  // False during CloseUnreportedHandles.
+  bool HasCurrentRequest() const { return index_ < frame_.requests.size(); }
+
   void HandleSlow() {
+    if (!HasCurrentRequest()) return;
     if (index_ + 1 == frame_.requests.size() && IsRename(frame_, frame_.requests[index_])) {
       interim_timer_.Start(kLastRenameTimeout, [this] { SendInterimResponses(index_); });
     } else if (!IsBlockingLock(frame_, frame_.requests[index_])) {

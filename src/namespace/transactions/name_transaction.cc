@@ -22,6 +22,8 @@ const records::OpenRequest kNewNameOpen{.mode = {Access::kWrite, Access::kRead |
 Task<Status> ProbeNewName(records::LockService& locks, const Directory& directory,
                           records::BreakWait* wait) {
   const Status status = co_await locks.ProbeOpen(directory.GetKey(), kNewNameOpen);
+  // A directory has one link, so that handle's file had this inode number before a direct removal.
+  if (status == Status::kOtherLinkConflict) co_return Status::kSuccess;
   if (status != Status::kSharingViolation || wait == nullptr) co_return status;
   co_return co_await locks.BreakCachedBlockers(directory.GetKey(), kNewNameOpen, *wait);
 }

@@ -46,7 +46,9 @@ void InlineStorage::RunLoop() {
     if (needs_thread) {
       try {
         // Detached, because the watchdog does not wake when a thread exits.
-        std::packaged_task<void()> task([this, number = ++last_number] { RunLoopThread(number); });
+        // The task would store an exception in its future, and leave the loop without a thread.
+        std::packaged_task<void()> task(
+            [this, number = ++last_number]() noexcept { RunLoopThread(number); });
         threads_.push_back(task.get_future());
         std::thread(std::move(task)).detach();
         needs_thread = false;

@@ -168,8 +168,10 @@ void BreakDirectoryLeases(LeaseTable& table, const RecordKey& key, LeaseTag spar
   if (directory == nullptr) return;
   int break_count = 0;
   for (LeaseEntry& entry : directory->leases) {
+    // An oplock belongs to a file that has reused the inode number of the removed directory.
+    const std::optional<LeaseKey> lease_key = entry.lease.GetState().key;
     if (entry.is_arriving || !HasAny(entry.lease.GetEnforcedCaching(), Caching::kRead) ||
-        MakeLeaseTag(entry.lease.GetState().key.value().key) == spared_lease) {
+        !lease_key || MakeLeaseTag(lease_key->key) == spared_lease) {
       continue;
     }
     ++break_count;

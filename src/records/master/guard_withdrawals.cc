@@ -31,12 +31,8 @@ void GuardWithdrawals::HandleAnswer(NodeId holder, const RecordKey& key, std::ui
   }
 }
 
-void GuardWithdrawals::AdmitSuccessor(const RecordKey& key, Record& record, locking::EntryId id) {
-  if (!IsPending(key)) return;
-  locking::Scope scope;
-  for (const locking::RangeRequest& waiter : record.table.GetRanges().GetWaiters()) {
-    if (waiter.id == id) scope.AddRange(waiter.locks.front());
-  }
+void GuardWithdrawals::RemoveBarriers(const RecordKey& key, Record& record,
+                                      const locking::Scope& scope) {
   for (auto [entry, end] = withdrawals_.equal_range(key); entry != end; ++entry) {
     if (OrphanExclusion{.locks = entry->second.locks}.HasConflict(scope))
       record.table.GetRanges().RemoveBarriers(entry->second.barrier_id);

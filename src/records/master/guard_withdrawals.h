@@ -21,8 +21,8 @@ class GuardWithdrawals {
     return !withdrawals_.empty() && withdrawals_.contains(key);
   }
   void HandleAnswer(NodeId holder, const RecordKey& key, std::uint64_t id);
-  // The dead node has handed its lock to the waiter `id`, so no barrier may block that.
-  void AdmitSuccessor(const RecordKey& key, Record& record, locking::EntryId id);
+  // Removes the barriers of the withdrawals whose locks conflict with `scope`.
+  void RemoveBarriers(const RecordKey& key, Record& record, const locking::Scope& scope);
 
   // For the records that a change of the BucketMap has discarded. The holders report their copies.
   void DiscardMovedBuckets();

@@ -147,9 +147,8 @@ bool OrphanGuards::MustWait(const RecordKey& key, Record& record,
 
 std::optional<wire::OperationResult> OrphanGuards::InterceptOperation(
     const RecordKey& key, Record& record, const wire::Operation& operation) {
+  if (operation.has_hand_off() || operation.has_adopt()) AdmitSuccessors(key, record, operation);
   Entries* const entries = ExamineRecord(key, record);
-  if (operation.has_hand_off())
-    withdrawals_.AdmitSuccessor(key, record, locking::EntryId{operation.hand_off()});
   if (operation.adopt().orphan_id() != 0)
     return RestoreHandle(key, record, entries, operation.adopt());
   if (const auto& ids = operation.acquire_caching().orphan_ids(); !ids.empty()) {
@@ -433,6 +432,30 @@ bool OrphanGuards::OutdatesCopies(const Entry& entry, const wire::Operation& ope
   }
   return operation.has_update_link() || operation.adopt().orphan_id() == entry.id ||
          std::ranges::count(operation.acquire_caching().orphan_ids(), entry.id) != 0;
+}
+
+void OrphanGuards::AdmitSuccessors(const RecordKey& key, Record& record,
+                                   const wire::Operation& operation) {
+  if (operation.adopt().orphan_id() != 0 || (!files_.contains(key) && !withdrawals_.IsPending(key)))
+    return;
+  std::set ids{locking::EntryId{operation.hand_off()}};
+  for (const locking::RangeEntry& range : Decode(operation.adopt().previous_ranges()))
+    ids.insert(range.id);
+  for (const locking::RangeRequest& waiter : record.table.GetRanges().GetWaiters()) {
+    if (!ids.contains(waiter.id)) continue;
+    const locking::Scope scope = GetRequestScope(waiter);
+    std::vector<std::uint64_t> outdated_ids;
+    if (const auto file = files_.find(key); file != files_.end()) {
+      for (const auto& [id, entry] : file->second) {
+        if (OrphanExclusion{.locks = entry.locks}.HasConflict(scope)) outdated_ids.push_back(id);
+      }
+    }
+    for (const std::uint64_t id : outdated_ids) {
+      environment_.counters.Increment("durable.lost.conflict");
+      RemoveGuard(key, id);
+    }
+    withdrawals_.RemoveBarriers(key, record, scope);
+  }
 }
 
 void OrphanGuards::AddBarriers(const RecordKey& key, Entry& entry) {

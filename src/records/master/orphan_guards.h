@@ -130,6 +130,9 @@ class OrphanGuards {
   bool HasConflictingWaiter(const RecordKey& key, const Entry& entry) const;
   // Returns true if the guard must have no copy when `operation` is executed.
   static bool OutdatesCopies(const Entry& entry, const wire::Operation& operation);
+  // Ends the guards, and removes the barriers, that would block a waiter to which the dead node has
+  // handed its lock, as `operation` reports.
+  void AdmitSuccessors(const RecordKey& key, Record& record, const wire::Operation& operation);
   void AddBarriers(const RecordKey& key, Entry& entry);
   void EndEnforcement(const RecordKey& key, Entry& entry);
   // Ends the guards, or their caching, with which an entry of the record conflicts. Returns the

@@ -83,7 +83,9 @@ locking::Scope FileClaims::GetScope() const {
     if (handle.is_open_granted) scope.AddEntry(handle.open);
     if (!handle.ranges) continue;
     if (handle.ranges->GetSize() > kMaxReadRangeCount) {
-      scope.AddUnlimitedRange(locking::RangeMode::kExclusive);
+      for (const locking::RangeMode mode : locking::kRangeModes) {
+        if (handle.ranges->HasMode(mode)) scope.AddUnlimitedRange(mode);
+      }
     } else {
       handle.ranges->AppendEntries(entries);
     }

@@ -164,6 +164,7 @@ void DurableTable::Remove(DurableHandle& handle) {
   EndReplay(handle);
   handle.claim = nullptr;
   handle.timeout.reset();
+  handle.extension.reset();  // It refers to the open, and other tasks can keep `handle` alive.
   handles_.erase(handle.id);
   if (handle.durability.is_persistent()) backups_.AdjustPersistentHandleCount(-1);
 }
@@ -416,7 +417,6 @@ Task<> DurableTable::CloseHandle(DurableHandlePointer handle) {
     co_await files_.GetCacheOwners().RecordLoss(*handle->handle);
   Remove(*handle);
   files::Handle& open = *handle->handle;
-  handle->extension.reset();
   files_.AbandonHandle(open);
   if (const Status status = co_await files_.Close(open); status != Status::kSuccess) {
     environment_.logger.warn("cannot close a disconnected durable handle: {}",

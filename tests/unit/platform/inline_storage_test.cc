@@ -144,5 +144,11 @@ TEST_F(InlineStorageTest, PoolThreadDoesNotKeepTheGroupOfAnInlineJob) {
   });
 }
 
+TEST_F(InlineStorageTest, ExceptionInACallbackAborts) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  loop.Post([] { throw std::runtime_error("callback failed"); });
+  EXPECT_DEATH(storage.RunLoop(), "callback failed");
+}
+
 }  // namespace
 }  // namespace godwit::platform

@@ -389,6 +389,31 @@ TEST_F(OrphanGuardTest, WithdrawalDoesNotBlockAHandOff) {
   EXPECT_FALSE(Restore(nodes[2]));
 }
 
+TEST_F(OrphanGuardTest, EnforcedGuardDoesNotBlockAHandOff) {
+  const std::vector<int> nodes = RankSurvivors();
+  locks.clear();
+  OpenDurable(kShareAll, /*enforcement=*/30s);
+  locks = {kLock};
+  const Handle first = Open(nodes[2]);
+  ASSERT_TRUE(TryLock(first));
+  StartWaiter(*durable);
+  Waiter& successor = StartWaiter(Open(nodes[3]));
+  Unlock(first);
+  RunUntilIdle();
+  HoldLink(kOrigin, kLocationMaster);
+  HoldLink(nodes[3], kLocationMaster);
+  const Future unlock(durable->service.Unlock(durable->claim, kLock.range));
+  RunUntilIdle();
+  ASSERT_EQ(successor.GetStatus(), Status::kSuccess);
+  CrashNode(kOrigin);
+  StartRecovery();
+  RunUntilIdle();
+  ReleaseLink(nodes[3], kLocationMaster);
+  RunUntilIdle();
+  EXPECT_FALSE(Restore(nodes[2]));
+  EXPECT_FALSE(TryLock(first));
+}
+
 // The record erases so many locks in the background.
 TEST_F(OrphanGuardTest, OrphansOwnLocksAreNoConflict) {
   for (std::uint64_t offset = 100; offset < 2000; ++offset)

@@ -174,18 +174,29 @@ SystemResult<> RotateCephSnapshots(FileSystem& file_system, Descriptor root,
   const auto opened = file_system.OpenFile(root, kCephSnapshotDirectory, OpenMode::kRead);
   if (!opened) return Fail(opened.error());
   const ScopedDescriptor directory(file_system, *opened);
-  const SystemResult<> created = file_system.CreateDirectory(*directory, prefix + label, 0755);
-  if (!created && created.error() != errc::file_exists) return created;
-  auto entries = file_system.ListDirectory(*directory);
-  if (!entries) return Fail(entries.error());
-  std::erase_if(*entries,
-                [&](const DirectoryEntry& entry) { return !entry.name.starts_with(prefix); });
-  std::ranges::sort(*entries, {}, &DirectoryEntry::name);
-  for (std::size_t index = 0; index + count < entries->size(); ++index) {
-    const SystemResult<> removed = file_system.RemoveDirectory(*directory, (*entries)[index].name);
-    if (!removed && !IsRemovalError(removed.error())) return removed;
+  const std::string name = prefix + label;
+  auto earlier = file_system.ListDirectory(*directory);
+  if (!earlier) return Fail(earlier.error());
+  std::erase_if(*earlier, [&](const DirectoryEntry& entry) {
+    return !entry.name.starts_with(prefix) || entry.name >= name;
+  });
+  std::ranges::sort(*earlier, std::greater(), &DirectoryEntry::name);
+  const auto remove_oldest = [&] {
+    const SystemResult<> removed = file_system.RemoveDirectory(*directory, earlier->back().name);
+    earlier->pop_back();
+    return removed || IsRemovalError(removed.error()) ? SystemResult<>() : removed;
+  };
+  const auto create_snapshot = [&] {
+    const SystemResult<> created = file_system.CreateDirectory(*directory, name, 0755);
+    return created == Fail(errc::file_exists) ? SystemResult<>() : created;
+  };
+  SystemResult<> result = create_snapshot();
+  if (result == Fail(errc::too_many_links) && !earlier->empty()) {
+    result = remove_oldest().and_then(create_snapshot);
+    if (result && earlier->size() + 1 < count) return Fail(errc::too_many_links);
   }
-  return {};
+  while (result && earlier->size() >= count) result = remove_oldest();
+  return result;
 }
 
 }  // namespace godwit::files

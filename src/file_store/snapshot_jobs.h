@@ -40,8 +40,10 @@ SystemResult<std::map<VersionTime, SnapshotAddress>> ListSnapshots(
 SystemResult<Descriptor> OpenSnapshotRoot(FileSystem& file_system, const SnapshotSource& source,
                                           const SnapshotAddress& address, VersionTime time);
 
-// Takes the CephFS snapshot `prefix` + `label` of `root` unless it exists, and removes all but the
-// `count` with that prefix whose labels sort last.
+// Takes the CephFS snapshot `prefix` + `label` of `root` unless it exists, and keeps it and the
+// `count` - 1 with that prefix whose labels precede it. A later label stems from another clock, so
+// that snapshot is neither counted nor removed. At the storage's limit, the new snapshot replaces
+// the oldest; if fewer than `count` then remain, this fails with too_many_links.
 SystemResult<> RotateCephSnapshots(FileSystem& file_system, Descriptor root,
                                    const std::string& prefix, const std::string& label,
                                    std::size_t count);

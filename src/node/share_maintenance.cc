@@ -115,6 +115,14 @@ Task<Result<void, std::string>> ShareMaintenance::ExpireDeletedFiles(const proto
 Task<Result<void, std::string>> ShareMaintenance::TakeSnapshots(const proto::ShareEntry& share,
                                                                 const files::Tree& tree) {
   if (!files::IsCephfs(tree.root->mount.info)) co_return Fail(std::string("it is not on CephFS"));
+  // The snapshots belong to the directory, so each of its shares gets at least its own count.
+  std::uint32_t hourly_count = 0;
+  std::uint32_t daily_count = 0;
+  for (const proto::ShareEntry& other : co_await identities_.ListShares()) {
+    if (other.path() != share.path()) continue;
+    hourly_count = std::max(hourly_count, other.hourly_snapshots());
+    daily_count = std::max(daily_count, other.daily_snapshots());
+  }
   const WallTime now = environment_.scheduler.GetWallTime();
   const SystemResult<> rotated =
       co_await storage_.Run(MakeVolumeJobKey(share.file_system_id()), [&](FileSystem& file_system) {
@@ -123,10 +131,14 @@ Task<Result<void, std::string>> ShareMaintenance::TakeSnapshots(const proto::Sha
           return files::RotateCephSnapshots(file_system, *tree.root->descriptor, prefix,
                                             FormatTime(format, now), count);
         };
-        return rotate("godwit-hourly-", kHourFormat, share.hourly_snapshots()).and_then([&] {
-          return rotate("godwit-daily-", kDayFormat, share.daily_snapshots());
-        });
+        const SystemResult<> hourly = rotate("godwit-hourly-", kHourFormat, hourly_count);
+        return rotate("godwit-daily-", kDayFormat, daily_count).and_then([&] { return hourly; });
       });
+  if (rotated == Fail(std::errc::too_many_links)) {
+    co_return Fail(fmt::format(
+        "CephFS keeps fewer than snapshot_count={} per directory; raise its mds_max_snaps_per_dir",
+        hourly_count + daily_count));
+  }
   co_return rotated.map_error(DescribeError);
 }
 

@@ -40,6 +40,7 @@ godwit_add_executable(godwit
     main.cc
     maintenance_commands.cc
     migration/parameter_table.cc
+    migration/parent_directories.cc
     migration/plan.cc
     migration/share_access.cc
     migration/smb_conf.cc

@@ -139,8 +139,7 @@ class Applier {
     const auto shares = co_await FetchShares(context_);
     if (!shares) co_return Fail(shares.error());
     for (const proto::ShareEntry& share : shares->share_list().shares()) {
-      share_paths_[identity::FoldName(share.name())] =
-          share.path() + (share.has_home_directories() ? "/%U" : "");
+      shares_[identity::FoldName(share.name())] = share;
     }
     const auto groups = co_await FetchGroups(context_);
     if (!groups) co_return Fail(groups.error());
@@ -158,23 +157,26 @@ class Applier {
 
   Task<bool> ApplyShare(SharePlan& share) {
     const migration::Parameter& header = share.header;
-    const auto existing = share_paths_.find(identity::FoldName(header.section));
+    const auto entry = shares_.find(identity::FoldName(header.section));
+    const proto::ShareEntry existing = entry == shares_.end() ? proto::ShareEntry() : entry->second;
+    const std::string existing_path =
+        existing.path() + (existing.has_home_directories() ? "/%U" : "");
     AdminRequest request;
     proto::ShareSetRequest& fields = *request.mutable_share_set();
     fields.set_name(header.section);
-    if (existing == share_paths_.end()) {
+    if (entry == shares_.end()) {
       fields.set_create(true);
       fields.set_path(share.path);
       fields.set_has_home_directories(share.has_home_directories);
-      fields.set_recycle_days(share.recycle_days);
-      // By default every user would get the directory's group, which Samba gives only its members.
-      fields.set_gid(identity::kAnonymousId);
-      fields.set_checks_traversal(true);  // As Samba does.
-    } else if (std::filesystem::path(existing->second) / "" !=
+    } else if (std::filesystem::path(existing_path) / "" !=
                (std::filesystem::path(DescribePath(share)) / "").lexically_normal()) {
-      Omit(header, fmt::format("a share with this name has path={:?}", existing->second));
+      Omit(header, fmt::format("a share with this name has path={:?}", existing_path));
       co_return false;
     }
+    if (existing.recycle_days() == 0) fields.set_recycle_days(share.recycle_days);
+    // By default every user would get the directory's group, which Samba gives only its members.
+    if (entry == shares_.end() || share.group.empty()) fields.set_gid(identity::kAnonymousId);
+    fields.set_checks_traversal(true);  // As Samba does.
     fields.set_allows_guests(share.guest_access != GuestAccess::kNone);
     fields.set_allows_guest_writes(share.guest_access == GuestAccess::kWrite);
     if (share.is_continuously_available) fields.set_is_continuously_available(true);
@@ -189,6 +191,15 @@ class Applier {
                                std::exchange(share.group, "")));
     }
     if (!co_await TryChange(request, header)) co_return false;
+    const auto lists_every_user = [](const auto& list, auto... projection) {
+      return std::ranges::count(list, identity::kEveryUser, projection...) > 0;
+    };
+    if ((lists_every_user(existing.write_list()) || lists_every_user(existing.read_list())) &&
+        !lists_every_user(share.write_list, &migration::ListEntry::name) &&
+        !lists_every_user(share.read_list, &migration::ListEntry::name)) {
+      std::vector<migration::ListEntry> every_user{{std::string(identity::kEveryUser)}};
+      co_await ApplyList(header, every_user, proto::ShareAccessRequest::NONE);
+    }
     co_await ApplyList(header, share.write_list, proto::ShareAccessRequest::WRITE);
     co_await ApplyList(header, share.read_list, proto::ShareAccessRequest::READ);
     co_return true;
@@ -224,7 +235,7 @@ class Applier {
   Context& context_;
   Plan& plan_;
   CommandResult result_;
-  std::map<std::string, std::string> share_paths_;  // Both by folded name.
+  std::map<std::string, proto::ShareEntry> shares_;  // Both by folded name.
   std::map<std::string, std::uint32_t> gids_;
   std::vector<proto::IdRange> ranges_;
 };

@@ -181,13 +181,16 @@ Task<CallResult> EnumerateSessions(NdrReader reader, const AdminCall& administer
 
 Task<CallResult> CloseSessions(NdrReader reader, const AdminCall& administer) {
   const std::string client_name = ReadComputerName(reader);
-  const std::string user = ReadOptionalString(reader);
+  const bool names_user = reader.ReadPointer();
+  const std::string user = names_user ? reader.ReadString() : "";
   if (reader.HasFailed()) co_return Fail(Fault::kBadStubData);
-  // It would end every session of the cluster.
+  // It would end sessions throughout the cluster.
   if (client_name.empty() && user.empty()) co_return EncodeError(NetError::kInvalidParameter);
-  const auto sessions =
-      co_await FindSessions(administer, InspectRequest::SESSIONS, client_name, user);
+  auto sessions = co_await FindSessions(administer, InspectRequest::SESSIONS, client_name, user);
   if (!sessions) co_return EncodeError(sessions.error());
+  // A guest is listed with an empty name, so only a null pointer selects every user.
+  if (names_user && user.empty())
+    std::erase_if(*sessions, [](const Session& session) { return !session.user().empty(); });
   NetError first_error = sessions->empty() ? NetError::kClientNotFound : NetError::kSuccess;
   for (const Session& session : *sessions) {
     const NetError error = co_await ForceClose(administer, session.id(), std::nullopt);

@@ -21,7 +21,9 @@ def run_plan(text, *arguments, path="-", **options):
 
 
 def run_apply(cluster, *arguments, **options):
-    return cluster.run_cli("migrate", "apply", "-", IGNORE_SHARESEC, *arguments, **options)
+    # Only its owner may pass pytest's directory.
+    return cluster.run_cli("migrate", "apply", "-", IGNORE_SHARESEC, "--ignore=parents", *arguments,
+                           **options)
 
 
 def parse_shares(output):
@@ -176,6 +178,32 @@ def test_apply_gives_no_user_the_group_of_the_directory(start_cluster):
     run_apply(cluster, input=f"[hr]\npath = {directory}")
     shares = json.loads(cluster.run_cli("share", "list", "--json").stdout)
     assert [share["gid"] for share in shares if share["name"] == "hr"] == [65534]
+
+
+def test_apply_restricts_an_existing_share_as_a_new_one(start_cluster):
+    cluster = start_cluster(1)
+    cluster.run_cli("share", "set", "data", "--gid", 4000)
+    cluster.run_cli("share", "access", "data", "*", "write")
+    lines = f"path = {cluster.share_directory}\nvalid users = admin\nvfs objects = recycle"
+    run_apply(cluster, input=f"[data]\n{lines}\n[new]\n{lines}")
+    existing, new = json.loads(cluster.run_cli("share", "list", "--json").stdout)
+    assert existing | {"name": "new"} == new
+
+
+@pytest.mark.parametrize("command, is_closed", [
+    ("chmod 755 hr", False), ("chmod 750 hr", True), ("chmod 705 hr", True),
+    ("setfacl -m u:4000:rx hr", False), ("setfacl -m u:4000:r hr", True),
+])
+@pytest.mark.parametrize("path", ["hr/payroll/", "hr/payroll/%U", "link"])
+def test_share_below_a_closed_directory_needs_action(memory_directory, path, command, is_closed):
+    (memory_directory / "hr/payroll").mkdir(0o700, parents=True)
+    (memory_directory / "link").symlink_to("hr/payroll")
+    subprocess.run(f"chmod 755 . hr && {command}", shell=True, cwd=memory_directory, check=True)
+    text = f"[payroll]\npath = {memory_directory}/{path}"
+    output = run_plan(text).stdout
+    assert (f'may not pass the directory "{memory_directory}/hr"' in output) == is_closed
+    assert ("needs action" in output) == is_closed
+    assert "needs action" not in run_plan(text, "--ignore=parents").stdout
 
 
 def test_apply_tells_users_from_groups(start_cluster):

@@ -146,7 +146,7 @@ def test_snapshots_from_before_the_switch_keep_the_check(start_cluster, exit_sta
 def test_migrated_share_keeps_the_check(offer_site):
     site = offer_site
     name = f"{site.share}-samba"
-    site.cluster.run_cli("migrate", "apply", "-", "--ignore=sharesec",
+    site.cluster.run_cli("migrate", "apply", "-", "--ignore=sharesec", "--ignore=parents",
                          input=f"[{name}]\npath = {site.directory}")
     site.sessions["hanna"].open(name, "hr/2027/offer").close()
     with pytest.raises(godwit.AccessDenied):

@@ -11,7 +11,7 @@ from samba.dcerpc import lsa, security, srvsvc, wkssvc
 import godwit
 from administration.helpers import make_set_arguments
 from local_cluster import wait_until
-from smb.raw_client import EMPTY_BODY, Command, Status, encode_text
+from smb.raw_client import EMPTY_BODY, Command, RawClient, Status, encode_text
 from smb.samba_programs import get_credentials, get_smb_address
 from smb.test_browsing import run_on_server
 
@@ -171,6 +171,20 @@ def test_sessions_are_listed_and_closed(office, erik):
     assert get_error(pipe.NetSessDel, None, None, "lena") == CLIENT_NOT_FOUND
     pipe.NetSessDel(None, client_name, "erik")
     assert enumerate_entries(pipe, "File", 3, None, None) == []
+
+
+def test_closing_a_guest_ends_no_other_session_of_its_host(office, erik, exit_stack):
+    office.run_cli("share", "set", "data", "--guests", "yes")
+    guest = RawClient(get_smb_address(office, 1))
+    exit_stack.callback(guest.close)
+    assert guest.log_on() == Status.SUCCESS
+    erik.open_file("budget")
+    pipe = connect_pipe(srvsvc.srvsvc, office)
+    [entry] = [entry for entry in enumerate_entries(pipe, "Sess", 1, None, None) if not entry.user]
+    assert entry.client == erik.socket.getsockname()[0]
+    pipe.NetSessDel(None, "\\\\" + entry.client, entry.user)
+    users = {entry.user for entry in enumerate_entries(pipe, "Sess", 1, None, None)}
+    assert users == {"admin", "erik"}
 
 
 def test_administrator_can_end_its_own_session(office, erik):

@@ -10,6 +10,7 @@
 #include <fmt/format.h>
 
 #include "apps/godwit/migration/parameter_table.h"
+#include "apps/godwit/migration/parent_directories.h"
 #include "apps/godwit/migration/share_access.h"
 #include "base/parse_integer.h"
 #include "identity/names.h"
@@ -234,6 +235,14 @@ class Planner {
       return Omit(*header,
                   "Samba has stored share permissions for it, which `sharesec --view` shows; "
                   "replace them, then add --ignore sharesec",
+                  /*needs_action=*/true);
+    }
+    if (const auto parent = FindClosedParent(path);
+        parent && !options_.ignored_keys.contains("parents")) {
+      return Omit(*header,
+                  fmt::format("Samba refuses whoever may not pass the directory {:?}; replace that "
+                              "restriction with `valid users`, then add --ignore parents",
+                              parent->native()),
                   /*needs_action=*/true);
     }
 

@@ -25,12 +25,21 @@ inline constexpr AccessMask kVisibilityRights = AccessMask::kFileRead & ~AccessM
 // intent gives every right.
 AccessMask GetGrantedAccess(const Token& token, const SecurityDescriptor& descriptor);
 
+// Returns the rights that the entries with `inheritance_flag` pass on to another user's new entry.
+AccessMask GetInheritableAccess(const Token& token, const SecurityDescriptor& directory,
+                                std::uint8_t inheritance_flag);
+
 // Returns true if the level of the integrity label `label` is above the user's. As in a network
 // logon to Windows, that is high for an administrator or a backup operator, and otherwise medium.
 bool IsAboveUserLevel(const Token& token, const Ace& label);
 
 // Returns the rights that the integrity label of `descriptor`, if it has one, leaves the user.
 AccessMask GetLabelLimit(const Token& token, const SecurityDescriptor& descriptor);
+
+// Returns the SACL of `descriptor` with a label that excludes what its own and that of `limit` do.
+// Returns nullopt if its own label suffices.
+std::optional<Acl> RaiseLabel(const SecurityDescriptor& descriptor,
+                              const SecurityDescriptor& limit);
 
 // These return the rights that a handle needs to read and to change `parts`.
 AccessMask GetRightsToQuery(DescriptorParts parts);

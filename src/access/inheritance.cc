@@ -188,7 +188,7 @@ Result<SecurityDescriptor> ApplyUpdate(const Token& token, SecurityDescriptor cu
   if (HasAny(update.parts, DescriptorParts::kDacl)) {
     UpdateDacl(values, current);
     if (token.GetOptions().has_backup_intent)
-      current.control |= values.control & SecurityDescriptor::kDaclLimitsDescendants;
+      current.control |= values.control & SecurityDescriptor::kHiddenControl;
     if (current.dacl && !token.GetOptions().has_backup_intent && HasContradiction(*current.dacl))
       return Fail(Status::kAccessDenied);
   }

@@ -10,6 +10,11 @@ namespace {
 
 constexpr std::uint32_t kGuestUid = 65534;
 
+// Every user of this share has it, but not the users of an overlapping share with another GID.
+Sid GetShareGroupSid(const Token& user) {
+  return MakeUnixSid({UnixIdType::kGroup, user.GetOptions().gid});
+}
+
 bool IsEffectiveGrant(const Ace& ace) {
   return ace.type == AceType::kAllow && !ace.HasAnyFlag(Ace::kInheritOnly);
 }
@@ -64,7 +69,7 @@ struct Grant {
   Sid sid;  // The entry's own.
 };
 
-std::vector<Grant> ListGrants(const Acl& dacl, const Token& user) {
+std::vector<Grant> ListGrants(const Acl& dacl) {
   std::vector<Grant> grants;
   for (const Ace& ace : dacl) {
     auto sids = GetRequiredSids(ace);
@@ -72,14 +77,13 @@ std::vector<Grant> ListGrants(const Acl& dacl, const Token& user) {
     if (!sids || ace.HasAnyFlag(Ace::kInheritOnly) || ace.sid == kOwnerRightsSid) continue;
     sids->insert(ace.sid);
     sids->erase(kEveryoneSid);
-    sids->erase(MakeUnixSid({UnixIdType::kGroup, user.GetOptions().gid}));
     grants.push_back({*std::move(sids), MapGenericRights(ace.access), ace.sid});
   }
   return grants;
 }
 
-// Appends a conditional entry for each two grants to different accounts, since a user can have
-// both. Requires: `result` has the denials of both lists.
+}  // namespace
+
 void AppendJointGrants(Acl& result, const Acl& first, const Acl& second, const Token& user,
                        const IdentityMap* identities) {
   constexpr std::size_t kMaxPairCount = 1024;  // It runs on the record loop.
@@ -89,8 +93,8 @@ void AppendJointGrants(Acl& result, const Acl& first, const Acl& second, const T
     return sid == kSystemSid || (id && id->type == UnixIdType::kUser);
   };
   std::vector<Grant> candidates;
-  const std::vector<Grant> second_grants = ListGrants(second, user);
-  for (const Grant& left : ListGrants(first, user)) {
+  const std::vector<Grant> second_grants = ListGrants(second);
+  for (const Grant& left : ListGrants(first)) {
     for (const Grant& right : second_grants) {
       Grant joint{left.sids, left.access & right.access, left.sid};
       joint.sids.insert(right.sids.begin(), right.sids.end());
@@ -102,10 +106,10 @@ void AppendJointGrants(Acl& result, const Acl& first, const Acl& second, const T
     return std::tuple<std::size_t, const std::set<Sid>&, AccessMask>(grant.sids.size(), grant.sids,
                                                                      ~grant.access);
   });
-  std::vector<Grant> grants = ListGrants(result, user);
+  std::vector<Grant> grants = ListGrants(result);
   for (Grant& joint : candidates) {
     // AppendAuthenticatedGrants needs no condition for a pair with one of these.
-    if (joint.sids.size() == 2 &&
+    if (joint.sids.size() == 2 && !joint.sids.contains(GetShareGroupSid(user)) &&
         (joint.sids.contains(kAuthenticatedUsersSid) || joint.sids.contains(kUsersSid))) {
       continue;
     }
@@ -117,8 +121,6 @@ void AppendJointGrants(Acl& result, const Acl& first, const Acl& second, const T
   }
 }
 
-// Returns, without flags, the entries that have `inheritance_flag`, or if that is zero, those that
-// apply to the directory itself.
 Acl SelectEntries(const Acl& dacl, std::uint8_t inheritance_flag) {
   Acl entries;
   for (const Ace& ace : dacl) {
@@ -132,8 +134,6 @@ Acl SelectEntries(const Acl& dacl, std::uint8_t inheritance_flag) {
   return entries;
 }
 
-}  // namespace
-
 Acl RestrictDacl(const Acl& dacl, const Acl& limit, const Token& user,
                  const IdentityMap* identities) {
   // An account has its own SID, and that of its Unix ID.
@@ -141,8 +141,8 @@ Acl RestrictDacl(const Acl& dacl, const Acl& limit, const Token& user,
     const std::optional<UnixId> id = MapToUnixId(identities, sid);
     return id ? MakeUnixSid(*id) : sid;
   };
-  // Every user of the share has this one, but only members have the SID of the group with that GID.
-  const Sid share_group = MakeUnixSid({UnixIdType::kGroup, user.GetOptions().gid});
+  // Only members have the SID of the group with that GID.
+  const Sid share_group = GetShareGroupSid(user);
   AccessMask share_group_access = AccessMask::kNone;
   const Sid own_account = MakeUnixSid({UnixIdType::kUser, user.GetOptions().uid});
   std::map<Sid, AccessMask> leading_denials;
@@ -163,8 +163,8 @@ Acl RestrictDacl(const Acl& dacl, const Acl& limit, const Token& user,
   }
   for (Ace ace : dacl) {
     if (const Sid account = get_account(ace.sid); !ace.IsDenying() && account != own_account) {
-      ace.access &= (ace.sid == share_group ? AccessMask::kNone : grants[account]) |
-                    share_group_access | grants[kEveryoneSid];
+      ace.access &=
+          (ace.sid == share_group ? share_group_access : grants[account]) | grants[kEveryoneSid];
     }
     if (ace.access != AccessMask::kNone) result.push_back(std::move(ace));
   }

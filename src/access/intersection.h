@@ -7,7 +7,7 @@
 namespace godwit::access {
 
 // Returns `dacl` without what `limit` may not allow. Memberships are unknown, so a grant remains
-// only if `limit` has it for the same account, for the share's group or for Everyone. Grants to
+// only if `limit` has it for the same account or for Everyone. Grants to
 // `user` itself remain. `identities` can be null.
 Acl RestrictDacl(const Acl& dacl, const Acl& limit, const Token& user,
                  const IdentityMap* identities);
@@ -17,9 +17,17 @@ Acl RestrictDacl(const Acl& dacl, const Acl& limit, const Token& user,
 void AppendAuthenticatedGrants(Acl& restricted, const Acl& dacl, const Acl& limit,
                                const IdentityMap* identities);
 
-// Returns what both lists allow, by the rules of the two functions above, and with conditional
-// entries for the users who are in a different group of each. `user` itself keeps its grants in
-// `first`.
+// Appends a conditional entry for each two grants to different accounts, since a user can have
+// both. Requires: `result` has the denials of both lists.
+void AppendJointGrants(Acl& result, const Acl& first, const Acl& second, const Token& user,
+                       const IdentityMap* identities);
+
+// Returns, without flags, the entries that have `inheritance_flag`, or if that is zero, those that
+// apply to the directory itself.
+Acl SelectEntries(const Acl& dacl, std::uint8_t inheritance_flag);
+
+// Returns what both lists allow, by the rules of the first three functions. `user` itself keeps its
+// grants in `first`.
 Acl IntersectDacls(const Acl& first, const Acl& second, const Token& user,
                    const IdentityMap* identities);
 

@@ -15,6 +15,10 @@ using enum AccessMask;
 // Windows needs these rights to open a file at all, so they are never denied.
 constexpr AccessMask kBasicRights = kReadAttributes | kReadPermissions | kSynchronize;
 
+// A file's owner has these under any mode.
+constexpr AccessMask kOwnerRights =
+    kBasicRights | kWriteAttributes | kWritePermissions | kWriteOwner;
+
 // Appends the entries that are equivalent to one POSIX ACL.
 class DaclBuilder {
  public:
@@ -53,8 +57,7 @@ class DaclBuilder {
   // A regular file's missing write bit is its read-only attribute, which has its own check.
   AccessMask GetOwnerAccess(PosixRights rights) const {
     const AccessMask access = GetAccess(rights | (is_directory_ ? 0 : kPosixWrite));
-    return access | (HasAny(access, kWriteData) ? kDeleteChild : kNone) | kBasicRights |
-           kWriteAttributes | kWritePermissions | kWriteOwner;
+    return access | (HasAny(access, kWriteData) ? kDeleteChild : kNone) | kOwnerRights;
   }
 
   void AppendDenial(const Sid& sid, AccessMask access) {
@@ -235,6 +238,13 @@ SecurityDescriptor DeriveDescriptor(const PosixPermissions& permissions) {
     });
   }
   return {.owner = owner, .group = group, .dacl = std::move(dacl)};
+}
+
+bool IsDerivedOwnerEntry(const Ace& ace) {
+  if (ace.type != AceType::kAllow || (ace.access & (kOwnerRights | kDelete)) != kOwnerRights)
+    return false;
+  const std::optional<UnixId> id = GetUnixId(ace.sid);
+  return id && id->type == UnixIdType::kUser;
 }
 
 std::optional<UnixId> MapToUnixId(const IdentityMap* identities, const Sid& sid) {

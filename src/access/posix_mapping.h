@@ -13,6 +13,11 @@ namespace godwit::access {
 // kDelete, which POSIX leaves to the directory.
 SecurityDescriptor DeriveDescriptor(const PosixPermissions& permissions);
 
+// Returns true if `ace` is the entry that DeriveDescriptor gives an owner, or was inherited from
+// one. It has the rights to change the entries and the owner, but not kDelete, which no standard
+// set of rights omits. So it identifies a derived DACL in any copy, whichever client has made that.
+bool IsDerivedOwnerEntry(const Ace& ace);
+
 // Returns the Unix ID of a SID from MakeUnixSid, or else the one in `identities`, which can be
 // null.
 std::optional<UnixId> MapToUnixId(const IdentityMap* identities, const Sid& sid);

@@ -183,8 +183,9 @@ std::string EncodeDescriptor(const SecurityDescriptor& descriptor, DescriptorPar
     }
   }
   if (HasAny(parts, DescriptorParts::kDacl)) {
-    header.control |=
-        DescriptorHeader::kHasDacl | (descriptor.control & SecurityDescriptor::kDaclControl);
+    header.control |= DescriptorHeader::kHasDacl |
+                      (descriptor.control &
+                       (SecurityDescriptor::kDaclControl | SecurityDescriptor::kReservedByteValid));
     header.reserved = descriptor.control & SecurityDescriptor::kHiddenControl;
     if (descriptor.dacl) {
       header.dacl_offset = ToLe32(output.size());

@@ -57,7 +57,7 @@ using Acl = std::vector<Ace>;
 struct SecurityDescriptor {
   // The bits of `control`.
   // The file has inherited its DACL at its creation, and nobody has set one since. It is
-  // stored in the reserved byte, which Samba ignores, and no client sees it.
+  // stored in the reserved byte, which Samba ignores, and only backup intent shows it.
   static constexpr std::uint16_t kDaclDefaulted = 0x8;
   // A save has restricted this directory, and it has not inherited since. The DACL then also
   // limits the access to everything below. It is stored and hidden like kDaclDefaulted.
@@ -71,6 +71,8 @@ struct SecurityDescriptor {
   static constexpr std::uint16_t kSaclAutoInherited = 0x800;
   static constexpr std::uint16_t kSaclProtected = 0x2000;
   static constexpr std::uint16_t kSaclControl = 0x2A00;
+  // SE_RM_CONTROL_VALID: a client that copies the descriptor must keep its reserved byte.
+  static constexpr std::uint16_t kReservedByteValid = 0x4000;
 
   bool HasControl(std::uint16_t bits) const { return (control & bits) == bits; }
 

@@ -11,6 +11,7 @@ namespace godwit::files {
 namespace {
 
 using enum AccessMask;
+using access::Ace;
 using access::PosixAcl;
 using access::SecurityDescriptor;
 using access::UnixIdType;
@@ -26,7 +27,7 @@ AccessMask GetPathAccess(const Tree& tree, std::string_view path) {
 
 AccessMask GetDirectoryAccess(const Tree& tree, const Directory& directory) {
   const AccessMask access =
-      GetOwnAccess(tree, directory.permissions.value()) & directory.descendant_limit;
+      GetOwnAccess(tree, directory.permissions.value()) & directory.limit.directory_access;
   return directory.is_write_refused ? access & ~kModifyingRights : access;
 }
 
@@ -37,14 +38,65 @@ bool IsOwner(const Tree& tree, std::uint32_t uid) {
 // POSIX leaves deletion to the directory, so for a file without a stored descriptor that decides.
 bool CanDelete(const Tree& tree, const Location& location, AccessMask own_access) {
   const FilePermissions& file = location.permissions.value();
-  const bool is_parent_stored = location.parent.permissions.value().is_stored;
+  const FilePermissions& parent = location.parent.permissions.value();
   const AccessMask parent_access = GetDirectoryAccess(tree, location.parent);
   if (!HasAny(access::GetLabelLimit(*tree.token, *file.descriptor), kDelete)) return false;
   if (HasAny(parent_access, kDeleteChild)) return true;
   if (file.is_stored && HasAny(own_access, kDelete)) return true;
-  if (is_parent_stored && file.is_stored) return false;
-  return HasAny(parent_access, kWriteData) &&
-         (IsOwner(tree, file.posix.uid) || !file.enforces_posix);
+  if ((parent.is_stored && file.is_stored) || !HasAny(parent_access, kWriteData)) return false;
+  if (IsOwner(tree, file.posix.uid) || !file.enforces_posix) return true;
+  // As in ProjectDescriptor, the right to delete each new file counts as the directory's write bit.
+  return parent.is_stored &&
+         HasAny(GetInheritableAccess(*tree.token, *parent.descriptor, Ace::kObjectInherit),
+                kDelete);
+}
+
+bool IsInherited(const Ace& entry) { return entry.HasAnyFlag(Ace::kInherited); }
+
+// Returns the most that `limit` allows on `file`.
+AccessMask SelectLimit(const Tree& tree, const PathLimit& limit, const FilePermissions& file) {
+  if (limit.is_bypassing && HasImpliedEntries(file)) return kNone;
+  const AccessMask inheriting_access =
+      file.posix.is_directory ? limit.inheriting_directory_access : limit.inheriting_file_access;
+  if (inheriting_access == kFileAll || IsDescriptorOwner(tree, file) ||
+      file.descriptor->HasControl(SecurityDescriptor::kDaclProtected)) {
+    return limit.entry_access;
+  }
+  return limit.entry_access & inheriting_access;
+}
+
+// Only its creator has access to such an entry, and completes or deletes it.
+bool IsInterruptedCreation(const FileMetadata& file) {
+  return IsIncomplete(file) && (file.mode & 077) == 0 && (IsDirectory(file) || file.size == 0);
+}
+
+// The rights of a new file's group must not pass to the share's, which every user has.
+bool NeedsParentGroup(const FilePermissions& parent) {
+  const PosixAcl acl = parent.posix.default_acl.value_or(parent.posix.acl);
+  return !parent.is_stored && acl.ApplyMask(acl.group) != acl.other;
+}
+
+// Group 0 is a default rather than a choice, so only a default ACL's entry passes it on.
+bool InheritsGroup(const FilePermissions& parent) {
+  return (parent.posix.special_bits & kSetGroupIdBit) != 0 ||
+         (NeedsParentGroup(parent) && (parent.posix.gid != 0 || parent.posix.default_acl));
+}
+
+// Stores `descriptor` for `current`, with its POSIX owner and group if it names none.
+FilePermissions CompleteAndAssignDescriptor(const Tree& tree, const FilePermissions& current,
+                                            SecurityDescriptor descriptor) {
+  if (!descriptor.owner)
+    descriptor.owner = access::MakeUnixSid({UnixIdType::kUser, current.posix.uid});
+  if (!descriptor.group)
+    descriptor.group = access::MakeUnixSid({UnixIdType::kGroup, current.posix.gid});
+  return AssignDescriptor(tree, current, std::move(descriptor));
+}
+
+// Returns the hidden bits that `file` has after a change that leaves its DACL as it is.
+std::uint16_t GetRetainedControl(const FilePermissions& file) {
+  // Storing the entries that a mode implies does not make them anybody's choice.
+  return (file.descriptor->control & SecurityDescriptor::kHiddenControl) |
+         (file.is_stored ? 0 : SecurityDescriptor::kDaclDefaulted);
 }
 
 // Returns a DACL that allows everything except what the kernel refuses of the accesses to data, and
@@ -132,17 +184,45 @@ AccessMask GetOwnAccess(const Tree& tree, const FilePermissions& file) {
   return GetOwnAccess(*tree.token, file) & GetShareAccess(tree);
 }
 
+bool HasImpliedEntries(const FilePermissions& file) {
+  if (!file.is_stored) return true;
+  const SecurityDescriptor& descriptor = *file.descriptor;
+  if (!descriptor.dacl) return false;
+  const bool is_defaulted = descriptor.HasControl(SecurityDescriptor::kDaclDefaulted);
+  if (descriptor.HasControl(SecurityDescriptor::kDaclProtected)) return is_defaulted;
+  return std::ranges::any_of(*descriptor.dacl, [&](const Ace& entry) {
+    // A daemon that does not run as root derives only this entry.
+    const bool allows_everything = entry.type == access::AceType::kAllow &&
+                                   entry.access == kFileAll && entry.sid == access::kEveryoneSid;
+    return IsDerivedOwnerEntry(entry) ||
+           (allows_everything && (!file.enforces_posix || (is_defaulted && !IsInherited(entry))));
+  });
+}
+
+AccessMask GetEntryAccess(const Tree& tree, const PathLimit& limit, const FilePermissions& file) {
+  return GetOwnAccess(tree, file) & SelectLimit(tree, limit, file);
+}
+
 AccessMask GetMaximalAccess(const Tree& tree, const Location& location) {
-  const AccessMask own_access = GetOwnAccess(tree, location.permissions.value());
-  if (!location.parent.permissions)
-    return own_access & ~kDelete & GetPathAccess(tree, location.path);
-  const bool can_list = HasAny(GetDirectoryAccess(tree, location.parent), kReadData);
-  // Through a symbolic link, a deletion or rename would apply to a name that the client never gave.
-  const bool can_delete =
-      !location.is_symbolic_link_target && CanDelete(tree, location, own_access);
-  return ((own_access & ~kDelete) | (can_list ? kReadAttributes : kNone) |
-          (can_delete ? kDelete : kNone)) &
-         GetPathAccess(tree, location.path) & location.parent.descendant_limit;
+  const FilePermissions& file = location.permissions.value();
+  const AccessMask own_access = GetOwnAccess(tree, file);
+  AccessMask access = own_access & ~kDelete;
+  if (location.parent.permissions) {
+    if (HasAny(GetDirectoryAccess(tree, location.parent), kReadData)) access |= kReadAttributes;
+    // Through a symbolic link, a deletion or rename would apply to a name that the client never
+    // gave.
+    if (!location.is_symbolic_link_target && CanDelete(tree, location, own_access))
+      access |= kDelete;
+    PathLimit limit = location.parent.limit;
+    if (location.metadata && IsInterruptedCreation(*location.metadata)) limit.is_bypassing = false;
+    access &= SelectLimit(tree, limit, file);
+  }
+  // An SMB client can read with this right, and nobody can correct a snapshot's inherited entry.
+  if (!file.posix.is_directory && !HasAny(access, kReadData) &&
+      (tree.root->protected_paths == nullptr || tree.root->IsInSnapshots(location.path))) {
+    access &= ~kExecute;
+  }
+  return access & GetPathAccess(tree, location.path);
 }
 
 Result<AccessMask> GrantAccess(const Tree& tree, const Location& location,
@@ -155,11 +235,6 @@ Result<AccessMask> GrantAccess(const Tree& tree, const Location& location,
     maximal_access &= ~(kWriteData | kAppendData);
     // MS-FSA 2.1.5.1.2.1
     if (!HasAny(desired_access, kDeleteChild)) maximal_access &= ~kDeleteChild;
-  }
-  // An SMB client can read with this right, and nobody can correct a snapshot's inherited entry.
-  if (!IsDirectory(file) && !HasAny(maximal_access, kReadData) &&
-      (tree.root->protected_paths == nullptr || tree.root->IsInSnapshots(location.path))) {
-    maximal_access &= ~kExecute;
   }
   AccessMask available = maximal_access;
   if (tree.token->GetOptions().is_administrator) {
@@ -196,6 +271,18 @@ access::DescriptorPointer GetVisibleDescriptor(const Tree& tree, const FilePermi
   return descriptor;
 }
 
+access::DescriptorPointer GetQueriedDescriptor(const Tree& tree, const FilePermissions& file) {
+  access::DescriptorPointer visible = GetVisibleDescriptor(tree, file);
+  const SecurityDescriptor& stored = *file.descriptor;
+  const bool is_restricted =
+      stored.HasControl(SecurityDescriptor::kDaclLimitsDescendants) ||
+      stored.HasControl(SecurityDescriptor::kDaclProtected | SecurityDescriptor::kDaclDefaulted);
+  if (!is_restricted || !tree.token->GetOptions().has_backup_intent) return visible;
+  const auto descriptor = std::make_shared<SecurityDescriptor>(*visible);
+  descriptor->control |= GetRetainedControl(file) | SecurityDescriptor::kReservedByteValid;
+  return descriptor;
+}
+
 access::DescriptorPointer GetLimitedDescriptor(const Tree& tree, const FilePermissions& file) {
   if (!file.is_limited_by_posix) return file.descriptor;
   const auto descriptor = std::make_shared<SecurityDescriptor>(*file.descriptor);
@@ -210,6 +297,7 @@ access::DescriptorPointer GetLimitedDescriptor(const Tree& tree, const FilePermi
       dacl.push_back(std::move(entry));
   }
   AppendAuthenticatedGrants(dacl, limit, own_dacl, identities);
+  AppendJointGrants(dacl, own_dacl, limit, *tree.token, identities);
   const AccessMask own_access = GetOwnAccess(*tree.token, file);
   if (!HasAll(access::GetGrantedAccess(*tree.token, *descriptor), own_access)) {
     dacl.insert(dacl.begin(), {.access = own_access, .sid = GetOwnerSid(tree)});
@@ -223,17 +311,25 @@ bool CanTraverse(const Tree& tree, const FilePermissions& directory) {
          (directory.is_stored && IsDescriptorOwner(tree, directory));
 }
 
-AccessMask GetDescendantLimit(const Tree& tree, const FilePermissions& directory) {
-  if (!directory.descriptor->HasControl(SecurityDescriptor::kDaclLimitsDescendants) ||
+void ApplyDescendantLimit(const Tree& tree, const FilePermissions& directory, PathLimit& limit) {
+  limit.directory_access = SelectLimit(tree, limit, directory);
+  const SecurityDescriptor& descriptor = *directory.descriptor;
+  if (!descriptor.HasControl(SecurityDescriptor::kDaclLimitsDescendants) ||
       tree.token->IsPrivileged() || IsDescriptorOwner(tree, directory)) {
-    return kFileAll;
+    return;
   }
   const AccessMask access = GetOwnAccess(*tree.token, directory);
-  if (!HasAny(access, kExecute)) return kNone;
-  AccessMask limit = kFileAll;
-  if (!HasAny(access, kReadData)) limit &= ~(kDataRights & ~(kWriteData | kAppendData));
-  if (!HasAny(access, kWriteData)) limit &= ~kModifyingRights;
-  return limit;
+  if (!HasAny(access, kExecute)) limit.entry_access = kNone;
+  if (!HasAny(access, kReadData))
+    limit.entry_access &= ~(kDataRights & ~(kWriteData | kAppendData));
+  if (!HasAny(access, kWriteData)) limit.entry_access &= ~kModifyingRights;
+  limit.directory_access &= limit.entry_access;
+  const AccessMask common_access = kReadAttributes | kReadPermissions | kSynchronize |
+                                   (HasAny(access, kDeleteChild) ? kDelete : kNone);
+  limit.inheriting_file_access &=
+      common_access | GetInheritableAccess(*tree.token, descriptor, Ace::kObjectInherit);
+  limit.inheriting_directory_access &=
+      common_access | GetInheritableAccess(*tree.token, descriptor, Ace::kContainerInherit);
 }
 
 bool HidesUnreadableEntries(const Tree& tree, const access::Token& token) {
@@ -245,22 +341,15 @@ bool CanAddEntry(const Tree& tree, const Directory& directory, bool is_directory
 }
 
 std::uint32_t GetInheritedMode(const FilePermissions& parent, bool is_directory) {
-  const std::uint32_t mode =
+  std::uint32_t mode =
       parent.posix.default_acl ? 0777 : parent.posix.acl.GetConservativeMode() | 0700;
+  if (NeedsParentGroup(parent) && !InheritsGroup(parent)) mode &= 0707 | ((mode & 07) << 3);
   return is_directory ? mode : mode & 0666;
 }
 
 Credentials GetNewOwner(const Tree& tree, const FilePermissions& parent) {
   const access::TokenOptions& user = tree.token->GetOptions();
-  // The rights of the directory's group must not pass to the share's, which every user has.
-  const access::PosixPermissions& posix = parent.posix;
-  const PosixAcl acl = posix.default_acl.value_or(posix.acl);
-  const bool has_group_rights =
-      !parent.is_stored && posix.gid != 0 && (acl.group & ~acl.other) != 0 &&
-      (IsOwner(tree, posix.uid) ||
-       tree.token->HasSid(access::MakeUnixSid({UnixIdType::kGroup, posix.gid})));
-  const bool inherits_group = has_group_rights || (posix.special_bits & kSetGroupIdBit) != 0;
-  return {user.uid, inherits_group ? parent.posix.gid : user.gid};
+  return {user.uid, InheritsGroup(parent) ? parent.posix.gid : user.gid};
 }
 
 Result<std::optional<FilePermissions>> PlanNewPermissions(
@@ -292,27 +381,27 @@ Result<std::optional<FilePermissions>> PlanNewPermissions(
   return permissions;
 }
 
+FilePermissions AssignSacl(const Tree& tree, const FilePermissions& current, access::Acl sacl) {
+  SecurityDescriptor descriptor = *GetVisibleDescriptor(tree, current);
+  descriptor.control |= GetRetainedControl(current);
+  descriptor.sacl = std::move(sacl);
+  return CompleteAndAssignDescriptor(tree, current, std::move(descriptor));
+}
+
 Result<FilePermissions> PlanPermissionUpdate(const Tree& tree, const FilePermissions& current,
                                              const access::DescriptorUpdate& update) {
   const access::DescriptorPointer previous = GetVisibleDescriptor(tree, current);
   auto descriptor = ApplyUpdate(*tree.token, *previous, update);
   if (!descriptor) return Fail(descriptor.error());
   if (*descriptor == *previous && !current.is_stored) return current;
-  // Storing the entries that a mode implies does not make them anybody's choice.
-  if (!HasAny(update.parts, access::DescriptorParts::kDacl) &&
-      (!current.is_stored || current.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted))) {
-    descriptor->control |= SecurityDescriptor::kDaclDefaulted;
-  }
-  // The files below still have the entries that they inherited before the save.
-  if (!HasAny(update.parts, access::DescriptorParts::kDacl) ||
-      descriptor->HasControl(SecurityDescriptor::kDaclProtected)) {
+  if (!HasAny(update.parts, access::DescriptorParts::kDacl)) {
+    descriptor->control |= GetRetainedControl(current);
+  } else if (descriptor->HasControl(SecurityDescriptor::kDaclProtected) ||
+             std::ranges::none_of(access::GetEffectiveDacl(*descriptor), IsInherited)) {
+    // The files below still have the entries that they inherited before the save.
     descriptor->control |= current.descriptor->control & SecurityDescriptor::kDaclLimitsDescendants;
   }
-  if (!descriptor->owner)
-    descriptor->owner = access::MakeUnixSid({UnixIdType::kUser, current.posix.uid});
-  if (!descriptor->group)
-    descriptor->group = access::MakeUnixSid({UnixIdType::kGroup, current.posix.gid});
-  return AssignDescriptor(tree, current, *std::move(descriptor));
+  return CompleteAndAssignDescriptor(tree, current, *std::move(descriptor));
 }
 
 }  // namespace godwit::files

@@ -40,8 +40,18 @@ AccessMask GetOwnAccess(const access::Token& token, const FilePermissions& file)
 // The same, within those that the share does.
 AccessMask GetOwnAccess(const Tree& tree, const FilePermissions& file);
 
-// Adds the rights that the parent grants, if `location` has its permissions.
-// Requires: location.permissions.
+// Returns true if the entries of `file` stem from POSIX permissions or from a save, so that nobody
+// has chosen them. They rely on the directories above. Copying, inheriting or adding to them does
+// not change that; only replacing them or protecting the DACL does.
+bool HasImpliedEntries(const FilePermissions& file);
+
+// Returns the rights that `file` grants at the end of a path with `limit`.
+AccessMask GetEntryAccess(const Tree& tree, const PathLimit& limit, const FilePermissions& file);
+
+// The user's access to a path, which every route to a file checks: what its entries and label
+// grant, with the rights that the parent adds, and within the limits of the ancestors and the
+// share. The ancestors count if `location` has its parent's permissions. Requires:
+// location.permissions.
 AccessMask GetMaximalAccess(const Tree& tree, const Location& location);
 
 // Returns the access of a handle for which the user has requested `desired_access`, or fails with
@@ -56,15 +66,18 @@ Result<FileInfo> GetVisibleInfo(const Tree& tree, const Location& location);
 // stored descriptor.
 access::DescriptorPointer GetVisibleDescriptor(const Tree& tree, const FilePermissions& file);
 
+// The same for a client. With backup intent, it has the hidden bits that protect a copy.
+access::DescriptorPointer GetQueriedDescriptor(const Tree& tree, const FilePermissions& file);
+
 // Returns a descriptor that by itself grants other users no more than `file` does.
 access::DescriptorPointer GetLimitedDescriptor(const Tree& tree, const FilePermissions& file);
 
 // As in Samba, the owner in a stored descriptor needs no entry for it.
 bool CanTraverse(const Tree& tree, const FilePermissions& directory);
 
-// Returns the most that the user may get to anything below `directory`, whatever its own
-// permissions are. Only a directory with kDaclLimitsDescendants limits that.
-AccessMask GetDescendantLimit(const Tree& tree, const FilePermissions& directory);
+// Extends the path of `limit` by `directory`. One with kDaclLimitsDescendants allows no more below
+// it than on itself, nor than it passes on.
+void ApplyDescendantLimit(const Tree& tree, const FilePermissions& directory, PathLimit& limit);
 
 // Returns true if listings and notifications omit the files to which `token` lacks
 // access::kVisibilityRights. An administrator sees all, or its recursive change of permissions
@@ -86,6 +99,9 @@ Credentials GetNewOwner(const Tree& tree, const FilePermissions& parent);
 Result<std::optional<FilePermissions>> PlanNewPermissions(
     const Tree& tree, const FilePermissions& parent, bool is_directory,
     const access::DescriptorUpdate* requested);
+
+// Returns `current` with `sacl`. Its entries do not become anybody's choice by that.
+FilePermissions AssignSacl(const Tree& tree, const FilePermissions& current, access::Acl sacl);
 
 // Returns the permissions that result from `update`. Fails as access::ApplyUpdate does.
 Result<FilePermissions> PlanPermissionUpdate(const Tree& tree, const FilePermissions& current,

@@ -160,15 +160,19 @@ SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, co
   }
   std::optional<Credentials> credentials = tree.options.credentials;
   const Credentials owner = GetNewOwner(tree, parent);
+  bool is_excluded_by_group = false;
   if (credentials && credentials->gid != owner.gid &&
       (parent.posix.special_bits & kSetGroupIdBit) == 0 && owner.gid == parent.posix.gid) {
+    constexpr access::PosixRights kCreationRights = access::kPosixWrite | access::kPosixExecute;
+    is_excluded_by_group =
+        (parent.posix.acl.ApplyMask(parent.posix.acl.group) & kCreationRights) != kCreationRights;
     credentials->supplementary_gids.push_back(std::exchange(credentials->gid, owner.gid));
   }
   file_system.SetCredentials(credentials);
   auto opened = CreateAndOpen(file_system, location, is_directory, mode, tree.root->io_mode);
   // The user may have a right that the kernel does not know of.
   if (opened == Fail(std::errc::permission_denied) &&
-      (parent.is_stored || CanOverridePosix(tree))) {
+      (parent.is_stored || is_excluded_by_group || CanOverridePosix(tree))) {
     // A local file system, which is always buffered, can have a reserve that root would use.
     if (tree.root->io_mode == IoMode::kBuffered) {
       const auto usage = file_system.GetSpaceUsage(*location.parent.descriptor);

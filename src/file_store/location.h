@@ -27,6 +27,18 @@ constexpr bool AccessesData(std::optional<OpenMode> mode) {
 
 using locking::Ancestors;
 
+// What the directories of a path leave one user of the rights that a file's own permissions grant.
+// ApplyDescendantLimit and Traversal compute it, and GetEntryAccess applies it.
+struct PathLimit {
+  AccessMask directory_access = AccessMask::kFileAll;  // To the last directory itself.
+  AccessMask entry_access = AccessMask::kFileAll;      // To every entry below it.
+  // To the entries of other owners, unless their DACL is protected.
+  AccessMask inheriting_file_access = AccessMask::kFileAll;
+  AccessMask inheriting_directory_access = AccessMask::kFileAll;
+  // The user may not traverse the nearest directory with a stored descriptor.
+  bool is_bypassing = false;
+};
+
 // A directory on a request's path. Its times can be older than the request.
 struct Directory {
   records::RecordKey GetKey() const { return records::MakeFileKey(file_system_id, metadata.inode); }
@@ -51,8 +63,7 @@ struct Directory {
   std::optional<FilePermissions> permissions;
   // The storage does not let the user change it, and it has no descriptor that overrides that.
   bool is_write_refused = false;
-  // The most that the user gets to its entries; see GetDescendantLimit.
-  AccessMask descendant_limit = AccessMask::kFileAll;
+  PathLimit limit;
   std::string path;     // Absolute and as stored.
   Ancestors ancestors;  // From the share's root, and including this directory.
 };

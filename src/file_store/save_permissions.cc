@@ -48,17 +48,32 @@ access::Ace MakeOwnEntry(const Tree& tree, const FilePermissions& file, AccessMa
           .sid = GetOwnerSid(tree)};
 }
 
-// A new directory does not have kDaclDefaulted, so there only entries that cannot have been
-// inherited count.
-bool HasChosenEntries(const FilePermissions& file) {
+// Inherited grants are nobody's choice for this file, whichever program has stored them. Only a
+// file that the cluster has created has kDaclDefaulted.
+bool HasChosenEntries(const FilePermissions& file, const std::optional<FilePermissions>& parent) {
   const SecurityDescriptor& descriptor = *file.descriptor;
   if (!file.is_stored || descriptor.HasControl(SecurityDescriptor::kDaclDefaulted)) return false;
-  if (!file.posix.is_directory || descriptor.HasControl(SecurityDescriptor::kDaclProtected))
-    return true;
-  return descriptor.HasControl(SecurityDescriptor::kDaclAutoInherited) &&
-         !std::ranges::all_of(access::GetEffectiveDacl(descriptor), [](const access::Ace& entry) {
-           return entry.HasAnyFlag(access::Ace::kInherited);
+  if (descriptor.HasControl(SecurityDescriptor::kDaclProtected)) return true;
+  if (file.posix.is_directory && !descriptor.HasControl(SecurityDescriptor::kDaclAutoInherited))
+    return false;
+  return !(parent && HasInheritedPermissions(file, *parent)) &&
+         std::ranges::any_of(access::GetEffectiveDacl(descriptor), [](const access::Ace& entry) {
+           return !entry.IsDenying() && !entry.HasAnyFlag(access::Ace::kInherited);
          });
+}
+
+// Returns true if the modes of two files suffice to compare and intersect their permissions.
+bool CanIntersectModes(const Tree& tree, const FilePermissions& source,
+                       const FilePermissions& target) {
+  if (source.is_stored || target.is_stored) return false;
+  if (!source.enforces_posix) return true;
+  if (target.posix.default_acl && target.posix.default_acl != source.posix.default_acl)
+    return false;
+  // The members of the source's group have the share's only through this share, and a mode that
+  // omits them would lock them out.
+  const PosixAcl& acl = target.posix.acl;
+  return source.posix.gid == target.posix.gid || target.posix.gid != tree.token->GetOptions().gid ||
+         (acl.ApplyMask(acl.group) & ~acl.other) == 0;
 }
 
 // Returns permissions for `source` that allow others no more than it does now, and no more than
@@ -68,18 +83,14 @@ std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermis
                                                     const FilePermissions& target) {
   const bool has_third_owner = HasThirdOwner(tree, source, target);
   const bool is_directory = source.posix.is_directory;
-  if (!source.is_stored && !target.is_stored) {
+  if (CanIntersectModes(tree, source, target)) {
     const std::uint32_t uid = tree.token->GetOptions().uid;
     std::uint32_t limit = target.posix.acl.GetConservativeMode();
     // The right to traverse reaches public files, so only those who could also list keep it.
     if (is_directory) limit &= 0666 | ((limit & 0444) >> 2);
     const std::uint32_t limited_bits = is_directory ? 077 : 066;
     // A member of either group can be in the other file's group, or among its others.
-    // Every user is in the share's group.
-    if (source.posix.gid != target.posix.gid) {
-      if (target.posix.gid == tree.token->GetOptions().gid) limit |= (limit >> 3) & 07;
-      limit = (limit & (limit >> 3) & 07) * 011;
-    }
+    if (source.posix.gid != target.posix.gid) limit = (limit & (limit >> 3) & 07) * 011;
     if ((source.posix.acl == target.posix.acl && source.posix.gid == target.posix.gid) ||
         ((source.posix.acl.GetMode() & ~limit & limited_bits) == 0 &&
          (!source.posix.acl.mask || (source.posix.acl.GetMode() & limited_bits & 070) == 0))) {
@@ -102,10 +113,13 @@ std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermis
     }
   }
   const access::IdentityMap* identities = tree.options.identities;
-  if (!has_third_owner && RestrictDacl(own_dacl, target_dacl, *tree.token, identities) == own_dacl)
+  if (!has_third_owner && !is_directory &&
+      RestrictDacl(own_dacl, target_dacl, *tree.token, identities) == own_dacl)
     return std::nullopt;
   SecurityDescriptor descriptor = *GetVisibleDescriptor(tree, source);
-  descriptor.control |= SecurityDescriptor::kDaclProtected;
+  // The entries do not count as chosen, which would let them reach past a closed directory, and
+  // publish a more private file that this one replaces.
+  descriptor.control |= SecurityDescriptor::kDaclProtected | SecurityDescriptor::kDaclDefaulted;
   const auto intersect = is_directory ? access::IntersectDirectoryDacls : access::IntersectDacls;
   descriptor.dacl = intersect(target_dacl, own_dacl, *tree.token, identities);
   if (!CanEncode(descriptor)) descriptor.dacl = access::Acl();
@@ -122,25 +136,39 @@ std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermis
   return AssignDescriptor(tree, std::move(source), std::move(descriptor));
 }
 
-// Returns true if `file` may let another user read or write, and `document` does not.
-bool AllowsMoreDataAccess(const Tree& tree, const FilePermissions& file,
-                          const FilePermissions& document) {
-  if (!file.is_stored && !document.is_stored)
-    return IntersectPermissions(tree, file, document).has_value();
-  access::Acl dacl = access::GetEffectiveDacl(*file.descriptor);
+// Returns true if `dacl` may let another user read or write, and `document_dacl` does not.
+bool GrantsMoreDataAccess(const Tree& tree, access::Acl dacl, const access::Acl& document_dacl,
+                          bool is_document_stored) {
   for (access::Ace& entry : dacl) {
     if (entry.IsDenying()) continue;
     entry.access &= kDataRights;
-    if (document.is_stored) continue;
+    if (is_document_stored) continue;
     // A mode has no such rights, so they count as the access that they lead to.
     entry.access = (HasAny(entry.access, ~(kWriteData | kAppendData)) ? kReadData : kNone) |
                    (HasAny(entry.access, ~(kReadData | kExecute)) ? kWriteData : kNone);
   }
   std::erase_if(dacl, [](const access::Ace& entry) {
-    return entry.access == kNone || entry.HasAnyFlag(access::Ace::kInheritOnly);
+    return entry.access == kNone || entry.HasAnyFlag(access::Ace::kInheritOnly) ||
+           entry.sid == access::kCreatorOwnerSid;
   });
-  return RestrictDacl(dacl, access::GetEffectiveDacl(*GetLimitedDescriptor(tree, document)),
-                      *tree.token, tree.options.identities) != dacl;
+  return RestrictDacl(dacl, document_dacl, *tree.token, tree.options.identities) != dacl;
+}
+
+// The same for two files, or for two directories and what they pass on.
+bool AllowsMoreDataAccess(const Tree& tree, const FilePermissions& file,
+                          const FilePermissions& document) {
+  if (CanIntersectModes(tree, file, document))
+    return IntersectPermissions(tree, file, document).has_value();
+  const access::Acl dacl = access::GetEffectiveDacl(*file.descriptor);
+  const access::Acl document_dacl = access::GetEffectiveDacl(*GetLimitedDescriptor(tree, document));
+  const auto passes_on_more = [&](std::uint8_t flag) {
+    return GrantsMoreDataAccess(tree, SelectEntries(dacl, flag), SelectEntries(document_dacl, flag),
+                                document.is_stored);
+  };
+  return GrantsMoreDataAccess(tree, dacl, document_dacl, document.is_stored) ||
+         (file.posix.is_directory && document.posix.is_directory &&
+          (passes_on_more(access::Ace::kObjectInherit) ||
+           passes_on_more(access::Ace::kContainerInherit)));
 }
 
 // Returns `file` with its owner's write bit. A mode lacks that because of the read-only attribute,
@@ -172,8 +200,19 @@ FilePermissions ChangeEntryType(FilePermissions entry) {
     ace.flags = is_directory ? access::Ace::kInheritable : 0;
     if (is_directory && !ace.IsDenying() && HasAny(ace.access, kReadData)) ace.access |= kExecute;
   }
+  if (descriptor->sacl) {
+    for (access::Ace& ace : *descriptor->sacl)
+      ace.flags = is_directory ? access::Ace::kInheritable : 0;
+  }
   entry.descriptor = descriptor;
   return entry;
+}
+
+FilePermissions LimitDescendants(FilePermissions directory) {
+  const auto descriptor = std::make_shared<SecurityDescriptor>(*directory.descriptor);
+  descriptor->control |= SecurityDescriptor::kDaclLimitsDescendants;
+  directory.descriptor = descriptor;
+  return directory;
 }
 
 // Returns `directory`, which has only a mode, with a descriptor that limits its files too if that
@@ -189,7 +228,42 @@ FilePermissions LimitWritesBelow(FilePermissions directory, const FilePermission
   return directory;
 }
 
+// Returns permissions for `file` whose entries allow others only what those of `limit` do too.
+std::optional<FilePermissions> RestrictEntries(const Tree& tree, const FilePermissions& file,
+                                               const FilePermissions& limit) {
+  const FilePermissions own = ApplyPosixLimit(tree, file);
+  if (*own.descriptor == *limit.descriptor || !AllowsMoreDataAccess(tree, own, limit))
+    return std::nullopt;
+  FilePermissions restricted = IntersectPermissions(tree, own, limit).value_or(own);
+  if (!restricted.is_stored) {
+    restricted.descriptor = DeriveDescriptor(restricted, {});
+    return file.posix.is_directory ? LimitWritesBelow(std::move(restricted), own) : restricted;
+  }
+  // The file can be unrelated to the removed one, so its owner loses no right.
+  SecurityDescriptor descriptor = *restricted.descriptor;
+  descriptor.control |= SecurityDescriptor::kDaclDefaulted;
+  if (file.posix.is_directory) descriptor.control |= SecurityDescriptor::kDaclLimitsDescendants;
+  const AccessMask own_access = GetOwnAccess(tree, file);
+  if (!HasAll(access::GetGrantedAccess(*tree.token, descriptor), own_access)) {
+    access::Acl& dacl = descriptor.dacl.value();
+    dacl.insert(dacl.begin(), MakeOwnEntry(tree, file, own_access));
+  }
+  restricted = AssignDescriptor(tree, std::move(restricted), std::move(descriptor));
+  // WritePermissions then falls back to the mode on storage that keeps no descriptor.
+  restricted.is_stored = file.is_stored || limit.is_stored;
+  return restricted;
+}
+
 }  // namespace
+
+std::optional<FilePermissions> RestrictLabel(const Tree& tree, const FilePermissions& file,
+                                             std::optional<FilePermissions> restricted,
+                                             const FilePermissions& document) {
+  auto sacl = RaiseLabel(*file.descriptor, *document.descriptor);
+  if (!sacl) return restricted;
+  FilePermissions labeled = AssignSacl(tree, restricted.value_or(file), *std::move(sacl));
+  return file.posix.is_directory ? LimitDescendants(std::move(labeled)) : labeled;
+}
 
 bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions& parent) {
   if (file.is_stored != parent.is_stored) return false;
@@ -201,7 +275,8 @@ bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions&
                                   {file.posix.is_directory, *descriptor.owner, *descriptor.group})
                                   .dacl;
   }
-  return file.posix.acl == GetInheritedPosixAcl(parent, file.posix.is_directory);
+  return file.posix.acl == GetInheritedPosixAcl(parent, file.posix.is_directory) &&
+         (!file.posix.is_directory || file.posix.default_acl == parent.posix.default_acl);
 }
 
 FilePermissions GetNewFilePermissions(const Tree& tree, const FilePermissions& parent,
@@ -222,47 +297,35 @@ FilePermissions GetNewFilePermissions(const Tree& tree, const FilePermissions& p
 }
 
 bool IsPrivateFile(const Tree& tree, const FilePermissions& file, const FilePermissions& parent) {
-  if (!file.is_limited_by_posix && HasInheritedPermissions(file, parent) &&
+  if (!file.is_limited_by_posix && !file.descriptor->sacl &&
+      HasInheritedPermissions(file, parent) &&
       (file.is_stored || file.posix.gid == GetNewOwner(tree, parent).gid)) {
     return false;
   }
   const bool is_directory = file.posix.is_directory;
   const auto planned = PlanNewPermissions(tree, parent, is_directory, nullptr);
-  return planned && AllowsMoreDataAccess(
-                        tree, GetNewFilePermissions(tree, parent, *planned, is_directory), file);
+  if (!planned) return false;
+  const FilePermissions next = GetNewFilePermissions(tree, parent, *planned, is_directory);
+  if (RaiseLabel(*next.descriptor, *file.descriptor)) return true;
+  if (file.is_stored && !file.is_limited_by_posix && HasInheritedPermissions(file, parent))
+    return false;
+  return AllowsMoreDataAccess(tree, next, file);
 }
 
-std::optional<FilePermissions> ComputeRestrictedPermissions(const Tree& tree,
-                                                            const FilePermissions& file,
-                                                            const FilePermissions& removed) {
+std::optional<FilePermissions> ComputeRestrictedPermissions(
+    const Tree& tree, const FilePermissions& file, const std::optional<FilePermissions>& parent,
+    const FilePermissions& removed) {
   // A save can give its new file to the document's owner first.
   const bool can_restrict = IsDescriptorOwner(tree, file) ||
                             (HaveSameOwner(tree, *file.descriptor, *removed.descriptor) &&
                              HasAny(GetOwnAccess(tree, file), kWritePermissions));
   if (!can_restrict && (file.is_stored || file.enforces_posix)) return std::nullopt;
-  if (HasChosenEntries(file)) return std::nullopt;
   FilePermissions limit = AddOwnerWriteBit(ApplyPosixLimit(tree, removed));
   if (limit.posix.is_directory != file.posix.is_directory)
     limit = ChangeEntryType(std::move(limit));
-  const FilePermissions own = ApplyPosixLimit(tree, file);
-  if (*own.descriptor == *limit.descriptor || !AllowsMoreDataAccess(tree, own, limit))
-    return std::nullopt;
-  FilePermissions restricted = IntersectPermissions(tree, own, limit).value_or(own);
-  if (!restricted.is_stored) {
-    restricted.descriptor = DeriveDescriptor(restricted, {});
-    return file.posix.is_directory ? LimitWritesBelow(std::move(restricted), own) : restricted;
-  }
-  // The file can be unrelated to `removed`. So its owner loses no right, and its entries do not
-  // count as chosen, which would let it publish a more private file that it replaces.
-  SecurityDescriptor descriptor = *restricted.descriptor;
-  descriptor.control |= SecurityDescriptor::kDaclDefaulted;
-  if (file.posix.is_directory) descriptor.control |= SecurityDescriptor::kDaclLimitsDescendants;
-  const AccessMask own_access = GetOwnAccess(tree, file);
-  if (!HasAll(access::GetGrantedAccess(*tree.token, descriptor), own_access)) {
-    access::Acl& dacl = descriptor.dacl.value();
-    dacl.insert(dacl.begin(), MakeOwnEntry(tree, file, own_access));
-  }
-  return AssignDescriptor(tree, std::move(restricted), std::move(descriptor));
+  return RestrictLabel(
+      tree, file,
+      HasChosenEntries(file, parent) ? std::nullopt : RestrictEntries(tree, file, limit), limit);
 }
 
 std::optional<FilePermissions> PlanReplacement(const Tree& tree, const Location& source_location,
@@ -272,13 +335,10 @@ std::optional<FilePermissions> PlanReplacement(const Tree& tree, const Location&
   permissions = ApplyPosixLimit(tree, std::move(permissions));
   // Otherwise the right to delete another user's file would suffice to read it, after a rename over
   // a file of one's own.
-  if (!HasAny(GetOwnAccess(tree, source_location.permissions.value()), kReadData) &&
-      !IsDescriptorOwner(tree, source)) {
-    return std::nullopt;
-  }
+  const AccessMask source_access = GetMaximalAccess(tree, source_location);
+  if (!HasAny(source_access, kReadData) && !IsDescriptorOwner(tree, source)) return std::nullopt;
   const bool has_other_names = source_location.metadata.value().link_count > 1;
-  if (has_other_names && !HasAny(GetOwnAccess(tree, source), kWritePermissions))
-    return std::nullopt;
+  if (has_other_names && !HasAny(source_access, kWritePermissions)) return std::nullopt;
   const bool is_equivalent =
       source.is_stored == permissions.is_stored &&
       (source.is_stored ? source.descriptor->dacl == permissions.descriptor->dacl
@@ -288,8 +348,10 @@ std::optional<FilePermissions> PlanReplacement(const Tree& tree, const Location&
       permissions.is_stored ? std::ranges::count(access::GetEffectiveDacl(*permissions.descriptor),
                                                  access::kOwnerRightsSid, &access::Ace::sid) > 0
                             : permissions.posix.acl.mask.has_value();
-  const bool needs_owner =
-      has_rights_as_owner && source.descriptor->owner != permissions.descriptor->owner;
+  const bool can_overwrite =
+      HasAny(GetEntryAccess(tree, source_location.parent.limit, permissions), kWriteData);
+  const bool needs_owner = (has_rights_as_owner || can_overwrite) &&
+                           !HaveSameOwner(tree, *source.descriptor, *permissions.descriptor);
   const bool needs_sacl =
       permissions.descriptor->sacl && permissions.descriptor->sacl != source.descriptor->sacl &&
       std::ranges::all_of(
@@ -300,12 +362,18 @@ std::optional<FilePermissions> PlanReplacement(const Tree& tree, const Location&
   if (has_other_names || !HasInheritedPermissions(source, parent)) {
     // It can be a new version whose directory has changed since, or an older file that was moved
     // or linked here. Without a stored descriptor, nothing records a user's choice either.
-    const bool is_chosen = source.is_stored && !HasInheritedPermissions(source, parent) &&
-                           !source.descriptor->HasControl(SecurityDescriptor::kDaclDefaulted);
-    return is_chosen ? std::nullopt : IntersectPermissions(tree, source, permissions);
+    std::optional<FilePermissions> restricted;
+    if (!HasChosenEntries(source, parent))
+      restricted = IntersectPermissions(tree, source, permissions);
+    // WritePermissions then falls back to the mode on storage that keeps no descriptor.
+    if (restricted) restricted->is_stored = source.is_stored || permissions.is_stored;
+    if (!needs_sacl) return RestrictLabel(tree, source, std::move(restricted), permissions);
+    const SecurityDescriptor& document = *permissions.descriptor;
+    return AssignSacl(tree, restricted.value_or(source),
+                      RaiseLabel(document, *source.descriptor).value_or(document.sacl.value()));
   }
   // A user who could not have overwritten the file must not publish content in its owner's name.
-  if (!HasAny(GetOwnAccess(tree, permissions), kWriteData)) {
+  if (!can_overwrite) {
     permissions.posix.uid = source.enforces_posix ? tree.token->GetOptions().uid : source.posix.uid;
     SecurityDescriptor descriptor = *permissions.descriptor;
     descriptor.owner = GetOwnerSid(tree);

@@ -22,15 +22,22 @@ bool HasInheritedPermissions(const FilePermissions& file, const FilePermissions&
 // does not. If `file` is a directory, it is compared with a new directory.
 bool IsPrivateFile(const Tree& tree, const FilePermissions& file, const FilePermissions& parent);
 
+// Returns `restricted`, or else `file`, with a label that excludes what that of `document` does.
+// Returns `restricted` itself if that needs no change.
+std::optional<FilePermissions> RestrictLabel(const Tree& tree, const FilePermissions& file,
+                                             std::optional<FilePermissions> restricted,
+                                             const FilePermissions& document);
+
 // The rule for a save in two steps: the user has removed the name of a private file that had the
 // permissions `removed`, and now gives that name to `file`. Returns permissions that allow others
 // only what both do, and the user what `file` does. Returns nullopt if `file` keeps its own:
 // because they allow no more, a client has chosen them, or it is another user's. That
 // excepts a file of the owner of `removed` whose entries the user may change. Either can be a
-// directory. A directory's result also limits the files that it already has.
-std::optional<FilePermissions> ComputeRestrictedPermissions(const Tree& tree,
-                                                            const FilePermissions& file,
-                                                            const FilePermissions& removed);
+// directory. A directory's result also limits the files that it already has. The label of `removed`
+// applies even to chosen entries. `parent` is that of `file`, and can be absent.
+std::optional<FilePermissions> ComputeRestrictedPermissions(
+    const Tree& tree, const FilePermissions& file, const std::optional<FilePermissions>& parent,
+    const FilePermissions& removed);
 
 // A save renames a new file over the old one, which has `permissions`, in the directory `parent`.
 // Returns those that the source needs so that this widens no access, or nullopt if it keeps its

@@ -391,8 +391,8 @@ bool HasPlannedAcl(const FilePermissions& current, const FilePermissions& planne
 SystemResult<> WritePermissions(const ExtendedAttributes& file,
                                 const FilePermissions& permissions) {
   if (!permissions.is_stored) {
-    // A mode cannot limit a directory's files. It is all that some storage can keep.
-    if (permissions.descriptor->HasControl(SecurityDescriptor::kDaclLimitsDescendants)) {
+    // A mode cannot express this result of a save. It is all that some storage can keep.
+    if ((permissions.descriptor->control & SecurityDescriptor::kHiddenControl) != 0) {
       FilePermissions stored = permissions;
       stored.is_stored = true;
       const SystemResult<> written = WritePermissions(file, stored);

@@ -210,7 +210,7 @@ struct Context {
                              reporter,      replaced_files,   syncer,      stream_closer};
   FileCreator creator{{environment, transactions, retries, profiler, closer, modifications, tunnels,
                        removed_entries, directory_syncer}};
-  DirectoryCompleter directory_completer{storage, locks, claims};
+  DirectoryCompleter directory_completer{storage, locks, claims, removed_entries};
   FileValidator validator{environment, storage, closer, reader, shared_descriptors};
   ExistingFileOpener existing_files{environment,   storage,           locks,    gate,
                                     claims,        entry_locks,       profiler, closer,

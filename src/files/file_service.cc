@@ -286,7 +286,9 @@ Task<Result<PathSnapshot>> FileService::TakeSnapshot(const Tree& tree, std::stri
 
 Task<Status> FileService::Rename(Handle& handle, std::string_view new_path, bool can_replace,
                                  const Tree* caller) {
-  if (handle.stream) return context_->stream_renamer.RenameStream(handle, new_path, can_replace);
+  if (handle.stream)
+    return context_->stream_renamer.RenameStream(caller != nullptr ? *caller : *handle.tree, handle,
+                                                 new_path, can_replace);
   return context_->renamer.Rename(handle, new_path, can_replace, caller);
 }
 

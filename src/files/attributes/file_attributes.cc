@@ -192,24 +192,28 @@ Task<Status> FileAttributes::CheckHandleAccess(Handle& handle, const Tree& tree,
   using enum AccessMask;
   if (const Tree& selected = SelectTree(tree, handle.access); &selected != &tree)
     co_return co_await CheckHandleAccess(handle, selected, is_creator);
-  if (HasAny(handle.access, kSystemSecurity) && !tree.token->IsPrivileged())
+  const AccessMask access = (handle.access | GetDataAccess(handle)) & kFileAll;
+  const access::TokenOptions& user = tree.token->GetOptions();
+  if ((handle.tree->token->GetOptions().has_backup_intent && !user.has_backup_intent) ||
+      (HasAny(handle.access, kSystemSecurity) && !tree.token->IsPrivileged()) ||
+      (tree.options.is_read_only && HasAny(access, kModifyingRights))) {
     co_return Status::kAccessDenied;
-  if (tree.options.is_read_only && HasAny(handle.access, kModifyingRights))
-    co_return Status::kAccessDenied;
+  }
   if (is_creator) co_return Status::kSuccess;
   const HandleTable::Call call(handles_, handle);
+  // The file can have lost its path. The parent directory can grant the first two rights.
   const auto permissions = co_await attribute_jobs_.RunAttributeJob(handle, ReadPermissions);
   if (!permissions) co_return permissions.error();
-  // The parent directory can grant the first two.
   AccessMask available = kDelete | kReadAttributes | GetOwnAccess(tree, *permissions);
-  if (tree.token->GetOptions().is_administrator) available |= access::kAdministratorRights;
-  if (!HasAll(available, handle.access & kFileAll)) co_return Status::kAccessDenied;
-  const HandleInfo info = GetHandleInfo(handle);
-  const bool is_deletion_denied =
-      HasAny(handle.access, kDelete) && !info.is_delete_pending &&
-      (co_await CheckPathAccess(tree, info.path, kDelete)).map([](const FileInfo&) {}) ==
-          Fail(Status::kAccessDenied);
-  co_return is_deletion_denied ? Status::kAccessDenied : Status::kSuccess;
+  if (user.is_administrator) available |= access::kAdministratorRights;
+  if (!HasAll(available, access)) co_return Status::kAccessDenied;
+  HandleInfo info = GetHandleInfo(handle);
+  const bool is_previous_version = handle.tree->root->protected_paths == nullptr;
+  if (info.is_delete_pending || is_previous_version) co_return Status::kSuccess;
+  if (handle.stream) info.path.resize(info.path.rfind(':'));
+  const auto checked = co_await CheckPathAccess(tree, info.path, access);
+  co_return !checked && checked.error() == Status::kAccessDenied ? Status::kAccessDenied
+                                                                 : Status::kSuccess;
 }
 
 Task<Result<SpaceUsage>> FileAttributes::GetSpaceUsage(const Tree& tree) {

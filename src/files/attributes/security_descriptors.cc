@@ -50,6 +50,19 @@ void CompleteDacl(const Tree& tree, const FilePermissions& file,
   }
 }
 
+// A share's root has no directory in the share, so it keeps what it has inherited. Returns false if
+// `dacl` is empty, or would lock everybody out.
+bool KeepInheritedEntries(const FilePermissions& root, access::Acl& dacl) {
+  const auto is_inherited = [](const access::Ace& ace) {
+    return ace.HasAnyFlag(access::Ace::kInherited);
+  };
+  if (dacl.empty()) return false;
+  std::erase_if(dacl, is_inherited);
+  std::ranges::copy_if(access::GetEffectiveDacl(*root.descriptor), std::back_inserter(dacl),
+                       is_inherited);
+  return !std::ranges::all_of(dacl, &access::Ace::IsDenying);
+}
+
 }  // namespace
 
 Task<Result<FilePermissions>> SecurityDescriptors::ReadHandlePermissions(Handle& handle) {
@@ -126,15 +139,7 @@ Task<Result<access::DescriptorPointer>> SecurityDescriptors::QueryPathDescriptor
   if (!location) co_return Fail(location.error());
   const auto granted = GrantAccess(tree, *location, AccessMask::kReadPermissions);
   if (!granted) co_return Fail(granted.error());
-  const FilePermissions& permissions = location->permissions.value();
-  const access::DescriptorPointer visible = GetVisibleDescriptor(tree, permissions);
-  // With backup intent, a copy of a directory can be given its limit.
-  constexpr std::uint16_t kLimit = access::SecurityDescriptor::kDaclLimitsDescendants;
-  if (!tree.token->GetOptions().has_backup_intent || !permissions.descriptor->HasControl(kLimit))
-    co_return visible;
-  const auto descriptor = std::make_shared<access::SecurityDescriptor>(*visible);
-  descriptor->control |= kLimit;
-  co_return descriptor;
+  co_return GetQueriedDescriptor(tree, location->permissions.value());
 }
 
 Task<Result<MoveCounts>> SecurityDescriptors::CountMoves(const Tree& tree, std::string_view path) {
@@ -169,8 +174,8 @@ Task<Status> SecurityDescriptors::SetPathDescriptor(const Tree& tree, std::strin
     co_return Status::kInvalidDeviceRequest;
   }
   if (update.values.dacl) {
-    // A share's root has nothing to inherit, and an empty list would lock everybody out.
-    if (inherits && location->is_root && update.values.dacl->empty()) {
+    if (inherits && location->is_root &&
+        !KeepInheritedEntries(location->permissions.value(), *update.values.dacl)) {
       co_return Status::kInvalidParameter;
     }
     const bool has_parent = inherits && !location->is_root;
@@ -196,11 +201,11 @@ Task<Result<access::DescriptorPointer>> SecurityDescriptors::QueryDescriptor(Han
   const HandleTable::Call call(handles_, handle);
   if (!handle.cached_descriptor) {
     if (const auto location = co_await locator_.LookUpLink(handle))
-      co_return GetVisibleDescriptor(*handle.tree, location->permissions.value());
+      co_return GetQueriedDescriptor(*handle.tree, location->permissions.value());
   }
   const auto permissions = co_await ReadHandlePermissions(handle);
   if (!permissions) co_return Fail(permissions.error());
-  co_return GetVisibleDescriptor(*handle.tree, *permissions);
+  co_return GetQueriedDescriptor(*handle.tree, *permissions);
 }
 
 Task<Status> SecurityDescriptors::SetDescriptor(Handle& handle, access::DescriptorUpdate update) {

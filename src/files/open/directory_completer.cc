@@ -5,18 +5,20 @@
 #include "files/open/open_attempt.h"
 #include "files/open/open_rules.h"
 #include "namespace/resolution/entry_claims.h"
+#include "namespace/transactions/removed_names.h"
 #include "records/lock_service.h"
 
 namespace godwit::files {
 namespace {
 
 // Returns nullopt if this open must not complete the directory, which has `current`.
-std::optional<FilePermissions> PlanCompletion(const OpenAttempt& attempt,
-                                              const FilePermissions& current) {
+Task<Result<std::optional<FilePermissions>>> PlanCompletion(RemovedEntries& removed_entries,
+                                                            const OpenAttempt& attempt,
+                                                            const FilePermissions& current) {
   const Tree& tree = attempt.tree;
   if (current.is_stored && HasDirectoryMarker(*attempt.location.metadata)) {
     auto planned = PlanPermissionUpdate(tree, current, {});
-    return planned ? std::optional(*std::move(planned)) : std::nullopt;
+    co_return planned ? std::optional(*std::move(planned)) : std::nullopt;
   }
   const FilePermissions& parent = attempt.location.parent.permissions.value();
   const bool repeats_creation =
@@ -25,8 +27,11 @@ std::optional<FilePermissions> PlanCompletion(const OpenAttempt& attempt,
   const bool is_creator = !current.enforces_posix || current.posix.uid == 0
                               ? repeats_creation
                               : current.posix.uid == GetNewOwner(tree, parent).uid;
-  if (!is_creator) return std::nullopt;
-  return PlanNewPermissions(tree, parent, /*is_directory=*/true, nullptr).value_or(std::nullopt);
+  if (!is_creator) co_return std::nullopt;
+  auto planned = co_await PlanCreation(removed_entries, tree, attempt.location,
+                                       /*is_directory=*/true, nullptr);
+  if (!planned && planned.error() != Status::kWithdrawn) co_return std::nullopt;
+  co_return planned;
 }
 
 // Another open can have completed the directory, and a client can have set other permissions since.
@@ -68,8 +73,10 @@ Task<Status> DirectoryCompleter::CompleteInterruptedDirectory(OpenAttempt& attem
   Location& location = attempt.location;
   if (!CanAddEntry(attempt.tree, location.parent, /*is_directory=*/true))
     co_return Status::kSuccess;
-  const auto permissions = PlanCompletion(attempt, location.permissions.value());
-  if (!permissions) co_return Status::kSuccess;
+  const auto permissions =
+      co_await PlanCompletion(removed_entries_, attempt, location.permissions.value());
+  if (!permissions) co_return permissions.error();
+  if (!*permissions) co_return Status::kSuccess;
   const auto attribute_lock =
       co_await AwaitInterruptibly(locks_.LockName(GetAttributeLockKey(location.GetFileKey())));
   if (!attribute_lock) co_return attribute_lock.error();
@@ -78,7 +85,7 @@ Task<Status> DirectoryCompleter::CompleteInterruptedDirectory(OpenAttempt& attem
   if (const Status status = co_await attempt.OpenParent(); status != Status::kSuccess)
     co_return status;
   auto stored = co_await storage_.Run(attempt.GetJobKey(), [&](FileSystem& file_system) {
-    return StorePermissions(file_system, location, *permissions);
+    return StorePermissions(file_system, location, **permissions);
   });
   attempt.permit.AllowRevocation();
   // After an error the open continues, so that the directory can be deleted on a full volume.

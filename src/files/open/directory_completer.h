@@ -7,22 +7,25 @@
 namespace godwit::files {
 
 class EntryClaims;
+class RemovedEntries;
 struct OpenAttempt;
 
 // Completes a directory whose creator has failed before it stored the permissions.
 class DirectoryCompleter {
  public:
-  DirectoryCompleter(Storage& storage, records::LockService& locks, EntryClaims& claims)
-      : storage_(storage), locks_(locks), claims_(claims) {}
+  DirectoryCompleter(Storage& storage, records::LockService& locks, EntryClaims& claims,
+                     RemovedEntries& removed_entries)
+      : storage_(storage), locks_(locks), claims_(claims), removed_entries_(removed_entries) {}
 
-  // Stores the inherited permissions if this user is that creator, and updates the attempt's
-  // location. Requires: the directory is incomplete, and the attempt has its entry lock.
+  // Stores the permissions of a new directory if this user is that creator, and updates the
+  // attempt's location. Requires: the directory is incomplete, and the attempt has its entry lock.
   Task<Status> CompleteInterruptedDirectory(OpenAttempt& attempt);
 
  private:
   Storage& storage_;
   records::LockService& locks_;
   EntryClaims& claims_;
+  RemovedEntries& removed_entries_;
 };
 
 }  // namespace godwit::files

@@ -22,12 +22,13 @@ const records::OpenRequest kExclusiveOpen{.mode = {Access::kAll, Access::kNone}}
 
 }  // namespace
 
-Task<Status> StreamRenamer::RenameStream(Handle& handle, std::string_view new_path,
-                                         bool can_replace) {
+Task<Status> StreamRenamer::RenameStream(const Tree& tree, Handle& handle,
+                                         std::string_view new_path, bool can_replace) {
   const auto parts = ParseStreamPath(new_path);
   if (!parts) co_return Status::kObjectNameInvalid;
   if (!parts->file.empty() || parts->stream.empty()) co_return Status::kNotSupported;
-  if (!HasAny(handle.stream->access, AccessMask::kDelete)) co_return Status::kAccessDenied;
+  if (tree.options.is_read_only || !HasAny(handle.stream->access, AccessMask::kDelete))
+    co_return Status::kAccessDenied;
   const HandleTable::Call call(handles_, handle);
   // An earlier rename replaces the stream's claim. A later one is refused because of `call`.
   if (handle.is_unlocking && !co_await handles_.WaitForUnlock(handle)) co_return Status::kWithdrawn;
@@ -71,6 +72,9 @@ Task<Status> StreamRenamer::MoveStream(Handle& handle, std::string new_name, boo
   if (locks_.FindLinkState(*stream.claim)->is_delete_pending) co_return Status::kDeletePending;
   const auto replaced_name = co_await attribute_jobs_.RunAttributeJob(
       handle, [&](const ExtendedAttributes& file) -> SystemResult<std::optional<std::string>> {
+        const auto info = ReadFileInfo(file);
+        if (!info) return Fail(info.error());
+        if (info->is_read_only && !info->is_directory) return Fail(std::errc::permission_denied);
         return FindStream(file, new_name);
       });
   if (!replaced_name) co_return replaced_name.error();

@@ -30,7 +30,9 @@ class StreamRenamer {
         attribute_jobs_(attribute_jobs) {}
 
   // `new_path` is ":NAME" or ":NAME:$DATA". A crash can leave the data under both names.
-  Task<Status> RenameStream(Handle& handle, std::string_view new_path, bool can_replace);
+  // `tree` has the access that the user has now.
+  Task<Status> RenameStream(const Tree& tree, Handle& handle, std::string_view new_path,
+                            bool can_replace);
 
  private:
   Task<Status> BreakLeases(Handle& handle, const records::RecordKey& target);

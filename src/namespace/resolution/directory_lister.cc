@@ -176,8 +176,11 @@ bool DirectoryLister::PageReader::HidesEntries() const {
 
 Task<Status> DirectoryLister::PageReader::RemoveHiddenEntries(std::span<Equivalents> groups) {
   if (!HidesEntries()) co_return Status::kSuccess;
-  const auto is_readable = [this](const FilePermissions& file) {
-    return HasAll(GetOwnAccess(tree_, file), access::kVisibilityRights);
+  const auto directory = co_await owner_.resolver_.EnterDirectory(tree_, directory_.path);
+  if (!directory && directory.error() != Status::kAccessDenied)
+    co_return directory.error() == Status::kObjectPathNotFound ? Status::kRetry : directory.error();
+  const auto is_readable = [this](const Directory& parent, const FilePermissions& file) {
+    return HasAll(GetEntryAccess(tree_, parent.limit, file), access::kVisibilityRights);
   };
   for (Equivalents& entries : groups) {
     for (auto entry = entries.begin(); entry != entries.end();) {
@@ -188,9 +191,10 @@ Task<Status> DirectoryLister::PageReader::RemoveHiddenEntries(std::span<Equivale
         if (!target && !is_dfs_link && !IsUnreachable(target)) co_return target.error();
         is_visible =
             is_dfs_link || (target && target->metadata && target->is_symbolic_link_target &&
-                            is_readable(target->permissions.value()));
+                            is_readable(target->parent, target->permissions.value()));
       } else {
-        is_visible = entry->value.permissions && is_readable(*entry->value.permissions);
+        is_visible = directory && entry->value.permissions &&
+                     is_readable(*directory, *entry->value.permissions);
       }
       if (!is_visible) ++hidden_count_;
       entry = is_visible ? std::next(entry) : entries.erase(entry);

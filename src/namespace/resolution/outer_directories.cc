@@ -58,13 +58,13 @@ Task<Result<std::vector<std::string>>> ListLimitingPaths(Storage& storage, const
 }
 
 // No hold covers a directory outside the tree, so each request reads its current entries.
-Task<Result<AccessMask>> ReadOuterLimit(Storage& storage, const Tree& tree) {
-  AccessMask limit = AccessMask::kFileAll;
+Task<Result<PathLimit>> ReadOuterLimit(Storage& storage, const Tree& tree) {
+  PathLimit limit;
   const std::vector<std::string> paths = tree.root->limiting_paths;
   for (const std::string& path : paths) {
     const auto directory = co_await ReadOuterDirectory(storage, tree, path);
     if (!directory) co_return Fail(directory.error());
-    limit &= GetDescendantLimit(tree, directory->permissions.value());
+    ApplyDescendantLimit(tree, directory->permissions.value(), limit);
   }
   co_return limit;
 }

@@ -18,6 +18,6 @@ Task<Result<Directory>> ReadOuterDirectory(Storage& storage, const Tree& tree, s
 Task<Result<std::vector<std::string>>> ListLimitingPaths(Storage& storage, const Tree& tree);
 
 // Returns the most that the directories above the tree's root allow its user.
-Task<Result<AccessMask>> ReadOuterLimit(Storage& storage, const Tree& tree);
+Task<Result<PathLimit>> ReadOuterLimit(Storage& storage, const Tree& tree);
 
 }  // namespace godwit::files

@@ -49,7 +49,7 @@ class PathResolver::Walk {
     if (!tree_.root->limiting_paths.empty()) {
       const auto limit = co_await ReadOuterLimit(resolver_.storage_, tree_);
       if (!limit) co_return Fail(limit.error());
-      if (*limit == AccessMask::kNone) co_return Fail(Status::kAccessDenied);
+      if (limit->entry_access == AccessMask::kNone) co_return Fail(Status::kAccessDenied);
       outer_limit_ = *limit;
     }
     while (true) {
@@ -217,7 +217,7 @@ class PathResolver::Walk {
       co_return Status::kRetry;
     }
     if (!found->entry && is_root) co_return Status::kUnexpectedIoError;
-    if (IsProtectedByAncestor(found->entry ? &*found->entry : nullptr))
+    if (!options_.skips_last_name && IsProtectedByAncestor(found->entry ? &*found->entry : nullptr))
       co_return Status::kAccessDenied;
     if (found->entry) {
       const EntryValue& value = found->entry->value;
@@ -263,7 +263,7 @@ class PathResolver::Walk {
   Directory TakeDirectory() {
     directory_.permissions = *entry_->value.permissions;
     directory_.is_write_refused = traversal_.IsAbsentNameProtected();
-    directory_.descendant_limit = traversal_.GetDescendantLimit();
+    directory_.limit = traversal_.GetLimit();
     return std::move(directory_);
   }
 
@@ -311,7 +311,7 @@ class PathResolver::Walk {
   std::optional<std::string> last_link_path_;
   std::optional<MountPoint> mount_point_;
   std::optional<DfsLink> dfs_link_;
-  AccessMask outer_limit_ = AccessMask::kFileAll;
+  PathLimit outer_limit_;
   Traversal traversal_{tree_, outer_limit_};
   bool is_path_suspect_ = false;  // Every name is read from the storage.
   bool is_restart_planned_ = false;
@@ -354,6 +354,14 @@ Task<Result<Directory>> PathResolver::FindDirectory(const Tree& tree, std::strin
   path.erase(0, tree.root->path.size());
   co_return co_await Walk(*this, tree, std::move(path), {}, /*is_for_user=*/false)
       .FindDirectory(/*bypasses_cache=*/false);
+}
+
+Task<Result<Directory>> PathResolver::EnterDirectory(const Tree& tree, std::string path) {
+  if (!IsAtOrBelow(path, tree.root->path)) co_return Fail(Status::kAccessDenied);
+  auto entry = co_await ResolvePath(tree, JoinPath(path.substr(tree.root->path.size()), "entry"),
+                                    {.skips_last_name = true});
+  if (!entry) co_return Fail(entry.error());
+  co_return std::move(entry->parent);
 }
 
 Task<Status> PathResolver::OpenDirectory(const Tree& tree, Directory& directory) {

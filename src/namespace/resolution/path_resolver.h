@@ -76,6 +76,10 @@ class PathResolver {
   // access and follows no link. Fails with kObjectPathNotFound if there is none.
   Task<Result<Directory>> FindDirectory(const Tree& tree, std::string path);
 
+  // The same for the user, and so with the limit on its entries. Fails with kAccessDenied if the
+  // user cannot reach them through this tree.
+  Task<Result<Directory>> EnterDirectory(const Tree& tree, std::string path);
+
   // Sets `directory.descriptor`. Fails with kRetry if the directory no longer has its path; the
   // next lookup then does not find it there.
   Task<Status> OpenDirectory(const Tree& tree, Directory& directory);

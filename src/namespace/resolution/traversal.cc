@@ -24,35 +24,30 @@ bool IsTraversable(const Tree& tree, const FilePermissions& directory) {
                 AccessMask::kExecute);
 }
 
-// Returns true if the entries were neither set nor inherited, as after a change of only the
-// owner.
-bool HasImpliedEntries(const FilePermissions& permissions) {
-  const auto is_inherited = [](const access::Ace& entry) {
-    return entry.HasAnyFlag(access::Ace::kInherited);
-  };
-  const access::SecurityDescriptor& descriptor = *permissions.descriptor;
-  return !permissions.is_stored ||
-         (descriptor.HasControl(access::SecurityDescriptor::kDaclDefaulted) &&
-          std::ranges::none_of(access::GetEffectiveDacl(descriptor), is_inherited));
-}
-
 }  // namespace
 
 bool Traversal::EnterDirectory(const FilePermissions& directory) {
-  descendant_limit_ &= files::GetDescendantLimit(*tree_, directory);
-  if (descendant_limit_ == AccessMask::kNone) return false;
+  ApplyDescendantLimit(*tree_, directory, limit_);
+  if (limit_.entry_access == AccessMask::kNone) return false;
   is_directory_stored_ = directory.is_stored;
   const bool is_traversable = IsTraversable(*tree_, directory);
   if (!directory.is_stored) return is_traversable;
-  if (is_bypassing_ && HasImpliedEntries(directory)) return tree_->token->IsPrivileged();
+  // An administrator must reach a file to give it a descriptor.
+  const bool is_privileged = tree_->token->IsPrivileged();
+  if (is_bypassing_ && HasImpliedEntries(directory)) return is_privileged;
   is_bypassing_ = !is_traversable;
+  limit_.is_bypassing = is_bypassing_ && !is_privileged;
   // The limit can come from a chmod that was meant to close the directory.
-  return is_traversable || (tree_->options.traverse_bypass_time && !directory.is_limited_by_posix);
+  return is_traversable || (tree_->options.traverse_bypass_time && !directory.is_limited_by_posix &&
+                            (is_privileged || !HasImpliedEntries(directory)));
 }
 
 bool Traversal::IsEntryProtected(const EntryValue& entry) const {
-  // An incomplete file is private, and gets its descriptor before its creator releases the name.
-  return IsRestricted() && HasImpliedEntries(*entry.permissions) && !IsIncomplete(entry.metadata);
+  // An incomplete entry can get its descriptor before its creator releases the name, for which an
+  // open waits. GetMaximalAccess decides afterwards.
+  return limit_.is_bypassing && HasImpliedEntries(*entry.permissions) &&
+         (!IsIncomplete(entry.metadata) ||
+          (!IsDirectory(entry.metadata) && entry.metadata.size != 0));
 }
 
 }  // namespace godwit::files

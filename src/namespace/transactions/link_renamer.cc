@@ -224,9 +224,11 @@ class LinkRenamer::Attempt {
         co_await services_.transactions.resolver.CheckStorageWriteAccess(tree_, target_.parent);
     if (status != Status::kSuccess) co_return status;
     const bool replaces = IsReplacing() && request_.can_replace;
-    const auto authorized =
-        AuthorizeNaming(tree_, source_, target_, request_.is_hard_link, replaces, IsExistingName());
+    const auto authorized = AuthorizeNaming(tree_, source_, target_, replaces, IsExistingName());
     if (!authorized) co_return authorized.error();
+    status = co_await AuthorizeSource(services_.transactions.resolver, tree_, handle_, source_,
+                                      target_.parent, request_.is_hard_link);
+    if (status != Status::kSuccess) co_return status;
     if (replaces && !request_.is_hard_link) {
       source_permissions_ = co_await PlanSavePermissions(services_.transactions.resolver, tree_,
                                                          source_, target_, request_.path);

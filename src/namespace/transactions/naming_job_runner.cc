@@ -139,8 +139,11 @@ Task<Status> NamingJobRunner::ApplyJob(NameTransaction& transaction, Handle& han
   std::vector<NameChange> changes;
   if (job.is_replacing)
     changes.push_back({.old_path = job.target.path, .descriptor = get_descriptor(job.target)});
+  // A watch trusts the descriptor of an added name. Without one, it gets that of the storage.
+  const bool is_descriptor_outdated = job.is_hard_link && job.source_permissions;
   changes.push_back({job.is_hard_link ? std::string_view() : job.source.path, new_path,
-                     handle.is_directory, get_descriptor(job.source)});
+                     handle.is_directory,
+                     is_descriptor_outdated ? nullptr : get_descriptor(job.source)});
   std::optional<EntryValue> value;
   if (!job.is_hard_link && !job.source_permissions) value = transaction.GetSourceValue();
   if (value && !IsSameFile(value->metadata, *job.source.metadata)) value.reset();

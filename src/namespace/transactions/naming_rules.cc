@@ -3,13 +3,48 @@
 #include "file_store/access_rules.h"
 #include "file_store/blocked_names.h"
 #include "file_store/save_permissions.h"
+#include "files/handles/handle.h"
 #include "namespace/resolution/path_resolver.h"
 #include "volumes/share_roots.h"
 
 namespace godwit::files {
+namespace {
+
+using enum AccessMask;
+
+// Returns the user's current access to the path of `source`. A handle keeps its file when its user
+// loses the path. `directory` has just been resolved for that user.
+Task<Result<AccessMask>> ResolveSourceAccess(PathResolver& resolver, const Tree& tree,
+                                             Location& source, const Directory& directory) {
+  Result<Directory> other_directory;
+  if (source.parent.path != directory.path)
+    other_directory = co_await resolver.EnterDirectory(tree, source.parent.path);
+  if (other_directory == Fail(Status::kAccessDenied)) co_return kNone;
+  if (!other_directory) co_return Fail(other_directory.error());
+  const Directory& parent = source.parent.path == directory.path ? directory : *other_directory;
+  source.parent.permissions = parent.permissions;
+  source.parent.limit = parent.limit;
+  co_return GetMaximalAccess(tree, source);
+}
+
+// Returns true if `source` keeps the user from reading or writing what another path would allow.
+bool WithholdsData(const Tree& tree, const Handle& handle, const Location& source,
+                   AccessMask path_access) {
+  constexpr AccessMask kRights = kReadData | kWriteData | kAppendData;
+  if (!handle.is_directory) {
+    return !HasAll(path_access | handle.access,
+                   GetOwnAccess(tree, source.permissions.value()) & kRights);
+  }
+  const PathLimit& limit = source.parent.limit;
+  return path_access == kNone || !HasAll(limit.entry_access & limit.inheriting_file_access &
+                                             limit.inheriting_directory_access,
+                                         kRights);
+}
+
+}  // namespace
 
 Result<void> AuthorizeNaming(const Tree& tree, const Location& source, const Location& target,
-                             bool is_hard_link, bool is_replacing, bool is_existing_name) {
+                             bool is_replacing, bool is_existing_name) {
   if (tree.root->IsInSnapshots(source.path) || tree.root->IsInSnapshots(target.path) ||
       tree.root->CanReceiveSnapshots(target.path) ||
       IsBlockedPath(tree, target.path, is_existing_name)) {
@@ -20,13 +55,24 @@ Result<void> AuthorizeNaming(const Tree& tree, const Location& source, const Loc
       (is_replacing && !GrantAccess(tree, target, AccessMask::kDelete))) {
     return Fail(Status::kAccessDenied);
   }
-  const FilePermissions& permissions = source.permissions.value();
-  if (is_hard_link) {
-    // As in Windows. A link would keep a file, and its quota, after its owner has deleted it.
-    if (HasAny(GetOwnAccess(tree, permissions), AccessMask::kWriteAttributes)) return {};
-    return Fail(Status::kAccessDenied);
-  }
   return {};
+}
+
+Task<Status> AuthorizeSource(PathResolver& resolver, const Tree& tree, const Handle& handle,
+                             Location& source, const Directory& directory, bool is_hard_link) {
+  const auto access = co_await ResolveSourceAccess(resolver, tree, source, directory);
+  if (!access) co_return access.error();
+  bool is_allowed = false;
+  if (is_hard_link) {
+    // As in Windows, it needs kWriteAttributes. A link would keep a file, and its quota, after its
+    // owner has deleted it.
+    const AccessMask new_access = GetEntryAccess(tree, directory.limit, source.permissions.value());
+    is_allowed = HasAll(*access, kWriteAttributes | (new_access & kDataRights));
+  } else {
+    is_allowed = source.parent.GetKey() == directory.GetKey() ||
+                 !WithholdsData(tree, handle, source, *access);
+  }
+  co_return is_allowed ? Status::kSuccess : Status::kAccessDenied;
 }
 
 Task<std::optional<FilePermissions>> PlanSavePermissions(PathResolver& resolver, const Tree& tree,

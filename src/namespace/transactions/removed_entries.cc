@@ -70,16 +70,17 @@ void RemovedEntries::HandleMessage(NodeId sender, const proto::FilesMessage& mes
   poll_.SendResponse(sender, message.request_id(), std::move(response));
 }
 
-Task<Status> RemovedEntries::RecordRemoval(Key key, records::RecordKey file,
+Task<Status> RemovedEntries::RecordRemoval(Name name, records::RecordKey file,
                                            const FilePermissions* permissions,
                                            proto::RemovedEntry* published) {
-  const proto::RemovedEntry* previous = FindEntry(key);
+  const proto::RemovedEntry* previous = FindLatestEntry(name);
   if (permissions == nullptr && (previous == nullptr || previous->permissions().empty()))
     co_return Status::kSuccess;
-  const auto [directory, name_hash, uid] = key;
+  const auto [directory, name_hash, uid] = name.key;
   proto::RemovedEntry entry;
   records::Encode(directory, *entry.mutable_directory());
   entry.set_name_hash(name_hash);
+  entry.set_path_hash(name.path_hash);
   entry.set_uid(uid);
   // The wall time orders it after an entry that has expired here, but not yet on every node.
   entry.set_version(std::max(environment_.scheduler.GetWallTime().time_since_epoch().count(),
@@ -107,11 +108,12 @@ records::ScopedLock RemovedEntries::RetainEntries(records::RecordKey file) {
       [this, position = retained_files_.insert(file)] { retained_files_.erase(position); });
 }
 
-Task<Result<std::optional<FilePermissions>>> RemovedEntries::FindPermissions(Key key) {
+Task<Result<std::optional<FilePermissions>>> RemovedEntries::FindPermissions(Name name) {
   if (!is_fetched_ && !co_await AwaitInterruptibly(WaitUntilFetched()))
     co_return Fail(Status::kWithdrawn);
-  const proto::RemovedEntry* entry = FindEntry(key);
-  const proto::RemovedEntry* wildcard = FindEntry(GetWildcardKey(std::get<std::uint32_t>(key)));
+  const proto::RemovedEntry* entry = FindLatestEntry(name);
+  const proto::RemovedEntry* wildcard =
+      FindEntry(GetWildcardKey(std::get<std::uint32_t>(name.key)));
   if (wildcard != nullptr && (entry == nullptr || entry->version() < wildcard->version()))
     entry = wildcard;
   if (entry == nullptr || entry->permissions().empty()) co_return std::nullopt;
@@ -123,11 +125,33 @@ const proto::RemovedEntry* RemovedEntries::FindEntry(const Key& key) const {
   return entry == entries_.end() ? nullptr : &entry->second.message;
 }
 
+// A cancellation in another directory with that path does not apply to an entry with that key.
+const proto::RemovedEntry* RemovedEntries::FindLatestEntry(const Name& name) const {
+  const proto::RemovedEntry* entry = FindEntry(name.key);
+  const auto key = keys_by_path_hash_.find(name.path_hash);
+  if (key == keys_by_path_hash_.end()) return entry;
+  const proto::RemovedEntry& path_entry = entries_.at(key->second).message;
+  const bool is_later = entry == nullptr || (entry->version() < path_entry.version() &&
+                                             !path_entry.permissions().empty());
+  return is_later ? &path_entry : entry;
+}
+
+void RemovedEntries::RemovePath(const proto::RemovedEntry& message) {
+  const auto key = keys_by_path_hash_.find(message.path_hash());
+  if (key != keys_by_path_hash_.end() && key->second == GetKey(message))
+    keys_by_path_hash_.erase(key);
+}
+
 void RemovedEntries::ImportEntry(const proto::RemovedEntry& message) {
   const Key key = GetKey(message);
   const proto::RemovedEntry* known = FindEntry(key);
   if (known != nullptr && known->version() > message.version()) return;
+  if (known != nullptr) RemovePath(*known);
   entries_[key] = {message, tick_};
+  if (message.path_hash() != 0) {
+    Key& latest_key = keys_by_path_hash_.try_emplace(message.path_hash(), key).first->second;
+    if (entries_.at(latest_key).message.version() <= message.version()) latest_key = key;
+  }
   imports_.emplace_back(tick_, key);
   ScheduleTick();
 }
@@ -280,7 +304,9 @@ void RemovedEntries::HandleTick() {
   for (; !imports_.empty() && imports_.front().first <= expired_tick; imports_.pop_front()) {
     CountBulkStep();
     const auto entry = entries_.find(imports_.front().second);
-    if (entry != entries_.end() && entry->second.import_tick <= expired_tick) entries_.erase(entry);
+    if (entry == entries_.end() || entry->second.import_tick > expired_tick) continue;
+    RemovePath(entry->second.message);
+    entries_.erase(entry);
   }
 }
 

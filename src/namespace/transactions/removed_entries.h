@@ -45,6 +45,13 @@ class RemovedEntries {
   // The directory, a hash of the name, and the UID of the user who removed it.
   using Key = std::tuple<records::RecordKey, std::uint64_t, std::uint32_t>;
 
+  // A directory can be renamed between the two steps of a save, or be deleted and created again. So
+  // an entry applies to a name with either its key or its path.
+  struct Name {
+    Key key;
+    std::uint64_t path_hash = 0;  // Of the absolute path and the UID. Zero matches none.
+  };
+
   RemovedEntries(Environment environment, MemberPoll& poll, intent_log::IntentLog& log,
                  std::function<bool()> has_lease);
 
@@ -53,10 +60,10 @@ class RemovedEntries {
   void HandleMessage(NodeId sender, const proto::FilesMessage& message);
 
   // Precedes the removal of the name of `file`, which must not happen after a failure.
-  // `permissions` is null unless the file is private. Such a removal only cancels an entry with the
-  // same key, and does nothing without one. It can be withdrawn. Sets `published`, unless that is
+  // `permissions` is null unless the file is private. Such a removal only cancels an entry of that
+  // name, and does nothing without one. It can be withdrawn. Sets `published`, unless that is
   // null, to the entry.
-  Task<Status> RecordRemoval(Key key, records::RecordKey file, const FilePermissions* permissions,
+  Task<Status> RecordRemoval(Name name, records::RecordKey file, const FilePermissions* permissions,
                              proto::RemovedEntry* published);
 
   // Precedes a removal that can be later than its RecordRemoval, or on another node. Starts the
@@ -68,7 +75,7 @@ class RemovedEntries {
   records::ScopedLock RetainEntries(records::RecordKey file);
 
   // Fails only with kWithdrawn, while this node joins.
-  Task<Result<std::optional<FilePermissions>>> FindPermissions(Key key);
+  Task<Result<std::optional<FilePermissions>>> FindPermissions(Name name);
 
  private:
   // Counts the seconds of the window.
@@ -89,6 +96,8 @@ class RemovedEntries {
   };
 
   const proto::RemovedEntry* FindEntry(const Key& key) const;
+  const proto::RemovedEntry* FindLatestEntry(const Name& name) const;
+  void RemovePath(const proto::RemovedEntry& message);
   void ImportEntry(const proto::RemovedEntry& message);
   Task<Status> WaitForBudget(std::uint32_t uid);
   Task<Status> PublishEntry(proto::RemovedEntry message, records::RecordKey file);
@@ -105,7 +114,8 @@ class RemovedEntries {
   intent_log::IntentLog& log_;
   std::function<bool()> has_lease_;
   std::map<Key, Entry> entries_;
-  std::deque<std::pair<Tick, Key>> imports_;  // The oldest first, as in `publications_`.
+  std::map<std::uint64_t, Key> keys_by_path_hash_;  // Of the latest entry with each path.
+  std::deque<std::pair<Tick, Key>> imports_;        // The oldest first, as in `publications_`.
   std::deque<Publication> publications_;
   std::map<std::uint32_t, std::int64_t> published_sizes_;  // Of `publications_`, by UID.
   std::int64_t logged_size_ = 0;  // An upper bound for the intents of `publications_`.

@@ -7,11 +7,12 @@
 namespace godwit::files {
 namespace {
 
-// It omits the directory's path, which can change during a save. So on storage without birth times,
-// it also matches a later directory with that inode number.
-RemovedEntries::Key MakeKey(const Tree& tree, const Directory& directory, std::string_view name) {
+RemovedEntries::Name MakeName(const Tree& tree, const Directory& directory, std::string_view name) {
+  // On storage without birth times, the key also matches a later directory with that inode number.
   const std::uint64_t seed = directory.metadata.birth_time.time_since_epoch().count();
-  return {directory.GetKey(), HashName(name, seed), tree.token->GetOptions().uid};
+  const std::uint32_t uid = tree.token->GetOptions().uid;
+  return {.key = {directory.GetKey(), HashName(name, seed), uid},
+          .path_hash = HashName(name, HashName(directory.path, uid))};
 }
 
 bool CanBeSaved(const Location& file) {
@@ -45,7 +46,7 @@ Task<Status> RecordRemovedName(RemovedEntries& removed_entries, PathResolver& re
   const auto permissions = co_await ResolvePermissions(resolver, tree, file);
   if (!permissions) co_return Status::kSuccess;
   const bool is_private = IsPrivateName(tree, file, *permissions);
-  co_return co_await removed_entries.RecordRemoval(MakeKey(tree, file.parent, file.GetName()),
+  co_return co_await removed_entries.RecordRemoval(MakeName(tree, file.parent, file.GetName()),
                                                    file.GetFileKey(),
                                                    is_private ? &*permissions : nullptr, published);
 }
@@ -55,15 +56,15 @@ Task<Result<std::optional<FilePermissions>>> PlanCreation(
     const access::DescriptorUpdate* requested) {
   const FilePermissions& parent = location.parent.permissions.value();
   auto planned = PlanNewPermissions(tree, parent, is_directory, requested);
-  if (!planned ||
-      (requested != nullptr && HasAny(requested->parts, access::DescriptorParts::kDacl)))
-    co_return planned;
+  if (!planned) co_return planned;
   const auto removed =
-      co_await removed_entries.FindPermissions(MakeKey(tree, location.parent, location.GetName()));
+      co_await removed_entries.FindPermissions(MakeName(tree, location.parent, location.GetName()));
   if (!removed) co_return Fail(removed.error());
   if (!*removed) co_return planned;
-  auto restricted = ComputeRestrictedPermissions(
-      tree, GetNewFilePermissions(tree, parent, *planned, is_directory), **removed);
+  const FilePermissions file = GetNewFilePermissions(tree, parent, *planned, is_directory);
+  auto restricted = requested != nullptr && HasAny(requested->parts, access::DescriptorParts::kDacl)
+                        ? RestrictLabel(tree, file, std::nullopt, **removed)
+                        : ComputeRestrictedPermissions(tree, file, parent, **removed);
   if (!restricted) co_return planned;
   co_return restricted;
 }
@@ -73,9 +74,10 @@ Task<Result<std::optional<FilePermissions>>> PlanNewName(RemovedEntries& removed
                                                          const Directory& directory,
                                                          std::string_view name) {
   if (!CanBeSaved(source)) co_return std::nullopt;
-  auto removed = co_await removed_entries.FindPermissions(MakeKey(tree, directory, name));
+  auto removed = co_await removed_entries.FindPermissions(MakeName(tree, directory, name));
   if (!removed || !*removed) co_return removed;
-  co_return ComputeRestrictedPermissions(tree, source.permissions.value(), **removed);
+  co_return ComputeRestrictedPermissions(tree, source.permissions.value(),
+                                         source.parent.permissions, **removed);
 }
 
 Task<std::optional<FilePermissions>> PlanReplacedName(PathResolver& resolver, const Tree& tree,
@@ -84,7 +86,8 @@ Task<std::optional<FilePermissions>> PlanReplacedName(PathResolver& resolver, co
   if (!CanBeSaved(source)) co_return std::nullopt;
   const auto removed = co_await ResolvePermissions(resolver, tree, target);
   if (!removed || !IsPrivateName(tree, target, *removed)) co_return std::nullopt;
-  co_return ComputeRestrictedPermissions(tree, source.permissions.value(), *removed);
+  co_return ComputeRestrictedPermissions(tree, source.permissions.value(),
+                                         source.parent.permissions, *removed);
 }
 
 }  // namespace godwit::files

@@ -1,7 +1,9 @@
 import contextlib
+import itertools
 import os
 import shutil
 import tempfile
+import uuid
 from pathlib import Path
 
 import pytest
@@ -11,6 +13,8 @@ from permissions.share_site import GID, PASSWORD, UIDS, UNPRIVILEGED_ID, Site
 from permissions.windows_client import WindowsClient
 from smb.raw_client import Status
 from smb.samba_programs import get_smb_address
+
+HR_GIDS = itertools.count(21000)  # A removed group keeps its GID.
 
 
 class UnprivilegedCluster(LocalCluster):
@@ -90,6 +94,32 @@ def connect_user(exit_stack):
         return client
 
     return connect
+
+
+@pytest.fixture
+def grant_role(exit_stack):
+    """A function (cluster, user, role) that returns the name of a new group with both."""
+
+    def grant(cluster, user, role):
+        group = uuid.uuid4().hex
+        cluster.run_cli("group", "add", group)
+        exit_stack.callback(cluster.run_cli, "group", "remove", group, check=False)
+        cluster.run_cli("group", "add-member", group, user)
+        cluster.run_cli("group", "grant", group, role)
+        return group
+
+    return grant
+
+
+@pytest.fixture
+def hr_group(root_cluster, exit_stack):
+    """The GID of the group `hr`, whose members are hanna and lena."""
+    gid = next(HR_GIDS)
+    root_cluster.run_cli("group", "add", "hr", "--gid", gid)
+    exit_stack.callback(root_cluster.run_cli, "group", "remove", "hr")
+    for user in ("hanna", "lena"):
+        root_cluster.run_cli("group", "add-member", "hr", user)
+    return gid
 
 
 @pytest.fixture

@@ -13,9 +13,10 @@ from slow_storage import SlowStorage
 def interrupt_mkdir(fuse_support, restricted_root_cluster, exit_stack):
     """A function that kills node 0 after `skip_count` + 1 changes of hanna's new directory `plans`.
 
+    With `is_private`, it takes the name of a private one.
     It returns the sessions on node 1 by user, and the directory's path on the storage.
     """
-    def interrupt(skip_count):
+    def interrupt(skip_count, is_private=False):
         cluster = restricted_root_cluster
         base_directory = cluster.directory.parent
         storage = exit_stack.enter_context(
@@ -28,6 +29,10 @@ def interrupt_mkdir(fuse_support, restricted_root_cluster, exit_stack):
                         "allow:erik:modify")
         creator = exit_stack.enter_context(
             cluster.connect(0, user="hanna", password=PASSWORD, retry=False))
+        if is_private:
+            creator.mkdir("team", "plans")
+            cluster.run_cli("acl", "set", "team/plans", "allow:admin:full", "allow:hanna:modify")
+            creator.rename("team", "plans", "old")
         rule = storage.add_rule("mkdir", "setattr", "setxattr", path="team/plans", block=True,
                                 after_effect=True, skip_count=skip_count, max_count=1)
         with ThreadPoolExecutor() as executor, rule:
@@ -65,3 +70,11 @@ def test_completion_keeps_a_direct_chmod(interrupt_mkdir, skip_count, mode):
     get_status(open_directory, sessions["hanna"], "open_if")
     assert get_status(sessions["erik"].mkdir, "team", "plans/erik") == "ACCESS_DENIED"
     assert path.stat().st_mode & 0o7777 == mode
+
+
+@pytest.mark.parametrize("skip_count", [0, 2, 4])
+def test_completed_directory_with_a_private_name_is_private(interrupt_mkdir, skip_count):
+    sessions, _ = interrupt_mkdir(skip_count, is_private=True)
+    open_directory(sessions["hanna"], "open_if")
+    sessions["hanna"].open("team", "plans/salaries", "w", disposition="create").close()
+    assert get_status(sessions["erik"].open, "team", "plans/salaries") == "ACCESS_DENIED"

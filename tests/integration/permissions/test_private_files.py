@@ -378,16 +378,17 @@ def test_temporary_name_restricts_only_the_next_file_of_the_same_user(root_site)
     assert site.list_readers("SHARED") == ["hanna", "erik", "lena"]
 
 
-def test_name_of_a_file_of_the_shares_group_restricts_no_other_group(root_site):
+def test_name_of_a_file_of_the_shares_group_restricts_no_other_group(root_site, hr_group):
     site, hanna = root_site, root_site.sessions["hanna"]
-    for name, gid in [("older", GID + 1), ("plan", GID)]:
+    for name, gid in [("older", hr_group), ("plan", GID)]:
         site.create_file("hanna", name)
         os.chown(site.directory / name, -1, gid)
         (site.directory / name).chmod(0o660)
     site.cluster.run_cli("share", "refresh", site.share)
     hanna.rename(site.share, "plan", "plan.bak")
     hanna.rename(site.share, "older", "plan")
-    assert (site.directory / "plan").stat().st_mode & 0o777 == 0o660
+    assert site.list_readers("plan") == ["hanna", "lena"]
+    site.sessions["lena"].open(site.share, "plan", "w").close()
 
 
 def test_renumbering_gives_no_file_to_another_user(root_site):

@@ -2,7 +2,6 @@
 
 import json
 import struct
-import uuid
 
 import pytest
 
@@ -23,21 +22,6 @@ FOREIGN_SID = "S-1-5-21-7-8-9-1105"
 BASIC_CLASS, ACCESS_CLASS, DISPOSITION_CLASS = 4, 8, 13
 READ_ATTRIBUTES, MAXIMUM_ALLOWED = 0x80, 0x2000000
 OVERWRITE = 4
-
-
-@pytest.fixture
-def grant_role(exit_stack):
-    """A function (cluster, user, role) that returns the name of a new group with both."""
-
-    def grant(cluster, user, role):
-        group = uuid.uuid4().hex
-        cluster.run_cli("group", "add", group)
-        exit_stack.callback(cluster.run_cli, "group", "remove", group, check=False)
-        cluster.run_cli("group", "add-member", group, user)
-        cluster.run_cli("group", "grant", group, role)
-        return group
-
-    return grant
 
 
 @pytest.fixture(params=["stored", "posix"])

@@ -117,3 +117,17 @@ class WindowsClient(LeasingClient):
 
     def set_descriptor(self, file_id, parts, **values):
         return self.set_info(file_id, 0, encode_descriptor(**values), SECURITY_INFO, parts)
+
+    def copy_descriptor(self, source_id, target_id):
+        """Copies the owner, group and DACL as the server has encoded them."""
+        parts = OWNER_PART | GROUP_PART | DACL_PART
+        descriptor = bytearray(self.query_info(source_id, 0, SECURITY_INFO, parts))
+        descriptor[3] |= 0x1  # SE_DACL_AUTO_INHERIT_REQ keeps SE_DACL_AUTO_INHERITED.
+        return self.set_info(target_id, 0, bytes(descriptor), SECURITY_INFO, parts)
+
+    def copy_with_backup_intent(self, source_path, target_path, options=0):
+        """Copies an entry's descriptor to a new entry, as `robocopy /B /COPYALL` does."""
+        source_id = self.open_handle(source_path, READ, options | BACKUP_INTENT)
+        target_id = self.open_handle(target_path, FULL, options | BACKUP_INTENT, CREATE)
+        assert self.copy_descriptor(source_id, target_id) == Status.SUCCESS
+        assert self.close_file(source_id) == self.close_file(target_id) == Status.SUCCESS

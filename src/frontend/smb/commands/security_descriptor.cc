@@ -25,6 +25,9 @@ Task<Result<std::string>> QuerySecurityInformation(Exchange& exchange, std::uint
   if (parts == DescriptorParts::kNone) co_return access::EncodeDescriptor({}, parts);
   const auto descriptor = co_await exchange.CallOnHandle(&FileService::QueryDescriptor);
   if (!descriptor) co_return Fail(descriptor.error());
+  // The entries that a large POSIX ACL implies can exceed the size field of an ACL.
+  if (HasAny(parts, DescriptorParts::kDacl) && !CanEncode(**descriptor))
+    co_return Fail(Status::kInsufficientResources);
   co_return EncodeDescriptor(**descriptor, parts);
 }
 

@@ -17,6 +17,15 @@
 
 namespace godwit::files {
 
+// The root of which a previous version is a snapshot.
+struct LiveRoot {
+  std::string path;
+  std::uint32_t file_system_id = 0;
+  VolumeIdentity volume;
+  std::chrono::sys_seconds version_time;
+};
+
+// A handle takes these along when it moves; see sessions::EncodeTreeOptions.
 struct TreeOptions {
   // Absolute, without symbolic links, and equal on every node. Shares may overlap.
   std::string root_path;
@@ -42,13 +51,15 @@ struct TreeOptions {
   // In a share of home directories: '/' and the name of the one to which client paths are relative.
   std::string home_path;
   std::string home_share;  // That share's own name, where a client can use the user's.
-  // These three apply to a session's current tree, so a handle that moves does not carry them.
   std::shared_ptr<const std::string> blocked_names;  // Patterns, separated by commas. Can be null.
   std::uint32_t recycle_days = 0;                    // Zero without a recycle bin.
+  std::string user_name;                             // For the directory in a recycle bin.
   // SMB clients get persistent handles, which a crash does not release for 12 s. It is off because
   // those sync each write, and outlast a sleeping laptop. Turn it on for servers' data, such as
   // virtual disks and databases. See journal/durable-handles.md.
   bool is_continuously_available = false;
+  // Only in a previous version, whose `file_system_id` follows from it.
+  std::shared_ptr<const LiveRoot> live_root;
 
   friend bool operator==(const TreeOptions& left, const TreeOptions& right) {
     const auto get_values = [](const TreeOptions& options) {
@@ -57,7 +68,7 @@ struct TreeOptions {
                       options.max_cache_age, options.path_in_share, options.traverse_bypass_time,
                       options.is_dfs_root, options.hides_unreadable_entries,
                       options.is_storage_exclusive, options.home_path, options.home_share,
-                      options.recycle_days, options.is_continuously_available);
+                      options.recycle_days, options.user_name, options.is_continuously_available);
     };
     const auto have_equal_values = [](const auto& first, const auto& second) {
       return first == second || (first && second && *first == *second);

@@ -35,8 +35,6 @@ RequestResult<> CheckRequest(const InspectRequest& request) {
 }
 
 constexpr int kMaxSessionPollCount = 20;
-// A node increments it in the step in which it discards the sessions that have moved away.
-constexpr std::string_view kDepartureCounter = "handover.completed";
 
 // The node had the session, but only as the side of a move that has not kept it.
 bool HasLostSession(const Message::Response& response) {
@@ -96,7 +94,7 @@ Task<> Inspector::ServeRequest(NodeId sender, Message message) {
         co_await doctor_.WriteChallenge({sender, Incarnation{message.write_challenge()}});
     if (!written) response.set_challenge_error(written.error().message);
   }
-  response.set_departure_count(environment_.counters.GetCount(kDepartureCounter));
+  response.set_departure_count(sessions_.GetDepartureCount());
   poll_.SendResponse(sender, message.request_id(), std::move(response));
 }
 
@@ -181,29 +179,6 @@ Task<Result<Message::Query>> Inspector::LocateFile(const InspectRequest::File& f
   co_return query;
 }
 
-// A session is always on some node. If no node has lost one since before the request was sent, the
-// node that had it then still had it when it answered.
-Task<std::optional<Poll::Outcome>> Inspector::AskAboutSessions(
-    Message request, Duration timeout, bool (*is_conclusive)(const Message::Response&)) {
-  for (int poll_count = 0; poll_count < kMaxSessionPollCount; ++poll_count) {
-    auto earlier_counts = departure_counts_;
-    const std::vector<Member> members = poll_.GetView().members;
-    Poll::Outcome outcome = co_await AskAllMembers(poll_, request, timeout);
-    // A node can hand its sessions over and exit before it answers.
-    bool may_have_missed = std::ranges::any_of(
-        members, [&](Member member) { return !outcome.responses.contains(member.id); });
-    bool is_final = !outcome.silent_members.empty();
-    for (const auto& [node, response] : outcome.responses) {
-      may_have_missed |= response.departure_count() != earlier_counts[node];
-      may_have_missed |= HasLostSession(response);
-      departure_counts_[node] = response.departure_count();
-      is_final |= is_conclusive(response);
-    }
-    if (is_final || !may_have_missed) co_return outcome;
-  }
-  co_return std::nullopt;
-}
-
 Task<Result<Report>> Inspector::CollectReports(Message::Query query) {
   const Duration timeout = kResponseTimeout + query.request().duration_ms() * 1ms;
   const InspectRequest::Subject subject = query.request().subject();
@@ -211,8 +186,8 @@ Task<Result<Report>> Inspector::CollectReports(Message::Query query) {
   *message.mutable_query() = std::move(query);
   Poll::Outcome outcome;
   if (subject == InspectRequest::SESSIONS || subject == InspectRequest::HANDLES) {
-    auto complete = co_await AskAboutSessions(std::move(message), timeout,
-                                              [](const Message::Response&) { return false; });
+    auto complete = co_await owner_poll_.AskOwners(
+        std::move(message), {.timeout = timeout, .max_poll_count = kMaxSessionPollCount});
     if (!complete) co_return Fail(Status::kRetry);
     outcome = *std::move(complete);
   } else {
@@ -243,8 +218,8 @@ Task<sessions::AdminResult> Inspector::ForceClose(const sessions::User& administ
   message.mutable_force_close()->set_administrator(administrator.name);
   // The close can wait for the end of a lease; see LeaseConfirmer::RecordUse.
   const std::vector<Member> members = poll_.GetView().members;
-  const auto answers =
-      co_await AskAboutSessions(std::move(message), 2 * kResponseTimeout, HasClosed);
+  const auto answers = co_await owner_poll_.AskOwners(
+      std::move(message), {2 * kResponseTimeout, HasClosed, kMaxSessionPollCount});
   if (!answers) co_return FailRequest(Status::kRetry, "sessions are moving between nodes");
   const Poll::Outcome& outcome = *answers;
 

@@ -4,6 +4,7 @@
 #include "inspection/doctor.h"
 #include "inspection/session_report.h"
 #include "records/recovery/recovery.h"
+#include "sessions/owner_poll.h"
 
 namespace godwit::inspection {
 
@@ -59,11 +60,6 @@ class Inspector {
   Task<persistent::RequestResult<Message::Query>> PrepareQuery(proto::InspectRequest request);
   Task<Result<Message::Query>> LocateFile(const proto::InspectRequest::File& file);
   Task<Result<Report>> CollectReports(Message::Query query);
-  // Members answer at different times, so all of them can lack a session that moves meanwhile.
-  // Returns no outcome if that is possible, unless `is_conclusive` accepts a response or a member
-  // is silent. Repeats the request first.
-  Task<std::optional<Poll::Outcome>> AskAboutSessions(
-      Message request, Duration timeout, bool (*is_conclusive)(const Message::Response&));
   Task<> ServeRequest(NodeId sender, Message message);
   Task<Report> BuildNodeReport(const Message::Query& query);
 
@@ -75,10 +71,10 @@ class Inspector {
   files::FileService& files_;
   sessions::SessionManager& sessions_;
   Poll poll_;
+  sessions::OwnerPoll<Message> owner_poll_{poll_};
   SessionReporter session_reporter_;
   Doctor doctor_;
   NodeActionRunner run_action_;
-  std::map<NodeId, std::uint64_t> departure_counts_;  // From the latest responses.
   TaskScope tasks_;
 };
 

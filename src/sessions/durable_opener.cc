@@ -20,15 +20,15 @@ bool HasHandleCaching(const std::optional<records::LeaseState>& lease) {
 }
 
 std::optional<records::LeaseKey> GetLeaseKey(const DurableHandle& handle) {
-  const std::optional<records::LeaseState> lease = handle.GetLease();
+  const auto lease = records::LeaseTable::GetState(GetDataClaim(*handle.handle));
   return lease ? lease->key : std::nullopt;
 }
 
 // MS-SMB2 3.3.5.9.7 and 3.3.5.9.12.
 Status CheckReconnection(const DurableHandle& handle, const ReconnectRequest& request) {
   // A handle of version 1 has the null GUID.
-  const std::string create_id =
-      std::string(sizeof(records::Guid), '\0') + handle.durability.create_id();
+  std::string create_id = handle.durability.create_id();
+  create_id.resize(2 * sizeof(records::Guid));
   const bool has_create_guid = !request.create_guid || create_id.ends_with(*request.create_guid);
   // Linux names its key even if the open has got no lease.
   const bool has_lease_key = !handle.GetLease() || GetLeaseKey(handle) == request.lease_key;
@@ -56,14 +56,19 @@ Task<Status> CheckReconnectionPath(files::FileService& files, const files::Tree&
 Task<Result<OpenedFile>> DurableOpener::Open(TreeId tree_id, std::string_view path,
                                              files::OpenOptions options, DurableRequest request) {
   // All guests have the empty SID, so one could take another's handle.
-  if (session_.user.sid.empty() || !options.stream_name.empty())
-    co_return co_await opener_.Open(tree_id, path, options);
+  if (session_.user.sid.empty()) co_return co_await opener_.Open(tree_id, path, options);
+  // A stream's handle ends with its session, but another channel can replay its open.
+  if (!options.stream_name.empty())
+    request = {.create_id = request.create_id, .is_durable = false, .is_replay = request.is_replay};
   if (!request.application_instance_id.empty()) {
     // MS-SMB2 3.3.5.9.13: only a user who can read the file closes another's handle.
     const auto file = co_await operations_.CallOnTree(tree_id, &files::FileService::CheckPathAccess,
                                                       path, files::AccessMask::kReadData);
-    if (file && trees_.Contains(tree_id))
-      co_await durable_service_.CloseInstance(request, trees_.GetShareName(tree_id), *file);
+    if (file && trees_.Contains(tree_id)) {
+      const Status status =
+          co_await durable_service_.CloseInstance(request, trees_.GetShareName(tree_id), *file);
+      if (status != Status::kSuccess) co_return Fail(status);
+    }
   }
   if (request.create_id.empty() || !request.is_replay)
     co_return co_await ExecuteOpen(tree_id, path, options, std::move(request));
@@ -93,26 +98,21 @@ Task<Result<OpenedFile>> DurableOpener::ExecuteOpen(TreeId tree_id, std::string_
                            (*tree)->options.is_continuously_available;
   // Its client does not repeat a write that a node has acknowledged before its crash.
   options.is_write_through |= may_persist;
-  records::LeaseRequest lease;
-  if (can_be_replayed && options.lease != nullptr) {
-    lease = *options.lease;
-    lease.is_replayable = true;
-    options.lease = &lease;
-  }
   if (can_be_replayed) {
     if (table.FindCreate(request.create_id)) {
       co_return Fail(request.is_replay ? Status::kRetry : Status::kDuplicateObjectId);
     }
     table.BeginCreate(request.create_id);
   }
-  auto opened = co_await opener_.Open(tree_id, path, options);
+  auto opened = co_await opener_.Open(tree_id, path, options, {}, can_be_replayed);
   if (can_be_replayed) table.CancelCreate(request.create_id);
   if (!opened) co_return opened;
 
   opened->is_persistent = may_persist;
-  if (HasHandleCaching(opened->lease) || may_persist)
+  if ((request.is_durable && HasHandleCaching(opened->lease)) || may_persist)
     opened->durable_timeout = SelectTimeout(request.timeout);
-  if (!opened->durable_timeout && !can_be_replayed && !request.is_always_reconnected)
+  if (!opened->durable_timeout && !can_be_replayed && !request.is_always_reconnected &&
+      request.application_instance_id.empty())
     co_return opened;
   durability.set_is_creator(opened->action == files::CreateAction::kCreated);
   durability.set_is_persistent(may_persist);
@@ -121,7 +121,9 @@ Task<Result<OpenedFile>> DurableOpener::ExecuteOpen(TreeId tree_id, std::string_
   durability.set_timeout(opened->durable_timeout.value_or(Duration{}).count());
   if (can_be_replayed) durability.set_replay_action(ToInteger(opened->action));
   durability.set_application_instance_id(std::move(request.application_instance_id));
-  durability.set_create_id(std::move(request.create_id));
+  durability.set_application_instance_version(std::move(request.application_instance_version));
+  durability.set_create_id(can_be_replayed ? std::move(request.create_id)
+                                           : std::move(request.client_guid));
   AddDurableHandle(opened->handle_id, std::move(durability));
   if (may_persist && !session_.has_ended) {
     const DurableHandlePointer handle = handles_.GetEntry(opened->handle_id).durable;
@@ -192,6 +194,15 @@ void DurableOpener::EndReplay(HandleId handle_id) {
   }
 }
 
+void DurableOpener::MarkListed(HandleId handle_id) {
+  if (const DurableHandlePointer handle = handles_.FindDurable(handle_id))
+    handle->durability.set_may_have_listing(true);
+}
+
+bool DurableOpener::MayHaveListing(HandleId handle_id) const {
+  return handles_.FindDurable(handle_id)->durability.may_have_listing();
+}
+
 Task<Result<DurableHandlePointer>> DurableOpener::AcquireHandle(
     TreeId tree_id, proto::durable::Message_Locate query) {
   const auto tree = co_await trees_.Find(tree_id);
@@ -240,7 +251,9 @@ Task<Result<OpenedFile>> DurableOpener::ReplayCreate(TreeId tree_id,
       co_return Fail(status);
     const auto info = co_await operations_.CallOnHandle(*known_id, &files::FileService::QueryInfo);
     if (!info || !handles_.Contains(*known_id)) co_return Fail(Status::kRetry);
-    file = OpenedFile{.handle_id = *known_id, .info = *info, .lease = handle->GetLease()};
+    file = OpenedFile{.handle_id = *known_id,
+                      .info = *info,
+                      .lease = records::LeaseTable::GetState(GetDataClaim(*handle->handle))};
   } else {
     DurableService::Message::Locate query;
     query.set_create_id(create_id);
@@ -315,7 +328,8 @@ Task<Result<OpenedFile>> DurableOpener::ConnectHandle(TreeId tree_id, DurableHan
                        .action = files::CreateAction::kOpened,
                        .info = *info,
                        .maximal_access = handle->handle->access,
-                       .lease = handle->GetLease()};
+                       .lease = handle->GetLease(),
+                       .is_reconnected = true};
 }
 
 }  // namespace godwit::sessions

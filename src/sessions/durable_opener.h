@@ -48,6 +48,9 @@ class DurableOpener {
   Task<Status> MakeResilient(HandleId handle_id, Duration timeout);
   // For each use of a handle, which proves that its client has the answer to the create.
   void EndReplay(HandleId handle_id);
+  // These two tell a reconnection whether the client may continue a listing of the directory.
+  void MarkListed(HandleId handle_id);
+  bool MayHaveListing(HandleId handle_id) const;  // Requires: the handle is durable.
 
  private:
   DurableTable& GetDurableTable() const;

@@ -13,6 +13,8 @@ Task<Status> FileOperations::SetDeletePending(HandleId handle_id, bool is_delete
   if (is_delete_pending) {
     if (const Status status = co_await RecycleFile(handle_id); status != Status::kSuccess)
       co_return status;
+  } else {
+    while (handles_.HasTreeLookup(handle_id)) co_await session_.tree_lookup_end.Wait();
   }
   audit::Event event =
       auditor_.MakeEvent(is_delete_pending ? "delete" : "cancel_delete", handle_id);
@@ -52,10 +54,20 @@ Task<Status> FileOperations::DeletePath(TreeId tree_id, std::string_view path) {
   co_return auditor_.RecordChange(std::move(event), status);
 }
 
+Task<Result<files::TreePointer>> FileOperations::FindTreeOfHandle(HandleId handle_id) {
+  HandleTable::Entry* entry = &handles_.GetEntry(handle_id);
+  ++entry->tree_lookup_count;
+  auto tree = co_await trees_.Find(entry->tree_id);
+  entry = handles_.FindEntry(handle_id);
+  if (entry != nullptr) --entry->tree_lookup_count;
+  session_.tree_lookup_end.NotifyAll();
+  co_return tree;
+}
+
 Task<Status> FileOperations::RecycleFile(HandleId handle_id) {
   const auto tree_id = handles_.FindTreeId(handle_id);
   if (!tree_id) co_return Status::kFileClosed;
-  const auto tree = co_await trees_.Find(*tree_id);
+  const auto tree = co_await FindTreeOfHandle(handle_id);
   const HandleTable::Entry* const entry = handles_.FindEntry(handle_id);
   if (entry == nullptr) co_return Status::kFileClosed;
   // A handle keeps its rights after its user has lost access to the share.
@@ -75,7 +87,7 @@ Task<Status> FileOperations::RecycleFile(HandleId handle_id) {
 Task<Status> FileOperations::AddName(HandleId handle_id, NewName name) {
   const auto tree_id = handles_.FindTreeId(handle_id);
   if (!tree_id) co_return Status::kFileClosed;
-  const auto tree = co_await trees_.Find(*tree_id);
+  const auto tree = co_await FindTreeOfHandle(handle_id);
   if (!tree) co_return tree.error();
   audit::Event event = auditor_.MakeEvent(name.is_link ? "link" : "rename", handle_id, name.path);
   auto method = name.is_link ? &FileService::CreateHardLink : &FileService::Rename;

@@ -133,6 +133,8 @@ class FileOperations {
                : Change::kNone;
   }
 
+  // Requires: the handle is open.
+  Task<Result<files::TreePointer>> FindTreeOfHandle(HandleId handle_id);
   Task<Status> RecycleFile(HandleId handle_id);
   Task<Status> RunAuditedChange(HandleId handle_id, Change kind, bool may_change_nothing,
                                 Task<Status> change);

@@ -96,6 +96,7 @@ Task<Status> CloseHandlesInOrder(Scheduler& scheduler, files::FileService& files
 }  // namespace
 
 Task<Status> HandleCloser::Close(HandleId handle_id, bool is_withdrawable) {
+  while (handles_.HasTreeLookup(handle_id)) co_await session_.tree_lookup_end.Wait();
   while (session_.is_quiesced)
     co_await session_.change.Wait();  // An administrator can call at any time.
   // Its backup would be enforced after a crash, against those who get its locks next.

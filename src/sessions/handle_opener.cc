@@ -52,7 +52,7 @@ Task<files::DirectoryLeases::Period> PrepareDirectoryLease(files::FileService& f
 
 Task<Result<OpenedFile>> HandleOpener::Open(TreeId tree_id, std::string_view path,
                                             files::OpenOptions options,
-                                            NativeOpenOptions native_options) {
+                                            NativeOpenOptions native_options, bool is_replayable) {
   records::BreakWait own_wait(session_.id);
   if (options.break_wait == nullptr) options.break_wait = &own_wait;
   PendingOpen pending{{}, tree_id, options.break_wait, native_options.request_id};
@@ -159,8 +159,7 @@ Task<Result<OpenedFile>> HandleOpener::Open(TreeId tree_id, std::string_view pat
     co_return Fail(pending.interruption.value_or(Status::kCancelled));
   }
   // A replay would collide with this file. It can execute any other open again.
-  const bool is_kept = session_.has_ended && !session_.is_force_closed &&
-                       options.lease != nullptr && options.lease->is_replayable &&
+  const bool is_kept = session_.has_ended && !session_.is_force_closed && is_replayable &&
                        opened->action == files::CreateAction::kCreated;
   if (!is_connected && !is_kept) {
     session_.environment.counters.Increment("sessions.opens_after_disconnect");

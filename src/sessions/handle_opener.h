@@ -20,6 +20,7 @@ struct OpenedFile {
   std::optional<Duration> durable_timeout;   // If the open has made the handle durable.
   std::uint32_t grant_id = files::kInvalidGrantId;  // See files::CacheOwners::PrepareGrant.
   bool is_persistent = false;
+  bool is_reconnected = false;  // It was disconnected, and comes from another session.
 };
 
 // The options of an open that only the native protocol has.
@@ -45,8 +46,10 @@ class HandleOpener {
         auditor_(auditor),
         closer_(closer) {}
 
+  // With `is_replayable`, the handle of a file that it creates outlasts the session's end, so that
+  // the caller can keep it for a replay.
   Task<Result<OpenedFile>> Open(TreeId tree_id, std::string_view path, files::OpenOptions options,
-                                NativeOpenOptions native_options = {});
+                                NativeOpenOptions native_options = {}, bool is_replayable = false);
   // Makes an open fail with kCancelled if it has not started, or if it needs a lease break.
   void Cancel(RequestId request_id);
   // Ends each wait for a lease break, so that the session can move. A request whose effect follows

@@ -29,6 +29,8 @@ class HandleTable {
     Change audited_change = Change::kNone;  // In this node's log.
     std::uint32_t lock_count = 0;           // Held and requested.
     std::uint32_t byte_count = 0;           // Charged for the handle itself.
+    // Its requests that are connecting its tree again. Later ones must not overtake them.
+    std::uint32_t tree_lookup_count = 0;
     std::unique_ptr<HandleExtension> extension;
     std::shared_ptr<DurableHandle> durable;
   };
@@ -49,6 +51,10 @@ class HandleTable {
   void AdjustLockCount(HandleId handle_id, std::ptrdiff_t difference);
 
   bool Contains(HandleId handle_id) const { return handles_.contains(handle_id); }
+  bool HasTreeLookup(HandleId handle_id) const {
+    const auto entry = handles_.find(handle_id);
+    return entry != handles_.end() && entry->second.tree_lookup_count > 0;
+  }
   std::size_t GetCount() const { return handles_.size(); }
   std::size_t CountInTree(TreeId tree_id) const;
   std::size_t GetLockCount() const { return charge_.GetAmount(Resource::kLocks); }

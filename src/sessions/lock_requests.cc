@@ -12,6 +12,11 @@ namespace {
 
 constexpr std::size_t kBatchSize = 256;  // Of unlocks and cancellations.
 
+locking::RangeLock GetRangeLock(const files::LockElement& element) {
+  const bool is_shared = (element.flags & files::LockElement::kShared) != 0;
+  return {element.range, is_shared ? locking::RangeMode::kShared : locking::RangeMode::kExclusive};
+}
+
 std::vector<files::LockElement> MakeUnlocks(std::span<const files::LockElement> locks) {
   std::vector<files::LockElement> unlocks;
   for (const files::LockElement& lock : locks) {
@@ -98,9 +103,10 @@ Task<Result<Version>> LockRequests::Lock(HandleId handle_id,
       waiters_.at(wait_options->request_id).is_queued = true;
       wait_options->on_queued();
     });
-    if (!waiters_.emplace(wait_options->request_id, Waiter{&*wait, handle_id}).second) {
+    Waiter waiter{&*wait, handle_id};
+    if (!elements.empty()) waiter.lock = GetRangeLock(elements.front());
+    if (!waiters_.emplace(wait_options->request_id, waiter).second)
       co_return Fail(Status::kInvalidParameter);
-    }
   }
   handles_.AdjustLockCount(handle_id, std::ssize(elements));
   ShareStatistics::Operation operation = trees_.StartOperation(entry->tree_id);
@@ -285,19 +291,30 @@ Task<> LockRequests::CancelOrphanedWaiters() {
   };
   for (const RequestId request_id : request_ids) {
     while (is_in_progress(request_id)) co_await session_.change.Wait();
+    if (HasImportedRequest(request_id)) co_await UndoUnansweredGrant(request_id);
   }
 }
 
-void LockRequests::ImportOutcome(RequestId request_id, HandleId handle_id,
-                                 Result<Version> outcome) {
-  waiters_[request_id] = {.handle_id = handle_id, .has_request = false, .outcome = outcome};
+Task<> LockRequests::UndoUnansweredGrant(RequestId request_id) {
+  Waiter& waiter = waiters_.at(request_id);
+  const DurableHandlePointer handle = durable_table_.Find(waiter.handle_id);
+  if (!handle || handle->is_discarded || !*waiter.outcome || !waiter.lock) co_return;
+  waiter.outcome = Fail(Status::kRangeNotLocked);
+  const bool is_shared = waiter.lock->mode == locking::RangeMode::kShared;
+  const files::LockElement element{
+      waiter.lock->range, is_shared ? files::LockElement::kShared : files::LockElement::kExclusive};
+  const std::vector<files::LockElement> unlocks = MakeUnlocks({&element, 1});
+  std::ignore = co_await ChangeDurableLocks(handle, files_.ChangeLocks(*handle->handle, unlocks),
+                                            unlocks, {});
 }
 
 Task<> LockRequests::ImportWaiter(
-    RequestId request_id, HandleId handle_id,
+    RequestId request_id, Waiter waiter,
     Function<Task<Result<Version>>(records::LockWait& wait)> continuation) {
   records::LockWait wait(std::nullopt, [&] { waiters_.at(request_id).is_queued = true; });
-  waiters_[request_id] = {.wait = &wait, .handle_id = handle_id, .has_request = false};
+  const HandleId handle_id = waiter.handle_id;
+  waiter.wait = &wait;
+  waiters_[request_id] = waiter;
   handles_.AdjustLockCount(handle_id, 1);
   const Result<Version> outcome = co_await continuation(wait);
   if (!outcome) handles_.AdjustLockCount(handle_id, -1);

@@ -22,6 +22,7 @@ class LockRequests {
   struct Waiter {
     records::LockWait* wait = nullptr;  // Null once there is an outcome.
     HandleId handle_id{};
+    std::optional<locking::RangeLock> lock;  // Absent if release 0.4.0 has exported it.
     bool is_queued = false;
     bool has_request = true;  // False from its import until the client repeats the request.
     std::optional<Result<Version>> outcome;
@@ -64,8 +65,8 @@ class LockRequests {
 
   // These two add a request of a session that has moved here: one that has its outcome, and one
   // for a single range that `continuation` awaits with `wait`.
-  void ImportOutcome(RequestId request_id, HandleId handle_id, Result<Version> outcome);
-  Task<> ImportWaiter(RequestId request_id, HandleId handle_id,
+  void ImportOutcome(RequestId request_id, Waiter waiter) { waiters_[request_id] = waiter; }
+  Task<> ImportWaiter(RequestId request_id, Waiter waiter,
                       Function<Task<Result<Version>>(records::LockWait& wait)> continuation);
   // Ends the requests of the handles that are no longer open.
   Task<> CancelOrphanedWaiters();
@@ -76,6 +77,8 @@ class LockRequests {
   void StoreOutcome(RequestId request_id, Result<Version> outcome);
   // Removes the waiter once it has an outcome that this node may send.
   Task<Result<Version>> TakeOutcome(RequestId request_id);
+  // Releases the lock of an imported request that nobody has repeated, if its handle stays open.
+  Task<> UndoUnansweredGrant(RequestId request_id);
   Task<Result<Version>> Unlock(HandleId handle_id, std::span<const files::LockElement> elements);
   // Updates the handle's backup before it returns.
   Task<Result<Version>> ChangeDurableLocks(std::shared_ptr<DurableHandle> handle,

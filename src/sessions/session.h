@@ -84,6 +84,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   bool HasEnded() const { return state_.has_ended; }  // Or has moved to another node.
   // States that its client gets no further answer. Only its committed requests take effect.
   void Abandon() { state_.is_abandoned = true; }
+  bool IsAbandoned() const { return state_.is_abandoned; }
   bool IsQuiesced() const { return state_.is_quiesced; }
   // Echoes confirm this node's lease, so they continue until the session is ready for its export.
   bool CanStartRequest(bool is_echo) const {
@@ -126,6 +127,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   friend class ResumeTimeouts;
   friend class SessionDrainer;
   friend class SessionManager;
+  friend class SessionMessenger;
   friend class SessionTransfer;
 
   membership::NodeLease& lease_;

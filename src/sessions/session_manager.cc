@@ -231,7 +231,7 @@ Task<Result<SessionPointer>> SessionManager::FindResumableSession(
     context_.environment.counters.Increment("sessions.replay_overflows");
     std::ignore = co_await ForceCloseSession(session->GetId());
   }
-  if (session->state_.has_ended) co_return Fail(Status::kSessionLost);
+  if (session->HasEnded() || session->IsAbandoned()) co_return Fail(Status::kSessionLost);
   co_return session;
 }
 
@@ -341,9 +341,11 @@ Task<Status> SessionManager::ForceCloseSession(SessionId id, DurableHandles dura
   if (entry == sessions_.end()) co_return Status::kSessionLost;
   SessionPointer session = entry->second;
   session->state_.is_force_closed = true;
+  session->Abandon();
+  // To a move's destination, a reset would be a lost connection, which keeps durable handles.
+  while (session->state_.is_quiesced) co_await session->state_.change.Wait();
   ClientLink* const link = std::exchange(session->state_.attachment.link, nullptr);
   if (link != nullptr) link->HandleDetached();
-  session->Abandon();
   co_return co_await EndSession(std::move(session), CloseMode::kDurable, durable_handles);
 }
 

@@ -121,7 +121,8 @@ class SessionManager {
   Task<Status> EndSession(SessionPointer session, CloseMode mode = CloseMode::kDurable,
                           DurableHandles durable_handles = DurableHandles::kKeep);
 
-  // Closes the session's connection too. Fails with kSessionLost if this node does not have it.
+  // Closes the session's connection too. Fails with kSessionLost if this node does not have it, or
+  // if it moves away.
   Task<Status> ForceCloseSession(SessionId id,
                                  DurableHandles durable_handles = DurableHandles::kClose);
 
@@ -140,6 +141,8 @@ class SessionManager {
   // that cannot resume. Its session has already ended.
   bool HasPendingLogoff(const std::string& address) const;
   std::size_t GetSessionCount() const { return sessions_.size(); }
+  // Counts the sessions that this node has yielded; see OwnerPoll.
+  std::uint64_t GetDepartureCount() const { return departure_count_; }
   const ShareStatisticsMap& GetShareStatistics() const { return *context_.share_statistics; }
 
   // `visitor` must not start or end a session.
@@ -183,6 +186,7 @@ class SessionManager {
   std::map<std::string, Logoffs> logoffs_;  // By this node's address.
   std::set<SessionId> revoked_ids_;
   std::deque<SessionId> revocation_order_;  // Of `revoked_ids_`.
+  std::uint64_t departure_count_ = 0;
   MovableConnections* movable_connections_ = nullptr;
   Function<Task<>()> input_barrier_ = []() -> Task<> { co_return; };
   WaitQueue thaw_{context_.environment.scheduler};

@@ -39,7 +39,7 @@ Task<> SessionMessenger::EndSessionOfUser(SessionId id, identity::User user) {
   Message request;
   request.mutable_end_session()->set_session_id(ToInteger(id));
   request.mutable_end_session()->set_user_sid(user.sid);
-  co_await poll_.AskMembers(std::move(request));
+  std::ignore = co_await owner_poll_.AskOwners(std::move(request), {});
 }
 
 records::ScopedLock SessionMessenger::TrackRelease(Session& session) {
@@ -55,12 +55,22 @@ Task<> SessionMessenger::ServeEndSession(NodeId sender, Message request) {
   if (session && session->GetUser().sid == request.end_session().user_sid()) {
     manager_.GetEnvironment().counters.Increment("sessions.replaced");
     tasks_.Spawn(manager_.EndUnattendedSession(session, CloseMode::kDurable));
+    while (IsOwnerUndecided(*session)) co_await SleepFor(scheduler_, kReleasePollInterval);
     const Time deadline = scheduler_.GetTime() + kReleaseTimeout;
-    while ((!session->HasEnded() || releasing_sessions_.contains(id)) &&
+    while (!session->state_.is_yielded &&
+           (!session->HasEnded() || releasing_sessions_.contains(id)) &&
            scheduler_.GetTime() < deadline)
       co_await SleepFor(scheduler_, kReleasePollInterval);
   }
-  poll_.SendResponse(sender, request.request_id(), {});
+  Message::Response response;
+  response.set_departure_count(manager_.GetDepartureCount());
+  poll_.SendResponse(sender, request.request_id(), std::move(response));
+}
+
+// An arrival can wait for a fence, but it ends without another request.
+bool SessionMessenger::IsOwnerUndecided(const Session& session) const {
+  return session.IsQuiesced() && !session.state_.is_yielded &&
+         (!session.state_.is_arriving || manager_.view_.evicted.empty());
 }
 
 void SessionMessenger::AddMovedClient(const MovedClient& client) {

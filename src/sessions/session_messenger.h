@@ -6,9 +6,9 @@
 
 #include "godwit/proto/session.pb.h"
 #include "identity/user.h"
-#include "membership/member_poll.h"
 #include "records/lock_service.h"
 #include "sessions/ids.h"
+#include "sessions/owner_poll.h"
 #include "sessions/resume_timeouts.h"
 
 namespace godwit::sessions {
@@ -32,7 +32,8 @@ class SessionMessenger {
 
   // Abandons and ends the session `id`, on any node, if it belongs to `user`. Returns when each
   // member has done so or is evicted, so that the session's waiting requests take no effect, and
-  // when its handles are released. If blocked storage delays that release, it follows later.
+  // when its handles are released. If blocked storage delays that release, it follows later. A
+  // session that moves meanwhile ends on its new node.
   Task<> EndSessionOfUser(SessionId id, identity::User user);
 
   // While the result exists, EndSessionOfUser finds `session`, which has ended, and waits for it.
@@ -47,6 +48,8 @@ class SessionMessenger {
 
  private:
   Task<> ServeEndSession(NodeId sender, Message request);
+  // Returns true while a move decides which node ends the abandoned `session`.
+  bool IsOwnerUndecided(const Session& session) const;
   void RenewResumeTimeouts();
   // The timeouts of one iteration of the event loop share a message.
   void QueueResumeTimeout(const MovedClient& client, Duration timeout);
@@ -54,6 +57,7 @@ class SessionMessenger {
   SessionManager& manager_;
   Scheduler& scheduler_;
   membership::MemberPoll<Message> poll_;
+  OwnerPoll<Message> owner_poll_{poll_};
   std::map<MovedClient, Time> move_times_;
   std::map<SessionId, Session*> releasing_sessions_;
   Message queued_timeouts_;

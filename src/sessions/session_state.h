@@ -27,6 +27,8 @@ struct SessionState {
 
   bool has_ended = false;  // Or has moved to another node.
   bool has_moved = false;
+  bool is_yielded = false;    // To the destination of a move, which has a copy.
+  bool is_arriving = false;   // From its import to its start.
   bool is_abandoned = false;  // Its client gets no further answer.
   bool is_force_closed = false;
   bool is_quiesced = false;
@@ -35,6 +37,7 @@ struct SessionState {
   std::size_t request_count = 0;        // See Session::RequestScope.
   // Of a lock request, `is_quiesced` or `has_closing_connection`.
   WaitQueue change{environment.scheduler};
+  WaitQueue tree_lookup_end{environment.scheduler};  // See HandleTable::HasTreeLookup.
 
   // The end of a tree or of the session waits for these.
   OperationTracker multi_step_requests{environment.scheduler};  // Before it closes any handle.

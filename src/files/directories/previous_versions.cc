@@ -100,6 +100,8 @@ Task<Result<TreePointer>> PreviousVersions::ConnectVersion(const Tree& tree, Ver
   if (!root) co_return Fail(root.error());
   const boost::intrusive_ptr<Tree> version(new Tree());
   version->options = tree.options;
+  version->options.live_root = std::make_shared<LiveRoot>(
+      LiveRoot{tree.options.root_path, tree.options.file_system_id, tree.options.volume, time});
   version->options.root_path = (*root)->path;
   // Another snapshot can get the name of one that is withdrawn.
   const std::string name = fmt::format("{} {}", time.time_since_epoch().count(), (*root)->inode);

@@ -24,7 +24,8 @@ bool HandleTransfer::PrepareExport(Handle& handle) {
   }
   if (handle.call_count == 0 && handle.stream && handle.stream->IsDirty() &&
       handle.sync_status == Status::kSuccess) {
-    // A failure becomes the handle's `sync_status`.
+    // A failure becomes the handle's `sync_status`. Its close reports a replacement of the file.
+    handle.has_unflushed_changes = true;
     locks_.GetBackgroundTasks().Spawn([](Task<Status> sync) -> Task<> {
       std::ignore = co_await std::move(sync);
     }(syncer_.SyncStream(handle)));
@@ -67,6 +68,7 @@ void HandleTransfer::ExportHandle(const Handle& handle, wire::HandleState& state
   state.set_is_modified(handle.is_modified);
   state.set_has_unconfirmed_rename(handle.has_unconfirmed_rename);
   state.set_has_unflushed_changes(handle.has_unflushed_changes);
+  state.set_has_created_file(handle.has_created_file);
   state.set_is_name_durable(handle.is_name_durable);
   state.set_parent_lease(ToInteger(handle.parent_lease));
   if (handle.fixed_modification_time) {
@@ -120,6 +122,7 @@ Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::HandleState& 
   handle.is_modified = state.is_modified();
   handle.has_unconfirmed_rename = state.has_unconfirmed_rename();
   handle.has_unflushed_changes = state.has_unflushed_changes();
+  handle.has_created_file = state.has_created_file();
   handle.is_name_durable = state.is_name_durable();
   handle.parent_lease = records::LeaseTag{state.parent_lease()};
   ImportFixedTime(state, handle);

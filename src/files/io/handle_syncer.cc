@@ -81,7 +81,11 @@ Task<Status> HandleSyncer::Flush(Handle& handle) {
   if (const Status status = co_await replaced_files_.CheckFileIsNamed(handle);
       status != Status::kSuccess)
     co_return status;
-  if (handle.stream) co_return co_await SyncStream(handle);
+  if (handle.stream) {
+    const Status status = co_await SyncStream(handle);
+    if (status == Status::kSuccess) handle.has_unflushed_changes = false;
+    co_return status;
+  }
   const HandleTable::Call call(handles_, handle);
   // A flush also covers what other handles wrote, and the names in a directory.
   const bool had_changes = handle.has_unflushed_changes;

@@ -48,7 +48,9 @@ Task<Status> StreamCloser::CloseStream(Handle& handle) {
   if (stream.is_delete_on_close)
     status = co_await deleter_.RequestStreamDeletion(handle, DeletionAcknowledgement::kAfterClose);
   const bool is_stream_kept = !stream.is_delete_on_close || status == Status::kDiskFull;
-  if (is_stream_kept && stream.IsDirty() && !handle.is_abandoned) {
+  const bool has_changes = stream.IsDirty() || handle.has_unflushed_changes;
+  handle.has_unflushed_changes = false;
+  if (is_stream_kept && has_changes && !handle.is_abandoned) {
     const Status sync_status = co_await syncer_.SyncStream(handle);
     if (sync_status != Status::kSuccess) status = sync_status;
   }

@@ -72,10 +72,14 @@ bool MayWaitForOutput(Command command) {
   return command == Command::kChangeNotify || command == Command::kRead;
 }
 
-bool IsRename(const RequestFrame& frame, const Request& request) {
+bool IsSetInfo(const RequestFrame& frame, const Request& request, FileClass info_class) {
   const auto body = ReadBody<SetInfoRequest>(frame, request);
   return request.header.GetCommand() == Command::kSetInfo && body &&
-         body->info_type == InfoType::kFile && body->info_class == ToInteger(FileClass::kRename);
+         body->info_type == InfoType::kFile && body->info_class == ToInteger(info_class);
+}
+
+bool IsRename(const RequestFrame& frame, const Request& request) {
+  return IsSetInfo(frame, request, FileClass::kRename);
 }
 
 bool IsBinding(const RequestFrame& frame, const Request& request) {
@@ -299,8 +303,10 @@ class Compound final : public FrameGate::StartedFrame {
   bool MustRepeat(const Request& request, Status status) const {
     if (MayWaitForOutput(request.header.GetCommand()))
       return status == Status::kCancelled && !connection_.IsCancelled(request.header.message_id);
+    if (status == Status::kWithdrawn) return true;
     return status == Status::kRetry &&
-           (request.header.GetCommand() == Command::kCreate || IsRename(frame_, request));
+           (request.header.GetCommand() == Command::kCreate || IsRename(frame_, request) ||
+            IsSetInfo(frame_, request, FileClass::kLink));
   }
 
   // The client then authenticates again, and keeps its handles (MS-SMB2 3.3.5.2.9).

@@ -9,29 +9,35 @@ using sessions::HandleId;
 using sessions::TreeId;
 
 void ExportOpen(const OpenState& open, wire::Open& state) {
-  state.set_position(open.position);
-  state.set_next_attribute_index(open.next_attribute_index);
-  state.set_channel_sequence(open.channel_sequence.GetValue());
-  if (const Enumeration* enumeration = open.enumeration.get()) {
+  // A new field does not compile until it is named here. The mutex, the watch and the copies
+  // belong to this node's requests.
+  const auto& [position, next_attribute_index, channel_sequence, lock_sequences, enumeration,
+               enumeration_mutex, watch_options, watch, may_have_missed_changes, copy_order] = open;
+  state.set_position(position);
+  state.set_next_attribute_index(next_attribute_index);
+  state.set_channel_sequence(channel_sequence.GetValue());
+  if (enumeration) {
     state.mutable_enumeration()->set_pattern(enumeration->pattern);
     state.mutable_enumeration()->set_cursor(enumeration->cursor);
     state.mutable_enumeration()->set_phase(ToInteger(enumeration->phase));
   }
   // A request in progress begins again.
-  if (open.lock_sequences) {
-    for (const auto& [index, entry] : open.lock_sequences->GetEntries()) {
+  if (lock_sequences) {
+    for (const auto& [index, entry] : lock_sequences->GetEntries()) {
       if (entry.state == LockSequences::State::kSucceeded)
         (*state.mutable_lock_sequences())[index] = entry.number;
     }
   }
-  if (open.watch_options) {
-    state.mutable_watch()->set_filter(ToInteger(open.watch_options->filter));
-    state.mutable_watch()->set_is_recursive(open.watch_options->is_recursive);
+  if (watch_options) {
+    state.mutable_watch()->set_filter(ToInteger(watch_options->filter));
+    state.mutable_watch()->set_is_recursive(watch_options->is_recursive);
   }
+  state.set_may_have_missed_changes(may_have_missed_changes);
 }
 
 void ImportOpen(const wire::Open& state, OpenState& open) {
   open.position = state.position();
+  open.may_have_missed_changes = state.may_have_missed_changes();
   open.next_attribute_index = state.next_attribute_index();
   open.channel_sequence.SetValue(static_cast<std::uint16_t>(state.channel_sequence()));
   if (state.has_enumeration()) {

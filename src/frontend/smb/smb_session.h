@@ -30,7 +30,8 @@ namespace godwit::frontend::smb {
 
 // The position of a QUERY_DIRECTORY sequence.
 struct Enumeration {
-  enum class Phase : std::uint8_t { kSelf, kParent, kEntries, kEnd };
+  // With kLost, the client may have missed a page, so only a restart succeeds.
+  enum class Phase : std::uint8_t { kSelf, kParent, kEntries, kEnd, kLost };
 
   std::string pattern;
   std::string cursor;
@@ -61,7 +62,8 @@ struct OpenState final : sessions::HandleExtension {
   std::shared_ptr<Semaphore> enumeration_mutex;
   // Those of the first CHANGE_NOTIFY, which apply to the later ones too, also after a move.
   std::optional<files::WatchOptions> watch_options;
-  std::shared_ptr<WatchState> watch;  // The only reference.
+  std::shared_ptr<WatchState> watch;     // The only reference.
+  bool may_have_missed_changes = false;  // Since a reconnection, until its next watch.
   // Has the server-side copies that use the handle, and the requests in WaitForCopies, which own
   // it.
   std::weak_ptr<files::WriteOrder> copy_order;

@@ -172,6 +172,7 @@ void BackupStore::RemoveOrphan(HandleId id) {
   guards_.RemoveGuard(GetFileKey(set), ToInteger(id));
   orphans_by_create_.erase(set.handles(0).durability().create_id());
   orphans_by_lease_.erase({set.lease().key(), id});
+  if (!set.handles(0).durability().application_instance_id().empty()) ++removed_instance_count_;
 }
 
 void BackupStore::RemoveOrphans(absl::FunctionRef<bool(const HandleState&)> is_selected) {

@@ -35,6 +35,8 @@ class BackupStore {
   void RemoveOrphans(absl::FunctionRef<bool(const HandleState&)> is_selected);
   // Returns true while the client of a persistent orphan is awaited that only this node has.
   bool IsEnforcingOrphans() const;
+  // Counts the orphans of application instances that have ended or were restored; see OwnerPoll.
+  std::uint64_t GetRemovedInstanceCount() const { return removed_instance_count_; }
 
   // `client` is as in Message::returning_client. Its write caching is not broken for 5 s, or until
   // it has reconnected the handle.
@@ -90,6 +92,7 @@ class BackupStore {
   std::map<std::string, HandleId> orphans_by_create_;
   std::set<std::pair<std::string, HandleId>> orphans_by_lease_;
   std::map<std::string, Time> reconnection_deadlines_;  // By client.
+  std::uint64_t removed_instance_count_ = 0;
   Timer expiry_timer_{environment_.scheduler};
 };
 

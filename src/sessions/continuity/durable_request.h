@@ -29,7 +29,12 @@ struct DurableRequest {
   std::string create_id;
   // If not empty, the open first closes other clients' handles of its file that have this ID.
   std::string application_instance_id;
-  Duration timeout{};  // Zero selects the default.
+  // Of that instance: 16 bytes with the most significant first, or empty. The open fails instead
+  // if such a handle has a version, and this one is not higher.
+  std::string application_instance_version;
+  std::string client_guid;  // Only with an application instance.
+  bool is_durable = true;   // False if it only names an application instance.
+  Duration timeout{};       // Zero selects the default.
   bool is_replay = false;
   // Its client reconnects it as soon as it has a new connection. It becomes persistent only on a
   // continuously available share.

@@ -1,5 +1,7 @@
 #include "sessions/continuity/durable_service.h"
 
+#include <ranges>
+
 #include "base/wire_structure.h"
 #include "files/io/cache_owners.h"
 #include "identity/names.h"
@@ -38,27 +40,38 @@ DurableService::DurableService(Environment environment, files::FileService& file
       });
 }
 
-Task<> DurableService::CloseInstance(const DurableRequest& request, std::string share,
-                                     const files::FileInfo& file) {
+Task<Status> DurableService::CloseInstance(const DurableRequest& request, std::string share,
+                                           const files::FileInfo& file) {
   Message message;
   Message::CloseInstance& instance = *message.mutable_close_instance();
   instance.set_id(request.application_instance_id);
   instance.set_share(std::move(share));
   instance.set_inode(file.inode);
-  instance.set_client(request.create_id.substr(0, sizeof(records::Guid)));
-  // A node that dies instead of answering leaves orphans on nodes that have answered.
-  for (std::size_t count = SIZE_MAX, answer_count = 0; answer_count < count;) {
-    count = poll_.GetLiveMembers().size();
-    answer_count = (co_await poll_.AskMembers(message)).size();
-  }
+  instance.set_client(request.client_guid);
+  instance.set_version(request.application_instance_version);
+  const auto is_refusal = [](const Message::Response& response) {
+    return response.has_later_instance();
+  };
+  const auto outcome =
+      co_await owner_poll_.AskOwners(std::move(message), {.is_conclusive = is_refusal});
+  co_return std::ranges::any_of(outcome->responses | std::views::values, is_refusal)
+      ? kLaterInstanceExists
+      : Status::kSuccess;
 }
 
 Task<> DurableService::ServeCloseInstance(NodeId sender, Message request) {
   const Message::CloseInstance& instance = request.close_instance();
+  Message::Response response;
   const auto is_selected = [&](const Durability& durability, std::uint64_t inode) {
-    return durability.application_instance_id() == instance.id() && inode == instance.inode() &&
-           !durability.create_id().starts_with(instance.client()) &&
-           identity::FoldName(durability.share()) == identity::FoldName(instance.share());
+    if (durability.application_instance_id() != instance.id() || inode != instance.inode() ||
+        durability.create_id().starts_with(instance.client()) ||
+        identity::FoldName(durability.share()) != identity::FoldName(instance.share())) {
+      return false;
+    }
+    const std::string& version = durability.application_instance_version();
+    if (version.empty() || version < instance.version()) return true;
+    response.set_has_later_instance(true);
+    return false;
   };
   store_.RemoveOrphans([&](const HandleState& state) {
     return is_selected(state.durability(), state.claim().key().inode());
@@ -66,6 +79,10 @@ Task<> DurableService::ServeCloseInstance(NodeId sender, Message request) {
   for (const HandleId id : table_.ListHandleIds()) {
     const DurableHandlePointer handle = table_.Find(id);
     if (!handle || !is_selected(handle->durability, handle->claim->file->key.inode)) continue;
+    // The move has copied it already. If it leaves, the request is repeated.
+    while (handle->is_moving && handle->claim != nullptr)
+      co_await SleepFor(environment_.scheduler, kPollInterval);
+    if (handle->claim == nullptr) continue;
     handle->is_discarded = true;
     table_.Discard(id);
     if (handle->phase == Phase::kAttached) {
@@ -76,7 +93,8 @@ Task<> DurableService::ServeCloseInstance(NodeId sender, Message request) {
            (handle->phase != Phase::kAttached && handle->handle != nullptr))
       co_await SleepFor(environment_.scheduler, kPollInterval);
   }
-  poll_.SendResponse(sender, request.request_id(), {});
+  response.set_departure_count(table_.GetDepartureCount() + store_.GetRemovedInstanceCount());
+  poll_.SendResponse(sender, request.request_id(), std::move(response));
 }
 
 Task<> DurableService::AnnounceClient(records::Guid client, std::string user_sid) {

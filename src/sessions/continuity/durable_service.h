@@ -5,6 +5,7 @@
 #include "membership/node_lease.h"
 #include "sessions/continuity/durable_request.h"
 #include "sessions/continuity/handle_mover.h"
+#include "sessions/owner_poll.h"
 
 namespace godwit::sessions {
 
@@ -24,8 +25,9 @@ class DurableService {
   HandleMover& GetMover() { return mover_; }
 
   // Completes when no other client has a handle of `file` with the request's application instance.
-  Task<> CloseInstance(const DurableRequest& request, std::string share,
-                       const files::FileInfo& file);
+  // Fails with kLaterInstanceExists.
+  Task<Status> CloseInstance(const DurableRequest& request, std::string share,
+                             const files::FileInfo& file);
 
   // Calls BackupStore::ExpectReconnections on all members. A silent one delays it only briefly.
   Task<> AnnounceClient(records::Guid client, std::string user_sid);
@@ -60,6 +62,7 @@ class DurableService {
   files::FileService& files_;
   HandleCloser close_handle_;
   DurablePoll poll_;
+  OwnerPoll<Message> owner_poll_{poll_};
   DurableTable table_;
   BackupStore store_{environment_, files_.GetLockService().GetOrphanGuards()};
   HandleMover mover_;
@@ -67,5 +70,7 @@ class DurableService {
   int recording_count_ = 0;  // Of RecordLossAtExit, in progress.
   TaskScope tasks_;
 };
+
+inline constexpr Status kLaterInstanceExists{0xC00000B6};  // FILE_FORCED_CLOSED
 
 }  // namespace godwit::sessions

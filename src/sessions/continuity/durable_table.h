@@ -31,6 +31,12 @@ class DurableTable {
   // Returns true if a session that has not ended has another handle of its lease.
   bool HasAttachedSibling(const DurableHandle& handle) const;
 
+  // These count the handles of application instances that were yielded; see OwnerPoll.
+  void CountDeparture(const DurableHandle& handle) {
+    if (!handle.durability.application_instance_id().empty()) ++departure_count_;
+  }
+  std::uint64_t GetDepartureCount() const { return departure_count_; }
+
   // A create ID names its handle until the client uses that, and zero while the create runs.
   std::optional<HandleId> FindCreate(const std::string& create_id) const;
   void BeginCreate(const std::string& create_id) { creates_[create_id] = {}; }
@@ -117,6 +123,7 @@ class DurableTable {
   BackupSender backups_;
   absl::btree_map<HandleId, DurableHandlePointer> handles_;
   absl::flat_hash_map<std::string, HandleId> creates_;  // Never iterated: its hash is seeded.
+  std::uint64_t departure_count_ = 0;
   bool is_backup_check_scheduled_ = false;
   TaskScope tasks_;
 };

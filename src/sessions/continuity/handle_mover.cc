@@ -56,7 +56,8 @@ void PrepareRestoration(const HandleState& current, HandleState& state) {
   claim.mutable_open()->clear_id();
   claim.clear_link();
   state.mutable_durability()->clear_is_drained();
-  state.clear_disconnected_duration();  // Its client has returned.
+  state.mutable_durability()->set_may_have_listing(true);  // No listing updates a backup.
+  state.clear_disconnected_duration();                     // Its client has returned.
 }
 
 }  // namespace
@@ -174,7 +175,7 @@ Task<Status> HandleMover::FetchHandle(const Message::Locate& query, const Target
 Task<Status> HandleMover::MoveHandles(NodeId holder, HandleSet set) {
   std::vector<files::TreePointer> trees;
   for (const proto::handover::TreeOptions& options : set.tree_options()) {
-    auto tree = co_await files_.ConnectTree(DecodeTreeOptions(options, identities_));
+    auto tree = co_await ConnectMovedTree(files_, DecodeTreeOptions(options, identities_));
     if (!tree) co_return tree.error();
     trees.push_back(*std::move(tree));
   }
@@ -358,6 +359,7 @@ Task<> HandleMover::ServeCommit(NodeId sender, Message request) {
     response.set_is_yielded(IsUnchanged(set, *handles) && poll_.IsLive(*destination));
     for (const DurableHandlePointer& handle : *handles) {
       if (response.is_yielded()) {
+        table_.CountDeparture(*handle);
         DurableTable::Yield(*handle, sender);
       } else {
         table_.EndMove(*handle);

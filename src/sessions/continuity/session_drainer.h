@@ -33,8 +33,8 @@ class SessionDrainer {
   // Returns true if a new handle would end with its cached writes. `request` is null unless the
   // handle is to be durable.
   bool ShouldDenyWriteCaching(const DurableRequest* request) const {
-    return IsPreparing() &&
-           (request == nullptr || (is_preparing_exit_ && !request->is_always_reconnected));
+    return IsPreparing() && (request == nullptr || !request->is_durable ||
+                             (is_preparing_exit_ && !request->is_always_reconnected));
   }
   // Returns true if a lock request would be the first of its session that the preparation awaits.
   bool ShouldDelayLock(const Session& session, HandleId handle_id) const;

@@ -183,6 +183,7 @@ void SessionTransfer::ExportUpdate(const Session& session, wire::SessionUpdate& 
     state.set_request_id(ToInteger(request_id));
     state.set_handle_id(ToInteger(waiter.handle_id));
     waiting_handle_ids.insert(waiter.handle_id);
+    if (waiter.lock) records::Encode({.lock = *waiter.lock}, *state.mutable_range());
     if (const auto outcome = waiter.outcome ? waiter.outcome : waiter.wait->GetOutcome()) {
       EncodeOutcome(*outcome, *state.mutable_outcome());
     } else {
@@ -201,7 +202,10 @@ void SessionTransfer::ExportUpdate(const Session& session, wire::SessionUpdate& 
 }
 
 void SessionTransfer::YieldSession(Session& session, NodeId destination) {
+  session.state_.is_yielded = true;
+  ++manager_.departure_count_;
   for (const auto& [id, entry] : session.handles_.GetEntries()) {
+    if (entry.durable) GetDurableTable().CountDeparture(*entry.durable);
     files::HandleTransfer::YieldHandle(*entry.handle, destination);
   }
 }
@@ -229,7 +233,7 @@ void SessionTransfer::DiscardSession(Session& session, const std::string& new_se
 Task<bool> SessionTransfer::CanOpenRoot(const wire::TreeOptions& root) {
   const files::TreeOptions options =
       DecodeTreeOptions(root, manager_.context_.policy.GetIdentityMap());
-  co_return (co_await manager_.context_.files.ConnectTree(options)).has_value();
+  co_return (co_await ConnectMovedTree(manager_.context_.files, options)).has_value();
 }
 
 Task<std::optional<SessionCopy>> SessionTransfer::PrepareImport(wire::Session state) {
@@ -242,7 +246,8 @@ Task<std::optional<SessionCopy>> SessionTransfer::PrepareImport(wire::Session st
     if (!co_await manager_.context_.client_lease_marker->Publish()) co_return std::nullopt;
   }
   for (const wire::TreeOptions& options : copy.state.tree_options()) {
-    auto tree = co_await manager_.context_.files.ConnectTree(
+    auto tree = co_await ConnectMovedTree(
+        manager_.context_.files,
         DecodeTreeOptions(options, manager_.context_.policy.GetIdentityMap()));
     if (!tree) co_return std::nullopt;
     copy.trees.push_back(std::move(*tree));
@@ -266,7 +271,7 @@ SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
                                               const wire::SessionUpdate& update) {
   const wire::Session& state = copy.state;
   SessionPointer session = manager_.AddSession(SessionId{state.id()}, DecodeUser(state));
-  session->state_.is_quiesced = true;
+  session->state_.is_quiesced = session->state_.is_arriving = true;
   session->remaining_timeout_ = Duration(state.resume_timeout());
   if (state.may_rely_on_lease()) session->GetLeaseConfirmer().RecordUse();
   session->previous_resume_tokens_ = {state.resume_tokens().begin(), state.resume_tokens().end()};
@@ -296,6 +301,9 @@ SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
   for (const wire::Waiter& waiter : update.waiters()) {
     manager_.tasks_.Spawn(ContinueWaiter(session, waiter));
   }
+  // This node can have applied the user's removal before the source.
+  if (!manager_.context_.policy.IsUserActive(session->GetUser()))
+    manager_.tasks_.Spawn(manager_.RevokeSession(session));
   return session;
 }
 
@@ -330,12 +338,14 @@ void SessionTransfer::StartSession(Session& session) {
     if (entry.lock_count > 0)
       records::NoteLockRequest(GetLeases(), GetDataClaim(*entry.handle).file->key);
   }
+  session.state_.is_arriving = session.state_.is_yielded = false;
   SetQuiesced(session, false);
 }
 
-void SessionTransfer::DisconnectSession(Session& session) {
-  if (session.HasEnded()) return;
-  session.state_.drain_time = manager_.GetEnvironment().scheduler.GetTime();
+void SessionTransfer::DisconnectSession(Session& session, bool is_drained) {
+  // The end of an abandoned session has waited for the move, and decides about its handles.
+  if (session.HasEnded() || session.IsAbandoned()) return;
+  if (is_drained) session.state_.drain_time = manager_.GetEnvironment().scheduler.GetTime();
   manager_.AbandonSession(session);
 }
 
@@ -381,7 +391,7 @@ Task<> SessionTransfer::DisconnectInterruptedSessions(std::vector<SessionPointer
       records::RemoveMovedHandle(GetLeases(), GetDataClaim(*entry.handle));
       handles_.DiscardHandle(session->handles_.Remove(id));
     }
-    DisconnectSession(*session);
+    DisconnectSession(*session, /*is_drained=*/true);
     StartSession(*session);
     StoreBackups(*session);
   }
@@ -405,14 +415,16 @@ Task<> SessionTransfer::ContinueWaiter(SessionPointer session, const wire::Waite
   const RequestId request_id{state.request_id()};
   const HandleId handle_id{state.handle_id()};
   Counters& counters = manager_.context_.environment.counters;
+  LockRequests::Waiter waiter{.handle_id = handle_id, .has_request = false};
+  if (state.has_range()) waiter.lock = records::Decode(state.range()).lock;
   if (state.has_outcome()) {
     counters.Increment("sessions.imported_lock_outcomes");
-    co_return session->GetLocks().ImportOutcome(request_id, handle_id,
-                                                DecodeOutcome(state.outcome()));
+    waiter.outcome = DecodeOutcome(state.outcome());
+    co_return session->GetLocks().ImportOutcome(request_id, waiter);
   }
   counters.Increment("sessions.imported_waiters");
   files::Handle& handle = *session->GetHandles().GetEntry(handle_id).handle;
-  co_await session->GetLocks().ImportWaiter(request_id, handle_id, [&](records::LockWait& wait) {
+  co_await session->GetLocks().ImportWaiter(request_id, waiter, [&](records::LockWait& wait) {
     return handles_.ImportWaiter(handle, state.queued(), wait);
   });
 }

@@ -51,7 +51,7 @@ class SessionTransfer {
   std::vector<proto::handover::Session> ExportSession(const Session& session) const;
   void ExportUpdate(const Session& session, proto::handover::SessionUpdate& update) const;
   // After this, the session can only be discarded.
-  static void YieldSession(Session& session, NodeId destination);
+  void YieldSession(Session& session, NodeId destination);
   // For a session whose connection has left this node.
   static void DetachSession(Session& session) { session.state_.attachment.link = nullptr; }
   // Also for a destination that does not keep the session.
@@ -70,8 +70,9 @@ class SessionTransfer {
   Task<bool> AdoptSession(SessionPointer session);
   // Requires: the source has discarded it, or is dead.
   void StartSession(Session& session);
-  // For a started session that has lost its connection in the move. It ends as in a forced drain.
-  void DisconnectSession(Session& session);
+  // Ends a started session that has no connection. With `is_drained`, the move has dropped that,
+  // and the session ends as in a forced drain.
+  void DisconnectSession(Session& session, bool is_drained);
 
   static std::vector<DurableHandlePointer> ListDurableHandles(
       std::span<const SessionPointer> sessions);

@@ -8,30 +8,10 @@
 #include "records/master/orphan_guards.h"
 #include "sessions/session_manager.h"
 #include "simulation/cluster/clients.h"
+#include "simulation/cluster/handover_scenario.h"
 
 namespace godwit::simulation {
 namespace {
-
-// The public addresses make node 0 the destination of node 1's sessions.
-constexpr NodeId kDestination{0};
-constexpr NodeId kSource{1};
-constexpr NodeId kThirdNode{2};
-constexpr NodeId kFourthNode{3};
-
-Scenario CreateHandoverScenario() {
-  Scenario scenario;
-  node::Options& options = scenario.node_options;
-  options.membership.cluster_directory = options.addresses.cluster_directory = kClusterDirectory;
-  options.bootstrap = {kUserName, kPassword, {{kShareName, std::string(kShareDirectory)}}};
-  for (const NodeId id : {kDestination, kSource, kThirdNode, kFourthNode}) {
-    options.membership.node_ids.push_back(id);
-    options.client_addresses[id] = fmt::format("node-{}:4455", id);
-    options.addresses.home_nodes[fmt::format("192.0.2.{}", id)] = id;
-  }
-  scenario.max_network_latency = 2ms;
-  scenario.max_storage_latency = 500us;
-  return scenario;
-}
 
 // A session on the source holds a lock. Sessions on the third node, the source and again the third
 // node wait for it, in that order.

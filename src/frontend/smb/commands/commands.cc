@@ -9,7 +9,9 @@ enum class Scope : std::uint8_t { kConnection, kSession, kTree };
 Task<Status> ReturnStatus(Status status) { co_return status; }
 
 Status CheckScope(const ChainState& chain, Scope scope) {
-  if (scope >= Scope::kSession && (!chain.session || !chain.session->IsEstablished()))
+  // The end of an abandoned session can still be waiting for a move that has held this request.
+  if (scope >= Scope::kSession &&
+      (!chain.session || !chain.session->IsEstablished() || chain.session->core->IsAbandoned()))
     return Status::kSessionLost;
   if (scope >= Scope::kTree && !chain.session->trees.contains(chain.tree_id)) {
     return Status::kNetworkNameDeleted;

@@ -143,10 +143,11 @@ Task<Status> AppendStoredEntries(Exchange& exchange, Enumeration& enumeration,
 Result<Enumeration> SelectEnumeration(Exchange& exchange, const QueryDirectoryRequest& request) {
   constexpr std::uint8_t kRestartFlags =
       QueryDirectoryRequest::kRestart | QueryDirectoryRequest::kReopen;
-  const Enumeration* const current = exchange.FindOpen()->enumeration.get();
+  Enumeration* const current = exchange.FindOpen()->enumeration.get();
   if (current != nullptr && (request.flags & kRestartFlags) == 0) {
     // The lost response may have had the previous page, so the next one could skip entries.
-    if (exchange.IsChannelReplay()) return Fail(Status::kUnexpectedIoError);
+    if (exchange.IsChannelReplay()) current->phase = Phase::kLost;
+    if (current->phase == Phase::kLost) return Fail(Status::kUnexpectedIoError);
     return *current;
   }
 
@@ -159,6 +160,7 @@ Result<Enumeration> SelectEnumeration(Exchange& exchange, const QueryDirectoryRe
   auto pattern = DecodeUtf16(*encoded_pattern);
   if (!pattern || !files::IsValidPattern(*pattern)) return Fail(Status::kObjectNameInvalid);
   if (pattern->empty()) pattern = current != nullptr ? current->pattern : "*";
+  if (pattern->empty()) return Fail(Status::kUnexpectedIoError);  // A reconnection has lost it.
   return Enumeration{.pattern = std::move(*pattern)};
 }
 
@@ -169,7 +171,10 @@ Task<Status> ContinueEnumeration(Exchange& exchange, const QueryDirectoryRequest
   if (!enumeration) co_return enumeration.error();
 
   const bool is_first = enumeration->phase == Phase::kSelf;
-  if (is_first) ++exchange.chain.session->listing_count;
+  if (is_first) {
+    ++exchange.chain.session->listing_count;
+    exchange.GetCoreSession().GetDurableOpener().MarkListed(*exchange.chain.handle_id);
+  }
   const std::size_t body_offset = exchange.output.size();
   AppendStructure(exchange.output, QueryResponse{});
   EntryWriter writer(exchange.output, layout, request.max_output_size,

@@ -49,7 +49,9 @@ Task<Result<std::shared_ptr<files::DirectoryWatch>>> AcquireWatch(Exchange& exch
   if (open == nullptr) co_return Fail(Status::kFileClosed);
   if (!open->watch) {
     // The handle's previous node can have missed changes.
-    if (std::exchange(open->watch_options, options)) (*watch)->OverflowOnceActive();
+    if (open->watch_options || open->may_have_missed_changes) (*watch)->OverflowOnceActive();
+    open->watch_options = options;
+    open->may_have_missed_changes = false;
     open->watch = std::make_shared<WatchState>(*std::move(watch),
                                                exchange.connection.GetServer().sessions.GetBudget(),
                                                exchange.GetCoreSession().GetUser());

@@ -78,7 +78,7 @@ Status ParseExtras(const Exchange& exchange, const CreateRequest& request, OpenE
       extras.contexts.lease, negotiation.GetDialect(), negotiation.GetClientGuid());
   if (reconnect != nullptr && extras.lease) reconnect->lease_key = extras.lease->key;
   if (auto* const durable = std::get_if<sessions::DurableRequest>(&extras.durability)) {
-    durable->is_always_reconnected = exchange.IsFromLinux();
+    durable->is_always_reconnected = durable->is_durable && exchange.IsFromLinux();
   }
   return Status::kSuccess;
 }
@@ -193,6 +193,23 @@ void LimitReplayedGrant(const std::optional<records::LeaseRequest>& request,
     file.durable_timeout.reset();
 }
 
+// A node other than the previous one has no OpenState, and that of the previous one can count
+// requests whose responses were lost. So only the position remains, and a listing or watch says
+// that it may have missed something. A replayed open has had no use outside its own compound.
+void ResetReconnectedOpen(const Exchange& exchange, bool is_replay) {
+  OpenState& open = *exchange.FindOpen();
+  open.channel_sequence = {};
+  open.enumeration.reset();
+  open.watch.reset();
+  open.watch_options.reset();
+  open.may_have_missed_changes = !is_replay;
+  if (!is_replay && exchange.chain.opened_info->is_directory &&
+      exchange.GetCoreSession().GetDurableOpener().MayHaveListing(*exchange.chain.handle_id)) {
+    open.enumeration =
+        std::make_unique<Enumeration>(Enumeration{.phase = Enumeration::Phase::kLost});
+  }
+}
+
 void AppendDiskId(const Exchange& exchange, CreateContextWriter& writer) {
   const auto handle = exchange.GetHandleInfo();
   if (!handle) return;
@@ -215,6 +232,7 @@ Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
   chain.opened_info = opened->info;
   const auto* const durable = std::get_if<sessions::DurableRequest>(&extras.durability);
   if (durable != nullptr && durable->is_replay) LimitReplayedGrant(extras.lease, *opened);
+  if (opened->is_reconnected) ResetReconnectedOpen(exchange, /*is_replay=*/durable != nullptr);
   exchange.has_grant = opened->lease.has_value();
   if (const std::uint16_t sequence = exchange.GetChannelSequence(); sequence != 0) {
     if (OpenState* open = exchange.FindOpen()) open->channel_sequence.SetValue(sequence);

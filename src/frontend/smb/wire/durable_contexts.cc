@@ -1,5 +1,7 @@
 #include "frontend/smb/wire/durable_contexts.h"
 
+#include <algorithm>
+
 #include "frontend/smb/wire/create_contexts.h"
 #include "frontend/smb/wire/file_id.h"
 
@@ -29,6 +31,17 @@ struct ReconnectV2 {
 constexpr std::string_view kApplicationInstanceName =
     "\x45\xBC\xA6\x6A\xEF\xA7\xF7\x4A\x90\x08\xFA\x46\x2E\x14\x4D\x74";
 
+constexpr std::string_view kInstanceVersionName =
+    "\xB9\x82\xD0\xB7\x3B\x56\x07\x4F\xA0\x7B\x52\x4A\x81\x16\xA0\x10";
+
+struct InstanceVersion {
+  Le16 structure_size;
+  Le16 reserved;
+  Le32 padding;
+  Le64 high;
+  Le64 low;
+};
+
 struct ApplicationInstance {
   Le16 structure_size;
   Le16 reserved;
@@ -47,6 +60,23 @@ sessions::ReconnectRequest MakeReconnectRequest(const FileId& file_id) {
           .volatile_id = file_id.volatile_id};
 }
 
+// MS-SMB2 3.3.5.9.13.
+Result<Durability> AddInstance(sessions::DurableRequest request, const DurableContexts& contexts,
+                               const Guid& client_guid) {
+  if (!contexts.application_instance) return request;
+  const auto instance = ReadContext<ApplicationInstance>(*contexts.application_instance);
+  if (!instance) return Fail(instance.error());
+  request.application_instance_id = GetBytes(instance->id);
+  request.client_guid = GetBytes(client_guid);
+  if (!contexts.instance_version) return request;
+  const auto version = ReadContext<InstanceVersion>(*contexts.instance_version);
+  if (!version) return Fail(version.error());
+  std::string& bytes = request.application_instance_version;
+  bytes.append(GetBytes(version->low)).append(GetBytes(version->high));
+  std::ranges::reverse(bytes);
+  return request;
+}
+
 }  // namespace
 
 void DurableContexts::AddContext(std::string_view name, std::string_view data) {
@@ -55,12 +85,15 @@ void DurableContexts::AddContext(std::string_view name, std::string_view data) {
   if (name == "DH2Q") request_v2 = data;
   if (name == "DH2C") reconnect_v2 = data;
   if (name == kApplicationInstanceName) application_instance = data;
+  if (name == kInstanceVersionName) instance_version = data;
 }
 
 Result<Durability> ParseDurability(DurableContexts contexts, const Header& header, Dialect dialect,
                                    const Guid& client_guid) {
-  auto& [request_v1, reconnect_v1, request_v2, reconnect_v2, application_instance] = contexts;
-  if (dialect < Dialect::kSmb300) request_v2 = reconnect_v2 = std::nullopt;
+  auto& [request_v1, reconnect_v1, request_v2, reconnect_v2, application_instance,
+         instance_version] = contexts;
+  if (dialect < Dialect::kSmb300) request_v2 = reconnect_v2 = application_instance = std::nullopt;
+  if (dialect < Dialect::kSmb311) instance_version = std::nullopt;
   if (int{request_v1 || reconnect_v1} + int{request_v2.has_value()} +
           int{reconnect_v2.has_value()} >
       1) {
@@ -73,27 +106,23 @@ Result<Durability> ParseDurability(DurableContexts contexts, const Header& heade
       return Durability(request);
     });
   }
-  if (request_v2) {
-    std::string instance_id;
-    if (application_instance) {
-      const auto instance = ReadContext<ApplicationInstance>(*application_instance);
-      if (!instance) return Fail(instance.error());
-      instance_id = GetBytes(instance->id);
-    }
-    return ReadContext<RequestV2>(*request_v2).map([&](const RequestV2& context) {
-      return Durability(sessions::DurableRequest{
-          .create_id = std::string(GetBytes(client_guid)).append(GetBytes(context.create_guid)),
-          .application_instance_id = instance_id,
-          .timeout = std::chrono::milliseconds(context.timeout_ms.value()),
-          .is_replay = header.HasFlag(Header::kReplay),
-          .is_persistent = (context.flags & kPersistentFlag) != 0});
+  if (reconnect_v1) {
+    return ReadContext<FileId>(*reconnect_v1).map([](const FileId& id) {
+      return Durability(MakeReconnectRequest(id));
     });
   }
-  if (!reconnect_v1 && !request_v1) return Durability();
-  return ReadContext<FileId>(reconnect_v1 ? *reconnect_v1 : *request_v1).map([&](const FileId& id) {
-    return contexts.reconnect_v1 ? Durability(MakeReconnectRequest(id))
-                                 : sessions::DurableRequest();
-  });
+  if (!request_v1 && !request_v2 && !application_instance) return Durability();
+  if (request_v1 && !ReadContext<FileId>(*request_v1)) return Fail(Status::kInvalidParameter);
+  sessions::DurableRequest request{.is_durable = request_v1 || request_v2};
+  if (request_v2) {
+    const auto context = ReadContext<RequestV2>(*request_v2);
+    if (!context) return Fail(context.error());
+    request.create_id.append(GetBytes(client_guid)).append(GetBytes(context->create_guid));
+    request.timeout = std::chrono::milliseconds(context->timeout_ms.value());
+    request.is_replay = header.HasFlag(Header::kReplay);
+    request.is_persistent = (context->flags & kPersistentFlag) != 0;
+  }
+  return AddInstance(std::move(request), contexts, client_guid);
 }
 
 void AppendDurableContext(const sessions::DurableRequest& request, Duration timeout,

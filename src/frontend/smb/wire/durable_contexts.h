@@ -1,7 +1,7 @@
 #pragma once
 
 // The create contexts of durable handles
-// (MS-SMB2 2.2.13.2.3, 2.2.13.2.4, 2.2.13.2.11 to 2.2.13.2.13).
+// (MS-SMB2 2.2.13.2.3, 2.2.13.2.4, 2.2.13.2.11 to 2.2.13.2.13, 2.2.13.2.15).
 
 #include <optional>
 #include <string_view>
@@ -25,6 +25,7 @@ struct DurableContexts {
   std::optional<std::string_view> request_v2;
   std::optional<std::string_view> reconnect_v2;
   std::optional<std::string_view> application_instance;
+  std::optional<std::string_view> instance_version;
 };
 
 using Durability =

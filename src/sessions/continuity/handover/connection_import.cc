@@ -58,7 +58,8 @@ Task<> ConnectionImport::StartSessions(SessionList sessions) {
   const Environment& environment = manager_.GetEnvironment();
   // A new connection can precede the arrival, and name one of these sessions.
   manager_.GetMovableConnections()->Freeze(address_);
-  if (co_await WaitForAddress()) {
+  const bool has_address = co_await WaitForAddress();
+  if (has_address) {
     arrival_->Attach();
     environment.counters.Increment("handover.address_arrivals");
   } else {
@@ -74,7 +75,8 @@ Task<> ConnectionImport::StartSessions(SessionList sessions) {
   manager_.GetMovableConnections()->Resume(address_);
   for (const sessions::SessionPointer& session : sessions) {
     transfer.StoreBackups(*session);
-    if (session->GetAttachment().link == nullptr) transfer.DisconnectSession(*session);
+    if (session->GetAttachment().link == nullptr)
+      transfer.DisconnectSession(*session, /*is_drained=*/!has_address);
   }
 }
 

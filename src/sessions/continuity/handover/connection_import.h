@@ -30,8 +30,8 @@ class ConnectionImport {
   Task<> WithdrawBrokenLeases();
   // Replaces the steps from RestoreConnections on if the source has died.
   void CompleteLeases() { lease_transfer_.CompleteImport(leases_); }
-  // Starts the sessions once this node serves the address. If another node gets that, or their
-  // connections are lost, it ends them as a forced drain does.
+  // Starts the sessions once this node serves the address. If another node gets that, it ends them
+  // as a forced drain does. A session whose connection is lost ends as it would without a move.
   Task<> StartSessions(SessionList sessions);
 
  private:

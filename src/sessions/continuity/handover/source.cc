@@ -253,6 +253,12 @@ Task<Moves> Source::TakeIdleSessions(Moves& moves, Time deadline, bool should_in
   while (true) {
     for (auto& [destination, sessions] : moves) {
       std::erase_if(sessions, [&, node = destination](const SessionPointer& session) {
+        // Its end waits for this round, and its client follows it nowhere.
+        if (session->IsAbandoned()) {
+          session->GetWithdrawer().SetWithdrawals(Withdrawals::kNone);
+          session_transfer_.SetQuiesced(*session, false);
+          return true;
+        }
         // A lease break can outlast a stop. The client repeats such a request at the destination.
         if (should_interrupt) session->GetOpener().InterruptBreakWaits();
         if (!session_transfer_.PrepareExport(*session)) return false;
@@ -433,7 +439,7 @@ void Source::YieldSessions(NodeId destination) {
   if (transfer.has_connections) RecordStep("commit");
   transfer.state = State::kYielded;
   for (const SessionPointer& session : transfer.sessions) {
-    SessionTransfer::YieldSession(*session, destination);
+    session_transfer_.YieldSession(*session, destination);
   }
   Message message;
   message.mutable_adopt();

@@ -1,0 +1,156 @@
+"""A move or a reconnection changes no later answer, or the answer says what it may have missed."""
+
+import os
+import struct
+
+import pytest
+
+from smb.channel_client import ChannelClient
+from smb.raw_client import Command, Status, encode_close, encode_text
+from smb.test_connection_moves import (DELETE_PENDING_CLASS, LINK_CLASS, NAMES_CLASS, RENAME_CLASS,
+                                       MovingAddress)
+from smb.test_notification import encode_notify
+from smb.test_persistent_handles import REPLAY, PersistentClient
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="TCP_REPAIR needs CAP_NET_ADMIN")
+
+RESTART_SCAN, SINGLE_ENTRY = 0x1, 0x2
+
+
+@pytest.fixture
+def moving(fresh_cluster):
+    return MovingAddress(fresh_cluster)
+
+
+def encode_set_info(file_id, info_class, value):
+    return struct.pack("<HBBIH6x", 33, 1, info_class, len(value), 96) + file_id + value
+
+
+def encode_new_name(path):
+    return struct.pack("<B15xI", 1, 2 * len(path)) + encode_text(path)
+
+
+def list_binned_names(cluster):
+    return [path.name for path in (cluster.share_directory / "#recycle").rglob("*")
+            if path.is_file()]
+
+
+def test_stream_of_replaced_file_is_not_reported_as_saved(fresh_cluster, moving, connect_leasing):
+    client, other = connect_leasing(fresh_cluster, 1), connect_leasing(fresh_cluster, 2)
+    file_id = client.open_file("file:notes")
+    assert client.write_data(file_id, 0, b"text") == Status.SUCCESS
+    moving.move()
+    assert other.set_info(other.open_file("new", "rwd"), RENAME_CLASS,
+                          encode_new_name("file")) == Status.SUCCESS
+    assert client.close_file(file_id) == Status.DELETE_PENDING
+
+
+def test_only_a_document_enters_the_recycle_bin(fresh_cluster, moving, connect_leasing):
+    fresh_cluster.run_cli("share", "set", "data", "--recycle-days", 7)
+    client = connect_leasing(fresh_cluster, 1)
+    assert client.close_file(client.open_file("document")) == Status.SUCCESS
+    file_ids = [client.open_file(path, "rwd") for path in ("document", "temporary")]
+    moving.move()
+    fresh_cluster.run_cli("share", "remove", "data")
+    for file_id in file_ids:
+        assert client.set_info(file_id, DELETE_PENDING_CLASS, b"\1") == Status.SUCCESS
+        assert client.close_file(file_id) == Status.SUCCESS
+    assert list_binned_names(fresh_cluster) == ["document"]
+
+
+def test_pipelined_close_follows_its_deletion(fresh_cluster, moving, connect_leasing):
+    client = connect_leasing(fresh_cluster, 1)
+    file_id = client.open_file("file", "rwd")
+    moving.move()
+    frames = [client.encode_request(*request) for request in (
+        (Command.SET_INFO, encode_set_info(file_id, DELETE_PENDING_CLASS, b"\1")),
+        (Command.CLOSE, encode_close(file_id)))]
+    client.socket.sendall(b"".join(struct.pack(">I", len(frame)) + frame for frame in frames))
+    assert [client.receive_final_response().status for _ in frames] == [Status.SUCCESS] * 2
+    assert not (fresh_cluster.share_directory / "file").exists()
+
+
+@pytest.mark.parametrize("source, info_class, leased_path", [
+    ("file", LINK_CLASS, "target"), ("directory", RENAME_CLASS, "directory/file")])
+def test_waiting_name_change_continues(fresh_cluster, moving, connect_leasing, source, info_class,
+                                       leased_path):
+    fresh_cluster.run_cli("mkdir", "data/directory")
+    client, other = connect_leasing(fresh_cluster, 1), connect_leasing(fresh_cluster, 2)
+    handle = other.open_leased(leased_path, "RH")
+    file_id = client.open_file(source, "rd")
+    client.send_request(Command.SET_INFO,
+                        encode_set_info(file_id, info_class, encode_new_name("target")))
+    other.receive_break()
+    moving.move()
+    assert other.close_file(handle.file_id) == Status.SUCCESS
+    assert client.receive_final_response().status == Status.SUCCESS
+
+
+def test_open_of_stream_is_replayed(cluster, connect_smb, path):
+    client = connect_smb(cluster, 0, ChannelClient)
+    options = {"share": "", "key": os.urandom(16), "DH2Q": bytes(16) + os.urandom(16)}
+    handle = client.open_leased(f"{path}:notes", **options)
+    assert client.open_leased(f"{path}:notes", flags=REPLAY, **options) == handle
+
+
+@pytest.mark.parametrize("node_id", [1, 2], ids=["same_node", "other_node"])
+class TestReconnection:
+    @pytest.fixture
+    def client(self, fresh_cluster, connect_smb):
+        fresh_cluster.run_cli("share", "set", "data", "--continuously-available", "yes")
+        fresh_cluster.run_cli("mkdir", "data/directory")
+        return connect_smb(fresh_cluster, 1, PersistentClient)
+
+    @pytest.fixture
+    def reconnect(self, fresh_cluster, connect_smb, client, node_id):
+        def reconnect_handle(path, handle):
+            client.close()
+            next_client = connect_smb(fresh_cluster, node_id, PersistentClient,
+                                      previous_session_id=client.session_id)
+            reconnected = next_client.reconnect_persistent(path, handle)
+            assert reconnected.status == Status.SUCCESS
+            return next_client, reconnected.file_id
+
+        return reconnect_handle
+
+    @staticmethod
+    def list_entry(client, file_id, pattern, flags=0):
+        name = encode_text(pattern)
+        body = struct.pack("<HBB4x16sHHI", 33, NAMES_CLASS, SINGLE_ENTRY | flags, file_id, 96,
+                           len(name), 4096)
+        return client.execute_request(Command.QUERY_DIRECTORY, body + (name or b"\0")).status
+
+    @pytest.mark.parametrize("has_listed", [False, True])
+    def test_listing_must_restart(self, client, reconnect, has_listed):
+        handle, _ = client.open_persistent("directory", access="r", disposition=1)
+        assert not has_listed or self.list_entry(client, handle.file_id, "*") == Status.SUCCESS
+        client, file_id = reconnect("directory", handle)
+        for _ in range(2):
+            assert self.list_entry(client, file_id, "") == (
+                Status.UNEXPECTED_IO_ERROR if has_listed else Status.SUCCESS)
+        assert self.list_entry(client, file_id, "*", RESTART_SCAN) == Status.SUCCESS
+
+    def test_watch_asks_for_a_listing(self, client, reconnect):
+        handle, _ = client.open_persistent("directory", access="r", disposition=1)
+        client.send_request(Command.CHANGE_NOTIFY, encode_notify(handle.file_id))
+        assert client.receive_response().status == Status.PENDING
+        client, file_id = reconnect("directory", handle)
+        response = client.execute_request(Command.CHANGE_NOTIFY, encode_notify(file_id))
+        assert response.status == Status.NOTIFY_ENUM_DIR
+
+    def test_channel_sequence_is_that_of_the_new_session(self, client, reconnect):
+        client.channel_sequence = 5
+        handle, _ = client.open_persistent("file")
+        client, file_id = reconnect("file", handle)
+        assert client.write_data(file_id, 0, b"x") == Status.SUCCESS
+
+
+def test_unanswered_persistent_creation_is_replayed(fresh_cluster, connect_smb):
+    fresh_cluster.run_cli("share", "set", "data", "--continuously-available", "yes")
+    for index in range(20):
+        client, guid = connect_smb(fresh_cluster, 1, PersistentClient), os.urandom(16)
+        client.send_open(f"file-{index}", oplock_level=0, disposition=2,
+                         DH2Q=struct.pack("<II8x16s", 0, 2, guid))
+        client.close()
+        connect_smb(fresh_cluster, 1, PersistentClient, previous_session_id=client.session_id
+                    ).open_persistent(f"file-{index}", guid=guid, disposition=2, flags=REPLAY)

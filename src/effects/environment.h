@@ -15,6 +15,8 @@ struct Environment {
   Scheduler& scheduler;
   Counters& counters;
   spdlog::logger& logger;
+  // For the deadlines that clients must meet. A node's record loop has a ServingClock here.
+  Scheduler& serving_clock = scheduler;
 };
 
 }  // namespace godwit

@@ -79,6 +79,13 @@ void CacheOwnerList::MarkClosed(const records::Guid& key, const FileMetadata& fi
   }
 }
 
+void CacheOwnerList::UpdateClosedOwners(const FileMetadata& file) {
+  for (CacheOwner& owner : owners_) {
+    if (owner.state == State::kClosed)
+      owner.modification_time = ToWindowsTime(file.modification_time);
+  }
+}
+
 void CacheOwnerList::RemoveOwner(const records::Guid& key) {
   std::erase_if(owners_, [&](const CacheOwner& owner) { return owner.lease_key == key; });
 }

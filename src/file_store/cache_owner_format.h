@@ -52,6 +52,8 @@ class CacheOwnerList {
   std::uint32_t AddOwner(const records::Guid& key, bool is_caching, std::uint64_t seed);
   void MarkFlushed(const records::Guid& key);
   void MarkClosed(const records::Guid& key, const FileMetadata& file);
+  // For a modification time that a client has set without changing the data.
+  void UpdateClosedOwners(const FileMetadata& file);
   void RemoveOwner(const records::Guid& key);
   // Precedes a change of the data under the lease `key`, or without one.
   void RecordChange(const std::optional<records::Guid>& key);

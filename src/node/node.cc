@@ -55,7 +55,14 @@ files::FileServiceOptions MakeFileOptions(const Options& node_options,
 
 Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Options& options)
     : control_loop_(std::move(control_loop)),
-      environment_(record_loop.environment),
+      serving_clock_(record_loop.environment.scheduler,
+                     [this] {
+                       return GetView().HasMember(environment_.self) && lease_.HasTimeLeft() &&
+                              !recovery_.IsRecovering();
+                     }),
+      environment_{record_loop.environment.self, record_loop.environment.scheduler,
+                   record_loop.environment.counters, record_loop.environment.logger,
+                   serving_clock_},
       handle_recovery_(record_loop.handle_recovery),
       daemon_(record_loop.daemon),
       membership_(control_loop_.environment, options.membership, control_loop_.storage,

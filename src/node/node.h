@@ -4,6 +4,7 @@
 #include <string>
 
 #include "addresses/address_service.h"
+#include "effects/serving_clock.h"
 #include "files/file_service.h"
 #include "inspection/inspector.h"
 #include "membership/degradation_detector.h"
@@ -132,6 +133,7 @@ class Node {
   void RefuseToServe(const std::string& reason);
 
   ControlLoop control_loop_;
+  ServingClock serving_clock_;
   Environment environment_;
   std::function<void()> handle_recovery_;
   DaemonControl* daemon_;

@@ -401,7 +401,12 @@ Task<Result<Version>> LockService::Lock(HandleClaim& handle,
 
 Task<Result<ScopedLock>> LockService::ReserveWrite(HandleClaim& handle,
                                                    locking::RangeLock reservation) {
-  if (HasOutdatedWrites(handle)) co_return Fail(Status::kUnexpectedIoError);
+  const auto check_cache = [&] {
+    if (IsOutdatedTruncation(leases_, handle)) return Status::kInvalidParameter;
+    return HasOutdatedWrites(handle) ? Status::kUnexpectedIoError : Status::kSuccess;
+  };
+  if (const Status status = check_cache(); status != Status::kSuccess) co_return Fail(status);
+  leases_.NoteWriteBack(handle);
   Result<ScopedLock> reserved = co_await AcquireReservation(handle, reservation);
   if (!reserved) co_return reserved;
   FileClaims& file = *handle.file;
@@ -416,7 +421,7 @@ Task<Result<ScopedLock>> LockService::ReserveWrite(HandleClaim& handle,
   const auto broken = co_await conflicts_.BreakReadCaching(file.key, revocation);
   if (!broken) co_return Fail(broken.error());
   // Another client's write can have completed during the waits.
-  if (HasOutdatedWrites(handle)) co_return Fail(Status::kUnexpectedIoError);
+  if (const Status status = check_cache(); status != Status::kSuccess) co_return Fail(status);
   co_return change;
 }
 

@@ -21,6 +21,13 @@ class ClientLink {
   virtual void SendLeaseBreak(SessionId /*session_id*/, HandleId /*handle_id*/,
                               const records::LeaseBreak& /*notification*/) {}
 
+  // Returns true if this node holds the client's requests, or executes the cached writes that must
+  // precede the acknowledgement of `notification`.
+  virtual bool IsBreakDelayed(HandleId /*handle_id*/,
+                              const records::LeaseBreak& /*notification*/) const {
+    return false;
+  }
+
   // Closes the connection, which the session no longer refers to.
   virtual void HandleDetached() = 0;
 

@@ -48,9 +48,9 @@ class ClientCaches {
   // Precedes the client's close.
   Task<> RemoveCacheOwner(HandleId handle_id);
 
- private:
   records::LeaseTable& GetLeases() const;
 
+ private:
   files::FileService& files_;
   DurableTable& durable_table_;
   HandleTable& handles_;

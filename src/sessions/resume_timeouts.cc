@@ -2,10 +2,11 @@
 
 #include <algorithm>
 
+#include "effects/serving_clock.h"
+
 namespace godwit::sessions {
 namespace {
 
-constexpr Duration kServingClockInterval = 100ms;
 // Most sessions of the command line have ended by then.
 constexpr Duration kProbePortCheckDelay = 5s;
 
@@ -18,7 +19,9 @@ void ResumeTimeouts::HandleAttachment(const Session& session) {
 }
 
 void ResumeTimeouts::SuspendTimeout(Session& session) const {
-  session.remaining_timeout_ = std::max(session.expiry_time_ - serving_time_, Duration{});
+  const Time now = environment_.serving_clock.GetTime();
+  session.remaining_timeout_ =
+      std::max(session.expiry_time_ - ServingClock::kMaxStep - now, Duration{});
 }
 
 Duration ResumeTimeouts::GetTimeoutAfterMove(const Session& session) const {
@@ -44,10 +47,13 @@ void ResumeTimeouts::SetTimeoutAfterMove(const MovedClient& client, Duration tim
 
 bool ResumeTimeouts::HasTimedOut(const Session& session) const {
   return session.state_.attachment.link == nullptr && !session.state_.is_quiesced &&
-         !session.state_.has_ended && session.expiry_time_ <= serving_time_;
+         !session.state_.has_ended && session.expiry_time_ <= environment_.serving_clock.GetTime();
 }
 
-Task<> ResumeTimeouts::HandleTimeout(SessionPointer session) {
+Task<> ResumeTimeouts::WaitForTimeout(SessionId id, Duration timeout) {
+  co_await SleepFor(environment_.serving_clock, timeout);
+  const SessionPointer session = handlers_.find_session(id);
+  if (!session || !HasTimedOut(*session)) co_return;
   co_await handlers_.await_client_input();
   if (!HasTimedOut(*session)) co_return;
   if (session->state_.attachment.probe_port != 0) co_return co_await ProbeClient(session);
@@ -99,23 +105,9 @@ Task<> ResumeTimeouts::CheckProbePort(SessionId id, std::string client_address) 
 
 void ResumeTimeouts::StartTimeout(Session& session, Duration timeout) {
   session.remaining_timeout_ = timeout;
-  // The clock's current interval began before now, and one in which a pause begins counts in full.
-  session.expiry_time_ = serving_time_ + 2 * kServingClockInterval + timeout;
-  expiry_queue_.emplace(session.expiry_time_, session.GetId());
-  if (!serving_clock_timer_.IsPending()) AdvanceServingClock();
-}
-
-// Counting intervals, instead of reading the clock, also excludes a pause of the process.
-void ResumeTimeouts::AdvanceServingClock() {
-  if (handlers_.can_resume()) serving_time_ += kServingClockInterval;
-  while (!expiry_queue_.empty() && expiry_queue_.begin()->first <= serving_time_) {
-    const SessionPointer session = handlers_.find_session(expiry_queue_.begin()->second);
-    expiry_queue_.erase(expiry_queue_.begin());
-    if (session && HasTimedOut(*session)) tasks_.Spawn(HandleTimeout(session));
-  }
-  if (!expiry_queue_.empty()) {
-    serving_clock_timer_.Start(kServingClockInterval, [this] { AdvanceServingClock(); });
-  }
+  timeout += ServingClock::kMaxStep;  // The clock counts that much of a pause.
+  session.expiry_time_ = environment_.serving_clock.GetTime() + timeout;
+  tasks_.Spawn(WaitForTimeout(session.GetId(), timeout));
 }
 
 }  // namespace godwit::sessions

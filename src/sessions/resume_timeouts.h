@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <set>
 #include <string>
 #include <utility>
@@ -23,16 +22,12 @@ class ResumeTimeouts {
 
   struct Handlers {
     Function<SessionPointer(SessionId)> find_session;
-    Function<bool()> can_resume;
     Function<Task<>()> await_client_input;
     Function<void(Session&)> abandon_session;
   };
 
   ResumeTimeouts(Environment environment, const Limits& limits, Handlers handlers)
-      : environment_(environment),
-        limits_(limits),
-        handlers_(std::move(handlers)),
-        serving_clock_timer_(environment.scheduler) {}
+      : environment_(environment), limits_(limits), handlers_(std::move(handlers)) {}
 
   // Required by a front end that sets Attachment::probe_port.
   void SetClientProbe(ClientProbe probe) { client_probe_ = std::move(probe); }
@@ -50,19 +45,14 @@ class ResumeTimeouts {
 
  private:
   bool HasTimedOut(const Session& session) const;
-  Task<> HandleTimeout(SessionPointer session);
+  Task<> WaitForTimeout(SessionId id, Duration timeout);
   Task<> ProbeClient(SessionPointer session);
   Task<> CheckProbePort(SessionId id, std::string client_address);
-  void AdvanceServingClock();
 
   Environment environment_;
   const Limits& limits_;
   Handlers handlers_;
   ClientProbe client_probe_;
-  // Advances only while a client could resume, and a session awaits that.
-  Duration serving_time_{};
-  std::multimap<Duration, SessionId> expiry_queue_;
-  Timer serving_clock_timer_;
   std::set<MovedClient> probed_clients_;
   TaskScope tasks_;
 };

@@ -137,7 +137,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   std::string resume_token_;
   std::vector<std::string> previous_resume_tokens_;  // Of other nodes, and still valid.
   NodeId home_node_{};
-  Duration expiry_time_{};           // On the clock of ResumeTimeouts, while there is no link.
+  Time expiry_time_;                 // On Environment::serving_clock, while there is no link.
   Duration remaining_timeout_{};     // Replaces `expiry_time_` while the session is quiesced.
   bool is_export_prepared_ = false;  // PrepareExport has succeeded since it was quiesced.
   std::uint32_t admin_request_count_ = 0;

@@ -30,10 +30,6 @@ SessionManager::SessionManager(const Context& context, Dependencies dependencies
       resume_timeouts_(
           context_.environment, context_.limits,
           {.find_session = std::bind_front(&SessionManager::FindSession, this),
-           .can_resume =
-               [this] {
-                 return IsMember() && context_.lease.HasTimeLeft() && !dependencies_.is_frozen();
-               },
            .await_client_input = std::bind_front(&SessionManager::AwaitClientInput, this),
            .abandon_session = std::bind_front(&SessionManager::AbandonSession, this)}) {
   durable_service_ = std::make_unique<DurableService>(
@@ -52,7 +48,16 @@ SessionManager::SessionManager(const Context& context, Dependencies dependencies
            [this](const records::LeaseHandle& handle) {
              durable_service_->GetTable().StartCachingWithdrawal(HandleId{handle.id});
            },
-       .check_backups = [this] { durable_service_->GetTable().CheckBackups(); }});
+       .check_backups = [this] { durable_service_->GetTable().CheckBackups(); },
+       .is_break_delayed =
+           [this](std::span<const records::LeaseHandle> handles,
+                  const records::LeaseBreak& notification) {
+             return std::ranges::any_of(handles, [&](const records::LeaseHandle& handle) {
+               const SessionPointer session = FindSession(handle.claim->session);
+               const ClientLink* link = session ? session->GetAttachment().link : nullptr;
+               return link != nullptr && link->IsBreakDelayed(HandleId{handle.id}, notification);
+             });
+           }});
 }
 
 SessionManager::~SessionManager() = default;

@@ -1,6 +1,7 @@
 #include "files/io/cache_owners.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "effects/interruption.h"
 #include "file_store/stored_attributes.h"
@@ -228,6 +229,24 @@ SystemResult<> CacheOwners::PrepareTruncation(FileSystem& file_system, Descripto
       .and_then([&](bool needs_sync) {
         return needs_sync ? file_system.SyncFile(file) : SystemResult<>();
       });
+}
+
+SystemResult<> CacheOwners::ChangeTime(FileSystem& file_system, Descriptor file,
+                                       absl::FunctionRef<SystemResult<>()> set_time) {
+  const auto value = ReadValue(file_system, file);
+  auto owners = value.and_then(std::bind_front(DecodeList, std::ref(file_system), file));
+  // The new time could hide a direct change.
+  SystemResult<> result = owners.and_then(
+      [&](const CacheOwnerList& list) { return WriteList(file_system, file, list, *value); });
+  if (result) result = set_time();
+  if (!result || !owners->HasClosedOwner()) return result;
+  // A failure can only make a reconnection fail.
+  std::ignore = file_system.GetMetadata(file).and_then([&](const FileMetadata& metadata) {
+    const std::string previous_value = owners->Encode();
+    owners->UpdateClosedOwners(metadata);
+    return WriteList(file_system, file, *owners, previous_value);
+  });
+  return {};
 }
 
 Task<> CacheOwners::RecordFlush(Handle& handle) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "file_store/cache_owner_format.h"
 #include "files/descriptors/descriptor_cache.h"
 #include "files/handles/handle_table.h"
@@ -34,6 +36,11 @@ class CacheOwners {
   // The same inside the Storage job of an open that truncates `file`, under the attribute lock.
   static SystemResult<> PrepareTruncation(FileSystem& file_system, Descriptor file,
                                           const records::LeaseRequest* lease);
+
+  // Runs `set_time`, which changes the modification time of `file`, so that no owner takes that for
+  // a direct change. It belongs to a Storage job under the attribute lock.
+  static SystemResult<> ChangeTime(FileSystem& file_system, Descriptor file,
+                                   absl::FunctionRef<SystemResult<>()> set_time);
 
   // These three concern the handle's lease. A failure can only make a reconnection fail.
 

@@ -61,7 +61,11 @@ Result<AccessMask> CheckExistingFile(const Tree& tree, const Location& location,
       (options.kind == FileKind::kRegular || IsTruncating(options.disposition))) {
     return Fail(Status::kFileIsADirectory);
   }
-  const auto access = GrantAccess(tree, location, options.access);
+  // Only its client vouches for a lost handle's access, but this user could clear the attribute.
+  const bool is_reconnection =
+      options.lease != nullptr && options.lease->lost_grant_id &&
+      HasAny(GetMaximalAccess(tree, location), AccessMask::kWriteAttributes);
+  const auto access = GrantAccess(tree, location, options.access, is_reconnection);
   if (!access ||
       (IsTruncating(options.disposition) && !GrantAccess(tree, location, AccessMask::kWriteData)) ||
       (options.is_delete_on_close && (location.is_root || tree.root->IsShareRoot(location.path)))) {

@@ -28,6 +28,7 @@ godwit_add_library(smb_frontend
     connection_state.cc
     frame_gate.cc
     leases.cc
+    linux_client/linux_breaks.cc
     linux_client/linux_opens.cc
     response_writer.cc
     server.cc

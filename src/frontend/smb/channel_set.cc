@@ -73,10 +73,23 @@ void ChannelSet::HandleLoss(const ClientConnection& connection) {
 
 void ChannelSet::SendLeaseBreak(SessionId session_id, sessions::HandleId handle_id,
                                 const records::LeaseBreak& notification) {
-  for (const Channel& channel : channels_) channel.connection->SendUnsentGrants();
+  for (const Channel& channel : channels_) {
+    channel.connection->SendUnsentGrants();
+    if (notification.previous.is_breaking) channel.connection->AwaitBreak(session_id, handle_id);
+  }
   ClientConnection& connection = *GetOldest().connection;
   connection.SendLeaseBreak(session_id, handle_id, notification);
   if (connection.IsRedundant()) connection.ExpectAcknowledgement(kBreakDeliveryTimeout);
+}
+
+// A write can be waiting for a rename that breaks only handle caching.
+bool ChannelSet::IsBreakDelayed(sessions::HandleId handle_id,
+                                const records::LeaseBreak& notification) const {
+  const CachedWrites& writes = GetOldest().connection->GetServer().cached_writes;
+  return std::ranges::any_of(
+             channels_, [](const Channel& channel) { return channel.connection->HoldsFrames(); }) ||
+         (!HasAny(notification.retained, records::Caching::kWrite) &&
+          writes.HasWrite(CachedWrites::GetOwner(notification.previous, handle_id)));
 }
 
 void ChannelSet::HandleDetached() {

@@ -57,6 +57,8 @@ class ChannelSet final : public sessions::ClientLink {
   void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
   void SendLeaseBreak(SessionId session_id, sessions::HandleId handle_id,
                       const records::LeaseBreak& notification) override;
+  bool IsBreakDelayed(sessions::HandleId handle_id,
+                      const records::LeaseBreak& notification) const override;
   void HandleDetached() override;
   void HandleDrained(Callback on_closed) override;
   void HandleEnded() override;

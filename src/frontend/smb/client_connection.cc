@@ -6,6 +6,7 @@
 #include "frontend/smb/compound.h"
 #include "frontend/smb/leases.h"
 #include "godwit/proto/smb_connection.pb.h"
+#include "records/leases/lease_table.h"
 #include "sessions/continuity/durable_service.h"
 
 namespace godwit::frontend::smb {
@@ -195,6 +196,23 @@ void ClientConnection::SendLeaseBreak(SessionId session_id, sessions::HandleId h
   SendResponses(message, is_oplock && session->requires_encryption ? session->id : 0);
 }
 
+void ClientConnection::AwaitBreak(SessionId session_id, sessions::HandleId handle_id) {
+  awaited_breaks_.emplace(session_id, handle_id);
+  request_gate_.ExemptHeldFrame();
+}
+
+bool ClientConnection::HasAwaitedBreak() {
+  for (; !awaited_breaks_.empty(); awaited_breaks_.erase(awaited_breaks_.begin())) {
+    const auto [session_id, handle_id] = *awaited_breaks_.begin();
+    const SmbSessionPointer session = FindSession(ToInteger(session_id));
+    const files::Handle* handle = session ? session->core->GetHandles().Find(handle_id) : nullptr;
+    const auto lease =
+        handle != nullptr ? records::LeaseTable::GetState(GetDataClaim(*handle)) : std::nullopt;
+    if (lease && lease->is_breaking) return true;
+  }
+  return false;
+}
+
 void ClientConnection::SendUnsentGrants() {
   for (UnsentGrant& grant : unsent_grants_) grant.send_responses_();
 }
@@ -231,7 +249,7 @@ void ClientConnection::UpdateFlowControl() {
                 unsent_count > request_window_.GetMaxUnsentBytes(server_.options.max_unsent_bytes)
           : request_window_.HasRequests() ||
                 unsent_count > server_.options.max_unauthenticated_frame_size;
-  if (is_congested || has_overflowed_ || request_gate_.IsHolding() || frame_gate_.HasHeldFrames()) {
+  if (is_congested || has_overflowed_ || HoldsFrames()) {
     socket.PauseReading();
   } else {
     socket.ResumeReading();
@@ -299,7 +317,8 @@ void ClientConnection::HandleRequests(std::unique_ptr<RequestFrame> frame) {
     return frame_gate_.AddFrame(std::move(frame));
   }
   const sessions::UserQueuePointer& user = FindUserQueue(*frame);
-  const sessions::RequestLoad load = EstimateLoad(*frame);
+  sessions::RequestLoad load = EstimateLoad(*frame);
+  if (HasAwaitedBreak()) load = request_gate_.ExemptFromRateLimit(user, load);
   if (request_gate_.TryStart(user, load)) return frame_gate_.AddFrame(std::move(frame));
   request_gate_.Hold(user, load, [this, held = std::move(frame)]() mutable {
     const ClientConnectionPointer self(this);

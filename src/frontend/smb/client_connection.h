@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <string_view>
 
 #include <absl/container/btree_map.h>
@@ -96,6 +97,7 @@ class ClientConnection final
   bool HasAuthenticated() const { return has_authenticated_; }
   bool IsOpen() const { return transport_ != nullptr && close_callbacks_.empty(); }
   bool IsFrozen() const { return frame_gate_.GetPhase() == MovePhase::kFrozen; }
+  bool HoldsFrames() const { return request_gate_.IsHolding() || frame_gate_.HasHeldFrames(); }
   // Returns true if all of its sessions would continue without it.
   bool IsRedundant() const;
 
@@ -136,6 +138,8 @@ class ClientConnection final
   void SendResponses(Buffer&& messages, std::uint64_t encrypting_session_id);
   void SendLeaseBreak(SessionId session_id, sessions::HandleId handle_id,
                       const records::LeaseBreak& notification);
+  // Until the break of the handle's lease ends, frames are exempt from their rate limit.
+  void AwaitBreak(SessionId session_id, sessions::HandleId handle_id);
   void SendUnsentGrants();
   // See platform::Connection::ExpectAcknowledgement.
   void ExpectAcknowledgement(std::chrono::seconds timeout);
@@ -160,6 +164,7 @@ class ClientConnection final
   void HandleClosed(std::string_view protocol_error) override;
 
   bool CanAddSession();
+  bool HasAwaitedBreak();
   void CancelRequests();
   // Passes the frame that awaits its turn, if any, to `frame_gate_`.
   void ReleaseHeldFrame();
@@ -197,6 +202,7 @@ class ClientConnection final
   std::uint32_t change_count_ = 0;  // Of the ChangeScopes.
   std::vector<std::string> deferred_breaks_;
   Timer break_timer_;
+  std::set<std::pair<SessionId, sessions::HandleId>> awaited_breaks_;  // Some may have ended.
 };
 
 using ClientConnectionPointer = boost::intrusive_ptr<ClientConnection>;

@@ -48,6 +48,7 @@ struct Exchange {
     // The requests of the create's own compound are replayed with it.
     if (!is_inherited) GetCoreSession().GetDurableOpener().EndReplay(*chain.handle_id);
     if (chain.session->FindTreeId(*chain.handle_id) != chain.tree_id) return Status::kFileClosed;
+    chain.session->reconnection_state->NoteRequest(header, *chain.handle_id);
     return CheckChannelSequence();
   }
 

@@ -112,6 +112,11 @@ Result<std::optional<LeaseBreak>> FileLease::Acknowledge(Caching retained) {
   return StartBreak(state_.caching == kRead ? remaining : remaining | kRead);
 }
 
+LeaseBreak FileLease::RepeatBreak() {
+  if (state_.epoch) ++*state_.epoch;
+  return StartBreak(notified_);
+}
+
 bool FileLease::WithdrawBreak() {
   if (!state_.is_breaking || !HasAny(state_.caching, kWrite)) return false;
   state_.is_breaking = false;
@@ -125,16 +130,23 @@ void FileLease::Expire() {
   state_.is_breaking = false;
 }
 
-std::optional<LeaseBreak> FileLease::AcknowledgeExpiry() {
-  if (std::exchange(expired_, kNone) == kNone) return std::nullopt;
-  is_outdated_ = false;
+std::optional<LeaseBreak> FileLease::AcknowledgeExpiry(Caching retained) {
+  if (expired_ == kNone) return std::nullopt;
+  if (!HasAny(expired_ & retained, kWrite)) {
+    expired_ = kNone;
+    is_outdated_ = false;
+  } else if (notified_ != kNone) {
+    notified_ = notified_ | kWrite;
+  }
   return RevokeExpiredCaching();
 }
 
 std::optional<LeaseBreak> FileLease::RevokeExpiredCaching() {
   if (notified_ == kNone) return std::nullopt;
   if (state_.epoch) ++*state_.epoch;
-  return LeaseBreak{{state_.key, std::exchange(notified_, kNone), state_.epoch}, kNone};
+  const Caching previous = std::exchange(notified_, kNone);
+  return LeaseBreak{{state_.key, previous, state_.epoch, HasAny(previous & expired_, kWrite)},
+                    kNone};
 }
 
 LeaseBreak FileLease::StartBreak(Caching retained) {

@@ -47,14 +47,21 @@ class FileLease {
   // notification allowed.
   Result<std::optional<LeaseBreak>> Acknowledge(Caching retained);
 
+  // Returns true during a break that has not been superseded, if the lease has an epoch.
+  bool CanRepeatBreak() const { return state_.is_breaking && !is_superseded_ && state_.epoch; }
+  bool IsAllowedByBreak(Caching retained) const { return HasAll(notified_, retained); }
+  // Returns the notification again, in a new epoch. Requires: CanRepeatBreak.
+  LeaseBreak RepeatBreak();
+
   // Restores the state before a break of a lease with write caching, beside which no other client
   // has proceeded. Returns false if there is no such break.
   bool WithdrawBreak();
 
   // Ends the break, and all caching, without the client's acknowledgement.
   void Expire();
-  // For an acknowledgement that follows Expire. Returns the notification to send.
-  std::optional<LeaseBreak> AcknowledgeExpiry();
+  // For an acknowledgement that follows Expire. Returns the notification to send. The lease stays
+  // expired until one gives up write caching, because no other follows the client's cached writes.
+  std::optional<LeaseBreak> AcknowledgeExpiry(Caching retained);
   bool HasExpired() const { return expired_ != Caching::kNone; }
   bool MayHaveCachedWrites() const {
     return lost_cache_ != LostCache::kNone || HasAny(state_.caching | expired_, Caching::kWrite);

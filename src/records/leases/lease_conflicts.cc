@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "effects/interruption.h"
+#include "records/leases/lease_grants.h"
 #include "records/leases/lease_revocation.h"
 
 namespace godwit::records {
@@ -10,14 +11,19 @@ namespace {
 
 using enum Caching;
 
+// Other clients can keep getting new leases.
+constexpr int kMaxHandleBreakRoundCount = 3;
+
 // Of an open whose share mode conflicts with no other.
-Revocation MakeRevocation(const OpenRequest& request) {
+Revocation MakeRevocation(const LeaseTable& leases, const OpenRequest& request) {
   const LeaseOptions& options = request.lease;
   Revocation revocation{.revoked = options.intent == OpenIntent::kTruncation ? kAll : kWrite,
                         .cause = options.intent == OpenIntent::kAttributes ? kNone : kWrite,
                         .own_key = options.request != nullptr ? options.request->key : std::nullopt,
                         .is_for_oplocks = options.intent == OpenIntent::kPermissions};
   if (options.intent == OpenIntent::kReplacement) revocation.revoked = revocation.cause = kHandle;
+  if (options.request != nullptr && MustBreakOwnLease(leases, *options.request))
+    revocation.own_key.reset();
   return revocation;
 }
 
@@ -39,21 +45,18 @@ Status LeaseConflicts::CheckLeaseKey(const RecordKey& key, const OpenRequest& re
     const HandleClaim* holder = leases_.FindHandle(*lease->key);
     if (holder != nullptr && holder->file->key != key && request.lease.wait != nullptr)
       return Status::kInvalidParameter;
-    // The writes that follow the truncation would fail.
-    if (holder != nullptr && holder->file->key == key && LockService::HasOutdatedWrites(*holder))
-      return Status::kInvalidParameter;
   }
   return leases_.FindFileKey(*lease->key).value_or(key) == key ? Status::kSuccess
                                                                : Status::kInvalidParameter;
 }
 
 bool LeaseConflicts::HasOwnLeaseConflict(const RecordKey& key, const OpenRequest& request) const {
-  return HasLeaseConflict(leases_, key, MakeRevocation(request));
+  return HasLeaseConflict(leases_, key, MakeRevocation(leases_, request));
 }
 
 void LeaseConflicts::EncodeLeaseConflicts(const RecordKey& key, const OpenRequest& request,
                                           wire::Operation::Open& message) const {
-  const Revocation revocation = MakeRevocation(request);
+  const Revocation revocation = MakeRevocation(leases_, request);
   if (!revocation.is_for_oplocks) message.set_conflicting_caching(ToInteger(revocation.cause));
   message.set_has_own_lease_conflict(HasLeaseConflict(leases_, key, revocation));
 }
@@ -62,7 +65,7 @@ Status LeaseConflicts::BreakConflictingLeases(const RecordKey& key, const OpenRe
                                               const wire::OperationResult& refusal) {
   const Status status{refusal.status()};
   BreakWait* const wait = request.lease.wait;
-  Revocation revocation = MakeRevocation(request);
+  Revocation revocation = MakeRevocation(leases_, request);
   if (status != Status::kLeaseConflict) {
     if (wait == nullptr || refusal.caching_nodes().empty() ||
         !LeaseBreaker::RecordBlocker(*wait, locking::EntryId{refusal.blocker()})) {
@@ -115,19 +118,25 @@ Task<Status> LeaseConflicts::BreakHandleLeases(HandleClaim& handle, bool is_clos
   const Revocation revocation = MakeRevocation(handle, kHandle, kHandle);
   // Otherwise two closing handles would each wait for the other's client.
   if (is_closing) leases_.RemoveHandle(handle);
-  wire::Operation operation;
-  operation.mutable_probe()->set_id(ToInteger(handle.open.id));
-  operation.mutable_probe()->set_conflicting_caching(ToInteger(kHandle));
-  operation.mutable_probe()->set_request_id(ToInteger(claims_.AllocateIds(1)));
-  std::vector<NodeId> nodes;
-  const Status status = co_await router_.ExecuteInterruptibly(
-      key, std::move(operation),
-      [&nodes](const wire::OperationResult& result) { nodes = DecodeCachingNodes(result); });
-  if (status == Status::kWithdrawn) co_return status;
-  if (nodes.empty() && !HasLeaseConflict(leases_, key, revocation)) co_return Status::kSuccess;
+  const locking::EntryId open_id = handle.open.id;
   BreakWait wait(handle.session);
-  breaker_.StartBreak(key, revocation, nodes, &wait);
-  co_return co_await breaker_.WaitForBreak(wait);
+  // A node also answers when a lease moves away with its break, so a further probe follows.
+  for (int round = 0; round < kMaxHandleBreakRoundCount; ++round) {
+    wire::Operation operation;
+    operation.mutable_probe()->set_id(ToInteger(open_id));
+    operation.mutable_probe()->set_conflicting_caching(ToInteger(kHandle));
+    operation.mutable_probe()->set_request_id(ToInteger(claims_.AllocateIds(1)));
+    std::vector<NodeId> nodes;
+    Status status = co_await router_.ExecuteInterruptibly(
+        key, std::move(operation),
+        [&nodes](const wire::OperationResult& result) { nodes = DecodeCachingNodes(result); });
+    if (status == Status::kWithdrawn) co_return status;
+    if (nodes.empty() && !HasLeaseConflict(leases_, key, revocation)) break;
+    if (!breaker_.StartBreak(key, revocation, nodes, &wait)) co_return Status::kCancelled;
+    status = co_await breaker_.WaitForBreak(wait);
+    if (status != Status::kSuccess) co_return status;
+  }
+  co_return Status::kSuccess;
 }
 
 }  // namespace godwit::records

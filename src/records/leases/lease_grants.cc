@@ -32,8 +32,11 @@ std::optional<LeaseEntry*> FindOwnLease(const LeaseTable& table, const LeasedFil
   if (known == nullptr) return nullptr;
   // The key can belong to a replaced file, or a concurrent open can have used it for another.
   LeaseEntry* const entry = known->lease;
+  // Such an open was below the limit when it passed MustBreakOwnLease.
+  const bool may_exceed_limit =
+      request.is_key_of_inode && HasAny(entry->lease.GetState().caching, kWrite);
   const bool is_usable = &entry->file == &file && !entry->is_provisional &&
-                         entry->handles.size() < kMaxHandleCountPerLease;
+                         (entry->handles.size() < kMaxHandleCountPerLease || may_exceed_limit);
   return is_usable ? std::optional(entry) : std::nullopt;
 }
 
@@ -104,6 +107,10 @@ void PrepareLeaseGrant(LeaseTable& table, HandleClaim& handle, const LeaseReques
       (is_delegated && now < file.next_request_time)) {
     return;
   }
+  // Without read caching this node learns of no other node's change, so what the earlier opens read
+  // can be outdated before this request is granted.
+  if (file.request_count > 1 && !HasAny(file.claim.GetAvailable(), kRead))
+    NoteCompletedChange(table, *handle.file, handle.open.id);
   file.claim.Request(requested, request.file_size,
                      [&table, &file, requested](const wire::OperationResult& result) {
                        if (result.caching() != ToInteger(requested)) {
@@ -159,6 +166,13 @@ std::optional<LeaseState> GrantLease(LeaseTable& table, LeaseHandle handle,
   return entry->lease.GetState();
 }
 
+bool MustBreakOwnLease(const LeaseTable& table, const LeaseRequest& request) {
+  const HandleClaim* sibling =
+      request.is_key_of_inode && request.key ? table.FindHandle(*request.key) : nullptr;
+  return sibling != nullptr && (request.forbids_write_caching || sibling->lease->is_provisional ||
+                                sibling->lease->handles.size() >= kMaxHandleCountPerLease);
+}
+
 bool WouldCacheWrites(LeaseTable& table, const HandleClaim& handle, const LeaseRequest& request) {
   if (!handle.awaits_lease) return false;
   LeasedFile& file = *table.FindFile(handle.file->key);
@@ -185,6 +199,13 @@ HandleClaim* FindReadCachingClaim(const LeaseTable& table, const HandleClaim& ha
                              : handle.awaits_lease;
   const LeasedFile* file = may_cache ? table.FindFile(handle.file->key) : nullptr;
   return file != nullptr ? file->claim.FindReadClaim() : nullptr;
+}
+
+bool IsOutdatedTruncation(const LeaseTable& table, const HandleClaim& handle) {
+  const std::optional<LeaseKey> key = FindTruncationKey(table, handle);
+  const HandleClaim* holder = key ? table.FindHandle(*key) : nullptr;
+  return holder != nullptr && holder->file == handle.file &&
+         holder->lease->lease.HasOutdatedWrites();
 }
 
 std::optional<LeaseKey> FindTruncationKey(const LeaseTable& table, const HandleClaim& handle) {

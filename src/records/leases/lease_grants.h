@@ -13,6 +13,9 @@ Task<> WaitForCachingClaim(LeaseTable& table, RecordKey key);
 // so no notification precedes the answer. Returns nullopt if the handle gets no lease.
 std::optional<LeaseState> GrantLease(LeaseTable& table, LeaseHandle handle,
                                      const LeaseRequest& request);
+// Returns true if the open must first break the write caching of its own lease. Linux applies each
+// response to all handles of the file, and without a break would not send its locks and pages.
+bool MustBreakOwnLease(const LeaseTable& table, const LeaseRequest& request);
 // Returns true if the handle's client could have cached writes after an immediate GrantLease.
 // Requires: `request` has a key, and replaces no lost lease.
 bool WouldCacheWrites(LeaseTable& table, const HandleClaim& handle, const LeaseRequest& request);
@@ -24,6 +27,8 @@ bool MayGainWriteCaching(const LeaseTable& table, const HandleClaim& handle,
 HandleClaim* FindReadCachingClaim(const LeaseTable& table, const HandleClaim& handle);
 // Returns the key that the handle's open requests, while that is in progress and truncates.
 std::optional<LeaseKey> FindTruncationKey(const LeaseTable& table, const HandleClaim& handle);
+// Returns true if that key's lease has outdated writes, so that those after the open would fail.
+bool IsOutdatedTruncation(const LeaseTable& table, const HandleClaim& handle);
 void NoteLockRequest(LeaseTable& table, const RecordKey& key);
 // The opens in progress may have read the file's size before the change that `changer` has made.
 void NoteCompletedChange(LeaseTable& table, FileClaims& claims, locking::EntryId changer);

@@ -76,7 +76,7 @@ void ExportLease(const LeaseTable& table, const HandleClaim& handle, LiveLease& 
   entry.lease.ExportState(message);
   if (entry.timeout) {
     const Duration remaining_time =
-        entry.break_deadline - table.GetEnvironment().scheduler.GetTime();
+        entry.break_deadline - table.GetEnvironment().serving_clock.GetTime();
     message.set_remaining_break_time(std::max(remaining_time, Duration{}).count());
   }
   if (!entry.last_break) return;

@@ -8,6 +8,7 @@ namespace {
 using enum Caching;
 
 constexpr std::array kCachingKinds = {kRead, kHandle, kWrite};
+constexpr Duration kBreakCheckInterval = 1s;
 
 }  // namespace
 
@@ -63,7 +64,7 @@ Result<Caching> LeaseTable::AcknowledgeEntry(LeaseEntry& entry, Caching retained
     next_break = lease.Acknowledge(retained);
     if (next_break) entry.timeout.reset();
     if (next_break || !lease.GetState().is_breaking) entry.last_break.reset();
-    return next_break ? *next_break : lease.AcknowledgeExpiry();
+    return next_break ? *next_break : lease.AcknowledgeExpiry(retained);
   });
   UpdateFile(entry.file);
   return next_break.map([&](const std::optional<LeaseBreak>& notification) {
@@ -242,9 +243,41 @@ void LeaseTable::ChangeLease(LeaseEntry& entry,
 }
 
 void LeaseTable::StartBreakTimeout(LeaseEntry& entry, Duration timeout) {
-  entry.break_deadline = environment_.scheduler.GetTime() + timeout;
-  entry.timeout = std::make_unique<Timer>(environment_.scheduler);
-  entry.timeout->Start(timeout, [this, &entry] { ExpireLease(entry); });
+  entry.break_deadline = environment_.serving_clock.GetTime() + timeout;
+  entry.timeout = std::make_unique<Timer>(environment_.serving_clock);
+  ScheduleBreakCheck(entry);
+}
+
+void LeaseTable::NoteWriteBack(const HandleClaim& handle) {
+  LeaseEntry* const entry = handle.lease;
+  if (entry != nullptr && entry->timeout && HasAny(entry->lease.GetState().caching, kWrite))
+    entry->break_deadline = environment_.serving_clock.GetTime() + options_.lease_break_timeout;
+}
+
+bool LeaseTable::IsReconnectionExpected(const LeaseHandle& handle) {
+  const LeaseEntry& entry = *handle.claim->lease;
+  return is_reconnection_expected_(handle) ||
+         (entry.reconnection_time && HasAny(entry.lease.GetState().caching, kWrite) &&
+          environment_.scheduler.GetTime() < *entry.reconnection_time + kLeaseApplicationDelay);
+}
+
+void LeaseTable::ScheduleBreakCheck(LeaseEntry& entry) {
+  const Time now = environment_.serving_clock.GetTime();
+  entry.timeout->Start(
+      std::clamp(entry.break_deadline - now, kReconnectionPollInterval, kBreakCheckInterval),
+      [this, &entry, now] { CheckBreak(entry, now); });
+}
+
+void LeaseTable::CheckBreak(LeaseEntry& entry, Time previous_time) {
+  const Time now = environment_.serving_clock.GetTime();
+  if (entry.last_break &&
+      handlers_.is_break_delayed({entry.handles.data(), entry.handles.size()}, *entry.last_break)) {
+    entry.break_deadline =
+        std::min(entry.break_deadline + (now - previous_time), now + options_.lease_break_timeout);
+  } else if (now >= entry.break_deadline) {
+    return ExpireLease(entry);
+  }
+  ScheduleBreakCheck(entry);
 }
 
 void LeaseTable::ExpireLease(LeaseEntry& entry) {
@@ -254,7 +287,7 @@ void LeaseTable::ExpireLease(LeaseEntry& entry) {
     for (const LeaseHandle& handle : entry.handles) {
       if (handle.has_backup) handlers_.withdraw_backup(handle);
     }
-    return entry.timeout->Start(kReconnectionPollInterval, [this, &entry] { ExpireLease(entry); });
+    return ScheduleBreakCheck(entry);
   }
   environment_.counters.Increment("leases.break_timeouts");
   ChangeLease(entry, [](FileLease& lease) {

@@ -21,6 +21,8 @@
 namespace godwit::records {
 
 inline constexpr Duration kReconnectionPollInterval = 10ms;
+// The time that Linux gets to apply the lease of a reconnection's response.
+inline constexpr Duration kLeaseApplicationDelay = 500ms;
 
 inline bool IsStream(const RecordKey& key) { return key.name_hash != 0; }
 inline RecordKey GetFileKey(const RecordKey& stream) {
@@ -45,12 +47,14 @@ struct LeaseEntry {
   FileLease lease;
   boost::container::small_vector<LeaseHandle, 1> handles;
   std::unique_ptr<Timer> timeout;           // Exists during a break.
-  Time break_deadline;                      // Of `timeout`.
+  Time break_deadline;                      // On Environment::serving_clock.
   std::unique_ptr<Timer> read_break_timer;  // Exists while a change waits for that break.
   std::list<LeaseEntry>::iterator position;
   std::unique_ptr<LeaseBreak> last_break;  // Null once the client has acknowledged it.
-  bool is_provisional = false;             // It is moving between nodes, so no open may share it.
-  bool is_arriving = false;  // Its previous node still has its connection, so a break waits.
+  // From a Linux client's reconnection until a break is repeated; see linux_client/linux_breaks.h.
+  std::optional<Time> reconnection_time;
+  bool is_provisional = false;  // It is moving between nodes, so no open may share it.
+  bool is_arriving = false;     // Its previous node still has its connection, so a break waits.
 };
 
 // This node's leases of one file.
@@ -93,6 +97,9 @@ class LeaseTable {
     Function<void(const LeaseHandle&)> withdraw_backup;
     // Starts to withdraw the backups of the handles that have lost a write.
     Function<void()> check_backups;
+    // Returns true if this node keeps the client from acknowledging `notification`.
+    Function<bool(std::span<const LeaseHandle> handles, const LeaseBreak& notification)>
+        is_break_delayed = [](std::span<const LeaseHandle>, const LeaseBreak&) { return false; };
   };
 
   LeaseTable(Environment environment, const Options& options, ClaimTable& claims, Router& router)
@@ -114,6 +121,9 @@ class LeaseTable {
   // For a handle whose session has ended. Sends the lease's last break through another session,
   // because the client may not have received it.
   void RepeatBreak(const HandleClaim& handle);
+  // For a change of the file through `handle`. A client that is writing its cache back is not
+  // silent, so the timeout of its break starts again.
+  void NoteWriteBack(const HandleClaim& handle);
   // Ignores a deleted or replaced file, because a client derives its keys from paths.
   std::optional<RecordKey> FindFileKey(const LeaseKey& key) const;
 
@@ -152,9 +162,8 @@ class LeaseTable {
   ClaimTable& GetClaims() const { return claims_; }
   BreakHistory& GetHistory() { return history_; }
   void WithdrawBackup(const LeaseHandle& handle) { handlers_.withdraw_backup(handle); }
-  bool IsReconnectionExpected(const LeaseHandle& handle) {
-    return is_reconnection_expected_(handle);
-  }
+  // Also true while a Linux client may not have applied the response to its reconnection.
+  bool IsReconnectionExpected(const LeaseHandle& handle);
   LeasedFile* FindFile(const RecordKey& key) const;
   LeasedFile& FindOrCreateFile(const RecordKey& key);
   LeaseEntry& AddLease(LeasedFile& file, const FileLease& lease);
@@ -170,6 +179,8 @@ class LeaseTable {
 
  private:
   Result<Caching> AcknowledgeEntry(LeaseEntry& entry, Caching retained);
+  void ScheduleBreakCheck(LeaseEntry& entry);
+  void CheckBreak(LeaseEntry& entry, Time previous_time);
   void ExpireLease(LeaseEntry& entry);
   void ReleaseIdleClaims();
 

@@ -43,6 +43,8 @@ struct LeaseRequest {
   std::optional<std::uint16_t> epoch;  // Present if the client counts the lease's changes.
   // The key names one file even after that is replaced, so the open may truncate no other.
   bool is_key_of_inode = false;
+  // The lease may have no write caching beside this handle, for which `caching` has none.
+  bool forbids_write_caching = false;
   // The open is durable and can be replayed, so it completes even after its connection is lost.
   bool is_replayable = false;
   // The client may have handles of the file from an earlier connection.

@@ -315,7 +315,7 @@ bool DurableTable::IsReconnectionExpected(
 void DurableTable::StartCachingWithdrawal(HandleId id) {
   const DurableHandlePointer handle = Find(id);
   const records::LeaseEntry& lease = *handle->claim->lease;
-  if (lease.timeout && environment_.scheduler.GetTime() >= lease.break_deadline) {
+  if (lease.timeout && environment_.serving_clock.GetTime() >= lease.break_deadline) {
     if (handle->withdrawal_count == 0) tasks_.Spawn(backups_.Withdraw(handle));
   } else if (handle->caching_withdrawal_count == 0) {
     tasks_.Spawn(backups_.WithdrawCaching(handle));

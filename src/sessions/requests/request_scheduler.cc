@@ -16,6 +16,11 @@ Duration GetServiceTime(std::uint64_t count, std::uint64_t rate) {
   return rate == 0 ? Duration{} : Duration(count * Duration(1s).count() / rate);
 }
 
+Duration GetServiceTime(RequestLoad load, const UserLimit& limit) {
+  return std::max(GetServiceTime(1, limit.requests_per_second),
+                  GetServiceTime(load.transfer_byte_count, limit.bytes_per_second));
+}
+
 }  // namespace
 
 bool RequestGate::TryStart(const UserQueuePointer& user, RequestLoad load) {
@@ -31,6 +36,28 @@ void RequestGate::Hold(UserQueuePointer user, RequestLoad load, Callback start) 
   hold_time_ = scheduler_.environment_.scheduler.GetTime();
   start_ = std::move(start);
   scheduler_.EnqueueGate(*this);
+}
+
+RequestLoad RequestGate::ExemptFromRateLimit(const UserQueuePointer& user, RequestLoad load) {
+  constexpr int kDivisor = RequestScheduler::kExemptionDivisor;
+  const Time now = scheduler_.environment_.scheduler.GetTime();
+  if (!user || load.is_urgent || scheduler_.GetRateDelay(*user, now) <= 0s ||
+      user->exemption_time_ >= now + kDivisor * RequestScheduler::kMaxExemption) {
+    return load;
+  }
+  user->exemption_time_ =
+      std::max(user->exemption_time_, now) + kDivisor * GetServiceTime(load, user->limit_);
+  load.is_urgent = true;
+  return load;
+}
+
+void RequestGate::ExemptHeldFrame() {
+  if (!IsHolding() || load_.is_urgent) return;
+  load_ = ExemptFromRateLimit(user_, load_);
+  if (!load_.is_urgent) return;
+  unlink();
+  scheduler_.urgent_gates_.push_back(*this);
+  scheduler_.ScheduleTurn();
 }
 
 Callback RequestGate::TakeHeldFrame() {
@@ -142,9 +169,7 @@ void RequestScheduler::ChargeFrame(const RequestGate& gate, UserQueue* user, Req
   const UserLimit& limit = user->limit_;
   if (limit.requests_per_second == 0 && limit.bytes_per_second == 0) return;
   user->next_start_time_ =
-      std::max(user->next_start_time_, now - kBurstDuration) +
-      std::max(GetServiceTime(1, limit.requests_per_second),
-               GetServiceTime(load.transfer_byte_count, limit.bytes_per_second));
+      std::max(user->next_start_time_, now - kBurstDuration) + GetServiceTime(load, limit);
 }
 
 void RequestScheduler::EnqueueGate(RequestGate& gate) {

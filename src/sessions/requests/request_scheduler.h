@@ -64,6 +64,11 @@ class RequestGate : public SchedulerHook {
   // `start` runs in the frame's turn, from a timer. It may destroy the gate.
   void Hold(UserQueuePointer user, RequestLoad load, Callback start);
   bool IsHolding() const { return is_linked(); }
+  // For a frame behind which the acknowledgement of a lease break can be queued, and thus another
+  // user's request. Returns `load`, as urgent if `user` has a rate limit and exemptions left.
+  RequestLoad ExemptFromRateLimit(const UserQueuePointer& user, RequestLoad load);
+  // Does the same for the held frame, if any.
+  void ExemptHeldFrame();
   // Ends the wait, and returns the callback of Hold, or null.
   Callback TakeHeldFrame();
 
@@ -128,6 +133,7 @@ class UserQueue : public SchedulerHook {
   std::uint64_t limit_version_ = 0;
   UserLimit limit_;
   Time next_start_time_ = Time::min();  // By the rates of `limit_`.
+  Time exemption_time_ = Time::min();   // When it has regained all exemptions.
 };
 
 // Decides when the frames of a node's clients start; see journal/request-scheduling.md.
@@ -158,6 +164,11 @@ class RequestScheduler {
   static constexpr Duration kActivityDuration = 1s;
   // A user with a rate limit can save up this much unused time.
   static constexpr Duration kBurstDuration = 100ms;
+
+  // Exempt frames can have this much service time at once, and in the long run one part in
+  // kExemptionDivisor of all time.
+  static constexpr Duration kMaxExemption = 60s;
+  static constexpr int kExemptionDivisor = 10;
 
   explicit RequestScheduler(Environment environment)
       : environment_(environment), turn_timer_(environment.scheduler) {}

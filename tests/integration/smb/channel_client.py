@@ -83,7 +83,8 @@ class EncryptingTransport(RawClient):
 
     def receive_frame(self):
         frame = super().receive_frame()
-        if not self.cipher_key:
+        is_lease_break = frame.startswith(b"\xfeSMB") and frame[24:32] == b"\xff" * 8
+        if not self.cipher_key or is_lease_break:
             return frame
         header, ciphertext = frame[:TRANSFORM_HEADER.size], frame[TRANSFORM_HEADER.size:]
         self.received_nonces.append(header[20:31])

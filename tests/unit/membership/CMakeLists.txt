@@ -12,6 +12,7 @@ godwit_add_test(membership
     node_lease_test.cc
     proof_of_death_test.cc
     random_fault_test.cc
+    serving_clock_test.cc
     suspicion_test.cc
     test_cluster.cc
     upgrade_test.cc

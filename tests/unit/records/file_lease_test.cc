@@ -64,15 +64,36 @@ TEST(FileLeaseTest, ChangeAfterAnExpiredBreakOutdatesTheCachedWrites) {
   EXPECT_EQ(lease.Revoke(kAll)->retained, kNone);
   EXPECT_TRUE(lease.HasOutdatedWrites());
   EXPECT_EQ(lease.GetEnforcedCaching(), kNone);
-  EXPECT_FALSE(lease.AcknowledgeExpiry());
+  EXPECT_FALSE(lease.AcknowledgeExpiry(kRead | kHandle));
   EXPECT_FALSE(lease.HasOutdatedWrites());
+}
+
+TEST(FileLeaseTest, AcknowledgementWithWriteCachingKeepsTheWritesOutdated) {
+  FileLease lease = MakeLease(kAll);
+  lease.Revoke(kHandle);
+  lease.Expire();
+  EXPECT_TRUE(lease.Revoke(kAll).value().previous.is_breaking);
+  EXPECT_FALSE(lease.AcknowledgeExpiry(kRead | kWrite));
+  EXPECT_TRUE(lease.HasOutdatedWrites());
+  EXPECT_FALSE(lease.AcknowledgeExpiry(kNone));
+  EXPECT_FALSE(lease.HasOutdatedWrites());
+}
+
+TEST(FileLeaseTest, ChangeAfterALateAcknowledgementWithWriteCachingOutdatesTheWrites) {
+  FileLease lease = MakeLease(kAll);
+  lease.Revoke(kHandle);
+  lease.Expire();
+  EXPECT_TRUE(lease.AcknowledgeExpiry(kRead | kWrite).value().previous.is_breaking);
+  EXPECT_FALSE(lease.HasOutdatedWrites());
+  EXPECT_FALSE(lease.Revoke(kAll));
+  EXPECT_TRUE(lease.HasOutdatedWrites());
 }
 
 TEST(FileLeaseTest, LateAcknowledgementEndsTheRetainedCaching) {
   FileLease lease = MakeLease(kAll);
   lease.Revoke(kWrite);
   lease.Expire();
-  const LeaseBreak notification = lease.AcknowledgeExpiry().value();
+  const LeaseBreak notification = lease.AcknowledgeExpiry(kRead | kHandle).value();
   EXPECT_EQ(notification.previous.caching, kRead | kHandle);
   EXPECT_EQ(notification.retained, kNone);
   EXPECT_EQ(lease.GetEnforcedCaching(), kNone);

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "effects/serving_clock.h"
 #include "sessions/session_manager.h"
 #include "unit/files/file_cluster.h"
 
@@ -158,7 +159,11 @@ class SessionFixture : public files::FileClusterTest {
 
   static constexpr Duration kLeaseDuration = 100s;
 
-  Environment environment = first.process.GetEnvironment();
+  const Environment process_environment = first.process.GetEnvironment();
+  ServingClock serving_clock{process_environment.scheduler,
+                             [this] { return lease.HasTimeLeft() && !is_frozen; }};
+  Environment environment{process_environment.self, process_environment.scheduler,
+                          process_environment.counters, process_environment.logger, serving_clock};
   membership::NodeLease lease{environment.scheduler};
   FakePolicy policy;
   FakeLink link;

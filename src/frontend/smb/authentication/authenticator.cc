@@ -125,7 +125,8 @@ Task<Result<AuthenticationStep>> Authenticator::VerifyResponse(const SpnegoReque
     }
     mic = compute_mic(NtlmSender::kServer);
   }
-  co_return AuthenticationStep{EncodeToken({.mic = mic}), *user, *session_key};
+  co_return AuthenticationStep{EncodeToken({.mic = mic}), *user, *session_key,
+                               /*is_anonymous=*/false, response->system_version};
 }
 
 std::string Authenticator::EncodeToken(SpnegoResponse response) {

@@ -21,6 +21,7 @@ struct AuthenticationStep {
   std::optional<identity::User> user;  // Set by the last step.
   std::string session_key;             // Can be empty for a guest.
   bool is_anonymous = false;           // The client has sent no name.
+  std::uint16_t system_version = 0;    // See Negotiation::GetSystemVersion.
 };
 
 // One logon with Kerberos inside SPNEGO, or with NTLMv2 inside or without it. An anonymous logon

@@ -123,6 +123,7 @@ Negotiation::Negotiation(const proto::smb::Negotiation& state)
       offers_multichannel_(state.offers_multichannel()),
       server_guid_(ReadStructure<Guid>(state.server_guid()).value()),
       is_linux_client_(state.is_linux_client()),
+      system_version_(static_cast<std::uint16_t>(state.system_version())),
       dialect_(static_cast<Dialect>(state.dialect())),
       signing_algorithm_(static_cast<SigningAlgorithm>(state.signing_algorithm())),
       cipher_algorithm_(static_cast<CipherAlgorithm>(state.cipher_algorithm())),
@@ -136,6 +137,7 @@ void Negotiation::ExportState(proto::smb::Negotiation& state) const {
   state.set_offers_multichannel(offers_multichannel_);
   state.set_server_guid(std::string(GetBytes(server_guid_)));
   state.set_is_linux_client(is_linux_client_);
+  state.set_system_version(system_version_);
   state.set_dialect(ToInteger(dialect_));
   state.set_signing_algorithm(ToInteger(signing_algorithm_));
   state.set_cipher_algorithm(ToInteger(cipher_algorithm_));

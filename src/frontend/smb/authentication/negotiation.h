@@ -51,6 +51,9 @@ class Negotiation {
   bool CanEncrypt() const { return cipher_algorithm_ != CipherAlgorithm::kNone; }
   bool HasMultichannel() const;
   bool IsLinuxClient() const { return is_linux_client_; }
+  // Returns 0x060C for version 6.12 of the client's system, or 0 if no logon has named a version.
+  std::uint16_t GetSystemVersion() const { return system_version_; }
+  void SetSystemVersion(std::uint16_t version) { system_version_ = version; }
   // Linux reopens its files at a reconnection only on a continuously available share. Elsewhere it
   // goes on using the leases and locks of the lost connection, which no break can reach.
   bool OffersContinuousAvailability() const {
@@ -93,6 +96,7 @@ class Negotiation {
   bool offers_multichannel_;
   Guid server_guid_;
   bool is_linux_client_ = false;
+  std::uint16_t system_version_ = 0;
   Dialect dialect_ = Dialect::kNone;
   SigningAlgorithm signing_algorithm_ = SigningAlgorithm::kHmacSha256;
   CipherAlgorithm cipher_algorithm_ = CipherAlgorithm::kNone;

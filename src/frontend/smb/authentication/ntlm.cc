@@ -26,6 +26,7 @@ constexpr std::size_t kDigestSize = 16;
 // Of an NTLMv2_CLIENT_CHALLENGE, before its attributes.
 constexpr std::size_t kClientChallengeHeaderSize = 28;
 constexpr std::size_t kMicOffset = 72;
+constexpr std::uint8_t kRevision = 15;
 
 constexpr std::uint32_t kUnicode = 0x1;
 constexpr std::uint32_t kRequestTarget = 0x4;
@@ -242,10 +243,18 @@ std::optional<NtlmResponse> DecodeNtlmResponse(std::string_view message) {
   if (HasTruncatedAttribute(*nt_response)) return std::nullopt;
   auto user_name = DecodeUtf16(*encoded_user_name);
   if (!user_name || (!key->empty() && key->size() != kDigestSize)) return std::nullopt;
+  // A client without a version echoes the flag, and starts its payload there.
+  const auto version = ReadStructure<std::array<std::uint8_t, 8>>(message, sizeof(*fields));
+  const bool has_version = (fields->flags & kVersion) != 0 && version &&
+                           version->back() == kRevision && fields->lm_response.offset >= kMicOffset;
   return NtlmResponse{
-      message,      std::move(*user_name),
-      *domain_name, *nt_response,
-      *key,         DecodeUtf16(fields->workstation.ReadFrom(message).value_or("")).value_or("")};
+      message,
+      std::move(*user_name),
+      *domain_name,
+      *nt_response,
+      *key,
+      DecodeUtf16(fields->workstation.ReadFrom(message).value_or("")).value_or(""),
+      static_cast<std::uint16_t>(has_version ? (*version)[0] << 8 | (*version)[1] : 0)};
 }
 
 std::optional<std::string> VerifyNtlmResponse(const NtlmChallenge& challenge,

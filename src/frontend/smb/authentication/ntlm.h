@@ -38,6 +38,7 @@ struct NtlmResponse {
   std::string_view nt_response;
   std::string_view encrypted_session_key;  // Empty without key exchange.
   std::string workstation;
+  std::uint16_t system_version = 0;  // See Negotiation::GetSystemVersion.
 };
 
 std::optional<NtlmResponse> DecodeNtlmResponse(std::string_view message);

@@ -184,6 +184,7 @@ Task<Status> CopyChunks(FileControl& control, bool needs_readable_target) {
     co_return Status::kInvalidParameter;
   }
 
+  const auto cached_write = TrackCachedWrite(control.exchange);
   const sessions::HandleId target_id = *control.exchange.chain.handle_id;
   constexpr auto kSource = &Chunk::source_offset;
   constexpr auto kTarget = &Chunk::target_offset;

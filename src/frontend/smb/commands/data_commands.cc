@@ -5,6 +5,7 @@
 #include "files/handles/handle.h"
 #include "frontend/smb/commands/commands.h"
 #include "frontend/smb/commands/file_controls.h"
+#include "frontend/smb/linux_client/linux_opens.h"
 #include "records/leases/lease_table.h"
 
 namespace godwit::frontend::smb {
@@ -20,16 +21,6 @@ sessions::LockSequence ParseLockSequence(const Exchange& exchange, const LockReq
     return {};
   }
   return {index, request.sequence & 0xF};
-}
-
-// Returns nullopt unless the request's handle has write caching.
-std::optional<CachedWrites::Owner> FindCacheOwner(const Exchange& exchange) {
-  const sessions::HandleId handle_id = *exchange.chain.handle_id;
-  const files::Handle* handle = exchange.GetCoreSession().GetHandles().Find(handle_id);
-  const auto lease =
-      handle != nullptr ? records::LeaseTable::GetState(GetDataClaim(*handle)) : std::nullopt;
-  if (!lease || !HasAny(lease->caching, records::Caching::kWrite)) return std::nullopt;
-  return lease->key ? CachedWrites::Owner(*lease->key) : handle_id;
 }
 
 Task<Status> ChangeLocks(Exchange& exchange, LockRequest request, sessions::LockSequence sequence) {
@@ -68,6 +59,7 @@ Task<Status> ChangeLocks(Exchange& exchange, LockRequest request, sessions::Lock
       *exchange.chain.handle_id, {elements.data(), elements.size()}, std::move(wait_options),
       sequence);
   if (is_cancelled && version == Fail(Status::kLockNotGranted)) co_return Status::kCancelled;
+  if (version == Fail(Status::kLockNotGranted)) co_await HandleRefusedLock(exchange);
   if (!version) co_return version.error();
   exchange.has_grant = true;
   AppendStructure(exchange.output, EmptyBody{});
@@ -97,6 +89,16 @@ Task<Status> ChangeLocksOnce(Exchange& exchange, LockRequest request,
 
 using files::FileService;
 
+std::optional<CachedWrites::Write> TrackCachedWrite(const Exchange& exchange) {
+  const sessions::HandleId handle_id = *exchange.chain.handle_id;
+  const files::Handle* handle = exchange.GetCoreSession().GetHandles().Find(handle_id);
+  const records::LeaseEntry* entry = handle != nullptr ? GetDataClaim(*handle).lease : nullptr;
+  if (entry == nullptr || !entry->lease.MayHaveCachedWrites()) return std::nullopt;
+  return std::optional<CachedWrites::Write>(
+      std::in_place, exchange.connection.GetServer().cached_writes,
+      CachedWrites::GetOwner(entry->lease.GetState(), handle_id));
+}
+
 Task<Status> ExecuteRead(Exchange& exchange, ReadRequest request) {
   if (!exchange.IsPayloadSizeValid(request.length)) co_return Status::kInvalidParameter;
   Buffer& output = exchange.output;
@@ -118,9 +120,7 @@ Task<Status> ExecuteRead(Exchange& exchange, ReadRequest request) {
 Task<Status> ExecuteWrite(Exchange& exchange, WriteRequest request) {
   const auto data = request.data.ReadFrom(exchange.message);
   if (!data || !exchange.IsPayloadSizeValid(data->size())) co_return Status::kInvalidParameter;
-  std::optional<CachedWrites::Write> cached_write;
-  if (const auto owner = FindCacheOwner(exchange))
-    cached_write.emplace(exchange.connection.GetServer().cached_writes, *owner);
+  const auto cached_write = TrackCachedWrite(exchange);
   co_await WaitForCopies(exchange, {request.offset, data->size()});
   const Status status = co_await exchange.CallOnHandle(&FileService::Write, request.offset, *data);
   if (status != Status::kSuccess) co_return status;

@@ -108,6 +108,7 @@ Task<Status> SetZeroData(FileControl& control) {
     co_return Status::kInvalidParameter;
   }
   const locking::ByteRange zeroed_range{range->offset, range->end_offset - range->offset};
+  const auto cached_write = TrackCachedWrite(control.exchange);
   co_await WaitForCopies(control.exchange, zeroed_range);
   co_return co_await control.exchange.CallOnHandle(&FileService::ZeroRange, zeroed_range);
 }

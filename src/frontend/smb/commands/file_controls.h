@@ -24,6 +24,10 @@ Task<Status> ExecuteFileControl(std::uint32_t control_code, FileControl& control
 Status RequestResumeKey(FileControl& control);
 Task<Status> CopyChunks(FileControl& control, bool needs_readable_target);
 
+// For a request that changes the data or size of its handle's file. It calls this at its arrival,
+// and keeps the result until its end.
+std::optional<CachedWrites::Write> TrackCachedWrite(const Exchange& exchange);
+
 // Waits for the earlier server-side copies to the request's handle that overlap `range`, and for
 // the earlier overlapping callers. The caller then starts its change without suspending.
 Task<> WaitForCopies(const Exchange& exchange, locking::ByteRange range);

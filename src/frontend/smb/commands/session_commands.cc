@@ -63,6 +63,7 @@ Task<Status> EstablishSession(Exchange& exchange, const SessionSetupRequest& req
   auto core = co_await CreateCoreSession(connection, session, *step.user);
   if (!core) co_return core.error();
   session.core = std::move(*core);
+  if (step.system_version != 0) connection.GetNegotiation().SetSystemVersion(step.system_version);
   session.has_predecessor = request.previous_session_id.value() != 0;
   // A guest's key is no secret. But if the server requires signing, Linux verifies it for a guest
   // too.

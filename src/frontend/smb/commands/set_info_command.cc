@@ -93,12 +93,14 @@ Task<Status> SetFileInformation(Exchange& exchange, FileClass info_class, std::s
       co_return co_await exchange.GetCoreSession().GetOperations().SetDeletePending(
           *exchange.chain.handle_id, input.front() != 0);
     case kEndOfFile:
-    case kAllocation:
+    case kAllocation: {
       if (!number) co_return kInfoLengthMismatch;
+      const auto cached_write = TrackCachedWrite(exchange);
       co_await WaitForCopies(exchange, locking::MakeUnboundedRange(*number));
       co_return co_await exchange.CallOnHandle(
           info_class == kEndOfFile ? &FileService::SetSize : &FileService::SetAllocationSize,
           *number);
+    }
     case kPosition:
       if (!number) co_return kInfoLengthMismatch;
       exchange.FindOpen()->position = *number;

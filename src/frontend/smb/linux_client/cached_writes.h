@@ -11,12 +11,17 @@
 
 namespace godwit::frontend::smb {
 
-// One node's writes in progress under write caching. Linux acknowledges a break without awaiting
-// their responses, so the acknowledgement takes effect only after them, on any connection.
+// One node's changes in progress that can come from a client's cache. Linux acknowledges a break
+// without awaiting their responses, so the acknowledgement takes effect only after them, on any
+// connection. A lease that is outdated at any time during a change thus is so at its commit point.
 class CachedWrites {
  public:
   // A lease's key, or the handle of an oplock.
   using Owner = std::variant<records::LeaseKey, sessions::HandleId>;
+
+  static Owner GetOwner(const records::LeaseState& lease, sessions::HandleId handle_id) {
+    return lease.key ? Owner(*lease.key) : handle_id;
+  }
 
   class Write : public boost::intrusive::list_base_hook<
                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -38,6 +43,11 @@ class CachedWrites {
   };
 
   explicit CachedWrites(Scheduler& scheduler) : completion_(scheduler) {}
+
+  bool HasWrite(const Owner& owner) const {
+    return std::ranges::any_of(list_,
+                               [&owner](const Write& write) { return write.owner_ == owner; });
+  }
 
   Task<> WaitForEarlierWrites(Owner owner) {
     const auto is_awaited = [&owner, end_index = next_index_](const Write& write) {

@@ -4,6 +4,7 @@
 
 #include "file_store/stream_format.h"
 #include "files/handles/handle.h"
+#include "frontend/smb/linux_client/linux_breaks.h"
 #include "records/leases/lease_table.h"
 
 namespace godwit::frontend::smb {
@@ -17,6 +18,8 @@ using records::LostCache;
 constexpr std::size_t kMaxReplacementCount = 1024;
 constexpr Duration kBreakTimeout = 10s;
 constexpr Duration kFirstBreakInterval = 200ms;
+// From this version on, the client copies the data of each write before it encrypts that.
+constexpr std::uint16_t kNetfsVersion = 0x060A;
 
 // Linux ignores the state of a break unless its epoch is newer than the lease's, which is unknown.
 constexpr std::uint16_t kNewestEpoch = INT16_MAX;
@@ -41,39 +44,61 @@ bool CanCarryPages(Disposition disposition) {
 }
 
 // Only a break makes Linux send its dirty pages, and discard those that a program has mapped.
-void EndCaching(const Exchange& exchange, const records::LeaseKey& key,
-                bool needs_acknowledgement) {
-  exchange.connection.SendLeaseBreak(
-      exchange.GetCoreSession().GetId(), {},
-      {{key, Caching::kAll, kNewestEpoch, needs_acknowledgement}, Caching::kNone});
+records::LeaseBreak MakeFinalBreak(const records::LeaseKey& key, bool needs_acknowledgement) {
+  return {{key, Caching::kAll, kNewestEpoch, needs_acknowledgement}, Caching::kNone};
 }
 
-// Returns false if the client does not acknowledge the break. It does so also without a lease,
-// because it has an open with that key in progress.
-Task<bool> BreakLostLease(const Exchange& exchange, records::LeaseKey key) {
+void EndCaching(const Exchange& exchange, const records::LeaseKey& key,
+                bool needs_acknowledgement) {
+  exchange.connection.SendLeaseBreak(exchange.GetCoreSession().GetId(), {},
+                                     MakeFinalBreak(key, needs_acknowledgement));
+}
+
+// Sends `notification`, and returns the state in its acknowledgement, if one arrives. The client
+// sends that also without a lease, because it has an open with that key in progress.
+Task<std::optional<Caching>> ExchangeBreak(
+    const Exchange& exchange,
+    std::map<records::LeaseKey, ReconnectionState::PendingBreak>& pending_breaks,
+    records::LeaseBreak notification) {
   const Environment& environment = exchange.connection.GetServer().environment;
   ReconnectionState& state = *exchange.chain.session->reconnection_state;
-  ReconnectionState::PendingBreak& pending = state.pending_breaks[key];
+  const records::LeaseKey key = notification.previous.key.value();
+  ReconnectionState::PendingBreak& pending = pending_breaks[key];
   ++pending.open_count;
-  Scheduler& scheduler = environment.scheduler;
-  const Time deadline = scheduler.GetTime() + kBreakTimeout;
-  Timer repetition(scheduler);
+  const Time deadline = environment.serving_clock.GetTime() + kBreakTimeout;
+  Timer repetition(environment.serving_clock);
   // Linux acknowledges no break that makes it close its last handle. It does acknowledge the next.
-  for (Duration interval = kFirstBreakInterval; !pending.is_acknowledged &&
-                                                scheduler.GetTime() < deadline &&
+  for (Duration interval = kFirstBreakInterval; !pending.acknowledged_state &&
+                                                environment.serving_clock.GetTime() < deadline &&
                                                 !exchange.GetCoreSession().HasEnded();) {
     if (!repetition.IsPending()) {
       environment.counters.Increment("smb.lost_lease_breaks");
-      EndCaching(exchange, key, /*needs_acknowledgement=*/true);
-      repetition.Start(
-          std::min(std::exchange(interval, 2 * interval), deadline - scheduler.GetTime()),
-          [&state] { state.break_progress.NotifyAll(); });
+      exchange.connection.SendLeaseBreak(exchange.GetCoreSession().GetId(), {}, notification);
+      repetition.Start(std::min(std::exchange(interval, 2 * interval),
+                                deadline - environment.serving_clock.GetTime()),
+                       [&state] { state.break_progress.NotifyAll(); });
     }
     co_await state.break_progress.Wait();
   }
-  const bool is_acknowledged = pending.is_acknowledged;
-  if (--pending.open_count == 0) state.pending_breaks.erase(key);
-  co_return is_acknowledged;
+  const std::optional<Caching> acknowledged_state = pending.acknowledged_state;
+  if (--pending.open_count == 0) pending_breaks.erase(key);
+  co_return acknowledged_state;
+}
+
+// Returns true if the client has no handle of the file. An open in progress acknowledges a break's
+// own state, whereas a handle ignores this epoch, and acknowledges the state that it has.
+Task<bool> IsFirstOpen(const Exchange& exchange, records::LeaseKey key) {
+  co_return co_await ExchangeBreak(
+      exchange, exchange.chain.session->reconnection_state->pending_probes,
+      {{key, Caching::kNone, /*epoch=*/0, /*is_breaking=*/true}, kUnbrokenState}) == kUnbrokenState;
+}
+
+// Versions before 6.10 send a write-only handle's part of an uncached page at once if they cache
+// writes. They encrypt it in place, and after a reconnection send that ciphertext as the data.
+bool CanResendCiphertext(const Exchange& exchange, const files::OpenOptions& options) {
+  return exchange.is_encrypted && RequestsWriteAccess(options) &&
+         !HasAny(options.access, files::AccessMask::kReadData) &&
+         exchange.connection.GetNegotiation().GetSystemVersion() < kNetfsVersion;
 }
 
 Task<Result<sessions::OpenedFile>> ReplaceLostHandle(Exchange& exchange, sessions::HandleId lost_id,
@@ -96,7 +121,12 @@ Task<Result<sessions::OpenedFile>> ReplaceLostHandle(Exchange& exchange, session
     exchange.connection.ResetAfterProtocolError("a lost handle's path has another file");
     co_return Fail(Status::kFileClosed);
   }
-  if (file) replacements.erase(lost_id);
+  if (file) {
+    replacements.erase(lost_id);
+    NoteReconnection(exchange, *file);
+    exchange.chain.session->reconnection_state->relocking_handles[file->handle_id] =
+        exchange.header.process_id;
+  }
   if (can_cache && (!file || !file->lease || file->lease->caching == Caching::kNone))
     EndCaching(exchange, *lease->key, file && file->grant_id != files::kInvalidGrantId);
   co_return file;
@@ -109,11 +139,28 @@ Task<Result<sessions::OpenedFile>> OpenAfterBreak(Exchange& exchange, files::Ope
     if (auto file = co_await open(options)) co_return file;
     options.disposition = Disposition::kOpenIf;
   }
-  if (!co_await BreakLostLease(exchange, *lease.key)) {
+  if (!co_await ExchangeBreak(exchange, exchange.chain.session->reconnection_state->pending_breaks,
+                              MakeFinalBreak(*lease.key, /*needs_acknowledgement=*/true))) {
     lease.caching = Caching::kNone;
     if (RequestsWriteAccess(options)) lease.lost_cache = LostCache::kOutdated;
   }
   co_return co_await open(options);
+}
+
+// Linux 6.12 replays the open that replaces a lost handle, without the reconnection before it.
+Task<Result<sessions::OpenedFile>> ReplayOpen(Exchange& exchange, files::OpenOptions options,
+                                              records::LeaseKey key, OpenFunction open) {
+  sessions::Session& session = exchange.GetCoreSession();
+  if (!session.GetClientCaches().KnowsCache(key) && co_await IsFirstOpen(exchange, key))
+    co_return co_await open(options);
+  if (session.GetClientCaches().KnowsCache(key)) {
+    auto file = co_await open(options);
+    // Only the lease's own file gets it.
+    if (!file || file->lease) co_return file;
+    std::ignore = co_await session.GetCloser().Close(file->handle_id);
+  }
+  exchange.connection.GetServer().environment.counters.Increment("smb.refused_replacements");
+  co_return Fail(Status::kFileClosed);
 }
 
 // Linux asks for only read caching, but keeps the handle until a break. With handle caching, a
@@ -164,6 +211,7 @@ Task<Status> DecideReplacement(Exchange& exchange, std::string path,
 }
 
 void CompleteReconnection(const Exchange& exchange, const sessions::OpenedFile& file) {
+  NoteReconnection(exchange, file);
   if (file.lease && file.lease->key && file.lease->caching == Caching::kNone &&
       !exchange.chain.session->reconnection_state->pending_breaks.contains(*file.lease->key)) {
     EndCaching(exchange, *file.lease->key, /*needs_acknowledgement=*/false);
@@ -195,6 +243,8 @@ Task<Result<sessions::OpenedFile>> OpenLinuxHandle(Exchange& exchange, std::stri
     lease->may_have_lost_handles = state.has_predecessor;
     // Linux uses a lease until its handle's reconnection, which only such a handle makes at once.
     if (durable == nullptr || !durable->is_persistent) lease->caching = Caching::kNone;
+    lease->forbids_write_caching = CanResendCiphertext(exchange, options);
+    if (lease->forbids_write_caching) lease->caching = lease->caching - Caching::kWrite;
   }
   if (!state.has_predecessor || !CanCarryPages(options.disposition))
     co_return co_await open(options);
@@ -205,6 +255,10 @@ Task<Result<sessions::OpenedFile>> OpenLinuxHandle(Exchange& exchange, std::stri
       state.replacements, [&key](const auto& entry) { return entry.second.key == key; });
   if (replacement != state.replacements.end())
     co_return co_await ReplaceLostHandle(exchange, replacement->first, options, lease, open);
+  if (key.lease_key && options.disposition == Disposition::kOpen &&
+      exchange.header.HasFlag(Header::kReplay) &&
+      exchange.connection.GetServer().options.has_leases)
+    co_return co_await ReplayOpen(exchange, options, *key.lease_key, open);
   if (!key.lease_key || !exchange.connection.GetNegotiation().OffersContinuousAvailability() ||
       exchange.GetCoreSession().GetClientCaches().KnowsCache(*key.lease_key)) {
     co_return co_await open(options);
@@ -229,11 +283,19 @@ std::optional<HandleTags> MakeHandleTags(const Exchange& exchange,
                     .can_write = can_write};
 }
 
-bool AcknowledgePendingBreak(const Exchange& exchange, const records::LeaseKey& key) {
+bool AcknowledgePendingBreak(const Exchange& exchange, const records::LeaseKey& key,
+                             Caching retained) {
   ReconnectionState& state = *exchange.chain.session->reconnection_state;
+  if (const auto probe = state.pending_probes.find(key); probe != state.pending_probes.end()) {
+    probe->second.acknowledged_state = retained;
+    state.break_progress.NotifyAll();
+    return true;
+  }
+  // A probe's repetition is acknowledged too.
+  if (retained == kUnbrokenState) return true;
   const auto pending = state.pending_breaks.find(key);
   if (pending == state.pending_breaks.end()) return false;
-  pending->second.is_acknowledged = true;
+  pending->second.acknowledged_state = retained;
   state.break_progress.NotifyAll();
   // Linux has applied the break to its open in progress, which would get no caching. It ignores
   // this epoch for a handle that it has.
@@ -243,6 +305,14 @@ bool AcknowledgePendingBreak(const Exchange& exchange, const records::LeaseKey& 
                                        {{key, Caching::kNone, /*epoch=*/0}, kUnbrokenState});
   }
   return true;
+}
+
+Task<> HandleRefusedLock(const Exchange& exchange) {
+  const auto& handles = exchange.chain.session->reconnection_state->relocking_handles;
+  const auto handle = handles.find(*exchange.chain.handle_id);
+  if (handle == handles.end() || handle->second != exchange.header.process_id) co_return;
+  exchange.connection.GetServer().environment.counters.Increment("smb.lost_locks");
+  std::ignore = co_await exchange.GetCoreSession().GetCloser().Close(*exchange.chain.handle_id);
 }
 
 }  // namespace godwit::frontend::smb

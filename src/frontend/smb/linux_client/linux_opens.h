@@ -44,7 +44,12 @@ std::optional<HandleTags> MakeHandleTags(const Exchange& exchange,
                                          const sessions::ReconnectRequest* reconnection,
                                          const sessions::OpenedFile& file);
 
-// Returns true if the acknowledgement answers a break of rule 3, which no lease table knows.
-bool AcknowledgePendingBreak(const Exchange& exchange, const records::LeaseKey& key);
+// Returns true if the acknowledgement answers a break that no lease table knows, as in rule 3.
+bool AcknowledgePendingBreak(const Exchange& exchange, const records::LeaseKey& key,
+                             records::Caching retained);
+
+// Closes the handle if the lock is one of the lost handle that it has replaced. Linux ignores that
+// refusal, so only a failing descriptor tells the program.
+Task<> HandleRefusedLock(const Exchange& exchange);
 
 }  // namespace godwit::frontend::smb

@@ -33,15 +33,27 @@ struct ReconnectionState {
 
   struct PendingBreak {
     int open_count = 0;  // Of those that await it.
-    bool is_acknowledged = false;
+    std::optional<records::Caching> acknowledged_state;
   };
 
   explicit ReconnectionState(Scheduler& scheduler) : break_progress(scheduler) {}
+
+  // A thread sends its locks again directly after the open, and only then any other request.
+  void NoteRequest(const Header& header, sessions::HandleId handle_id) {
+    const auto handle = relocking_handles.find(handle_id);
+    if (handle != relocking_handles.end() && header.GetCommand() != Command::kLock &&
+        (header.process_id == handle->second || header.GetCommand() == Command::kClose)) {
+      relocking_handles.erase(handle);
+    }
+  }
 
   // Its logon has named a previous session, or it has tried to reconnect a lost handle.
   bool has_predecessor = false;
   std::map<sessions::HandleId, Replacement> replacements;  // By the lost handle.
   std::map<records::LeaseKey, PendingBreak> pending_breaks;
+  std::map<records::LeaseKey, PendingBreak> pending_probes;
+  // The replacements whose locks the thread of that process ID may still be sending again.
+  std::map<sessions::HandleId, std::uint32_t> relocking_handles;
   WaitQueue break_progress;
 };
 

@@ -1,0 +1,168 @@
+"""The node's answers to the defects of Linux's client; see journal/linux-client-defects.md."""
+
+import os
+import struct
+
+import pytest
+
+from smb.channel_client import ENCRYPTION, EncryptingTransport
+from smb.drain_helpers import run_set_up
+from smb.leasing_client import OPLOCK_BREAK, Break, DirectoryClient
+from smb.raw_client import Status
+from smb.test_lost_leases import (OPEN, CachingLinuxClient, crash_cluster,
+                                  encode_persistent_request, save_file)
+
+pytestmark = pytest.mark.usefixtures("without_connection_moves")
+
+BASIC_CLASS, READ_ONLY_ATTRIBUTE, REPLAY_FLAG, UNBROKEN_STATE = 4, 0x1, 0x20000000, 0xFE
+MAX_HANDLE_COUNT = 1024
+
+
+class EpochLinuxClient(CachingLinuxClient):
+    """Requests leases of version 2, as Linux does."""
+
+    encode_lease = DirectoryClient.encode_lease
+
+
+class EncryptingLinuxClient(CachingLinuxClient, EncryptingTransport):
+    capabilities = ENCRYPTION
+
+    def connect_tree(self, share="data"):
+        self.cipher_key, self.session_key = self.session_key, None
+        return super().connect_tree(share)
+
+
+def send_persistent_open(client, path, **options):
+    client.send_open(path, DH2Q=encode_persistent_request(), **options)
+
+
+def reconnect_after_reset(cluster, connect_smb):
+    old_client = connect_smb(cluster, 0, EpochLinuxClient)
+    handle = old_client.open_persistent("file")
+    client = connect_smb(cluster, 0, EpochLinuxClient, previous_session_id=old_client.session_id)
+    handle = client.reconnect_handle("file", handle)
+    assert handle.caching == "RHW"
+    return client, handle
+
+
+def test_first_break_after_a_reconnection_is_repeated(fresh_cluster, connect_smb, connect_leasing):
+    client, handle = reconnect_after_reset(fresh_cluster, connect_smb)
+    other = connect_leasing(fresh_cluster, 1)
+    other.send_open("file")
+    notification = client.receive_break()
+    client.acknowledge_break(notification)
+    assert client.take_breaks() == [notification]
+    # The client has applied the reconnection's lease in between, and has cached this write.
+    assert client.write_data(handle.file_id, 0, b"cached") == Status.SUCCESS
+    client.acknowledge_break(notification)
+    assert other.receive_final_response().body[48:56] == struct.pack("<Q", 6)
+
+
+def test_break_is_repeated_after_an_acknowledgement_with_write_caching(
+        cluster, connect_smb, connect_leasing, path):
+    client, other = connect_smb(cluster, 0, EpochLinuxClient), connect_leasing(cluster, 1)
+    client.open_persistent(path)
+    other.send_open(path)
+    notification = client.receive_break()
+    client.acknowledge_break(notification._replace(retained="RHW"))
+    assert client.take_breaks() == [notification]
+    client.acknowledge_break(notification)
+    assert other.receive_open().status == Status.SUCCESS
+
+
+def test_open_beyond_the_limit_of_a_lease_follows_its_break(cluster, connect_smb, path):
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    key = client.open_persistent(path).key
+    for _ in range(MAX_HANDLE_COUNT - 1):
+        send_persistent_open(client, path, key=key, access="r")
+        assert client.receive_open().caching == "RHW"
+    send_persistent_open(client, path, key=key)
+    notification = client.receive_break()
+    assert notification == Break(key, "RHW", "RH", True)
+    client.acknowledge_break(notification)
+    assert client.receive_open().status == Status.SUCCESS
+
+
+def test_encrypted_write_only_handle_excludes_write_caching(cluster, connect_smb, path):
+    client = connect_smb(cluster, 0, EncryptingLinuxClient)
+    send_persistent_open(client, f"{path}.log", access="w")
+    assert client.receive_open().caching == "RH"
+    key = client.open_persistent(path).key
+    send_persistent_open(client, path, key=key, access="w")
+    notification = client.receive_break()
+    assert notification == Break(key, "RHW", "RH", True)
+    client.acknowledge_break(notification)
+    assert client.receive_open().caching == "RH"
+
+
+@pytest.mark.parametrize("has_handle", [False, True])
+def test_replayed_open_needs_a_client_without_a_lost_handle(start_cluster, connect_smb, has_handle):
+    cluster = start_cluster(1)
+    save_file(connect_smb(cluster))
+    client, key = connect_smb(cluster, 0, CachingLinuxClient, previous_session_id=1), os.urandom(16)
+    send_persistent_open(client, "file", key=key, disposition=OPEN, flags=REPLAY_FLAG)
+    assert client.receive_break().previous == ""
+    state = 0x7 if has_handle else UNBROKEN_STATE
+    client.send_request(OPLOCK_BREAK, struct.pack("<H6x16sI8x", 36, key, state))
+    _, response = sorted((client.receive_final_response() for _ in range(2)),
+                         key=lambda each: -each.message_id)
+    assert response.status == (Status.FILE_CLOSED if has_handle else Status.SUCCESS)
+
+
+@pytest.mark.parametrize("change", ["read_only"])
+def test_only_writer_continues_after_a_change_of_attributes(start_cluster, connect_smb, change):
+    cluster = start_cluster(1)
+    old_client = connect_smb(cluster, 0, CachingLinuxClient)
+    handle = old_client.open_persistent("file")
+    setter = connect_smb(cluster) if change == "other_time" else old_client
+    values = (0, READ_ONLY_ATTRIBUTE) if change == "read_only" else (130_000_000_000_000_000, 0)
+    file_id = setter.open_leased("file", "", access="m").file_id if setter is old_client else (
+        setter.open_file("file", access="m"))
+    assert setter.set_info(file_id, BASIC_CLASS, struct.pack("<16xQ8xI4x", *values)) == 0
+    crash_cluster(cluster)
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    assert client.write_data(client.replace_lost_handle("file", handle), 0, b"own") == 0
+
+
+def test_new_time_hides_no_direct_change(start_cluster, connect_smb):
+    cluster = start_cluster(1)
+    save_file(connect_smb(cluster))
+    handle = connect_smb(cluster, 0, CachingLinuxClient).open_persistent("file")
+    crash_cluster(cluster)
+    (cluster.share_directory / "file").write_bytes(b"other")
+    setter = connect_smb(cluster)
+    times = struct.pack("<16xQ16x", 130_000_000_000_000_000)
+    assert setter.set_info(setter.open_file("file", access="m"), BASIC_CLASS, times) == 0
+    connect_smb(cluster, 0, CachingLinuxClient).assert_refusal("file", handle)
+
+
+@pytest.mark.parametrize("is_lost_lock", [False, True])
+def test_refusal_of_a_lost_lock_fails_its_descriptor(start_cluster, connect_smb, is_lost_lock):
+    cluster = start_cluster(1)
+    old_client = connect_smb(cluster, 0, CachingLinuxClient)
+    handle = old_client.open_persistent("file")
+    crash_cluster(cluster)
+    other, client = connect_smb(cluster), connect_smb(cluster, 0, CachingLinuxClient)
+    assert other.lock_range(other.open_file("file", access="r"), 100) == Status.SUCCESS
+    file_id = client.replace_lost_handle("file", handle)
+    if not is_lost_lock:
+        assert client.write_data(file_id, 0, b"x") == Status.SUCCESS
+    assert client.lock_range(file_id, 100) == Status.LOCK_NOT_GRANTED
+    assert client.write_data(file_id, 0, b"x") == (
+        Status.FILE_CLOSED if is_lost_lock else Status.SUCCESS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a program's own open")
+def test_lost_handle_without_a_lease_writes_to_no_other_file(start_cluster, connect_smb, connect):
+    """With `nolease`, Linux sends no reconnection before it opens the path again."""
+    with run_set_up():
+        cluster = start_cluster(1)
+        old_client = connect_smb(cluster, 0, CachingLinuxClient)
+        old_client.open_file("file")
+        connect(cluster, 0).rename("data", "file", "file.1")
+        save_file(connect_smb(cluster))
+        client = connect_smb(cluster, 0, CachingLinuxClient,
+                             previous_session_id=old_client.session_id)
+        client.send_open("file", disposition=OPEN, oplock_level=0)
+        client.write_data(client.receive_open().file_id, 0, b"old")
+    assert (cluster.share_directory / "file").read_bytes() == b"saved"

@@ -23,6 +23,9 @@ class IdentityMap {
   virtual std::optional<std::string> FindName(const Sid& sid) const = 0;
   // Ignores letter case.
   virtual std::optional<Sid> FindSidByName(std::string_view name) const = 0;
+
+  // Returns true for a user's account that no record makes an administrator.
+  virtual bool IsOrdinaryUser(const Sid& /*sid*/) const { return false; }
 };
 
 }  // namespace godwit::access

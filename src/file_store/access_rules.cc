@@ -225,6 +225,17 @@ AccessMask GetMaximalAccess(const Tree& tree, const Location& location) {
   return access & GetPathAccess(tree, location.path);
 }
 
+bool IsHomeOfUser(const Tree& tree, const access::SecurityDescriptor& descriptor) {
+  if (descriptor.owner && tree.token->HasSid(*descriptor.owner)) return true;
+  if (const access::IdentityMap* identities = tree.options.identities;
+      identities != nullptr && descriptor.owner) {
+    const auto id = access::GetUnixId(*descriptor.owner);
+    const auto owner = id ? identities->FindSidByUnixId(*id) : descriptor.owner;
+    if (owner && identities->IsOrdinaryUser(*owner)) return false;
+  }
+  return HasAny(access::GetGrantedAccess(*tree.token, descriptor), kWriteData);
+}
+
 Result<AccessMask> GrantAccess(const Tree& tree, const Location& location,
                                AccessMask desired_access, bool is_reconnection) {
   AccessMask maximal_access = GetMaximalAccess(tree, location);
@@ -235,6 +246,11 @@ Result<AccessMask> GrantAccess(const Tree& tree, const Location& location,
     maximal_access &= ~(kWriteData | kAppendData);
     // MS-FSA 2.1.5.1.2.1
     if (!HasAny(desired_access, kDeleteChild)) maximal_access &= ~kDeleteChild;
+  }
+  // A home directory is the root of its tree.
+  if (!tree.options.home_path.empty() && tree.options.path_in_share.empty() &&
+      location.parent.path == tree.root->path) {
+    maximal_access &= ~kDelete;
   }
   AccessMask available = maximal_access;
   if (tree.token->GetOptions().is_administrator) {

@@ -20,6 +20,11 @@ inline constexpr AccessMask kDataRights = AccessMask::kReadData | AccessMask::kW
 // there.
 access::Sid GetOwnerSid(const Tree& tree);
 
+// Returns true if a directory with `descriptor` can be the user's home. The user owns it, or may
+// add files while no other ordinary user owns it. Otherwise it can stem from an earlier account of
+// that name, or from a colleague who would read it.
+bool IsHomeOfUser(const Tree& tree, const access::SecurityDescriptor& descriptor);
+
 bool IsDescriptorOwner(const Tree& tree, const FilePermissions& file);
 
 // Returns `current` with `descriptor`, and with the POSIX permissions that follow from it.

@@ -6,6 +6,7 @@
 #include "access/ntacl_attribute.h"
 #include "base/check.h"
 #include "base/wire_structure.h"
+#include "file_store/stored_permissions.h"
 
 namespace godwit::files {
 namespace {
@@ -75,6 +76,13 @@ SystemResult<bool> AuthenticateNtacl(const ExtendedAttributes& file, std::string
   if (file.GetMetadata().change_time > key->creation_time) return false;
   std::ignore = StoreSeparateSignature(file, signature);  // A snapshot needs none.
   return true;
+}
+
+SystemResult<> SignEarlierDescriptor(FileSystem& file_system, Descriptor directory) {
+  return ExtendedAttributes::List(file_system, directory).and_then([](const auto& attributes) {
+    if (!attributes.HasKey(kUnprivilegedNtaclKey)) return SystemResult<>();
+    return ReadPermissions(attributes).map([](const FilePermissions&) {});
+  });
 }
 
 }  // namespace godwit::files

@@ -27,4 +27,8 @@ SystemResult<std::string> SignNtacl(const ExtendedAttributes& file, std::string 
 // Requires: `value` has a digest, and was read after the metadata of `file`.
 SystemResult<bool> AuthenticateNtacl(const ExtendedAttributes& file, std::string_view value);
 
+// Precedes a change that the daemon makes to a share's root without reading its permissions. That
+// advances the change time, after which a descriptor from before the key could not be signed.
+SystemResult<> SignEarlierDescriptor(FileSystem& file_system, Descriptor directory);
+
 }  // namespace godwit::files

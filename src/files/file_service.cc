@@ -44,6 +44,11 @@ Task<Result<OpenResult>> OpenVersion(FileService& service, const Tree& tree, std
                                      OpenOptions options) {
   const auto version = co_await service.ConnectVersion(tree, *options.version_time);
   if (!version) co_return Fail(version.error());
+  if (!tree.options.home_path.empty()) {
+    const auto home = co_await service.QueryPathDescriptor(**version, "");
+    if (!home) co_return Fail(home.error());
+    if (!IsHomeOfUser(**version, **home)) co_return Fail(Status::kAccessDenied);
+  }
   options.version_time.reset();
   co_return co_await service.Open(**version, path, options);
 }
@@ -135,6 +140,13 @@ Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view pa
 
 Task<Result<FileInfo>> FileService::StatPath(const Tree& tree, std::string_view path) {
   return CheckPathAccess(tree, path, AccessMask::kReadAttributes);
+}
+
+Task<Result<std::uint32_t>> FileService::FindFileSystemId(const Tree& tree, std::string_view path) {
+  const auto nested = co_await context_->volumes.EnterVolume(tree, path);
+  if (nested) co_return co_await FindFileSystemId(*nested->tree, nested->path);
+  if (nested.error() != Status::kNotSameDevice) co_return Fail(nested.error());
+  co_return tree.options.file_system_id;
 }
 
 Task<Result<std::shared_ptr<DirectoryWatch>>> FileService::WatchDirectory(

@@ -194,6 +194,8 @@ class FileService {
 
   // These use no record: share modes do not apply, and a delete-pending name is still visible.
   Task<Result<FileInfo>> StatPath(const Tree& tree, std::string_view path);
+  // Returns that of the innermost volume that `path` enters.
+  Task<Result<std::uint32_t>> FindFileSystemId(const Tree& tree, std::string_view path);
   // Also fails with kAccessDenied unless a reconnection may have `access`.
   Task<Result<FileInfo>> CheckPathAccess(const Tree& tree, std::string_view path,
                                          AccessMask access);

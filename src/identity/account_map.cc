@@ -1,6 +1,7 @@
 #include "identity/account_map.h"
 
 #include "identity/accounts.h"
+#include "identity/groups.h"
 #include "identity/id_map.h"
 
 namespace godwit::identity {
@@ -28,6 +29,13 @@ std::optional<std::string> AccountMap::FindName(const access::Sid& sid) const {
 std::optional<access::Sid> AccountMap::FindSidByName(std::string_view name) const {
   const auto account = FindAccount(Records(databases_.GetStore()), name);
   return account ? access::ParseSid(account->sid) : std::nullopt;
+}
+
+bool AccountMap::IsOrdinaryUser(const access::Sid& sid) const {
+  const Records records(databases_.GetStore());
+  const auto name = FindName(sid);
+  const auto user = name ? records.FindRecord(kUsers, *name) : std::nullopt;
+  return user && !GetRoles(records, *user, nullptr).contains(proto::GROUP_ROLE_ADMINISTRATOR);
 }
 
 }  // namespace godwit::identity

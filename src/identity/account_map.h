@@ -16,6 +16,7 @@ class AccountMap final : public access::IdentityMap {
   std::optional<access::Sid> FindSidByUnixId(access::UnixId id) const override;
   std::optional<std::string> FindName(const access::Sid& sid) const override;
   std::optional<access::Sid> FindSidByName(std::string_view name) const override;
+  bool IsOrdinaryUser(const access::Sid& sid) const override;
 
  private:
   const persistent::DatabaseService& databases_;

@@ -25,7 +25,14 @@ Task<RequestResult<ShareDirectory>> Registry::InspectDirectory(const std::string
 Task<RequestResult<>> Registry::IdentifyDirectory(const std::string& path, VolumeIdentity& volume) {
   const std::uint64_t id = GenerateRandomId();
   const auto stored = co_await dependencies_.storage.Run([&](FileSystem& file_system) {
-    return StoreVolumeId(file_system, path, id, dependencies_.cluster_directory);
+    SystemResult<> prepared;
+    if (dependencies_.prepare_root_change) {
+      prepared = file_system.OpenRoot(path).and_then([&](Descriptor root) {
+        return dependencies_.prepare_root_change(file_system, *ScopedDescriptor(file_system, root));
+      });
+    }
+    return prepared.and_then(
+        [&] { return StoreVolumeId(file_system, path, id, dependencies_.cluster_directory); });
   });
   if (!stored) {
     const bool is_full =

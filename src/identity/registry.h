@@ -27,6 +27,8 @@ struct Dependencies {
   // Completes in a later generation, or returns false after a timeout. Empty like
   // `find_volume_use`.
   std::function<Task<bool>()> advance_generation;
+  // Runs in a Storage job before a directory gets a volume ID. Empty like `find_volume_use`.
+  std::function<SystemResult<>(FileSystem&, Descriptor)> prepare_root_change;
 };
 
 // For a job on a share's directory, of which clients can cause any number.

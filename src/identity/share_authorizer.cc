@@ -157,6 +157,9 @@ void ShareAuthorizer::RefreshShareLists(const Records& records) {
     if (all_shares_.back()->share->has_home_directories())
       home_shares_.push_back(all_shares_.back());
   });
+  std::ranges::sort(home_shares_, {}, [](const CachedSharePointer& cached) {
+    return std::pair(cached->share->home_rank(), FoldName(cached->share->name()));
+  });
 }
 
 const ShareAuthorizer::CachedShare* ShareAuthorizer::FindShare(const Records& records,

@@ -206,6 +206,13 @@ RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& requ
   share.set_gid(SquashRootGid(directory.gid));
   share.set_traverse_bypass_time(0);
   share.set_has_home_directories(request.has_home_directories());
+  if (share.has_home_directories()) {
+    share.set_home_rank(1);
+    records.ScanRecords(kShares, "", [&](const proto::ShareEntry& other) {
+      share.set_home_rank(std::max(share.home_rank(), other.home_rank() + 1));
+      return true;
+    });
+  }
   RequestResult<> result;
   for (const std::string& user : request.read_list()) {
     if (result) result = MoveToList(records, share, user, ShareAccessRequest::READ);

@@ -163,7 +163,10 @@ Task<Result<User, std::string>> UserAuthenticator::AdmitDomainUser(DomainLogon& 
     if (accounts && accounts->front()) logon.user.name = accounts->front()->name;
   }
   if (!IsLogonRegistered(GetAppliedRecords(), identities_, logon)) {
-    if (const auto registered = co_await registrar_.RegisterLogon(logon); !registered) {
+    // A known account needs neither its new name nor its new groups' GIDs, since rights belong to
+    // SIDs. Its renewal must not fail, for example on a full volume: that would end its session.
+    const auto registered = co_await registrar_.RegisterLogon(logon);
+    if (!registered && GetAppliedRecords().FindEncodedRecord(kNamesBySid, sid) == nullptr) {
       co_return Fail(fmt::format("cannot register user={:?}: {}", logon.user.name,
                                  registered.error().message));
     }

@@ -172,8 +172,10 @@ Task<Result<Message::Query>> Inspector::LocateFile(const InspectRequest::File& f
   if (!tree) co_return Fail(tree.error());
   const auto info = co_await files_.StatPath(**tree, file.path());
   if (!info) co_return Fail(info.error());
+  const auto file_system_id = co_await files_.FindFileSystemId(**tree, file.path());
+  if (!file_system_id) co_return Fail(file_system_id.error());
   Message::Query query;
-  query.set_file_system_id(share->file_system_id());
+  query.set_file_system_id(*file_system_id);
   query.set_inode(info->inode);
   if (info->is_directory) query.set_tree_path(GetFoldedPath(share->path(), file.path()));
   co_return query;

@@ -3,6 +3,7 @@
 #include <charconv>
 #include <functional>
 
+#include "file_store/descriptor_signature.h"
 #include "file_store/names.h"
 #include "files/directories/directory_leases.h"
 #include "godwit/proto/membership.pb.h"
@@ -100,11 +101,12 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
                   .evict_member = std::bind_front(&Node::RequestEviction, this)},
                  options.persistent),
       database_administration_(environment_.scheduler, databases_),
-      identities_(
-          {environment_, record_loop.storage, databases_, record_loop.cryptography,
-           options.membership.cluster_directory, options.membership.node_ids.size() == 1,
-           record_loop.domain_backend, std::bind_front(&files::FileService::FindVolumeUse, &files_),
-           options.files.snapshot_directory, std::bind_front(&Node::AdvanceGeneration, this)}),
+      identities_({environment_, record_loop.storage, databases_, record_loop.cryptography,
+                   options.membership.cluster_directory, options.membership.node_ids.size() == 1,
+                   record_loop.domain_backend,
+                   std::bind_front(&files::FileService::FindVolumeUse, &files_),
+                   options.files.snapshot_directory,
+                   std::bind_front(&Node::AdvanceGeneration, this), files::SignEarlierDescriptor}),
       names_(environment_, record_loop.storage, records_, recovery_, lease_,
              dispatcher_.ConnectModule<names::wire::NamesMessage>(PeerEnvelope::NAMES, &names_),
              files::MatchPattern, options.names),

@@ -277,7 +277,9 @@ Task<Status> HandleCloser::ReleaseAll(CloseMode mode, DurableHandles durable_han
   records::LeaseBreaker& breaker = files_.GetLockService().GetLeaseBreaker();
   breaker.SetSessionEnding(session_.id, true);
   Scheduler& scheduler = session_.environment.scheduler;
-  if (session_.is_force_closed && handles_.GetCount() > 0 &&
+  // Only a logoff shows that the client has stopped using its locks: a proxy can close a
+  // connection.
+  if ((session_.is_force_closed || mode == CloseMode::kUnconfirmed) && handles_.GetCount() > 0 &&
       scheduler.GetTime() < lease_confirmer_.GetUseEndTime())
     co_await SleepFor(scheduler, lease_confirmer_.GetUseEndTime() - scheduler.GetTime());
   // The storage can delay even a deletion's first step, and a close can have begun earlier.

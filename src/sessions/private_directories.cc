@@ -74,8 +74,7 @@ Task<Status> PrepareDirectory(files::FileService& files, const files::Tree& priv
 
 Task<Status> PrepareHomeDirectory(files::FileService& files, const files::Tree& tree) {
   const auto belongs_to_user = [&](const SecurityDescriptor& descriptor) {
-    return (descriptor.owner && tree.token->HasSid(*descriptor.owner)) ||
-           HasAny(access::GetGrantedAccess(*tree.token, descriptor), kWriteData);
+    return files::IsHomeOfUser(tree, descriptor);
   };
   const files::TreePointer privileged_tree = MakePrivilegedTree(tree);
   const access::DescriptorUpdate descriptor = MakePrivateDescriptor(tree);

@@ -67,6 +67,9 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   // false if it is another user.
   bool Reauthenticate(User user);
   // Returns true once the user's ticket has expired. The front end then asks for another.
+  // A native client must present a new ticket only once it has sent a request that needs one.
+  bool IsTicketDemanded() const { return is_ticket_demanded_ && HasExpired(); }
+  void SetTicketDemanded(bool is_demanded) { is_ticket_demanded_ = is_demanded; }
   bool HasExpired() const {
     return state_.user.expiry_time &&
            state_.environment.scheduler.GetWallTime() >= *state_.user.expiry_time;
@@ -140,6 +143,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   Time expiry_time_;                 // On Environment::serving_clock, while there is no link.
   Duration remaining_timeout_{};     // Replaces `expiry_time_` while the session is quiesced.
   bool is_export_prepared_ = false;  // PrepareExport has succeeded since it was quiesced.
+  bool is_ticket_demanded_ = false;
   std::uint32_t admin_request_count_ = 0;
   ReplayLog replay_log_;
   // It belongs to the session, so that a client cannot exceed its limits by reconnecting.

@@ -23,11 +23,6 @@ Task<Status> TreeTable::Connect(TreeId tree_id, std::string share) {
   co_await WaitForConnect(tree_id);
   connecting_tree_ids_.insert(tree_id);
   auto authorized = co_await Authorize({.share = std::move(share)});
-  if (authorized && !authorized->tree->options.home_path.empty()) {
-    const Status status = co_await PrepareHomeDirectory(files_, *authorized->tree);
-    co_await lease_.WaitUntilValid();
-    if (status != Status::kSuccess) authorized = Fail(status);
-  }
   connecting_tree_ids_.erase(tree_id);
   tree_connect_completion_.NotifyAll();
   if (!authorized) co_return authorized.error();
@@ -73,7 +68,13 @@ bool TreeTable::HidesUnreadableEntries(TreeId tree_id) const {
 
 Task<Result<TreeTable::Entry>> TreeTable::Authorize(Entry entry) {
   entry.policy_version = GetPolicyVersion();
-  const auto options = co_await policy_.AuthorizeShare(session_.user, entry.share);
+  const std::string share = entry.home_share.empty() ? entry.share : entry.home_share;
+  auto options = co_await policy_.AuthorizeShare(session_.user, share);
+  if (options && !entry.home_share.empty()) {
+    if (identity::FoldName(options->home_share) != identity::FoldName(share))
+      co_return Fail(Status::kBadNetworkName);
+    options->home_path = entry.home_path;
+  }
   Result<files::TreePointer> tree = options.map([&](const auto&) { return entry.tree; });
   const bool has_same_options = options && entry.tree && entry.tree->options == *options;
   if (options && !(has_same_options && HasCurrentRoot(*entry.tree, session_.environment))) {
@@ -82,9 +83,16 @@ Task<Result<TreeTable::Entry>> TreeTable::Authorize(Entry entry) {
   }
   // The share's file system ID can have been replaced during the connect, which is then refused.
   if (options && !tree && entry.policy_version != GetPolicyVersion()) {
-    const auto latest = co_await policy_.AuthorizeShare(session_.user, entry.share);
+    const auto latest = co_await policy_.AuthorizeShare(session_.user, share);
     if (latest && latest->file_system_id != options->file_system_id)
       co_return co_await Authorize(std::move(entry));
+  }
+  if (tree && !options->home_path.empty() && options->root_path != entry.checked_root_path) {
+    const Status status = co_await PrepareHomeDirectory(files_, **tree);
+    if (status != Status::kSuccess) tree = Fail(status);
+    entry.home_share = options->home_share;
+    entry.home_path = options->home_path;
+    entry.checked_root_path = options->root_path;
   }
   co_await lease_.WaitUntilValid();
   if (!tree) co_return Fail(tree.error());

@@ -22,6 +22,10 @@ class TreeTable {
     files::TreePointer tree;
     std::uint64_t policy_version = 0;       // At which the access was authorized.
     ShareStatistics* statistics = nullptr;  // Set by its first operation.
+    // The home directory that the connect has selected. No new share or user name changes it.
+    std::string home_share;
+    std::string home_path;
+    std::string checked_root_path;  // Below which that directory was found to be the user's.
   };
   using Entries = boost::unordered_flat_map<TreeId, Entry>;
 

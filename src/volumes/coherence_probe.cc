@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "file_store/descriptor_signature.h"
+
 namespace godwit::files {
 namespace {
 
@@ -67,7 +69,8 @@ void CoherenceProbe::RemoveFiles(FileSystem& file_system) {
 }
 
 SystemResult<> CoherenceProbe::CreateFiles(FileSystem& file_system) {
-  return file_system.CreateDirectory(root_, name_, 0700)
+  return SignEarlierDescriptor(file_system, root_)
+      .and_then([&] { return file_system.CreateDirectory(root_, name_, 0700); })
       .and_then([&] { return file_system.OpenFile(root_, name_, OpenMode::kPath); })
       .and_then([&](Descriptor directory) {
         directory_ = OwnedDescriptor(closer_, directory);

@@ -47,6 +47,13 @@ int clock_gettime(clockid_t clock_id, struct timespec* time) {
   return (int)result;
 }
 
+time_t time(time_t* result) {
+  struct timespec now;
+  clock_gettime(CLOCK_REALTIME, &now);
+  if (result != NULL) *result = now.tv_sec;
+  return now.tv_sec;
+}
+
 ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
   if (getenv("HIDE_CHALLENGE") != NULL && size == 6 && memcmp(data, "master", size) == 0) return 6;
   return syscall(SYS_pwrite64, descriptor, data, size, offset);

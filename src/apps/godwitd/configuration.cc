@@ -173,11 +173,22 @@ void ReadRecords(const Setting& table, records::Options& options) {
 
 void ReadSmb(const Setting& table, Configuration& configuration) {
   if (!table.IsPresent()) return;
-  const auto read_port = [&](const Setting& setting) {
+  // These ports are bound on every address.
+  const auto read_free_port = [&](const Setting& setting) {
     const auto port = static_cast<std::uint16_t>(setting.GetInteger(1, 65535));
     for (const auto& [id, endpoint] : configuration.client_endpoints) {
       if (endpoint.GetPort() == port) setting.ReportError("a port that no client_address has");
     }
+    for (const auto& endpoints : {configuration.peer_endpoints, configuration.control_endpoints}) {
+      for (const auto& [id, endpoint] : endpoints) {
+        if (endpoint.GetPort() == port)
+          setting.ReportError("a port that no peer_address or control_address has");
+      }
+    }
+    return port;
+  };
+  const auto read_port = [&](const Setting& setting) {
+    const std::uint16_t port = read_free_port(setting);
     configuration.smb_ports.insert(port);
     return port;
   };
@@ -195,7 +206,7 @@ void ReadSmb(const Setting& table, Configuration& configuration) {
     configuration.smb.has_leases = leases.GetBoolean();
   }
   if (const Setting setting = table["witness_port"]; setting.IsPresent()) {
-    const auto port = static_cast<std::uint16_t>(setting.GetInteger(1, 65535));
+    const std::uint16_t port = read_free_port(setting);
     if (configuration.smb_ports.contains(port)) setting.ReportError("a port that SMB does not use");
     configuration.smb.witness_port = port;
   }

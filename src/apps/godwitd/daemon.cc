@@ -169,9 +169,18 @@ class Daemon {
     // A cluster without a key gets one now, which ends the trust in new
     // unsigned descriptors. After a failure, the first descriptor that needs the key repeats this.
     record_.events.Post([this] {
+      const auto is_damaged = std::make_shared<bool>();
       record_.storage.Submit(
-          [this](FileSystem& file_system) { std::ignore = descriptor_key_.GetKey(file_system); },
-          [] {});
+          [this, is_damaged](FileSystem& file_system) {
+            const auto key = descriptor_key_.GetKey(file_system);
+            *is_damaged = !key && key.error() == std::errc::bad_message;
+          },
+          [this, is_damaged] {
+            if (!*is_damaged) return;
+            log_.GetLogger().error(
+                "the file descriptor-key in the cluster directory is damaged, so no file with a "
+                "user.NTACL can be opened; restore it, or delete it and restart all nodes");
+          });
     });
     std::jthread signal_thread([this] { HandleSignals(); });
     std::thread([this] {

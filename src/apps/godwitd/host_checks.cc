@@ -60,7 +60,9 @@ std::map<std::string, std::string> ListFixedSettings(const Configuration& config
       {"smb.connection_moves", fmt::to_string(configuration.smb.has_connection_moves)},
       {"smb.leases", fmt::to_string(configuration.smb.has_leases)},
       {"smb.multichannel", fmt::to_string(configuration.smb.has_multichannel)},
-      {"smb.snapshot_directory", node.files.snapshot_directory}};
+      {"smb.snapshot_directory", node.files.snapshot_directory},
+      {"smb.witness_port",
+       configuration.smb.witness_port ? fmt::to_string(*configuration.smb.witness_port) : ""}};
   for (const NodeId id : node.membership.node_ids) {
     settings[GetNodeKey(id)] = DescribeNode(configuration, id);
   }

@@ -163,7 +163,10 @@ Task<> ClientConnection::ServeSessionRequest(RequestPointer decoded) {
   if (request.id() == 0) co_return ResetAfterProtocolError("a frame has no request ID");
 
   // The client resumes, is asked for a new ticket, and then repeats the request.
-  if (session->HasExpired() && NeedsValidTicket(request)) co_return Reset();
+  if (session->HasExpired() && NeedsValidTicket(request)) {
+    session->SetTicketDemanded(true);
+    co_return Reset();
+  }
 
   sessions::ReplayLog& replay_log = session->GetReplayLog();
   replay_log.AcknowledgeResponses(request.acknowledged_sequence_number());
@@ -298,7 +301,7 @@ Task<Result<sessions::User>> ClientConnection::AuthenticateWithTicket(Exchange& 
 Task<Status> ClientConnection::RenewTicket(Exchange& exchange, sessions::SessionPointer session) {
   const std::string& token = exchange.GetRequest().session_resume().kerberos_token();
   if (token.empty()) {
-    exchange.GetResponse().set_needs_kerberos_token(session->HasExpired());
+    exchange.GetResponse().set_needs_kerberos_token(session->IsTicketDemanded());
     co_return exchange.GetResponse().needs_kerberos_token() ? Status::kLogonFailure
                                                             : Status::kSuccess;
   }
@@ -306,7 +309,10 @@ Task<Status> ClientConnection::RenewTicket(Exchange& exchange, sessions::Session
   if (!user) co_return user.error();
   // A handover has begun meanwhile, or has taken the session.
   if (session->IsQuiesced() || session->HasEnded()) co_return Status::kRetry;
-  if (session->Reauthenticate(*std::move(user))) co_return Status::kSuccess;
+  if (session->Reauthenticate(*std::move(user))) {
+    session->SetTicketDemanded(false);
+    co_return Status::kSuccess;
+  }
   exchange.GetResponse().set_error_message("the ticket is not that of the session's user");
   co_return Status::kLogonFailure;
 }

@@ -288,16 +288,37 @@ class PathResolver::Walk {
     const Status status = co_await EnterDirectories(position);
     if (status != Status::kSuccess) co_return status;
     if (position > 0) co_return ReplacePrefix(position + 3, GetParentPath(directory_.path));
-    co_return ReplacePrefix(path_.size(), tree_.root->path + path_);
+    const std::size_t size = GetHomeSize() > 0 ? GetHomeSize() : path_.size();
+    co_return ReplacePrefix(size, tree_.root->path + path_.substr(0, size));
   }
 
   // Replaces the first `size` bytes of `path_` with the absolute, stored `path`.
   Status ReplacePrefix(std::size_t size, std::string_view path) {
     const auto prefix = EnterShare(EscapeName(tree_.root->path), EscapeName(path));
     if (!prefix) return prefix.error();
+    const std::size_t home_size = GetHomeSize();
+    const auto home_depth = std::ranges::count(path_.substr(0, home_size), '/');
     path_.replace(0, size, *prefix);
+    if (size <= home_size) {
+      home_size_ = home_size - size + prefix->size();  // The home directory itself is a link.
+    } else if (home_size > 0) {
+      std::string home = directory_.path.substr(tree_.root->path.size());
+      while (std::ranges::count(home, '/') > home_depth) home.resize(GetParentPath(home).size());
+      home = EscapeName(home);
+      if (!IsAtOrBelow(path_, home)) return Status::kAccessDenied;
+      home_size_ = home.size();
+    }
     is_restart_planned_ = true;
     return Status::kRetry;
+  }
+
+  // Returns the size of the start of `path_` that leads to the user's home directory, which no link
+  // may leave, or zero.
+  std::size_t GetHomeSize() const {
+    if (home_size_) return *home_size_;
+    const std::string& home_path = tree_.options.home_path;
+    if (home_path.empty() || !tree_.options.path_in_share.empty()) return 0;
+    return std::min(path_.find('/', 1), path_.size());
   }
 
   PathResolver& resolver_;
@@ -309,6 +330,7 @@ class PathResolver::Walk {
   PathEntryPointer entry_;  // That of `directory_`.
   Location location_;
   std::optional<std::string> last_link_path_;
+  std::optional<std::size_t> home_size_;  // Set by the first link; see GetHomeSize.
   std::optional<MountPoint> mount_point_;
   std::optional<DfsLink> dfs_link_;
   PathLimit outer_limit_;

@@ -23,6 +23,23 @@ auto FailToLoad(std::string_view description, const std::filesystem::path& path)
       fmt::format("cannot load {} {:?}: {}", description, path.string(), TakeOpenSslError()));
 }
 
+// A node's calendar can be wrong, and its refusal would cost the peer its membership. A start of
+// validity protects nothing within one authority. If the node's own certificate seems expired, too,
+// the only time that has certainly passed is the start of that one's validity.
+int VerifyCertificateOfNode(int is_valid, X509_STORE_CTX* verifier) {
+  if (is_valid != 0) return is_valid;
+  const X509* own = SSL_get_certificate(static_cast<SSL*>(
+      X509_STORE_CTX_get_ex_data(verifier, SSL_get_ex_data_X509_STORE_CTX_idx())));
+  const int error = X509_STORE_CTX_get_error(verifier);
+  const bool is_excused =
+      error == X509_V_ERR_CERT_NOT_YET_VALID ||
+      (error == X509_V_ERR_CERT_HAS_EXPIRED && X509_cmp_current_time(X509_get0_notAfter(own)) < 0 &&
+       ASN1_TIME_compare(X509_get0_notAfter(X509_STORE_CTX_get_current_cert(verifier)),
+                         X509_get0_notBefore(own)) > 0);
+  if (is_excused) X509_STORE_CTX_set_error(verifier, X509_V_OK);
+  return is_excused ? 1 : 0;
+}
+
 Result<void, std::string> RequirePeerCertificate(SSL_CTX* context,
                                                  const std::filesystem::path& ca_certificate,
                                                  const std::string& server_name) {
@@ -78,7 +95,9 @@ Result<TlsContext, std::string> TlsContext::CreateForServer(const TlsFiles& file
 Result<TlsContext, std::string> TlsContext::CreateForPeer(const TlsFiles& files) {
   auto context = CreateForClient(files.ca_certificate);
   if (!context) return context;
-  return LoadOwnCertificate(context->GetNativeHandle().get(), files).map([&] { return *context; });
+  SSL_CTX* const handle = context->GetNativeHandle().get();
+  SSL_CTX_set_verify(handle, SSL_CTX_get_verify_mode(handle), VerifyCertificateOfNode);
+  return LoadOwnCertificate(handle, files).map([&] { return *context; });
 }
 
 Result<void, std::string> TlsContext::VerifyOwnCertificate() const {

@@ -39,6 +39,13 @@ def start_daemon(degraded_cluster, exit_stack):
     return start_process
 
 
+@pytest.mark.parametrize("day_offset", [-30, 5000])
+def test_node_whose_calendar_is_outside_the_certificates_joins(
+        degraded_cluster, start_daemon, faulty_environment, day_offset):
+    start_daemon(env=faulty_environment | {"CLOCK_OFFSET_SECONDS": str(day_offset * 86400)})
+    degraded_cluster.run_cli("--node", 2, "db", "put", "settings", "key", "value")
+
+
 def test_new_cluster_passes(fresh_cluster):
     directory = fresh_cluster.directory / "storage/cluster/incarnations"
     names = set(os.listdir(directory))

@@ -1,4 +1,5 @@
 import re
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -21,6 +22,19 @@ def executor():
     pool = ThreadPoolExecutor(max_workers=8)
     yield pool
     pool.shutdown(wait=False)
+
+
+def test_who_finds_a_file_on_a_volume_inside_the_share(mount_point, start_cluster, connect):
+    cluster = start_cluster(1)
+    directory = cluster.share_directory / "archive"
+    directory.mkdir()
+    subprocess.run(["mount", "--bind", mount_point, directory], check=True)
+    try:
+        with open_file(connect(cluster), "archive/plan"):
+            answer = query_cli(cluster, "who", "data/archive/plan")
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+    assert [handle["path"] for handle in answer["handles"]] == ["data/archive/plan"]
 
 
 def test_who_shows_handles_and_locks_of_all_nodes(cluster, connect, path):

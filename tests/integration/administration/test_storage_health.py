@@ -47,7 +47,8 @@ def test_missing_directory_hides_no_full_volume(mount_point, monitored_cluster):
 
 def test_doctor_compares_every_smb_key(start_cluster, allocate_address):  # noqa: F811
     settings = {"smb.additional_port": allocate_address().rsplit(":")[-1], "smb.leases": "false",
-                "smb.snapshot_directory": ".snapshots"}
+                "smb.snapshot_directory": ".snapshots",
+                "smb.witness_port": allocate_address().rsplit(":")[-1]}
     cluster = start_cluster(2, arguments=make_set_arguments(
         *(f"1:{key}={value}" for key, value in settings.items())))
     problems = query_cli(cluster, "doctor", exit_code=10)["problems"]

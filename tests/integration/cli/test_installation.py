@@ -25,6 +25,18 @@ def test_hosts_determine_addresses_and_the_smb_port(tmp_path, hosts, client_addr
     assert configuration["smb"] == smb_table
 
 
+@pytest.mark.parametrize("key", ["additional_port", "witness_port"])
+@pytest.mark.parametrize("address_key", ["client_address", "peer_address", "control_address"])
+def test_smb_port_that_a_node_uses_is_refused(tmp_path, key, address_key):
+    assert create_cluster(tmp_path, "localhost").returncode == 0
+    path = tmp_path / "nodes/0/godwitd.toml"
+    text = path.read_text()
+    port = tomllib.loads(text)["nodes"][0][address_key].rsplit(":")[-1]
+    path.write_text(text.replace("[smb]", f"[smb]\n{key} = {port}"))
+    result = run_program("godwitd", "--config", path, "--check", check=False)
+    assert result.returncode == 2 and f"smb.{key}" in result.stderr
+
+
 @pytest.mark.parametrize("hosts, message", [
     (["localhost", "127.0.0.1"], "expected a unique IP address"),
     (["192.0.2.1", "localhost"], "at which the hosts reach each other"),

@@ -66,6 +66,19 @@ def test_command_continues_after_connection_reset(proxy, hold_lock, path):
     assert holder.returncode == 0
 
 
+def test_command_ends_before_a_closed_proxy_costs_its_lock(cluster, proxy, hold_lock, path,
+                                                           tmp_path):
+    log = tmp_path / "log"
+    holder = hold_lock(proxy.config_path, path,
+                       script=f"while :; do echo first >>{log}; sleep 0.01; done")
+    proxy.close()
+    for relay in proxy.relays:
+        relay.close_server_side()
+    cluster.run_cli("lock", path, "--", "sh", "-c", f"echo next >>{log}")
+    assert holder.wait() == 7
+    assert log.read_text().split()[-1] == "next"
+
+
 def test_command_is_killed_with_its_node(fresh_cluster, hold_lock):
     holder = hold_lock(fresh_cluster.config_path, "--node", 1, "data/lock", script="cat; echo ran")
     fresh_cluster.kill_node(1)

@@ -277,6 +277,25 @@ def test_native_session_keeps_its_groups_on_another_node(
         session.mkdir(share, "directory")
 
 
+def test_session_with_an_expired_ticket_keeps_its_lock_in_a_move(
+        member, controller, make_name, connect_raw, monkeypatch, exit_stack):
+    name = make_name("anna")
+    controller.add_user(name)
+    share, _ = member.add_share("--write", "*")
+    cache = controller.log_on(name, lifetime=2 * CLOCK_SKEW)
+    monkeypatch.setenv("KRB5CCNAME", cache)
+    with member.connect_with_ticket(node=1) as session:
+        handle = session.open(share, "file", "rw", disposition="create")
+        handle.lock(0, 1)
+        client = connect_raw()
+        assert send_ticket(client, cache) == client.connect_tree(share) == Status.SUCCESS
+        wait_until(lambda: client.try_open("other") == Status.NETWORK_SESSION_EXPIRED)
+        time.sleep(CLOCK_SKEW)  # Each session rounds the end of its ticket differently.
+        exit_stack.callback(member.start_node, 1)
+        member.terminate_node(1)
+        handle.unlock(0, 1)
+
+
 def test_disabling_a_domain_user_ends_its_sessions(member, controller, make_name, monkeypatch):
     user = make_name("alice")
     controller.add_user(user)

@@ -198,6 +198,36 @@ def test_unsigned_descriptors_from_before_the_upgrade_keep_applying(restricted_r
         cluster.run_cli("share", "refresh", site.share)
 
 
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_unsigned_descriptor_of_a_root_survives_the_changes_of_the_daemon(
+        restricted_root_cluster, mount_slow_storage, exit_stack, is_remote):
+    cluster = restricted_root_cluster
+    root = mount_slow_storage().mount_point if is_remote else cluster.directory / "storage/cad"
+    exit_stack.callback(cluster.stop)
+    root.mkdir(exist_ok=True)
+    cluster.run_cli("share", "add", "cad", root, "--write", "*")
+    cluster.run_cli("acl", "set", "cad", "allow:admin:full", "allow:erik:modify")
+    os.setxattr(root, "user.NTACL", remove_signature(os.getxattr(root, "user.NTACL")))
+    restart_without_key(cluster)
+    if is_remote:
+        cluster.run_cli("doctor", check=False)  # It creates a directory on network storage.
+    else:
+        cluster.run_cli("share", "add", "second", root)  # It stores a volume ID.
+    with cluster.connect(user="erik", password=PASSWORD) as session:
+        session.mkdir("cad", "plans")
+
+
+def test_damaged_key_is_named(start_cluster):
+    cluster = start_cluster(1)
+    key_path = cluster.directory / "storage/cluster/descriptor-key"
+    wait_until(key_path.exists)
+    cluster.stop()
+    os.truncate(key_path, 0)
+    cluster.start()
+    [log_path] = cluster.directory.glob("nodes/0/*.log")
+    wait_until(lambda: "descriptor-key in the cluster directory is damaged" in log_path.read_text())
+
+
 def test_command_signs_the_descriptors_of_a_restored_tree(restricted_root_cluster, exit_stack):
     def adopt_tree(*options):
         return subprocess.run(["setpriv", "--bounding-set=-sys_admin", get_program_path("godwit"),

@@ -3,17 +3,21 @@
 import json
 import os
 import stat
+import struct
 import subprocess
 import uuid
 
 import pytest
 
+import godwit
 from local_cluster import wait_until
 from permissions.share_site import GID, PASSWORD, SOURCE, UIDS
+from permissions.windows_client import READ
 from smb.raw_client import Status, encode_text
 from smb.samba_programs import get_smb_address, run_smbclient
 
 DFS_GET_REFERRALS = 0x60194
+UNIX_EPOCH_TICKS = 116444736000000000
 
 
 class HomeShare:
@@ -80,6 +84,79 @@ def test_directory_of_another_account_is_refused(homes):
     directory.mkdir(0o755)
     os.chown(directory, UIDS["erik"], GID)
     assert "NT_STATUS_ACCESS_DENIED" in homes.run_commands("lena", "ls")
+
+
+@pytest.mark.parametrize("owner_uid, is_accepted", [(UIDS["erik"], False), (0, True)])
+def test_writable_directory_is_refused_if_a_colleague_owns_it(homes, owner_uid, is_accepted):
+    directory = homes.directory / "lena"
+    directory.mkdir()
+    directory.chmod(0o777)
+    os.chown(directory, owner_uid, GID)
+    assert ("NT_STATUS" not in homes.run_commands("lena", f"put {SOURCE} diary")) == is_accepted
+
+
+def create_home(path, user):
+    (path / "plans").mkdir(parents=True)
+    (path / "plans/bridge").write_text(f"text of {user}")
+    for each in (path, path / "plans"):
+        each.chmod(0o755)
+        os.chown(each, UIDS[user], GID)
+
+
+@pytest.mark.parametrize("home", ["hanna", "HANNA", "disk/hanna"])
+def test_symbolic_link_stays_in_the_home_directory(homes, connect, home):
+    directory = homes.directory / home
+    create_home(directory, "hanna")
+    create_home(directory.with_name("erik"), "erik")
+    if home == "disk/hanna":
+        (homes.directory / "hanna").symlink_to(f"../{homes.name}/{home}")
+    inner_targets = ["plans", "plans/../plans", f"../{directory.name}/plans", directory / "plans"]
+    outer_targets = ["../erik/plans", "plans/../../erik/plans", directory.parent / "erik/plans"]
+    for index, target in enumerate(inner_targets + outer_targets):
+        (directory / str(index)).symlink_to(target)
+    session = connect(homes.cluster, user="hanna", password=PASSWORD)
+    for index in range(len(inner_targets)):
+        assert session.open(homes.name, f"{index}/bridge").read(0, 99) == b"text of hanna"
+    for index in range(len(inner_targets), len(inner_targets + outer_targets)):
+        with pytest.raises(godwit.AccessDenied):
+            session.open(homes.name, f"{index}/bridge")
+
+
+def test_user_cannot_delete_the_home_directory(homes, connect):
+    homes.directory.chmod(0o777)
+    session = connect(homes.cluster, user="erik", password=PASSWORD)
+    with pytest.raises(godwit.AccessDenied):
+        session.delete(homes.name, "")
+    assert os.listdir(homes.directory) == ["erik"]
+
+
+@pytest.mark.parametrize("options", [["--home-directories"], None])
+def test_new_share_changes_no_connected_home(homes, connect, exit_stack, options):
+    session = connect(homes.cluster, user="erik", password=PASSWORD)
+    session.mkdir("erik", "first")
+    name = "0" * 40 if options else "erik"
+    directory = homes.directory.with_suffix(".other")
+    directory.mkdir()
+    homes.cluster.run_cli("share", "add", name, directory, *(options or ["--write", "*"]))
+    exit_stack.callback(homes.cluster.run_cli, "share", "remove", name)
+    assert session.listdir("erik") == ["first"]
+    if options:
+        assert "first" in homes.run_commands("erik", "ls", share="erik")
+
+
+def test_previous_version_of_another_accounts_home_is_refused(root_cluster, start_cluster,
+                                                              connect_user):
+    cluster = start_cluster(1, arguments=["--set", "smb.snapshot_directory=.snapshots"])
+    cluster.run_cli("user", "add", "erik", "--uid", UIDS["erik"], input=PASSWORD)
+    homes = HomeShare(cluster)
+    homes.share = homes.name
+    for day, owner in ((1, "erik"), (2, "lena")):
+        create_home(homes.directory / f".snapshots/@GMT-1970.01.0{day}-00.00.00/erik", owner)
+    client = connect_user(homes, "erik")
+    statuses = [
+        client.create_handle("plans\\bridge", READ, TWrp=struct.pack("<Q", ticks))[0]
+        for ticks in (UNIX_EPOCH_TICKS, UNIX_EPOCH_TICKS + 86400 * 10**7)]
+    assert statuses == [Status.SUCCESS, Status.ACCESS_DENIED]
 
 
 def test_interrupted_creation_is_completed(homes):

@@ -53,6 +53,11 @@ class Relay:
         self._peers = {client: server, server: client}
         threading.Thread(target=self._run, args=(start_delay,), daemon=True).start()
 
+    def close_server_side(self):
+        """The client notices nothing."""
+        self.is_suspended = True
+        self._server.shutdown(socket.SHUT_WR)
+
     def _run(self, start_delay):
         time.sleep(start_delay)
         try:

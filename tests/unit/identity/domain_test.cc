@@ -137,6 +137,18 @@ TEST_F(DomainTest, EachSessionHasTheGroupsOfItsOwnTicket) {
   EXPECT_EQ(AuthorizeShare(member).value().token, grant.value().token);
 }
 
+TEST_F(DomainTest, KnownUserWithANewGroupAndNameLogsOnWhileTheVolumeIsFull) {
+  domain.SetUser("alice", 1101);
+  GrantWriteAccess("CORP\\alice");
+  LogOnWithTicket("alice");
+  simulation.GetVolume().SetCapacity(0);
+  const access::Sid group = FakeDomain::kSid.GetMember(2000);
+  domain.SetUser("alicia", 1101, {group});
+  EXPECT_THAT(GetToken(LogOnWithTicket("alicia")).group_sids, testing::Contains(group));
+  domain.SetUser("bob", 1102);
+  EXPECT_FALSE(simulation.RunTask(StartLogon(2, "bob")));
+}
+
 TEST_F(DomainTest, DomainWithTheLocalNameKeepsBothKindsOfUserApart) {
   ASSERT_EQ(ExecuteChange("domain_leave {}"), kSuccess);
   domain.name = kLocalDomain;

@@ -2,7 +2,7 @@ godwit_add_library(volumes
   SOURCES
     coherence_probe.cc
     copy_detector.cc
-    registry/volume_registry.cc
+    registry/mount_search.cc registry/volume_registry.cc
     registry/volume_selection.cc
     registry/volume_survey.cc
     share_directory.cc

@@ -350,6 +350,33 @@ def test_a_second_mount_of_network_storage_has_the_same_locks(
     assert get_storage_problems(cluster) == []
 
 
+@pytest.mark.parametrize("order", [1, -1], ids=["outer_first", "inner_first"])
+def test_a_second_mount_of_a_subdirectory_has_the_same_locks(
+        mount_slow_storage, start_cluster, connect, exit_stack, tmp_path, order):
+    outer = mount_slow_storage()
+    inner = exit_stack.enter_context(
+        SlowStorage(outer.backing_directory / "teams/cad", tmp_path / "engineering"))
+    (inner.mount_point / "file").touch()
+    cluster = start_cluster(2)
+    for name, storage in [("all", outer), ("cad", inner)][::order]:
+        add_share(cluster, name, storage.mount_point)
+    with open_exclusively(connect(cluster, 0), "all", "teams/cad/file"):
+        assert get_outcome(open_exclusively, connect(cluster, 1), "cad") == "SHARING_VIOLATION"
+
+
+def test_a_mount_that_is_too_large_to_compare_needs_an_explicit_id(
+        mount_slow_storage, start_cluster, exit_stack, tmp_path):
+    first = mount_slow_storage()
+    second = exit_stack.enter_context(SlowStorage(tmp_path / "backing", tmp_path / "second"))
+    for index in range(2100):
+        (first.backing_directory / str(index)).touch()
+    cluster = start_cluster(1)
+    add_share(cluster, "first", first.mount_point)
+    result = add_share(cluster, "second", second.mount_point, check=False)
+    assert result.returncode != 0 and "cannot compare" in result.stderr
+    add_share(cluster, "second", second.mount_point, "--file-system-id=77")
+
+
 def test_a_failed_call_gives_a_nested_volume_no_second_id(
         fuse_support, start_cluster, connect, tmp_path, exit_stack):
     cluster = start_cluster(2)

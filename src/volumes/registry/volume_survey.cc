@@ -4,17 +4,12 @@
 #include <map>
 
 #include "identity/shares.h"
+#include "volumes/registry/mount_search.h"
 
 namespace godwit::identity {
 namespace {
 
 using std::errc;
-
-// The daemon cannot serve a directory that it may not open.
-bool IsAbsenceError(errc error) {
-  return error == errc::no_such_file_or_directory || error == errc::not_a_directory ||
-         error == errc::too_many_symbolic_link_levels || error == errc::permission_denied;
-}
 
 // Returns the default if the table does not cover `path`, as in a chroot.
 const MountEntry& FindMount(const std::vector<MountEntry>& mounts, std::string_view path) {
@@ -54,7 +49,54 @@ SystemResult<bool> IsReachableThroughMount(FileSystem& file_system, const std::s
   }
 }
 
+// Searches `other_mount` for the directory at `path` in `mount`, whatever name that mount's root
+// has there.
+SystemResult<SearchOutcome> SearchForDirectory(FileSystem& file_system, const std::string& path,
+                                               const MountEntry& mount,
+                                               const MountEntry& other_mount,
+                                               std::uint64_t probe_id) {
+  const auto stored = StoreVolumeId(file_system, path, probe_id, /*cluster_directory=*/"");
+  // Clients cannot change a directory without an ID, and a full volume must remain usable.
+  if (stored ? stored->id == 0
+             : IsAbsenceError(stored.error()) || stored.error() == errc::no_space_on_device ||
+                   stored.error() == errc{EDQUOT}) {
+    return SearchOutcome::kAbsent;
+  }
+  if (!stored) return Fail(stored.error());
+  const auto outcome =
+      SearchMount(file_system, other_mount.path, path.substr(mount.path.size()), probe_id);
+  RemoveVolumeId(file_system, path, probe_id);
+  return outcome;
+}
+
+SystemResult<std::uint64_t> ReadCapacity(FileSystem& file_system, const MountEntry& mount) {
+  return file_system.OpenRoot(mount.path + "/").and_then([&](Descriptor root) {
+    return file_system.GetSpaceUsage(*ScopedDescriptor(file_system, root))
+        .map(&SpaceUsage::total_bytes);
+  });
+}
+
+// Finds out whether one mount shows a subtree of the other. An incomplete search counts only if
+// both have the same capacity.
+SystemResult<SearchOutcome> CompareMounts(FileSystem& file_system, const std::string& path,
+                                          const MountEntry& mount, const std::string& other_path,
+                                          const MountEntry& other_mount, std::uint64_t probe_id) {
+  const auto first = SearchForDirectory(file_system, path, mount, other_mount, probe_id);
+  if (!first || first == SearchOutcome::kFound) return first;
+  const auto second = SearchForDirectory(file_system, other_path, other_mount, mount, probe_id);
+  if (!second || second == SearchOutcome::kFound) return second;
+  const bool is_complete = first == SearchOutcome::kAbsent && second == SearchOutcome::kAbsent;
+  return is_complete || ReadCapacity(file_system, mount) != ReadCapacity(file_system, other_mount)
+             ? SearchOutcome::kAbsent
+             : SearchOutcome::kIncomplete;
+}
+
 }  // namespace
+
+bool IsAbsenceError(errc error) {
+  return error == errc::no_such_file_or_directory || error == errc::not_a_directory ||
+         error == errc::too_many_symbolic_link_levels || error == errc::permission_denied;
+}
 
 SystemResult<std::optional<FileMetadata>> ProbeRoot(FileSystem& file_system,
                                                     const VolumeRoot& root) {
@@ -139,6 +181,7 @@ RequestResult<std::optional<VolumeRoot>> FindSecondMount(FileSystem& file_system
   // Without its volume, a share's path is on a local mount, which says nothing about the volume.
   std::map<std::uint32_t, const VolumeRoot*> absent_shares;
   std::set<std::uint32_t> present_ids;
+  std::map<std::uint64_t, const VolumeRoot*> unmatched_roots;  // One for each mount.
   for (const VolumeRoot& root : candidates) {
     const MountEntry& mount = FindMount(*mounts, root.path);
     if (!mount.info.is_local || !root.volume.colocated_path.empty() || root.IsNested() ||
@@ -153,10 +196,25 @@ RequestResult<std::optional<VolumeRoot>> FindSecondMount(FileSystem& file_system
     if (is_same == false)
       is_same = IsReachableThroughMount(file_system, root.path, own_mount.path, probe_id);
     if (!is_same) return fail(DescribeRoot(root), is_same.error());
-    if (!*is_same) continue;
     const auto metadata = ProbeRoot(file_system, root);
     if (!metadata) return fail(DescribeRoot(root), metadata.error());
-    if (*metadata) return root;
+    if (*metadata && *is_same) return root;
+    if (*metadata && root.volume.id != 0) unmatched_roots.emplace(mount.id, &root);
+  }
+  const VolumeRoot* undecided_root = nullptr;
+  for (const auto& [mount_id, root] : unmatched_roots) {
+    const auto outcome = CompareMounts(file_system, subject.path, own_mount, root->path,
+                                       FindMount(*mounts, root->path), probe_id);
+    if (!outcome) return fail(DescribeRoot(*root), outcome.error());
+    if (outcome == SearchOutcome::kFound) return *root;
+    if (outcome == SearchOutcome::kIncomplete) undecided_root = root;
+  }
+  if (undecided_root != nullptr) {
+    return FailRequest(Status::kInvalidParameter,
+                       "cannot compare path={:?} with {}, whose mount is too large; pass "
+                       "--file-system-id={} if both "
+                       "are on the same storage, and otherwise an ID that no share has",
+                       subject.path, DescribeRoot(*undecided_root), undecided_root->file_system_id);
   }
   for (const auto& [id, root] : absent_shares) {
     if (present_ids.contains(id)) continue;

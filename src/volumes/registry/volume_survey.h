@@ -11,6 +11,9 @@
 
 namespace godwit::identity {
 
+// The daemon cannot serve a directory that it may not open.
+bool IsAbsenceError(std::errc error);
+
 // Returns the directory's metadata, or nullopt if it is missing or not on the root's volume.
 SystemResult<std::optional<FileMetadata>> ProbeRoot(FileSystem& file_system,
                                                     const VolumeRoot& root);
@@ -44,7 +47,7 @@ SystemResult<bool> IsOnLocalMount(FileSystem& file_system, const std::string& pa
 // Returns one of `candidates` that is on the same network storage as `subject`, through another
 // mount. The proof is that the random `probe_id`, stored through one mount, appears in the other.
 // Touches every mount of the subject's type that has a candidate, and fails if the volume of one is
-// missing.
+// missing, or if one is too large to rule out.
 RequestResult<std::optional<VolumeRoot>> FindSecondMount(FileSystem& file_system,
                                                          const VolumeRoot& subject,
                                                          std::span<const VolumeRoot> candidates,

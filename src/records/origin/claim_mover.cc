@@ -122,9 +122,27 @@ void ClaimMover::DiscardClaim(HandleClaim& handle) {
   // A close that a takeover repeats could get the duty to unlink, and the client's close at the
   // destination would then be acknowledged while the name still exists.
   leases_.RemoveHandle(handle);
-  updater_.GetBackgroundTasks().Spawn([](ClaimCloser& closer, HandleClaim& claim) -> Task<> {
-    std::ignore = co_await closer.CompleteClose(claim, /*unlink=*/nullptr);
-  }(closer_, handle));
+  updater_.GetBackgroundTasks().Spawn(ReleaseAdoptedClaim(handle, *transfer->destination));
+}
+
+// This node's intent ends with its claim, so the claim stays until the other openers have stored
+// the deletion. If the destination dies first, the claim's close completes it.
+Task<> ClaimMover::ReleaseAdoptedClaim(HandleClaim& handle, NodeId destination) {
+  constexpr int kRetryDelayCount = 10;
+  const auto get_link = [&handle] { return handle.file->FindLink(handle.open.link); };
+  for (bool has_waited = false; get_link()->state.is_delete_pending; has_waited = true) {
+    get_link()->log.unlogged_version = {};
+    locking::LinkUpdate repetition{.awaits_fence = true};
+    std::ignore = co_await updater_.ExecuteLinkUpdate(handle, std::move(repetition),
+                                                      /*precedes_close=*/false);
+    const bool is_stored = get_link()->log.unlogged_version != get_link()->state.deletion_version;
+    // The destination can have died and joined again during a wait.
+    if (!router_.IsParticipant(destination) || (is_stored && has_waited))
+      co_return co_await closer_.CloseOrphanedHandle(handle);
+    if (is_stored) break;
+    for (int count = 0; count < kRetryDelayCount; ++count) co_await deletions_.WaitBeforeRetry();
+  }
+  std::ignore = co_await closer_.CompleteClose(handle, /*unlink=*/nullptr);
 }
 
 void ClaimMover::CompleteAdoption(HandleClaim& handle) { handle.transfer.reset(); }

@@ -62,6 +62,8 @@ class ClaimMover {
   Task<Status> Reclaim(HandleClaim& handle);
 
  private:
+  Task<> ReleaseAdoptedClaim(HandleClaim& handle, NodeId destination);
+
   Router& router_;
   Delegate& delegate_;
   ClaimTable& claims_;

@@ -16,4 +16,4 @@ One race remains: the cached size is too large when it is compared, another thre
 
 **Cost.** One local `statx` per write. On FUSE, an extending write that starts inside a page and crosses its end takes two calls, and delays its handle's reads.
 
-**Test.** `tests/storage/test_host_caches.py`.
+**Test.** `test_refused_write_keeps_what_another_node_has_appended`.

@@ -3,6 +3,7 @@
 import json
 import os
 
+import godwit
 import pytest
 
 from local_cluster import wait_until
@@ -18,6 +19,20 @@ def test_writes_stop_at_the_quota_of_the_share(start_ceph_cluster, connect, shar
     assert get_space(cluster, "limited") == (4 * MIB, 4 * MIB)
     assert 0 < fill_share(cluster, connect, "limited", share_mode) <= 4 * MIB
     wait_until(lambda: get_space(cluster, "limited")[1] <= MIB)
+
+
+def test_refused_write_keeps_what_another_node_has_appended(start_ceph_cluster, connect):
+    cluster = start_ceph_cluster(2)
+    os.setxattr(cluster.share_directory, "ceph.quota.max_bytes", b"%d" % MIB)
+    first, second = (connect(cluster, node_id).open("data", "database", "rw", "rw", "open_if")
+                     for node_id in range(2))
+    first.write(0, b"header")
+    saved_data = os.urandom(MIB // 2)
+    second.write(0, saved_data)
+    second.flush()
+    with pytest.raises(godwit.Error, match="DISK_FULL"):
+        first.write(2 * MIB, b"record")
+    assert second.read(0, MIB) == saved_data
 
 
 def test_quota_of_a_home_directory_holds_after_its_node_has_died(start_ceph_cluster, connect):

@@ -35,6 +35,7 @@ def test_close_awaits_a_rename_on_an_inner_volume(
     for _ in range(2):
         assert client.close_file(client.open_file("projects/first")) == Status.SUCCESS
     for index in range(200):
+        assert client.close_file(client.open_file(f"projects/draft-{index}")) == Status.SUCCESS
         file_id = client.open_file(f"projects/draft-{index}", "rwd")
         client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
         send_set_info(client, file_id, RENAME, encode_rename(f"projects/final-{index}"))

@@ -80,6 +80,12 @@ SystemResult<> WriteClientAttributes(const ExtendedAttributes& file,
   // Removals come first, because the other changes can need their space.
   std::ranges::partition(changes, [](const auto* change) { return change->value.empty(); });
 
+  std::vector<std::string> written_keys;
+  for (const ClientAttribute* change : changes) {
+    if (!change->value.empty()) written_keys.push_back(FindKey(file, change->name));
+  }
+  if (const SystemResult<> checked = file.CheckNewKeys(written_keys); !checked) return checked;
+
   std::vector<std::pair<std::string, std::string>> previous_values;  // By key.
   for (const ClientAttribute* change : changes) {
     const std::string key = FindKey(file, change->name);

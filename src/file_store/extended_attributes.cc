@@ -15,6 +15,18 @@ constexpr std::array kLookupKeys = {kNtaclKey,       kUnprivilegedNtaclKey, kAcc
                                     kDefaultAclKey,  kDosAttributeKey,      kArchivedTimeKey,
                                     kExplicitTimeKey};
 
+constexpr std::array kProbedKeys = {kNtaclKey,        kUnprivilegedNtaclKey, kSeparateSignatureKey,
+                                    kAccessAclKey,    kDefaultAclKey,        kDosAttributeKey,
+                                    kArchivedTimeKey, kCacheOwnersKey,       kFirstFormatKey};
+
+// Linux lists at most 64 KiB of keys. The rest is for the daemon's own.
+constexpr std::size_t kMaxClientKeyListSize = kMaxExtendedAttributeSize - 2048;
+
+bool IsAbsent(const SystemResult<std::string>& value) {
+  return value == Fail(std::errc::no_message_available) ||
+         value == Fail(std::errc::operation_not_supported);
+}
+
 }  // namespace
 
 SystemResult<ExtendedAttributes> ExtendedAttributes::List(FileSystem& file_system,
@@ -106,7 +118,10 @@ SystemResult<ScopedDescriptor> ExtendedAttributes::OpenFile() const {
 }
 
 SystemResult<> ExtendedAttributes::SetKeys(SystemResult<std::vector<std::string>> keys) {
-  if (keys == Fail(std::errc::operation_not_supported)) return ProbeKeys();
+  if (keys == Fail(std::errc::operation_not_supported) ||
+      keys == Fail(std::errc::argument_list_too_long)) {
+    return ProbeKeys();
+  }
   return keys.map([this](std::vector<std::string>& listed) { keys_ = std::move(listed); });
 }
 
@@ -127,17 +142,14 @@ void ExtendedAttributes::FetchValue(FileSystem& file_system, Value& value) const
   value.data = file_system.ReadExtendedAttribute(directory_, name_, value.key);
 }
 
-// Storage can have attributes that it cannot list.
+// Storage can have attributes that it cannot list, and a file can have too many.
 SystemResult<> ExtendedAttributes::ProbeKeys() {
   can_list_keys_ = false;
-  for (const char* key :
-       {kNtaclKey, kUnprivilegedNtaclKey, kSeparateSignatureKey, kAccessAclKey, kDefaultAclKey,
-        kDosAttributeKey, kArchivedTimeKey, kCacheOwnersKey, kFirstFormatKey}) {
+  for (const char* key : kProbedKeys) {
     const auto value = file_system_->ReadExtendedAttribute(directory_, name_, key);
     if (value || value.error() == std::errc::permission_denied) {
       keys_.emplace_back(key);
-    } else if (value.error() != std::errc::no_message_available &&
-               value.error() != std::errc::operation_not_supported) {
+    } else if (!IsAbsent(value)) {
       return Fail(value.error());
     }
   }
@@ -145,7 +157,21 @@ SystemResult<> ExtendedAttributes::ProbeKeys() {
 }
 
 bool ExtendedAttributes::HasKey(std::string_view key) const {
-  return std::ranges::find(keys_, key) != keys_.end();
+  if (can_list_keys_ || std::ranges::find(kProbedKeys, key) != kProbedKeys.end())
+    return std::ranges::find(keys_, key) != keys_.end();
+  // The read or the removal of the value then reports any other error.
+  return !IsAbsent(
+      file_system_->ReadExtendedAttribute(directory_, name_, std::string(key).c_str()));
+}
+
+SystemResult<> ExtendedAttributes::CheckNewKeys(std::span<const std::string> keys) const {
+  std::size_t list_size = 0;
+  for (const std::string& key : keys) list_size += HasKey(key) ? 0 : key.size() + 1;
+  if (list_size == 0) return {};
+  for (const std::string& key : keys_) list_size += key.size() + 1;
+  if (!can_list_keys_ || list_size > kMaxClientKeyListSize)
+    return Fail(std::errc::argument_list_too_long);
+  return {};
 }
 
 SystemResult<std::optional<std::string>> ExtendedAttributes::ReadValue(const char* key) const {

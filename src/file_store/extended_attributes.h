@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -61,9 +62,13 @@ class ExtendedAttributes {
   FileSystem& GetFileSystem() const { return *file_system_; }
 
   const std::vector<std::string>& GetKeys() const { return keys_; }
-  // If false, GetKeys has only those of the constants above that exist.
+  // If false, GetKeys has only those of the constants above that exist, and HasKey makes a call for
+  // any other.
   bool CanListKeys() const { return can_list_keys_; }
   bool HasKey(std::string_view key) const;
+  // Fails with argument_list_too_long if Linux could no longer list the keys after a client has
+  // added `keys`.
+  SystemResult<> CheckNewKeys(std::span<const std::string> keys) const;
   KeySet GetKeySet() const;
   bool HasDescriptor() const { return HasKey(kNtaclKey) || HasKey(kUnprivilegedNtaclKey); }
 

@@ -1,6 +1,7 @@
 #include "file_store/stream_format.h"
 
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/split.hpp>
 #include <fmt/format.h>
 
 #include "base/parse_integer.h"
@@ -10,6 +11,10 @@ namespace godwit::files {
 namespace {
 
 constexpr std::string_view kDataType = ":$DATA";
+// Has the new name of a stream, and then the names that its rename removes, separated by slashes.
+// The rename has taken effect if the new name has the data of the first of those.
+constexpr char kStreamRenameKey[] = "user.godwit.stream_rename";
+constexpr std::size_t kMaxExtentCount = kMaxStreamSize / kMaxExtendedAttributeSize;
 constexpr std::size_t kMaxStreamNameSize =
     kMaxExtendedAttributeKeySize - kStreamKeyPrefix.size() - kDataType.size();
 
@@ -26,9 +31,11 @@ std::string MakeKey(std::string_view name) {
   return std::string(kStreamKeyPrefix).append(name).append(kDataType);
 }
 
-// Extents count from 1.
+// Extents count from 1. Samba's key has no room for the longest names.
 std::string MakeExtentKey(std::string_view name, std::size_t number) {
-  return fmt::format("{}{}.{}{}", kStreamExtentKeyPrefix, number, name, kDataType);
+  std::string key = fmt::format("{}{}.{}{}", kStreamExtentKeyPrefix, number, name, kDataType);
+  if (key.size() <= kMaxExtendedAttributeKeySize) return key;
+  return fmt::format("user.godwit.{}.{}", number, name);
 }
 
 SystemResult<std::string> ReadPart(const ExtendedAttributes& file, const std::string& key) {
@@ -56,15 +63,40 @@ std::string_view GetExtent(std::string_view data, std::size_t number) {
 // Removes the extents above `count`. Requires: `file` lists them.
 SystemResult<> RemoveExtents(const ExtendedAttributes& file, std::string_view name,
                              std::size_t count) {
-  const std::string suffix = fmt::format(".{}{}", name, kDataType);
-  for (const std::string& key : file.GetKeys()) {
-    if (!key.starts_with(kStreamExtentKeyPrefix) || !key.ends_with(suffix)) continue;
-    const std::string_view rest = std::string_view(key).substr(kStreamExtentKeyPrefix.size());
-    const std::string_view number = rest.substr(0, rest.size() - suffix.size());
-    if (ParseInteger<std::size_t>(number).value_or(0) <= count) continue;
-    if (const SystemResult<> removed = file.RemoveValue(key.c_str()); !removed) return removed;
+  for (std::size_t number = kMaxExtentCount; number > count; --number) {
+    const SystemResult<> removed = file.RemoveValue(MakeExtentKey(name, number).c_str());
+    if (!removed) return removed;
   }
   return {};
+}
+
+SystemResult<> RemoveParts(const ExtendedAttributes& file, std::string_view name) {
+  return file.RemoveValue(MakeKey(name).c_str()).and_then([&] {
+    return RemoveExtents(file, name, 0);
+  });
+}
+
+// Returns the names that a rename has yet to remove, with its source last.
+SystemResult<std::vector<std::string>> ListObsoleteNames(const ExtendedAttributes& file) {
+  const auto value = ReadPart(file, kStreamRenameKey);
+  if (!value) return Fail(value.error());
+  std::vector<std::string> names;
+  boost::split(names, *value, [](char character) { return character == '/'; });
+  if (names.size() < 2 || !file.HasKey(MakeKey(names[0])) || !file.HasKey(MakeKey(names[1])))
+    return {};
+  const auto copy = ReadStream(file, names[0], locking::MakeUnboundedRange(0));
+  const auto data = ReadStream(file, names[1], locking::MakeUnboundedRange(0));
+  if (!copy || !data) return Fail(copy ? data.error() : copy.error());
+  if (*copy != *data) return {};
+  return std::vector(names.rbegin(), names.rend() - 1);
+}
+
+SystemResult<std::vector<std::string_view>> ListCurrentNames(const ExtendedAttributes& file) {
+  return ListObsoleteNames(file).map([&](const std::vector<std::string>& obsolete_names) {
+    std::vector<std::string_view> names = GetStreamNames(file);
+    for (const std::string& name : obsolete_names) std::erase(names, name);
+    return names;
+  });
 }
 
 // The storage limits a file's attributes, and then gives the error of a full volume.
@@ -95,6 +127,33 @@ SystemResult<> WriteParts(const ExtendedAttributes& file, std::string_view name,
   return is_shortened ? written : written.and_then(write_anchor);
 }
 
+SystemResult<> StoreStream(const ExtendedAttributes& file, std::string_view name,
+                           std::string_view data, std::string_view previous_data) {
+  const std::size_t previous_count = CountExtents(previous_data);
+  if (!data.empty() && file.HasKey(MakeExtentKey(name, 1))) {
+    const auto anchor = ReadAnchor(file, name);
+    if (!anchor) return Fail(anchor.error());
+    // Samba can be configured for other sizes, whose conversion a crash could interrupt.
+    if (anchor->extent_count > 0 && anchor->GetExtentSize() != kMaxExtendedAttributeSize)
+      return Fail(kFileSystemLimitError);
+  }
+  std::vector keys{MakeKey(name)};
+  for (std::size_t number = previous_count + 1; number <= CountExtents(data); ++number)
+    keys.push_back(MakeExtentKey(name, number));
+  if (const SystemResult<> checked = file.CheckNewKeys(keys); !checked) return checked;
+  const SystemResult<> written = WriteParts(file, name, data, previous_data);
+  if (written) return RemoveExtents(file, name, CountExtents(data));
+  // An error can follow the effect, so only the stored anchor shows which extents are unused.
+  if (CountExtents(data) > previous_count) {
+    std::ignore = file.ListAgain().and_then([&](const ExtendedAttributes& current) {
+      return ReadAnchor(current, name).and_then([&](const Anchor& anchor) {
+        return RemoveExtents(current, name, anchor.extent_count);
+      });
+    });
+  }
+  return Fail(ClassifyWriteError(file, written.error()));
+}
+
 }  // namespace
 
 std::vector<std::string_view> GetStreamNames(const ExtendedAttributes& file) {
@@ -122,18 +181,24 @@ std::optional<StreamPath> ParseStreamPath(std::string_view path) {
   return parts;
 }
 
-std::optional<std::string> FindStream(const ExtendedAttributes& file, std::string_view name) {
-  if (file.HasKey(MakeKey(name))) return std::string(name);
+SystemResult<std::optional<std::string>> FindStream(const ExtendedAttributes& file,
+                                                    std::string_view name) {
+  if (!file.CanListKeys() && file.HasKey(MakeKey(name))) return std::string(name);
+  const auto names = ListCurrentNames(file);
+  if (!names) return Fail(names.error());
+  if (std::ranges::find(*names, name) != names->end()) return std::string(name);
   const std::string folded_name = FoldName(name);
-  for (const std::string_view stored_name : GetStreamNames(file)) {
+  for (const std::string_view stored_name : *names) {
     if (FoldName(stored_name) == folded_name) return std::string(stored_name);
   }
   return std::nullopt;
 }
 
 SystemResult<std::vector<StreamInfo>> ListStreams(const ExtendedAttributes& file) {
+  const auto names = ListCurrentNames(file);
+  if (!names) return Fail(names.error());
   std::vector<StreamInfo> streams;
-  for (const std::string_view name : GetStreamNames(file)) {
+  for (const std::string_view name : *names) {
     const auto size = ReadStreamSize(file, name);
     if (!size) return Fail(size.error());
     // Samba can store such names. FindStream accepts the escaped form.
@@ -182,31 +247,35 @@ SystemResult<std::uint64_t> ReadStreamSize(const ExtendedAttributes& file, std::
 
 SystemResult<> WriteStream(const ExtendedAttributes& file, std::string_view name,
                            std::string_view data, std::string_view previous_data) {
-  const std::size_t previous_count = CountExtents(previous_data);
-  if (!data.empty() && file.HasKey(MakeExtentKey(name, 1))) {
-    const auto anchor = ReadAnchor(file, name);
-    if (!anchor) return Fail(anchor.error());
-    // Samba can be configured for other sizes, whose conversion a crash could interrupt.
-    if (anchor->extent_count > 0 && anchor->GetExtentSize() != kMaxExtendedAttributeSize)
-      return Fail(kFileSystemLimitError);
+  return CompleteStreamRename(file).and_then(
+      [&] { return StoreStream(file, name, data, previous_data); });
+}
+
+SystemResult<> BeginStreamRename(const ExtendedAttributes& file, const std::string& name,
+                                 const std::string& new_name, const std::string& replaced_name) {
+  std::string names = new_name + '/' + name;
+  if (!replaced_name.empty() && replaced_name != new_name) names += '/' + replaced_name;
+  const auto data = CompleteStreamRename(file).and_then(
+      [&] { return ReadStream(file, name, locking::MakeUnboundedRange(0)); });
+  if (!data) return Fail(data.error());
+  if (const SystemResult<> marked = file.WriteValue(kStreamRenameKey, names); !marked)
+    return Fail(ClassifyWriteError(file, marked.error()));
+  const SystemResult<> copied = StoreStream(file, new_name, *data, {});
+  if (!copied) std::ignore = file.ListAgain().and_then(CompleteStreamRename);
+  return copied;
+}
+
+SystemResult<> CompleteStreamRename(const ExtendedAttributes& file) {
+  const auto names = ListObsoleteNames(file);
+  if (!names) return Fail(names.error());
+  for (const std::string& name : *names) {
+    if (const SystemResult<> removed = RemoveParts(file, name); !removed) return removed;
   }
-  const SystemResult<> written = WriteParts(file, name, data, previous_data);
-  if (written) return RemoveExtents(file, name, CountExtents(data));
-  // An error can follow the effect, so only the stored anchor shows which extents are unused.
-  if (CountExtents(data) > previous_count) {
-    std::ignore = file.ListAgain().and_then([&](const ExtendedAttributes& current) {
-      return ReadAnchor(current, name).and_then([&](const Anchor& anchor) {
-        return RemoveExtents(current, name, anchor.extent_count);
-      });
-    });
-  }
-  return Fail(ClassifyWriteError(file, written.error()));
+  return file.RemoveValue(kStreamRenameKey);
 }
 
 SystemResult<> RemoveStream(const ExtendedAttributes& file, std::string_view name) {
-  return file.RemoveValue(MakeKey(name).c_str()).and_then([&] {
-    return RemoveExtents(file, name, 0);
-  });
+  return CompleteStreamRename(file).and_then([&] { return RemoveParts(file, name); });
 }
 
 SystemResult<> RemoveAllStreams(const ExtendedAttributes& file) {

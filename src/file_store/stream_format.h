@@ -33,7 +33,9 @@ struct StreamPath {
 std::optional<StreamPath> ParseStreamPath(std::string_view path);
 
 // Returns the stored spelling of the stream whose name equals `name` without case.
-std::optional<std::string> FindStream(const ExtendedAttributes& file, std::string_view name);
+SystemResult<std::optional<std::string>> FindStream(const ExtendedAttributes& file,
+                                                    std::string_view name);
+// Includes the names that a rename has yet to remove.
 std::vector<std::string_view> GetStreamNames(const ExtendedAttributes& file);
 SystemResult<std::vector<StreamInfo>> ListStreams(const ExtendedAttributes& file);
 
@@ -46,6 +48,12 @@ SystemResult<std::uint64_t> ReadStreamSize(const ExtendedAttributes& file, std::
 // has.
 SystemResult<> WriteStream(const ExtendedAttributes& file, std::string_view name,
                            std::string_view data, std::string_view previous_data = {});
+// The first half of a rename, after which the stream appears to have only `new_name`, whatever
+// fails. `replaced_name` is the stored spelling of the target, or empty. The next change of any of
+// the file's streams completes the rename.
+SystemResult<> BeginStreamRename(const ExtendedAttributes& file, const std::string& name,
+                                 const std::string& new_name, const std::string& replaced_name);
+SystemResult<> CompleteStreamRename(const ExtendedAttributes& file);
 SystemResult<> RemoveStream(const ExtendedAttributes& file, std::string_view name);
 SystemResult<> RemoveAllStreams(const ExtendedAttributes& file);
 

@@ -328,3 +328,36 @@ def test_renames_with_intents_need_no_space_on_cluster_volume(site):
     rule = storage.add_rule("link", path="data/final", block=True, after_effect=True)
     interrupt_rename(rule, "Plan", "final")
     assert session.listdir("data") == ["final"] and not list_intents(cluster)
+
+
+def test_stat_of_the_new_name_awaits_the_unlink_of_the_old_one(site, connect):
+    cluster, storage, observer, _ = site
+    write_file(observer, "old", b"content")
+    assert observer.listdir("data") == ["old"]
+    storage.add_rule("rename", path="data/old", error=errno.EINVAL)
+    with ThreadPoolExecutor(2) as pool:
+        with storage.add_rule("unlink", path="data/old", block=True) as rule:
+            rename = pool.submit(connect(cluster, 0).rename, "data", "old", "new")
+            rule.wait_until_blocked()
+            statuses = pool.submit(
+                lambda: [get_status(observer.stat, "data", name) for name in ("new", "old")])
+            wait([statuses], timeout=1)
+        rename.result()
+        assert statuses.result() == ["SUCCESS", "OBJECT_NAME_NOT_FOUND"]
+
+
+def test_later_connection_removes_a_hidden_link_whose_unlink_has_failed(site, connect):
+    cluster, storage, session, _ = site
+    for name in ("plan", "plan.tmp"):
+        write_file(session, name, b"content")
+    with session.open("data", "plan", "r", "rwd"):
+        session.rename("data", "plan.tmp", "plan", replace=True)
+        rule = storage.add_rule("unlink", path="*.godwit:links/*", error=errno.EIO, max_count=1)
+    assert rule.get_fault_count() == 1
+
+    def connect_and_check():
+        with cluster.connect(1) as other:
+            other.stat("data", "plan")
+        return not list(storage.backing_directory.glob("data/.godwit:links/*"))
+
+    wait_until(connect_and_check, timeout=60)

@@ -23,9 +23,10 @@ using notification::Action;
 
 }  // namespace
 
-Task<Status> StreamCloser::RemoveDeletedStream(Handle& handle, const StreamState& stream,
-                                               const locking::LinkState& link) {
-  const std::string& name = stream.name;
+Task<Status> StreamCloser::RemoveDeletedStream(Handle& handle, const locking::LinkState& link) {
+  // Streams whose names have the same hash share a record, so it need not be that of the handle.
+  const proto::RemovalTarget target = DecodeRemovalTarget(link);
+  const std::string& name = target.stream_name();
   const records::RecordKey key = GetStreamKey(handle, name);
   const records::ScopedLock lock = co_await attribute_jobs_.LockAttributes(handle);
   const auto removed = co_await attribute_jobs_.RunAttributeChange(
@@ -37,7 +38,7 @@ Task<Status> StreamCloser::RemoveDeletedStream(Handle& handle, const StreamState
     if (co_await syncer_.SyncThroughNewDescriptor(handle) != Status::kSuccess)
       co_return Status::kRetry;
   }
-  co_await deleter_.RemoveStreamLink(key, DecodeRemovalTarget(link));
+  co_await deleter_.RemoveStreamLink(key, target);
   co_return removed ? Status::kSuccess : removed.error();
 }
 
@@ -60,7 +61,7 @@ Task<Status> StreamCloser::CloseStream(Handle& handle) {
   const std::unique_ptr<StreamState> closing = std::move(handle.stream);
   const Status removal_status = co_await locks_.Close(
       *closing->claim,
-      [&](const locking::LinkState& link) { return RemoveDeletedStream(handle, *closing, link); });
+      [&](const locking::LinkState& link) { return RemoveDeletedStream(handle, link); });
   co_return status == Status::kSuccess ? removal_status : status;
 }
 

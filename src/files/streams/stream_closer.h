@@ -46,8 +46,7 @@ class StreamCloser {
   Task<Status> RemoveOrphanedStream(const Handle& file, const proto::RemovalTarget& target);
 
  private:
-  Task<Status> RemoveDeletedStream(Handle& handle, const StreamState& stream,
-                                   const locking::LinkState& link);
+  Task<Status> RemoveDeletedStream(Handle& handle, const locking::LinkState& link);
 
   Storage& storage_;
   records::LockService& locks_;

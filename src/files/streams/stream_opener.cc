@@ -137,12 +137,13 @@ class StreamOpener::Attempt {
   Task<Status> LookUpStream() {
     auto found = co_await owner_.attribute_jobs_.RunAttributeJob(
         handle_, [this](const ExtendedAttributes& file) -> SystemResult<std::optional<StreamInfo>> {
-          if (!file.CanListKeys() && CanCreate(options_.disposition))
-            return Fail(std::errc::operation_not_supported);
           const auto name = FindStream(file, options_.stream_name);
-          if (!name) return std::nullopt;
-          return ReadStreamSize(file, *name).map([&](std::uint64_t size) {
-            return StreamInfo{*name, size};
+          if (!name) return Fail(name.error());
+          if (!*name && !file.CanListKeys() && CanCreate(options_.disposition))
+            return Fail(std::errc::operation_not_supported);
+          if (!*name) return std::nullopt;
+          return ReadStreamSize(file, **name).map([&](std::uint64_t size) {
+            return StreamInfo{**name, size};
           });
         });
     if (!found) co_return found.error();

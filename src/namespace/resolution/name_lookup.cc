@@ -103,6 +103,7 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
         {.needs_directory_times = !options.requests_hold,
          .file = options.keeps_descriptor ? &result.descriptor : nullptr});
     if (!found) co_return Fail(found.error());
+    bool needs_lock = false;
     if (found->empty()) {
       const Status status = co_await ConfirmMountSession(storage_, *tree.root);
       if (status != Status::kSuccess) co_return Fail(status);
@@ -112,14 +113,22 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
         co_return result;
       }
       const MountInfo& mount = tree.root->mount.info;
-      if ((HidesOtherLinksOfReplacedFiles(mount) || IsNfs(mount)) &&
-          std::exchange(options.can_lock_name, false)) {
-        auto shared_lock = co_await locks_.LockEntry(tree, {directory, name, LockMode::kShared});
-        if (!shared_lock) co_return Fail(shared_lock.error());
-        name_lock = *std::move(shared_lock);
+      needs_lock = (HidesOtherLinksOfReplacedFiles(mount) || IsNfs(mount)) && options.can_lock_name;
+      if (!needs_lock) {
+        absence_stamp = answer.stamp;
         continue;
       }
-      absence_stamp = answer.stamp;
+    } else if (const FileMetadata& metadata = found->front().value.metadata;
+               !IsDirectory(metadata) && metadata.link_count > 1 && options.can_lock_name &&
+               lock == nullptr) {
+      // Without RENAME_NOREPLACE, a rename links the new name before it unlinks the old one.
+      needs_lock = !co_await names_.VerifyEntry(query.directory, query.key, answer.stamp);
+    }
+    if (needs_lock) {
+      options.can_lock_name = false;
+      auto shared_lock = co_await locks_.LockEntry(tree, {directory, name, LockMode::kShared});
+      if (!shared_lock) co_return Fail(shared_lock.error());
+      name_lock = *std::move(shared_lock);
       continue;
     }
     if (lock == nullptr || !lock->claim_.IsHeld())

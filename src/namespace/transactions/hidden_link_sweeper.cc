@@ -9,7 +9,12 @@
 namespace godwit::files {
 
 void HiddenLinkSweeper::StartSweep(const Tree& tree) {
-  if (swept_root_paths_.insert(tree.root->path).second) tasks_.Spawn(SweepShare(&tree));
+  constexpr Duration kMinSweepInterval = 10s;
+  const Time now = services_.environment.scheduler.GetTime();
+  const auto [entry, is_new] = sweep_times_.try_emplace(tree.root->path, now);
+  if (!is_new && now - entry->second < kMinSweepInterval) return;
+  entry->second = now;
+  tasks_.Spawn(SweepShare(&tree));
 }
 
 Task<> HiddenLinkSweeper::SweepShare(TreePointer tree) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 #include <string>
 
 #include "base/task.h"
@@ -15,8 +15,9 @@ class HandleCloser;
 class HandleTable;
 class RecoveryGate;
 
-// Removes the hidden links that no handle uses: those whose handles all died with their nodes, and
-// those of an interrupted hard link. It reads one small directory, never the share.
+// Removes the hidden links that no handle uses: those whose handles all died with their nodes,
+// those of an interrupted hard link, and those whose removal has failed. It reads one small
+// directory, never the share.
 class HiddenLinkSweeper {
  public:
   struct Services {
@@ -31,16 +32,16 @@ class HiddenLinkSweeper {
   explicit HiddenLinkSweeper(Services services) : services_(services) {}
 
   // A node may have died, so every share is due again.
-  void HandleView() { swept_root_paths_.clear(); }
+  void HandleView() { sweep_times_.clear(); }
 
-  // Sweeps the tree's share in the background, unless that was done in this view.
+  // Sweeps the tree's share in the background, unless that has just been done in this view.
   void StartSweep(const Tree& tree);
 
  private:
   Task<> SweepShare(TreePointer tree);
 
   Services services_;
-  std::set<std::string> swept_root_paths_;
+  std::map<std::string, Time> sweep_times_;  // By root path.
   TaskScope tasks_;
 };
 

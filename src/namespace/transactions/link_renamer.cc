@@ -381,7 +381,9 @@ class LinkRenamer::Attempt {
     const bool keeps_stored_name =
         target_.metadata && (request_.is_hard_link || EscapeName(target_.GetName()) == name);
     if (keeps_stored_name) return target_.path;
-    return JoinPath(GetParentPath(target_.path), name);
+    const bool is_source_name = !target_.metadata && EscapeName(source_.GetName()) == name;
+    const std::string directory(GetParentPath(target_.path));
+    return is_source_name ? JoinPath(directory, source_.GetName()) : JoinPath(directory, name);
   }
 
   // A target is replaced under its stored name, so that the directory never has both spellings.

@@ -22,6 +22,13 @@ proto::RemovalTarget DescribeStream(const Handle& handle, const locking::LinkNam
   return target;
 }
 
+// Streams whose names have the same hash share a record, which has room for one deletion.
+bool IsOtherStreamDeleted(records::LockService& locks, const Handle& handle) {
+  const locking::LinkState* link = locks.FindLinkState(*handle.stream->claim);
+  return link != nullptr && link->is_delete_pending &&
+         FoldName(DecodeRemovalTarget(*link).stream_name()) != FoldName(handle.stream->name);
+}
+
 }  // namespace
 
 bool IsSessionEnding(records::LockService& locks, const Handle& handle) {
@@ -69,6 +76,7 @@ Task<Status> StreamDeleter::StoreStreamDeletion(Handle& handle, const Location& 
   const locking::LinkState* link = services_.locks.FindLinkState(claim);
   const bool was_pending =
       link != nullptr && link->is_delete_pending && link->deletion_version != own_deletion;
+  if (IsOtherStreamDeleted(services_.locks, handle)) co_return Status::kSharingViolation;
   // This precedes the link, which the HiddenLinkSweeper would otherwise take for an orphan.
   Status status = co_await services_.locks.UpdateLink(
       claim, MakeDeletion(DescribeStream(handle, GetLinkName(location))));
@@ -89,6 +97,7 @@ Task<Status> StreamDeleter::RequestStreamDeletion(Handle& handle,
       GetCandidateNames(handle, services_.locks.FindLinkState(*handle.claim)).front();
   std::optional<Version> own_deletion;
   if (acknowledgement == DeletionAcknowledgement::kAfterClose) {
+    if (IsOtherStreamDeleted(services_.locks, handle)) co_return Status::kSharingViolation;
     const locking::LinkState* link = services_.locks.FindLinkState(*handle.stream->claim);
     const bool is_set_by_close = (link == nullptr || !link->is_delete_pending) &&
                                  !handle.is_abandoned && !IsSessionEnding(services_.locks, handle);
@@ -123,6 +132,7 @@ Task<Status> StreamDeleter::RequestStreamDeletion(Handle& handle,
 Task<Status> StreamDeleter::CancelStreamDeletion(Handle& handle) {
   records::HandleClaim& claim = *handle.stream->claim;
   const records::ScopedLock lock = co_await LockStreamDeletions(handle);
+  if (IsOtherStreamDeleted(services_.locks, handle)) co_return Status::kSuccess;
   const locking::LinkState* link = services_.locks.FindLinkState(claim);
   std::optional<proto::RemovalTarget> target;
   if (link != nullptr && link->is_delete_pending) target = DecodeRemovalTarget(*link);

@@ -44,3 +44,13 @@ def test_links_and_special_files_are_deleted_but_not_read(cluster, shared_sessio
             shared_session.open("data", f"{test_directory}/{name}")
     delete_listed_names(shared_session, test_directory)
     assert (tmp_path / "outside").read_text() == "secret"
+
+
+def test_move_keeps_a_stored_name_whose_escaped_form_is_too_long(cluster, shared_session,
+                                                                 test_directory):
+    directory, stored_name = cluster.share_directory / test_directory, os.fsdecode(b"\xe4" * 100)
+    (directory / stored_name).touch()
+    [name] = shared_session.listdir("data", test_directory)
+    shared_session.mkdir("data", f"{test_directory}/archive")
+    shared_session.rename("data", f"{test_directory}/{name}", f"{test_directory}/archive/{name}")
+    assert os.listdir(directory / "archive") == [stored_name]

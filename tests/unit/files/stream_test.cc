@@ -165,5 +165,37 @@ TEST_F(StreamTest, ZeroingWritesZerosWhereTheStorageHasNoHoles) {
   EXPECT_EQ(volume.ReadFile("/share/file"), std::string("o\0\0", 3));
 }
 
+OpenOptions MakeNamedOptions(std::string_view name, std::string_view access = "rwd") {
+  OpenOptions options = MakeStreamOptions(access);
+  options.stream_name = name;
+  return options;
+}
+
+TEST_F(StreamTest, StreamWithTheLongestNameHasExtents) {
+  const std::string name(234, 'n');
+  const std::string data(200000, 'x');
+  const auto& values = volume.FindInode("/share/file")->extended_attributes;
+  OpenFile stream = first.Open("file", MakeNamedOptions(name));
+  ASSERT_EQ(stream.Write(data), kSuccess);
+  EXPECT_EQ(stream.Read(0, 300000), data);
+  for (const auto& [key, value] : values) EXPECT_LE(key.size(), kMaxExtendedAttributeKeySize);
+  ASSERT_EQ(stream.SetDeletePending(), kSuccess);
+  ASSERT_EQ(stream.Close(), kSuccess);
+  for (const auto& [key, value] : values) EXPECT_THAT(key, testing::Not(testing::HasSubstr(name)));
+}
+
+TEST_F(StreamTest, DeletionSparesAStreamWhoseNameHasTheSameHash) {
+  OpenFile kept = first.Open("file", MakeNamedOptions("revision-40361"));
+  OpenFile deleted = second.Open("file", MakeNamedOptions("revision-8270"));
+  ASSERT_EQ(deleted.SetDeletePending(), kSuccess);
+  EXPECT_EQ(kept.SetDeletePending(), kSharingViolation);
+  EXPECT_EQ(kept.SetDeletePending(false), kSuccess);
+  ASSERT_EQ(deleted.Close(), kSuccess);
+  ASSERT_EQ(kept.Close(), kSuccess);
+  const auto& values = volume.FindInode("/share/file")->extended_attributes;
+  EXPECT_TRUE(values.contains("user.DosStream.revision-40361:$DATA"));
+  EXPECT_FALSE(values.contains("user.DosStream.revision-8270:$DATA"));
+}
+
 }  // namespace
 }  // namespace godwit::files

@@ -241,10 +241,7 @@ SecurityDescriptor DeriveDescriptor(const PosixPermissions& permissions) {
 }
 
 bool IsDerivedOwnerEntry(const Ace& ace) {
-  if (ace.type != AceType::kAllow || (ace.access & (kOwnerRights | kDelete)) != kOwnerRights)
-    return false;
-  const std::optional<UnixId> id = GetUnixId(ace.sid);
-  return id && id->type == UnixIdType::kUser;
+  return ace.type == AceType::kAllow && (ace.access & (kOwnerRights | kDelete)) == kOwnerRights;
 }
 
 std::optional<UnixId> MapToUnixId(const IdentityMap* identities, const Sid& sid) {

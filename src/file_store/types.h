@@ -198,6 +198,8 @@ struct ListOptions {
   std::string_view cursor;         // Empty, or ListPage::GetCursorAfter of the previous page.
   std::string_view pattern = "*";  // Case-insensitive, with the Windows wildcards * ? < > ".
   std::size_t max_entry_count = 1024;
+  // The share has access-based enumeration now, even if it had none at the handle's open.
+  bool hides_unreadable_entries = false;
 };
 
 struct ListEntry {

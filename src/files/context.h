@@ -169,7 +169,8 @@ struct Context {
       {environment, locks, names, poll, options.volumes, gate, handles, used_directories, pinner}};
   OpenTracker opens{environment, poll};
   RetryConditions retries{environment, locks, gate, abandoned, opens, used_directories};
-  DirectoryWatch::Services watch_services{environment, locks, notifier, handles, locator, budget};
+  DirectoryWatch::Services watch_services{environment, locks,    notifier, handles,
+                                          locator,     resolver, budget};
   ChangeReporter reporter{notifier, alias_notifier, handles, lookup, resolver};
   DirectoryLeases directory_leases{environment, names, locks.GetLeases()};
   DirectoryLister lister{names, gate, reader, filler, lookup, resolver};

@@ -1,5 +1,6 @@
 #include "sessions/durable_opener.h"
 
+#include "file_store/access_rules.h"
 #include "file_store/names.h"
 #include "file_store/stream_format.h"
 #include "files/handles/handle.h"
@@ -294,7 +295,8 @@ Task<Result<OpenedFile>> DurableOpener::ConnectHandle(TreeId tree_id, DurableHan
   }
   Result<files::FileInfo> info = Fail(Status::kObjectNameNotFound);
   if (status == Status::kSuccess) {
-    if (handle->has_moved) {
+    const files::Handle& file = *handle->handle;
+    if (handle->has_moved || *file.tree->token != *SelectTree(**tree, file.access).token) {
       status = co_await files_.CheckHandleAccess(*handle->handle, **tree,
                                                  handle->durability.is_creator());
       handle->is_discarded |= status == Status::kAccessDenied;

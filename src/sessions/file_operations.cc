@@ -84,6 +84,16 @@ Task<Status> FileOperations::RecycleFile(HandleId handle_id) {
   co_return status;
 }
 
+Task<Result<files::ListPage>> FileOperations::ListDirectory(HandleId handle_id,
+                                                            files::ListOptions options) {
+  if (const auto tree_id = handles_.FindTreeId(handle_id)) {
+    // A handle keeps its rights if its user has lost the share, whose last settings then apply.
+    std::ignore = co_await trees_.Find(*tree_id);
+    options.hides_unreadable_entries = trees_.HidesUnreadableEntries(*tree_id);
+  }
+  co_return co_await CallOnHandle(handle_id, &FileService::List, options);
+}
+
 Task<Status> FileOperations::AddName(HandleId handle_id, NewName name) {
   const auto tree_id = handles_.FindTreeId(handle_id);
   if (!tree_id) co_return Status::kFileClosed;

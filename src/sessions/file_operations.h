@@ -46,6 +46,9 @@ class FileOperations {
   Task<Status> SetPathDescriptor(TreeId tree_id, std::string_view path,
                                  access::DescriptorUpdate update, bool inherits);
 
+  // Applies the share's current access-based enumeration.
+  Task<Result<files::ListPage>> ListDirectory(HandleId handle_id, files::ListOptions options);
+
   // These call any other method of FileService:
   //
   //   co_await operations.CallOnHandle(handle_id, &files::FileService::Write, offset, data);

@@ -132,11 +132,6 @@ Task<Result<User, AdminError>> SessionManager::AuthenticateWithTicket(std::strin
   co_return Fail(AdminError{Status::kLogonFailure, std::move(logon.error())});
 }
 
-Task<Result<access::TokenPointer>> SessionManager::GetShareToken(User user, std::string share) {
-  const auto options = co_await context_.policy.AuthorizeShare(user, std::move(share));
-  co_return options.map(&files::TreeOptions::token);
-}
-
 void SessionManager::ReportLogonFailure(std::string_view protocol, const LogonAttempt& attempt,
                                         std::string_view cause, Status status) {
   constexpr std::size_t kMaxLoggedNameSize = 64;

@@ -68,8 +68,6 @@ class SessionManager {
   Task<Result<User>> Authenticate(LogonAttempt attempt, std::string password);
   // The same for the native protocol's Kerberos token. The error names the cause.
   Task<Result<User, AdminError>> AuthenticateWithTicket(std::string token);
-  // Returns the token with which `user` would connect to `share` now, or fails as that would.
-  Task<Result<access::TokenPointer>> GetShareToken(User user, std::string share);
   // For a logon that a front end refuses. `cause` can be empty.
   void ReportLogonFailure(std::string_view protocol, const LogonAttempt& attempt,
                           std::string_view cause, Status status = Status::kLogonFailure);

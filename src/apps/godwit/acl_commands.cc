@@ -78,6 +78,14 @@ CommandTask ApplyRequest(client::Session& session, RemotePath remote,
   co_return {};
 }
 
+// Applies `request` again if `directory` has kept its limit. It can have been removed since.
+CommandTask LiftLimit(client::Session& session, RemotePath directory,
+                      proto::SetAclRequest request) {
+  const auto acl = co_await directory.GetShare(session).GetAcl(directory.path);
+  if (!acl || !acl->limits_descendants()) co_return {};
+  co_return co_await ApplyRequest(session, std::move(directory), std::move(request));
+}
+
 // Applies a request to each file below a directory, parents first. An entry that fails keeps no
 // other one from the change. A rename can hide a file from one pass over the tree, so the passes
 // continue until one finds no outdated ACL, and overlaps no such rename or no change at all.
@@ -108,7 +116,7 @@ class TreeUpdater {
           "their previous ACL; repeat the command, also for single subdirectories",
           root.ToString()));
     }
-    if (!first_error_) co_return {};
+    if (!first_error_) co_return co_await LiftLimits();
     co_return Fail(
         Error{*first_error_, fmt::format("{} of the files and directories keep their previous ACL; "
                                          "repeat the command",
@@ -134,6 +142,20 @@ class TreeUpdater {
     const auto counts = co_await root.GetShare(session_).CountMoves(root.path);
     co_return counts && counts->generation() == start_counts.generation() &&
         counts->started_count() == start_counts.completed_count();
+  }
+
+  // A directory's limit protects the files below it until all of them have their new entries.
+  CommandTask LiftLimits() {
+    if (!request_.has_dacl()) co_return {};
+    proto::SetAclRequest request = request_;
+    request.mutable_dacl()->clear_keeps_limit();
+    for (const auto& [path, listing] : listings_) {
+      for (const RemotePath& directory : listing.subdirectories) {
+        if (auto lifted = co_await LiftLimit(session_, directory, request); !lifted)
+          co_return lifted;
+      }
+    }
+    co_return {};
   }
 
   CommandTask UpdateDirectory(const RemotePath& directory) {
@@ -250,16 +272,22 @@ CommandTask SetAcl(Context& context, const AclSetArguments& arguments) {
     co_return FailUsage("nothing to set; expected an ENTRY, --inherit or --owner");
   }
   const RemotePath remote = RemotePath::Parse(arguments.path);
-  const CommandResult result = co_await ApplyRequest(context.session, remote, request);
-  if (!result || !arguments.is_recursive) co_return result;
+  if (!arguments.is_recursive) co_return co_await ApplyRequest(context.session, remote, request);
+  proto::SetAclRequest recursive_request = request;
+  if (request.has_dacl()) recursive_request.mutable_dacl()->set_keeps_limit(true);
+  CommandResult result = co_await ApplyRequest(context.session, remote, recursive_request);
+  if (!result) co_return result;
   const auto info = co_await remote.GetShare(context.session).Stat(remote.path);
   if (!info) co_return FailOperation("stat", arguments.path, info.error());
   if (!info->is_directory()) co_return {};
   if (request.has_dacl()) {
-    request.mutable_dacl()->clear_entries();
-    request.mutable_dacl()->set_inherits(true);
+    recursive_request.mutable_dacl()->clear_entries();
+    recursive_request.mutable_dacl()->set_inherits(true);
   }
-  co_return co_await TreeUpdater(context.session, std::move(request)).UpdateDescendants(remote);
+  result =
+      co_await TreeUpdater(context.session, std::move(recursive_request)).UpdateDescendants(remote);
+  if (!result || !arguments.inherits) co_return result;
+  co_return co_await LiftLimit(context.session, remote, std::move(request));
 }
 
 }  // namespace

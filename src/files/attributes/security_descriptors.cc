@@ -139,7 +139,14 @@ Task<Result<access::DescriptorPointer>> SecurityDescriptors::QueryPathDescriptor
   if (!location) co_return Fail(location.error());
   const auto granted = GrantAccess(tree, *location, AccessMask::kReadPermissions);
   if (!granted) co_return Fail(granted.error());
-  co_return GetQueriedDescriptor(tree, location->permissions.value());
+  const FilePermissions& permissions = location->permissions.value();
+  access::DescriptorPointer queried = GetQueriedDescriptor(tree, permissions);
+  // No SMB client gets this result.
+  constexpr std::uint16_t kLimit = access::SecurityDescriptor::kDaclLimitsDescendants;
+  if (!permissions.descriptor->HasControl(kLimit)) co_return queried;
+  const auto descriptor = std::make_shared<access::SecurityDescriptor>(*queried);
+  descriptor->control |= kLimit;
+  co_return descriptor;
 }
 
 Task<Result<MoveCounts>> SecurityDescriptors::CountMoves(const Tree& tree, std::string_view path) {

@@ -6,25 +6,28 @@
 #include "file_store/access_rules.h"
 #include "files/handles/handle_table.h"
 #include "files/handles/link_locator.h"
+#include "namespace/resolution/path_resolver.h"
 #include "notification/notifier.h"
 
 namespace godwit::files {
 namespace {
 
-notification::Filter SelectFilter(const Tree& tree, notification::Filter filter) {
-  return HidesUnreadableEntries(tree, *tree.token) ? filter | notification::Filter::kNeedsDescriptor
-                                                   : filter;
-}
+bool HidesEntries(const Tree& tree) { return HidesUnreadableEntries(tree, *tree.token); }
 
 }  // namespace
 
 DirectoryWatch::DirectoryWatch(Services services, Handle& directory, WatchOptions options)
-    : services_(services),
-      directory_(directory),
-      token_(directory.tree->token),
-      watch_(services.notifier.StartWatch({EscapeName(services.handles.GetStoredPath(directory)),
-                                           SelectFilter(*directory.tree, options.filter),
-                                           options.is_recursive})) {}
+    : services_(services), directory_(directory), options_(options), tree_(directory.tree) {
+  StartWatch();
+}
+
+void DirectoryWatch::StartWatch() {
+  const notification::Filter filter = HidesEntries(*tree_)
+                                          ? options_.filter | notification::Filter::kNeedsDescriptor
+                                          : options_.filter;
+  watch_ = services_.notifier.StartWatch(
+      {EscapeName(services_.handles.GetStoredPath(directory_)), filter, options_.is_recursive});
+}
 
 Task<Result<notification::Events>> DirectoryWatch::WaitForEvents(Request& request) {
   requests_.push_back(request);
@@ -49,28 +52,26 @@ void DirectoryWatch::Stop() {
 }
 
 Task<Result<notification::Events>> DirectoryWatch::RunRequest(Request& request) {
-  const auto get_access = [this](const access::SecurityDescriptor& descriptor) {
-    return access::GetGrantedAccess(*token_, descriptor);
-  };
   while (watch_ && !request.is_cancelled_) {
     if (&request == &requests_.front()) {
       auto path = co_await LocateDirectory();
-      Result<access::TokenPointer> token = token_;
-      if (watch_ && request.get_token_) token = co_await request.get_token_();
-      if (watch_ && directory_.tree->token->GetOptions().has_backup_intent)
-        token = token.map(access::EnableBackupIntent);
-      const bool is_token_new = token && *token != token_ && **token != *token_;
-      if (watch_ && is_token_new && !co_await CanKeepWatch(**token)) {
-        token = Fail(Status::kAccessDenied);
-      }
+      Result<TreePointer> tree = tree_;
+      if (watch_) tree = co_await GetCurrentTree(request);
+      Result<Directory> directory = Fail(Status::kAccessDenied);
+      if (watch_ && tree && (options_.is_recursive || HidesEntries(**tree)))
+        directory = co_await EnterDirectory(**tree);
       if (!watch_ || request.is_cancelled_) break;
-      if (!path || !token) co_return Fail(path ? token.error() : path.error());
+      if (!path || !tree) co_return Fail(path ? tree.error() : path.error());
+      const TreePointer previous = std::exchange(tree_, *std::move(tree));
+      if (HidesEntries(*tree_) != HidesEntries(*previous)) {
+        StartWatch();
+        OverflowOnceActive();
+      }
       // Nothing says which of the pending events preceded the change of the user's groups.
-      if (is_token_new) watch_->ForceOverflow();
+      if (*tree_->token != *previous->token) watch_->ForceOverflow();
       if (watch_->IsActive() && std::exchange(has_missed_changes_, false)) watch_->ForceOverflow();
-      token_ = *std::move(token);
       watch_->SetPath(*std::move(path));
-      notification::Events events = watch_->TakeEvents(request.max_event_count_, get_access);
+      notification::Events events = TakeEvents(request.max_event_count_, directory);
       if (!events || !events->empty()) co_return events;
       watch_->SetListener([this] { WakeRequests(); });
     }
@@ -83,15 +84,65 @@ Task<Result<notification::Events>> DirectoryWatch::RunRequest(Request& request) 
   co_return Fail(watch_ ? Status::kCancelled : Status::kFileClosed);
 }
 
-Task<bool> DirectoryWatch::CanKeepWatch(const access::Token& token) {
-  // The watch of a former administrator hides nothing.
-  const Tree& tree = *directory_.tree;
-  if (HidesUnreadableEntries(tree, token) && !HidesUnreadableEntries(tree, *tree.token))
-    co_return false;
+// `directory` is the result of EnterDirectory. It concerns only the events that need a check: those
+// below a subdirectory, and all if unreadable entries are hidden.
+notification::Events DirectoryWatch::TakeEvents(std::size_t max_count,
+                                                const Result<Directory>& directory) {
+  bool is_uncertain = false;
+  const auto get_access = [&](const access::SecurityDescriptor& descriptor) {
+    if (!directory) {
+      is_uncertain |= directory.error() != Status::kAccessDenied;
+      return AccessMask::kNone;
+    }
+    // An event has only the descriptor, in which a directory has entries to pass on.
+    const bool is_directory = std::ranges::any_of(
+        access::GetEffectiveDacl(descriptor),
+        [](const access::Ace& entry) { return entry.HasAnyFlag(access::Ace::kInheritable); });
+    return GetEntryAccess(*tree_, directory->limit,
+                          {.posix = {.is_directory = is_directory},
+                           .descriptor = std::make_shared<access::SecurityDescriptor>(descriptor),
+                           .is_stored = true,
+                           .enforces_posix = directory->permissions.value().enforces_posix});
+  };
+  notification::Events events = watch_->TakeEvents(max_count, get_access);
+  if (!is_uncertain) return events;
+  watch_->ForceOverflow();
+  return watch_->TakeEvents(max_count, get_access);
+}
+
+// Returns the directory's tree, with the user's current token and the share's current settings.
+Task<Result<TreePointer>> DirectoryWatch::GetCurrentTree(Request& request) {
+  if (!request.get_options_) co_return tree_;
+  const TreePointer opened_tree = directory_.tree;  // The handle can be closed meanwhile.
+  auto current = co_await request.get_options_();
+  if (!current) co_return Fail(current.error());
+  TreeOptions options = opened_tree->options;
+  options.token = opened_tree->token->GetOptions().has_backup_intent
+                      ? access::EnableBackupIntent(current->token)
+                      : current->token;
+  options.hides_unreadable_entries = current->hides_unreadable_entries;
+  if (!current->traverse_bypass_time) options.traverse_bypass_time.reset();
+  if (options == tree_->options) co_return tree_;
+  const boost::intrusive_ptr<Tree> tree(new Tree());
+  tree->root = opened_tree->root;
+  tree->token = options.token;
+  tree->options = std::move(options);
+  if (watch_ && *tree->token != *tree_->token && !co_await CanList(*tree))
+    co_return Fail(Status::kAccessDenied);
+  co_return tree;
+}
+
+Task<bool> DirectoryWatch::CanList(const Tree& tree) {
   const HandleTable::Call call(services_.handles, directory_);
   const auto location = co_await services_.locator.ReadLink(directory_, /*uses_cache=*/true);
-  co_return location&& HasAny(GetOwnAccess(token, location->permissions.value()),
+  co_return location&& HasAny(GetOwnAccess(tree, location->permissions.value()),
                               AccessMask::kReadData);
+}
+
+Task<Result<Directory>> DirectoryWatch::EnterDirectory(const Tree& tree) {
+  const HandleTable::Call call(services_.handles, directory_);
+  co_return co_await services_.resolver.EnterDirectory(tree,
+                                                       services_.handles.GetStoredPath(directory_));
 }
 
 // A link has several names during a rename, and after one whose node has died.

@@ -5,10 +5,11 @@
 
 #include <boost/intrusive/list.hpp>
 
-#include "access/token.h"
 #include "base/status.h"
 #include "effects/environment.h"
 #include "effects/wait_queue.h"
+#include "file_store/location.h"
+#include "file_store/tree.h"
 #include "file_store/types.h"
 #include "notification/watch.h"
 #include "records/lock_service.h"
@@ -22,6 +23,7 @@ namespace godwit::files {
 class DescriptorBudget;
 class HandleTable;
 class LinkLocator;
+class PathResolver;
 
 struct WatchOptions {
   notification::Filter filter = notification::Filter::kNone;
@@ -35,16 +37,16 @@ class DirectoryWatch {
   class Request : public boost::intrusive::list_base_hook<
                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
    public:
-    // Returns the token that the watch's user has now, or fails if it has lost the share.
-    using TokenSource = Function<Task<Result<access::TokenPointer>>()>;
+    // Returns the options that the watch's user has now, or fails if it has lost the share.
+    using OptionsSource = Function<Task<Result<TreeOptions>>()>;
 
     // `on_waiting` runs at most once: when there is no event, and the watch is active on all nodes.
-    // Without `get_token`, the token of the directory's open applies.
+    // Without `get_options`, those of the directory's open apply.
     Request(Scheduler& scheduler, std::size_t max_event_count, Callback on_waiting,
-            TokenSource get_token = nullptr)
+            OptionsSource get_options = nullptr)
         : max_event_count_(max_event_count),
           on_waiting_(std::move(on_waiting)),
-          get_token_(std::move(get_token)),
+          get_options_(std::move(get_options)),
           wakeup_(scheduler) {}
 
     void Cancel() {
@@ -57,7 +59,7 @@ class DirectoryWatch {
 
     std::size_t max_event_count_;
     Callback on_waiting_;
-    TokenSource get_token_;
+    OptionsSource get_options_;
     WaitQueue wakeup_;
     bool is_cancelled_ = false;
   };
@@ -68,6 +70,7 @@ class DirectoryWatch {
     notification::Notifier& notifier;
     HandleTable& handles;
     LinkLocator& locator;
+    PathResolver& resolver;
     DescriptorBudget& budget;
   };
 
@@ -88,13 +91,18 @@ class DirectoryWatch {
 
  private:
   Task<Result<notification::Events>> RunRequest(Request& request);
-  Task<bool> CanKeepWatch(const access::Token& token);
+  void StartWatch();
+  Task<Result<TreePointer>> GetCurrentTree(Request& request);
+  Task<bool> CanList(const Tree& tree);
+  Task<Result<Directory>> EnterDirectory(const Tree& tree);
+  notification::Events TakeEvents(std::size_t max_count, const Result<Directory>& directory);
   Task<Result<std::string>> LocateDirectory();
   void WakeRequests();
 
   Services services_;
   Handle& directory_;
-  access::TokenPointer token_;                  // As of the latest check for events.
+  WatchOptions options_;
+  TreePointer tree_;                            // As of the latest check for events.
   std::unique_ptr<notification::Watch> watch_;  // Null after Stop.
   bool has_missed_changes_ = false;
   boost::intrusive::list<Request, boost::intrusive::constant_time_size<false>> requests_;

@@ -66,8 +66,11 @@ Result<AccessMask> CheckExistingFile(const Tree& tree, const Location& location,
       options.lease != nullptr && options.lease->lost_grant_id &&
       HasAny(GetMaximalAccess(tree, location), AccessMask::kWriteAttributes);
   const auto access = GrantAccess(tree, location, options.access, is_reconnection);
+  const AccessMask overwrite_rights =
+      AccessMask::kWriteData |
+      (options.is_created_read_only ? AccessMask::kWriteAttributes : AccessMask::kNone);
   if (!access ||
-      (IsTruncating(options.disposition) && !GrantAccess(tree, location, AccessMask::kWriteData)) ||
+      (IsTruncating(options.disposition) && !GrantAccess(tree, location, overwrite_rights)) ||
       (options.is_delete_on_close && (location.is_root || tree.root->IsShareRoot(location.path)))) {
     return Fail(Status::kAccessDenied);
   }

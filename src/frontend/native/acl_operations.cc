@@ -129,6 +129,7 @@ Result<access::DescriptorUpdate, std::string> DecodeUpdate(const PrincipalMap& p
   values.control = request.dacl().inherits()
                        ? SecurityDescriptor::kDaclControl & ~SecurityDescriptor::kDaclProtected
                        : SecurityDescriptor::kDaclControl;
+  if (request.dacl().keeps_limit()) values.control |= SecurityDescriptor::kDaclLimitsDescendants;
   values.dacl.emplace();
   for (int index = 0; index < std::min(request.dacl().entries_size(), kMaxEntryCount); ++index) {
     auto ace = DecodeEntry(principals, request.dacl().entries(index));
@@ -165,6 +166,8 @@ Task<Status> GetAcl(sessions::Session& session, Exchange& exchange) {
   if (descriptor.owner) response.mutable_owner()->set_sid(FormatSid(*descriptor.owner));
   if (descriptor.group) response.mutable_group()->set_sid(FormatSid(*descriptor.group));
   response.set_is_protected(descriptor.HasControl(SecurityDescriptor::kDaclProtected));
+  response.set_limits_descendants(
+      descriptor.HasControl(SecurityDescriptor::kDaclLimitsDescendants));
   for (const Ace& ace : GetEffectiveDacl(descriptor)) {
     EncodeEntry(ace, *response.add_entries());
   }

@@ -247,12 +247,11 @@ Task<Status> ListDirectory(Session& session, Exchange& exchange) {
   if (request.max_entry_count() != 0) {
     options.max_entry_count = std::min(request.max_entry_count(), kMaxListEntryCount);
   }
-  auto page = co_await (request.handle_id() != 0
-                            ? session.GetOperations().CallOnHandle(HandleId{request.handle_id()},
-                                                                   &FileService::List, options)
-                            : session.GetOperations().CallOnTree(TreeId{request.tree_id()},
-                                                                 &FileService::ListPath,
-                                                                 request.path(), options));
+  auto page = co_await (
+      request.handle_id() != 0
+          ? session.GetOperations().ListDirectory(HandleId{request.handle_id()}, options)
+          : session.GetOperations().CallOnTree(TreeId{request.tree_id()}, &FileService::ListPath,
+                                               request.path(), options));
   if (!page) co_return page.error();
   proto::ListResponse& response = *exchange.GetResponse().mutable_list();
   if (!page->is_last) response.set_next_cursor(page->GetCursorAfter(page->entries.back()));

@@ -171,7 +171,8 @@ Task<Result<DirectoryLister::PageReader::Equivalents>> DirectoryLister::PageRead
 }
 
 bool DirectoryLister::PageReader::HidesEntries() const {
-  return HidesUnreadableEntries(tree_, *tree_.token);
+  return HidesUnreadableEntries(tree_, *tree_.token) ||
+         (options_.hides_unreadable_entries && !tree_.token->IsPrivileged());
 }
 
 Task<Status> DirectoryLister::PageReader::RemoveHiddenEntries(std::span<Equivalents> groups) {

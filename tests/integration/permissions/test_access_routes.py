@@ -7,7 +7,7 @@ import pytest
 
 import godwit
 from permissions.share_site import UIDS
-from permissions.windows_client import (ALLOW, DACL_PART, DELETE, DIRECTORY,
+from permissions.windows_client import (ALLOW, BACKUP_INTENT, DACL_PART, DELETE, DIRECTORY,
                                         EVERYONE, FULL, OVERWRITE_IF, READ, SECURITY_INFO)
 from smb.raw_client import Command, RawClient, Status, encode_text
 from smb.samba_programs import get_credentials, get_smb_address
@@ -80,6 +80,22 @@ def test_reconnection_through_another_node_needs_the_path(checking_site, connect
     assert status == (Status.OBJECT_NAME_NOT_FOUND if is_closed else Status.SUCCESS)
 
 
+@pytest.mark.parametrize("node_id", [0, 1])
+@pytest.mark.parametrize("path", ["plan", "created"])
+def test_reconnection_with_backup_intent_needs_the_role(root_site, connect_user, grant_role, path,
+                                                        node_id):
+    site = root_site
+    site.create_file("hanna", "plan")
+    site.set_acl("plan", *PRIVATE)
+    group = grant_role(site.cluster, "lena", "backup-operator")
+    first = connect_user(site, "lena", 0)
+    handle = first.open_durable(path, access="r", options=BACKUP_INTENT)
+    first.close()
+    site.cluster.run_cli("group", "remove-member", group, "lena")
+    status = connect_user(site, "lena", node_id).reconnect_handle(path, handle).status
+    assert status == Status.OBJECT_NAME_NOT_FOUND
+
+
 def test_user_on_the_read_list_renames_no_stream(root_site, connect_user):
     erik = connect_user(root_site, "erik")
     file_id = erik.open_handle("plan:notes", MODIFY, 0, OVERWRITE_IF)
@@ -115,6 +131,17 @@ def test_right_to_execute_reads_no_stream_in_a_snapshot(start_cluster, exit_stac
         Status.ACCESS_DENIED)
 
 
+def test_watch_reports_nothing_below_a_directory_without_traversal(checking_site, connect_user):
+    site = checking_site
+    site.sessions["hanna"].mkdir(site.share, "hr/cases")
+    site.set_acl("hr", *PRIVATE, "allow:Everyone:0x120089:none")
+    erik = connect_user(site, "erik")
+    file_id, _ = start_watch(erik, "hr", is_recursive=True)
+    site.create_file("hanna", "hr/cases/dismissal")
+    site.create_file("hanna", "hr/listed")
+    assert collect_events(erik, file_id, 1) == [(ADDED, "listed")]
+
+
 def test_listing_hides_the_files_of_a_directory_without_traversal(checking_site):
     site = checking_site
     site.cluster.run_cli("share", "set", site.share, "--access-based-enumeration", "yes")
@@ -136,6 +163,16 @@ def test_watch_hides_a_private_name_that_a_hard_link_takes(root_site, connect_us
     hanna.link(site.share, "new", "dismissal")
     site.create_file("hanna", "public")
     assert collect_events(erik, file_id, 1) == [(ADDED, "public")]
+
+
+def test_open_watch_applies_access_based_enumeration_once_it_is_enabled(root_site, connect_user):
+    site = root_site
+    site.set_acl("", *PRIVATE, "allow:erik:read:none")
+    erik = connect_user(site, "erik")
+    start_watch(erik, "")
+    site.cluster.run_cli("share", "set", site.share, "--access-based-enumeration", "yes")
+    site.create_file("hanna", "dismissal")
+    assert erik.receive_response().status == Status.NOTIFY_ENUM_DIR
 
 
 @pytest.mark.parametrize("entry", ["symbolic link", "older file"])
@@ -194,3 +231,23 @@ def test_descriptor_beyond_the_size_of_an_acl_gives_an_error(fuse_support, root_
                           erik.open_handle("project", READ))
     response = erik.execute_request(Command.QUERY_INFO, request)
     assert response.status == Status.INSUFFICIENT_RESOURCES
+
+
+def test_open_directory_applies_access_based_enumeration_once_it_is_enabled(root_site,
+                                                                            connect_user):
+    site = root_site
+    site.set_acl("", *PRIVATE, "allow:erik:read:none")
+    site.create_file("hanna", "dismissal")
+    erik = connect_user(site, "erik")
+    file_id = erik.open_handle("", READ)
+    site.cluster.run_cli("share", "set", site.share, "--access-based-enumeration", "yes")
+    assert erik.list_names(file_id) == []
+
+
+def test_overwrite_sets_the_read_only_attribute_only_with_that_right(root_site, connect_user):
+    root_site.create_file("hanna", "plan")
+    root_site.set_acl("plan", *PRIVATE, "allow:erik:0x12008B")
+    erik = connect_user(root_site, "erik")
+    assert erik.try_open("plan", "w", disposition=OVERWRITE_IF,
+                         attributes=READ_ONLY_ATTRIBUTE) == Status.ACCESS_DENIED
+    assert erik.try_open("plan", "w", disposition=OVERWRITE_IF) == Status.SUCCESS

@@ -37,6 +37,8 @@ class AccessSweep:
     def __init__(self, site, clients, operator, hr_gid, seed):
         self.site, self.clients, self.operator, self.hr_gid = site, clients, operator, hr_gid
         self.random = random.Random(seed)
+        # The protocols use different nodes, and a native open needs more rights.
+        self.uses_smb = seed % 2 == 0
         self.name_numbers = itertools.count()
         self.history = []
         self.access = {}
@@ -66,8 +68,8 @@ class AccessSweep:
     def make_name(self, directory):
         return posixpath.join(directory, f"name{next(self.name_numbers)}")
 
-    def has_right(self, user, path, right, uses_smb):
-        if uses_smb:
+    def has_right(self, user, path, right):
+        if self.uses_smb:
             status = self.clients[user].probe_open(path, right)
             assert status in (Status.SUCCESS, Status.ACCESS_DENIED)
             return status == Status.SUCCESS
@@ -78,10 +80,8 @@ class AccessSweep:
         return False
 
     def measure_access(self):
-        """Alternates between the protocols, which use different nodes."""
-        uses_smb = len(self.history) % 2 == 0
         return {path: {(user, right) for user in UIDS for right in (READ_DATA, WRITE_DATA)
-                       if self.has_right(user, path, right, uses_smb)}
+                       if self.has_right(user, path, right)}
                 for path in self.list_paths(False)}
 
     def record_step(self, *arguments):

@@ -69,7 +69,7 @@ def test_change_of_owner_keeps_a_posix_directory_closed(root_site, hr_group):
     assert site.list_readers("hr/plan") == ["hanna", "lena"]
 
 
-@pytest.mark.parametrize("change", ["denial", "inherit", "copy"])
+@pytest.mark.parametrize("change", ["denial", "inherit", "owner and inherit", "copy"])
 def test_entries_from_a_mode_do_not_pass_a_closed_directory(site, connect_user, change):
     for path in ("hr", "hr/2027"):
         site.sessions["hanna"].mkdir(site.share, path)
@@ -83,6 +83,8 @@ def test_entries_from_a_mode_do_not_pass_a_closed_directory(site, connect_user, 
         assert hanna.copy_descriptor(source_id, target_id) == Status.SUCCESS
         assert hanna.close_file(target_id) == Status.SUCCESS
     else:
+        if change == "owner and inherit":
+            site.set_acl(path, "--owner", "hanna")
         site.set_acl(path, *["deny:lena:write"] * (change == "denial"), "--inherit")
     assert site.list_readers(path) == ["hanna"]
     site.set_acl(path, "allow:Everyone:read")

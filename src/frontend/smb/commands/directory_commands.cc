@@ -127,7 +127,8 @@ Task<Status> AppendStoredEntries(Exchange& exchange, Enumeration& enumeration,
   while (enumeration.phase == Phase::kEntries && writer.EstimateCapacity() > 0) {
     const files::ListOptions options{enumeration.cursor, enumeration.pattern,
                                      std::min(writer.EstimateCapacity(), kMaxPageSize)};
-    const auto page = co_await exchange.CallOnHandle(&FileService::List, options);
+    const auto page = co_await exchange.GetCoreSession().GetOperations().ListDirectory(
+        *exchange.chain.handle_id, options);
     if (!page) co_return page.error();
     auto entry = page->entries.begin();
     while (entry != page->entries.end() && writer.AppendEntry(entry->name, entry->info)) ++entry;

@@ -66,9 +66,10 @@ Task<Result<notification::Events>> WaitForEvents(Exchange& exchange, files::Dire
   const bool was_active = watch.IsActive();
   const std::uint64_t listing_count = session.listing_count;
   const std::string share = exchange.GetCoreSession().GetShareName(*exchange.chain.handle_id);
-  const auto get_token = [&] {
-    return exchange.connection.GetServer().sessions.GetShareToken(
-        exchange.GetCoreSession().GetUser(), share);
+  const auto get_options = [&]() -> Task<Result<files::TreeOptions>> {
+    const sessions::User user = exchange.GetCoreSession().GetUser();  // A logon can replace it.
+    co_return co_await exchange.connection.GetServer().sessions.GetPolicy().AuthorizeShare(user,
+                                                                                           share);
   };
   bool blocks_compound = false;
   files::DirectoryWatch::Request request(
@@ -82,7 +83,7 @@ Task<Result<notification::Events>> WaitForEvents(Exchange& exchange, files::Dire
         if (blocks_compound) return request.Cancel();
         exchange.send_interim_response();
       },
-      get_token);
+      get_options);
   const ClientConnection::CancelScope cancel_scope(exchange.connection, exchange.header.message_id,
                                                    [&request] { request.Cancel(); });
   auto events = co_await watch.WaitForEvents(request);

@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <memory>
 #include <set>
 #include <string>
 
@@ -32,12 +33,22 @@ enum class Admission : std::uint8_t {
 // Each `address` is a configured one.
 class Backend {
  public:
+  // Its destruction starts the route's removal.
+  struct Route {
+    virtual ~Route() = default;
+  };
+
   virtual ~Backend() = default;
 
   // Accepts clients at `address`, or continues to. Unless this is called again, the host stops
   // answering for it at about `expiry` or when the process exits.
   virtual Task<Result<void, std::string>> HoldAddress(const std::string& address, Time expiry) = 0;
 
+  // Lets the host reach the subnet of `address` before it has an address there, so that it can
+  // restore connections. The result is null if that needs no route.
+  virtual Task<Result<std::unique_ptr<Route>, std::string>> AddRoute(std::string /*address*/) {
+    co_return nullptr;
+  }
   // For an address whose connections arrive before its assignment. New clients are not refused from
   // now on, and are accepted with HoldAddress. ReleaseAddress undoes it.
   virtual void PrepareAddress(const std::string& /*address*/) {}

@@ -40,6 +40,7 @@ class Holder {
   // At the source of a move with connections. The second releases the address for `successor`.
   void SetAdmission(const std::string& address, Admission admission);
   void HandOverAddress(const std::string& address, Member successor);
+  auto AddRoute(const std::string& address) { return backend_->AddRoute(address); }
   // At its destination, from the arrival of the connections until IsServed or their end.
   void ExpectAddress(const std::string& address);
   void StopExpectingAddress(const std::string& address);

@@ -42,6 +42,11 @@ class SessionManager {
   void SetInputBarrier(Function<Task<>()> barrier) { input_barrier_ = std::move(barrier); }
   Task<> AwaitClientInput() { return input_barrier_(); }
 
+  // `counter` returns how many further connections of either protocol a move may bring.
+  void SetFreeConnectionCounter(Function<std::size_t()> counter) {
+    count_free_connections_ = std::move(counter);
+  }
+
   // Without it, the sessions that are not transferable stay on this node.
   void SetMovableConnections(MovableConnections& connections) {
     movable_connections_ = &connections;
@@ -187,6 +192,7 @@ class SessionManager {
   std::uint64_t departure_count_ = 0;
   MovableConnections* movable_connections_ = nullptr;
   Function<Task<>()> input_barrier_ = []() -> Task<> { co_return; };
+  Function<std::size_t()> count_free_connections_ = [] { return SIZE_MAX; };
   WaitQueue thaw_{context_.environment.scheduler};
   SessionMessenger messenger_{*this, std::move(dependencies_.send)};
   SessionDrainer drainer_{*this};

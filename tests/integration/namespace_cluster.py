@@ -137,6 +137,9 @@ class NamespaceCluster(LocalCluster):
         run_ip(f"-n {namespace} link set eth0 up")
         run_ip(f"-n {namespace} address add {self._subnet.format(host_number)} dev eth0 {flags}")
 
+    def _get_public_subnet(self):
+        return self._subnet
+
     def _create_configuration(self):
         storage_directory = self.share_directory.parent
         arguments = ["--dir", self.directory, "--storage", storage_directory]
@@ -146,7 +149,7 @@ class NamespaceCluster(LocalCluster):
             arguments += ["--host", self._subnet.format(10 + node_id).partition("/")[0]]
             settings.append(f"{node_id}:testing.host_id=host-{node_id}")
         for index in range(self._address_count or self.node_count):
-            arguments += ["--public-address", self._subnet.format(100 + index)]
+            arguments += ["--public-address", self._get_public_subnet().format(100 + index)]
         settings += [*self._settings, *self.common_settings]
         arguments += [f"--set={setting}" for setting in settings]
         run_program("godwit", "cluster", "create", *arguments)

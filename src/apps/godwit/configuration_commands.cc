@@ -72,20 +72,27 @@ CommandTask RestartNode(Context& context, NodeStatus node) {
   const auto response = co_await RunNodeAction(context, NodeActionRequest::RESTART, node.id());
   if (!response) co_return Fail(response.error());
   const Time deadline = platform::ReadBootClock() + kHandoverTimeout + context.timeout;
+  bool is_stopping = false;
   while (platform::ReadBootClock() < deadline) {
     co_await SleepFor(context.session.GetLoop(), kConfigurationPollInterval);
     const auto status = co_await FetchClusterStatus(context);
     if (!status) co_return Fail(status.error());
     const auto successor = std::ranges::find(status->nodes(), node.id(), &NodeStatus::id);
-    if (successor == status->nodes().end() || successor->incarnation() == node.incarnation()) {
-      continue;
-    }
+    if (successor == status->nodes().end()) continue;
+    is_stopping = successor->incarnation() == node.incarnation();
+    if (is_stopping) continue;
     // A drained node that serves, because no member is enabled, remains "draining".
     const std::string& state = successor->state();
     if ((state == "active" || state == "drained" || state == "draining") &&
         std::ranges::none_of(status->nodes(), &NodeStatus::has_pending_moves)) {
       co_return {};
     }
+  }
+  if (is_stopping) {
+    co_return FailLocally(fmt::format(
+        "node {0} keeps waiting for sessions that cannot move; its log names them, and `godwit "
+        "node drain {0} --force` closes them",
+        node.id()));
   }
   co_return FailLocally(fmt::format("node {} does not serve again; see its log", node.id()));
 }

@@ -253,7 +253,10 @@ class Daemon {
     if (signal_number != SIGINT) {
       // It stays pending, so that it also stops the successor if this node is evicted meanwhile.
       if (signal_number == SIGTERM) kill(getpid(), SIGTERM);
-      record_.events.Post([this] { node_.PrepareToStop([this] { StopRecordLoop(); }); });
+      record_.events.Post([this, signal_number] {
+        if (signal_number == kRestartSignal) node_.MarkRestart();
+        node_.PrepareToStop([this] { StopRecordLoop(); });
+      });
       platform::WaitForSignal({SIGINT});
       should_restart_ = false;
       log_.GetLogger().warn("SIGINT ends the handover, so the remaining sessions are lost");

@@ -29,6 +29,11 @@ Server::Server(platform::EventLoop& loop, platform::IoThreadPool& io_threads,
   sessions.GetResumeTimeouts().SetClientProbe(std::bind_front(ProbeClient, std::ref(loop)));
   sessions.SetInputBarrier(
       [&] { return AwaitInputBacklog(io_threads, sessions.GetBudget()->GetScheduler()); });
+  // The rest is for administrators, and for the clients that connect while moved ones resume.
+  sessions.SetFreeConnectionCounter([this] {
+    const std::size_t max_count = context_.limits.max_connection_count / 16 * 15;
+    return max_count - std::min(max_count, context_.registry.GetConnectionCount());
+  });
 }
 
 Result<void, std::string> Server::Listen(const platform::Endpoint& endpoint) {

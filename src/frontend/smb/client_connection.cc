@@ -108,6 +108,14 @@ SmbSessionPointer ClientConnection::FindSession(std::uint64_t session_id) const 
   return entry == sessions_.end() ? nullptr : entry->second;
 }
 
+std::vector<SessionId> ClientConnection::ListEstablishedSessions() const {
+  std::vector<SessionId> ids;
+  for (const auto& [id, session] : sessions_) {
+    if (session->IsEstablished()) ids.push_back(SessionId{id});
+  }
+  return ids;
+}
+
 const sessions::UserQueuePointer& ClientConnection::FindUserQueue(const RequestFrame& frame) const {
   const auto entry = sessions_.find(frame.requests.front().header.session_id);
   const bool has_user = entry != sessions_.end() && entry->second->core;
@@ -173,6 +181,7 @@ void ClientConnection::SendResponses(std::span<char> messages,
 }
 
 void ClientConnection::SendResponses(Buffer&& messages, std::uint64_t encrypting_session_id) {
+  sent_byte_count_ += messages.size();
   if (IsOpen()) transport_->SendResponses(std::move(messages), encrypting_session_id);
 }
 
@@ -211,6 +220,19 @@ bool ClientConnection::HasAwaitedBreak() {
     if (lease && lease->is_breaking) return true;
   }
   return false;
+}
+
+std::size_t ClientConnection::EstimateUndeliveredBytes() {
+  constexpr std::size_t kMinMeasuredSize = 4096;
+  const std::size_t size = sent_byte_count_ - delivery_->byte_count;
+  if (size < kMinMeasuredSize || !IsOpen() || delivery_->is_measuring.exchange(true)) return size;
+  transport_->GetSocket().PostWriter(
+      0, [delivery = delivery_, sent_count = sent_byte_count_](platform::Connection& connection) {
+        delivery->byte_count =
+            sent_count - std::min(sent_count, connection.CountUndeliveredBytes());
+        delivery->is_measuring = false;
+      });
+  return size;
 }
 
 void ClientConnection::SendUnsentGrants() {

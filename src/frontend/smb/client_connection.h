@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -109,6 +110,7 @@ class ClientConnection final
   // By session ID, between two steps.
   std::map<std::uint64_t, Binding>& GetBindings() { return bindings_; }
   SmbSessionPointer FindSession(std::uint64_t session_id) const;
+  std::vector<SessionId> ListEstablishedSessions() const;
   // Returns that of the frame's session, or else of the first user, or else null.
   const sessions::UserQueuePointer& FindUserQueue(const RequestFrame& frame) const;
   // Returns the first error of closing a handle.
@@ -141,6 +143,9 @@ class ClientConnection final
   // Until the break of the handle's lease ends, frames are exempt from their rate limit.
   void AwaitBreak(SessionId session_id, sessions::HandleId handle_id);
   void SendUnsentGrants();
+  // Returns about the most output that its client has not acknowledged, and starts a measurement
+  // that lowers the next result.
+  std::size_t EstimateUndeliveredBytes();
   // See platform::Connection::ExpectAcknowledgement.
   void ExpectAcknowledgement(std::chrono::seconds timeout);
   void UpdateFlowControl();
@@ -162,6 +167,12 @@ class ClientConnection final
   void HandleRequests(std::unique_ptr<RequestFrame> frame) override;
   void HandleBufferChange() override { UpdateFlowControl(); }
   void HandleClosed(std::string_view protocol_error) override;
+
+  // Shared with the I/O loop.
+  struct Delivery {
+    std::atomic<std::uint64_t> byte_count = 0;  // Those of `sent_byte_count_` that have arrived.
+    std::atomic<bool> is_measuring = false;
+  };
 
   bool CanAddSession();
   bool HasAwaitedBreak();
@@ -202,6 +213,8 @@ class ClientConnection final
   std::uint32_t change_count_ = 0;  // Of the ChangeScopes.
   std::vector<std::string> deferred_breaks_;
   Timer break_timer_;
+  std::uint64_t sent_byte_count_ = 0;
+  std::shared_ptr<Delivery> delivery_ = std::make_shared<Delivery>();
   std::set<std::pair<SessionId, sessions::HandleId>> awaited_breaks_;  // Some may have ended.
 };
 

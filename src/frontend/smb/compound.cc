@@ -185,7 +185,8 @@ class Compound final : public FrameGate::StartedFrame {
     if (header.GetCommand() == Command::kLock && chain_.session && chain_.session->core)
       return chain_.session->core->GetLocks().IsQueued(connection_.GetRequestId(header.message_id));
     is_interrupted_ = true;
-    if (MayWaitForOutput(header.GetCommand())) connection_.InterruptRequest(header.message_id);
+    if (MayWaitForOutput(header.GetCommand()) || header.GetCommand() == Command::kTreeConnect)
+      connection_.InterruptRequest(header.message_id);
     return false;
   }
 
@@ -305,7 +306,8 @@ class Compound final : public FrameGate::StartedFrame {
       return status == Status::kCancelled && !connection_.IsCancelled(request.header.message_id);
     if (status == Status::kWithdrawn) return true;
     return status == Status::kRetry &&
-           (request.header.GetCommand() == Command::kCreate || IsRename(frame_, request) ||
+           (request.header.GetCommand() == Command::kCreate ||
+            request.header.GetCommand() == Command::kTreeConnect || IsRename(frame_, request) ||
             IsSetInfo(frame_, request, FileClass::kLink));
   }
 

@@ -21,7 +21,10 @@ void RunForEachSocket(std::size_t socket_count, absl::FunctionRef<void(std::size
   threads.reserve(thread_count);
   for (std::size_t first = 0; first < thread_count; ++first) {
     threads.emplace_back([=] {
-      for (std::size_t index = first; index < socket_count; index += thread_count) run(index);
+      for (std::size_t index = first; index < socket_count; index += thread_count) {
+        run(index);
+        CountBulkStep();
+      }
     });
   }
 }
@@ -65,14 +68,46 @@ void ConnectionMover::ApplyPhase(ClientConnection& connection) const {
 
 std::size_t ConnectionMover::Quiesce(const std::string& address) {
   phases_[address] = MovePhase::kQuiescing;
-  std::size_t busy_count = 0;
-  for (const ClientConnectionPointer& connection : ListConnections(address))
-    busy_count += connection->GetFrameGate().Quiesce() ? 0 : 1;
+  std::size_t busy_count = ListBusyConnections(address).size();
   for (ClientConnection& connection : server_.lost_channels) {
     if (connection.GetLocalAddress() == address && connection.GetFrameGate().HasStartedFrames())
       ++busy_count;
   }
   return busy_count;
+}
+
+// The export copies the undelivered output while the clients wait, so that has a limit. Beyond it,
+// each connection with more than its share is busy.
+std::vector<ClientConnectionPointer> ConnectionMover::ListBusyConnections(
+    const std::string& address) {
+  std::vector<ClientConnectionPointer> connections = ListConnections(address);
+  std::size_t total_size = 0;
+  for (const ClientConnectionPointer& connection : connections)
+    total_size += connection->EstimateUndeliveredBytes();
+  const std::size_t max_total_size = server_.sessions.GetLimits().max_transfer_bytes;
+  const std::size_t max_size =
+      total_size > max_total_size ? max_total_size / connections.size() : SIZE_MAX;
+  std::erase_if(connections, [&](const ClientConnectionPointer& connection) {
+    return connection->GetFrameGate().Quiesce() &&
+           connection->EstimateUndeliveredBytes() <= max_size;
+  });
+  return connections;
+}
+
+std::vector<SessionId> ConnectionMover::ListBusySessions(const std::string& address) {
+  std::vector<SessionId> ids;
+  for (const ClientConnectionPointer& connection : ListBusyConnections(address))
+    std::ranges::copy(connection->ListEstablishedSessions(), std::back_inserter(ids));
+  return ids;
+}
+
+void ConnectionMover::ResetBusyLogons(const std::string& address) {
+  for (const ClientConnectionPointer& connection : ListBusyConnections(address)) {
+    // A logoff in progress needs its answer.
+    if (connection->HasAuthenticated() || !connection->ListEstablishedSessions().empty()) continue;
+    ReportLoss(connection->GetAttachment().client_address, "its logon has not ended");
+    connection->Reset();
+  }
 }
 
 void ConnectionMover::Freeze(const std::string& address) {

@@ -21,7 +21,12 @@ class ConnectionMover final : public sessions::MovableConnections {
   // For each new connection.
   void ApplyPhase(ClientConnection& connection) const;
 
+  std::size_t CountConnections(const std::string& address) override {
+    return ListConnections(address).size();
+  }
   std::size_t Quiesce(const std::string& address) override;
+  std::vector<SessionId> ListBusySessions(const std::string& address) override;
+  void ResetBusyLogons(const std::string& address) override;
   void Freeze(const std::string& address) override;
   void Export(const std::string& address, ExportHandler completion) override {
     server_.requests.Spawn(ExportConnections(address, std::move(completion)));
@@ -35,6 +40,8 @@ class ConnectionMover final : public sessions::MovableConnections {
 
   Task<> ExportConnections(std::string address, ExportHandler handler);
   std::vector<ClientConnectionPointer> ListConnections(const std::string& address) const;
+  // Suspends what it can, and returns the connections that cannot be exported yet.
+  std::vector<ClientConnectionPointer> ListBusyConnections(const std::string& address);
   void ReportLoss(std::string_view client_address, std::string_view cause) const;
 
   ServerContext& server_;

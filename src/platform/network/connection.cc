@@ -3,6 +3,8 @@
 #include <limits>
 
 #include <boost/endian/conversion.hpp>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 
 #include "base/check.h"
 #include "platform/network/output_monitor.h"
@@ -99,6 +101,12 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
 
   std::size_t GetUnsentByteCount() const override {
     return state_ == State::kClosed ? 0 : output_.GetSize() + wire_output_.GetSize();
+  }
+
+  std::size_t CountUndeliveredBytes() const override {
+    int queued_count = 0;
+    if (socket_.IsOpen()) ioctl(*socket_, SIOCOUTQ, &queued_count);
+    return GetUnsentByteCount() + queued_count;
   }
 
   std::size_t GetBufferedByteCount() const override {

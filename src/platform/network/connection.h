@@ -92,6 +92,8 @@ class Connection {
   void SendFrame(std::string_view head, std::string_view tail = {});
   // Returns the size of the queued output that the kernel has not accepted yet.
   virtual std::size_t GetUnsentByteCount() const = 0;
+  // Adds what the kernel has accepted, and the peer has not acknowledged.
+  virtual std::size_t CountUndeliveredBytes() const { return GetUnsentByteCount(); }
   // Returns the memory of the input and the unsent output.
   virtual std::size_t GetBufferedByteCount() const = 0;
   // Returns true if received input waits for a later iteration of the loop.

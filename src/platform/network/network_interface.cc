@@ -3,6 +3,7 @@
 #include <array>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include <fmt/format.h>
 #include <libmnl/libmnl.h>
@@ -53,6 +54,30 @@ int ChangeAddress(const InterfaceAddress& address, std::optional<std::chrono::se
   return ExchangeMessage(*request);
 }
 
+int ChangeRoute(std::uint16_t type, const InterfaceAddress& address, std::uint32_t metric) {
+  const unsigned interface_index = if_nametoindex(address.interface_name.c_str());
+  if (interface_index == 0) return errno;
+  MessageBuffer buffer{};
+  nlmsghdr* request = mnl_nlmsg_put_header(buffer.data());
+  request->nlmsg_type = type;
+  request->nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK | (type == RTM_NEWROUTE ? NLM_F_CREATE : 0);
+  auto* header = static_cast<rtmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(rtmsg)));
+  header->rtm_family = address.address.IsIpv6() ? AF_INET6 : AF_INET;
+  header->rtm_dst_len = address.prefix_length;
+  header->rtm_table = RT_TABLE_MAIN;
+  header->rtm_protocol = RTPROT_STATIC;
+  header->rtm_scope = RT_SCOPE_LINK;
+  header->rtm_type = RTN_UNICAST;
+  const auto bytes = address.address.GetAddressBytes();
+  std::vector<std::byte> subnet(bytes.size());
+  for (std::size_t bit = 0; bit < address.prefix_length; ++bit)
+    subnet[bit / 8] |= bytes[bit / 8] & (std::byte{0x80} >> (bit % 8));
+  mnl_attr_put(request, RTA_DST, subnet.size(), subnet.data());
+  mnl_attr_put_u32(request, RTA_OIF, interface_index);
+  mnl_attr_put_u32(request, RTA_PRIORITY, metric);
+  return ExchangeMessage(*request);
+}
+
 std::string DescribeError(std::string_view operation, const InterfaceAddress& address, int error) {
   return fmt::format("cannot {} {}/{} on interface {:?}: {}", operation,
                      address.address.GetAddress(), address.prefix_length, address.interface_name,
@@ -71,6 +96,19 @@ Result<void, std::string> AddInterfaceAddress(const InterfaceAddress& address,
 Result<void, std::string> RemoveInterfaceAddress(const InterfaceAddress& address) {
   const int error = ChangeAddress(address, std::nullopt);
   if (error != 0 && error != EADDRNOTAVAIL) return Fail(DescribeError("remove", address, error));
+  return {};
+}
+
+Result<void, std::string> AddSubnetRoute(const InterfaceAddress& address, std::uint32_t metric) {
+  const int error = ChangeRoute(RTM_NEWROUTE, address, metric);
+  if (error != 0) return Fail(DescribeError("add a route to", address, error));
+  return {};
+}
+
+Result<void, std::string> RemoveSubnetRoute(const InterfaceAddress& address, std::uint32_t metric) {
+  const int error = ChangeRoute(RTM_DELROUTE, address, metric);
+  if (error != 0 && error != ESRCH)
+    return Fail(DescribeError("remove the route to", address, error));
   return {};
 }
 

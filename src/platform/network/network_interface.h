@@ -7,8 +7,8 @@
 #include "base/status.h"
 #include "platform/network/endpoint.h"
 
-// Adds and removes addresses through rtnetlink. The calls need CAP_NET_ADMIN, and can block on the
-// kernel's routing lock. Errors name the address, the interface and the cause.
+// Adds and removes addresses and routes through rtnetlink. The calls need CAP_NET_ADMIN, and can
+// block on the kernel's routing lock. Errors name the address, the interface and the cause.
 namespace godwit::platform {
 
 struct InterfaceAddress {
@@ -23,5 +23,9 @@ Result<void, std::string> AddInterfaceAddress(const InterfaceAddress& address,
 
 // Succeeds if the address is absent.
 Result<void, std::string> RemoveInterfaceAddress(const InterfaceAddress& address);
+
+// A direct route to the subnet of `address`. The removal succeeds if it is absent.
+Result<void, std::string> AddSubnetRoute(const InterfaceAddress& address, std::uint32_t metric);
+Result<void, std::string> RemoveSubnetRoute(const InterfaceAddress& address, std::uint32_t metric);
 
 }  // namespace godwit::platform

@@ -3,6 +3,7 @@
 #include "platform/host/link_state.h"
 #include "platform/network/address_announcement.h"
 #include "platform/runtime/clock.h"
+#include "platform/tls/random.h"
 
 namespace godwit::platform {
 namespace {
@@ -68,7 +69,39 @@ InterfaceBackend::InterfaceBackend(EventLoop& loop, ConnectionRegistry& registry
     : ListeningBackend(loop, registry),
       storage_(storage),
       logger_(logger),
-      addresses_(std::move(addresses)) {}
+      addresses_(std::move(addresses)),
+      next_route_metric_(0x8000'0000 + static_cast<std::uint32_t>(GenerateRandomInteger() >> 34)) {}
+
+class InterfaceBackend::SubnetRoute final : public Route {
+ public:
+  SubnetRoute(InterfaceBackend& backend, const InterfaceAddress& address, std::uint32_t metric)
+      : backend_(backend), address_(address), metric_(metric) {}
+  SubnetRoute(const SubnetRoute&) = delete;
+  SubnetRoute& operator=(const SubnetRoute&) = delete;
+  ~SubnetRoute() override { backend_.route_removals_.Spawn(Remove(backend_, address_, metric_)); }
+
+ private:
+  static Task<> Remove(InterfaceBackend& backend, InterfaceAddress address, std::uint32_t metric) {
+    const auto removed = co_await backend.storage_.Run(
+        [&](FileSystem& /*file_system*/) { return RemoveSubnetRoute(address, metric); });
+    if (!removed) backend.logger_.warn("{}", removed.error());
+  }
+
+  InterfaceBackend& backend_;
+  const InterfaceAddress& address_;
+  std::uint32_t metric_;
+};
+
+Task<Result<std::unique_ptr<addresses::Backend::Route>, std::string>> InterfaceBackend::AddRoute(
+    std::string address) {
+  const auto entry = addresses_.find(address);
+  if (entry == addresses_.end()) co_return Fail("it is not in this node's configuration");
+  const std::uint32_t metric = next_route_metric_++;
+  const auto added = co_await storage_.Run(
+      [&](FileSystem& /*file_system*/) { return AddSubnetRoute(entry->second, metric); });
+  if (!added) co_return Fail(added.error());
+  co_return std::make_unique<SubnetRoute>(*this, entry->second, metric);
+}
 
 Task<Result<void, std::string>> InterfaceBackend::HoldAddress(const std::string& address,
                                                               Time expiry) {

@@ -67,6 +67,7 @@ class InterfaceBackend final : public ListeningBackend {
     addresses_.insert(addresses.begin(), addresses.end());
   }
   Task<Result<void, std::string>> HoldAddress(const std::string& address, Time expiry) override;
+  Task<Result<std::unique_ptr<Route>, std::string>> AddRoute(std::string address) override;
   Task<> RetainAddress(const std::string& address, Time deadline) override;
   bool IsLinkUp(const std::string& address) const override;
   Task<> AnnounceWorkingLinks() override;
@@ -76,12 +77,17 @@ class InterfaceBackend final : public ListeningBackend {
   addresses::TcpConnections ListConnections(const std::string& address) const override;
 
  private:
+  class SubnetRoute;
+
   // Returns false if `expiry` has passed.
   Task<Result<bool, std::string>> AddAddressUntil(const std::string& address, Time expiry);
 
   Storage& storage_;
   spdlog::logger& logger_;
   std::map<std::string, InterfaceAddress> addresses_;  // Jobs use only references to its values.
+  // Each route has its own metric, also among the nodes of one host.
+  std::uint32_t next_route_metric_;
+  TaskScope route_removals_;
 };
 
 }  // namespace godwit::platform

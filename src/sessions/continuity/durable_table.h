@@ -25,6 +25,7 @@ class DurableTable {
   BackupSender& GetBackups() { return backups_; }
   DurableHandlePointer Find(HandleId id) const;
   std::vector<HandleId> ListHandleIds() const;
+  bool IsEmpty() const { return handles_.empty(); }
   // Returns the handles of its lease, or only `handle` if it has none. One that is not in this
   // table is null.
   std::vector<DurableHandlePointer> ListLeaseHandles(const DurableHandlePointer& handle) const;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/function.h"
+#include "sessions/ids.h"
 
 namespace godwit::sessions {
 
@@ -24,12 +25,19 @@ class MovableConnections {
 
   virtual ~MovableConnections() = default;
 
-  // The source's steps. The first two include the connections that are accepted afterwards.
+  virtual std::size_t CountConnections(const std::string& address) = 0;
+
+  // The source's steps. Quiesce and Freeze include the connections that are accepted afterwards.
 
   // Holds new requests back. Counts the connections with a request that is neither a lock request
-  // with a queue position nor suspended. It suspends a request that has had no effect when
-  // HandleOpener::InterruptBreakWaits fails it, so each such call must follow a call of this.
+  // with a queue position nor suspended, or with too much undelivered output. It suspends a request
+  // that has had no effect when HandleOpener::InterruptBreakWaits fails it, so each such call must
+  // follow a call of this.
   virtual std::size_t Quiesce(const std::string& address) = 0;
+  // These two concern the connections that Quiesce has just counted. The second resets those
+  // without a session.
+  virtual std::vector<SessionId> ListBusySessions(const std::string& address) = 0;
+  virtual void ResetBusyLogons(const std::string& address) = 0;
   // Lets no request proceed. Requires: Quiesce has just returned zero.
   virtual void Freeze(const std::string& address) = 0;
   // Passes the state of each connection to `completion`, and closes it without a sign to its

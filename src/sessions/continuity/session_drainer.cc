@@ -35,14 +35,14 @@ bool HasLocks(const files::Handle& handle) {
 
 }  // namespace
 
-bool SessionDrainer::PrepareDisconnections(bool can_release_locks) {
+bool SessionDrainer::PrepareDisconnections(bool can_release_locks, Filter is_selected) {
   const Time now = manager_.context_.environment.scheduler.GetTime();
   deadline_ = deadline_.value_or(now + kPreparationTimeout);
   bool has_lock = false;
   bool has_write_caching = false;
   std::set<records::RecordKey> cached_files;
   manager_.VisitSessions([&](const Session& session) {
-    if (session.state_.attachment.is_transferable) return;
+    if (session.state_.attachment.is_transferable || !is_selected(session)) return;
     for (const auto& [id, entry] : session.handles_.GetEntries()) {
       const files::Handle& handle = *entry.handle;
       if (entry.durable && entry.durable->CanReconnect()) continue;
@@ -107,10 +107,10 @@ bool SessionDrainer::ShouldDelayLock(const Session& session, HandleId handle_id)
          !(durable && durable->CanReconnect());
 }
 
-std::vector<SessionPointer> SessionDrainer::DisconnectSessions() {
+std::vector<SessionPointer> SessionDrainer::DisconnectSessions(Filter is_selected) {
   std::vector<SessionPointer> sessions = manager_.ListSessions();
-  std::erase_if(sessions, [](const SessionPointer& session) {
-    return session->state_.attachment.is_transferable;
+  std::erase_if(sessions, [&](const SessionPointer& session) {
+    return session->state_.attachment.is_transferable || !is_selected(*session);
   });
   // A connection that is closed abandons every session that still refers to it, without a sync.
   std::vector<ClientLink*> links;

@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "sessions/session.h"
 
 namespace godwit::sessions {
@@ -17,11 +19,14 @@ class SessionManager;
 // write caching, and lets their clients send cached writes and unlock.
 class SessionDrainer {
  public:
+  // Is asked only about sessions that are not transferable.
+  using Filter = absl::FunctionRef<bool(const Session&)>;
+
   explicit SessionDrainer(SessionManager& manager) : manager_(manager) {}
 
   // Starts or continues the preparation. Returns true once it is complete or has timed out. Without
   // `can_release_locks`, it does not time out while one of those handles has a lock.
-  bool PrepareDisconnections(bool can_release_locks);
+  bool PrepareDisconnections(bool can_release_locks, Filter is_selected = IsAnySession);
   // The same for a stop that leaves no node to take the handles, so it includes the durable ones.
   // It awaits no unlock, and continues to break write caching after its timeout.
   bool PrepareExit();
@@ -41,7 +46,7 @@ class SessionDrainer {
 
   // Starts to close the connections. The caller passes each returned session to
   // SessionManager::ForceCloseSession before it suspends.
-  std::vector<SessionPointer> DisconnectSessions();
+  std::vector<SessionPointer> DisconnectSessions(Filter is_selected = IsAnySession);
   // Such a connection is still delivering responses.
   bool HasClosingConnection() const { return !closing_addresses_.empty(); }
   bool HasClosingConnection(const std::string& address) const {
@@ -49,6 +54,7 @@ class SessionDrainer {
   }
 
  private:
+  static bool IsAnySession(const Session& /*session*/) { return true; }
   void BreakWriteCaching(const std::set<records::RecordKey>& keys);
 
   SessionManager& manager_;

@@ -63,6 +63,14 @@ RootKey GetRootKey(const wire::TreeOptions& message) {
   return {message.root_path(), message.file_system_id(), message.volume_id()};
 }
 
+bool IsWithinCapacity(const wire::Load& load, const wire::Load& capacity) {
+  return load.connection_count() <= capacity.connection_count() &&
+         load.session_count() <= capacity.session_count() &&
+         load.handle_count() <= capacity.handle_count() &&
+         load.lock_count() <= capacity.lock_count() &&
+         load.memory_bytes() <= capacity.memory_bytes();
+}
+
 std::map<RootKey, wire::TreeOptions> SessionTransfer::ExportRoots(const Session& session) {
   boost::unordered_flat_set<const files::TreeOptions*> known_options;
   std::map<RootKey, wire::TreeOptions> roots;
@@ -74,12 +82,20 @@ std::map<RootKey, wire::TreeOptions> SessionTransfer::ExportRoots(const Session&
   return roots;
 }
 
-std::vector<HandleId> SessionTransfer::StartSyncs(Session& session) {
-  std::vector<HandleId> ids;
-  for (const auto& [id, entry] : session.handles_.GetEntries()) {
-    if (!handles_.PrepareExport(*entry.handle) && IsSyncing(session, id)) ids.push_back(id);
-  }
-  return ids;
+void SessionTransfer::AddLoad(const Session& session, wire::Load& load) {
+  const ResourceCharge& charge = session.state_.charge;
+  if (session.state_.attachment.is_transferable)
+    load.set_connection_count(load.connection_count() + 1);
+  load.set_session_count(load.session_count() + 1);
+  load.set_handle_count(load.handle_count() + charge.GetAmount(Resource::kHandles));
+  load.set_lock_count(load.lock_count() + charge.GetAmount(Resource::kLocks));
+  load.set_memory_bytes(load.memory_bytes() + charge.GetAmount(Resource::kMemoryBytes));
+}
+
+bool SessionTransfer::StartSync(Session& session, HandleId handle_id) {
+  HandleTable::Entry* const entry = session.handles_.FindEntry(handle_id);
+  return entry != nullptr && !handles_.PrepareExport(*entry->handle) &&
+         IsSyncing(session, handle_id);
 }
 
 bool SessionTransfer::IsSyncing(const Session& session, HandleId handle_id) {
@@ -230,13 +246,30 @@ void SessionTransfer::DiscardSession(Session& session, const std::string& new_se
   if (link != nullptr) link->HandleMoved(new_server_address);
 }
 
-Task<bool> SessionTransfer::CanOpenRoot(const wire::TreeOptions& root) {
-  const files::TreeOptions options =
-      DecodeTreeOptions(root, manager_.context_.policy.GetIdentityMap());
-  co_return (co_await ConnectMovedTree(manager_.context_.files, options)).has_value();
+wire::Load SessionTransfer::GetCapacity(std::size_t reserved_connection_count) const {
+  manager_.VisitSessions([&](const Session& session) {
+    const Attachment& attachment = session.GetAttachment();
+    if (attachment.is_transferable && attachment.link == nullptr) ++reserved_connection_count;
+  });
+  const std::size_t free_count = manager_.count_free_connections_();
+  const NodeBudget& budget = *manager_.GetBudget();
+  wire::Load capacity;
+  capacity.set_connection_count(free_count - std::min(free_count, reserved_connection_count));
+  capacity.set_session_count(budget.GetFreeAmount(Resource::kSessions));
+  capacity.set_handle_count(budget.GetFreeAmount(Resource::kHandles));
+  capacity.set_lock_count(budget.GetFreeAmount(Resource::kLocks));
+  capacity.set_memory_bytes(budget.GetFreeAmount(Resource::kMemoryBytes));
+  return capacity;
 }
 
-Task<std::optional<SessionCopy>> SessionTransfer::PrepareImport(wire::Session state) {
+Task<files::TreePointer> SessionTransfer::OpenRoot(const wire::TreeOptions& root) {
+  const files::TreeOptions options =
+      DecodeTreeOptions(root, manager_.context_.policy.GetIdentityMap());
+  co_return (co_await ConnectMovedTree(manager_.context_.files, options)).value_or(nullptr);
+}
+
+Task<std::optional<SessionCopy>> SessionTransfer::PrepareImport(
+    wire::Session state, const std::map<RootKey, files::TreePointer>& roots) {
   SessionCopy copy{.state = std::move(state)};
   // A node that has just joined can lack the user. The listing waits for the latest records.
   if (const User user = DecodeUser(copy.state); !manager_.context_.policy.IsUserActive(user)) {
@@ -246,11 +279,13 @@ Task<std::optional<SessionCopy>> SessionTransfer::PrepareImport(wire::Session st
     if (!co_await manager_.context_.client_lease_marker->Publish()) co_return std::nullopt;
   }
   for (const wire::TreeOptions& options : copy.state.tree_options()) {
-    auto tree = co_await ConnectMovedTree(
-        manager_.context_.files,
-        DecodeTreeOptions(options, manager_.context_.policy.GetIdentityMap()));
-    if (!tree) co_return std::nullopt;
-    copy.trees.push_back(std::move(*tree));
+    const files::TreePointer& root = roots.at(GetRootKey(options));
+    if (!root) co_return std::nullopt;
+    const boost::intrusive_ptr<files::Tree> tree(new files::Tree());
+    tree->options = DecodeTreeOptions(options, manager_.context_.policy.GetIdentityMap());
+    tree->root = root->root;
+    tree->token = tree->options.token ? tree->options.token : root->token;
+    copy.trees.push_back(tree);
   }
   co_return copy;
 }

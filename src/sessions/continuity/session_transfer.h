@@ -17,6 +17,8 @@ using RootKey = std::tuple<std::string, std::uint32_t, std::uint64_t>;
 RootKey GetRootKey(const files::TreeOptions& options);
 RootKey GetRootKey(const proto::handover::TreeOptions& message);
 
+bool IsWithinCapacity(const proto::handover::Load& load, const proto::handover::Load& capacity);
+
 // Another node's session, ready to be imported. It holds no claim, so destroying it is an abort.
 struct SessionCopy {
   proto::handover::Session state;
@@ -35,8 +37,10 @@ class SessionTransfer {
 
   // Returns the roots of the session's handles, which a destination must be able to open.
   static std::map<RootKey, proto::handover::TreeOptions> ExportRoots(const Session& session);
-  // Starts to sync the files that it has written, and returns their handles.
-  std::vector<HandleId> StartSyncs(Session& session);
+  // Adds what it needs of a destination, with one connection if it is transferable.
+  static void AddLoad(const Session& session, proto::handover::Load& load);
+  // Starts to sync the handle's file if it has written that. Returns IsSyncing.
+  bool StartSync(Session& session, HandleId handle_id);
   static bool IsSyncing(const Session& session, HandleId handle_id);
   // A quiesced session starts no request, answers no lock request that waited, and does not end.
   void SetQuiesced(Session& session, bool is_quiesced);
@@ -59,9 +63,13 @@ class SessionTransfer {
 
   // The destination's steps, in order.
 
-  Task<bool> CanOpenRoot(const proto::handover::TreeOptions& root);
-  // Returns nullopt if this node cannot open the root of one of the session's handles.
-  Task<std::optional<SessionCopy>> PrepareImport(proto::handover::Session state);
+  // `reserved_connection_count` connections are about to arrive with their sessions.
+  proto::handover::Load GetCapacity(std::size_t reserved_connection_count) const;
+  // Returns null if this node cannot open it.
+  Task<files::TreePointer> OpenRoot(const proto::handover::TreeOptions& root);
+  // `roots` has the results of OpenRoot. Returns nullopt if one that the session needs is null.
+  Task<std::optional<SessionCopy>> PrepareImport(
+      proto::handover::Session state, const std::map<RootKey, files::TreePointer>& roots);
   static void ApplyUpdate(SessionCopy& copy, const proto::handover::SessionUpdate& update);
   // Returns the session, quiesced. It holds nothing yet.
   SessionPointer ImportSession(const SessionCopy& copy,

@@ -59,14 +59,14 @@ UserQueuePointer ResourceCharge::GetUserQueue() const { return {account_, &accou
 
 MemoryPressure ResourceCharge::GetMemoryPressure() const {
   const std::size_t used_bytes = account_->amounts[ToInteger(Resource::kMemoryBytes)];
-  const std::size_t free_bytes = GetFreeAmount(Resource::kMemoryBytes);
+  const std::size_t free_bytes = account_->budget->GetFreeAmount(Resource::kMemoryBytes);
   if (used_bytes <= free_bytes / 2) return MemoryPressure::kNone;
   if (used_bytes <= free_bytes) return MemoryPressure::kHigh;
   return used_bytes <= 2 * free_bytes ? MemoryPressure::kFull : MemoryPressure::kExceeded;
 }
 
 bool ResourceCharge::CheckAvailable(Resource resource, std::size_t count) const {
-  const std::size_t free_count = GetFreeAmount(resource);
+  const std::size_t free_count = account_->budget->GetFreeAmount(resource);
   const bool is_count_available =
       count == 0 || (count <= free_count && account_->amounts[ToInteger(resource)] + count <=
                                                 kMaxCountPerFreeCount * (free_count - count));
@@ -98,9 +98,9 @@ std::string ResourceCharge::DescribeAmounts() const {
       max_bytes >> 20);
 }
 
-std::size_t ResourceCharge::GetFreeAmount(Resource resource) const {
-  const std::size_t capacity = account_->budget->capacities_[ToInteger(resource)];
-  return capacity - std::min(capacity, account_->budget->amounts_[ToInteger(resource)]);
+std::size_t NodeBudget::GetFreeAmount(Resource resource) const {
+  const std::size_t capacity = capacities_[ToInteger(resource)];
+  return capacity - std::min(capacity, amounts_[ToInteger(resource)]);
 }
 
 }  // namespace godwit::sessions

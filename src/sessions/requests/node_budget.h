@@ -34,6 +34,7 @@ class NodeBudget {
 
   // It divides the node's time among the same users.
   RequestScheduler& GetScheduler() { return scheduler_; }
+  std::size_t GetFreeAmount(Resource resource) const;
 
  private:
   friend class ResourceCharge;
@@ -71,8 +72,6 @@ class ResourceCharge {
   std::string DescribeAmounts() const;
 
  private:
-  std::size_t GetFreeAmount(Resource resource) const;
-
   std::shared_ptr<NodeBudget::Account> account_;
   NodeBudget::Amounts amounts_{};
 };

@@ -152,7 +152,7 @@ class RawClient:
 
     def __init__(self, address):
         host, port = address.rsplit(":", 1)
-        self.socket = socket.create_connection((host, int(port)), timeout=30)
+        self.socket = socket.create_connection((host.strip("[]"), int(port)), timeout=30)
         self._input = self.socket.makefile("rb")
         self.message_id = self.session_id = self.tree_id = self.channel_sequence = 0
         self.session_key = None

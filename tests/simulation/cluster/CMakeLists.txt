@@ -41,5 +41,5 @@ godwit_add_executable(godwit-sim
 
 godwit_add_test(cluster_simulation
   SOURCES crashed_handle_test.cc durable_handle_test.cc handover_test.cc
-    lease_confirmation_test.cc lock_history_test.cc moved_end_test.cc run_test.cc
+    lease_confirmation_test.cc lock_history_test.cc maintenance_test.cc moved_end_test.cc run_test.cc
   DEPENDS godwit::cluster_simulation)

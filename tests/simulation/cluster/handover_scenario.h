@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sessions/session_manager.h"
 #include "simulation/cluster/cluster.h"
 
 namespace godwit::simulation {
@@ -24,5 +25,33 @@ inline Scenario CreateHandoverScenario() {
   scenario.max_storage_latency = 500us;
   return scenario;
 }
+
+// The connection of a session at the source's public address.
+struct MovedConnection final : MovableSocket, sessions::ClientLink {
+  sessions::Attachment MakeAttachment() {
+    return {.link = this, .server_address = address + ":445", .is_transferable = false};
+  }
+  // As the SMB front end does when a socket closes.
+  void Close() {
+    unlink();
+    transfer_id.clear();
+    const sessions::SessionPointer session = manager->FindSession(session_id);
+    if (session && session->GetAttachment().link != nullptr) manager->AbandonSession(*session);
+  }
+
+  bool HasRequest() const override { return has_request; }
+  void HandleExport() override {}
+  void HandleImport(Daemon& daemon) override {
+    manager = &daemon.GetNode().GetSessionManager();
+    manager->AttachSession(*manager->FindSession(session_id), MakeAttachment());
+  }
+  void HandleResumption() override {}
+  void HandleReset() override { Close(); }
+  void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
+  void HandleDetached() override { unlink(); }
+
+  sessions::SessionManager* manager = nullptr;
+  bool has_request = false;
+};
 
 }  // namespace godwit::simulation

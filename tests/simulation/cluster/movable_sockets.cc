@@ -34,6 +34,15 @@ std::size_t MovableSockets::Quiesce(const std::string& address) {
   return std::ranges::count_if(ListSockets(address), &MovableSocket::HasRequest);
 }
 
+std::vector<SessionId> MovableSockets::ListBusySessions(const std::string& address) {
+  std::vector<SessionId> ids;
+  for (const MovableSocket* socket : ListSockets(address)) {
+    if (socket->HasRequest() && socket->session_id != SessionId{})
+      ids.push_back(socket->session_id);
+  }
+  return ids;
+}
+
 void MovableSockets::Export(const std::string& address, ExportHandler completion) {
   std::vector<std::string> ids;
   for (MovableSocket* socket : ListSockets(address)) {

@@ -28,6 +28,7 @@ class MovableSocket : public boost::intrusive::list_base_hook<
   virtual void HandleReset() = 0;
 
   std::string address;
+  SessionId session_id{};  // Only for ListBusySessions.
 
   std::string transfer_id;  // From its export to its import, or until its client gives up.
 };
@@ -44,7 +45,12 @@ class MovableSockets final : public sessions::MovableConnections {
     return held_addresses_.contains(socket.address);
   }
 
+  std::size_t CountConnections(const std::string& address) override {
+    return ListSockets(address).size();
+  }
   std::size_t Quiesce(const std::string& address) override;
+  std::vector<SessionId> ListBusySessions(const std::string& address) override;
+  void ResetBusyLogons(const std::string& /*address*/) override {}
   void Freeze(const std::string& address) override { held_addresses_.insert(address); }
   void Export(const std::string& address, ExportHandler completion) override;
   void Reset(const std::string& address) override;

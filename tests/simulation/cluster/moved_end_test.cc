@@ -18,34 +18,6 @@ using sessions::SessionPointer;
 constexpr sessions::TreeId kMovedTreeId{1};
 constexpr char kOwnerName[] = "owner";
 
-// The connection of a session at the source's public address.
-struct MovedConnection final : MovableSocket, sessions::ClientLink {
-  sessions::Attachment MakeAttachment() {
-    return {.link = this, .server_address = address + ":445", .is_transferable = false};
-  }
-  // As the SMB front end does when a socket closes.
-  void Close() {
-    unlink();
-    transfer_id.clear();
-    const SessionPointer session = manager->FindSession(session_id);
-    if (session && session->GetAttachment().link != nullptr) manager->AbandonSession(*session);
-  }
-
-  bool HasRequest() const override { return false; }
-  void HandleExport() override {}
-  void HandleImport(Daemon& daemon) override {
-    manager = &daemon.GetNode().GetSessionManager();
-    manager->AttachSession(*manager->FindSession(session_id), MakeAttachment());
-  }
-  void HandleResumption() override {}
-  void HandleReset() override { Close(); }
-  void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
-  void HandleDetached() override { unlink(); }
-
-  sessions::SessionManager* manager = nullptr;
-  SessionId session_id{};
-};
-
 // The parameter is the step. The session has a persistent handle with a lock, which another session
 // on the third node has open too.
 class MovedEndTest : public testing::TestWithParam<std::string_view>, sessions::ClientLink {

@@ -18,7 +18,7 @@ constexpr std::uint32_t kClusterCapability = 0x40;  // Its client registers with
 struct TreeConnectAttempt {
   explicit TreeConnectAttempt(Scheduler& scheduler) : completion(scheduler) {}
 
-  std::optional<Status> status;  // The result, or kRetry after the timeout.
+  std::optional<Status> status;  // The result, or kRetry after the timeout or an interruption.
   WaitQueue completion;
 };
 
@@ -41,6 +41,9 @@ Task<Status> ConnectTreeWithTimeout(Exchange& exchange, sessions::TreeId tree_id
   timer.Start(kTreeConnectTimeout, [&attempt] { attempt->completion.NotifyAll(); });
   server.requests.Spawn(
       RunTreeConnect(attempt, exchange.chain.session->core, tree_id, std::move(share)));
+  // A move repeats the request.
+  const ClientConnection::CancelScope cancel_scope(exchange.connection, exchange.header.message_id,
+                                                   [&attempt] { attempt->completion.NotifyAll(); });
   if (!attempt->status) co_await attempt->completion.Wait();
   if (!attempt->status) attempt->status = Status::kRetry;
   co_return *attempt->status;

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "sessions/continuity/handover/destination.h"
@@ -12,8 +13,8 @@ namespace godwit::handover {
 
 // Decides when a public address moves with its connections, and when its attempts end.
 //
-// An address that cannot move in this way stays while it has such sessions, and a forced drain
-// disconnects them.
+// An address that cannot move in this way stays while it has such sessions. A forced drain
+// disconnects those that keep it from moving.
 class AddressMover {
  public:
   AddressMover(sessions::SessionManager& sessions, records::LeaseTable& leases,
@@ -34,6 +35,13 @@ class AddressMover {
 
   // For a forced drain. Returns the addresses whose sessions it should not disconnect yet.
   std::vector<std::string> AwaitMoves();
+  // These two are for a session that is not transferable. The first returns true if no attempt can
+  // move its connection, for its address, a setting or a privilege.
+  bool IsUnmovable(const sessions::Session& session) const;
+  // Returns true if the attempts at its address have ended, and it can be the cause.
+  bool IsBlocking(const sessions::Session& session) const;
+  // Follows the disconnection of those, so that the other sessions of their addresses move.
+  void RepeatAttempts();
   // Returns the leaving addresses whose next attempt is due.
   std::vector<std::string> ListDueAddresses();
   Task<> MoveAddress(std::string address, bool is_serving);
@@ -44,10 +52,15 @@ class AddressMover {
     Time deadline;  // From then on, the address cannot move for some time.
     Time next_time = Time::min();
     int busy_count = 0;
+    ConnectionResult result{ConnectionOutcome::kFailed};  // The latest.
+    std::set<NodeId> refusing_nodes;
+    bool is_repetition = false;
   };
 
   Time GetTime() const { return sessions_.GetEnvironment().scheduler.GetTime(); }
   Attempts& StartAttempts(const std::string& address);
+  // Returns the recovery master's choice, or after its refusal in a drain another node, if any.
+  std::optional<NodeId> SelectDestination(const std::string& address, bool is_serving);
 
   sessions::SessionManager& sessions_;
   records::LeaseTable& leases_;

@@ -12,7 +12,10 @@ using addresses::Admission;
 using sessions::SessionPointer;
 
 constexpr Duration kExportPollInterval = 1ms;
-constexpr Duration kSyncTimeout = 2s;
+constexpr Duration kSyncTimeout = 2s;  // Since the latest sync has ended.
+// The clients' requests would queue behind more.
+constexpr std::size_t kMaxSyncCount = 32;
+constexpr Duration kLogonResetDelay = 300ms;
 // Most breaks end by then. A deletion cannot be repeated, so it no longer waits for a later end.
 constexpr Duration kBreakInterruptionDelay = 100ms;
 // An overloaded node needs longer for its backlog than any timeout that suits a blocked request. A
@@ -40,7 +43,7 @@ ConnectionExport::ConnectionExport(sessions::SessionManager& manager, records::L
       holder_(holder),
       address_(std::move(address)) {}
 
-Task<std::optional<SessionList>> ConnectionExport::Freeze(Duration timeout) {
+Task<std::optional<SessionList>> ConnectionExport::Freeze(Duration timeout, bool can_reset_logons) {
   const Time start_time = scheduler_.GetTime();
   const Time deadline = start_time + timeout;
   const Time max_deadline = start_time + kMaxFreezeTimeout;
@@ -50,9 +53,12 @@ Task<std::optional<SessionList>> ConnectionExport::Freeze(Duration timeout) {
       for (const SessionPointer& session : ListSessions())
         session->GetOpener().InterruptBreakWaits();
     }
+    if (can_reset_logons && scheduler_.GetTime() >= start_time + kLogonResetDelay)
+      connections_.ResetBusyLogons(address_);
     return busy_count;
   };
   if (!co_await WaitUntilIdle(quiesce_requests, deadline, max_deadline)) {
+    busy_session_ids_ = connections_.ListBusySessions(address_);
     Resume();
     co_return std::nullopt;
   }
@@ -60,9 +66,11 @@ Task<std::optional<SessionList>> ConnectionExport::Freeze(Duration timeout) {
   sessions_ = ListSessions();
   for (const SessionPointer& session : sessions_) transfer_.SetQuiesced(*session, true);
   const auto prepare_sessions = [this] {
-    return std::ranges::count_if(sessions_, [this](const SessionPointer& session) {
-      return !transfer_.PrepareExport(*session);
-    });
+    busy_session_ids_.clear();
+    for (const SessionPointer& session : sessions_) {
+      if (!transfer_.PrepareExport(*session)) busy_session_ids_.push_back(session->GetId());
+    }
+    return busy_session_ids_.size();
   };
   if (!co_await WaitUntilIdle(prepare_sessions, deadline, max_deadline)) {
     for (const SessionPointer& session : sessions_) transfer_.SetQuiesced(*session, false);
@@ -74,18 +82,37 @@ Task<std::optional<SessionList>> ConnectionExport::Freeze(Duration timeout) {
   co_return sessions_;
 }
 
-Task<> ConnectionExport::SyncFiles() {
+// Clients write meanwhile. A further pass shortens the freeze as long as it halves the remainder.
+Task<> ConnectionExport::SyncFiles(Duration& duration) {
+  for (std::size_t max_count = std::numeric_limits<std::size_t>::max();;) {
+    const std::size_t count = co_await SyncEachFile(duration);
+    if (count <= kMaxSyncCount || count > max_count) co_return;
+    max_count = count / 2;
+  }
+}
+
+Task<std::size_t> ConnectionExport::SyncEachFile(Duration& duration) {
   std::vector<std::pair<SessionPointer, sessions::HandleId>> handles;
   for (const SessionPointer& session : ListSessions()) {
-    for (const sessions::HandleId id : transfer_.StartSyncs(*session))
+    for (const sessions::HandleId id : session->GetHandles().ListIds())
       handles.emplace_back(session, id);
   }
-  const Time deadline = scheduler_.GetTime() + kSyncTimeout;
-  while (!handles.empty() && scheduler_.GetTime() < deadline) {
+  decltype(handles) syncs;
+  std::size_t sync_count = 0;
+  for (Time progress_time = scheduler_.GetTime();;) {
+    for (; !handles.empty() && syncs.size() < kMaxSyncCount; handles.pop_back()) {
+      if (!transfer_.StartSync(*handles.back().first, handles.back().second)) continue;
+      syncs.push_back(handles.back());
+      ++sync_count;
+    }
+    if (syncs.empty()) co_return sync_count;
     co_await SleepFor(scheduler_, kExportPollInterval);
-    std::erase_if(handles, [](const auto& entry) {
+    const auto has_ended = [](const auto& entry) {
       return !sessions::SessionTransfer::IsSyncing(*entry.first, entry.second);
-    });
+    };
+    const Time now = scheduler_.GetTime();
+    if (std::erase_if(syncs, has_ended) > 0) duration += now - std::exchange(progress_time, now);
+    if (now >= progress_time + kSyncTimeout) co_return 0;
   }
 }
 
@@ -109,6 +136,7 @@ void ConnectionExport::AddToCommit(Message::Commit& commit, NodeId destination) 
       sessions::SessionTransfer::ListDurableHandles(sessions_), destination);
   leases_ = lease_transfer_.BeginExport(sessions_);
   commit.set_address(address_);
+  commit.mutable_load()->set_connection_count(CountConnections());
   *commit.mutable_leases() = leases_;
 }
 

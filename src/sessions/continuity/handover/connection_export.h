@@ -23,11 +23,17 @@ class ConnectionExport {
 
   SessionList ListSessions() const { return ListConnectedSessions(manager_, address_); }
 
-  // Syncs the written files while their sessions are served.
-  Task<> SyncFiles();
+  std::size_t CountConnections() const { return connections_.CountConnections(address_); }
+
+  // Syncs the written files while their sessions are served, for as long as that progresses. It
+  // adds that time to `duration` as it passes.
+  Task<> SyncFiles(Duration& duration);
   // Stops the requests, and returns the sessions, prepared for their export. They continue if that
-  // takes longer than `timeout`, unless it is still making progress.
-  Task<std::optional<SessionList>> Freeze(Duration timeout);
+  // takes longer than `timeout`, unless it is still making progress. With `can_reset_logons`, a
+  // connection without a session does not cause that.
+  Task<std::optional<SessionList>> Freeze(Duration timeout, bool can_reset_logons);
+  // Returns the sessions that have made Freeze fail.
+  const std::vector<SessionId>& GetBusySessions() const { return busy_session_ids_; }
   void AddToCommit(Message::Commit& commit, NodeId destination);
   // Ends a frozen export until the sessions are yielded. They must continue first.
   void Resume();
@@ -43,6 +49,8 @@ class ConnectionExport {
   void HandOverAddress(std::optional<Member> successor);
 
  private:
+  // Returns the number of syncs, or zero if they have stalled.
+  Task<std::size_t> SyncEachFile(Duration& duration);
   // Polls `count_busy` until it returns zero. Returns false at the `deadline`, which a falling
   // count postpones.
   Task<bool> WaitUntilIdle(Function<std::size_t()> count_busy, Time deadline, Time max_deadline);
@@ -54,6 +62,7 @@ class ConnectionExport {
   sessions::LeaseTransfer lease_transfer_;
   addresses::Holder& holder_;
   const std::string address_;
+  std::vector<SessionId> busy_session_ids_;
   SessionList sessions_;  // Since the freeze.
   proto::handover::Leases leases_;
 };

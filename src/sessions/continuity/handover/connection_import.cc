@@ -21,6 +21,17 @@ ConnectionImport::ConnectionImport(sessions::SessionManager& manager, records::L
   lease_transfer_.Import(leases_);
 }
 
+Task<bool> ConnectionImport::AddRoute() {
+  auto route = co_await holder_.AddRoute(address_);
+  if (!route) {
+    manager_.GetEnvironment().logger.warn("refusing the SMB connections of public address {}: {}",
+                                          address_, route.error());
+    co_return false;
+  }
+  route_ = *std::move(route);
+  co_return true;
+}
+
 Task<> ConnectionImport::AdoptLeases() {
   contended_lease_indexes_ = co_await lease_transfer_.Adopt(leases_);
 }

@@ -20,6 +20,9 @@ class ConnectionImport {
 
   const std::string& GetAddress() const { return address_; }
 
+  // Returns false if this host could not restore the sockets. The route lasts as long as this
+  // object.
+  Task<bool> AddRoute();
   // Precedes the adoption of the handles.
   Task<> AdoptLeases();
   void DescribeAdoption(Message::Adopted& adopted) const;
@@ -44,6 +47,7 @@ class ConnectionImport {
   proto::handover::Leases leases_;
   std::vector<std::uint32_t> contended_lease_indexes_;
   std::vector<std::string> states_;
+  std::unique_ptr<addresses::Backend::Route> route_;
   std::unique_ptr<sessions::MovableConnections::Arrival> arrival_;
 };
 

@@ -38,6 +38,14 @@ void Destination::HandleMessage(NodeId sender, const Message& message) {
   }
 }
 
+Message Destination::DescribeCapacity() const {
+  Message message;
+  Message::ProbeAnswer& answer = *message.mutable_probe_answer();
+  answer.set_accepts_connections(sessions_.GetMovableConnections() != nullptr);
+  *answer.mutable_capacity() = session_transfer_.GetCapacity(reserved_connection_count_);
+  return message;
+}
+
 Destination::Transfer& Destination::FindOrCreateTransfer(NodeId source, std::uint64_t id) {
   std::shared_ptr<Transfer>& transfer = transfers_[source];
   if (!transfer) transfer = std::make_shared<Transfer>(Transfer{.id = id});
@@ -47,11 +55,12 @@ Destination::Transfer& Destination::FindOrCreateTransfer(NodeId source, std::uin
 Task<> Destination::PrepareTransfer(NodeId source) {
   const std::weak_ptr<Transfer> transfer = transfers_.at(source);
   auto received_sessions = std::move(transfers_.at(source)->received_sessions);
+  const auto roots = co_await OpenRoots(received_sessions);
   // In sequence, the storage calls of many sessions could exceed the source's timeout.
   std::vector<Task<std::optional<sessions::SessionCopy>>> preparations;
   preparations.reserve(received_sessions.size());
   for (auto& [id, state] : received_sessions) {
-    preparations.push_back(session_transfer_.PrepareImport(std::move(state)));
+    preparations.push_back(session_transfer_.PrepareImport(std::move(state), roots));
   }
   auto copies = co_await RunConcurrently(environment_.scheduler, std::move(preparations));
   if (transfer.expired()) co_return;
@@ -67,8 +76,28 @@ Task<> Destination::PrepareTransfer(NodeId source) {
   environment_.counters.Increment("handover.prepared");
 }
 
+Task<std::map<sessions::RootKey, files::TreePointer>> Destination::OpenRoots(
+    const std::map<std::uint64_t, proto::handover::Session>& sessions) {
+  std::map<sessions::RootKey, files::TreePointer> roots;
+  std::vector<files::TreePointer*> results;
+  std::vector<Task<files::TreePointer>> opens;
+  for (const auto& [id, state] : sessions) {
+    for (const auto& options : state.tree_options()) {
+      const auto [root, is_new] = roots.try_emplace(sessions::GetRootKey(options));
+      if (!is_new) continue;
+      results.push_back(&root->second);
+      opens.push_back(session_transfer_.OpenRoot(options));
+    }
+  }
+  const auto trees = co_await RunConcurrently(environment_.scheduler, std::move(opens));
+  for (std::size_t index = 0; index < trees.size(); ++index) *results[index] = trees[index];
+  co_return roots;
+}
+
 bool Destination::ImportSessions(Transfer& transfer, const Message::Commit& commit) {
-  if (is_refusing_) return false;
+  // Another source can have taken the capacity since the probe.
+  const auto capacity = session_transfer_.GetCapacity(reserved_connection_count_);
+  if (is_refusing_ || !sessions::IsWithinCapacity(commit.load(), capacity)) return false;
   for (const auto& update : commit.sessions()) {
     sessions::SessionTransfer::ApplyUpdate(transfer.prepared_sessions.at(update.id()), update);
     transfer.imported_sessions.push_back(
@@ -76,6 +105,10 @@ bool Destination::ImportSessions(Transfer& transfer, const Message::Commit& comm
   }
   if (!commit.address().empty()) {
     transfer.connections = std::make_unique<ConnectionImport>(sessions_, leases_, holder_, commit);
+    const std::size_t count = commit.load().connection_count();
+    reserved_connection_count_ += count;
+    transfer.reservation =
+        records::ScopedLock([this, count] { reserved_connection_count_ -= count; });
   }
   transfer.prepared_sessions.clear();
   environment_.counters.Increment("handover.imported");
@@ -85,6 +118,8 @@ bool Destination::ImportSessions(Transfer& transfer, const Message::Commit& comm
 // A node that has lost the storage keeps its lease for 3 s, and the sessions would end with it.
 Task<> Destination::AnswerCommit(NodeId source, std::shared_ptr<Transfer> transfer,
                                  bool is_imported) {
+  if (is_imported && transfer->connections)
+    is_imported = co_await transfer->connections->AddRoute();
   if (is_imported) is_imported = co_await renew_lease_();
   if (transfer->is_released) co_return;
   Message response;

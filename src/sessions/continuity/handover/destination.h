@@ -27,9 +27,9 @@ class Destination {
   void HandleMessage(NodeId sender, const Message& message);
   // For a node that will exit once it has no session.
   void RefuseImports() { is_refusing_ = true; }
-  // False makes a source give up. So it stays true during a stop, which refuses only the import:
-  // the source then tries the next destination.
-  bool AcceptsConnections() const { return sessions_.GetMovableConnections() != nullptr; }
+  // Returns the answer to a probe, without its roots. It accepts connections during a stop, which
+  // refuses only the import.
+  Message DescribeCapacity() const;
   // Returns true from the import of the address's sessions to their start.
   bool IsImporting(const std::string& address) const;
 
@@ -46,6 +46,7 @@ class Destination {
     std::map<std::uint64_t, sessions::SessionCopy> prepared_sessions;
     std::vector<sessions::SessionPointer> imported_sessions;
     std::unique_ptr<ConnectionImport> connections;  // If the sessions move with those.
+    records::ScopedLock reservation;                // Of `reserved_connection_count_`.
     Phase phase = Phase::kImporting;
     bool has_lost_session = false;  // The source has been declared dead before its adoption.
     bool is_released = false;       // The source has discarded them, or is dead.
@@ -53,6 +54,9 @@ class Destination {
 
   Transfer& FindOrCreateTransfer(NodeId source, std::uint64_t id);
   Task<> PrepareTransfer(NodeId source);
+  // Opens each root of `sessions` once.
+  Task<std::map<sessions::RootKey, files::TreePointer>> OpenRoots(
+      const std::map<std::uint64_t, proto::handover::Session>& sessions);
   // Imports all sessions or none.
   bool ImportSessions(Transfer& transfer, const Message::Commit& commit);
   Task<> AnswerCommit(NodeId source, std::shared_ptr<Transfer> transfer, bool is_imported);
@@ -71,6 +75,7 @@ class Destination {
   sessions::SessionTransfer session_transfer_{sessions_};
   std::multiset<std::string> awaited_addresses_;  // Of the restored connections.
   bool is_refusing_ = false;
+  std::size_t reserved_connection_count_ = 0;
   std::map<NodeId, std::shared_ptr<Transfer>> transfers_;  // By source.
   WaitQueue release_{environment_.scheduler};              // Of any transfer.
   TaskScope tasks_;

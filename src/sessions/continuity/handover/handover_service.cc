@@ -74,7 +74,7 @@ void HandoverService::HandleMessage(NodeId sender, const Message& message) {
       message.has_client_address()) {
     locator_.HandleMessage(sender, message);
   } else if (message.has_probe()) {
-    root_checker_.HandleProbe(sender, message, destination_.AcceptsConnections());
+    root_checker_.HandleProbe(sender, message, destination_.DescribeCapacity());
   } else if (message.has_probe_answer() || message.has_prepared() || message.has_is_imported() ||
              message.has_adopted() || message.has_connected()) {
     source_.HandleMessage(sender, message);

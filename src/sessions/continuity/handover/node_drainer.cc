@@ -4,6 +4,7 @@
 
 #include "cluster_log/stop_mode.h"
 #include "files/handles/handle.h"
+#include "sessions/continuity/durable_service.h"
 
 namespace godwit::handover {
 namespace {
@@ -18,6 +19,9 @@ constexpr Duration kLockPollInterval = 500ms;
 // so many nodes, or all, have refused their session. It is half of a stop's timeout.
 constexpr Duration kForcedCloseDelay = 15s;
 constexpr Duration kStopTimeout = 30s;
+// A stop continues for so long after a session has left or a sync has ended.
+constexpr Duration kStopProgressTimeout = 5s;
+constexpr Duration kOfferInterval = 1s;
 constexpr std::size_t kMinRefusalCount = 3;
 // From then on, a close in progress no longer delays the other sessions' durable handles.
 constexpr Duration kCloseTimeout = 10s;
@@ -63,16 +67,35 @@ bool NodeDrainer::AdvanceDrain() {
     force_start_time_.reset();
     disconnected_addresses_.clear();
     if (!is_last_stop) drainer.CancelPreparation();
+    if (!placement_.IsServing() && HasDisconnectedHandles() && close_count_ == 0 &&
+        GetTime() >= next_offer_time_) {
+      next_offer_time_ = GetTime() + kOfferInterval;
+      tasks_.Spawn(HandOverHandles());
+    }
     return false;
   }
   force_start_time_ = force_start_time_.value_or(GetTime());
   // Only the sessions that cannot move with their connections are disconnected.
   const std::vector<std::string> awaited_addresses = address_mover_.AwaitMoves();
   disconnected_addresses_.insert(awaited_addresses.begin(), awaited_addresses.end());
-  if (!awaited_addresses.empty() || !drainer.PrepareDisconnections(CanReleaseLocks()))
+  // A client can lose its connection until its session has left.
+  if (!awaited_addresses.empty()) has_handed_over_handles_ = false;
+  const auto must_disconnect = std::bind_front(&NodeDrainer::MustDisconnect, this);
+  if (!awaited_addresses.empty() ||
+      !drainer.PrepareDisconnections(CanReleaseLocks(), must_disconnect))
     return GetTime() < *force_start_time_ + kForcedCloseDelay;
   DisconnectSessions();
   return false;
+}
+
+// A restart has no deadline, so it waits for whatever another attempt could move.
+bool NodeDrainer::MustDisconnect(const Session& session) const {
+  return address_mover_.IsUnmovable(session) ||
+         (!IsRestart() && address_mover_.IsBlocking(session));
+}
+
+bool NodeDrainer::HasDisconnectedHandles() const {
+  return sessions_.GetSessionCount() == 0 && !sessions_.GetDurableService().GetTable().IsEmpty();
 }
 
 bool NodeDrainer::PrepareLastExit() {
@@ -88,10 +111,15 @@ bool NodeDrainer::PrepareLastExit() {
 }
 
 void NodeDrainer::DisconnectSessions() {
-  for (const SessionPointer& session : sessions_.GetDrainer().DisconnectSessions()) {
+  sessions::SessionDrainer& drainer = sessions_.GetDrainer();
+  const auto must_disconnect = std::bind_front(&NodeDrainer::MustDisconnect, this);
+  for (const SessionPointer& session : drainer.DisconnectSessions(must_disconnect)) {
     disconnected_addresses_.insert(sessions::GetHost(session->GetAttachment().server_address));
+    has_handed_over_handles_ = false;
     tasks_.Spawn(CloseSession(session));
   }
+  drainer.CancelPreparation();  // Further disconnections need their own.
+  if (!IsRestart()) address_mover_.RepeatAttempts();
   // An SMB client can reconnect through any node.
   for (const NodeId peer : placement_.ListServingPeers()) source_.SendRemovedNames(peer);
   if (close_count_ == 0 && !std::exchange(has_handed_over_handles_, true))
@@ -118,6 +146,7 @@ bool NodeDrainer::CheckCompletion() {
 
 bool NodeDrainer::IsVacant() const {
   return sessions_.GetSessionCount() + close_count_ == 0 &&
+         (IsForced() || !HasDisconnectedHandles()) &&
          !sessions_.GetDrainer().HasClosingConnection() &&
          addresses_.ListAddresses(environment_.self.id).empty();
 }
@@ -138,7 +167,8 @@ void NodeDrainer::HandleOversizedSession(const SessionPointer& session) {
 }
 
 void NodeDrainer::HandleRefusedSession(const SessionPointer& session) {
-  if (!IsForced() || !force_start_time_ || GetTime() < *force_start_time_ + kForcedCloseDelay)
+  if (!IsForced() || IsRestart() || !force_start_time_ ||
+      GetTime() < *force_start_time_ + kForcedCloseDelay)
     return;
   Refusals* refusals = source_.FindRefusals(*session);
   if (refusals == nullptr || session->HasEnded()) return;
@@ -177,7 +207,8 @@ bool NodeDrainer::CanReleaseLocks() const {
 }
 
 bool NodeDrainer::CanClose(const Session& session) const {
-  return CanReleaseLocks() || session.GetLockCount() == 0;
+  return CanReleaseLocks() ||
+         (IsRestart() ? session.GetHandleCount() : session.GetLockCount()) == 0;
 }
 
 bool NodeDrainer::IsStopInView() const {
@@ -203,8 +234,35 @@ Task<> NodeDrainer::CloseSession(SessionPointer session) {
   --close_count_;
 }
 
+std::size_t NodeDrainer::CountRemainingWork() const {
+  std::size_t count = sessions_.GetSessionCount();
+  sessions_.VisitSessions([&](const Session& session) {
+    for (const auto& [id, entry] : session.GetHandles().GetEntries())
+      count += sessions::SessionTransfer::IsSyncing(session, id) ? 1 : 0;
+  });
+  return count;
+}
+
+Task<> NodeDrainer::WaitForStopTimeout() {
+  const Time start_time = GetTime();
+  const Duration earlier_sync_duration = source_.GetSyncDuration();
+  const auto get_deadline = [&] {
+    return start_time + kStopTimeout + source_.GetSyncDuration() - earlier_sync_duration;
+  };
+  co_await SleepFor(environment_.scheduler, kStopTimeout - kStopProgressTimeout);
+  std::size_t min_count = CountRemainingWork();
+  for (Time progress_time = GetTime();
+       GetTime() < std::max(get_deadline(), progress_time + kStopProgressTimeout);) {
+    co_await SleepFor(environment_.scheduler, kLockPollInterval);
+    if (const std::size_t count = CountRemainingWork(); count < min_count) {
+      min_count = count;
+      progress_time = GetTime();
+    }
+  }
+}
+
 Task<> NodeDrainer::EnforceStopTimeout() {
-  co_await SleepFor(environment_.scheduler, kStopTimeout);
+  co_await WaitForStopTimeout();
   for (Time warning_time; stop_completion_;
        co_await SleepFor(environment_.scheduler, kLockPollInterval)) {
     const std::vector<SessionPointer> sessions = sessions_.ListSessions();
@@ -216,10 +274,11 @@ Task<> NodeDrainer::EnforceStopTimeout() {
     } else if (GetTime() >= warning_time) {
       warning_time = GetTime() + kStopTimeout;
       environment_.logger.warn(
-          "the stop waits for locks that cannot move, until `godwit node drain {} --force` or "
+          "the stop waits for {} that cannot move, until `godwit node drain {} --force` or "
           "SIGINT: user={:?} client={} lock_count={}",
-          environment_.self.id, (*holder)->GetUser().name,
-          (*holder)->GetAttachment().client_address, (*holder)->GetLockCount());
+          (*holder)->GetLockCount() > 0 ? "locks" : "handles", environment_.self.id,
+          (*holder)->GetUser().name, (*holder)->GetAttachment().client_address,
+          (*holder)->GetLockCount());
     }
   }
 }

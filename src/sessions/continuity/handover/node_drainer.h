@@ -26,6 +26,7 @@ class NodeDrainer {
   void HandleView();
   // See HandoverService::PrepareToStop.
   void StartStop(Callback completion);
+  void MarkRestart() { is_restart_ = true; }
   bool IsStopping() const { return is_stopping_; }
   bool IsForced() const;
 
@@ -33,7 +34,7 @@ class NodeDrainer {
   bool AdvanceDrain();
   // Starts to complete a stop if it can. Returns true if nothing remains to be done.
   bool CheckCompletion();
-  // Returns true if this node has neither a session nor an address.
+  // Returns true if this node has no session, address or disconnected handle.
   bool IsVacant() const;
 
   // Returns true if the session's public address leaves this node without waiting for it.
@@ -46,6 +47,10 @@ class NodeDrainer {
   Time GetTime() const { return environment_.scheduler.GetTime(); }
   cluster_log::NodeMode GetMode() const { return view_.GetMode(environment_.self.id); }
   bool CanReleaseLocks() const;
+  bool IsRestart() const { return is_restart_ && !CanReleaseLocks(); }
+  // For a session that is not transferable.
+  bool MustDisconnect(const sessions::Session& session) const;
+  bool HasDisconnectedHandles() const;
   // Returns true if it may close handles of a session that cannot move.
   bool CanClose(const sessions::Session& session) const;
   // Returns true if this node stops, and the view lets it serve only if no other member can.
@@ -56,6 +61,9 @@ class NodeDrainer {
   Task<> HandOverHandles();
   Task<> CloseHandle(sessions::SessionPointer session, sessions::HandleId handle_id);
   Task<> CloseSession(sessions::SessionPointer session);
+  // Counts the sessions, and their handles that are being synced.
+  std::size_t CountRemainingWork() const;
+  Task<> WaitForStopTimeout();
   Task<> EnforceStopTimeout();
   // Calls `completion` once the sessions that have already ended have closed their handles, and so
   // made their deletions on close, or after a timeout.
@@ -73,10 +81,12 @@ class NodeDrainer {
   std::optional<Time> force_start_time_;          // While IsForced.
   std::set<std::string> disconnected_addresses_;  // Of the SMB sessions that must leave since.
   bool has_handed_over_handles_ = false;
+  Time next_offer_time_ = Time::min();  // Of the handles, in a drain that is not forced.
   bool has_close_timed_out_ = false;
   std::size_t close_count_ = 0;  // Of sessions and handles, in progress.
 
   bool is_stopping_ = false;
+  bool is_restart_ = false;
   bool is_cluster_stop_ = false;   // All members were stopping at once, which ends every lock.
   bool is_exit_prepared_ = false;  // See SessionDrainer::PrepareExit.
   Time address_deadline_;          // Of the last node's stop.

@@ -4,12 +4,11 @@
 
 namespace godwit::handover {
 
-Task<> RootChecker::AnswerProbe(NodeId source, Message request, bool accepts_connections) {
+Task<> RootChecker::AnswerProbe(NodeId source, Message request, Message answer) {
   std::vector<std::shared_ptr<const Check>> checks;
   for (const auto& root : request.probe().roots()) checks.push_back(StartCheck(root));
-  Message answer;
   Message::ProbeAnswer& result = *answer.mutable_probe_answer();
-  result.set_accepts_connections(accepts_connections);
+  result.set_is_opening_roots(true);
   Timer timer(scheduler_);
   for (std::uint32_t index = 0; index < checks.size(); ++index) {
     const Check& check = *checks[index];
@@ -19,6 +18,7 @@ Task<> RootChecker::AnswerProbe(NodeId source, Message request, bool accepts_con
       co_await change_.Wait();
     }
     if (!check.is_available.value_or(false)) result.add_unavailable_root_indexes(index);
+    if (!check.is_available.value_or(true)) result.set_is_opening_roots(false);
   }
   messenger_.SendMessage(source, request.transfer_id(), std::move(answer));
 }
@@ -34,7 +34,7 @@ std::shared_ptr<const RootChecker::Check> RootChecker::StartCheck(
 }
 
 Task<> RootChecker::RunCheck(proto::handover::TreeOptions root, std::shared_ptr<Check> check) {
-  check->is_available = co_await session_transfer_.CanOpenRoot(root);
+  check->is_available = co_await session_transfer_.OpenRoot(root) != nullptr;
   running_checks_.erase(sessions::GetRootKey(root));
   change_.NotifyAll();
 }

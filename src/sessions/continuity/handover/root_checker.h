@@ -18,8 +18,9 @@ class RootChecker {
         session_transfer_(transfer),
         change_(scheduler) {}
 
-  void HandleProbe(NodeId source, const Message& message, bool accepts_connections) {
-    tasks_.Spawn(AnswerProbe(source, message, accepts_connections));
+  // `answer` has the fields that do not concern the roots.
+  void HandleProbe(NodeId source, const Message& message, Message answer) {
+    tasks_.Spawn(AnswerProbe(source, message, std::move(answer)));
   }
 
  private:
@@ -28,7 +29,7 @@ class RootChecker {
     std::optional<bool> is_available;  // Absent while the check runs.
   };
 
-  Task<> AnswerProbe(NodeId source, Message request, bool accepts_connections);
+  Task<> AnswerProbe(NodeId source, Message request, Message answer);
   // Joins a running check of the root, so that a volume that blocks occupies one storage job.
   std::shared_ptr<const Check> StartCheck(const proto::handover::TreeOptions& root);
   Task<> RunCheck(proto::handover::TreeOptions root, std::shared_ptr<Check> check);

@@ -5,6 +5,8 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "base/progress.h"
+
 namespace godwit::handover {
 namespace {
 
@@ -34,6 +36,18 @@ std::set<sessions::RootKey> ListRootKeys(const sessions::Session& session) {
   std::set<sessions::RootKey> keys;
   for (const auto& [key, root] : SessionTransfer::ExportRoots(session)) keys.insert(key);
   return keys;
+}
+
+std::set<sessions::RootKey> ListRefusedRoots(const sessions::Session& session,
+                                             const std::set<sessions::RootKey>& unavailable) {
+  if (unavailable.empty()) return {};
+  std::set<sessions::RootKey> roots = ListRootKeys(session);
+  std::erase_if(roots, [&](const sessions::RootKey& key) { return !unavailable.contains(key); });
+  return roots;
+}
+
+bool HasCapacity(const Message::ProbeAnswer& answer, const proto::handover::Load& load) {
+  return !answer.has_capacity() || sessions::IsWithinCapacity(load, answer.capacity());
 }
 
 void SetWithdrawals(const Moves& moves, Withdrawals withdrawals) {
@@ -82,26 +96,49 @@ Task<SessionList> Source::MoveSessions(Moves moves, bool is_forced) {
   co_return std::exchange(oversized_sessions_, {});
 }
 
-Task<ConnectionOutcome> Source::MoveConnections(ConnectionExport& connections, NodeId destination,
-                                                Duration freeze_timeout) {
+Task<std::optional<ConnectionResult>> Source::ProbeForConnections(ConnectionExport& connections,
+                                                                  NodeId destination) {
+  using enum ConnectionOutcome;
+  const SessionList sessions = connections.ListSessions();
+  Moves moves{{destination, sessions}};
+  if (!co_await ProbeDestinations(moves) || HasDelayedClaim()) co_return ConnectionResult{kFailed};
+  const Probe& probe = probes_.at(destination);
+  if (!probe.answer.accepts_connections()) co_return ConnectionResult{kUnsupported};
+  proto::handover::Load load;
+  load.set_connection_count(connections.CountConnections());
+  for (const SessionPointer& session : sessions) SessionTransfer::AddLoad(*session, load);
+  if (!HasCapacity(probe.answer, load)) {
+    environment_.logger.warn("destination={} lacks the capacity for {}; it has {}", destination,
+                             load.ShortDebugString(), probe.answer.capacity().ShortDebugString());
+    co_return ConnectionResult{kRefused};
+  }
+  if (probe.unavailable_roots->empty()) co_return std::nullopt;
+  ConnectionResult result{probe.answer.is_opening_roots() ? kFailed : kRefused};
+  for (const SessionPointer& session : sessions) {
+    if (!ListRefusedRoots(*session, *probe.unavailable_roots).empty())
+      result.blocking_session_ids.push_back(session->GetId());
+  }
+  co_return result;
+}
+
+Task<ConnectionResult> Source::MoveConnections(ConnectionExport& connections, NodeId destination,
+                                               Duration freeze_timeout, bool can_reset_logons) {
   using enum ConnectionOutcome;
   ++transfer_id_;
   // A session can still be yielded to an evicted node.
-  if (transfers_.contains(destination) || HasDelayedClaim()) co_return kFailed;
-  Moves moves{{destination, connections.ListSessions()}};
-  if (!co_await ProbeDestinations(moves) || HasDelayedClaim()) co_return kFailed;
-  const Probe& probe = probes_.at(destination);
-  if (!probe.accepts_connections || !probe.unavailable_roots->empty()) co_return kRefused;
+  if (transfers_.contains(destination) || HasDelayedClaim()) co_return {kFailed};
+  if (auto refusal = co_await ProbeForConnections(connections, destination)) co_return *refusal;
 
-  co_await connections.SyncFiles();
+  co_await connections.SyncFiles(sync_duration_);
   step_start_time_ = environment_.scheduler.GetTime();
   step_durations_.clear();
-  std::optional<SessionList> sessions = co_await connections.Freeze(freeze_timeout);
+  std::optional<SessionList> sessions =
+      co_await connections.Freeze(freeze_timeout, can_reset_logons);
   RecordStep("quiesce");
   if (!sessions) {
     environment_.logger.info(
         "postponing a move of SMB connections, whose requests have not ended:{}", step_durations_);
-    co_return kBusy;
+    co_return {kBusy, connections.GetBusySessions()};
   }
   std::size_t size = 0;
   for (const SessionPointer& session : *sessions)
@@ -111,7 +148,7 @@ Task<ConnectionOutcome> Source::MoveConnections(ConnectionExport& connections, N
       !messenger_.GetView().GetServingNodes().contains(destination)) {
     ContinueSessions(*sessions);
     connections.Resume();
-    co_return is_too_large ? kRefused : kFailed;
+    co_return {is_too_large ? kRefused : kFailed};
   }
   CopySessions(destination, *std::move(sessions));
   transfers_.at(destination).has_connections = true;
@@ -119,12 +156,12 @@ Task<ConnectionOutcome> Source::MoveConnections(ConnectionExport& connections, N
   environment_.counters.Increment("handover.connections_frozen");
   co_await WaitForDecisions();
   const auto transfer = transfers_.find(destination);
-  if (transfer == transfers_.end()) co_return kFailed;
+  if (transfer == transfers_.end()) co_return {kFailed};
   if (transfer->second.state == State::kAdopted)
-    co_return co_await SendConnections(destination, connections) ? kMoved : kFailed;
+    co_return {co_await SendConnections(destination, connections) ? kMoved : kFailed};
   // The destination is evicted. Its clients need not wait for its death to connect again.
   std::exchange(transfer->second.connections, nullptr)->Reset();
-  co_return kFailed;
+  co_return {kFailed};
 }
 
 Task<bool> Source::SendConnections(NodeId destination, ConnectionExport& connections) {
@@ -132,8 +169,7 @@ Task<bool> Source::SendConnections(NodeId destination, ConnectionExport& connect
   co_await connections.HandleAdoption(transfer.adoption);
   RecordStep("adopt");
   Message leases;
-  const std::vector<std::string> states =
-      co_await connections.Export(*leases.mutable_final_leases());
+  std::vector<std::string> states = co_await connections.Export(*leases.mutable_final_leases());
   RecordStep("export");
   transfer.connections = nullptr;
   environment_.counters.Increment("handover.connections_exported");
@@ -141,9 +177,10 @@ Task<bool> Source::SendConnections(NodeId destination, ConnectionExport& connect
   // A later incarnation has not adopted the sessions.
   const Member successor = transfer.destination;
   if (messenger_.GetView().HasMember(successor)) {
-    for (const std::string& state : states) {
+    for (std::string& state : states) {
+      CountBulkStep();
       Message message;
-      message.set_connection(state);
+      message.set_connection(std::move(state));
       messenger_.SendMessage(destination, transfer_id_, std::move(message));
     }
     messenger_.SendMessage(destination, transfer_id_, std::move(leases));
@@ -209,13 +246,19 @@ Task<bool> Source::ProbeDestinations(Moves& moves) {
     co_return false;
   }
   for (auto& [destination, sessions] : moves) {
-    const std::set<sessions::RootKey>& unavailable = *probes_.at(destination).unavailable_roots;
-    if (unavailable.empty()) continue;
+    const Probe& probe = probes_.at(destination);
+    proto::handover::Load load;
     std::erase_if(sessions, [&, node = destination](const SessionPointer& session) {
-      std::set<sessions::RootKey> roots = ListRootKeys(*session);
-      std::erase_if(roots,
-                    [&](const sessions::RootKey& key) { return !unavailable.contains(key); });
-      if (roots.empty()) return false;
+      std::set<sessions::RootKey> roots = ListRefusedRoots(*session, *probe.unavailable_roots);
+      proto::handover::Load next_load = load;
+      SessionTransfer::AddLoad(*session, next_load);
+      // The sessions of an address move all or none; see ProbeForConnections.
+      const bool fits =
+          !session->GetAttachment().is_transferable || HasCapacity(probe.answer, next_load);
+      if (roots.empty() && fits) {
+        load = std::move(next_load);
+        return false;
+      }
       RecordRefusal(*session, node, std::move(roots));
       return true;
     });
@@ -239,7 +282,11 @@ void Source::RecordRefusal(const sessions::Session& session, NodeId destination,
   ++failure_counts_[session.GetId()];
   environment_.counters.Increment("handover.refused");
   Refusals& refusals = refusals_[session.GetId()];
-  if (!refusals.contains(destination) && !roots.empty()) {
+  if (!refusals.contains(destination) && roots.empty()) {
+    environment_.logger.info(
+        "cannot hand over the session of user={:?} client={}: destination={} is full",
+        session.GetUser().name, session.GetAttachment().client_address, destination);
+  } else if (!refusals.contains(destination)) {
     environment_.logger.warn(
         "cannot hand over the session of user={:?} client={}: destination={} cannot open path={:?}",
         session.GetUser().name, session.GetAttachment().client_address, destination,
@@ -374,7 +421,7 @@ void Source::HandleMessage(NodeId sender, const Message& message) {
   if (message.has_probe_answer()) {
     if (message.transfer_id() != transfer_id_) return;
     Probe& probe = probes_.at(sender);
-    probe.accepts_connections = message.probe_answer().accepts_connections();
+    probe.answer = message.probe_answer();
     probe.unavailable_roots.emplace();
     for (const std::uint32_t index : message.probe_answer().unavailable_root_indexes()) {
       probe.unavailable_roots->insert(probe.roots.at(index));
@@ -424,6 +471,7 @@ void Source::CommitTransfer(NodeId destination, Transfer& transfer) {
   Message message;
   for (const SessionPointer& session : transfer.sessions) {
     session_transfer_.ExportUpdate(*session, *message.mutable_commit()->add_sessions());
+    SessionTransfer::AddLoad(*session, *message.mutable_commit()->mutable_load());
   }
   if (transfer.connections != nullptr)
     transfer.connections->AddToCommit(*message.mutable_commit(), destination);

@@ -23,9 +23,16 @@ using Refusals = std::map<NodeId, Refusal>;
 
 enum class ConnectionOutcome : std::uint8_t {
   kMoved,
-  kRefused,  // The destination cannot take them.
-  kBusy,     // Their requests have not ended in time.
-  kFailed,   // Another attempt can succeed.
+  kUnsupported,  // The destination lacks the setting or the privilege for them.
+  kRefused,      // It lacks a share or the capacity.
+  kBusy,         // Their requests have not ended in time.
+  kFailed,       // Another attempt can succeed.
+};
+
+struct ConnectionResult {
+  ConnectionOutcome outcome{};
+  // If not empty, the other sessions could have moved without these.
+  std::vector<SessionId> blocking_session_ids;
 };
 
 // The sending side of transfers.
@@ -51,8 +58,12 @@ class Source {
 
   // The same for the sessions of a public address, which move all or none. Their connections follow
   // with the last message, so their clients get lease breaks from this node until then.
-  Task<ConnectionOutcome> MoveConnections(ConnectionExport& connections, NodeId destination,
-                                          Duration freeze_timeout);
+  // The last two parameters are those of ConnectionExport::Freeze.
+  Task<ConnectionResult> MoveConnections(ConnectionExport& connections, NodeId destination,
+                                         Duration freeze_timeout, bool can_reset_logons);
+
+  // No timeout of a move or a stop counts the time in which syncs have progressed.
+  Duration GetSyncDuration() const { return sync_duration_; }
 
   // Sends the names that `node` needs to continue the saves of this node's clients.
   void SendRemovedNames(NodeId node);
@@ -91,11 +102,14 @@ class Source {
   struct Probe {
     std::vector<sessions::RootKey> roots;
     std::optional<std::set<sessions::RootKey>> unavailable_roots;  // Absent until the answer.
-    bool accepts_connections = false;
+    Message::ProbeAnswer answer;
   };
 
   // Returns true if every destination answers. Removes the sessions that it refuses from `moves`.
   Task<bool> ProbeDestinations(Moves& moves);
+  // Returns nullopt if `destination` can take `connections`.
+  Task<std::optional<ConnectionResult>> ProbeForConnections(ConnectionExport& connections,
+                                                            NodeId destination);
   // Returns true if an adoption would wait for an absent node, while its session is quiesced.
   bool HasDelayedClaim() const;
   void RecordRefusal(const sessions::Session& session, NodeId destination,
@@ -131,6 +145,7 @@ class Source {
   SessionList oversized_sessions_;
   std::string step_durations_;
   Time step_start_time_;
+  Duration sync_duration_{};
   bool has_connected_ = false;  // The latest transfer's destination has restored its connections.
   std::map<sessions::SessionId, Refusals> refusals_;
   std::map<sessions::SessionId, int> failure_counts_;

@@ -1,0 +1,140 @@
+"""One client, or a destination's lack of something, costs no other client its connection."""
+
+import contextlib
+import os
+import shutil
+import socket
+import struct
+
+import pytest
+
+from local_cluster import run_cluster, wait_until
+from namespace_cluster import NamespaceCluster, run_ip
+from slow_storage import SlowStorage
+from smb.raw_client import Command, Status, answer_challenge, encode_read, encode_text
+from smb.test_connection_moves import SUBNETS, MovingAddress, find_holder
+from smb.test_previous_versions import LABELS, open_version, read_data
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="TCP_REPAIR needs CAP_NET_ADMIN")
+
+
+@contextlib.contextmanager
+def keep_document_open(client):
+    file_id = client.open_file("document", share="")
+    yield
+    assert client.write_data(file_id, 0, b"new") == Status.SUCCESS
+
+
+def test_previous_version_moves(start_cluster, connect_smb):
+    cluster = start_cluster(2, arguments=["--set", "smb.snapshot_directory=.snapshots"])
+    directory = cluster.share_directory / ".snapshots" / LABELS[0]
+    directory.mkdir(parents=True)
+    (directory / "plan").write_text("old")
+    moving, reader = MovingAddress(cluster), connect_smb(cluster, 1)
+    _, file_id = open_version(reader, "plan", LABELS[0])
+    moving.move_away_and_back()
+    assert read_data(reader, file_id) == b"old"
+
+
+def test_stop_disconnects_only_the_client_of_a_deleted_share(fresh_cluster, connect_smb):
+    directory = fresh_cluster.share_directory.parent / "retired"
+    directory.mkdir()
+    fresh_cluster.run_cli("share", "add", "retired", directory, "--write=*")
+    MovingAddress(fresh_cluster)
+    reader = connect_smb(fresh_cluster, 1)
+    assert reader.connect_tree("retired") == Status.SUCCESS
+    file_id = reader.open_file("notes", "r")
+    fresh_cluster.run_cli("share", "remove", "retired")
+    shutil.rmtree(directory)
+    with keep_document_open(connect_smb(fresh_cluster, 1)):
+        fresh_cluster.terminate_node(1)
+    with pytest.raises(ConnectionError):
+        reader.close_file(file_id)
+
+
+def test_blocked_tree_connect_moves(fresh_cluster, connect_smb, exit_stack, tmp_path):
+    storage = exit_stack.enter_context(
+        SlowStorage(tmp_path / "backing", tmp_path / "archive", thread_count=32))
+    fresh_cluster.run_cli("share", "add", "archive", storage.mount_point, "--write=*")
+    moving, client = MovingAddress(fresh_cluster), connect_smb(fresh_cluster, 1)
+    path = encode_text(r"\\server\archive")
+    with storage.add_rule(block=True):
+        client.send_request(Command.TREE_CONNECT, struct.pack("<H2xHH", 9, 72, len(path)) + path)
+        moving.move()
+    assert client.receive_response().status == Status.SUCCESS
+
+
+def test_throttled_logons_do_not_keep_their_address(fresh_cluster, connect_smb, connect_socket):
+    moving = MovingAddress(fresh_cluster)
+    with keep_document_open(connect_smb(fresh_cluster, 1)):
+        # Each connection has enough wrong passwords queued to outlast the drain.
+        for _ in range(8):
+            client, challenges = connect_socket(fresh_cluster, 1), {}
+            client.negotiate_dialect()
+            for _ in range(4):
+                client.session_id = 0
+                challenges[client.session_id] = client.request_challenge()
+            for client.session_id, challenge in challenges.items():
+                token, _ = answer_challenge(challenge, "service", "its previous password")
+                client.send_request(Command.SESSION_SETUP,
+                                    struct.pack("<H10xHH8x", 25, 88, len(token)) + token)
+        moving.move()
+
+
+def test_full_destination_refuses_the_connections(start_cluster, connect_smb):
+    cluster = start_cluster(2)
+    cluster.restart_with_descriptor_limit(512)  # For about 180 connections.
+    moving = MovingAddress(cluster)
+    clients = [connect_smb(cluster, node_id) for node_id in (0, 1) for _ in range(100)]
+    assert cluster.run_cli("--timeout", 3, "node", "drain", 1, check=False).returncode != 0
+    assert find_holder(cluster, moving.address) == 1
+    for client in clients[:90]:
+        client.close()
+    wait_until(lambda: find_holder(cluster, moving.address) == 0, timeout=60)
+    for client in clients[90:]:
+        assert client.close_file(client.open_file("file")) == Status.SUCCESS
+
+
+def test_move_waits_until_large_responses_are_delivered(fresh_cluster, connect_leasing):
+    moving, size, read_count = MovingAddress(fresh_cluster), 1 << 20, 3
+    (fresh_cluster.share_directory / "file").write_bytes(bytes(size))
+    clients = [connect_leasing(fresh_cluster, 1) for _ in range(100)]
+    for client in clients:
+        file_id = client.open_file("file", "r")
+        for _ in range(read_count):
+            client.send_request(Command.READ, encode_read(file_id, size), size)
+    log_path = next(fresh_cluster.directory.glob("nodes/1/*.log"))
+    for client in clients:
+        client.socket.recv(1, socket.MSG_PEEK)
+    fresh_cluster.run_cli("--timeout", 1, "node", "drain", 1, check=False)
+    wait_until(lambda: "postponing a move" in log_path.read_text())
+    assert find_holder(fresh_cluster, moving.address) == 1
+    for client in clients:
+        for _ in range(read_count):
+            assert client.receive_final_response().status == Status.SUCCESS
+    wait_until(lambda: find_holder(fresh_cluster, moving.address) not in (1, None), timeout=60)
+
+
+class SeparateSubnetCluster(NamespaceCluster):
+    """Its hosts have only public addresses in the clients' subnet."""
+
+    PUBLIC_SUBNETS = {"192.0.2.{}/24": "198.51.100.{}/24", "2001:db8::{}/64": "2001:db8:1::{}/64"}
+
+    def _get_public_subnet(self):
+        return self.PUBLIC_SUBNETS[self._subnet]
+
+    def _create_network(self):
+        super()._create_network()
+        run_ip(f"address add {self._get_public_subnet().format(1)} dev eth0"
+               + " nodad" * (":" in self._subnet))
+
+
+@pytest.mark.parametrize("family", SUBNETS)
+def test_connections_move_to_a_host_without_an_address_in_their_subnet(tmp_path, connect_smb,
+                                                                       family):
+    if not NamespaceCluster.is_supported():
+        pytest.skip("network namespaces are not available")
+    with run_cluster(tmp_path, SeparateSubnetCluster, SUBNETS[family]) as cluster:
+        moving = MovingAddress(cluster)
+        with keep_document_open(connect_smb(cluster, 1)):
+            moving.move_away_and_back()

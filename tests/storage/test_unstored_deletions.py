@@ -27,6 +27,22 @@ def open_saved_file(client):
     return client.open_file("plan", "rwd")
 
 
+def test_deletion_through_a_node_without_a_log_leaves_the_file(start_slow_cluster, connect_smb):
+    cluster, storage = start_slow_cluster(1)
+    cluster.stop()
+    with storage.add_rule("write", path="cluster/intent-logs/*", error=errno.ENOSPC):
+        cluster.start()
+        client = connect_smb(cluster, 0)
+        file_id = open_saved_file(client)
+        assert client.set_info(file_id, DISPOSITION_CLASS, b"\1") == Status.DISK_FULL
+        assert client.close_file(file_id) == Status.SUCCESS
+        assert (storage.backing_directory / "data/plan").exists()
+    file_id = client.open_file("plan", "d", disposition=1)
+    assert client.set_info(file_id, DISPOSITION_CLASS, b"\1") == Status.SUCCESS
+    assert client.close_file(file_id) == Status.SUCCESS
+    assert not (storage.backing_directory / "data/plan").exists()
+
+
 def test_deletion_survives_a_move_to_a_node_that_cannot_store_it(start_slow_cluster, connect_smb):
     cluster, storage = start_slow_cluster()
     client = connect_smb(cluster, 0)

@@ -165,7 +165,7 @@ Task<Result<Location>> LinkDeleter::ReadDeletedLink(const Handle& handle) {
 
 // Precedes the deletion of the handle's link at `location`. Unless it `keeps_creation_time`, the
 // name's next file has its own. After kDiskFull the deletion proceeds, because it can free the
-// volume.
+// share's volume.
 Task<Status> LinkDeleter::RecordDeletedName(const Handle& handle, const Result<Location>& location,
                                             bool keeps_creation_time,
                                             proto::RemovedEntry& removed_entry) {
@@ -180,8 +180,18 @@ Task<Status> LinkDeleter::RecordDeletedName(const Handle& handle, const Result<L
         location->parent, location->GetName(),
         ToFileInfo(*location->metadata, location->attributes.value()).creation_time);
   }
-  co_return co_await RecordRemovedName(services_.removed_entries, services_.resolver, *handle.tree,
-                                       *location, &removed_entry);
+  const Status status = co_await RecordRemovedName(services_.removed_entries, services_.resolver,
+                                                   *handle.tree, *location, &removed_entry);
+  co_return status == Status::kDiskFull && !co_await IsVolumeFull(handle)
+      ? Status::kUnexpectedIoError
+      : status;
+}
+
+// A deletion that cannot be stored is refused, unless it can free a full volume.
+Task<bool> LinkDeleter::IsVolumeFull(const Handle& handle) {
+  constexpr std::uint64_t kMinAvailableBytes = 1 << 20;
+  const auto usage = co_await services_.attributes.GetSpaceUsage(*handle.tree);
+  co_return usage && usage->available_bytes < kMinAvailableBytes;
 }
 
 // Syncs what the handles that closed during a deletion have written; see IsBeingDeleted.
@@ -207,6 +217,11 @@ Task<Status> LinkDeleter::DeleteLink(Handle& handle, DeletionAcknowledgement ack
                                     : co_await services_.attributes.QueryInfo(handle);
   if (!info) co_return info.error();
   if (info->is_read_only) co_return Status::kCannotDelete;
+  // Once the link is delete-pending, only a stored end could cancel that.
+  if (acknowledgement == DeletionAcknowledgement::kImmediate) {
+    const SystemResult<> reserved = co_await services_.intent_log.ReserveSpace(1);
+    if (!reserved && !co_await IsVolumeFull(handle)) co_return ToStatus(reserved);
+  }
   Result<std::vector<EntryLock>> locks;
   if (handle.is_directory) locks = co_await LockEmptyDirectory(handle);
   if (!locks) co_return locks.error();

@@ -11,6 +11,10 @@ namespace godwit {
 class OperationTracker;
 }  // namespace godwit
 
+namespace godwit::intent_log {
+class IntentLog;
+}  // namespace godwit::intent_log
+
 namespace godwit::files {
 
 class ChangeReporter;
@@ -48,6 +52,7 @@ class LinkDeleter {
     FileAttributes& attributes;
     StreamDeleter& stream_deleter;
     StreamCloser& stream_closer;
+    intent_log::IntentLog& intent_log;
   };
 
   explicit LinkDeleter(Services services) : services_(services) {}
@@ -83,6 +88,7 @@ class LinkDeleter {
                                  bool keeps_creation_time, proto::RemovedEntry& removed_entry);
   Task<Status> UpdateDeletion(Handle& handle, locking::LinkUpdate update);
   Task<Status> WaitForFinalName(const Handle& handle);
+  Task<bool> IsVolumeFull(const Handle& handle);
   Task<Status> SyncUndeletedFile(Handle& handle);
   Task<> RequestEarlyDeletion(Handle& handle, OperationTracker& deletions);
   Task<Status> AwaitStepWithTimer(Handle& handle, Task<Status> step);

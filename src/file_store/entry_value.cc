@@ -91,6 +91,8 @@ bool IsCacheable(const FileMetadata& file) {
 }
 
 bool CanChangeTimeHideChange(const FileMetadata& file, Time read_time, const Scheduler& scheduler) {
+  // With such a resolution, a wrong clock would hide the changes of a whole second for good.
+  if (file.change_time.time_since_epoch() % 1s == Duration()) return true;
   const WallTime wall_time = scheduler.GetWallTime() - (scheduler.GetTime() - read_time);
   return file.change_time > wall_time - kMaxClockDifference;
 }

@@ -16,6 +16,13 @@ bool HasEnded(const proto::FilesMessage::ProbeTurn& turn) {
   return turn.round() > CoherenceProbe::kLastRound || turn.outcome_case() != turn.OUTCOME_NOT_SET;
 }
 
+// Such a write fails, and can still land after a later one.
+bool CanAbandonWrites(const MountInfo& mount) {
+  const std::string options = ',' + mount.options + ',';
+  return mount.type.starts_with("nfs") && (options.find(",soft,") != std::string::npos ||
+                                           options.find(",softerr,") != std::string::npos);
+}
+
 }  // namespace
 
 Task<ShareResult<Mount>> VolumeVerifier::VerifyMount(const ShareAddress& address,
@@ -24,6 +31,11 @@ Task<ShareResult<Mount>> VolumeVerifier::VerifyMount(const ShareAddress& address
   const auto info = co_await storage_.Run(
       [&](FileSystem& file_system) { return file_system.GetMountInfo(*directory.descriptor); });
   if (!info) co_return Fail(ToShareError(info.error()));
+  if (CanAbandonWrites(*info)) {
+    co_return Fail(ShareError{fmt::format(
+        "its mount has options={:?}, and so can abandon a write; mount it with \"hard\"",
+        info->options)});
+  }
   if (info->is_local && purpose == Purpose::kService)
     co_return Mount{*info, IoMode::kBuffered, true};
 

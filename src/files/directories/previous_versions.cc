@@ -6,6 +6,7 @@
 #include "file_store/names.h"
 #include "file_store/owned_descriptor.h"
 #include "file_store/snapshot_jobs.h"
+#include "records/directories/version_ids.h"
 #include "volumes/mount_session.h"
 #include "volumes/share_roots.h"
 
@@ -13,7 +14,6 @@ namespace godwit::files {
 namespace {
 
 // Separates the derived IDs from those of shares, which are assigned from 0 upwards.
-constexpr std::uint32_t kVersionIdFlag = std::uint32_t{1} << 31;
 
 // Omits the directories inside another share, where its clients could create a false snapshot.
 std::vector<std::string> ListBasePaths(const ShareRoot& root) {
@@ -105,8 +105,8 @@ Task<Result<TreePointer>> PreviousVersions::ConnectVersion(const Tree& tree, Ver
   version->options.root_path = (*root)->path;
   // Another snapshot can get the name of one that is withdrawn.
   const std::string name = fmt::format("{} {}", time.time_since_epoch().count(), (*root)->inode);
-  version->options.file_system_id =
-      kVersionIdFlag | static_cast<std::uint32_t>(HashName(name, tree.options.file_system_id));
+  version->options.file_system_id = names::kVersionIdFlag | static_cast<std::uint32_t>(HashName(
+                                                                name, tree.options.file_system_id));
   version->options.is_read_only = true;
   version->options.volume = {};
   if (tree.options.traverse_bypass_time >= time) version->options.traverse_bypass_time.reset();

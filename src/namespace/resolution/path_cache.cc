@@ -1,5 +1,7 @@
 #include "namespace/resolution/path_cache.h"
 
+#include "records/directories/version_ids.h"
+
 namespace godwit::files {
 namespace {
 
@@ -92,7 +94,7 @@ Task<Result<PathEntryPointer>> PathCache::RunLoad(Slot& slot, const Tree& tree,
 void PathCache::DiscardVolume(std::uint32_t file_system_id) {
   std::vector<Key> keys;
   for (const auto& [key, slot] : slots_) {
-    if (key.first.file_system_id == file_system_id) keys.push_back(key);
+    if (names::IsVolumeOrVersion(key.first.file_system_id, file_system_id)) keys.push_back(key);
   }
   std::ranges::sort(keys);
   for (const Key& key : keys) DiscardEntry(slots_.at(key));

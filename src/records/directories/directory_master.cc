@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/check.h"
+#include "records/directories/version_ids.h"
 
 namespace godwit::names {
 namespace {
@@ -361,7 +362,7 @@ void DirectoryMaster::ResumeRequests() {
 
 void DirectoryMaster::DiscardVolume(std::uint32_t file_system_id) {
   for (const records::RecordKey& key : store_.ListKeys()) {
-    if (key.file_system_id != file_system_id) continue;
+    if (!IsVolumeOrVersion(key.file_system_id, file_system_id)) continue;
     store_.FindRecord(key)->ClearEntries(store_.TakeStamp());
   }
 }

@@ -58,6 +58,17 @@ def test_version_is_read_only_and_ignores_the_live_locks(snapshot_cluster, conne
     )
 
 
+def test_refresh_shows_a_file_that_was_added_to_a_version(start_slow_cluster, connect_smb):
+    cluster, storage = start_slow_cluster(2, arguments=["--set", "smb.snapshot_directory=.snaps"])
+    cluster.run_cli("share", "set", "data", "--storage-access", "exclusive")
+    (snapshot := storage.backing_directory / "data/.snaps" / LABELS[0]).mkdir(parents=True)
+    client = connect_smb(cluster, 0)
+    assert open_version(client, "plan", LABELS[0])[0] == Status.OBJECT_NAME_NOT_FOUND
+    (snapshot / "plan").write_text("old")
+    cluster.run_cli("share", "refresh", "data")
+    assert open_version(client, "plan", LABELS[0])[0] == Status.SUCCESS
+
+
 def test_right_to_execute_reads_no_version(snapshot_cluster, connect_smb):
     client, execute_access = connect_smb(snapshot_cluster, 0), 0x20
     snapshot_cluster.run_cli("acl", "set", "data/plan", "allow:Everyone:traverse:none")

@@ -95,6 +95,15 @@ TEST_P(ExpiredValuesTest, RecentChangeTimeHidesNoLaterChange) {
   EXPECT_TRUE(value.ReadInfoAfterExpiry().is_read_only);
 }
 
+TEST_P(ExpiredValuesTest, ChangeTimeInWholeSecondsConfirmsNothing) {
+  ExpiredValue value = CacheValue(/*file_age=*/40s);
+  WallTime& change_time = value.GetInode().metadata.change_time;
+  change_time = std::chrono::floor<std::chrono::seconds>(change_time) - 3600s;
+  ASSERT_FALSE(value.ReadInfoAfterExpiry().is_read_only);
+  value.SetReadOnlyAttribute();
+  EXPECT_TRUE(value.ReadInfoAfterExpiry().is_read_only);
+}
+
 INSTANTIATE_TEST_SUITE_P(, ExpiredValuesTest,
                          testing::Combine(testing::Values("simulated", "fuse.simulated"),
                                           testing::Values(Request::kStat, Request::kListing)));

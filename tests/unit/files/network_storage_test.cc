@@ -220,5 +220,18 @@ TEST_F(NetworkStorageTest, FailedCallDoesNotDenyThatTheShareExists) {
   EXPECT_EQ(TryConnect(client), kUnexpectedIoError);
 }
 
+TEST(NfsMountTest, MountThatCanAbandonWritesIsRefused) {
+  for (const char* option : {"hard", "soft", "softerr"}) {
+    FileCluster cluster({}, /*seed=*/1, MountInfo{.type = "nfs4", .options = "rw,hard,softreval"});
+    const Client client = cluster.Connect(0);
+    cluster.volume.CreateDirectories("/other");
+    cluster.volume.SetMountInfo(
+        {.type = "nfs4", .options = fmt::format("rw,{},proto=tcp", option)});
+    const auto tree = cluster.simulation.RunTask(
+        client.service.ConnectTree({.root_path = "/other", .file_system_id = 7}));
+    EXPECT_EQ(GetStatus(tree), option == std::string_view("hard") ? kSuccess : kBadNetworkName);
+  }
+}
+
 }  // namespace
 }  // namespace godwit::files

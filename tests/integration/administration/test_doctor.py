@@ -40,10 +40,17 @@ def start_daemon(degraded_cluster, exit_stack):
 
 
 @pytest.mark.parametrize("day_offset", [-30, 5000])
-def test_node_whose_calendar_is_outside_the_certificates_joins(
-        degraded_cluster, start_daemon, faulty_environment, day_offset):
-    start_daemon(env=faulty_environment | {"CLOCK_OFFSET_SECONDS": str(day_offset * 86400)})
-    degraded_cluster.run_cli("--node", 2, "db", "put", "settings", "key", "value")
+def test_member_whose_calendar_has_left_the_certificates_accepts_a_joiner(
+        degraded_cluster, start_daemon, faulty_environment, tmp_path, day_offset):
+    step_path = tmp_path / "step"
+    step_path.touch()
+    start_daemon(env=faulty_environment | {"CLOCK_OFFSET_SECONDS": str(min(day_offset, 0) * 86400),
+                                           "CLOCK_STEP_FILE": str(step_path)})
+    os.truncate(step_path, max(day_offset, 0) * 86400)
+    degraded_cluster.kill_node(1)
+    degraded_cluster.start_node(1)
+    degraded_cluster.run_cli("--node", 1, "db", "put", "settings", "key", "value")
+    assert degraded_cluster.get_active_node_ids() == {0, 1, 2}
 
 
 def test_new_cluster_passes(fresh_cluster):

@@ -4,6 +4,7 @@
 
 #include "file_store/access_rules.h"
 #include "files/context.h"
+#include "namespace/intents/cancelled_deletions.h"
 
 namespace godwit::files {
 namespace {
@@ -38,6 +39,15 @@ Task<Status> ApplyToPath(FileService& service, const Tree& tree, std::string_vie
     const Status close_status = co_await service.Close(*opened->handle);
     if (status != Status::kFileClosed) co_return status == Status::kSuccess ? close_status : status;
   }
+}
+
+Task<Status> CancelDeletion(Context& context, Handle& handle) {
+  const HandleTable::Call call(context.handles, handle);
+  const Status status =
+      co_await context.deleter.SetDeletePending(handle, /*is_delete_pending=*/false);
+  if (status != Status::kSuccess) co_return status;
+  co_return co_await StoreCancellation(
+      {context.locks, context.modifications, context.attribute_jobs, context.syncer}, handle);
 }
 
 Task<Result<OpenResult>> OpenVersion(FileService& service, const Tree& tree, std::string_view path,
@@ -173,7 +183,8 @@ void FileService::AbandonHandle(Handle& handle) {
 }
 
 Task<Status> FileService::SetDeletePending(Handle& handle, bool is_delete_pending) {
-  return context_->deleter.SetDeletePending(handle, is_delete_pending);
+  if (is_delete_pending) return context_->deleter.SetDeletePending(handle, is_delete_pending);
+  return CancelDeletion(*context_, handle);
 }
 
 Task<Result<std::size_t>> FileService::Read(Handle& handle, std::uint64_t offset,

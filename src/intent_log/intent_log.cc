@@ -35,8 +35,10 @@ void IntentLog::HandleView(const cluster_log::View& view) {
   if (death_count_ == 0 && !view.HasMember(environment_.self)) return;
   const std::vector<Member> previous_members = poll_.GetLiveMembers();
   poll_.HandleView(view);
-  if (death_count_ == 0)
+  if (death_count_ == 0) {
+    admission_generation_ = view.generation;
     writer_.Open({cluster_directory_, FormatLogName(environment_.self, view.generation)});
+  }
   const auto is_live = [this](Member member) { return poll_.IsLive(member); };
   if (death_count_ == 0 || !std::ranges::all_of(previous_members, is_live)) ++death_count_;
   ScheduleCollection();

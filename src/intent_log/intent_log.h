@@ -29,6 +29,9 @@ class IntentLog {
   void HandleView(const cluster_log::View& view);
   void HandleMessage(NodeId sender, const Message& message);
 
+  // That of the first view in which this incarnation is a member.
+  Generation GetAdmissionGeneration() const { return admission_generation_; }
+
   // Returns an ID whose key no other call returns, on any node.
   IntentId AllocateId(IntentKind kind);
 
@@ -100,6 +103,7 @@ class IntentLog {
   std::string cluster_directory_;
   membership::MemberPoll<Message> poll_;
   LogWriter writer_;
+  Generation admission_generation_{};
   std::uint64_t last_serial_number_ = 0;
   std::map<IntentKind, OrphanHandler> orphan_handlers_;
   std::map<std::string, DeadLog> dead_logs_;

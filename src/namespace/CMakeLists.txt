@@ -1,5 +1,6 @@
 godwit_add_library(namespace
   SOURCES
+    intents/cancelled_deletions.cc
     intents/deletion_claims.cc
     intents/intent_replayer.cc
     intents/intents.cc

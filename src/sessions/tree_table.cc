@@ -133,8 +133,9 @@ Task<Result<files::TreePointer>> TreeTable::Find(TreeId tree_id) {
   co_return authorized->tree;
 }
 
-void TreeTable::Import(TreeId tree_id, std::string share) {
-  trees_[tree_id] = {std::move(share), nullptr, kUnknownPolicyVersion};
+void TreeTable::Import(TreeId tree_id, Entry entry) {
+  entry.policy_version = kUnknownPolicyVersion;
+  trees_[tree_id] = std::move(entry);
 }
 
 void TreeTable::ReleaseRemovedRoots() {

@@ -38,7 +38,7 @@ class TreeTable {
   Task<Status> Connect(TreeId tree_id, std::string share);
   Task<> WaitForConnect(TreeId tree_id);
   // Adds a tree of a session that has moved here. Its first use checks the access and connects it.
-  void Import(TreeId tree_id, std::string share);
+  void Import(TreeId tree_id, Entry entry);
   // Returns false for an unknown tree. The caller closes its handles.
   bool Remove(TreeId tree_id) { return trees_.erase(tree_id) > 0; }
   void Clear() { trees_.clear(); }

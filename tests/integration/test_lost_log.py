@@ -13,8 +13,12 @@ import pytest
 import godwit
 from administration.helpers import make_set_arguments, read_log, write_script
 from local_cluster import run_program, wait_until
+from smb.raw_client import RawClient, Status
+from smb.samba_programs import get_credentials, get_smb_address
 from test_persistent import (commit_to_all_replicas, find_files_with, get_log_directory,
                              get_state_directory)
+
+DISPOSITION_INFORMATION = 13
 
 
 def run_daemon(cluster, node_id, *arguments, **options):
@@ -294,6 +298,30 @@ def test_recovery_does_not_repeat_a_cancelled_deletion(start_cluster):
     run_daemon(cluster, 0, "--recover-from-rollback")
     cluster.start()
     assert cluster.run_cli("get", "data/plan", "-", check=False).stdout == "saved"
+
+
+@pytest.mark.parametrize("path", ["plan", "plan:notes"])
+@pytest.mark.parametrize("is_deleted_again", [False, True])
+def test_reverted_intent_log_repeats_no_cancelled_deletion(start_cluster, path, is_deleted_again):
+    cluster = start_cluster(1)
+    client = RawClient(get_smb_address(cluster))
+    assert client.log_on(*get_credentials(cluster)) == client.connect_tree("data") == Status.SUCCESS
+    file_id = client.open_file(path, "rwd")
+    assert client.set_info(file_id, DISPOSITION_INFORMATION, b"\1") == Status.SUCCESS
+    directory, copy = get_cluster_directory(cluster) / "intent-logs", cluster.directory / "copy"
+    shutil.copytree(directory, copy)
+    assert client.set_info(file_id, DISPOSITION_INFORMATION, b"\0") == Status.SUCCESS
+    if is_deleted_again:
+        assert client.set_info(file_id, DISPOSITION_INFORMATION, b"\1") == Status.SUCCESS
+    cluster.kill_node(0)
+    client.close()
+    if not is_deleted_again:
+        shutil.copytree(copy, directory, dirs_exist_ok=True)
+    cluster.start_node(0)
+    with contextlib.closing(RawClient(get_smb_address(cluster))) as client:
+        assert client.log_on(*get_credentials(cluster)) == Status.SUCCESS
+        assert client.connect_tree("data") == Status.SUCCESS
+        assert (client.try_open(path, disposition=1) != Status.SUCCESS) == is_deleted_again
 
 
 def test_replica_of_a_stopped_node_has_the_last_commit(start_cluster, connect):

@@ -2,6 +2,7 @@
 
 #include "file_store/hidden_links.h"
 #include "files/directories/change_reporter.h"
+#include "namespace/intents/cancelled_deletions.h"
 #include "namespace/resolution/entry_locks.h"
 #include "namespace/transactions/link_names.h"
 #include "namespace/transactions/link_remover.h"
@@ -199,12 +200,27 @@ Task<Status> IntentReplayer::RecoverRename(const UnfinishedIntent& unfinished, b
   co_return ToStatus(recovered);
 }
 
+// Fails with kObjectNameNotFound if it has ended the intent. Only one from before this node's
+// admission can stem from a reverted log.
+Task<Status> IntentReplayer::EndCancelledDeletion(const UnfinishedIntent& intent) {
+  const Generation admission_generation = services_.intent_log.GetAdmissionGeneration();
+  if (intent.id.version.generation >= admission_generation) co_return Status::kSuccess;
+  const JobKey key = MakeFileJobKey(intent.content.file_system_id(), intent.content.inode());
+  const auto is_cancelled = co_await services_.storage.Run(key, [&](FileSystem& file_system) {
+    return IsDeletionCancelled(file_system, intent, admission_generation);
+  });
+  if (is_cancelled == false) co_return Status::kSuccess;
+  const bool has_ended = is_cancelled && co_await services_.intent_log.EndIntent(intent.id);
+  co_return has_ended ? Status::kObjectNameNotFound : Status::kUnexpectedIoError;
+}
+
 // The open keeps the link's state, so a cancellation after the confirmation voids the update.
 Task<Status> IntentReplayer::RestoreDeletion(const UnfinishedIntent& intent) {
   const auto link = MakeOpenRequest(intent.content);
   const auto grant = co_await services_.locks.Open(link.first, link.second);
   if (!grant) co_return grant.error() == Status::kDeletePending ? Status::kSuccess : grant.error();
   Status status = co_await ConfirmIntent(services_.intent_log, intent);
+  if (status == Status::kSuccess) status = co_await EndCancelledDeletion(intent);
   if (status == Status::kSuccess) {
     services_.environment.counters.Increment("files.restored_deletions");
     locking::LinkUpdate update{.is_delete_pending = true,

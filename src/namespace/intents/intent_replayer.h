@@ -41,6 +41,8 @@ class IntentReplayer {
   Task<Status> CheckDeletionIsRestored(const UnfinishedIntent& intent);
 
  private:
+  Task<Status> EndCancelledDeletion(const UnfinishedIntent& intent);
+
   Services services_;
 };
 

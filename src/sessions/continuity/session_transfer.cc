@@ -166,6 +166,8 @@ std::vector<wire::Session> SessionTransfer::ExportSession(const Session& session
     wire::Session::Tree& tree = *state.add_trees();
     tree.set_id(ToInteger(id));
     tree.set_share(entry.share);
+    tree.set_home_share(entry.home_share);
+    tree.set_home_path(entry.home_path);
   }
   if (session.state_.attachment.is_transferable) {
     for (const std::string& token : session.previous_resume_tokens_) state.add_resume_tokens(token);
@@ -320,7 +322,9 @@ SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
   session->handles_.SetLastId(state.last_handle_id());
   session->replay_log_.ImportState(state.replay_log());
   for (const wire::Session::Tree& tree : state.trees()) {
-    session->trees_.Import(TreeId{tree.id()}, tree.share());
+    session->trees_.Import(
+        TreeId{tree.id()},
+        {.share = tree.share(), .home_share = tree.home_share(), .home_path = tree.home_path()});
   }
   for (const wire::HandleState& handle : state.handles()) {
     CountBulkStep();

@@ -144,6 +144,16 @@ def test_new_share_changes_no_connected_home(homes, connect, exit_stack, options
         assert "first" in homes.run_commands("erik", "ls", share="erik")
 
 
+def test_moved_session_keeps_its_home(restricted_root_cluster, connect):
+    cluster = restricted_root_cluster
+    homes = HomeShare(cluster)
+    session = connect(cluster, 1, user="erik", password=PASSWORD)
+    session.mkdir("erik", "first")
+    cluster.run_cli("share", "add", "erik", homes.directory, "--write", "*")
+    cluster.run_cli("node", "drain", 1)
+    assert session.listdir("erik") == ["first"]
+
+
 def test_previous_version_of_another_accounts_home_is_refused(root_cluster, start_cluster,
                                                               connect_user):
     cluster = start_cluster(1, arguments=["--set", "smb.snapshot_directory=.snapshots"])

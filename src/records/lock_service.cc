@@ -386,6 +386,17 @@ Task<Status> LockService::BreakCachedBlockers(RecordKey key, OpenRequest request
                                                                     : Status::kCancelled;
 }
 
+Task<Status> LockService::BreakReadLeases(RecordKey key) {
+  const auto grant = co_await Open(key, {.mode = {Access::kWrite, Access::kAll}});
+  if (!grant) co_return grant.error();
+  const Status status = (co_await ReserveWrite(*grant->claim, {locking::MakeUnboundedRange(0),
+                                                               locking::RangeMode::kResize}))
+                            .map([](const ScopedLock&) { return Status::kSuccess; })
+                            .value_or(Status::kWithdrawn);
+  co_await closer_.CloseOrphanedHandle(*grant->claim);
+  co_return status;
+}
+
 Task<Result<Version>> LockService::Lock(HandleClaim& handle,
                                         std::span<const locking::RangeLock> locks, LockWait* wait) {
   // `handle` may be destroyed before the request ends.

@@ -175,6 +175,9 @@ class LockService {
   // caching of the opens that conflict, and returns kRetry with `wait` pending, or else the probe's
   // status.
   Task<Status> BreakCachedBlockers(RecordKey key, OpenRequest request, BreakWait& wait);
+  // For a stream that is about to be removed, and whose opens the caller delays. A handle without
+  // data access conflicts with no share mode, but can keep its client's cache.
+  Task<Status> BreakReadLeases(RecordKey key);
   static SessionId GetSession(const HandleClaim& handle);
   // Returns true while a wait can last until a fence, which can fail for any time.
   bool HasEvictedNode() const;

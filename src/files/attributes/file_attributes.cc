@@ -10,6 +10,7 @@
 #include "files/directories/change_reporter.h"
 #include "files/handles/handle_table.h"
 #include "files/handles/link_locator.h"
+#include "files/io/cache_owners.h"
 #include "files/io/data_cache.h"
 #include "files/io/modification_claims.h"
 #include "files/streams/stream_data.h"
@@ -137,7 +138,8 @@ Task<Status> FileAttributes::SetAttributes(Handle& handle, AttributeUpdate updat
   }
   const HandleTable::Call call(handles_, handle);
   Result<records::ScopedLock> lock;
-  if (ChangesStoredAttributes(update) ||
+  const bool updates_owners = update.modification_time && !handle.has_checked_cache_owners;
+  if (ChangesStoredAttributes(update) || updates_owners ||
       (update.modification_time && handle.identity.birth_time == WallTime{}))
     lock = co_await AwaitInterruptibly(locks_.LockName(GetAttributeLockKey(GetFileKey(handle))));
   if (!lock) co_return lock.error();
@@ -147,8 +149,11 @@ Task<Status> FileAttributes::SetAttributes(Handle& handle, AttributeUpdate updat
   std::optional<FileTime> fixed_time = update.modification_time;
   UpdateEffects effects;
   const auto apply_update = [&](FileSystem& file_system) {
+    const auto apply = [&] {
+      return ApplyUpdate(file_system, handle.tree->root->mount.info, file, update, effects);
+    };
     const SystemResult<> result =
-        ApplyUpdate(file_system, handle.tree->root->mount.info, file, update, effects);
+        updates_owners ? CacheOwners::ChangeTime(file_system, file, apply) : apply();
     if (!result || fixed_time || update.keeps_modification_time != true) return ToStatus(result);
     return ToStatus(ExtendedAttributes::List(file_system, file)
                         .and_then(ReadFileInfo)
@@ -157,7 +162,8 @@ Task<Status> FileAttributes::SetAttributes(Handle& handle, AttributeUpdate updat
   const Status status = co_await modifications_.RunChange(
       handle, ChangesStoredAttributes(update) ? Modification::kAttributes : Modification::kData,
       [&](EffectToken) { return storage_.Run(GetJobKey(handle), apply_update); });
-  if (effects.has_written_attributes) modifications_.RecordAttributeChange(handle);
+  if (effects.has_written_attributes || updates_owners)
+    modifications_.RecordAttributeChange(handle);
   if (effects.is_partial || status == Status::kUnexpectedIoError)
     co_await reporter_.ReportAttributeUpdate(handle, update);
   if (status != Status::kSuccess) co_return status;

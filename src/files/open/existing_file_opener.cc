@@ -338,6 +338,7 @@ class ExistingFileOpener::Open {
       if (status == Status::kSharingViolation)
         status =
             co_await owner_.locks_.BreakCachedBlockers(key, request, *attempt_.options.break_wait);
+      if (status == Status::kSuccess) status = co_await owner_.locks_.BreakReadLeases(key);
       if (status == Status::kRetry || status == Status::kWithdrawn || status == Status::kCancelled)
         co_return attempt_.attempts.HandleRecordStatus(status);
       if (status != Status::kSuccess) co_return Status::kSharingViolation;

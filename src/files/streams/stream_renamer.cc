@@ -84,6 +84,7 @@ Task<Status> StreamRenamer::MoveStream(Handle& handle, std::string new_name, boo
   if (*replaced_name && !can_replace) co_return Status::kObjectNameCollision;
 
   status = co_await locks_.ProbeOpen(key, kExclusiveOpen);
+  if (status == Status::kSuccess && *replaced_name) status = co_await locks_.BreakReadLeases(key);
   if (status != Status::kSuccess)
     co_return status == Status::kSharingViolation ? Status::kAccessDenied : status;
   const auto grant = co_await locks_.Open(

@@ -65,11 +65,11 @@ std::optional<records::LeaseRequest> ParseLeaseRequest(OplockLevel level, std::s
   return request;
 }
 
-records::LeaseTag ParseParentLease(std::string_view context) {
+records::LeaseTag ParseParentLease(std::string_view context, const Guid& client_guid) {
   if (context.size() != sizeof(LeaseContext)) return {};
   const LeaseContext lease = ReadLeaseContext(context);
   if ((lease.flags & LeaseContext::kHasParentKey) == 0) return {};
-  return records::MakeLeaseTag(lease.parent_key);
+  return records::MakeLeaseTag({client_guid, lease.parent_key});
 }
 
 bool IsValidLeaseContext(std::string_view context) {

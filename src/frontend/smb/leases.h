@@ -72,7 +72,7 @@ OplockLevel ToOplockLevel(records::Caching caching);
 std::optional<records::LeaseRequest> ParseLeaseRequest(OplockLevel level, std::string_view context,
                                                        Dialect dialect, const Guid& client_guid);
 // Returns the tag of the parent directory's lease key in `context`, or zero.
-records::LeaseTag ParseParentLease(std::string_view context);
+records::LeaseTag ParseParentLease(std::string_view context, const Guid& client_guid);
 bool IsValidLeaseContext(std::string_view context);
 // Returns the data of RqLs in the response to `request_context`. Requires: `state` has a key.
 std::string EncodeLeaseContext(const records::LeaseState& state, std::string_view request_context);

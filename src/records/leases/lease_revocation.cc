@@ -78,9 +78,7 @@ bool MustRevoke(const LeaseEntry& entry, const Revocation& revocation) {
          IsAffected(entry, revocation);
 }
 
-LeaseTag MakeLeaseTag(const Guid& key) {
-  return LeaseTag{XXH3_64bits(key.data(), key.size()) | 1U};
-}
+LeaseTag MakeLeaseTag(const LeaseKey& key) { return LeaseTag{XXH3_64bits(&key, sizeof(key)) | 1U}; }
 
 bool HasLeaseConflict(const LeaseTable& table, const RecordKey& key, const Revocation& revocation) {
   for (const RecordKey& stream : ListAffectedStreams(table, key, revocation)) {
@@ -171,7 +169,7 @@ void BreakDirectoryLeases(LeaseTable& table, const RecordKey& key, LeaseTag spar
     // An oplock belongs to a file that has reused the inode number of the removed directory.
     const std::optional<LeaseKey> lease_key = entry.lease.GetState().key;
     if (entry.is_arriving || !HasAny(entry.lease.GetEnforcedCaching(), Caching::kRead) ||
-        !lease_key || MakeLeaseTag(lease_key->key) == spared_lease) {
+        !lease_key || MakeLeaseTag(*lease_key) == spared_lease) {
       continue;
     }
     ++break_count;

@@ -9,6 +9,7 @@
 
 #include "base/function.h"
 #include "base/ids.h"
+#include "base/time.h"
 #include "locking/byte_range.h"
 #include "locking/caching.h"
 #include "locking/entry_id.h"
@@ -28,11 +29,11 @@ struct LeaseKey {
   friend auto operator<=>(const LeaseKey&, const LeaseKey&) = default;
 };
 
-// A hash of LeaseKey::key. A handle's changes spare the directory lease whose key its open has
+// A hash of a LeaseKey. A handle's changes spare the directory lease whose key its open has
 // named as the parent's (MS-FSA 2.1.4.12). Zero is none.
 enum class LeaseTag : std::uint64_t {};
 
-LeaseTag MakeLeaseTag(const Guid& key);
+LeaseTag MakeLeaseTag(const LeaseKey& key);
 
 // What a client may have cached under an earlier lease, and no write caching protects.
 enum class LostCache : std::uint8_t { kNone, kValid, kOutdated };
@@ -45,6 +46,8 @@ struct LeaseRequest {
   bool is_key_of_inode = false;
   // The lease may have no write caching beside this handle, for which `caching` has none.
   bool forbids_write_caching = false;
+  // A file that has changed since then gets no new caching.
+  std::optional<WallTime> max_change_time;
   // The open is durable and can be replayed, so it completes even after its connection is lost.
   bool is_replayable = false;
   // The client may have handles of the file from an earlier connection.

@@ -9,6 +9,9 @@ namespace {
 
 using records::Caching;
 
+// Linux reconnects as soon as it notices a disconnection.
+constexpr Duration kLinuxGracePeriod = 3s;
+
 std::optional<FileTime> GetFixedTime(const files::Handle& handle) {
   const std::unique_ptr<FileTime>& time = handle.fixed_modification_time;
   return time ? std::optional(*time) : std::nullopt;
@@ -69,7 +72,12 @@ bool DurableHandle::IsRestorable() const {
 
 bool DurableHandle::IsAwaited(Time now) const {
   if (phase == Phase::kAttached || !IsKept()) return false;
-  if (!durability.is_drained() && !HasLocks() && CanYieldToConflicts()) return false;
+  if (!durability.is_drained() && !HasLocks() && CanYieldToConflicts()) {
+    // Linux keeps its locks to itself under write caching, and ignores their later refusal.
+    return durability.is_always_reconnected() && HasCaching(Caching::kWrite) &&
+           (!disconnection_time ||
+            now < *disconnection_time + std::min(kLinuxGracePeriod, GetGracePeriod()));
+  }
   if (!disconnection_time) return true;
   // Write caching cannot end without its client, which may have cached writes and locks.
   if (durability.is_resilient() && HasCaching(Caching::kWrite)) return now < GetExpiryTime();

@@ -20,6 +20,7 @@ from smb.raw_client import (EMPTY_BODY, EXCLUSIVE, UNLOCK, Command, SigningClien
                             encode_close, encode_create, encode_lock, encode_read, encode_text,
                             encode_write)
 from smb.samba_programs import get_credentials, get_smb_address, run_samba_program
+from smb.test_leases import encode_rename, send_set_info
 from smb.test_notification import ADDED, decode_events, encode_notify, start_watch
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="TCP_REPAIR needs CAP_NET_ADMIN")
@@ -185,6 +186,18 @@ def test_break_in_progress_continues(moving, client, other, path, options):
     assert opened.status == Status.SUCCESS
     assert read_data(other, opened.file_id, 6) == b"cached"
     assert client.take_breaks() == []
+
+
+def test_rename_awaits_a_break_that_has_moved(cluster, moving, client, connect_leasing, path):
+    renamer = connect_leasing(cluster, 2)
+    file_id = renamer.open_file(path, access="d")
+    client.open_leased(path, "RH", access="r")
+    send_set_info(renamer, file_id, RENAME_CLASS, encode_rename(f"{path}.new"))
+    notification = client.receive_break()
+    moving.move_away_and_back()
+    assert (cluster.share_directory / path).exists()
+    client.acknowledge_break(notification)
+    assert renamer.receive_final_response().status == Status.SUCCESS
 
 
 def test_waiting_open_and_the_rest_of_its_compound_continue(moving, client, other, path):

@@ -8,6 +8,7 @@ import time
 import pytest
 
 from local_cluster import wait_until
+from smb.channel_client import ChannelClient
 from smb.leasing_client import Break, DirectoryClient, LinuxClient
 from smb.raw_client import Status
 from smb.test_leases import DISPOSITION, END_OF_FILE, RENAME, encode_rename, send_set_info
@@ -19,6 +20,12 @@ HIDDEN = struct.pack("<32xI4x", 0x2)
 
 class LinuxDirectoryClient(LinuxClient, DirectoryClient):
     pass
+
+
+class OtherDirectoryClient(ChannelClient):
+    """Has a client GUID of its own."""
+
+    encode_lease = DirectoryClient.encode_lease
 
 
 @pytest.fixture
@@ -200,6 +207,12 @@ def test_silent_holder_delays_no_change_and_a_failure_breaks_every_lease(start_c
     for path in paths:
         assert writer.try_open(f"{path}/new", disposition=CREATE) == Status.SUCCESS
     assert time.monotonic() - pause_time < 2.5  # It is evicted after 3 s.
+
+
+def test_parent_key_spares_no_lease_of_another_client(cluster, connect_smb, holder, directory):
+    handle = lease_directory(holder, directory)
+    change_entry(connect_smb(cluster, 1, OtherDirectoryClient), directory, "create", handle.key)
+    assert holder.receive_break() == Break(handle.key, "RH", "", True)
 
 
 def test_node_that_hears_no_peer_breaks_its_leases(start_cluster, connect):

@@ -2,7 +2,12 @@
 
 import struct
 
+import pytest
+
+from smb.leasing_client import Break
 from smb.raw_client import Status
+
+OVERWRITE = 4
 
 
 def test_delayed_open_gets_no_lease_with_an_outdated_size(start_slow_cluster, connect_leasing):
@@ -19,3 +24,13 @@ def test_delayed_open_gets_no_lease_with_an_outdated_size(start_slow_cluster, co
     response = client.receive_final_response()
     lease_state = response.body[-16]
     assert lease_state == 0 or response.body[48:56] == struct.pack("<Q", 12)
+
+
+@pytest.mark.parametrize("node_id", [0, 1])
+def test_overwrite_breaks_the_lease_of_a_removed_stream(cluster, connect_leasing, path, node_id):
+    holder, saver = connect_leasing(cluster, 0), connect_leasing(cluster, node_id)
+    saver.close_file(saver.open_file(f"{path}:tags"))
+    handle = holder.open_leased(f"{path}:tags", "R", access="")
+    assert handle.caching == "R"
+    saver.open_file(path, disposition=OVERWRITE)
+    assert holder.take_breaks() == [Break(handle.key, "R", "", False)]

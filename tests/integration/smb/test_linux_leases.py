@@ -1,10 +1,11 @@
 """The node's answers to the defects of Linux's client; see journal/linux-client-defects.md."""
 
-import os
 import struct
+import time
 
 import pytest
 
+from local_cluster import wait_until
 from smb.channel_client import ENCRYPTION, EncryptingTransport
 from smb.drain_helpers import run_set_up
 from smb.leasing_client import OPLOCK_BREAK, Break, DirectoryClient
@@ -14,7 +15,7 @@ from smb.test_lost_leases import (OPEN, CachingLinuxClient, crash_cluster,
 
 pytestmark = pytest.mark.usefixtures("without_connection_moves")
 
-BASIC_CLASS, READ_ONLY_ATTRIBUTE, REPLAY_FLAG, UNBROKEN_STATE = 4, 0x1, 0x20000000, 0xFE
+BASIC_CLASS, READ_ONLY_ATTRIBUTE, UNBROKEN_STATE, VERSION_FLAG = 4, 0x1, 0xFE, 0x2000000
 MAX_HANDLE_COUNT = 1024
 
 
@@ -30,6 +31,18 @@ class EncryptingLinuxClient(CachingLinuxClient, EncryptingTransport):
     def connect_tree(self, share="data"):
         self.cipher_key, self.session_key = self.session_key, None
         return super().connect_tree(share)
+
+
+class NetfsLinuxClient(CachingLinuxClient):
+    """Names version 6.12 in its AUTHENTICATE message."""
+
+    def send_token(self, token, previous_session_id=0):
+        if token[8] == 3:
+            fields = b"".join(struct.pack("<HHI", size, size, offset + 8)
+                              for size, _, offset in struct.iter_unpack("<HHI", token[12:60]))
+            flags = int.from_bytes(token[60:64], "little") | VERSION_FLAG
+            token = token[:12] + fields + struct.pack("<IBB5xB", flags, 6, 12, 15) + token[64:]
+        return super().send_token(token, previous_session_id)
 
 
 def send_persistent_open(client, path, **options):
@@ -56,6 +69,24 @@ def test_first_break_after_a_reconnection_is_repeated(fresh_cluster, connect_smb
     assert client.write_data(handle.file_id, 0, b"cached") == Status.SUCCESS
     client.acknowledge_break(notification)
     assert other.receive_final_response().body[48:56] == struct.pack("<Q", 6)
+
+
+def test_break_awaits_a_client_that_disconnects(fresh_cluster, connect_smb, connect_leasing):
+    """It does so when its lock or write gets NETWORK_SESSION_EXPIRED."""
+    old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
+    other = connect_leasing(fresh_cluster, 1)
+    handle = old_client.open_persistent("file")
+    other.send_open("file")
+    old_client.receive_break()
+    old_client.close()
+    client = connect_smb(fresh_cluster, 0, CachingLinuxClient,
+                         previous_session_id=old_client.session_id)
+    handle = client.reconnect_handle("file", handle)
+    assert handle.caching == "RHW"
+    notification = client.receive_break()
+    assert client.lock_range(handle.file_id) == Status.SUCCESS
+    client.acknowledge_break(notification)
+    assert other.lock_range(other.receive_open().file_id) == Status.LOCK_NOT_GRANTED
 
 
 def test_break_is_repeated_after_an_acknowledgement_with_write_caching(
@@ -95,21 +126,40 @@ def test_encrypted_write_only_handle_excludes_write_caching(cluster, connect_smb
     assert client.receive_open().caching == "RH"
 
 
-@pytest.mark.parametrize("has_handle", [False, True])
-def test_replayed_open_needs_a_client_without_a_lost_handle(start_cluster, connect_smb, has_handle):
+@pytest.mark.parametrize("origin", ["first_open", "further_open", "replay"])
+def test_open_of_an_unreconnected_file_is_refused(start_cluster, connect_smb, origin):
     cluster = start_cluster(1)
+    handle = connect_smb(cluster, 0, NetfsLinuxClient).open_persistent("file")
+    crash_cluster(cluster)
     save_file(connect_smb(cluster))
-    client, key = connect_smb(cluster, 0, CachingLinuxClient, previous_session_id=1), os.urandom(16)
-    send_persistent_open(client, "file", key=key, disposition=OPEN, flags=REPLAY_FLAG)
+    client = connect_smb(cluster, 0, NetfsLinuxClient, previous_session_id=1)
+    if origin == "further_open":
+        client.assert_refusal("file", handle)
+        client.open_after_break("file", handle.key, disposition=OPEN)
+        return
+    send_persistent_open(client, "file", key=handle.key, disposition=OPEN)
     assert client.receive_break().previous == ""
-    state = 0x7 if has_handle else UNBROKEN_STATE
-    client.send_request(OPLOCK_BREAK, struct.pack("<H6x16sI8x", 36, key, state))
-    _, response = sorted((client.receive_final_response() for _ in range(2)),
-                         key=lambda each: -each.message_id)
-    assert response.status == (Status.FILE_CLOSED if has_handle else Status.SUCCESS)
+    state = UNBROKEN_STATE if origin == "first_open" else 0x7
+    client.send_request(OPLOCK_BREAK, struct.pack("<H6x16sI8x", 36, handle.key, state))
+    response = min((client.receive_final_response() for _ in range(2)),
+                   key=lambda each: each.message_id)
+    assert response.status == (Status.SUCCESS if origin == "first_open" else Status.FILE_CLOSED)
 
 
-@pytest.mark.parametrize("change", ["read_only"])
+def test_reader_with_netfs_caches_no_recently_changed_file(cluster, connect_smb, path):
+    client = connect_smb(cluster, 0, NetfsLinuxClient)
+
+    def get_caching():
+        send_persistent_open(client, path, access="r")
+        handle = client.receive_open()
+        assert client.close_file(handle.file_id) == Status.SUCCESS
+        return handle.caching
+
+    wait_until(get_caching)
+    assert time.time() - (cluster.share_directory / path).stat().st_ctime > 1
+
+
+@pytest.mark.parametrize("change", ["own_time", "other_time", "read_only"])
 def test_only_writer_continues_after_a_change_of_attributes(start_cluster, connect_smb, change):
     cluster = start_cluster(1)
     old_client = connect_smb(cluster, 0, CachingLinuxClient)

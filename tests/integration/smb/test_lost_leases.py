@@ -279,7 +279,7 @@ def test_refusal_fails_no_new_open_with_the_same_key(start_cluster, connect_smb,
 
 
 @pytest.mark.parametrize("has_leases", [False, True])
-def test_path_that_changes_after_the_reconnection_resets_the_connection(
+def test_path_that_changes_after_the_reconnection_refuses_each_matching_open(
         start_cluster, connect_smb, connect, has_leases):
     cluster = start_cluster(1, arguments=[f"--set=smb.leases={str(has_leases).lower()}"])
     options = {"DHnQ": bytes(16)} | ({} if has_leases else {"oplock_level": BATCH_OPLOCK})
@@ -289,9 +289,10 @@ def test_path_that_changes_after_the_reconnection_resets_the_connection(
     assert client.reconnect_handle("file", handle).status == Status.OBJECT_NAME_NOT_FOUND
     connect(cluster, 0).rename("data", "file", "file.1")
     save_file(connect_smb(cluster))
-    client.send_open("file", disposition=OPEN, key=handle.key, **options)
-    with pytest.raises(ConnectionError):
-        client.receive_open()
+    for _ in range(2):  # The first can be a program's own.
+        client.send_open("file", disposition=OPEN, key=handle.key, **options)
+        assert client.receive_open().status == Status.FILE_CLOSED
+    assert client.reconnect_handle("file", handle).status == Status.FILE_CLOSED
 
 
 def test_lost_handle_writes_to_no_new_file_with_its_inode_number(

@@ -146,7 +146,8 @@ Task<Result<sessions::OpenedFile>> OpenFile(Exchange& exchange, const CreateRequ
   const CreateContexts& contexts = extras.contexts;
   if (contexts.descriptor) options->descriptor = &*contexts.descriptor;
   options->client_attributes = contexts.attributes;
-  if (extras.lease && extras.lease->epoch) options->parent_lease = ParseParentLease(contexts.lease);
+  if (extras.lease && extras.lease->epoch)
+    options->parent_lease = ParseParentLease(contexts.lease, extras.lease->key->client);
   options->version_time = contexts.version_time;
   options->is_for_one_request =
       exchange.request_count_to_close == 1 || exchange.request_count_to_close == 2;

@@ -74,6 +74,11 @@ Task<Status> ExecuteTreeConnect(Exchange& exchange, TreeConnectRequest request) 
   if (reconnects_at_once)
     co_await session.core->GetDurableOpener().AnnounceReconnections(negotiation.GetClientGuid());
   session.reconnection_state->has_predecessor |= session.has_predecessor;
+  if (session.has_predecessor) {
+    session.reconnection_state->replay_deadline =
+        exchange.connection.GetServer().environment.serving_clock.GetTime() +
+        ReconnectionState::kReplayPeriod;
+  }
   session.trees.emplace(tree_id, is_ipc ? TreeKind::kIpc : TreeKind::kShare);
   exchange.chain.tree_id = tree_id;
   using enum files::AccessMask;

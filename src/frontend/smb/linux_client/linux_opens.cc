@@ -18,8 +18,10 @@ using records::LostCache;
 constexpr std::size_t kMaxReplacementCount = 1024;
 constexpr Duration kBreakTimeout = 10s;
 constexpr Duration kFirstBreakInterval = 200ms;
-// From this version on, the client copies the data of each write before it encrypts that.
-constexpr std::uint16_t kNetfsVersion = 0x060A;
+// Linux caches a file's size for 1 s. The rest is for the storage's clock.
+constexpr Duration kAttributeCacheAge = 3s;
+// Linux reconnects its handles one after another, without a pause.
+constexpr Duration kReconnectionTimeout = 5s;
 
 // Linux ignores the state of a break unless its epoch is newer than the lease's, which is unknown.
 constexpr std::uint16_t kNewestEpoch = INT16_MAX;
@@ -31,6 +33,15 @@ bool MeansNotFound(Status status) {
   return status == Status::kObjectNameNotFound || status == Status::kObjectPathNotFound ||
          status == Status::kObjectNameInvalid || status == Status::kDeletePending ||
          status == Status::kBadNetworkName || status == kNoSuchFile;
+}
+
+// Returns true for version 6.10 or later, which has replaced the client's I/O paths.
+bool HasNetfs(const Exchange& exchange) {
+  return exchange.connection.GetNegotiation().GetSystemVersion() >= 0x060A;
+}
+
+Time GetServingTime(const Exchange& exchange) {
+  return exchange.connection.GetServer().environment.serving_clock.GetTime();
 }
 
 bool RequestsWriteAccess(const files::OpenOptions& options) {
@@ -54,51 +65,81 @@ void EndCaching(const Exchange& exchange, const records::LeaseKey& key,
                                      MakeFinalBreak(key, needs_acknowledgement));
 }
 
-// Sends `notification`, and returns the state in its acknowledgement, if one arrives. The client
-// sends that also without a lease, because it has an open with that key in progress.
-Task<std::optional<Caching>> ExchangeBreak(
-    const Exchange& exchange,
-    std::map<records::LeaseKey, ReconnectionState::PendingBreak>& pending_breaks,
-    records::LeaseBreak notification) {
+// Sends `notification` at growing intervals until the serving clock reaches `get_deadline`, or
+// `is_done`, which it returns. Linux acknowledges it also without a lease, because it has an open
+// with that key in progress. It omits that if the break makes it close its last handle.
+Task<bool> SendBreakUntil(const Exchange& exchange, records::LeaseBreak notification,
+                          absl::FunctionRef<bool()> is_done,
+                          absl::FunctionRef<Time()> get_deadline) {
   const Environment& environment = exchange.connection.GetServer().environment;
   ReconnectionState& state = *exchange.chain.session->reconnection_state;
-  const records::LeaseKey key = notification.previous.key.value();
-  ReconnectionState::PendingBreak& pending = pending_breaks[key];
-  ++pending.open_count;
-  const Time deadline = environment.serving_clock.GetTime() + kBreakTimeout;
-  Timer repetition(environment.serving_clock);
-  // Linux acknowledges no break that makes it close its last handle. It does acknowledge the next.
-  for (Duration interval = kFirstBreakInterval; !pending.acknowledged_state &&
-                                                environment.serving_clock.GetTime() < deadline &&
-                                                !exchange.GetCoreSession().HasEnded();) {
+  Scheduler& clock = environment.serving_clock;
+  Timer repetition(clock);
+  for (Duration interval = kFirstBreakInterval;
+       !is_done() && clock.GetTime() < get_deadline() && !exchange.GetCoreSession().HasEnded();) {
     if (!repetition.IsPending()) {
       environment.counters.Increment("smb.lost_lease_breaks");
       exchange.connection.SendLeaseBreak(exchange.GetCoreSession().GetId(), {}, notification);
-      repetition.Start(std::min(std::exchange(interval, 2 * interval),
-                                deadline - environment.serving_clock.GetTime()),
-                       [&state] { state.break_progress.NotifyAll(); });
+      repetition.Start(
+          std::min(std::exchange(interval, 2 * interval), get_deadline() - clock.GetTime()),
+          [&state] { state.break_progress.NotifyAll(); });
     }
     co_await state.break_progress.Wait();
   }
-  const std::optional<Caching> acknowledged_state = pending.acknowledged_state;
-  if (--pending.open_count == 0) pending_breaks.erase(key);
-  co_return acknowledged_state;
+  co_return is_done();
 }
 
-// Returns true if the client has no handle of the file. An open in progress acknowledges a break's
-// own state, whereas a handle ignores this epoch, and acknowledges the state that it has.
-Task<bool> IsFirstOpen(const Exchange& exchange, records::LeaseKey key) {
-  co_return co_await ExchangeBreak(
-      exchange, exchange.chain.session->reconnection_state->pending_probes,
-      {{key, Caching::kNone, /*epoch=*/0, /*is_breaking=*/true}, kUnbrokenState}) == kUnbrokenState;
+// Returns false if the client does not acknowledge the break.
+Task<bool> BreakLostLease(const Exchange& exchange, records::LeaseKey key) {
+  auto& pending_breaks = exchange.chain.session->reconnection_state->pending_breaks;
+  ReconnectionState::PendingBreak& pending = pending_breaks[key];
+  ++pending.open_count;
+  const Time deadline = GetServingTime(exchange) + kBreakTimeout;
+  const bool is_acknowledged = co_await SendBreakUntil(
+      exchange, MakeFinalBreak(key, /*needs_acknowledgement=*/true),
+      [&pending] { return pending.is_acknowledged; }, [deadline] { return deadline; });
+  if (--pending.open_count == 0) pending_breaks.erase(key);
+  co_return is_acknowledged;
+}
+
+enum class OpenOrigin : std::uint8_t {
+  kFirstOpen,    // The client has no handle of the file.
+  kFurtherOpen,  // It has tried to reconnect one.
+  kReplay,       // It has one, which it does not reconnect, because this open is for that.
+};
+
+// With `hard`, Linux 6.12 repeats the open that replaces a lost handle on its next connection,
+// without the reconnection before it, and without a flag. An open in progress acknowledges a
+// break's own state, whereas a handle ignores epoch 0, and acknowledges the state that it has.
+Task<OpenOrigin> FindOpenOrigin(const Exchange& exchange, records::LeaseKey key) {
+  ReconnectionState& state = *exchange.chain.session->reconnection_state;
+  ReconnectionState::PendingBreak& probe = state.pending_probes[key];
+  ++probe.open_count;
+  const Time start_time = GetServingTime(exchange);
+  const bool is_own_open = co_await SendBreakUntil(
+      exchange, {{key, Caching::kNone, /*epoch=*/0, /*is_breaking=*/true}, kUnbrokenState},
+      [&] { return probe.is_acknowledged || state.MayHaveReconnected(key); },
+      [&] { return std::max(start_time, state.last_reconnection_time) + kReconnectionTimeout; });
+  const bool is_first_open = probe.is_acknowledged;
+  if (--probe.open_count == 0) state.pending_probes.erase(key);
+  if (!is_own_open) co_return OpenOrigin::kReplay;
+  co_return is_first_open ? OpenOrigin::kFirstOpen : OpenOrigin::kFurtherOpen;
+}
+
+void RecordReconnection(const Exchange& exchange, const std::optional<records::LeaseKey>& key) {
+  if (!key || !HasNetfs(exchange)) return;
+  ReconnectionState& state = *exchange.chain.session->reconnection_state;
+  if (state.reconnected_keys.size() < ReconnectionState::kMaxKeyCount)
+    state.reconnected_keys.insert(*key);
+  state.last_reconnection_time = GetServingTime(exchange);
+  state.break_progress.NotifyAll();
 }
 
 // Versions before 6.10 send a write-only handle's part of an uncached page at once if they cache
 // writes. They encrypt it in place, and after a reconnection send that ciphertext as the data.
 bool CanResendCiphertext(const Exchange& exchange, const files::OpenOptions& options) {
   return exchange.is_encrypted && RequestsWriteAccess(options) &&
-         !HasAny(options.access, files::AccessMask::kReadData) &&
-         exchange.connection.GetNegotiation().GetSystemVersion() < kNetfsVersion;
+         !HasAny(options.access, files::AccessMask::kReadData) && !HasNetfs(exchange);
 }
 
 Task<Result<sessions::OpenedFile>> ReplaceLostHandle(Exchange& exchange, sessions::HandleId lost_id,
@@ -110,15 +151,16 @@ Task<Result<sessions::OpenedFile>> ReplaceLostHandle(Exchange& exchange, session
   const bool can_cache = lease && lease->key && lease->caching != Caching::kNone;
   if (lease && lease->key) {
     lease->replaces_lost_lease = true;
+    lease->max_change_time.reset();
     lease->caching = lease->caching | Caching::kRead;
     if (tags.can_write) lease->lost_grant_id = tags.grant_id;
   }
   auto file = co_await open(options);
   if (file && HashFileIdentity(file->info) != tags.identity_tag) {
-    // The path has changed since the reconnection. A program's own open looks the same, so only a
-    // new connection makes sure that the lost handle's next attempt is a reconnection again.
+    // The path has changed since the reconnection. A program's own open looks the same, so the
+    // entry stays, and refuses both, until the lost handle's next reconnection.
     std::ignore = co_await exchange.GetCoreSession().GetCloser().Close(file->handle_id);
-    exchange.connection.ResetAfterProtocolError("a lost handle's path has another file");
+    exchange.connection.GetServer().environment.counters.Increment("smb.refused_replacements");
     co_return Fail(Status::kFileClosed);
   }
   if (file) {
@@ -139,28 +181,20 @@ Task<Result<sessions::OpenedFile>> OpenAfterBreak(Exchange& exchange, files::Ope
     if (auto file = co_await open(options)) co_return file;
     options.disposition = Disposition::kOpenIf;
   }
-  if (!co_await ExchangeBreak(exchange, exchange.chain.session->reconnection_state->pending_breaks,
-                              MakeFinalBreak(*lease.key, /*needs_acknowledgement=*/true))) {
+  if (options.disposition == Disposition::kOpen && HasNetfs(exchange) &&
+      GetServingTime(exchange) < exchange.chain.session->reconnection_state->replay_deadline) {
+    const OpenOrigin origin = co_await FindOpenOrigin(exchange, *lease.key);
+    if (origin == OpenOrigin::kReplay) co_return Fail(Status::kFileClosed);
+    if (origin == OpenOrigin::kFirstOpen ||
+        exchange.GetCoreSession().GetClientCaches().KnowsCache(*lease.key)) {
+      co_return co_await open(options);
+    }
+  }
+  if (!co_await BreakLostLease(exchange, *lease.key)) {
     lease.caching = Caching::kNone;
     if (RequestsWriteAccess(options)) lease.lost_cache = LostCache::kOutdated;
   }
   co_return co_await open(options);
-}
-
-// Linux 6.12 replays the open that replaces a lost handle, without the reconnection before it.
-Task<Result<sessions::OpenedFile>> ReplayOpen(Exchange& exchange, files::OpenOptions options,
-                                              records::LeaseKey key, OpenFunction open) {
-  sessions::Session& session = exchange.GetCoreSession();
-  if (!session.GetClientCaches().KnowsCache(key) && co_await IsFirstOpen(exchange, key))
-    co_return co_await open(options);
-  if (session.GetClientCaches().KnowsCache(key)) {
-    auto file = co_await open(options);
-    // Only the lease's own file gets it.
-    if (!file || file->lease) co_return file;
-    std::ignore = co_await session.GetCloser().Close(file->handle_id);
-  }
-  exchange.connection.GetServer().environment.counters.Increment("smb.refused_replacements");
-  co_return Fail(Status::kFileClosed);
 }
 
 // Linux asks for only read caching, but keeps the handle until a break. With handle caching, a
@@ -183,6 +217,7 @@ Task<Status> DecideReplacement(Exchange& exchange, std::string path,
   ReconnectionState& state = *exchange.chain.session->reconnection_state;
   state.has_predecessor = true;
   state.replacements.erase(request.handle_id);
+  RecordReconnection(exchange, request.lease_key);
   const auto tags = DecodeHandleTags({request.persistent_id, request.volatile_id});
   const auto parts = files::ParseStreamPath(path);
   if (status == Status::kObjectNameNotFound && tags && parts) {
@@ -212,6 +247,7 @@ Task<Status> DecideReplacement(Exchange& exchange, std::string path,
 
 void CompleteReconnection(const Exchange& exchange, const sessions::OpenedFile& file) {
   NoteReconnection(exchange, file);
+  if (file.lease) RecordReconnection(exchange, file.lease->key);
   if (file.lease && file.lease->key && file.lease->caching == Caching::kNone &&
       !exchange.chain.session->reconnection_state->pending_breaks.contains(*file.lease->key)) {
     EndCaching(exchange, *file.lease->key, /*needs_acknowledgement=*/false);
@@ -245,6 +281,12 @@ Task<Result<sessions::OpenedFile>> OpenLinuxHandle(Exchange& exchange, std::stri
     if (durable == nullptr || !durable->is_persistent) lease->caching = Caching::kNone;
     lease->forbids_write_caching = CanResendCiphertext(exchange, options);
     if (lease->forbids_write_caching) lease->caching = lease->caching - Caching::kWrite;
+    // Under read caching, such a client takes all beyond the size that it had cached for zeros.
+    // Without a lease it would still buffer writes, so a writer keeps its own.
+    if (HasNetfs(exchange) && !RequestsWriteAccess(options)) {
+      lease->max_change_time =
+          exchange.connection.GetServer().environment.scheduler.GetWallTime() - kAttributeCacheAge;
+    }
   }
   if (!state.has_predecessor || !CanCarryPages(options.disposition))
     co_return co_await open(options);
@@ -255,10 +297,6 @@ Task<Result<sessions::OpenedFile>> OpenLinuxHandle(Exchange& exchange, std::stri
       state.replacements, [&key](const auto& entry) { return entry.second.key == key; });
   if (replacement != state.replacements.end())
     co_return co_await ReplaceLostHandle(exchange, replacement->first, options, lease, open);
-  if (key.lease_key && options.disposition == Disposition::kOpen &&
-      exchange.header.HasFlag(Header::kReplay) &&
-      exchange.connection.GetServer().options.has_leases)
-    co_return co_await ReplayOpen(exchange, options, *key.lease_key, open);
   if (!key.lease_key || !exchange.connection.GetNegotiation().OffersContinuousAvailability() ||
       exchange.GetCoreSession().GetClientCaches().KnowsCache(*key.lease_key)) {
     co_return co_await open(options);
@@ -286,16 +324,16 @@ std::optional<HandleTags> MakeHandleTags(const Exchange& exchange,
 bool AcknowledgePendingBreak(const Exchange& exchange, const records::LeaseKey& key,
                              Caching retained) {
   ReconnectionState& state = *exchange.chain.session->reconnection_state;
-  if (const auto probe = state.pending_probes.find(key); probe != state.pending_probes.end()) {
-    probe->second.acknowledged_state = retained;
+  const auto probe = state.pending_probes.find(key);
+  if (retained == kUnbrokenState && probe != state.pending_probes.end()) {
+    probe->second.is_acknowledged = true;
     state.break_progress.NotifyAll();
-    return true;
   }
-  // A probe's repetition is acknowledged too.
-  if (retained == kUnbrokenState) return true;
   const auto pending = state.pending_breaks.find(key);
-  if (pending == state.pending_breaks.end()) return false;
-  pending->second.acknowledged_state = retained;
+  // An acknowledgement with any caching answers a probe, which may have ended.
+  if (pending == state.pending_breaks.end() || retained != Caching::kNone)
+    return retained == kUnbrokenState || probe != state.pending_probes.end();
+  pending->second.is_acknowledged = true;
   state.break_progress.NotifyAll();
   // Linux has applied the break to its open in progress, which would get no caching. It ignores
   // this epoch for a handle that it has.

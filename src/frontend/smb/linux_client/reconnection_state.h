@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "effects/wait_queue.h"
@@ -33,10 +34,17 @@ struct ReconnectionState {
 
   struct PendingBreak {
     int open_count = 0;  // Of those that await it.
-    std::optional<records::Caching> acknowledged_state;
+    bool is_acknowledged = false;
   };
 
+  static constexpr std::size_t kMaxKeyCount = 1 << 14;
+  static constexpr Duration kReplayPeriod = 30s;
+
   explicit ReconnectionState(Scheduler& scheduler) : break_progress(scheduler) {}
+
+  bool MayHaveReconnected(const records::LeaseKey& key) const {
+    return reconnected_keys.contains(key) || reconnected_keys.size() >= kMaxKeyCount;
+  }
 
   // A thread sends its locks again directly after the open, and only then any other request.
   void NoteRequest(const Header& header, sessions::HandleId handle_id) {
@@ -52,6 +60,11 @@ struct ReconnectionState {
   std::map<sessions::HandleId, Replacement> replacements;  // By the lost handle.
   std::map<records::LeaseKey, PendingBreak> pending_breaks;
   std::map<records::LeaseKey, PendingBreak> pending_probes;
+  // These three identify an open that the client repeats from its previous connection. The times
+  // are on the serving clock. They do not move with the connection.
+  std::set<records::LeaseKey> reconnected_keys;
+  Time last_reconnection_time = Time::min();
+  Time replay_deadline = Time::min();
   // The replacements whose locks the thread of that process ID may still be sending again.
   std::map<sessions::HandleId, std::uint32_t> relocking_handles;
   WaitQueue break_progress;

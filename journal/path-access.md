@@ -36,4 +36,4 @@ reachable. `--recursive` or the traverse check closes the tree.
 ## The sweep
 
 `test_access_sweep.py` builds a random POSIX tree, and applies grants, changes of owners and labels, added denials, backup copies, links,
-moves and saves. After each, it opens every file as every user. Five of its first eight seeds fail on 0.4.0.
+moves and saves. After each, it opens every file as every user, through two shares. Six of its first eight seeds fail on 0.4.0.

@@ -59,7 +59,8 @@ AccessMask SelectLimit(const Tree& tree, const PathLimit& limit, const FilePermi
   const AccessMask inheriting_access =
       file.posix.is_directory ? limit.inheriting_directory_access : limit.inheriting_file_access;
   if (inheriting_access == kFileAll || IsDescriptorOwner(tree, file) ||
-      file.descriptor->HasControl(SecurityDescriptor::kDaclProtected)) {
+      (file.descriptor->HasControl(SecurityDescriptor::kDaclProtected) &&
+       !HasImpliedEntries(file))) {
     return limit.entry_access;
   }
   return limit.entry_access & inheriting_access;
@@ -73,7 +74,7 @@ bool IsInterruptedCreation(const FileMetadata& file) {
 // The rights of a new file's group must not pass to the share's, which every user has.
 bool NeedsParentGroup(const FilePermissions& parent) {
   const PosixAcl acl = parent.posix.default_acl.value_or(parent.posix.acl);
-  return !parent.is_stored && acl.ApplyMask(acl.group) != acl.other;
+  return parent.enforces_posix && !parent.is_stored && acl.ApplyMask(acl.group) != acl.other;
 }
 
 // Group 0 is a default rather than a choice, so only a default ACL's entry passes it on.
@@ -413,6 +414,7 @@ Result<FilePermissions> PlanPermissionUpdate(const Tree& tree, const FilePermiss
   if (!HasAny(update.parts, access::DescriptorParts::kDacl)) {
     descriptor->control |= GetRetainedControl(current);
   } else if (descriptor->HasControl(SecurityDescriptor::kDaclProtected) ||
+             update.values.HasControl(SecurityDescriptor::kDaclLimitsDescendants) ||
              std::ranges::none_of(access::GetEffectiveDacl(*descriptor), IsInherited)) {
     // The files below still have the entries that they inherited before the save.
     descriptor->control |= current.descriptor->control & SecurityDescriptor::kDaclLimitsDescendants;

@@ -1,5 +1,6 @@
 """Random operations on a random tree. After each, every user's access to every file is compared
-with that before, and only the users whom the operation names may have gained any.
+with that before, through two shares with different GIDs. Only the users whom the operation names
+may have gained any.
 
 GODWIT_ACCESS_SEEDS=200 runs more seeds.
 """
@@ -13,7 +14,7 @@ import random
 import pytest
 
 import godwit
-from permissions.share_site import GID, UIDS, get_sid
+from permissions.share_site import GID, PASSWORD, UIDS, get_sid
 from permissions.windows_client import (BACKUP_INTENT, DACL_PART, DENY, DIRECTORY, LABEL,
                                         LABEL_PART, LOW_LEVEL, READ_CONTROL, WRITE_DAC, WRITE_OWNER,
                                         WindowsClient)
@@ -68,20 +69,21 @@ class AccessSweep:
     def make_name(self, directory):
         return posixpath.join(directory, f"name{next(self.name_numbers)}")
 
-    def has_right(self, user, path, right):
+    def has_right(self, user, share, path, right):
         if self.uses_smb:
-            status = self.clients[user].probe_open(path, right)
+            status = self.clients[user, share].probe_open(path, right)
             assert status in (Status.SUCCESS, Status.ACCESS_DENIED)
             return status == Status.SUCCESS
         with contextlib.suppress(godwit.AccessDenied):
-            self.site.sessions[user].open(self.site.share, path, "r" if right == READ_DATA else "w",
-                                          "rwd", "open").close()
+            self.site.sessions[user].open(share, path, "r" if right == READ_DATA else "w", "rwd",
+                                          "open").close()
             return True
         return False
 
     def measure_access(self):
-        return {path: {(user, right) for user in UIDS for right in (READ_DATA, WRITE_DATA)
-                       if self.has_right(user, path, right)}
+        return {path: {(user, share, right) for user, share in self.clients
+                       for right in (READ_DATA, WRITE_DATA)
+                       if self.has_right(user, share, path, right)}
                 for path in self.list_paths(False)}
 
     def record_step(self, *arguments):
@@ -161,11 +163,13 @@ class AccessSweep:
         return {target + file[len(source):]: (file, ()) for file in files}
 
     def add_name(self):
-        """A user's own access does not grow by a link or a move."""
+        """By a link or a move, its user gains no right that it has had through neither share."""
         user, source = self.random.choice(list(UIDS)), self.random.choice(list(self.access))
         target = self.make_name(self.random.choice(["", *self.list_paths(True)]))
         self.run_requests(user, (self.random.choice(("link", "rename")), source, target))
-        return {target: (source, set(UIDS) - {user})}
+        self.access[target] = {(user, share, right) for _, share in self.clients
+                               for holder, _, right in self.access[source] if holder == user}
+        return {target: (target, set(UIDS) - {user})}
 
     def save_file(self):
         user, path = self.random.choice(list(UIDS)), self.random.choice(list(self.access))
@@ -201,20 +205,27 @@ class AccessSweep:
         for path, access in self.access.items():
             reference, named_users = expectations.get(path, (path, ()))
             if reference is not None:
-                gains = {(user, right) for user, right in access - previous[reference]
+                gains = {(user, *route) for user, *route in access - previous[reference]
                          if user not in named_users}
                 assert not gains, f"{path=} has {gains=} after:\n" + "\n".join(
                     map(str, self.history))
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("GODWIT_ACCESS_SEEDS", 8))))
-def test_only_a_grant_or_a_move_enlarges_access(root_site, connect_user, hr_group, exit_stack,
-                                                seed):
-    operator = WindowsClient(get_smb_address(root_site.cluster, 0))
-    exit_stack.callback(operator.close)
-    assert operator.log_on(*get_credentials(root_site.cluster)) == Status.SUCCESS
-    assert operator.connect_tree(root_site.share) == Status.SUCCESS
-    clients = {user: connect_user(root_site, user) for user in UIDS}
+def test_only_a_grant_or_a_move_enlarges_access(root_site, hr_group, exit_stack, seed):
+    cluster, second_share = root_site.cluster, f"{root_site.share}-second"
+    cluster.run_cli("share", "add", second_share, root_site.directory, "--write", "*",
+                    "--gid", GID + 1)
+
+    def connect_client(credentials, share):
+        client = WindowsClient(get_smb_address(cluster, 0))
+        exit_stack.callback(client.close)
+        assert client.log_on(*credentials) == client.connect_tree(share) == Status.SUCCESS
+        return client
+
+    clients = {(user, share): connect_client((user, PASSWORD), share)
+               for user in UIDS for share in (root_site.share, second_share)}
+    operator = connect_client(get_credentials(cluster), root_site.share)
     sweep = AccessSweep(root_site, clients, operator, hr_group, seed)
     sweep.create_tree()
     sweep.access = sweep.measure_access()

@@ -6,11 +6,13 @@ import subprocess
 import pytest
 
 import godwit
-from permissions.share_site import GID, UIDS, get_sid
+from local_cluster import run_program
+from permissions.share_site import GID, PASSWORD, UIDS, get_sid
 from permissions.windows_client import (DACL_PART, DIRECTORY, FULL, HIGH_LEVEL, LABEL, LABEL_PART,
                                         READ, WRITE_DAC, WRITE_OWNER, CREATE, ALLOW,
                                         encode_descriptor)
 from smb.raw_client import Status
+from smb.samba_programs import get_credentials
 
 SHARED = ("allow:Everyone:modify", "allow:admin:full")
 PRIVATE = ("allow:hanna:full", "allow:admin:full")
@@ -242,3 +244,26 @@ def test_save_keeps_the_integrity_label(root_site, connect_user, grant_role, sav
         contexts = {"SecD": descriptor} if save == "own entries" else {}
         assert client.probe_open("plan", READ, 0, CREATE, **contexts) == Status.SUCCESS
     assert site.list_readers("plan") == ["lena"]
+
+
+def test_recursive_change_lifts_a_limit_only_after_it_has_changed_every_file(root_site):
+    site, hanna = root_site, root_site.sessions["hanna"]
+    create_private_directory(site)
+    hanna.mkdir(site.share, "new")
+    site.create_file("lena", "new/salaries")
+    hanna.rename(site.share, "plans", "old")
+    hanna.rename(site.share, "new", "plans")
+    hanna.mkdir(site.share, "hr")
+    hanna.rename(site.share, "plans", "hr/plans")
+    # hanna cannot change the entries of lena's file.
+    user, password = get_credentials(site.cluster)
+    config_path = site.cluster.config_path.with_name(f"{site.share}.toml")
+    config_path.write_text(site.cluster.config_path.read_text().replace(password, PASSWORD)
+                           .replace(f'"{user}"', '"hanna"').replace(f"'{user}'", "'hanna'"))
+    result = run_program("godwit", "--config", config_path, "acl", "set", f"{site.share}/hr",
+                         "allow:hanna:modify", "allow:admin:full", "--recursive", check=False)
+    assert "keep their previous ACL" in result.stderr
+    assert site.list_readers("hr/plans/salaries") == ["hanna"]
+    site.set_acl("hr", *PRIVATE, "--recursive")
+    site.set_acl("hr/plans/salaries", "allow:erik:read")
+    assert site.can_read("erik", "hr/plans/salaries")

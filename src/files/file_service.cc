@@ -293,7 +293,7 @@ Task<Result<std::vector<StreamInfo>>> FileService::ListStreams(Handle& handle) {
 Task<Result<ListPage>> FileService::List(Handle& handle, ListOptions options) {
   const records::RecordKey directory = GetFileKey(handle);
   auto page = co_await context_->listings.List(handle, options);
-  if (page) context_->directory_leases.LimitLifetime(directory, page->expiry_time);
+  if (page) context_->directory_leases.NoteListing(directory, *page);
   co_return page;
 }
 

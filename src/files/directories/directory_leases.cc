@@ -16,6 +16,8 @@ using records::RecordKey;
 
 // A registration outlasts its leases by up to this time, for the next open and for a moving lease.
 constexpr Duration kIdleCheckInterval = 10s;
+// A change through another name is reported only to that name's directory.
+constexpr Duration kLinkLeaseDuration = 1s;
 
 }  // namespace
 
@@ -44,6 +46,16 @@ bool DirectoryLeases::ConfirmGrant(const Handle& directory, Period period) {
   LimitLifetime(key, environment_.scheduler.GetTime() +
                          names::kValueAgeFactor * directory.tree->options.max_cache_age);
   return true;
+}
+
+void DirectoryLeases::NoteListing(const RecordKey& directory, const ListPage& page) {
+  LimitLifetime(directory, page.expiry_time);
+  const auto has_other_name = [](const ListEntry& entry) {
+    return entry.info.is_directory ? entry.is_symbolic_link && !entry.info.is_dfs_link
+                                   : entry.is_symbolic_link || entry.info.link_count > 1;
+  };
+  if (FindRegistration(directory) != nullptr && std::ranges::any_of(page.entries, has_other_name))
+    LimitLifetime(directory, environment_.scheduler.GetTime() + kLinkLeaseDuration);
 }
 
 void DirectoryLeases::LimitLifetime(const RecordKey& directory, Time expiry_time) {

@@ -36,9 +36,9 @@ class DirectoryLeases final : names::LeaseListener {
   Task<Period> PrepareGrant(const Handle& directory);
   // Returns true if the handle may get caching. GrantLease follows without a suspension.
   bool ConfirmGrant(const Handle& directory, Period period);
-  // Ends the directory's current leases by `expiry_time`. It applies to a listing through any
-  // handle, because Linux caches what it has read through a handle without a lease.
-  void LimitLifetime(const records::RecordKey& directory, Time expiry_time);
+  // Ends the directory's current leases before `page` can be outdated without a report. It applies
+  // to any handle, because Linux caches what it has read through a handle without a lease.
+  void NoteListing(const records::RecordKey& directory, const ListPage& page);
 
   // For a lease that moves with its connection. The first is the source's last step, and the second
   // follows LeaseTable::CompleteLiveLease. It breaks the lease if the source has missed a change.
@@ -67,6 +67,7 @@ class DirectoryLeases final : names::LeaseListener {
   void BreakLeases(const records::RecordKey& directory, records::LeaseTag spared_lease) override;
   void AdvanceVersion(const records::RecordKey& directory, names::LeaseVersion version) override;
 
+  void LimitLifetime(const records::RecordKey& directory, Time expiry_time);
   Registration* FindRegistration(const records::RecordKey& directory);
   Registration& FindOrRegister(const records::RecordKey& directory);
   // Returns zero also if the registration with `id` has ended meanwhile.

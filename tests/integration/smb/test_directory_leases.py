@@ -215,6 +215,22 @@ def test_parent_key_spares_no_lease_of_another_client(cluster, connect_smb, hold
     assert holder.receive_break() == Break(handle.key, "RH", "", True)
 
 
+@pytest.mark.parametrize("create_link", [os.link, os.symlink])
+def test_lease_does_not_hide_a_write_through_another_name(start_cluster, connect, create_link):
+    cluster = start_cluster(1)
+    cluster.run_cli("share", "set", "data", "--storage-access", "exclusive")
+    (cluster.share_directory / "published").mkdir()
+    (cluster.share_directory / "file").touch()
+    target = cluster.share_directory / "file" if create_link is os.link else "../file"
+    create_link(target, cluster.share_directory / "published/plan")
+    holder, writer = connect(cluster, 0), connect(cluster, 0)
+    handle = lease_directory(holder, "published")
+    assert holder.list_names(handle.file_id) == ["plan"]
+    file_id = writer.open_file("file")
+    assert writer.write_data(file_id, 0, b"x") == writer.close_file(file_id) == Status.SUCCESS
+    assert holder.receive_break().key == handle.key
+
+
 def test_node_that_hears_no_peer_breaks_its_leases(start_cluster, connect):
     cluster = start_cluster(3)
     cluster.run_cli("share", "set", "data", "--storage-access", "exclusive")

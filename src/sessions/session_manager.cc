@@ -292,7 +292,10 @@ void SessionManager::AttachSession(Session& session, Attachment attachment) {
 void SessionManager::DetachSession(Session& session) {
   session.state_.attachment.link = nullptr;
   session.state_.attachment.probe_port = 0;
-  resume_timeouts_.StartTimeout(session, context_.limits.resume_timeout);
+  // That client must first ask its domain controller.
+  resume_timeouts_.StartTimeout(session, session.IsTicketDemanded()
+                                             ? context_.limits.migration_resume_timeout
+                                             : context_.limits.resume_timeout);
 }
 
 // A resume waits while its session is quiesced, so that time does not count against the client.

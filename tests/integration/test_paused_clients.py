@@ -1,5 +1,7 @@
 """A client that hangs keeps its locks while its host answers."""
 
+import os
+import signal
 import subprocess
 import sys
 import time
@@ -9,6 +11,7 @@ import pytest
 import godwit
 from administration.helpers import make_set_arguments, open_file, query_cli
 from local_cluster import BUILD_DIRECTORY, is_process_stopped, wait_until
+from namespace_cluster import NamespaceCluster, run_ip
 from protocol.raw_client import RawClient
 from smb import raw_client as smb
 from smb.samba_programs import get_credentials
@@ -91,3 +94,19 @@ def test_paused_client_that_exits_after_a_stop_loses_its_lock(start_cluster, con
     cluster.terminate_node(0)
     client.kill()
     handle.lock(0, 1, timeout=30)
+
+
+def test_paused_client_keeps_its_lock_through_a_short_outage(memory_directory, connect, exit_stack):
+    if not NamespaceCluster.is_supported():
+        pytest.skip("network namespaces need root")
+    cluster = NamespaceCluster(memory_directory, "192.0.2.{}/24", node_count=2,
+                               settings=["testing.paused_client_timeout_ms=2000"])
+    exit_stack.callback(cluster.stop)
+    cluster.start()
+    cluster, _, handle = start_paused_client(lambda *_, **__: cluster, connect, exit_stack, "open")
+    time.sleep(6)  # Its node connects to its probe port after 5 s.
+    rule = "to 192.0.2.1 ipproto tcp sport 32768-65534 unreachable"
+    run_ip(f"-n {cluster._namespace}-1 rule add {rule}")
+    os.kill(cluster.get_node_status(0)["pid"], signal.SIGTERM)
+    with pytest.raises(godwit.LockNotGranted):
+        handle.lock(0, 1, timeout=8)

@@ -1,6 +1,7 @@
 """Takeover and failback of public addresses, and fencing, as real clients see them."""
 
 import concurrent.futures
+import json
 import socket
 import ssl
 import sys
@@ -11,7 +12,7 @@ import godwit
 import pytest
 
 from local_cluster import wait_until
-from namespace_cluster import NamespaceCluster
+from namespace_cluster import NamespaceCluster, run_ip
 from protocol.raw_client import TREE_ID, RawClient
 from smb.raw_client import RawClient as SmbClient
 from smb.samba_programs import get_credentials, get_smb_address
@@ -233,3 +234,14 @@ def test_failing_agent_keeps_locks_but_not_addresses_until_death_is_confirmed(
         if not isinstance(blocked_open.exception(), godwit.SharingViolation):
             blocked_open.result().close()
     open_exclusively(connect(cluster, 0)).write(0, b"released")
+
+
+@pytest.mark.parametrize("address_cluster", ["ipv6"], indirect=True)
+def test_public_address_leaves_the_lifetime_of_the_hosts_route(address_cluster):
+    prefix = f"-n {address_cluster._namespace}-1 -6"
+    run_ip(f"{prefix} address change {SUBNETS['ipv6'].format(11)} dev eth0 nodad "
+           "valid_lft 86400 preferred_lft 86400")
+    run_ip(f"{prefix} route replace 2001:db8::/64 dev eth0 proto kernel metric 256 expires 86400")
+    time.sleep(3)  # The node renews its public address meanwhile.
+    routes = json.loads(run_ip(f"{prefix} -json route show 2001:db8::/64"))
+    assert max(route.get("expires", 0) for route in routes) > 80000

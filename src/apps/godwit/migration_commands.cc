@@ -98,14 +98,15 @@ void PrintJsonPlan(const Plan& plan) {
   boost::json::array shares;
   for (const SharePlan& share : plan.shares) shares.emplace_back(share.header.section);
   boost::json::array omissions;
-  for (const auto& [parameter, reason, needs_action, protects_data] : plan.omissions) {
+  for (const Omission& omission : plan.omissions) {
+    const migration::Parameter& parameter = omission.parameter;
     omissions.push_back({{"location", parameter.location},
                          {"section", parameter.section},
                          {"name", parameter.name},
                          {"value", parameter.value},
-                         {"reason", reason},
-                         {"needs_action", needs_action},
-                         {"protects_data", protects_data}});
+                         {"reason", omission.reason},
+                         {"needs_action", omission.needs_action},
+                         {"protects_data", omission.protects_data}});
   }
   PrintJson({{"shares", shares}, {"range_count", plan.ranges.size()}, {"omissions", omissions}});
 }
@@ -191,6 +192,7 @@ class Applier {
                                std::exchange(share.group, "")));
     }
     if (!co_await TryChange(request, header)) co_return false;
+    KeepDecidedWriters(existing, share);
     const auto lists_every_user = [](const auto& list, auto... projection) {
       return std::ranges::count(list, identity::kEveryUser, projection...) > 0;
     };
@@ -203,6 +205,21 @@ class Applier {
     co_await ApplyList(header, share.write_list, proto::ShareAccessRequest::WRITE);
     co_await ApplyList(header, share.read_list, proto::ShareAccessRequest::READ);
     co_return true;
+  }
+
+  // A name that the plan could not give write access has it if the administrator has decided so.
+  void KeepDecidedWriters(const proto::ShareEntry& existing, SharePlan& share) {
+    for (const std::string& name : existing.write_list()) {
+      const auto is_name = [&](const std::string& other) {
+        return identity::FoldName(other) == identity::FoldName(name);
+      };
+      const auto is_decided = [&](const Omission& omission) {
+        return omission.share == share.header.section && is_name(omission.undecided_writer);
+      };
+      if (std::erase_if(plan_.omissions, is_decided) == 0) continue;
+      std::erase_if(share.read_list, [&](const auto& entry) { return is_name(entry.name); });
+      share.write_list.push_back({name});
+    }
   }
 
   // One request per name, so that an unknown one does not keep the others out.

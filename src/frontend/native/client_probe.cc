@@ -6,6 +6,9 @@
 namespace godwit::frontend::native {
 namespace {
 
+constexpr Duration kSilentHostTimeout = 70s;
+constexpr Duration kAttemptInterval = 1s;
+
 struct ProbeHandler final : platform::Connection::Handler {
   ProbeHandler(Scheduler& scheduler, bool should_await_end)
       : end(scheduler), awaits_end(should_await_end) {}
@@ -15,11 +18,15 @@ struct ProbeHandler final : platform::Connection::Handler {
     if (!awaits_end) end.NotifyAll();
   }
   void HandleFrame(std::string_view /*payload*/) override { end.NotifyAll(); }
-  void HandleClosed(const platform::CloseReason& /*reason*/) override { end.NotifyAll(); }
+  void HandleClosed(const platform::CloseReason& reason) override {
+    was_refused = reason.is_refused;
+    end.NotifyAll();
+  }
 
   WaitQueue end;
   bool awaits_end;
   bool was_connected = false;
+  bool was_refused = false;
 };
 
 }  // namespace
@@ -28,11 +35,16 @@ Task<bool> ProbeClient(platform::EventLoop& loop, std::string host, std::uint16_
                        bool awaits_end) {
   const auto endpoint = platform::Endpoint::Parse(host, port);
   if (!endpoint) co_return false;
-  ProbeHandler handler(loop, awaits_end);
-  const auto connection =
-      platform::Connection::Connect(loop, *endpoint, {.max_frame_size = 0}, handler);
-  co_await handler.end.Wait();
-  co_return handler.was_connected;
+  // Only a refusal shows the client's end. A silent host gets the time that a connected one has.
+  for (const Time deadline = loop.GetTime() + kSilentHostTimeout;;
+       co_await SleepFor(loop, kAttemptInterval)) {
+    ProbeHandler handler(loop, awaits_end);
+    const auto connection =
+        platform::Connection::Connect(loop, *endpoint, {.max_frame_size = 0}, handler);
+    co_await handler.end.Wait();
+    if (handler.was_connected || handler.was_refused || !awaits_end || loop.GetTime() >= deadline)
+      co_return handler.was_connected;
+  }
 }
 
 }  // namespace godwit::frontend::native

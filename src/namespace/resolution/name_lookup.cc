@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "file_store/entry_jobs.h"
+#include "file_store/names.h"
 #include "volumes/mount_session.h"
 
 namespace godwit::files {
@@ -139,7 +140,11 @@ Task<Result<LookupResult>> NameLookup::AskMaster(const Tree& tree, const Directo
         result.is_held && co_await names_.VerifyEntry(query.directory, query.key, answer.stamp);
     result.is_ambiguous = found->size() > 1;
     if (result.is_ambiguous) result.stamp = {};  // One of the entries must not be stored alone.
-    const auto exact_match = std::ranges::find(*found, name, &StoredEntry::name);
+    auto exact_match = std::ranges::find(*found, name, &StoredEntry::name);
+    if (exact_match == found->end() && result.is_ambiguous) {
+      exact_match = std::ranges::find(
+          *found, name, [](const StoredEntry& each) { return EscapeName(each.name); });
+    }
     result.entry = std::move(exact_match != found->end()
                                  ? *exact_match
                                  : *std::ranges::min_element(*found, {}, &StoredEntry::name));

@@ -167,7 +167,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   void HandleEvents(std::uint32_t events) override {
     const bool has_failed = (events & (EPOLLERR | EPOLLHUP)) != 0;
     if (state_ == State::kConnecting) {
-      if (has_failed) return ReportClose(Kind::kConnectFailed, DescribeErrno(TakeSocketError()));
+      if (has_failed) return ReportConnectError(TakeSocketError());
       state_ = State::kHandshaking;
       ScheduleHandshakeStep();
       UpdateEventMask();
@@ -195,8 +195,7 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
       wire_output_ = {};
       return;
     }
-    if (connect_error_ != 0)
-      return ReportClose(Kind::kConnectFailed, DescribeErrno(connect_error_));
+    if (connect_error_ != 0) return ReportConnectError(connect_error_);
     if (state_ == State::kConnecting) return;
     if (std::exchange(is_delivery_pending_, false)) {
       is_input_masked_ = false;
@@ -399,6 +398,11 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
   void ReportClose(Kind kind, std::string message) {
     CloseSocket();
     handler_.HandleClosed({kind, std::move(message)});
+  }
+
+  void ReportConnectError(int error) {
+    CloseSocket();
+    handler_.HandleClosed({Kind::kConnectFailed, DescribeErrno(error), error == ECONNREFUSED});
   }
 
   void ReportSocketError(int error) {

@@ -25,6 +25,7 @@ struct CloseReason {
 
   Kind kind = Kind::kOrderly;
   std::string message;
+  bool is_refused = false;  // With kConnectFailed: the peer's host has answered.
 };
 
 // A connected socket without TLS, and the bytes of its streams that are outside the kernel.

@@ -39,9 +39,10 @@ int ChangeAddress(const InterfaceAddress& address, std::optional<std::chrono::se
   auto* header = static_cast<ifaddrmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(ifaddrmsg)));
   header->ifa_family = is_ipv6 ? AF_INET6 : AF_INET;
   header->ifa_prefixlen = address.prefix_length;
-  // Duplicate address detection takes a second, and fails while a crashed holder's host answers.
-  header->ifa_flags = is_ipv6 ? IFA_F_NODAD : 0;
   header->ifa_index = interface_index;
+  // Duplicate address detection takes a second, and fails while a crashed holder's host answers.
+  // The kernel would give the address's lifetime to the host's own route to that prefix.
+  if (is_ipv6) mnl_attr_put_u32(request, IFA_FLAGS, IFA_F_NODAD | IFA_F_NOPREFIXROUTE);
   const auto bytes = address.address.GetAddressBytes();
   mnl_attr_put(request, IFA_LOCAL, bytes.size(), bytes.data());
   if (lifetime) {
@@ -54,7 +55,9 @@ int ChangeAddress(const InterfaceAddress& address, std::optional<std::chrono::se
   return ExchangeMessage(*request);
 }
 
-int ChangeRoute(std::uint16_t type, const InterfaceAddress& address, std::uint32_t metric) {
+// A route with a `lifetime`, which only IPv6 has, replaces the one with the same metric.
+int ChangeRoute(std::uint16_t type, const InterfaceAddress& address, std::uint32_t metric,
+                std::optional<std::chrono::seconds> lifetime = std::nullopt) {
   const unsigned interface_index = if_nametoindex(address.interface_name.c_str());
   if (interface_index == 0) return errno;
   MessageBuffer buffer{};
@@ -75,6 +78,10 @@ int ChangeRoute(std::uint16_t type, const InterfaceAddress& address, std::uint32
   mnl_attr_put(request, RTA_DST, subnet.size(), subnet.data());
   mnl_attr_put_u32(request, RTA_OIF, interface_index);
   mnl_attr_put_u32(request, RTA_PRIORITY, metric);
+  if (lifetime) {
+    request->nlmsg_flags |= NLM_F_REPLACE;
+    mnl_attr_put_u32(request, RTA_EXPIRES, static_cast<std::uint32_t>(lifetime->count()));
+  }
   return ExchangeMessage(*request);
 }
 
@@ -88,7 +95,14 @@ std::string DescribeError(std::string_view operation, const InterfaceAddress& ad
 
 Result<void, std::string> AddInterfaceAddress(const InterfaceAddress& address,
                                               std::chrono::seconds lifetime) {
-  const int error = ChangeAddress(address, lifetime);
+  int error = ChangeAddress(address, lifetime);
+  if (error == 0 && address.address.IsIpv6()) {
+    // For a host without another address in that prefix. Its own routes have lower metrics.
+    constexpr std::uint32_t kFirstMetric = 0x7000'0000;
+    error = ChangeRoute(RTM_NEWROUTE, address,
+                        kFirstMetric + if_nametoindex(address.interface_name.c_str()), lifetime);
+    if (error == ENETDOWN) error = 0;  // The next renewal adds it.
+  }
   if (error != 0) return Fail(DescribeError("add", address, error));
   return {};
 }

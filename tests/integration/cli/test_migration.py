@@ -206,6 +206,27 @@ def test_share_below_a_closed_directory_needs_action(memory_directory, path, com
     assert "needs action" not in run_plan(text, "--ignore=parents").stdout
 
 
+@pytest.mark.parametrize("line, is_refused", [
+    ("guest only = yes", True), ("only guest = no", False), ("force user = scanner", True),
+    ("acl_xattr:security_acl_name = trusted.NTACL", True),
+    ("acl_xattr:security_acl_name = security.NTACL", False),
+])
+def test_share_whose_users_would_gain_rights_needs_action(line, is_refused):
+    assert ("needs action" in run_plan(f"[s]\npath = /s\n{line}").stdout) == is_refused
+
+
+def test_repetition_keeps_the_write_access_that_it_has_asked_for(start_cluster):
+    cluster = start_cluster(1)
+    cluster.run_cli("group", "add", "staff")
+    text = (f"[cad]\npath = {cluster.share_directory}\nread only = no\nvalid users = @staff\n"
+            "read list = intern")
+    assert run_apply(cluster, input=text, check=False).returncode == 9
+    cluster.run_cli("share", "access", "cad", "staff", "write")
+    run_apply(cluster, input=text)
+    shares = json.loads(cluster.run_cli("share", "list", "--json").stdout)
+    assert (shares[0]["name"], shares[0]["write_list"]) == ("cad", ["staff"])
+
+
 def test_apply_tells_users_from_groups(start_cluster):
     cluster = start_cluster(1)
     (cluster.directory / "storage/s").mkdir()

@@ -13,6 +13,7 @@ import pytest
 import godwit
 from domain.controller import ACCOUNT, CLOCK_SKEW, DOMAIN_SID, PASSWORD, REALM, SERVER
 from godwit import AclEntry, Rights
+from godwit._kerberos import add_kerberos_token
 from domain.member_cluster import MemberCluster
 from local_cluster import get_program_path, wait_until
 from permissions.windows_client import BACKUP_INTENT, READ, WindowsClient
@@ -294,6 +295,28 @@ def test_session_with_an_expired_ticket_keeps_its_lock_in_a_move(
         exit_stack.callback(member.start_node, 1)
         member.terminate_node(1)
         handle.unlock(0, 1)
+
+
+def test_session_awaits_a_slow_ticket(member, controller, make_name, connect_raw, monkeypatch):
+    name = make_name("anna")
+    controller.add_user(name)
+    share, _ = member.add_share("--write", "*")
+    cache = controller.log_on(name, lifetime=2 * CLOCK_SKEW)
+    monkeypatch.setenv("KRB5CCNAME", cache)
+    with member.connect_with_ticket() as session:
+        handle = session.open(share, "file", "rw", disposition="create")
+        client = connect_raw()
+        assert send_ticket(client, cache) == client.connect_tree(share) == Status.SUCCESS
+        wait_until(lambda: client.try_open("other") == Status.NETWORK_SESSION_EXPIRED)
+        time.sleep(CLOCK_SKEW)  # Each session rounds the end of its ticket differently.
+        controller.log_on(name, cache=cache)
+
+        def add_token_slowly(*arguments):
+            time.sleep(13)  # Over the 10 s in which a session must otherwise be resumed.
+            return add_kerberos_token(*arguments)
+
+        monkeypatch.setattr("godwit._setup.add_kerberos_token", add_token_slowly)
+        handle.write(0, b"saved")
 
 
 def test_disabling_a_domain_user_ends_its_sessions(member, controller, make_name, monkeypatch):

@@ -54,3 +54,18 @@ def test_move_keeps_a_stored_name_whose_escaped_form_is_too_long(cluster, shared
     shared_session.mkdir("data", f"{test_directory}/archive")
     shared_session.rename("data", f"{test_directory}/{name}", f"{test_directory}/archive/{name}")
     assert os.listdir(directory / "archive") == [stored_name]
+
+
+def test_escaped_names_that_differ_in_case_select_their_own_entries(cluster, shared_session,
+                                                                    test_directory):
+    directory = cluster.share_directory / test_directory
+    for name in ("Notes 10:30", "notes 10:30"):
+        (directory / name).mkdir()
+        for file_name in ("A?", "a?"):
+            (directory / name / file_name).write_text(name[0] + file_name[0])
+    for name in shared_session.listdir("data", test_directory):
+        for file_name in shared_session.listdir("data", f"{test_directory}/{name}"):
+            with shared_session.open("data", f"{test_directory}/{name}/{file_name}") as file:
+                assert file.read(0, 9).decode() == name[0] + file_name[0]
+    shared_session.delete("data", f"{test_directory}/notes 10\uf02230/a\uf025")
+    assert os.listdir(directory / "notes 10:30") == ["A?"]

@@ -35,6 +35,7 @@ bool IsProtectingModule(const std::string& module) {
 constexpr std::pair<KeyList, std::string_view> kSynonyms[] = {
     {"writeable writable writeok", "readonly"},  // With the opposite value.
     {"public", "guestok"},
+    {"onlyguest", "guestonly"},
     {"directory", "path"},
     {"printok", "printable"},
     {"group", "forcegroup"},
@@ -111,7 +112,7 @@ bool CanRestrictAccess(std::string_view key) {
   return HasKey(
       "hostsallow hostsdeny invalidusers vetofiles dontdescend serversmbencrypt include vfsobjects "
       "preexecclose rootpreexecclose configfile configbackend rootdirectory usernamemap "
-      "usernamemapscript msdfsproxy",
+      "usernamemapscript msdfsproxy guestonly forceuser acl_xattr:security_acl_name",
       key);
 }
 
@@ -131,7 +132,8 @@ bool RestrictsAccess(const Parameter& parameter) {
   if (key == "vfsobjects") return std::ranges::any_of(SplitList(value), IsRestrictingModule);
   if (key == "configbackend") return value != "file";
   if (key == "rootdirectory") return value != "/";
-  if (key.ends_with("preexecclose")) return !HasKey("no false off 0", value);
+  if (key == "acl_xattr:security_acl_name") return value != "security.ntacl";
+  if (key.ends_with("preexecclose") || key == "guestonly") return !HasKey("no false off 0", value);
   return true;
 }
 

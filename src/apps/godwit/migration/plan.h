@@ -50,6 +50,9 @@ struct Omission {
   std::string reason;
   bool needs_action = false;   // A share, a user's access or an ID range is missing because of it.
   bool protects_data = false;  // From disclosure, loss or untraceable changes.
+  // If the action is to decide whether this name may write to that share.
+  std::string share;
+  std::string undecided_writer;
 };
 
 // What corresponds to a Samba configuration. It gives nobody access that Samba's lists refuse.

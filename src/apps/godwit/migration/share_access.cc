@@ -93,7 +93,8 @@ void PlanShareLists(const ShareParameters& parameters, bool is_read_only, const 
                          fmt::format("share {:?}: {:?} gets no write access, because {}; see "
                                      "`godwit share access`",
                                      share_name, principal.name, cause),
-                         /*needs_action=*/true});
+                         /*needs_action=*/true, /*protects_data=*/false, std::string(share_name),
+                         principal.name});
   };
 
   for (const auto& [key, principal] : valid.principals) {

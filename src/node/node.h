@@ -89,7 +89,7 @@ class Node {
   // See HandoverService.
   void SetHealthy(bool is_healthy);
   void PrepareToStop(Callback completion);
-  void MarkRestart() { handover_.MarkRestart(); }
+  void SetRestart(bool is_restart) { handover_.SetRestart(is_restart); }
 
   // Membership calls this. It is public so that the simulator can add false suspicions.
   void HandleSuspicion(std::vector<Member> suspects) {

@@ -205,13 +205,14 @@ void HandleOpener::Cancel(RequestId request_id) {
   }
 }
 
-void HandleOpener::InterruptBreakWaits() {
+void HandleOpener::InterruptBreakWaits(bool is_urgent) {
   for (PendingOpen& open : pending_opens_) {
     if (open.interruption || !open.break_wait->IsPending()) continue;
     open.interruption = Status::kRetry;
     open.break_wait->Cancel();
   }
-  files_.GetLockService().GetLeaseBreaker().CancelWaits(session_.id);
+  files_.GetLockService().GetLeaseBreaker().CancelWaits(session_.id,
+                                                        /*is_only_before_effect=*/!is_urgent);
 }
 
 void HandleOpener::CancelBreakWaits(TreeId tree_id) {

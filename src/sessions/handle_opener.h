@@ -53,8 +53,9 @@ class HandleOpener {
   // Makes an open fail with kCancelled if it has not started, or if it needs a lease break.
   void Cancel(RequestId request_id);
   // Ends each wait for a lease break, so that the session can move. A request whose effect follows
-  // its wait fails with kRetry.
-  void InterruptBreakWaits();
+  // its wait fails with kRetry. A deletion keeps waiting, unless `is_urgent`: it then succeeds,
+  // although its name remains.
+  void InterruptBreakWaits(bool is_urgent);
   void CancelBreakWaits(TreeId tree_id);
 
  private:

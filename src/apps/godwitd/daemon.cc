@@ -251,13 +251,18 @@ class Daemon {
     if (signal_number != kRestartSignal) should_restart_ = false;
     log_.GetLogger().info("stopping: signal=SIG{}", sigabbrev_np(signal_number));
     if (signal_number != SIGINT) {
-      // It stays pending, so that it also stops the successor if this node is evicted meanwhile.
-      if (signal_number == SIGTERM) kill(getpid(), SIGTERM);
       record_.events.Post([this, signal_number] {
-        if (signal_number == kRestartSignal) node_.MarkRestart();
+        node_.SetRestart(signal_number == kRestartSignal);
         node_.PrepareToStop([this] { StopRecordLoop(); });
       });
-      platform::WaitForSignal({SIGINT});
+      if (signal_number == SIGTERM || platform::WaitForSignal({SIGINT, SIGTERM}) == SIGTERM) {
+        // A restart can wait without a limit, so it becomes a stop.
+        should_restart_ = false;
+        record_.events.Post([this] { node_.SetRestart(false); });
+        // It stays pending, so that it also stops the successor if this node is evicted meanwhile.
+        kill(getpid(), SIGTERM);
+        platform::WaitForSignal({SIGINT});
+      }
       should_restart_ = false;
       log_.GetLogger().warn("SIGINT ends the handover, so the remaining sessions are lost");
     }

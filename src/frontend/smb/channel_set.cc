@@ -47,11 +47,10 @@ void ChannelSet::Remove(const ClientConnection& connection) {
   if (!channels_.empty()) GetCharge().Adjust(sessions::Resource::kSessions, -1);
 }
 
-// Linux repeats no request safely, but it reconnects its handles after the loss of a session. A
-// frozen connection can have requests that a move has copied, and that only it can continue.
+// Linux repeats no request safely, but it reconnects its handles after the loss of a session.
 bool ChannelSet::SurvivesLossOf(const ClientConnection& connection) const {
   return channels_.size() > 1 && session_.IsAttached() && !session_.negotiation.IsLinuxClient() &&
-         !connection.IsFrozen();
+         connection.CanDropFrames();
 }
 
 void ChannelSet::HandleLoss(const ClientConnection& connection) {

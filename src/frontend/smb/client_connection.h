@@ -97,7 +97,7 @@ class ClientConnection final
   FrameGate& GetFrameGate() { return frame_gate_; }
   bool HasAuthenticated() const { return has_authenticated_; }
   bool IsOpen() const { return transport_ != nullptr && close_callbacks_.empty(); }
-  bool IsFrozen() const { return frame_gate_.GetPhase() == MovePhase::kFrozen; }
+  bool CanDropFrames() const { return frame_gate_.CanDropFrames(); }
   bool HoldsFrames() const { return request_gate_.IsHolding() || frame_gate_.HasHeldFrames(); }
   // Returns true if all of its sessions would continue without it.
   bool IsRedundant() const;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <list>
 #include <memory>
@@ -34,6 +35,8 @@ class FrameGate {
     // request to give up a wait.
     virtual bool Suspend() = 0;
     virtual const RequestFrame& GetFrame() const = 0;
+    // Returns true if it has had no effect. Requires: Suspend has returned true.
+    virtual bool CanBeDropped() const = 0;
     // First sends the finished responses. Requires: Suspend has returned true.
     virtual void ExportProgress(FrameProgress& progress) = 0;
   };
@@ -49,6 +52,12 @@ class FrameGate {
   void AddFrame(std::unique_ptr<RequestFrame> frame);
   void AddStartedFrame(StartedFrame& frame) { started_frames_.push_back(frame); }
   bool HasStartedFrames() const { return !started_frames_.empty(); }
+  // Returns true unless a move has copied a lock request or a handle that only its frame can
+  // report.
+  bool CanDropFrames() const {
+    return phase_ != MovePhase::kFrozen ||
+           std::ranges::all_of(started_frames_, &StartedFrame::CanBeDropped);
+  }
   bool HasHeldFrames() const { return !held_frames_.empty(); }
 
   MovePhase GetPhase() const { return phase_; }

@@ -28,6 +28,7 @@ class Server::Connection final : public platform::EventLoop::Watcher,
       : server_(server),
         id_(id),
         socket_(std::move(socket)),
+        client_host_(platform::Endpoint::GetRemoteEndpoint(*socket_).GetAddress()),
         association_(server.sessions_, platform::Endpoint::GetRemoteEndpoint(*socket_).ToString()) {
     platform::SetSocketOption(*socket_, SOL_SOCKET, SO_SNDBUF, kSendBufferSize);
     platform::SetSocketOption(*socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
@@ -47,13 +48,24 @@ class Server::Connection final : public platform::EventLoop::Watcher,
     if (!socket_.IsOpen()) return;
     server_.loop_.UnwatchDescriptor(*socket_);
     socket_ = {};
-    server_.service_.HandleDisconnection(id_);
+    server_.service_.HandleDisconnection(id_, FindSibling());
     // The loop may be calling this object.
     server_.loop_.Post([self = shared_from_this()] {});
     server_.connections_.erase(id_);
   }
 
  private:
+  // All associations get the same group ID, so a group is one user's connections from one host.
+  std::optional<std::uint64_t> FindSibling() const {
+    if (!IsAuthenticated()) return std::nullopt;
+    for (const auto& [id, other] : server_.connections_) {
+      if (id != id_ && other->client_host_ == client_host_ && other->IsAuthenticated() &&
+          other->association_.GetUser()->sid == association_.GetUser()->sid)
+        return id;
+    }
+    return std::nullopt;
+  }
+
   void HandleEvents(std::uint32_t /*events*/) override {
     std::array<char, 4096> buffer;
     const ssize_t size = recv(*socket_, buffer.data(), buffer.size(), 0);
@@ -96,6 +108,7 @@ class Server::Connection final : public platform::EventLoop::Watcher,
   Server& server_;
   std::uint64_t id_;
   platform::UniqueDescriptor socket_;
+  std::string client_host_;
   Association association_;
   std::string input_;
   bool is_serving_ = false;
@@ -104,7 +117,9 @@ class Server::Connection final : public platform::EventLoop::Watcher,
 
 Server::Server(platform::EventLoop& loop, sessions::SessionManager& sessions,
                WitnessService::ClusterState cluster)
-    : loop_(loop), sessions_(sessions), service_(sessions.GetEnvironment(), cluster) {}
+    : loop_(loop),
+      sessions_(sessions),
+      service_(sessions.GetEnvironment(), cluster, sessions.GetMovableConnections() != nullptr) {}
 
 Server::~Server() = default;
 

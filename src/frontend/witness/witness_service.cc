@@ -101,7 +101,18 @@ Task<rpc::CallResult> WitnessService::Call(Caller caller, std::uint16_t operatio
   co_return EncodeResult(std::string(kind == kUnregisterEx ? kHandleSize : 0, '\0'), error);
 }
 
-void WitnessService::HandleDisconnection(std::uint64_t connection_id) {
+std::size_t WitnessService::CountRegistrations(std::uint64_t connection_id) const {
+  return std::ranges::count(registrations_, connection_id,
+                            [](const auto& entry) { return entry.second->caller.connection_id; });
+}
+
+void WitnessService::HandleDisconnection(std::uint64_t connection_id,
+                                         std::optional<std::uint64_t> successor_id) {
+  for (const auto& [handle, registration] : registrations_) {
+    if (registration->caller.connection_id == connection_id && successor_id &&
+        CountRegistrations(*successor_id) < kMaxRegistrationCountPerConnection)
+      registration->caller.connection_id = *successor_id;
+  }
   std::erase_if(registrations_, [connection_id](const auto& entry) {
     if (entry.second->caller.connection_id != connection_id) return false;
     entry.second->change.NotifyAll();
@@ -127,9 +138,10 @@ bool WitnessService::IsKnown(const std::string& address) const {
                              [&](const auto& entry) { return entry.second == address; });
 }
 
-// A public address takes its connections along.
 bool WitnessService::MustMove(const Registration& registration) const {
-  return registration.holder && !cluster_.public_addresses.contains(registration.address) &&
+  const bool moves_with_address =
+      can_move_connections_ && cluster_.public_addresses.contains(registration.address);
+  return registration.holder && !moves_with_address &&
          !cluster_.view.GetServingNodes().contains(registration.holder->id);
 }
 
@@ -176,13 +188,8 @@ rpc::CallResult WitnessService::Register(Caller caller, std::string_view argumen
     return EncodeResult(handle, Error::kInvalidParameter);
   const std::string address = endpoint->GetAddress();
   if (!IsKnown(address)) return EncodeResult(handle, Error::kInvalidState);
-  const auto is_own = [&](const auto& entry) {
-    return entry.second->caller.connection_id == caller.connection_id;
-  };
-  if (std::cmp_greater_equal(std::ranges::count_if(registrations_, is_own),
-                             kMaxRegistrationCountPerConnection)) {
+  if (CountRegistrations(caller.connection_id) >= kMaxRegistrationCountPerConnection)
     return EncodeResult(handle, Error::kNotEnoughMemory);
-  }
   handle =
       handle.substr(0, sizeof(Le32)) + platform::GenerateRandomBytes(kHandleSize - sizeof(Le32));
   auto& registration = registrations_[handle];

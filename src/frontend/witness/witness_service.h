@@ -30,12 +30,12 @@ class WitnessService {
     std::string user_sid;
   };
 
-  WitnessService(Environment environment, ClusterState cluster)
-      : environment_(environment), cluster_(cluster) {}
+  WitnessService(Environment environment, ClusterState cluster, bool can_move_connections)
+      : environment_(environment), cluster_(cluster), can_move_connections_(can_move_connections) {}
 
   Task<rpc::CallResult> Call(Caller caller, std::uint16_t operation, std::string arguments);
-  // Ends the registrations that the connection has made.
-  void HandleDisconnection(std::uint64_t connection_id);
+  // Passes the connection's registrations to another of its association group, or ends them.
+  void HandleDisconnection(std::uint64_t connection_id, std::optional<std::uint64_t> successor_id);
 
  private:
   struct Registration {
@@ -50,8 +50,9 @@ class WitnessService {
   // Returns the member that has the address.
   std::optional<Member> FindHolder(const std::string& address) const;
   bool IsKnown(const std::string& address) const;
-  // Returns true if its address is that of a node which is drained.
+  // Returns true if its address stays on a node which is drained.
   bool MustMove(const Registration& registration) const;
+  std::size_t CountRegistrations(std::uint64_t connection_id) const;
   std::string ListInterfaces() const;
   rpc::CallResult Register(Caller caller, std::string_view arguments, bool is_extended);
   // Returns null for another user's.
@@ -63,6 +64,7 @@ class WitnessService {
 
   Environment environment_;
   ClusterState cluster_;
+  bool can_move_connections_;
   std::map<std::string, std::unique_ptr<Registration>> registrations_;  // By context handle.
   cluster_log::View checked_view_;
   cluster_log::AddressAssignment checked_addresses_;

@@ -57,9 +57,9 @@ void LeaseBreaker::SetSessionEnding(SessionId session, bool is_ending) {
   CancelWaits(session);
 }
 
-void LeaseBreaker::CancelWaits(SessionId session) {
+void LeaseBreaker::CancelWaits(SessionId session, bool is_only_before_effect) {
   for (auto [entry, end] = waits_.equal_range(session); entry != end; ++entry) {
-    entry->second->Cancel();
+    if (!is_only_before_effect || !entry->second->follows_effect_) entry->second->Cancel();
   }
 }
 

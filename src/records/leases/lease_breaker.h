@@ -43,8 +43,8 @@ class LeaseBreaker {
   Task<> BreakOwnHandleLeases(std::set<RecordKey> files);
   // Fails with kCancelled.
   Task<Status> WaitForBreak(BreakWait& wait);
-  // Cancels the session's current waits.
-  void CancelWaits(SessionId session);
+  // Cancels the session's current waits, or only those that precede their request's effect.
+  void CancelWaits(SessionId session, bool is_only_before_effect = false);
   // Cancels the session's current and later waits, or stops doing so.
   void SetSessionEnding(SessionId session, bool is_ending);
   // A request of such a session must start no change of a file. Its client gets no answer, and may

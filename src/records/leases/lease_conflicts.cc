@@ -119,7 +119,9 @@ Task<Status> LeaseConflicts::BreakHandleLeases(HandleClaim& handle, bool is_clos
   // Otherwise two closing handles would each wait for the other's client.
   if (is_closing) leases_.RemoveHandle(handle);
   const locking::EntryId open_id = handle.open.id;
-  BreakWait wait(handle.session);
+  const LinkClaim* const link = handle.file->FindLink(handle.open.link);
+  const bool is_deleted = link != nullptr && link->state.NeedsUnlink();
+  BreakWait wait(handle.session, /*follows_effect=*/is_closing || is_deleted);
   // A node also answers when a lease moves away with its break, so a further probe follows.
   for (int round = 0; round < kMaxHandleBreakRoundCount; ++round) {
     wire::Operation operation;

@@ -96,8 +96,9 @@ struct BreakRound;
 // Lets one request wait for lease breaks between its attempts, while it holds no claim.
 class BreakWait {
  public:
-  // The end of `session` cancels it.
-  explicit BreakWait(SessionId session = {}) : session_(session) {}
+  // The end of `session` cancels it. With `follows_effect`, its request cannot be repeated.
+  explicit BreakWait(SessionId session = {}, bool follows_effect = false)
+      : session_(session), follows_effect_(follows_effect) {}
 
   // Returns true if the latest attempt has started a break that the next one must follow.
   bool IsPending() const { return round_ != nullptr; }
@@ -109,6 +110,7 @@ class BreakWait {
   friend class LeaseBreaker;
 
   SessionId session_;
+  bool follows_effect_;
   std::shared_ptr<BreakRound> round_;
   // The latest open whose handle lease was broken. If it refuses the request again, that is final.
   std::optional<locking::EntryId> blocker_;

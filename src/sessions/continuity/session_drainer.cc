@@ -33,12 +33,19 @@ bool HasLocks(const files::Handle& handle) {
   return claim.ranges && claim.ranges->HasLocks();
 }
 
+bool DeniesDataAccess(const files::Handle& handle) {
+  const locking::ShareMode mode = GetDataClaim(handle).open.mode;
+  return HasAny(mode.access, locking::kDataAccess) &&
+         (mode.share & locking::kDataAccess) != locking::kDataAccess;
+}
+
 }  // namespace
 
-bool SessionDrainer::PrepareDisconnections(bool can_release_locks, Filter is_selected) {
+bool SessionDrainer::PrepareDisconnections(Awaited awaited, Filter is_selected) {
   const Time now = manager_.context_.environment.scheduler.GetTime();
   deadline_ = deadline_.value_or(now + kPreparationTimeout);
   bool has_lock = false;
+  bool has_share_mode = false;
   bool has_write_caching = false;
   std::set<records::RecordKey> cached_files;
   manager_.VisitSessions([&](const Session& session) {
@@ -47,17 +54,19 @@ bool SessionDrainer::PrepareDisconnections(bool can_release_locks, Filter is_sel
       const files::Handle& handle = *entry.handle;
       if (entry.durable && entry.durable->CanReconnect()) continue;
       has_lock |= HasLocks(handle) || session.GetLocks().IsUnlocking(id);
+      has_share_mode |= DeniesDataAccess(handle);
       const records::HandleClaim& claim = GetDataClaim(handle);
       has_write_caching |= HasWriteCaching(claim);
       if (HasWriteCaching(claim) && !records::LeaseTable::GetState(claim)->is_breaking)
         cached_files.insert(claim.file->key);
     }
   });
+  has_lock |= has_share_mode && awaited == Awaited::kLocksAndShareModes;
   if (now < *deadline_) {
     BreakWriteCaching(cached_files);
     return !has_lock && !has_write_caching;
   }
-  if (can_release_locks || !has_lock) return true;
+  if (awaited == Awaited::kNothing || !has_lock) return true;
   if (now >= *deadline_ + kPreparationPause) deadline_ = now + kPreparationTimeout;
   return false;
 }

@@ -22,11 +22,14 @@ class SessionDrainer {
   // Is asked only about sessions that are not transferable.
   using Filter = absl::FunctionRef<bool(const Session&)>;
 
+  // What a preparation awaits without a timeout. Only share modes that deny reading or writing
+  // count.
+  enum class Awaited : std::uint8_t { kNothing, kLocks, kLocksAndShareModes };
+
   explicit SessionDrainer(SessionManager& manager) : manager_(manager) {}
 
-  // Starts or continues the preparation. Returns true once it is complete or has timed out. Without
-  // `can_release_locks`, it does not time out while one of those handles has a lock.
-  bool PrepareDisconnections(bool can_release_locks, Filter is_selected = IsAnySession);
+  // Starts or continues the preparation. Returns true once it is complete or has timed out.
+  bool PrepareDisconnections(Awaited awaited, Filter is_selected = IsAnySession);
   // The same for a stop that leaves no node to take the handles, so it includes the durable ones.
   // It awaits no unlock, and continues to break write caching after its timeout.
   bool PrepareExit();

@@ -18,11 +18,11 @@ class InstanceClient(SigningClient, LeasingClient):
         body = struct.pack("<HHH2xI16s8xH", 36, 1, 1, 0, os.urandom(16), 0x300)
         return self.execute_request(Command.NEGOTIATE, body)
 
-    def open_instance(self, path, instance_id):
+    def open_instance(self, path, instance_id, is_durable=True):
         """Opens the file for reading and writing, without sharing and without a lease."""
-        contexts = struct.pack("<IHH2xHI16sH2x16s4x", 56, 16, 16, 32, 20, CONTEXT_NAME, 20,
-                               instance_id)
-        contexts += encode_contexts({"DH2Q": bytes(16) + os.urandom(16)})
+        contexts = struct.pack("<IHH2xHI16sH2x16s4x", 56 * is_durable, 16, 16, 32, 20,
+                               CONTEXT_NAME, 20, instance_id)
+        contexts += encode_contexts({"DH2Q": bytes(16) + os.urandom(16)}) * is_durable
         name = encode_text(path.replace("/", "\\"))
         padded_name = name + bytes(-len(name) % 8)
         body = struct.pack("<H22xI4xII4xHHII", 57, 3, 0, 3, 120, len(name),
@@ -52,3 +52,11 @@ def test_open_replaces_a_disconnected_resilient_handle(cluster, connect_smb, pat
     client = connect_smb(cluster, 1, InstanceClient, previous_session_id=old_client.session_id)
     assert client.try_open(path) == Status.SHARING_VIOLATION
     assert client.open_instance(path, instance_id).status == Status.SUCCESS
+
+
+def test_instance_needs_no_durable_request(cluster, connect_smb, path):
+    old_client, client = (connect_smb(cluster, each, InstanceClient) for each in (0, 1))
+    instance_id = os.urandom(16)
+    for opener, status in [(old_client, Status.SUCCESS), (old_client, Status.SHARING_VIOLATION),
+                           (client, Status.SUCCESS)]:
+        assert opener.open_instance(path, instance_id, is_durable=False).status == status

@@ -5,6 +5,7 @@ import struct
 
 import pytest
 
+from local_cluster import wait_until
 from smb.channel_client import ChannelClient
 from smb.raw_client import Command, Status, encode_close, encode_text
 from smb.test_connection_moves import (DELETE_PENDING_CLASS, LINK_CLASS, NAMES_CLASS, RENAME_CLASS,
@@ -84,6 +85,19 @@ def test_waiting_name_change_continues(fresh_cluster, moving, connect_leasing, s
     moving.move()
     assert other.close_file(handle.file_id) == Status.SUCCESS
     assert client.receive_final_response().status == Status.SUCCESS
+
+
+def test_deletion_keeps_waiting_for_a_cached_handle(fresh_cluster, moving, connect_leasing):
+    client, other = connect_leasing(fresh_cluster, 1), connect_leasing(fresh_cluster, 2)
+    handle, file_id = other.open_leased("file", "RH"), client.open_file("file", "d")
+    client.send_request(Command.SET_INFO, encode_set_info(file_id, DELETE_PENDING_CLASS, b"\1"))
+    other.receive_break()
+    fresh_cluster.run_cli("--node", 2, "--timeout", 1, "node", "drain", 1, check=False)
+    log_path = next(fresh_cluster.directory.glob("nodes/1/*.log"))
+    wait_until(lambda: "postponing a move" in log_path.read_text())
+    assert other.close_file(handle.file_id) == Status.SUCCESS
+    assert client.receive_final_response().status == client.close_file(file_id) == Status.SUCCESS
+    assert client.try_open("file", disposition=2) == Status.SUCCESS
 
 
 def test_open_of_stream_is_replayed(cluster, connect_smb, path):

@@ -3,12 +3,14 @@
 import contextlib
 import os
 import shutil
+import signal
 import socket
 import struct
+import subprocess
 
 import pytest
 
-from local_cluster import run_cluster, wait_until
+from local_cluster import get_program_path, run_cluster, wait_until
 from namespace_cluster import NamespaceCluster, run_ip
 from slow_storage import SlowStorage
 from smb.raw_client import Command, Status, answer_challenge, encode_read, encode_text
@@ -138,3 +140,26 @@ def test_connections_move_to_a_host_without_an_address_in_their_subnet(tmp_path,
         moving = MovingAddress(cluster)
         with keep_document_open(connect_smb(cluster, 1)):
             moving.move_away_and_back()
+
+
+@pytest.mark.parametrize("ending", ["close", "signal"])
+def test_restart_waits_for_a_share_mode_that_cannot_move(start_cluster, connect_smb, ending):
+    cluster = start_cluster(arguments=["--set=smb.connection_moves=false"])
+    MovingAddress(cluster)
+    client, other = connect_smb(cluster, 1), connect_smb(cluster, 2)
+    file_id = client.open_file("document", share="r")
+    with subprocess.Popen([get_program_path("godwit"), "--config", cluster.config_path, "--node",
+                           "2", "--timeout", "2", "node", "restart", "1"],
+                          stderr=subprocess.PIPE, text=True) as restart:
+        if ending == "close":
+            assert "sessions that cannot move" in restart.stderr.read() and restart.wait() != 0
+            assert other.try_open("document") == Status.SHARING_VIOLATION
+            assert client.close_file(file_id) == Status.SUCCESS
+        else:
+            wait_until(lambda: cluster.get_node_status(1)["state"] == "draining")
+            restart.terminate()
+            os.kill(cluster.get_node_status(1)["pid"], signal.SIGTERM)
+    with pytest.raises(ConnectionError):
+        client.receive_frame()
+    state = "active" if ending == "close" else "down"
+    wait_until(lambda: cluster.get_node_status(1)["state"] == state)

@@ -112,6 +112,26 @@ def test_drain_moves_only_the_clients_of_a_fixed_address(exit_stack, witness_clu
     assert public.wait_for_notification() == "WERR_TIMEOUT"
 
 
+def test_drain_moves_the_clients_of_an_address_that_must_stay(exit_stack, start_cluster,
+                                                              connect_smb):
+    cluster = start_cluster(arguments=["--set=smb.witness_port=135",
+                                       "--set=smb.connection_moves=false"])
+    wait_until(lambda: all(node["public_addresses"] for node in cluster.get_status()["nodes"]))
+    connect_smb(cluster, 1)
+    client = WitnessClient(exit_stack, cluster, get_public_address(cluster, 1))
+    cluster.run_cli("--timeout", 1, "node", "drain", 1, check=False)
+    assert get_fixed_address(cluster, 0) in client.wait_for_notification()
+
+
+def test_registration_outlasts_one_of_its_clients_connections(exit_stack, witness_cluster):
+    address = get_public_address(witness_cluster, 1)
+    first, second = (WitnessClient(exit_stack, witness_cluster, address) for _ in range(2))
+    first.process.communicate()
+    witness_cluster.kill_node(1)
+    second.handle = first.handle
+    assert second.wait_for_notification() == f"{address} -> Unavailable"
+
+
 def test_only_a_continuously_available_share_has_a_witness(witness_cluster, connect_smb):
     client = connect_smb(witness_cluster, 0, PersistentClient)
     assert not get_share_capabilities(client) & CLUSTER_CAPABILITY

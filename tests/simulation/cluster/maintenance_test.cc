@@ -130,7 +130,7 @@ TEST_F(MaintenanceTest, StopDisconnectsOnlyTheBlockedConnection) {
 TEST_F(MaintenanceTest, RestartWaitsForTheBlockedConnection) {
   AddWriter("blocked");
   connections_.back().has_request = true;
-  GetDaemon(kSource).GetNode().MarkRestart();
+  GetDaemon(kSource).GetNode().SetRestart(true);
   StopSource();
   simulation_.RunFor(100s);
   EXPECT_FALSE(has_stopped_);

@@ -40,7 +40,7 @@ class MovedEndTest : public testing::TestWithParam<std::string_view>, sessions::
     connection_.manager = &GetManager(kSource);
     connection_.session_id = owner_->GetId();
     GetDaemon(kSource).GetSockets().AddSocket(connection_);
-    handle_id_ = simulation_.RunTask(OpenInstance(*owner_, "first client")).value().handle_id;
+    handle_id_ = simulation_.RunTask(OpenInstance(*owner_, "first client", "2")).value().handle_id;
     EXPECT_EQ(simulation_.RunTask(owner_->GetDurableOpener().MakeResilient(handle_id_, 60s)),
               Status::kSuccess);
     EXPECT_EQ(simulation_.RunTask(LockFile(*owner_, handle_id_)), Status::kSuccess);
@@ -67,10 +67,12 @@ class MovedEndTest : public testing::TestWithParam<std::string_view>, sessions::
   }
 
   static Task<Result<sessions::OpenedFile>> OpenInstance(sessions::Session& session,
-                                                         std::string client) {
-    co_return co_await session.GetDurableOpener().Open(
-        kMovedTreeId, "file", kOptions,
-        {.create_id = client, .application_instance_id = "instance", .client_guid = client});
+                                                         std::string client, std::string version) {
+    co_return co_await session.GetDurableOpener().Open(kMovedTreeId, "file", kOptions,
+                                                       {.create_id = client,
+                                                        .application_instance_id = "instance",
+                                                        .application_instance_version = version,
+                                                        .client_guid = client});
   }
 
   static Task<Status> LockFile(sessions::Session& session, sessions::HandleId id) {
@@ -153,9 +155,18 @@ TEST_P(MovedEndTest, DisabledUserLosesTheDurableHandle) {
 
 TEST_P(MovedEndTest, NewApplicationInstanceClosesTheHandle) {
   DrainUntilStep();
-  EXPECT_TRUE(simulation_.RunTask(OpenInstance(*other_, "second client")));
+  EXPECT_TRUE(simulation_.RunTask(OpenInstance(*other_, "second client", "3")));
   simulation_.RunFor(1s);
   EXPECT_EQ(LockThroughOther(), Status::kSuccess);
+}
+
+TEST_P(MovedEndTest, ApplicationInstanceWithoutAHigherVersionFails) {
+  DrainUntilStep();
+  for (const char* version : {"2", "1", ""}) {
+    EXPECT_EQ(simulation_.RunTask(OpenInstance(*other_, "second client", version)),
+              Fail(sessions::kLaterInstanceExists));
+  }
+  EXPECT_EQ(LockThroughOther(), Status::kLockNotGranted);
 }
 
 TEST_P(MovedEndTest, LostConnectionKeepsNoHandleThatDeletesItsFile) {

@@ -237,8 +237,12 @@ class ProbedClientTest : public SessionManagerTest {
     SessionTransfer transfer(manager);
     const auto state = transfer.ExportSession(*session).back();
     const SessionMessenger::MovedClient client{session->GetId(), state.client_address()};
+    std::map<RootKey, files::TreePointer> roots;
+    for (const auto& [key, root] : SessionTransfer::ExportRoots(*session))
+      roots[key] = simulation.RunTask(transfer.OpenRoot(root));
     transfer.DiscardSession(*session, "192.0.2.2:4455");
-    session = transfer.ImportSession(simulation.RunTask(transfer.PrepareImport(state)).value(), {});
+    session = transfer.ImportSession(
+        simulation.RunTask(transfer.PrepareImport(state, roots)).value(), {});
     transfer.SetQuiesced(*session, false);
     manager.GetMessenger().AddMovedClient(client);
     manager.GetMessenger().RemoveMovedClient(client, has_disconnected);

@@ -43,10 +43,10 @@ TEST_F(SessionTest, DrainAwaitsTheAnswerToTheLastUnlock) {
   Future unlock(session->GetLocks().ChangeLocks(handle_id, {&kUnlock, 1}));
   ASSERT_FALSE(unlock.IsReady());
   while (!unlock.IsReady()) {
-    ASSERT_FALSE(manager.GetDrainer().PrepareDisconnections(/*can_release_locks=*/true));
+    ASSERT_FALSE(manager.GetDrainer().PrepareDisconnections(SessionDrainer::Awaited::kNothing));
     simulation.RunFor(10us);
   }
-  EXPECT_TRUE(manager.GetDrainer().PrepareDisconnections(/*can_release_locks=*/true));
+  EXPECT_TRUE(manager.GetDrainer().PrepareDisconnections(SessionDrainer::Awaited::kNothing));
 }
 
 TEST_F(SessionTest, RequestWaitsForEarlierConnectOfItsTree) {

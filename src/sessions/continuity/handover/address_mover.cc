@@ -78,7 +78,7 @@ std::vector<std::string> AddressMover::ListDueAddresses() {
   return addresses;
 }
 
-Task<> AddressMover::MoveAddress(std::string address, bool is_serving) {
+Task<> AddressMover::MoveAddress(std::string address, bool is_serving, bool has_deadline) {
   using enum ConnectionOutcome;
   const int busy_count = StartAttempts(address).busy_count;
   const int doubling_count = is_serving ? 0 : std::min(busy_count, kMaxMoveDoublingCount);
@@ -88,8 +88,10 @@ Task<> AddressMover::MoveAddress(std::string address, bool is_serving) {
   ConnectionExport connections(sessions_, leases_, holder_, address);
   exported_address_ = address;
   ConnectionResult result = co_await source_.MoveConnections(
-      connections, destination, kFirstFreezeTimeout * (1 << doubling_count),
-      /*can_reset_logons=*/busy_count > 0);
+      connections, destination,
+      {.timeout = kFirstFreezeTimeout * (1 << doubling_count),
+       .can_reset_logons = busy_count > 0,
+       .is_urgent = has_deadline && busy_count >= kMaxMoveDoublingCount});
   exported_address_.reset();
   holder_.RequestPoll();
   const ConnectionOutcome outcome = result.outcome;

@@ -44,7 +44,8 @@ class AddressMover {
   void RepeatAttempts();
   // Returns the leaving addresses whose next attempt is due.
   std::vector<std::string> ListDueAddresses();
-  Task<> MoveAddress(std::string address, bool is_serving);
+  // With `has_deadline`, the end of the attempts disconnects clients.
+  Task<> MoveAddress(std::string address, bool is_serving, bool has_deadline);
   void ClearFailures() { attempts_.clear(); }
 
  private:

@@ -16,7 +16,7 @@ constexpr Duration kSyncTimeout = 2s;  // Since the latest sync has ended.
 // The clients' requests would queue behind more.
 constexpr std::size_t kMaxSyncCount = 32;
 constexpr Duration kLogonResetDelay = 300ms;
-// Most breaks end by then. A deletion cannot be repeated, so it no longer waits for a later end.
+// Most breaks end by then.
 constexpr Duration kBreakInterruptionDelay = 100ms;
 // An overloaded node needs longer for its backlog than any timeout that suits a blocked request. A
 // failed attempt would pause its clients as well, and leave it overloaded.
@@ -43,17 +43,17 @@ ConnectionExport::ConnectionExport(sessions::SessionManager& manager, records::L
       holder_(holder),
       address_(std::move(address)) {}
 
-Task<std::optional<SessionList>> ConnectionExport::Freeze(Duration timeout, bool can_reset_logons) {
+Task<std::optional<SessionList>> ConnectionExport::Freeze(FreezeOptions options) {
   const Time start_time = scheduler_.GetTime();
-  const Time deadline = start_time + timeout;
+  const Time deadline = start_time + options.timeout;
   const Time max_deadline = start_time + kMaxFreezeTimeout;
   const auto quiesce_requests = [&] {
     const std::size_t busy_count = connections_.Quiesce(address_);
     if (busy_count > 0 && scheduler_.GetTime() >= start_time + kBreakInterruptionDelay) {
       for (const SessionPointer& session : ListSessions())
-        session->GetOpener().InterruptBreakWaits();
+        session->GetOpener().InterruptBreakWaits(options.is_urgent);
     }
-    if (can_reset_logons && scheduler_.GetTime() >= start_time + kLogonResetDelay)
+    if (options.can_reset_logons && scheduler_.GetTime() >= start_time + kLogonResetDelay)
       connections_.ResetBusyLogons(address_);
     return busy_count;
   };

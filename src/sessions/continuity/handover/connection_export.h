@@ -18,6 +18,12 @@ SessionList ListConnectedSessions(const sessions::SessionManager& manager,
 // are in the order of their use.
 class ConnectionExport {
  public:
+  struct FreezeOptions {
+    Duration timeout{};
+    bool can_reset_logons = false;  // A connection without a session does not delay it further.
+    bool is_urgent = false;         // See HandleOpener::InterruptBreakWaits.
+  };
+
   ConnectionExport(sessions::SessionManager& manager, records::LeaseTable& leases,
                    addresses::Holder& holder, std::string address);
 
@@ -29,9 +35,8 @@ class ConnectionExport {
   // adds that time to `duration` as it passes.
   Task<> SyncFiles(Duration& duration);
   // Stops the requests, and returns the sessions, prepared for their export. They continue if that
-  // takes longer than `timeout`, unless it is still making progress. With `can_reset_logons`, a
-  // connection without a session does not cause that.
-  Task<std::optional<SessionList>> Freeze(Duration timeout, bool can_reset_logons);
+  // takes longer than the timeout, unless it is still making progress.
+  Task<std::optional<SessionList>> Freeze(FreezeOptions options);
   // Returns the sessions that have made Freeze fail.
   const std::vector<SessionId>& GetBusySessions() const { return busy_session_ids_; }
   void AddToCommit(Message::Commit& commit, NodeId destination);

@@ -186,7 +186,8 @@ Task<> HandoverService::RunMoves() {
     const bool is_early = placement_.IsServing() &&
                           (join_start_time_ || environment_.scheduler.GetTime() < failback_time_);
     if (const auto address = is_early ? std::nullopt : FindDueAddress()) {
-      co_await address_mover_.MoveAddress(*address, placement_.IsServing());
+      co_await address_mover_.MoveAddress(*address, placement_.IsServing(),
+                                          drainer_.IsForced() && !drainer_.IsRestart());
       is_idle = false;
       poll_timer_.Expire();
       continue;

@@ -51,9 +51,9 @@ class HandoverService final : public addresses::Clients, public sessions::Redire
   // it has no session and no address, once no other member could take them, or after a timeout.
   // Neither a disconnection nor the timeout releases a lock, unless the node is drained by force.
   void PrepareToStop(Callback completion);
-  // Precedes that for a restart, which has no timeout while a session has a handle, and disconnects
-  // only what no attempt can move.
-  void MarkRestart() { drainer_.MarkRestart(); }
+  // A restart has no timeout while a session has a handle, disconnects only what no attempt can
+  // move, and releases no share mode either.
+  void SetRestart(bool is_restart) { drainer_.SetRestart(is_restart); }
 
   bool IsPinned(const std::string& address) const override;
   bool IsMoving(const std::string& address) const override {

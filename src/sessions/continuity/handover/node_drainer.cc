@@ -80,9 +80,10 @@ bool NodeDrainer::AdvanceDrain() {
   disconnected_addresses_.insert(awaited_addresses.begin(), awaited_addresses.end());
   // A client can lose its connection until its session has left.
   if (!awaited_addresses.empty()) has_handed_over_handles_ = false;
+  using enum sessions::SessionDrainer::Awaited;
+  const auto awaited = CanReleaseLocks() ? kNothing : IsRestart() ? kLocksAndShareModes : kLocks;
   const auto must_disconnect = std::bind_front(&NodeDrainer::MustDisconnect, this);
-  if (!awaited_addresses.empty() ||
-      !drainer.PrepareDisconnections(CanReleaseLocks(), must_disconnect))
+  if (!awaited_addresses.empty() || !drainer.PrepareDisconnections(awaited, must_disconnect))
     return GetTime() < *force_start_time_ + kForcedCloseDelay;
   DisconnectSessions();
   return false;
@@ -262,9 +263,13 @@ Task<> NodeDrainer::WaitForStopTimeout() {
 }
 
 Task<> NodeDrainer::EnforceStopTimeout() {
+  bool was_restart = IsRestart();
   co_await WaitForStopTimeout();
   for (Time warning_time; stop_completion_;
        co_await SleepFor(environment_.scheduler, kLockPollInterval)) {
+    // A signal or a forced drain has ended a restart's wait, and its disconnections follow.
+    if (std::exchange(was_restart, IsRestart()) && !IsRestart()) co_await WaitForStopTimeout();
+    if (!stop_completion_) break;
     const std::vector<SessionPointer> sessions = sessions_.ListSessions();
     const auto holder = std::ranges::find_if(
         sessions, [this](const SessionPointer& session) { return !CanClose(*session); });

@@ -26,7 +26,8 @@ class NodeDrainer {
   void HandleView();
   // See HandoverService::PrepareToStop.
   void StartStop(Callback completion);
-  void MarkRestart() { is_restart_ = true; }
+  void SetRestart(bool is_restart) { is_restart_ = is_restart; }
+  bool IsRestart() const { return is_restart_ && !CanReleaseLocks(); }
   bool IsStopping() const { return is_stopping_; }
   bool IsForced() const;
 
@@ -47,7 +48,6 @@ class NodeDrainer {
   Time GetTime() const { return environment_.scheduler.GetTime(); }
   cluster_log::NodeMode GetMode() const { return view_.GetMode(environment_.self.id); }
   bool CanReleaseLocks() const;
-  bool IsRestart() const { return is_restart_ && !CanReleaseLocks(); }
   // For a session that is not transferable.
   bool MustDisconnect(const sessions::Session& session) const;
   bool HasDisconnectedHandles() const;

@@ -80,8 +80,7 @@ Task<SessionList> Source::MoveSessions(Moves moves, bool is_forced) {
     SetWithdrawals(moves, is_urgent ? Withdrawals::kAll : Withdrawals::kExceptBlockingLocks);
   }
   while (true) {
-    co_await TransferSessions(
-        co_await TakeIdleSessions(moves, deadline, /*should_interrupt=*/doubling_count > 0));
+    co_await TransferSessions(co_await TakeIdleSessions(moves, deadline));
     if (moves.empty() || environment_.scheduler.GetTime() >= deadline) break;
     ++transfer_id_;
   }
@@ -122,7 +121,7 @@ Task<std::optional<ConnectionResult>> Source::ProbeForConnections(ConnectionExpo
 }
 
 Task<ConnectionResult> Source::MoveConnections(ConnectionExport& connections, NodeId destination,
-                                               Duration freeze_timeout, bool can_reset_logons) {
+                                               ConnectionExport::FreezeOptions freeze_options) {
   using enum ConnectionOutcome;
   ++transfer_id_;
   // A session can still be yielded to an evicted node.
@@ -132,8 +131,7 @@ Task<ConnectionResult> Source::MoveConnections(ConnectionExport& connections, No
   co_await connections.SyncFiles(sync_duration_);
   step_start_time_ = environment_.scheduler.GetTime();
   step_durations_.clear();
-  std::optional<SessionList> sessions =
-      co_await connections.Freeze(freeze_timeout, can_reset_logons);
+  std::optional<SessionList> sessions = co_await connections.Freeze(freeze_options);
   RecordStep("quiesce");
   if (!sessions) {
     environment_.logger.info(
@@ -295,7 +293,7 @@ void Source::RecordRefusal(const sessions::Session& session, NodeId destination,
   refusals[destination] = {transfer_id_, std::move(roots)};
 }
 
-Task<Moves> Source::TakeIdleSessions(Moves& moves, Time deadline, bool should_interrupt) {
+Task<Moves> Source::TakeIdleSessions(Moves& moves, Time deadline) {
   Moves idle_moves;
   while (true) {
     for (auto& [destination, sessions] : moves) {
@@ -307,7 +305,9 @@ Task<Moves> Source::TakeIdleSessions(Moves& moves, Time deadline, bool should_in
           return true;
         }
         // A lease break can outlast a stop. The client repeats such a request at the destination.
-        if (should_interrupt) session->GetOpener().InterruptBreakWaits();
+        const Withdrawals withdrawals = session->GetWithdrawer().GetWithdrawals();
+        if (withdrawals != Withdrawals::kNone)
+          session->GetOpener().InterruptBreakWaits(/*is_urgent=*/withdrawals == Withdrawals::kAll);
         if (!session_transfer_.PrepareExport(*session)) return false;
         session->GetWithdrawer().SetWithdrawals(Withdrawals::kNone);
         idle_moves[node].push_back(session);

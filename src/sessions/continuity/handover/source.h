@@ -58,9 +58,8 @@ class Source {
 
   // The same for the sessions of a public address, which move all or none. Their connections follow
   // with the last message, so their clients get lease breaks from this node until then.
-  // The last two parameters are those of ConnectionExport::Freeze.
   Task<ConnectionResult> MoveConnections(ConnectionExport& connections, NodeId destination,
-                                         Duration freeze_timeout, bool can_reset_logons);
+                                         ConnectionExport::FreezeOptions freeze_options);
 
   // No timeout of a move or a stop counts the time in which syncs have progressed.
   Duration GetSyncDuration() const { return sync_duration_; }
@@ -117,7 +116,7 @@ class Source {
   int GetMinFailureCount(const Moves& moves) const;
   // Removes the quiesced sessions that become idle from `moves`, and returns them. Waits at most
   // until `deadline`, and only briefly once one is idle.
-  Task<Moves> TakeIdleSessions(Moves& moves, Time deadline, bool should_interrupt);
+  Task<Moves> TakeIdleSessions(Moves& moves, Time deadline);
   Task<> TransferSessions(Moves moves);
   void LimitTransferSize(SessionList& sessions);
   void CopySessions(NodeId destination, SessionList sessions);

@@ -240,8 +240,8 @@ struct Context {
                     existing_files, creator};
   StreamOpener stream_opener{locks,   handles,  abandoned,      descriptors,   retries,
                              remover, reporter, attribute_jobs, handle_closer, opener};
-  StreamRenamer stream_renamer{locks,    handles, descriptors,   remover,
-                               reporter, syncer,  attribute_jobs};
+  StreamRenamer stream_renamer{locks,    handles, descriptors,    remover,
+                               reporter, syncer,  attribute_jobs, replaced_files};
   PathSnapshots snapshots{environment, storage, locks, gate, profiler, resolver};
   SecurityDescriptors permissions{storage, locks,    handles,       entry_locks, resolver,
                                   volumes, locator,  lost_writes,   descriptors, modifications,

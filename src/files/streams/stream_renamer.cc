@@ -8,6 +8,7 @@
 #include "files/directories/change_reporter.h"
 #include "files/handles/handle_table.h"
 #include "files/io/handle_syncer.h"
+#include "files/io/replaced_files.h"
 #include "files/streams/stream_data.h"
 #include "namespace/transactions/link_remover.h"
 #include "records/leases/lease_breaker.h"
@@ -70,6 +71,8 @@ Task<Status> StreamRenamer::MoveStream(Handle& handle, std::string new_name, boo
   if (status != Status::kSuccess) co_return status;
   if (!is_only_open) co_return Status::kSharingViolation;
   if (locks_.FindLinkState(*stream.claim)->is_delete_pending) co_return Status::kDeletePending;
+  status = co_await replaced_files_.CheckFileIsNamed(handle);
+  if (status != Status::kSuccess) co_return status;
   const auto replaced_name = co_await attribute_jobs_.RunAttributeJob(
       handle, [&](const ExtendedAttributes& file) -> SystemResult<std::optional<std::string>> {
         const auto info = ReadFileInfo(file);
@@ -105,8 +108,7 @@ Task<Status> StreamRenamer::MoveData(Handle& handle, const std::string& new_name
                                      const std::optional<std::string>& replaced_name) {
   const std::string old_name = handle.stream->name;
   const auto copied = co_await attribute_jobs_.RunAttributeChange(handle, [&](const auto& file) {
-    return ReadStream(file, old_name, locking::MakeUnboundedRange(0))
-        .and_then([&](const std::string& data) { return WriteStream(file, new_name, data); });
+    return BeginStreamRename(file, old_name, new_name, replaced_name.value_or(""));
   });
   if (!copied) co_return copied.error();
   handle.stream->name = new_name;
@@ -114,12 +116,7 @@ Task<Status> StreamRenamer::MoveData(Handle& handle, const std::string& new_name
   // Any other status would deny that the new name exists.
   descriptors_.MarkStreamWritten(handle);
   if (co_await syncer_.SyncStream(handle) != Status::kSuccess) co_return Status::kUnexpectedIoError;
-  const auto removed = co_await attribute_jobs_.RunAttributeChange(handle, [&](const auto& file) {
-    return RemoveStream(file, old_name).and_then([&] {
-      const bool has_other_spelling = replaced_name && *replaced_name != new_name;
-      return has_other_spelling ? RemoveStream(file, *replaced_name) : SystemResult<>();
-    });
-  });
+  const auto removed = co_await attribute_jobs_.RunAttributeChange(handle, CompleteStreamRename);
   co_await reporter_.ReportStreamChange(handle, old_name, notification::Action::kStreamRemoved);
   descriptors_.MarkStreamWritten(handle);
   const bool is_durable = removed && co_await syncer_.SyncStream(handle) == Status::kSuccess;

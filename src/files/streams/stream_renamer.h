@@ -13,6 +13,7 @@ class DescriptorCache;
 class HandleSyncer;
 class HandleTable;
 class LinkRemover;
+class ReplacedFiles;
 
 // Gives a named stream another name within its file. Each name has its own record, so the stream
 // must have no other handle and no lock. Its lease ends.
@@ -20,16 +21,17 @@ class StreamRenamer {
  public:
   StreamRenamer(records::LockService& locks, HandleTable& handles, DescriptorCache& descriptors,
                 LinkRemover& remover, ChangeReporter& reporter, HandleSyncer& syncer,
-                AttributeJobs& attribute_jobs)
+                AttributeJobs& attribute_jobs, ReplacedFiles& replaced_files)
       : locks_(locks),
         handles_(handles),
         descriptors_(descriptors),
         remover_(remover),
         reporter_(reporter),
         syncer_(syncer),
-        attribute_jobs_(attribute_jobs) {}
+        attribute_jobs_(attribute_jobs),
+        replaced_files_(replaced_files) {}
 
-  // `new_path` is ":NAME" or ":NAME:$DATA". A crash can leave the data under both names.
+  // `new_path` is ":NAME" or ":NAME:$DATA".
   // `tree` has the access that the user has now.
   Task<Status> RenameStream(const Tree& tree, Handle& handle, std::string_view new_path,
                             bool can_replace);
@@ -48,6 +50,7 @@ class StreamRenamer {
   ChangeReporter& reporter_;
   HandleSyncer& syncer_;
   AttributeJobs& attribute_jobs_;
+  ReplacedFiles& replaced_files_;
 };
 
 }  // namespace godwit::files

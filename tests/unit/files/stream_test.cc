@@ -197,5 +197,88 @@ TEST_F(StreamTest, DeletionSparesAStreamWhoseNameHasTheSameHash) {
   EXPECT_FALSE(values.contains("user.DosStream.revision-8270:$DATA"));
 }
 
+using StreamContents = std::map<std::string, std::string>;
+
+StreamContents ReadStreams(Client client) {
+  StreamContents contents;
+  OpenFile file = client.Open("file", "r");
+  const auto streams = client.simulation.RunTask(client.service.ListStreams(file.handle));
+  for (const StreamInfo& info : streams.value()) {
+    if (info.name.empty()) continue;
+    OpenFile stream = client.Open("file", MakeNamedOptions(info.name, "r"));
+    contents[info.name] = stream.Read(0, 1 << 20).value_or("");
+    EXPECT_EQ(stream.Close(), kSuccess);
+  }
+  EXPECT_EQ(file.Close(), kSuccess);
+  return contents;
+}
+
+// The storage fails one call of the rename, before or after its effect, or all calls from that one
+// on, and the node then dies. Returns false if the rename has fewer calls.
+bool InterruptStreamRename(const std::string& new_name, int call_index, bool is_applied,
+                           bool crashes) {
+  FileCluster cluster;
+  const StreamContents old_contents{{"Target", "target"}, {"source", std::string(150000, 's')}};
+  Client client = cluster.Connect(0);
+  for (const auto& [name, data] : old_contents) {
+    OpenFile stream = client.Open("file", MakeNamedOptions(name));
+    EXPECT_EQ(stream.Write(data), kSuccess);
+    EXPECT_EQ(stream.Close(), kSuccess);
+  }
+  StreamContents new_contents{{new_name, old_contents.at("source")}};
+  if (FoldName(new_name) != FoldName("Target")) new_contents["Target"] = "target";
+
+  OpenFile stream = client.Open("file", MakeNamedOptions("source"));
+  int call_count = 0;
+  cluster.volume.SetFaultInjector(
+      [&](const FileCall& call) -> std::optional<simulation::FileFault> {
+        if (call.path != "/share/file") return std::nullopt;
+        const int index = call_count++;
+        if (index < call_index || (index > call_index && !crashes)) return std::nullopt;
+        return simulation::FileFault{.is_applied = is_applied && index == call_index};
+      });
+  const Status status = stream.Rename(":" + new_name, /*can_replace=*/true);
+  cluster.volume.SetFaultInjector(nullptr);
+  if (crashes) {
+    cluster.CrashNode(0);
+    cluster.PublishView();
+  } else {
+    std::ignore = stream.Close();
+  }
+  Client other = cluster.Connect(1);
+  const StreamContents contents = ReadStreams(other);
+  EXPECT_TRUE(contents == new_contents || (status != kSuccess && contents == old_contents))
+      << GetStatusName(status) << ", stream_count=" << contents.size();
+  // A later change completes the rename, and alters nothing else.
+  EXPECT_EQ(other.TryOpen("file", MakeNamedOptions("later")), kSuccess);
+  StreamContents later_contents = ReadStreams(other);
+  EXPECT_EQ(later_contents.erase("later"), 1);
+  EXPECT_TRUE(later_contents == contents);
+  return call_count > call_index;
+}
+
+TEST(StreamRenameTest, FailureAtAnyCallLeavesTheOldOrTheNewNames) {
+  for (const char* new_name : {"new", "SOURCE", "Target", "target"}) {
+    for (const auto [is_applied, crashes] :
+         {std::pair(false, false), {true, false}, {false, true}}) {
+      for (int index = 0;; ++index) {
+        SCOPED_TRACE(fmt::format("new_name={} index={} is_applied={} crashes={}", new_name, index,
+                                 is_applied, crashes));
+        if (!InterruptStreamRename(new_name, index, is_applied, crashes)) break;
+      }
+    }
+  }
+}
+
+TEST_F(StreamTest, RenameInAReplacedFileIsRefusedWithoutAnEffect) {
+  ASSERT_EQ(first.TryOpen("file", MakeStreamOptions("w")), kSuccess);
+  const auto inode = volume.FindInode("/share/file");
+  OpenFile stream = first.Open("file", MakeStreamOptions("rd"));
+  ASSERT_EQ(second.Create("replacement"), kSuccess);
+  ASSERT_EQ(second.Rename("replacement", "file", /*can_replace=*/true), kSuccess);
+  EXPECT_EQ(stream.Rename(":new"), kDeletePending);
+  EXPECT_FALSE(inode->extended_attributes.contains("user.DosStream.new:$DATA"));
+}
+
 }  // namespace
 }  // namespace godwit::files

@@ -35,7 +35,9 @@ struct TreeOptions {
   VolumeIdentity volume;
   access::TokenPointer token;  // If null, the user has only the SIDs of `credentials`.
   const access::IdentityMap* identities = nullptr;  // If null, only those SIDs have Unix IDs.
-  Duration max_cache_age = 10s;  // For how long a direct change of a name can go unnoticed.
+  // For how long a direct change of a name can go unnoticed. FileService::LimitCacheAges lowers it,
+  // and clears `is_storage_exclusive`, in a connected tree.
+  mutable Duration max_cache_age = 10s;
   // For a volume that is mounted inside a share: the end of `root_path` that is below that share.
   std::string path_in_share;
   // Since when a directory's stored descriptor need not allow its traversal. Earlier snapshots can
@@ -47,7 +49,7 @@ struct TreeOptions {
   // third of an office's storage calls. It is off because a client could then write into a
   // directory that was moved out of the share. Turn it on if no other program writes to the
   // storage. See journal/validation-and-data-cache.md.
-  bool is_storage_exclusive = false;
+  mutable bool is_storage_exclusive = false;
   // In a share of home directories: '/' and the name of the one to which client paths are relative.
   std::string home_path;
   std::string home_share;  // That share's own name, where a client can use the user's.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/progress.h"
 #include "file_store/access_rules.h"
 #include "files/context.h"
 #include "namespace/intents/cancelled_deletions.h"
@@ -387,6 +388,23 @@ void FileService::DiscardCachedEntries(std::uint32_t file_system_id) {
   context_->data_cache.DiscardAllFiles();
   context_->notifier.OverflowLocalWatches();
   context_->directory_leases.BreakAllLeases();
+}
+
+void FileService::LimitCacheAges(const std::map<std::string, Duration, std::less<>>& limits) {
+  bool has_changed_tree = false;
+  context_->handles.VisitHandles([&](const Handle& handle) {
+    CountBulkStep();
+    const TreeOptions& options = handle.tree->options;
+    const std::string_view path = options.root_path;
+    const auto limit = limits.find(path.substr(0, path.size() - options.path_in_share.size()));
+    if (limit == limits.end() ||
+        (options.max_cache_age <= limit->second && !options.is_storage_exclusive))
+      return;
+    options.max_cache_age = std::min(options.max_cache_age, limit->second);
+    options.is_storage_exclusive = false;
+    has_changed_tree = true;
+  });
+  if (has_changed_tree) context_->directory_leases.BreakAllLeases();
 }
 
 DirectoryLeases& FileService::GetDirectoryLeases() { return context_->directory_leases; }

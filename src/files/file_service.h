@@ -89,6 +89,9 @@ class FileService {
   // Forgets this node's cached names and attributes of a volume. Until every node has done so, this
   // one can cache an outdated path again, so a refresh takes two rounds.
   void DiscardCachedEntries(std::uint32_t file_system_id);
+  // Gives the open handles of the shares at these paths at most that `max_cache_age`, and shared
+  // storage access.
+  void LimitCacheAges(const std::map<std::string, Duration, std::less<>>& limits);
   // Describes a share that `node` has recently been unable to serve, or returns "".
   std::string GetStorageError(NodeId node) const;
 

@@ -7,6 +7,7 @@
 #include "effects/project_quotas.h"
 #include "files/file_service.h"
 #include "identity/identity_service.h"
+#include "node/cache_age_watcher.h"
 #include "persistent/administration.h"
 
 namespace godwit::node {
@@ -28,7 +29,10 @@ class ShareMaintenance {
         project_quotas_(project_quotas) {}
 
   void HandleView(const cluster_log::View& view);
-  void HandleShareChange() { timer_.Expire(); }
+  void HandleShareChange() {
+    timer_.Expire();
+    cache_age_watcher_.HandleShareChange();
+  }
 
   // Fails if the request schedules snapshots on storage that cannot take them.
   Task<persistent::AdminResult> CheckSnapshotSchedule(const proto::ShareSetRequest& request);
@@ -65,6 +69,7 @@ class ShareMaintenance {
   bool is_master_ = false;
   std::map<std::pair<std::string, std::string>, Job> jobs_;  // By share and name.
   PollTimer timer_{environment_.scheduler};
+  CacheAgeWatcher cache_age_watcher_{identities_, files_};
   TaskScope job_tasks_;
   TaskScope scheduling_task_;
 };

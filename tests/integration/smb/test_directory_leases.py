@@ -245,3 +245,16 @@ def test_node_that_hears_no_peer_breaks_its_leases(start_cluster, connect):
     for node_id in (0, 1):
         cluster.resume_node(node_id)
     lease_directory(holder, "plans")
+
+
+def test_end_of_exclusive_storage_access_applies_to_an_open_directory(start_cluster, connect):
+    cluster = start_cluster(1)
+    cluster.run_cli("share", "set", "data", "--storage-access", "exclusive", "--max-cache-age", 1)
+    cluster.run_cli("mkdir", "data/scans")
+    client = connect(cluster, 0)
+    handle = client.open_directory("scans")
+    assert (handle.caching, client.list_names(handle.file_id)) == ("RH", [])
+    cluster.run_cli("share", "set", "data", "--storage-access", "shared")
+    (cluster.share_directory / "scans/direct").touch()
+    assert client.receive_break().key == handle.key
+    wait_until(lambda: client.list_names(handle.file_id) == ["direct"])

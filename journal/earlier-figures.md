@@ -64,7 +64,7 @@ Medians in ms, from one run of `scripts/time-operations` on 3 nodes. A command's
 ## Separate hosts on MooseFS, version 0.1.0
 
 Each node had its own virtual machine with 4 AMD EPYC cores. The clients had one with 8 cores, and so
-did [MooseFS](../docs/internals/storage.md#moosefs). Processors can differ between machines by a factor of 2.
+did [MooseFS](../docs/internals/storage.md#glusterfs-and-moosefs). Processors can differ between machines by a factor of 2.
 These figures are from an earlier release, and were not measured again.
 
 **The links were tunnelled in software.** A round trip took about 2 ms, and the clients' machine

@@ -23,7 +23,7 @@ lost lock or saved data. **Neither passed every rule.** Three names were stale, 
 CephFS reverted nine last-write times during a fault. Requests waited over 15 s while the storage's
 clients reconnected or a node lost packets.
 
-Five virtual machines ran on [MooseFS](../docs/internals/storage.md#moosefs) with `command` fencing and no public
+Five virtual machines ran on [MooseFS](../docs/internals/storage.md#glusterfs-and-moosefs) with `command` fencing and no public
 addresses. The agent blocked the target at the storage host's firewall until it had restarted with a new
 mount and boot ID. That host also [recorded](../docs/fault-tests.md#checking-an-existing-cluster) 100 sessions, 25
 of them SMB. Three runs of release 0.1.0 had the same faults, under the default, the repetitive and the

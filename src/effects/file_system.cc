@@ -37,6 +37,10 @@ SystemResult<> RenameByLink(FileSystem& file_system, Descriptor directory, const
     }
     // The link exists if only its retransmission failed.
     const auto target = file_system.GetMetadataAt(new_directory, new_name);
+    // GlusterFS can refuse an absent name that the file has had before.
+    if (linked.error() == errc::file_exists && !target &&
+        target.error() == errc::no_such_file_or_directory)
+      return RenameOverPlaceholder(file_system, directory, name, new_directory, new_name);
     if (!target || target->inode != inode) return linked;
   }
   const auto unlinked = file_system.UnlinkFile(directory, name);

@@ -83,6 +83,12 @@ SystemResult<> LinkEntry(FileSystem& file_system, const EntryName& source, const
   const auto linked =
       file_system.LinkFile(source.directory, source.name, target.directory, target.name);
   if (linked) return {};
+  // GlusterFS can refuse an absent name that the file has had before, however often that is tried.
+  if (linked.error() == errc::file_exists) {
+    const auto existing = file_system.GetMetadataAt(target.directory, target.name);
+    if (!existing && existing.error() == errc::no_such_file_or_directory)
+      return Fail(errc::io_error);
+  }
   const auto has_new_name = RefersToFile(file_system, target, file);
   // Another host has removed the target's directory, which therefore did not have the new name.
   if (IsRemovalError(linked.error()) && has_new_name == Fail(kStaleFileError)) return linked;

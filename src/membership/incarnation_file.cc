@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "effects/unsafe_mounts.h"
 #include "godwit/proto/membership.pb.h"
 #include "membership/lease_file.h"
 
@@ -189,6 +190,10 @@ LogResult<Registration> RegisterIncarnation(const Directory& directory, Member s
   auto mount =
       directory.AddContext(file_system.GetMountInfo(directory.GetDescriptor()), "inspect", "");
   if (!mount) return Fail(mount.error());
+  if (const auto defect = FindMountDefect(file_system, directory.GetDescriptor(), *mount)) {
+    return Fail(LogError{LogErrorCode::kMissing,
+                         fmt::format("cannot use {}: {}", directory.GetPath(""), *defect)});
+  }
   const std::string name = GetIncarnationFileName(self);
   // These are left by a failed attempt.
   directory.DiscardFile(name);

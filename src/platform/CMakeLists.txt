@@ -50,6 +50,7 @@ godwit_add_library(platform
     storage/call_limiter.cc
     storage/descriptor_key_file.cc
     storage/direct_transfers.cc
+    storage/gluster_syncs.cc
     storage/inline_storage.cc
     storage/lease_guard.cc
     storage/limited_file_system.cc

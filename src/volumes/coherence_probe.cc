@@ -11,6 +11,12 @@ using std::errc;
 using Finding = CoherenceProbe::Finding;
 
 constexpr char kDataName[] = "data";
+constexpr char kIdleName[] = "idle";
+constexpr char kAttributeKey[] = "user.godwit.probe";
+// The partner creates these after each change that has succeeded. One of release 0.4.0 makes none.
+constexpr char kTruncatedName[] = "truncated";
+constexpr char kAttributeChangedName[] = "attribute_changed";
+constexpr std::uint64_t kTruncatedSize = 3;
 // Unaligned, like a client's writes.
 constexpr std::uint64_t kOffset = 1;
 
@@ -50,12 +56,15 @@ SystemResult<Finding> CoherenceProbe::RunRound(FileSystem& file_system, std::uin
   }
   if (finding && round > 0) finding = CheckData(file_system, round);
   if (finding && !*finding && round > 0) finding = CheckNames(file_system, round);
+  if (finding && !*finding) finding = TestIdleWriter(file_system, round);
   if (!finding || *finding || round == kLastRound) return finding;
   return MakeChanges(file_system, round).map([] { return Finding(); });
 }
 
 void CoherenceProbe::CloseFile(FileSystem& file_system) {
-  if (file_.IsOpen()) std::ignore = file_system.CloseFile(file_.Release());
+  for (OwnedDescriptor* file : {&file_, &idle_writer_}) {
+    if (file->IsOpen()) std::ignore = file_system.CloseFile(file->Release());
+  }
 }
 
 void CoherenceProbe::RemoveFiles(FileSystem& file_system) {
@@ -151,6 +160,51 @@ SystemResult<Finding> CoherenceProbe::CheckNames(FileSystem& file_system, std::u
       return std::nullopt;
     return "listed a directory without a new name: this mount caches directories";
   });
+}
+
+// The partner shortens a file that the initiator has written and keeps open, and changes one of its
+// extended attributes.
+SystemResult<Finding> CoherenceProbe::TestIdleWriter(FileSystem& file_system, std::uint32_t round) {
+  if (round == kLastRound - 3) return OpenIdleWriter(file_system).map([] { return Finding(); });
+  if (round == kLastRound - 2) ChangeIdleWritersFile(file_system);
+  return round == kLastRound - 1 ? CheckIdleWriter(file_system) : Finding();
+}
+
+SystemResult<> CoherenceProbe::OpenIdleWriter(FileSystem& file_system) {
+  const auto file = file_system.CreateFile(*directory_, kIdleName, 0600, io_mode_);
+  if (!file) return Fail(file.error());
+  idle_writer_ = OwnedDescriptor(closer_, *file);
+  // The storage need not have extended attributes. The read fills the cache.
+  if (file_system.WriteExtendedAttribute(*file, "", kAttributeKey, "old"))
+    std::ignore = file_system.ReadExtendedAttribute(*file, "", kAttributeKey);
+  return file_system.WriteFile(*file, 0, GetContent(0));
+}
+
+void CoherenceProbe::ChangeIdleWritersFile(FileSystem& file_system) {
+  const auto opened = file_system.OpenFile(*directory_, kIdleName, OpenMode::kReadWrite, io_mode_);
+  if (!opened) return;
+  const ScopedDescriptor file(file_system, *opened);
+  const auto report_change = [&](const char* name) {
+    if (const auto marker = file_system.CreateFile(*directory_, name, 0600))
+      std::ignore = file_system.CloseFile(*marker);
+  };
+  if (file_system.WriteExtendedAttribute(*file, "", kAttributeKey, "new"))
+    report_change(kAttributeChangedName);
+  if (file_system.TruncateFile(*file, kTruncatedSize) && file_system.SyncFile(*file))
+    report_change(kTruncatedName);
+}
+
+SystemResult<Finding> CoherenceProbe::CheckIdleWriter(FileSystem& file_system) {
+  const auto metadata = file_system.GetMetadata(*idle_writer_);
+  if (!metadata) return Fail(metadata.error());
+  if (HasName(file_system, *directory_, kAttributeChangedName) == true) {
+    const auto value = file_system.ReadExtendedAttribute(*idle_writer_, "", kAttributeKey);
+    if (!value) return Fail(value.error());
+    if (*value != "new") return "read an outdated extended attribute: this mount caches them";
+  }
+  if (metadata->size != kTruncatedSize && HasName(file_system, *directory_, kTruncatedName) == true)
+    return "does not see a truncation: this mount keeps the size that its own writer has left";
+  return Finding();
 }
 
 // Round r creates the name r and removes the name r - 1.

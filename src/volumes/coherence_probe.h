@@ -39,6 +39,10 @@ class CoherenceProbe {
   SystemResult<Finding> CheckNames(FileSystem& file_system, std::uint32_t round);
   SystemResult<Finding> CheckData(FileSystem& file_system, std::uint32_t round);
   SystemResult<bool> HasCachedContent(FileSystem& file_system, std::uint32_t round);
+  SystemResult<Finding> TestIdleWriter(FileSystem& file_system, std::uint32_t round);
+  SystemResult<> OpenIdleWriter(FileSystem& file_system);
+  void ChangeIdleWritersFile(FileSystem& file_system);
+  SystemResult<Finding> CheckIdleWriter(FileSystem& file_system);
   SystemResult<> MakeChanges(FileSystem& file_system, std::uint32_t round);
   SystemResult<> WriteContent(FileSystem& file_system, std::uint32_t round);
 
@@ -47,6 +51,7 @@ class CoherenceProbe {
   const std::string name_;
   OwnedDescriptor directory_;
   OwnedDescriptor file_;
+  OwnedDescriptor idle_writer_;
   IoMode io_mode_ = IoMode::kDirect;
 };
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "effects/unsafe_mounts.h"
+
 namespace godwit::files {
 namespace {
 
@@ -16,26 +18,19 @@ bool HasEnded(const proto::FilesMessage::ProbeTurn& turn) {
   return turn.round() > CoherenceProbe::kLastRound || turn.outcome_case() != turn.OUTCOME_NOT_SET;
 }
 
-// Such a write fails, and can still land after a later one.
-bool CanAbandonWrites(const MountInfo& mount) {
-  const std::string options = ',' + mount.options + ',';
-  return mount.type.starts_with("nfs") && (options.find(",soft,") != std::string::npos ||
-                                           options.find(",softerr,") != std::string::npos);
-}
-
 }  // namespace
 
 Task<ShareResult<Mount>> VolumeVerifier::VerifyMount(const ShareAddress& address,
                                                      const ShareDirectory& directory,
                                                      Purpose purpose) {
-  const auto info = co_await storage_.Run(
-      [&](FileSystem& file_system) { return file_system.GetMountInfo(*directory.descriptor); });
+  std::optional<std::string> defect;
+  const auto info = co_await storage_.Run([&](FileSystem& file_system) {
+    auto mount = file_system.GetMountInfo(*directory.descriptor);
+    if (mount) defect = FindMountDefect(file_system, *directory.descriptor, *mount);
+    return mount;
+  });
   if (!info) co_return Fail(ToShareError(info.error()));
-  if (CanAbandonWrites(*info)) {
-    co_return Fail(ShareError{fmt::format(
-        "its mount has options={:?}, and so can abandon a write; mount it with \"hard\"",
-        info->options)});
-  }
+  if (defect) co_return Fail(ShareError{*std::move(defect)});
   if (info->is_local && purpose == Purpose::kService)
     co_return Mount{*info, IoMode::kBuffered, true};
 

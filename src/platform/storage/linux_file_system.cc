@@ -20,6 +20,7 @@
 #include "platform/runtime/clock.h"
 #include "platform/runtime/unique_descriptor.h"
 #include "platform/storage/direct_transfers.h"
+#include "platform/storage/gluster_syncs.h"
 #include "platform/storage/mount_table.h"
 #include "platform/storage/space_usage.h"
 #include "platform/storage/thread_credentials.h"
@@ -186,6 +187,9 @@ SystemResult<std::string> ReadAttributeData(auto read) {
 }
 
 constexpr std::string_view kCephFuseType = "fuse.ceph-fuse";
+// Its client reopens a file after a brick's restart, and reports no loss of unsynced changes. So
+// each change of data is synced at once.
+constexpr std::string_view kGlusterType = "fuse.glusterfs";
 
 bool IsNfs(std::string_view mount_type) { return mount_type.starts_with("nfs"); }
 
@@ -411,10 +415,12 @@ class LinuxFileSystem final : public FileSystem {
 
   SystemResult<> WriteFile(Descriptor file, std::uint64_t offset, std::string_view data,
                            Coherence coherence) override {
+    const CachedStatus cached = GetCachedStatus(file);
     const auto write = [&] { return WriteAll(file, offset, data); };
-    const SystemResult<> written = ExceedsCachedFuseSize(file, offset + data.size())
-                                       ? RunWithoutDirectFlag(file, write)
-                                       : write();
+    const bool can_truncate =
+        cached.mount_type.starts_with("fuse") && offset + data.size() > cached.size;
+    const SystemResult<> written = can_truncate ? RunWithoutDirectFlag(file, write) : write();
+    if (written && cached.mount_type == kGlusterType) return SyncFile(file);
     return written && coherence == Coherence::kEnforced ? PublishWrites(file) : written;
   }
 
@@ -439,15 +445,17 @@ class LinuxFileSystem final : public FileSystem {
     }
     const auto truncated =
         CheckDescriptorCall(RunWrite([&] { return ftruncate(ToInteger(file), size); }));
+    if (truncated && type == kGlusterType) return SyncFile(file);
     if (!truncated || type != kCephFuseType) return truncated;
     // It sets the time of an enlarged file to 1970, and keeps that of one whose size is unchanged.
     return CheckDescriptorCall(RunWrite([&] { return futimens(ToInteger(file), nullptr); }));
   }
 
   SystemResult<> PunchHole(Descriptor file, std::uint64_t offset, std::uint64_t length) override {
-    return CheckDescriptorCall(RunWrite([&] {
+    const auto punched = CheckDescriptorCall(RunWrite([&] {
       return fallocate(ToInteger(file), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length);
     }));
+    return punched && GetMountType(file) == kGlusterType ? SyncFile(file) : punched;
   }
 
   SystemResult<std::optional<DataExtent>> FindData(Descriptor file, std::uint64_t offset) override {
@@ -463,7 +471,12 @@ class LinuxFileSystem final : public FileSystem {
     // If its pool is full, ceph-fuse reports the lost writes to a close, and fsync succeeds.
     return CheckTransfer(file, fsync(ToInteger(file)))
         .and_then([&] { return PublishWrites(file); })
-        .and_then([&] { return ConfirmCephSession(file); });
+        .and_then([&] {
+          const CachedStatus cached = GetCachedStatus(file);
+          return cached.is_directory && cached.mount_type == kGlusterType
+                     ? CommitGlusterJournal(cached.mount_id)
+                     : ConfirmCephSession(file, cached.mount_type);
+        });
   }
 
   SystemResult<bool> TryLockFile(Descriptor file) override {
@@ -550,14 +563,6 @@ class LinuxFileSystem final : public FileSystem {
     return {};
   }
 
-  // Sends no request to the storage.
-  bool ExceedsCachedFuseSize(Descriptor file, std::uint64_t end) {
-    struct statx status{};
-    return statx(ToInteger(file), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID | STATX_SIZE,
-                 &status) == 0 &&
-           end > status.stx_size && GetMountType(status).starts_with("fuse");
-  }
-
   // Precedes an open with these arguments, which the result must outlast. See SelectDirectNfsMode.
   std::optional<ScopedDescriptor> PrepareWriter(Descriptor directory, const std::string& path,
                                                 OpenMode mode, IoMode io_mode) {
@@ -572,13 +577,23 @@ class LinuxFileSystem final : public FileSystem {
 
   bool IsOnNfs(Descriptor file) { return IsNfs(GetMountType(file)); }
 
-  // Returns "" if the mount is unknown, as after a lazy unmount. Sends no request to the storage.
-  std::string GetMountType(Descriptor file) {
+  struct CachedStatus {
+    std::string mount_type;  // Empty if the mount is unknown, as after a lazy unmount.
+    std::uint64_t mount_id = 0;
+    std::uint64_t size = 0;
+    bool is_directory = false;
+  };
+
+  // Sends no request to the storage.
+  CachedStatus GetCachedStatus(Descriptor file) {
     struct statx status{};
-    if (statx(ToInteger(file), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID, &status) != 0)
-      return "";
-    return GetMountType(status);
+    if (statx(ToInteger(file), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
+              STATX_MNT_ID | STATX_SIZE | STATX_TYPE, &status) != 0)
+      return {};
+    return {GetMountType(status), status.stx_mnt_id, status.stx_size, S_ISDIR(status.stx_mode)};
   }
+
+  std::string GetMountType(Descriptor file) { return GetCachedStatus(file).mount_type; }
 
   const std::string& GetMountType(const struct statx& status) {
     const auto [entry, is_new] = types_by_mount_.try_emplace(
@@ -589,8 +604,7 @@ class LinuxFileSystem final : public FileSystem {
 
   // A fenced ceph-fuse discards its cached sizes and times, after which fsync has nothing to do and
   // succeeds. It has then lost its capabilities, so it fails every read of an attribute.
-  SystemResult<> ConfirmCephSession(Descriptor file) {
-    const std::string type = GetMountType(file);
+  static SystemResult<> ConfirmCephSession(Descriptor file, const std::string& type) {
     if (!type.empty() && type != kCephFuseType) return {};
     const ssize_t size = fgetxattr(ToInteger(file), "user.godwit.absent", nullptr, 0);
     if (size < 0 && (errno == ENODATA || errno == EOPNOTSUPP || errno == EACCES)) return {};

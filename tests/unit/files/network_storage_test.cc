@@ -233,5 +233,59 @@ TEST(NfsMountTest, MountThatCanAbandonWritesIsRefused) {
   }
 }
 
+TEST_F(NetworkStorageTest, DistributedGlusterVolumeIsRefused) {
+  Client client = Connect(0);
+  volume.SetMountInfo({.type = "fuse.glusterfs"});
+  volume.CreateDirectories("/other");
+  std::string& layout =
+      volume.FindInode("/other")->extended_attributes["trusted.glusterfs.pathinfo"];
+  layout = "((<DISTRIBUTE:data-dht> <POSIX(/a):host:/a> <POSIX(/b):host:/b>))";
+  EXPECT_EQ(TryConnect(client, {.root_path = "/other", .file_system_id = 7}), kBadNetworkName);
+  RunUntilIdle();
+  EXPECT_THAT(client.service.GetStorageError(NodeId{0}), HasSubstr("distributed GlusterFS"));
+}
+
+TEST_F(NetworkStorageTest, LinkThatTheStorageRefusesForAnAbsentNameFails) {
+  Client client = Connect(0);
+  volume.DisableNoReplaceRename();
+  volume.SetFaultInjector([](const FileCall& call) {
+    return call.operation == FileOperation::kLink
+               ? std::optional(simulation::FileFault{std::errc::file_exists})
+               : std::nullopt;
+  });
+  EXPECT_EQ(client.Link("file", "link"), kUnexpectedIoError);
+  EXPECT_EQ(client.Rename("file", "new"), kSuccess);
+  EXPECT_THAT(client.ListNames(""), ElementsAre("directory", "new"));
+}
+
+// The fault injector undoes the partner's change, which the initiator cannot tell from a cache.
+TEST(IdleWriterProbeTest, OutdatedAttributeOrSizeRefusesTheSecondNode) {
+  for (const bool is_size : {false, true}) {
+    FileCluster cluster;
+    cluster.volume.EnableCloseToOpen();
+    Client first = cluster.Connect(0);
+    cluster.volume.CreateDirectories("/other");
+    Client second = cluster.Connect(1, {.root_path = "/other", .file_system_id = 7});
+    cluster.volume.SetFaultInjector([&](const FileCall& call) {
+      if (call.operation != FileOperation::kCreate || !call.path.ends_with("/truncated"))
+        return std::nullopt;
+      const std::string path = std::string(GetParentPath(call.path)) + "/idle";
+      if (is_size) {
+        cluster.volume.WriteFile(path, "longer content");
+      } else {
+        cluster.volume.FindInode(path)->extended_attributes["user.godwit.probe"] = "old";
+      }
+      return std::nullopt;
+    });
+    EXPECT_EQ(
+        GetStatus(cluster.simulation.RunTask(second.service.ConnectTree({.root_path = "/share"}))),
+        kBadNetworkName);
+    cluster.RunUntilIdle();
+    EXPECT_THAT(first.service.GetStorageError(NodeId{1}),
+                HasSubstr(is_size ? "truncation" : "extended attribute"));
+    cluster.volume.SetFaultInjector(nullptr);
+  }
+}
+
 }  // namespace
 }  // namespace godwit::files

@@ -5,47 +5,61 @@
 A deleted file was gone until the next snapshot, or for good. A bin must keep permissions, show no name to other users,
 and lose nothing if a node dies in the deletion.
 
-## Options
+Release 0.4.0 made a hard link before the deletion, knew a bin only by its name, and copied a directory at the day's
+first deletion in it. About twenty bugs followed from those three choices: see
+[entries](bugs/recycle-bin-entry-precedes-deletion.md), [protection](bugs/recycle-bin-known-by-name.md),
+[directories](bugs/recycle-bin-outdated-directories.md) and [expiry](bugs/recycle-bin-expires-early.md).
 
-They were compared by reading the code; only the last was built.
+## The entry
 
 | Option | Result |
 |---|---|
-| Rename into a hidden directory instead of the unlink | One call, and atomic. But a desktop cannot reach that directory |
-| Rename into a visible one instead of the unlink | The unlink can run on a survivor long after its acknowledgement. That node would have to create directories, and could report no failure |
-| A hard link before the deletion | Chosen. The link is durable first, so deletions and their replay are unchanged, and a failure refuses the deletion |
+| Rename into a hidden directory | Atomic, but a desktop cannot reach that directory |
+| A hard link before the deletion | Used in 0.4.0. The link exists without a deletion, and a deletion can outlive its link |
+| Rename into the bin instead of the unlink | Chosen. An entry exists exactly if its deletion has completed |
 
-A deletion that is then cancelled leaves the live file with a link in the bin, until that expires. Removing the link
-would need state in the handle, and another open that the client's own share mode can refuse. A repeated request finds
-its link by the file ID, and adds no second one.
+The rename can run on a survivor long after the acknowledgement. So the removal target, which the intent stores, names
+only the user and the share, and the removing node creates whatever directory is missing. The request creates them too,
+before its acknowledgement, so that the usual failures reach the client. A cancelled deletion leaves empty directories.
 
-On a full volume the deletion proceeds without the link, because otherwise nobody could free space.
+A node of 0.4.0 would unlink the name. Until the upgrade is finalized, the request therefore adds the hard link as
+well, and its cancellation removes that.
 
-The price is a second name transaction. On uncached FUSE storage, a native deletion two directories deep took 9 calls
-without the bin and 67 with it, of which 1 and 4 were syncs (means of 50). A user's first one of all took 240. A share
-without a bin pays nothing.
+A rename needs no space once the user has the day's directory: without room for the copies, the file goes directly into
+that. Without room for that directory the deletion fails, since nobody can tell which file the user would give up.
+Truncation and deletions in the bin still free space.
 
-## Privacy
+## Directories
 
-The file keeps its own permissions, and shares do not check traversal. So a private directory around it would not
-suffice: a file that was public inside a closed POSIX directory could be opened by its guessed path. The user's
-directory therefore has the [mark that limits its descendants](save-permissions.md). The server accepts an existing one
-only if the user owns it, and its name has the UID, because names are reused.
+Each directory of the path has a *copy*, so one move restores a tree. An attribute has the file ID of its original, so a
+second directory of that path gets another copy. The copy follows the original's permissions at each deletion below it, and
+gets its complete state when the original is removed: extended attributes, owner, mode and times, copied as they are.
+A derived descriptor would be larger than the original's, and would not protect as a mode does.
 
-The directories of the path are copies with the originals' descriptors, so one move restores a tree. The first version
-copied the descriptor as clients see it, without that mark, and so a restored tree published the files that a save had
-restricted. `test_restored_tree_keeps_the_limit_of_its_save` has the case.
+A copy that the user could not list is private to her until then. A new directory has mode 0600 until it is complete, and
+the next deletion completes it.
 
-Clients cannot add names to a bin. Expiry ignores permissions, so it would delete whatever was moved in with a directory.
+## Protection
+
+A bin has the set-user-ID bit. Linux ignores it on a directory, no client can set it, and every cached lookup has it, also on
+storage without extended attributes. An attribute would have changed the messages of cached entries. So each share knows a
+bin without a storage call, and refuses to add to it, to move it, or to change the permissions of its own directories.
+Expiry ignores permissions, so it would delete whatever was moved in.
+
+A file keeps its own permissions, and shares need not check traversal. The user's directory therefore has the
+[mark that limits its descendants](save-permissions.md). Its permissions follow from the UID in its name, so each deletion and
+each expiry can repair them. A directory of another owner that never had a descriptor is not the server's, and is refused.
+
+No rename leaves a volume or a quota, so those have *inner* bins. A listing omits them, as ZFS omits `.zfs`: a client that
+repeats a recursive deletion would destroy what its first attempt has put there.
 
 ## Expiry
 
 A directory per date makes expiry a comparison of names, and changes no time of the file. The recovery master runs it
-once a day, through ordinary deletions, so caches and watches stay right. For 30,000 home directories on local
-storage it took 7 s, and 17 s of processor time on two nodes of a busy host. At first a user could keep a file forever by
-making it read-only.
+once a day, through ordinary deletions, so caches and watches stay right.
 
-No link crosses a volume or leaves for another project's quota. The file then goes to the bin of the highest directory
-that takes it. Finding those bins would need a walk of the share, or a registry. But the failed attempt has already
-copied the path into the outer bin, so expiry looks for a bin at the original of each directory that it removes.
-If the user deletes those copies, the inner bin waits for the next deletion there.
+The date is the median of the clocks of the members and of the storage: the later median for a deletion, and the earlier one
+for the expiry. CephFS has no clock of its own, so a sole survivor there postpones the expiry.
+
+An index in the cluster directory has the paths of the inner bins. The expiry walks a share once, to find those of 0.4.0,
+and again if a directory with an inner bin has been renamed.

@@ -19,6 +19,9 @@ godwit_add_library(file_store
     open_jobs.cc
     owned_descriptor.cc
     quota_jobs.cc
+    recycle_bin_format.cc
+    recycle_bin_index.cc
+    recycle_bin_jobs.cc
     save_permissions.cc
     snapshot_jobs.cc
     stored_attributes.cc

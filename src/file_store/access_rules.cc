@@ -4,6 +4,7 @@
 #include "access/inheritance.h"
 #include "access/intersection.h"
 #include "access/posix_mapping.h"
+#include "file_store/recycle_bin_format.h"
 #include "file_store/stored_permissions.h"
 #include "volumes/share_roots.h"
 
@@ -21,8 +22,9 @@ AccessMask GetShareAccess(const Tree& tree) {
 }
 
 // A change of the snapshots would falsify the previous versions.
-AccessMask GetPathAccess(const Tree& tree, std::string_view path) {
-  return tree.root->IsInSnapshots(path) ? kFileAll & ~kModifyingRights : GetShareAccess(tree);
+AccessMask GetPathAccess(const Tree& tree, const Location& location) {
+  if (tree.root->IsInSnapshots(location.path)) return kFileAll & ~kModifyingRights;
+  return GetShareAccess(tree) & GetRecycleBinLimit(tree, location);
 }
 
 AccessMask GetDirectoryAccess(const Tree& tree, const Directory& directory) {
@@ -223,7 +225,7 @@ AccessMask GetMaximalAccess(const Tree& tree, const Location& location) {
       (tree.root->protected_paths == nullptr || tree.root->IsInSnapshots(location.path))) {
     access &= ~kExecute;
   }
-  return access & GetPathAccess(tree, location.path);
+  return access & GetPathAccess(tree, location);
 }
 
 bool IsHomeOfUser(const Tree& tree, const access::SecurityDescriptor& descriptor) {
@@ -255,7 +257,7 @@ Result<AccessMask> GrantAccess(const Tree& tree, const Location& location,
   }
   AccessMask available = maximal_access;
   if (tree.token->GetOptions().is_administrator) {
-    available |= access::kAdministratorRights & GetPathAccess(tree, location.path);
+    available |= access::kAdministratorRights & GetPathAccess(tree, location);
   }
   AccessMask required = desired_access & kFileAll;
   // Many programs request all rights to a file that they only edit. POSIX reserves these two for
@@ -354,6 +356,9 @@ bool HidesUnreadableEntries(const Tree& tree, const access::Token& token) {
 }
 
 bool CanAddEntry(const Tree& tree, const Directory& directory, bool is_directory) {
+  // Its expiry ignores permissions, so only a restore from a backup adds to a recycle bin.
+  if (directory.recycle_bin_path_size != 0 && !tree.token->GetOptions().has_backup_intent)
+    return false;
   return HasAny(GetDirectoryAccess(tree, directory), is_directory ? kAppendData : kWriteData);
 }
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "file_store/names.h"
-#include "volumes/share_roots.h"
+#include "file_store/recycle_bin_format.h"
 
 namespace godwit::files {
 namespace {
@@ -29,16 +29,10 @@ bool IsBlockedName(const TreeOptions& options, std::string_view name) {
   });
 }
 
-bool IsInRecycleBin(std::string_view path) {
-  return HasElement(path, '/', [](std::string_view name) {
-    return name.starts_with(kRecycleBinName.front()) && FoldName(name) == FoldName(kRecycleBinName);
-  });
-}
-
 bool IsBlockedPath(const Tree& tree, std::string_view path, bool is_existing_name) {
   if (!is_existing_name && IsBlockedName(tree.options, GetLastName(path))) return true;
   return tree.options.recycle_days > 0 && !tree.token->GetOptions().has_backup_intent &&
-         IsInRecycleBin(path.substr(std::min(path.size(), tree.root->path.size())));
+         IsRecycleBinName(GetLastName(path));
 }
 
 }  // namespace godwit::files

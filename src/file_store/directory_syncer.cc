@@ -1,7 +1,6 @@
 #include "file_store/directory_syncer.h"
 
 namespace godwit::files {
-namespace {
 
 // Most directories are never synced, and are opened with OpenMode::kPath because that costs no
 // request. The first sync makes the cached descriptor readable for the later ones.
@@ -12,8 +11,6 @@ SystemResult<> SyncDirectory(FileSystem& file_system, Descriptor directory) {
     return file_system.SyncFile(directory);
   });
 }
-
-}  // namespace
 
 Task<SystemResult<>> DirectorySyncer::SyncNames(const Directory& directory) {
   const auto entry = queues_.try_emplace(directory.GetKey(), environment_.scheduler).first;

@@ -10,6 +10,9 @@
 
 namespace godwit::files {
 
+// Runs inside a Storage job. `directory` can have any mode.
+SystemResult<> SyncDirectory(FileSystem& file_system, Descriptor directory);
+
 // Makes the names in a directory durable. The calls that arrive while one sync of a directory runs
 // share the next one, and its result: the storage would report a failure to only one of them.
 class DirectorySyncer {

@@ -64,8 +64,9 @@ struct Directory {
   // The storage does not let the user change it, and it has no descriptor that overrides that.
   bool is_write_refused = false;
   PathLimit limit;
-  std::string path;     // Absolute and as stored.
-  Ancestors ancestors;  // From the share's root, and including this directory.
+  std::string path;                       // Absolute and as stored.
+  std::size_t recycle_bin_path_size = 0;  // Of the bin that it is, or is in. Zero if there is none.
+  Ancestors ancestors;                    // From the share's root, and including this directory.
 };
 
 // A directory has one link. A constant hash lets a node address it without knowing its parent.

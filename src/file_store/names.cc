@@ -160,6 +160,10 @@ std::uint64_t HashName(std::string_view name, std::uint64_t seed) {
   return XXH3_64bits_withSeed(folded.data(), folded.size(), seed);
 }
 
+std::uint64_t HashStoredPath(std::string_view path) {
+  return HashName(fmt::format("{:02x}", fmt::join(path, "")));
+}
+
 bool IsValidPattern(std::string_view pattern) {
   return pattern.size() <= kMaxNameSize || GetUnescapedSize(pattern) <= kMaxNameSize;
 }

@@ -35,6 +35,9 @@ std::string FoldName(std::string_view name);
 // Equal for equivalent names, on every node.
 std::uint64_t HashName(std::string_view name, std::uint64_t seed = 0);
 
+// Unlike HashName, it distinguishes the spellings of a path.
+std::uint64_t HashStoredPath(std::string_view path);
+
 // Returns false if `pattern` is longer than any name.
 bool IsValidPattern(std::string_view pattern);
 

@@ -15,6 +15,7 @@ namespace {
 using std::errc;
 
 constexpr char kCephLimitKey[] = "ceph.quota.max_bytes";
+constexpr char kCephFileLimitKey[] = "ceph.quota.max_files";
 constexpr char kCephUsageKey[] = "ceph.dir.rbytes";
 // No storage lists its quotas by path. So this directory has a symbolic link to each, which is
 // named after the directory's path. See IsInternalName.
@@ -156,9 +157,7 @@ SystemResult<> AddToIndex(FileSystem& file_system, Descriptor root, const std::s
   const auto ignore_existing = [](const SystemResult<>& created) {
     return created == Fail(errc::file_exists) ? SystemResult<>() : created;
   };
-  // Unlike HashName, it distinguishes the spellings of a path.
-  const std::string name =
-      fmt::format("{:016x}", HashName(fmt::format("{:02x}", fmt::join(path, ""))));
+  const std::string name = fmt::format("{:016x}", HashStoredPath(path));
   return ignore_existing(file_system.CreateDirectory(root, kIndexName, 0700))
       .and_then([&] { return OpenForReading(file_system, root, kIndexName); })
       .and_then([&](const ScopedDescriptor& index) {
@@ -168,7 +167,53 @@ SystemResult<> AddToIndex(FileSystem& file_system, Descriptor root, const std::s
       .and_then([&] { return file_system.SyncFile(root); });
 }
 
+SystemResult<ScopedDescriptor> OpenAbsolute(FileSystem& file_system, std::string_view path) {
+  return file_system.OpenRoot(ToSystemPath(path)).map([&](Descriptor opened) {
+    return ScopedDescriptor(file_system, opened);
+  });
+}
+
+SystemResult<bool> HasCephQuota(FileSystem& file_system, Descriptor directory) {
+  return ReadCephNumber(file_system, directory, kCephLimitKey).and_then([&](std::uint64_t bytes) {
+    return ReadCephNumber(file_system, directory, kCephFileLimitKey).map([&](std::uint64_t files) {
+      return bytes > 0 || files > 0;
+    });
+  });
+}
+
 }  // namespace
+
+bool CanHaveQuotas(const MountInfo& mount) {
+  return IsCephfs(mount) || mount.type == "xfs" || mount.type == "ext4";
+}
+
+SystemResult<std::string> FindQuotaRoot(FileSystem& file_system, ProjectQuotas* projects,
+                                        const MountInfo& mount, const std::string& top_path,
+                                        std::string path) {
+  const auto read_project_id = [&](std::string_view directory_path) {
+    return OpenAbsolute(file_system, directory_path).and_then([&](const ScopedDescriptor& opened) {
+      return projects->GetProjectId(*opened);
+    });
+  };
+  if (!IsCephfs(mount) && projects == nullptr) return top_path;
+  for (; path != top_path; path.resize(GetParentPath(path).size())) {
+    SystemResult<bool> is_root;
+    if (IsCephfs(mount)) {
+      is_root = OpenAbsolute(file_system, path).and_then([&](const ScopedDescriptor& directory) {
+        return HasCephQuota(file_system, *directory);
+      });
+    } else {
+      is_root = read_project_id(path).and_then([&](std::uint32_t id) {
+        return read_project_id(GetParentPath(path)).map([id](std::uint32_t parent_id) {
+          return id != parent_id;
+        });
+      });
+    }
+    if (!is_root) return Fail(is_root.error());
+    if (*is_root) break;
+  }
+  return path;
+}
 
 SystemResult<> SetQuota(FileSystem& file_system, ProjectQuotas* projects, Descriptor root,
                         const std::string& path, std::uint64_t limit_bytes) {

@@ -16,6 +16,15 @@ struct QuotaPage {
   std::string next;                                   // Empty for the last page.
 };
 
+// Returns true for the types of storage whose quotas FindQuotaRoot can see.
+bool CanHaveQuotas(const MountInfo& mount);
+
+// Returns the nearest directory at or above `path` that has a quota of its own, or else `top_path`.
+// Both paths are absolute, and on `mount`.
+SystemResult<std::string> FindQuotaRoot(FileSystem& file_system, ProjectQuotas* projects,
+                                        const MountInfo& mount, const std::string& top_path,
+                                        std::string path);
+
 // Fails with operation_not_supported if the volume has no such quotas. `projects` can be null.
 SystemResult<> SetQuota(FileSystem& file_system, ProjectQuotas* projects, Descriptor root,
                         const std::string& path, std::uint64_t limit_bytes);

@@ -50,6 +50,8 @@
 #include "namespace/intents/intents.h"
 #include "namespace/intents/name_recovery.h"
 #include "namespace/intents/recovery_gate.h"
+#include "namespace/recycling/calendar.h"
+#include "namespace/recycling/recycle_bin.h"
 #include "namespace/resolution/directory_lister.h"
 #include "namespace/resolution/entry_claims.h"
 #include "namespace/resolution/nested_volumes.h"
@@ -199,6 +201,9 @@ struct Context {
   StreamCloser stream_closer{storage,        locks,    claims,      budget,
                              handles,        locator,  lost_writes, descriptors,
                              stream_deleter, reporter, syncer,      attribute_jobs};
+  Calendar calendar{environment, storage, poll, options.cluster_directory};
+  RecycleBin recycle_bin{{environment, service, transactions, retries, pinner, poll, calendar,
+                          options.cluster_directory}};
   LinkDeleter deleter{{environment.scheduler,
                        storage,
                        locks,
@@ -218,9 +223,10 @@ struct Context {
                        attributes,
                        stream_deleter,
                        stream_closer,
-                       intent_log}};
+                       intent_log,
+                       recycle_bin}};
   LinkRemover remover{{environment, transactions, retries, budget, closer, roots, directory_syncer,
-                       removed_entries, stream_closer, stream_deleter}};
+                       removed_entries, stream_closer, stream_deleter, recycle_bin}};
   HandleCloser handle_closer{environment,   storage,          locks,       closer,
                              handles,       abandoned,        lost_writes, descriptors,
                              modifications, used_directories, deleter,     remover,

@@ -86,6 +86,7 @@ void FileService::HandleView(const cluster_log::View& view) {
   context_->lost_writes.HandleView();
   context_->delayed_deletions.HandleView();
   context_->sweeper.HandleView();
+  context_->calendar.HandleView();
   context_->name_recovery.HandleView();
 }
 
@@ -109,6 +110,8 @@ void FileService::HandleMessage(NodeId sender, const proto::FilesMessage& messag
   } else if (message.has_check_volume_use() || message.has_probe_turn() ||
              message.has_storage_error() || message.has_find_volume_use()) {
     context_->roots.HandleMessage(sender, message);
+  } else if (message.has_clock_reading()) {
+    context_->calendar.HandleReading(sender, WallTime(Duration(message.clock_reading())));
   } else if (message.has_drain()) {
     context_->opens.HandleRequest(sender, message);
   } else if (message.has_recall_directory()) {
@@ -183,9 +186,15 @@ void FileService::AbandonHandle(Handle& handle) {
   return context_->handle_closer.AbandonHandle(handle);
 }
 
-Task<Status> FileService::SetDeletePending(Handle& handle, bool is_delete_pending) {
-  if (is_delete_pending) return context_->deleter.SetDeletePending(handle, is_delete_pending);
+Task<Status> FileService::SetDeletePending(Handle& handle, bool is_delete_pending,
+                                           const Tree* caller) {
+  if (is_delete_pending)
+    return context_->deleter.SetDeletePending(handle, is_delete_pending, caller);
   return CancelDeletion(*context_, handle);
+}
+
+Task<Status> FileService::PrepareDeleteOnClose(Handle& handle) {
+  return context_->deleter.PrepareDeleteOnClose(handle);
 }
 
 Task<Result<std::size_t>> FileService::Read(Handle& handle, std::uint64_t offset,
@@ -420,6 +429,10 @@ records::LockService& FileService::GetLockService() { return context_->locks; }
 DelayedDeletions& FileService::GetDelayedDeletions() { return context_->delayed_deletions; }
 
 intent_log::IntentLog& FileService::GetIntentLog() { return context_->intent_log; }
+
+Calendar& FileService::GetCalendar() { return context_->calendar; }
+
+RecycleBin& FileService::GetRecycleBin() { return context_->recycle_bin; }
 
 CacheOwners& FileService::GetCacheOwners() { return context_->cache_owners; }
 

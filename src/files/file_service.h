@@ -36,11 +36,13 @@ namespace godwit::files {
 
 class ActivityProfiler;
 class CacheOwners;
+class Calendar;
 struct Context;
 class DelayedDeletions;
 class DirectoryLeases;
 class DirectoryWatch;
 class HandleTransfer;
+class RecycleBin;
 struct WatchOptions;
 
 struct MoveCounts;
@@ -140,8 +142,13 @@ class FileService {
   Task<Result<FileInfo>> QueryFinalInfo(Handle& handle);
   // Needs kWriteAttributes. For an update of `is_sparse` alone, write or append access suffices.
   Task<Status> SetAttributes(Handle& handle, AttributeUpdate update);
-  Task<Status> SetSize(Handle& handle, std::uint64_t size);               // Needs kWriteData.
-  Task<Status> SetDeletePending(Handle& handle, bool is_delete_pending);  // Needs kDelete.
+  Task<Status> SetSize(Handle& handle, std::uint64_t size);  // Needs kWriteData.
+  // Needs kDelete. `caller` is a newer connection to the handle's share, whose setting of the
+  // recycle bin then applies.
+  Task<Status> SetDeletePending(Handle& handle, bool is_delete_pending,
+                                const Tree* caller = nullptr);
+  // Fails if the recycle bin cannot take the file, which many clients ignore at its close.
+  Task<Status> PrepareDeleteOnClose(Handle& handle);
 
   Task<Result<access::DescriptorPointer>> QueryDescriptor(
       Handle& handle);  // Needs kReadPermissions.
@@ -232,6 +239,8 @@ class FileService {
   std::size_t GetHandleCount() const;
   DelayedDeletions& GetDelayedDeletions();
   CacheOwners& GetCacheOwners();
+  Calendar& GetCalendar();
+  RecycleBin& GetRecycleBin();
   DirectoryLeases& GetDirectoryLeases();
   const HandleTransfer& GetHandleTransfer() const;
   ActivityProfiler& GetProfiler();

@@ -7,6 +7,9 @@ godwit_add_library(namespace
     intents/link_name_resolver.cc
     intents/name_recovery.cc
     intents/recovery_gate.cc
+    recycling/bin_directories.cc
+    recycling/calendar.cc
+    recycling/recycle_bin.cc
     resolution/directory_descriptors.cc
     resolution/directory_lister.cc
     resolution/entry_claims.cc

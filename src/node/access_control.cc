@@ -52,6 +52,7 @@ Task<Result<files::TreeOptions>> AccessControl::AuthorizeShare(const sessions::U
               ? nullptr
               : std::shared_ptr<const std::string>(grant->share, &grant->share->blocked_names()),
       .recycle_days = grant->share->recycle_days(),
+      .user_name = user.name,
       .is_continuously_available = grant->share->is_continuously_available()};
 }
 

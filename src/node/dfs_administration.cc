@@ -109,6 +109,7 @@ Task<sessions::AdminResult> ExecuteDfsRequest(files::FileService& files,
                                               const proto::DfsRequest& request) {
   if (request.action() == proto::DfsRequest::ADD)
     co_return co_await AddLink(files, identities, std::move(options), request);
+  options.recycle_days = 0;  // A link in a recycle bin would still refer clients.
   const auto tree = co_await files.ConnectTree(std::move(options));
   if (!tree) co_return FailPath(tree.error(), request);
   co_return co_await (request.action() == proto::DfsRequest::REMOVE ? RemoveLink : ListLinks)(

@@ -39,7 +39,8 @@ Task<files::ShareResult<files::ShareAddress>> ResolveNestedVolume(
 files::FileServiceOptions MakeFileOptions(const Options& node_options,
                                           ClusterAdministration& administration,
                                           identity::IdentityService& identities,
-                                          const membership::NodeLease& lease) {
+                                          const membership::NodeLease& lease,
+                                          ProjectQuotas* project_quotas) {
   files::FileServiceOptions options = node_options.files;
   options.has_lease = [&lease] { return lease.HasTimeLeft(); };
   options.cluster_directory = node_options.membership.cluster_directory;
@@ -48,6 +49,7 @@ files::FileServiceOptions MakeFileOptions(const Options& node_options,
       std::bind_front(ResolveNestedVolume, std::ref(identities)),
       std::bind_front(&identity::VolumeRegistry::GetRootPaths, &identities.GetVolumes()),
       std::bind_front(&identity::VolumeRegistry::FindRootAliases, &identities.GetVolumes())};
+  options.volumes.project_quotas = project_quotas;
   options.admit_mount = std::bind_front(&ClusterAdministration::AdmitMount, &administration);
   return options;
 }
@@ -112,14 +114,16 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
              files::MatchPattern, options.names),
       files_(environment_, record_loop.storage, records_.GetLockService(), names_,
              dispatcher_.ConnectModule<proto::FilesMessage>(PeerEnvelope::FILES, &files_),
-             MakeFileOptions(options, administration_, identities_, lease_)),
+             MakeFileOptions(options, administration_, identities_, lease_,
+                             record_loop.project_quotas)),
       administration_(environment_.scheduler, control_loop_.environment.scheduler, membership_,
                       addresses_, files_, options.smb),
       settings_(databases_, record_loop.cryptography, administration_, daemon_),
       audit_log_(environment_, record_loop.storage, options.membership.cluster_directory,
                  options.audit),
       share_maintenance_(environment_, record_loop.storage, identities_, files_,
-                         record_loop.project_quotas),
+                         record_loop.project_quotas, options.membership.cluster_directory,
+                         options.membership.node_ids.size() == 1),
       access_control_(identities_, audit_log_, database_administration_, administration_, settings_,
                       files_, share_maintenance_, &inspector_),
       sessions_(

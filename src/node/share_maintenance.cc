@@ -7,7 +7,8 @@
 #include "file_store/snapshot_jobs.h"
 #include "files/handles/handle.h"
 #include "identity/shares.h"
-#include "sessions/recycle_bin.h"
+#include "namespace/recycling/calendar.h"
+#include "node/recycle_bin_expiry.h"
 #include "volumes/mount_session.h"
 #include "volumes/share_roots.h"
 
@@ -36,6 +37,22 @@ std::string DescribeError(std::errc error) { return std::make_error_code(error).
 void ShareMaintenance::HandleView(const cluster_log::View& view) {
   is_master_ = view.recovery_master == environment_.self.id && view.HasMember(environment_.self);
   if (is_master_ && scheduling_task_.IsEmpty()) scheduling_task_.Spawn(ScheduleJobs());
+  if (clock_task_.IsEmpty()) clock_task_.Spawn(PublishClockIfUsed());
+}
+
+void ShareMaintenance::HandleShareChange() {
+  timer_.Expire();
+  cache_age_watcher_.HandleShareChange();
+  if (clock_task_.IsEmpty()) clock_task_.Spawn(PublishClockIfUsed());
+}
+
+Task<> ShareMaintenance::PublishClockIfUsed() {
+  files::Calendar& calendar = files_.GetCalendar();
+  if (calendar.IsPublishing()) co_return;
+  // One scan of the shares serves a burst of changes, and precedes the first expiry.
+  co_await SleepFor(environment_.scheduler, kMinCheckInterval / 4);
+  const auto shares = co_await identities_.ListShares();
+  if (std::ranges::any_of(shares, &proto::ShareEntry::recycle_days)) calendar.StartPublishing();
 }
 
 Task<> ShareMaintenance::ScheduleJobs() {
@@ -64,8 +81,7 @@ void ShareMaintenance::StartJob(const proto::ShareEntry& share, const char* name
                                 JobFunction function) {
   Job& job = jobs_[{share.name(), name}];
   key += share.path();
-  if (job.is_running || job.completed_key == key ||
-      environment_.scheduler.GetTime() < job.retry_time)
+  if (job.is_running || (job.last_key == key && environment_.scheduler.GetTime() < job.retry_time))
     return;
   job.is_running = true;
   job_tasks_.Spawn(RunJob(share, name, std::move(key), function, job));
@@ -82,34 +98,22 @@ Task<> ShareMaintenance::RunJob(proto::ShareEntry share, const char* name, std::
   }
   job.is_running = false;
   timer_.Expire();  // The settings can have changed meanwhile.
-  if (result) {
-    job.completed_key = std::move(key);
-    co_return;
-  }
-  job.retry_time = environment_.scheduler.GetTime() + kRetryInterval;
+  job.last_key = std::move(key);
+  job.retry_time = result ? Time::max() : environment_.scheduler.GetTime() + kRetryInterval;
+  if (result) co_return;
   environment_.counters.Increment("shares.maintenance_failures");
   environment_.logger.error("cannot {} of share={:?}: {}", name, share.name(), result.error());
 }
 
 Task<Result<void, std::string>> ShareMaintenance::ExpireDeletedFiles(const proto::ShareEntry& share,
                                                                      const files::Tree& tree) {
-  const WallTime date =
-      environment_.scheduler.GetWallTime() - std::chrono::days(share.recycle_days());
-  std::vector<std::string> directories{"."};
-  if (share.has_home_directories()) {
-    const auto homes = co_await sessions::ListAllEntries(files_, tree, "");
-    if (!homes) co_return Fail(std::string(GetStatusName(homes.error())));
-    for (const files::ListEntry& home : *homes) {
-      if (home.info.is_directory && !home.is_symbolic_link) directories.push_back(home.name);
-    }
-  }
-  Result<void, std::string> result;
-  for (const std::string& directory : directories) {
-    const Status status = co_await sessions::ExpireDeletedFiles(files_, tree, directory, date);
-    if (status != Status::kSuccess)
-      result = Fail(fmt::format("directory={:?}: {}", directory, GetStatusName(status)));
-  }
-  co_return result;
+  const files::Calendar::Estimate now = co_await files_.GetCalendar().EstimateTime();
+  if (now.clock_count == 1 && !is_only_node_)
+    co_return Fail(std::string("no other node's clock confirms the date"));
+  const std::vector<proto::ShareEntry> shares = co_await identities_.ListShares();
+  co_return co_await RecycleBinExpiry({storage_, files_, cluster_directory_}, tree, share, shares,
+                                      now.earliest_time)
+      .ExpireBins();
 }
 
 Task<Result<void, std::string>> ShareMaintenance::TakeSnapshots(const proto::ShareEntry& share,

@@ -21,18 +21,18 @@ class ShareMaintenance {
  public:
   // `project_quotas` can be null.
   ShareMaintenance(Environment environment, Storage& storage, identity::IdentityService& identities,
-                   files::FileService& files, ProjectQuotas* project_quotas)
+                   files::FileService& files, ProjectQuotas* project_quotas,
+                   std::string cluster_directory, bool is_only_node)
       : environment_(environment),
         storage_(storage),
         identities_(identities),
         files_(files),
-        project_quotas_(project_quotas) {}
+        project_quotas_(project_quotas),
+        cluster_directory_(std::move(cluster_directory)),
+        is_only_node_(is_only_node) {}
 
   void HandleView(const cluster_log::View& view);
-  void HandleShareChange() {
-    timer_.Expire();
-    cache_age_watcher_.HandleShareChange();
-  }
+  void HandleShareChange();
 
   // Fails if the request schedules snapshots on storage that cannot take them.
   Task<persistent::AdminResult> CheckSnapshotSchedule(const proto::ShareSetRequest& request);
@@ -44,10 +44,11 @@ class ShareMaintenance {
       const proto::ShareEntry&, const files::Tree&);
   struct Job {
     bool is_running = false;
-    std::string completed_key;  // The period and the settings.
-    Time retry_time;
+    std::string last_key;  // The period and the settings.
+    Time retry_time;       // For that key.
   };
 
+  Task<> PublishClockIfUsed();
   Task<> ScheduleJobs();
   // Does nothing if the job `name` has been completed for `key`.
   void StartJob(const proto::ShareEntry& share, const char* name, std::string key,
@@ -66,11 +67,14 @@ class ShareMaintenance {
   identity::IdentityService& identities_;
   files::FileService& files_;
   ProjectQuotas* project_quotas_;
+  const std::string cluster_directory_;
+  const bool is_only_node_;  // Of those that are configured.
   bool is_master_ = false;
   std::map<std::pair<std::string, std::string>, Job> jobs_;  // By share and name.
   PollTimer timer_{environment_.scheduler};
   CacheAgeWatcher cache_age_watcher_{identities_, files_};
   TaskScope job_tasks_;
+  TaskScope clock_task_;
   TaskScope scheduling_task_;
 };
 

@@ -30,7 +30,6 @@ godwit_add_library(sessions
     lease_confirmer.cc
     lock_requests.cc
     private_directories.cc
-    recycle_bin.cc
     request_withdrawer.cc
     requests/node_budget.cc
     requests/replay_log.cc

@@ -3,24 +3,25 @@
 #include "audit/descriptions.h"
 #include "files/handles/handle.h"
 #include "sessions/continuity/durable_table.h"
-#include "sessions/recycle_bin.h"
 
 namespace godwit::sessions {
 
 using files::FileService;
 
 Task<Status> FileOperations::SetDeletePending(HandleId handle_id, bool is_delete_pending) {
+  if (!handles_.Contains(handle_id)) co_return Status::kFileClosed;
+  files::TreePointer tree;
   if (is_delete_pending) {
-    if (const Status status = co_await RecycleFile(handle_id); status != Status::kSuccess)
-      co_return status;
+    // A handle keeps its rights after its user has lost access to the share.
+    tree = (co_await FindTreeOfHandle(handle_id)).value_or(nullptr);
   } else {
     while (handles_.HasTreeLookup(handle_id)) co_await session_.tree_lookup_end.Wait();
   }
   audit::Event event =
       auditor_.MakeEvent(is_delete_pending ? "delete" : "cancel_delete", handle_id);
   const Status status = auditor_.RecordChange(
-      std::move(event),
-      co_await CallOnHandle(handle_id, &FileService::SetDeletePending, is_delete_pending));
+      std::move(event), co_await CallOnHandle(handle_id, &FileService::SetDeletePending,
+                                              is_delete_pending, tree.get()));
   // The deletion has withdrawn the backups.
   if (const files::Handle* handle = handles_.Find(handle_id);
       handle != nullptr && !is_delete_pending && status == Status::kSuccess)
@@ -42,46 +43,8 @@ Task<Status> FileOperations::DeletePath(TreeId tree_id, std::string_view path) {
   const auto tree = co_await trees_.Find(tree_id);
   if (!tree) co_return tree.error();
   audit::Event event = auditor_.MakeEvent("delete", tree_id, **tree, path);
-  if ((*tree)->options.recycle_days == 0) {
-    co_return auditor_.RecordChange(
-        std::move(event),
-        co_await CallOnTree(tree_id, &FileService::DeletePath, path, session_.id));
-  }
-  const OperationTracker::Scope change(session_.path_changes);
-  RecycleBin bin(session_, files_, **tree);
-  const Status status = co_await withdrawer_.RunWithdrawable(bin.DeletePath(path), tree_id);
-  co_await lease_.WaitUntilValid();
-  co_return auditor_.RecordChange(std::move(event), status);
-}
-
-Task<Result<files::TreePointer>> FileOperations::FindTreeOfHandle(HandleId handle_id) {
-  HandleTable::Entry* entry = &handles_.GetEntry(handle_id);
-  ++entry->tree_lookup_count;
-  auto tree = co_await trees_.Find(entry->tree_id);
-  entry = handles_.FindEntry(handle_id);
-  if (entry != nullptr) --entry->tree_lookup_count;
-  session_.tree_lookup_end.NotifyAll();
-  co_return tree;
-}
-
-Task<Status> FileOperations::RecycleFile(HandleId handle_id) {
-  const auto tree_id = handles_.FindTreeId(handle_id);
-  if (!tree_id) co_return Status::kFileClosed;
-  const auto tree = co_await FindTreeOfHandle(handle_id);
-  const HandleTable::Entry* const entry = handles_.FindEntry(handle_id);
-  if (entry == nullptr) co_return Status::kFileClosed;
-  // A handle keeps its rights after its user has lost access to the share.
-  const files::TreePointer current_tree = tree.value_or(entry->handle->tree);
-  if (current_tree->options.recycle_days == 0) co_return Status::kSuccess;
-  const OperationTracker::Scope change(session_.handle_changes);
-  RecycleBin bin(session_, files_, *current_tree);
-  const auto find_handle = [&] {
-    return handles_.Contains(handle_id) ? handles_.GetEntry(handle_id).handle : nullptr;
-  };
-  const Status status =
-      co_await withdrawer_.RunWithdrawable(bin.AddFile(find_handle), *tree_id, handle_id);
-  co_await lease_.WaitUntilValid();
-  co_return status;
+  co_return auditor_.RecordChange(
+      std::move(event), co_await CallOnTree(tree_id, &FileService::DeletePath, path, session_.id));
 }
 
 Task<Result<files::ListPage>> FileOperations::ListDirectory(HandleId handle_id,
@@ -92,6 +55,16 @@ Task<Result<files::ListPage>> FileOperations::ListDirectory(HandleId handle_id,
     options.hides_unreadable_entries = trees_.HidesUnreadableEntries(*tree_id);
   }
   co_return co_await CallOnHandle(handle_id, &FileService::List, options);
+}
+
+Task<Result<files::TreePointer>> FileOperations::FindTreeOfHandle(HandleId handle_id) {
+  HandleTable::Entry* entry = &handles_.GetEntry(handle_id);
+  ++entry->tree_lookup_count;
+  auto tree = co_await trees_.Find(entry->tree_id);
+  entry = handles_.FindEntry(handle_id);
+  if (entry != nullptr) --entry->tree_lookup_count;
+  session_.tree_lookup_end.NotifyAll();
+  co_return tree;
 }
 
 Task<Status> FileOperations::AddName(HandleId handle_id, NewName name) {

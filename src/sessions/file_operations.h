@@ -138,7 +138,6 @@ class FileOperations {
 
   // Requires: the handle is open.
   Task<Result<files::TreePointer>> FindTreeOfHandle(HandleId handle_id);
-  Task<Status> RecycleFile(HandleId handle_id);
   Task<Status> RunAuditedChange(HandleId handle_id, Change kind, bool may_change_nothing,
                                 Task<Status> change);
   // Updates the handle's backup before it returns.

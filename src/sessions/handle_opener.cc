@@ -11,7 +11,6 @@
 #include "records/leases/lease_grants.h"
 #include "records/leases/lease_table.h"
 #include "sessions/continuity/durable_table.h"
-#include "sessions/recycle_bin.h"
 
 namespace godwit::sessions {
 namespace {
@@ -117,9 +116,8 @@ Task<Result<OpenedFile>> HandleOpener::Open(TreeId tree_id, std::string_view pat
   creation.reset();
   if (opened && !has_changed_file && options.is_delete_on_close &&
       (*tree)->options.recycle_days > 0) {
-    RecycleBin bin(session_, files_, **tree);
-    const auto find_handle = [&] { return opened->handle; };
-    const Status status = co_await withdrawer_.RunWithdrawable(bin.AddFile(find_handle), tree_id);
+    const Status status =
+        co_await withdrawer_.RunWithdrawable(files_.PrepareDeleteOnClose(*opened->handle), tree_id);
     if (status != Status::kSuccess) {
       opened->handle->is_delete_on_close = false;
       std::ignore = co_await files_.Close(*opened->handle);

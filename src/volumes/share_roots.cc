@@ -116,7 +116,8 @@ Task<ShareResult<std::shared_ptr<ShareRoot>>> ShareRoots::RefreshRoot(Entry& ent
                              .device = metadata.device,
                              .previous_device = metadata.device,
                              .inode = metadata.inode,
-                             .protected_paths = &protected_paths_});
+                             .protected_paths = &protected_paths_,
+                             .project_quotas = callbacks_.project_quotas});
     entry.root = root;
     users_.AddRoot(root, address.file_system_id);
   }

@@ -54,6 +54,7 @@ struct ShareRoot {
   bool has_moved = false;
   std::optional<Time> check_time;                   // At which `path` last named it.
   const ProtectedPaths* protected_paths = nullptr;  // Null for a snapshot.
+  ProjectQuotas* const project_quotas = nullptr;    // Can be null. Jobs use it too.
   // The directories above it that have kDaclLimitsDescendants. PathPinner::PinRoot reads them once:
   // a directory gets that flag only with a new name, which the root's pin prevents.
   mutable std::vector<std::string> limiting_paths;

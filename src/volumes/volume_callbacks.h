@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "effects/project_quotas.h"
 #include "volumes/share_directory.h"
 
 namespace godwit::files {
@@ -28,6 +29,8 @@ struct VolumeCallbacks {
   // Reads the storage, and so can block.
   std::function<Task<SystemResult<RootAliases>>(std::uint32_t file_system_id)> find_root_aliases =
       [](std::uint32_t) -> Task<SystemResult<RootAliases>> { co_return RootAliases(); };
+
+  ProjectQuotas* project_quotas = nullptr;
 };
 
 }  // namespace godwit::files

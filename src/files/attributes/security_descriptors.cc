@@ -6,6 +6,7 @@
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
 #include "file_store/client_paths.h"
+#include "file_store/recycle_bin_format.h"
 #include "files/descriptors/descriptor_cache.h"
 #include "files/directories/change_reporter.h"
 #include "files/handles/handle_closer.h"
@@ -177,6 +178,7 @@ Task<Status> SecurityDescriptors::SetPathDescriptor(const Tree& tree, std::strin
   }
   if (!location) co_return location.error();
   if (tree.root->IsInSnapshots(location->path) ||
+      !HasAny(GetRecycleBinLimit(tree, *location), AccessMask::kWritePermissions) ||
       (!IsDirectory(*location->metadata) && location->metadata->type != FileType::kRegular)) {
     co_return Status::kInvalidDeviceRequest;
   }

@@ -75,7 +75,7 @@ Task<> HandleCloser::ReleaseIdleClaim(Handle& handle) {
 // need no sync. Whoever undoes the deletion syncs them.
 Task<bool> HandleCloser::IsBeingDeleted(Handle& handle) {
   const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
-  if (link == nullptr || !link->is_delete_pending) co_return false;
+  if (link == nullptr || !link->is_delete_pending || FindRecycleTarget(link)) co_return false;
   const auto metadata = co_await ReadMetadata(handle);
   co_return metadata && metadata->link_count == 1;
 }

@@ -3,6 +3,7 @@
 #include "access/access_check.h"
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
+#include "file_store/recycle_bin_format.h"
 #include "volumes/share_roots.h"
 
 namespace godwit::files {
@@ -108,6 +109,9 @@ Task<Status> DirectoryLister::PageReader::ListMatchingNames() {
       co_return removed;
     page_.entries.reserve(page_.entries.size() + groups->size());
     for (Equivalents& entries : *groups) {
+      std::erase_if(entries, [this](const StoredEntry& entry) {
+        return IsUnlistedRecycleBin(tree_, directory_.path, entry.name, entry.value.metadata);
+      });
       if (!AddEntries(entries)) co_return Status::kSuccess;
     }
     page_.is_last = !answer.next_key;

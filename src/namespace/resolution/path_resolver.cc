@@ -2,6 +2,7 @@
 
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
+#include "file_store/recycle_bin_format.h"
 #include "namespace/resolution/link_targets.h"
 #include "namespace/resolution/outer_directories.h"
 #include "namespace/resolution/traversal.h"
@@ -132,6 +133,9 @@ class PathResolver::Walk {
       if (tree_.root->protected_paths != nullptr)
         directory_.ancestors.push_back(value.metadata.inode);
       if (!is_root) directory_.path.append("/").append(entry->name);
+      if (!is_root && directory_.recycle_bin_path_size == 0 &&
+          IsRecycleBin(tree_, directory_.path, value.metadata))
+        directory_.recycle_bin_path_size = directory_.path.size();
       // Nobody can correct the permissions in a snapshot, and its path does not tell its time.
       if (traversal_.IsBypassing() && tree_.root->IsInSnapshots(directory_.path))
         co_return Status::kAccessDenied;

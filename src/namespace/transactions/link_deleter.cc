@@ -14,6 +14,7 @@
 #include "files/io/handle_syncer.h"
 #include "files/io/modification_claims.h"
 #include "files/streams/stream_closer.h"
+#include "namespace/recycling/recycle_bin.h"
 #include "namespace/transactions/link_names.h"
 #include "namespace/transactions/removed_names.h"
 #include "namespace/transactions/tunnel_cache.h"
@@ -53,13 +54,19 @@ bool IsShareRoot(const records::LockService& locks, const Handle& handle) {
       paths, [&](const std::string& path) { return handle.tree->root->IsShareRoot(path); });
 }
 
-// Keeps the entries of the users who have deleted the link before.
+// Keeps the entries of the users who have deleted the link before, and the first one's bin.
 proto::RemovalTarget DescribeDeletion(records::LockService& locks, const Handle& handle,
-                                      proto::RemovedEntry removed_entry) {
+                                      const Tree& caller, proto::RemovedEntry removed_entry) {
   proto::RemovalTarget target = DescribeRemovalTarget(handle);
+  if (auto recycle = DescribeRecycleTarget(handle, caller))
+    *target.mutable_recycle() = *std::move(recycle);
   const locking::LinkState* link = locks.FindLinkState(*handle.claim);
   if (link != nullptr && link->is_delete_pending) {
     const proto::RemovalTarget previous = DecodeRemovalTarget(*link);
+    if (previous.has_recycle()) {
+      target = previous;
+      target.clear_removed_entries();
+    }
     for (const proto::RemovedEntry& entry : previous.removed_entries()) {
       if (!removed_entry.has_directory() || entry.uid() != removed_entry.uid())
         *target.add_removed_entries() = entry;
@@ -206,7 +213,30 @@ Task<Status> LinkDeleter::SyncUndeletedFile(Handle& handle) {
   co_return ToStatus(co_await services_.directory_syncer.SyncNames(location->parent));
 }
 
-Task<Status> LinkDeleter::DeleteLink(Handle& handle, DeletionAcknowledgement acknowledgement) {
+// Lets a deletion fail while its client can still learn that the recycle bin has no room for it.
+Task<Status> LinkDeleter::PrepareRecycling(Handle& handle, const Tree& caller,
+                                           const Location& location) {
+  const locking::LinkState* link = services_.locks.FindLinkState(*handle.claim);
+  if (!DescribeRecycleTarget(handle, caller) || (link != nullptr && link->is_delete_pending))
+    co_return Status::kSuccess;
+  if (handle.is_directory) {
+    if (const Status status = co_await CheckEmptiness(handle); status != Status::kSuccess)
+      co_return status;
+  }
+  co_return co_await services_.recycle_bin.PrepareDeletion(handle, caller, location);
+}
+
+Task<Status> LinkDeleter::PrepareDeleteOnClose(Handle& handle) {
+  if (handle.is_directory || !DescribeRecycleTarget(handle, *handle.tree))
+    co_return Status::kSuccess;
+  const HandleTable::Call call(services_.handles, handle);
+  const auto location = co_await services_.locator.ReadLink(handle, /*uses_cache=*/true);
+  if (!location) co_return location.error();
+  co_return co_await PrepareRecycling(handle, *handle.tree, *location);
+}
+
+Task<Status> LinkDeleter::DeleteLink(Handle& handle, DeletionAcknowledgement acknowledgement,
+                                     const Tree* caller) {
   if (!CanRemoveName(handle) || IsShareRoot(services_.locks, handle))
     co_return Status::kAccessDenied;
   const HandleTable::Call call(services_.handles, handle);
@@ -222,6 +252,11 @@ Task<Status> LinkDeleter::DeleteLink(Handle& handle, DeletionAcknowledgement ack
     const SystemResult<> reserved = co_await services_.intent_log.ReserveSpace(1);
     if (!reserved && !co_await IsVolumeFull(handle)) co_return ToStatus(reserved);
   }
+  if (location) {
+    const Status status =
+        co_await PrepareRecycling(handle, caller != nullptr ? *caller : *handle.tree, *location);
+    if (status != Status::kSuccess) co_return status;
+  }
   Result<std::vector<EntryLock>> locks;
   if (handle.is_directory) locks = co_await LockEmptyDirectory(handle);
   if (!locks) co_return locks.error();
@@ -233,7 +268,7 @@ Task<Status> LinkDeleter::DeleteLink(Handle& handle, DeletionAcknowledgement ack
   const bool had_set_delete_pending = handle.has_set_delete_pending;
   if (!handle.is_closing) handle.has_set_delete_pending = true;
   const Status status = co_await RequestDeletion(handle, acknowledgement, *std::move(locks),
-                                                 std::move(removed_entry));
+                                                 std::move(removed_entry), caller);
   if (status == Status::kWithdrawn) handle.has_set_delete_pending = had_set_delete_pending;
   if (status == Status::kObjectNameNotFound || status == Status::kWithdrawn) co_return status;
   services_.reporter.ReportDeletePending(handle);
@@ -265,7 +300,8 @@ Task<Status> LinkDeleter::DeleteOnClose(Handle& handle) {
   co_return GetDeletionStatus(status, record_status);
 }
 
-Task<Status> LinkDeleter::SetDeletePending(Handle& handle, bool is_delete_pending) {
+Task<Status> LinkDeleter::SetDeletePending(Handle& handle, bool is_delete_pending,
+                                           const Tree* caller) {
   if (is_delete_pending) {
     // The end of a session starts a deletion on close early, and that close can be late.
     const auto acknowledgement = handle.is_for_one_request && !handle.is_delete_on_close
@@ -273,7 +309,7 @@ Task<Status> LinkDeleter::SetDeletePending(Handle& handle, bool is_delete_pendin
                                      : DeletionAcknowledgement::kImmediate;
     Task<Status> deletion = handle.stream ? services_.stream_closer.SetStreamDeletePending(
                                                 handle, /*is_delete_pending=*/true)
-                                          : DeleteLink(handle, acknowledgement);
+                                          : DeleteLink(handle, acknowledgement, caller);
     co_return co_await AwaitDeletionStep(handle, std::move(deletion));
   }
   if (handle.stream)
@@ -283,10 +319,13 @@ Task<Status> LinkDeleter::SetDeletePending(Handle& handle, bool is_delete_pendin
   const HandleTable::Call call(services_.handles, handle);
   const bool had_set_delete_pending = handle.has_set_delete_pending;
   handle.has_set_delete_pending = false;
+  const auto recycle = FindRecycleTarget(services_.locks.FindLinkState(*handle.claim));
   // A withdrawable update would wait for the fence of a silent node that has the file open.
   const Status status = co_await UpdateDeletion(handle, {.is_delete_pending = false});
   if (status == Status::kWithdrawn) handle.has_set_delete_pending = had_set_delete_pending;
   if (status != Status::kSuccess || handle.is_directory || handle.is_special_file) co_return status;
+  if (recycle && !handle.is_delete_on_close)
+    co_await services_.recycle_bin.CancelDeletion(handle, *recycle);
   co_return co_await SyncUndeletedFile(handle);
 }
 
@@ -331,11 +370,12 @@ Task<Status> LinkDeleter::AwaitStepWithTimer(Handle& handle, Task<Status> step) 
 
 Task<Status> LinkDeleter::RequestDeletion(Handle& handle, DeletionAcknowledgement acknowledgement,
                                           std::vector<EntryLock> directory_locks,
-                                          proto::RemovedEntry removed_entry) {
+                                          proto::RemovedEntry removed_entry, const Tree* caller) {
   // The client takes the file for its temporary one, but it may have replaced a document.
   if (handle.has_unconfirmed_rename) co_return Status::kUnexpectedIoError;
-  locking::LinkUpdate deletion =
-      MakeDeletion(DescribeDeletion(services_.locks, handle, std::move(removed_entry)));
+  locking::LinkUpdate deletion = MakeDeletion(
+      DescribeDeletion(services_.locks, handle, caller != nullptr ? *caller : *handle.tree,
+                       std::move(removed_entry)));
   deletion.is_withdrawable = true;
   if (acknowledgement == DeletionAcknowledgement::kAfterClose) {
     Result<std::vector<EntryLock>> name_lock;

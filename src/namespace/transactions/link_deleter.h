@@ -25,6 +25,7 @@ class HandleSyncer;
 class HandleTable;
 class ModificationClaims;
 class PathResolver;
+class RecycleBin;
 class RemovedEntries;
 class StreamCloser;
 class TunnelCache;
@@ -53,14 +54,18 @@ class LinkDeleter {
     StreamDeleter& stream_deleter;
     StreamCloser& stream_closer;
     intent_log::IntentLog& intent_log;
+    RecycleBin& recycle_bin;
   };
 
   explicit LinkDeleter(Services services) : services_(services) {}
 
-  // See FileService::SetDeletePending.
-  Task<Status> SetDeletePending(Handle& handle, bool is_delete_pending);
+  // See the methods of FileService, also for `caller`.
+  Task<Status> SetDeletePending(Handle& handle, bool is_delete_pending,
+                                const Tree* caller = nullptr);
+  Task<Status> PrepareDeleteOnClose(Handle& handle);
   // Makes the link of a handle without a stream delete-pending, if the handle may delete it.
-  Task<Status> DeleteLink(Handle& handle, DeletionAcknowledgement acknowledgement);
+  Task<Status> DeleteLink(Handle& handle, DeletionAcknowledgement acknowledgement,
+                          const Tree* caller = nullptr);
   Task<Status> DeleteOnClose(Handle& handle);
 
   // The caller has checked that the handle may delete its file. After kUnexpectedIoError, the link
@@ -68,7 +73,8 @@ class LinkDeleter {
   // that RecordRemovedName has published, if any.
   Task<Status> RequestDeletion(Handle& handle, DeletionAcknowledgement acknowledgement,
                                std::vector<EntryLock> directory_locks = {},
-                               proto::RemovedEntry removed_entry = {});
+                               proto::RemovedEntry removed_entry = {},
+                               const Tree* caller = nullptr);
 
   // Returns the status of `step`, which precedes or makes the deletion on close of `handle`. The
   // storage can block that step for any time, and the deletion must not follow a save by the
@@ -86,6 +92,7 @@ class LinkDeleter {
   Task<Result<Location>> ReadDeletedLink(const Handle& handle);
   Task<Status> RecordDeletedName(const Handle& handle, const Result<Location>& location,
                                  bool keeps_creation_time, proto::RemovedEntry& removed_entry);
+  Task<Status> PrepareRecycling(Handle& handle, const Tree& caller, const Location& location);
   Task<Status> UpdateDeletion(Handle& handle, locking::LinkUpdate update);
   Task<Status> WaitForFinalName(const Handle& handle);
   Task<bool> IsVolumeFull(const Handle& handle);

@@ -4,6 +4,7 @@
 #include "file_store/directory_syncer.h"
 #include "file_store/entry_jobs.h"
 #include "file_store/hidden_links.h"
+#include "file_store/recycle_bin_jobs.h"
 #include "files/handles/handle_table.h"
 #include "files/handles/link_locator.h"
 #include "files/streams/stream_closer.h"
@@ -33,7 +34,26 @@ void SetRemovedFile(Handle& handle, TreePointer tree, std::uint64_t inode,
   handle.is_directory = target.is_directory();
 }
 
+// Returns false, as RemoveEntry does, unless `source` refers to the handle's file.
+SystemResult<bool> RemoveOrMoveEntry(FileSystem& file_system, const Handle& handle,
+                                     const EntryName& source, const Location* destination) {
+  if (destination != nullptr && !handle.is_directory)
+    return MoveIntoBin(file_system, source, GetEntryName(*destination), handle.identity);
+  const auto removed = RemoveEntry(file_system, source, handle.identity, handle.is_directory);
+  // After a failure, only a later directory with the same file ID would share the copy.
+  if (destination != nullptr && removed == true)
+    std::ignore = ClearOriginal(file_system, destination->path);
+  return removed;
+}
+
 }  // namespace
+
+struct LinkRemover::Removal {
+  const Handle& handle;
+  const proto::RemovalTarget& target;
+  std::vector<std::string> paths;
+  bool has_sync_failed = false;
+};
 
 // Fails with kObjectNameNotFound if the name has a new file.
 //
@@ -58,39 +78,102 @@ Task<Status> LinkRemover::AcquireUnlessReused(NameTransaction& transaction,
 
 // Returns false if the entry at `location` is not the handle's file. It opens no descriptor of the
 // file, for which NFS would keep a name.
-Task<Result<bool>> LinkRemover::UnlinkEntry(const Handle& handle, Location& location) {
+Task<Result<bool>> LinkRemover::UnlinkEntry(const Handle& handle, Location& location,
+                                            RecycleBin::Destination* destination) {
   location.CloseDescriptors();
-  NameTransaction transaction(
-      services_.transactions, *handle.tree,
-      {.source = &location, .handle = &handle, .spared_lease = handle.parent_lease});
+  Location* const bin_entry = destination != nullptr ? &destination->location : nullptr;
+  Location* const target = handle.is_directory ? nullptr : bin_entry;
+  NameTransaction transaction(services_.transactions, *handle.tree,
+                              {.source = &location,
+                               .target = target,
+                               .handle = &handle,
+                               .spared_lease = handle.parent_lease});
   Status status = co_await AcquireUnlessReused(transaction, location);
   if (status == Status::kSuccess) status = co_await transaction.Prepare();
   if (status == Status::kRetry) co_return false;
   if (status != Status::kSuccess) co_return Fail(status);
   services_.environment.counters.Increment("files.deletions");
-  const NameChange change{
+  if (target != nullptr) services_.environment.counters.Increment("files.recycled");
+  const NameChange removal{
       .old_path = location.path,
       .is_directory = handle.is_directory,
       .descriptor = co_await services_.transactions.reporter.ReadWatchedDescriptor(*handle.tree,
                                                                                    location.path)};
+  std::vector<NameChange> changes;
+  if (target != nullptr)
+    changes.push_back({.new_path = target->path, .descriptor = removal.descriptor});
+  changes.push_back(removal);
   // Runs as the daemon: the permission is that of the handle that requested the deletion.
   SystemResult<bool> removed;
   const auto remove_entry = [&](FileSystem& file_system) {
-    removed =
-        RemoveEntry(file_system, GetEntryName(location), handle.identity, handle.is_directory);
+    removed = RemoveOrMoveEntry(file_system, handle, GetEntryName(location), bin_entry);
     return removed.and_then(
         [](bool is_removed) { return is_removed ? SystemResult<>() : Fail(kStaleFileError); });
   };
   status = co_await transaction.Apply(
       services_.transactions.storage.Run(GetJobKey(handle), JobLength::kShort, remove_entry),
-      {&change, 1});
+      changes);
   if (status == Status::kSuccess) transaction.SetSourceRemoved();
   if (removed) co_return *removed;
+  if (target != nullptr && status == Status::kRetry) co_return false;
   services_.transactions.directory_descriptors.DiscardDescriptor(location.parent.path);
   // Storage becomes read-only after an error of its own.
   if (removed == Fail(std::errc::read_only_file_system) && !handle.is_only_deleter)
     co_return Fail(Status::kUnexpectedIoError);
   co_return Fail(ToStatus(removed));
+}
+
+// The same for a deletion with a recycle bin.
+Task<Result<bool>> LinkRemover::RecycleEntry(Removal& removal, Location& location) {
+  location.CloseDescriptors();
+  std::optional<Result<bool>> is_removed;
+  const auto move_entry = [&](RecycleBin::Destination& destination) -> Task<Status> {
+    is_removed = co_await UnlinkEntry(removal.handle, location, &destination);
+    if (!*is_removed) co_return is_removed->error();
+    // The new name is durable first, so that a power loss leaves at least one.
+    if (**is_removed && !removal.handle.is_directory &&
+        !co_await services_.directory_syncer.SyncNames(destination.location.parent)) {
+      removal.has_sync_failed = true;
+    }
+    co_return Status::kSuccess;
+  };
+  const Status status = co_await services_.recycle_bin.UseDestination(
+      *removal.handle.tree, removal.target.recycle(), location, move_entry);
+  if (status != Status::kSuccess) co_return Fail(status);
+  if (is_removed) co_return *is_removed;
+  co_return co_await UnlinkEntry(removal.handle, location);
+}
+
+// Keeps a file that another one has replaced while it was delete-pending.
+Task<Status> LinkRemover::RecycleHiddenLink(const Removal& removal,
+                                            const std::string& hidden_path) {
+  const Handle& handle = removal.handle;
+  const auto move_link = [&](RecycleBin::Destination& destination) -> Task<Status> {
+    Location& target = destination.location;
+    NameTransaction transaction(services_.transactions, *handle.tree, {.target = &target});
+    Status status = co_await transaction.Acquire();
+    if (status == Status::kSuccess) status = co_await transaction.Prepare();
+    if (status != Status::kSuccess) co_return status;
+    const auto run_job = [&](FileSystem& file_system) {
+      return file_system.OpenRoot(std::string(GetParentPath(hidden_path)))
+          .and_then([&](Descriptor opened) {
+            const ScopedDescriptor directory(file_system, opened);
+            return MoveIntoBin(file_system, {opened, std::string(GetLastName(hidden_path))},
+                               GetEntryName(target), handle.identity);
+          })
+          .map([](bool) {});
+    };
+    const NameChange change{.new_path = target.path};
+    status = co_await transaction.Apply(
+        services_.transactions.storage.Run(GetJobKey(handle), run_job), {&change, 1});
+    if (status != Status::kSuccess) co_return status;
+    co_return ToStatus(co_await services_.directory_syncer.SyncNames(target.parent));
+  };
+  const Location source{.path = removal.target.opened_path(),
+                        .metadata = FileMetadata{.inode = handle.identity.inode,
+                                                 .birth_time = handle.identity.birth_time}};
+  co_return co_await services_.recycle_bin.UseDestination(*handle.tree, removal.target.recycle(),
+                                                          source, move_link);
 }
 
 Task<Result<Location>> LinkRemover::FindEntry(const Handle& handle,
@@ -101,22 +184,26 @@ Task<Result<Location>> LinkRemover::FindEntry(const Handle& handle,
                                                                 std::nullopt);
 }
 
-// Removes the handle's link, if one of `paths` still refers to its file. Only a search on the
+// Removes the handle's link, if one of its paths still refers to its file. Only a search on the
 // storage shows that none does. Sets `parent` to the directory that has or had the link.
-Task<Status> LinkRemover::RemoveLink(const Handle& handle, std::vector<std::string> paths,
-                                     std::optional<Directory>& parent) {
+Task<Status> LinkRemover::RemoveLink(Removal& removal, std::optional<Directory>& parent) {
+  const Handle& handle = removal.handle;
+  const std::vector<std::string>& paths = removal.paths;
+  const bool is_recycled = removal.target.has_recycle();
   Result<bool> is_removed = false;
   parent = co_await services_.transactions.locator.OpenCachedParent(*handle.tree, paths.front());
-  if (parent && paths.size() == 1) {
+  // A bin gets no directory for a name that is gone already.
+  if (parent && paths.size() == 1 && !is_recycled) {
     Location location{.path = paths.front(),
                       .parent = parent->CopyAddress(),
                       .metadata = FileMetadata{.inode = handle.identity.inode}};
     is_removed = co_await UnlinkEntry(handle, location);
   }
   if (is_removed == false) {
-    auto location = co_await FindEntry(handle, std::move(paths));
+    auto location = co_await FindEntry(handle, paths);
     if (!location) co_return location.error();
-    is_removed = co_await UnlinkEntry(handle, *location);
+    is_removed =
+        co_await (is_recycled ? RecycleEntry(removal, *location) : UnlinkEntry(handle, *location));
     if (is_removed == true) parent = std::move(location->parent);
   }
   if (!is_removed) co_return is_removed.error();
@@ -124,36 +211,33 @@ Task<Status> LinkRemover::RemoveLink(const Handle& handle, std::vector<std::stri
 }
 
 // A name that is already absent may have been unlinked by an earlier attempt, or by a dead node.
-// Sets `has_sync_failed` after such a failure.
-Task<Status> LinkRemover::RemoveLinkDurably(const Handle& handle, std::vector<std::string> paths,
-                                            bool& has_sync_failed) {
+Task<Status> LinkRemover::RemoveLinkDurably(Removal& removal) {
   std::optional<Directory> parent;
-  const Status status = co_await RemoveLink(handle, std::move(paths), parent);
+  const Status status = co_await RemoveLink(removal, parent);
   if (!parent || (status != Status::kSuccess && status != Status::kObjectNameNotFound))
     co_return status;
   const SystemResult<> synced = co_await services_.directory_syncer.SyncNames(*parent);
   if (synced || IsRemovalError(synced.error())) co_return status;
   services_.transactions.directory_descriptors.DiscardDescriptor(parent->path);
-  has_sync_failed = true;
+  removal.has_sync_failed = true;
   co_return Status::kUnexpectedIoError;
 }
 
-// Ends a deletion of `handle`'s file, with or without its removal, or returns kRetry.
-Task<Status> LinkRemover::CompleteDeletion(const Handle& handle, std::vector<std::string> paths) {
-  AttemptSequence attempts(services_.retries, kUnlinkTimeout);
-  for (bool has_sync_failed = false;;) {
-    const Status status = co_await RemoveLinkDurably(handle, paths, has_sync_failed);
+// Ends a deletion, with or without its removal, or returns kRetry.
+Task<Status> LinkRemover::CompleteDeletion(Removal& removal) {
+  for (AttemptSequence attempts(services_.retries, kUnlinkTimeout);;) {
+    const Status status = co_await RemoveLinkDurably(removal);
     const bool is_last_attempt = !attempts.ShouldRepeat(status);
     // Any other client that has been told of the deletion cannot learn of a failure.
     const bool is_final =
-        !IsTransientFailure(status) || (is_last_attempt && handle.is_only_deleter);
+        !IsTransientFailure(status) || (is_last_attempt && removal.handle.is_only_deleter);
     if (is_final) {
       if (status != Status::kSuccess && status != Status::kObjectNameNotFound) {
-        services_.environment.logger.error("cannot remove the deleted path={:?}: {}", paths.front(),
-                                           GetStatusName(status));
+        services_.environment.logger.error("cannot remove the deleted path={:?}: {}",
+                                           removal.paths.front(), GetStatusName(status));
       }
       // A repeated sync can succeed without storing the removal.
-      co_return has_sync_failed ? Status::kUnexpectedIoError : status;
+      co_return removal.has_sync_failed ? Status::kUnexpectedIoError : status;
     }
     if (is_last_attempt) co_return Status::kRetry;
     co_await attempts.WaitForNextAttempt();
@@ -184,8 +268,27 @@ Task<Result<TreePointer>> LinkRemover::ConnectRemovalTree(std::uint32_t file_sys
 Task<Status> LinkRemover::RemoveNames(const Handle& handle, const locking::LinkState& link) {
   if (RenamesOpenFiles(handle.tree->root->mount.info))
     co_await services_.closer.WaitForEarlierCloses();
-  std::vector<std::string> paths = GetCandidatePaths(handle, &link);
+  proto::RemovalTarget target;
+  if (link.is_delete_pending) target = DecodeRemovalTarget(link);
+  // The last handle need not have the deleted file: its open can have failed on an outdated name,
+  // and its file's inode number can have been reused.
+  Handle deleted;
+  SetRemovedFile(deleted, handle.tree, handle.identity.inode, target);
+  // It can also be open through another share than the one whose bin keeps the file.
+  const bool is_in_other_share =
+      target.has_recycle() && target.root_path() != handle.tree->root->path;
+  if (is_in_other_share) {
+    auto tree = co_await ConnectRemovalTree(GetFileKey(handle).file_system_id, target);
+    if (!tree) co_return tree.error();
+    deleted.tree = *std::move(tree);
+  }
+  Removal removal{deleted, target, GetCandidatePaths(handle, &link)};
+  std::vector<std::string>& paths = removal.paths;
   if (link.FindHiddenName() != nullptr) {
+    if (target.has_recycle() && paths.size() == 1 &&
+        co_await RecycleHiddenLink(removal, paths.back()) != Status::kSuccess) {
+      co_return Status::kUnexpectedIoError;
+    }
     const SystemResult<> removed = co_await services_.transactions.storage.Run(
         GetJobKey(handle), [&](FileSystem& file_system) {
           return RemoveHiddenLink(file_system, paths.back(), handle.identity);
@@ -199,13 +302,8 @@ Task<Status> LinkRemover::RemoveNames(const Handle& handle, const locking::LinkS
   }
   if (!link.is_delete_pending) co_return Status::kSuccess;
 
-  // The last handle need not have the deleted file: its open can have failed on an outdated name,
-  // and its file's inode number can have been reused.
-  const proto::RemovalTarget target = DecodeRemovalTarget(link);
-  Handle deleted;
-  SetRemovedFile(deleted, handle.tree, handle.identity.inode, target);
   deleted.is_only_deleter = handle.is_only_deleter;
-  if (handle.opened_path) {
+  if (handle.opened_path && !is_in_other_share) {
     deleted.opened_path = CopyPath(handle.opened_path.get());
     deleted.path_check_time = handle.path_check_time;
   }
@@ -226,7 +324,7 @@ Task<Status> LinkRemover::RemoveNames(const Handle& handle, const locking::LinkS
     const Status status = co_await services_.removed_entries.RenewEntry(entry, GetFileKey(deleted));
     if (status == Status::kUnexpectedIoError) co_return Status::kRetry;
   }
-  co_return co_await CompleteDeletion(deleted, std::move(paths));
+  co_return co_await CompleteDeletion(removal);
 }
 
 records::ScopedLock LinkRemover::PinOrphanedLink(const locking::LinkState& link) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "namespace/recycling/recycle_bin.h"
 #include "namespace/transactions/attempt_sequence.h"
 #include "namespace/transactions/name_transaction.h"
 #include "namespace/transactions/removal_target.h"
@@ -16,6 +17,7 @@ class StreamDeleter;
 records::RecordKey GetInodeReuseLockKey(const Location& location);
 
 // Removes the names of a link at its last close, or when its last handle was lost with its node.
+// With a recycle bin, it moves them there.
 class LinkRemover {
  public:
   struct Services {
@@ -29,6 +31,7 @@ class LinkRemover {
     RemovedEntries& removed_entries;
     StreamCloser& stream_closer;
     StreamDeleter& stream_deleter;
+    RecycleBin& recycle_bin;
   };
 
   explicit LinkRemover(Services services) : services_(services) {}
@@ -50,14 +53,17 @@ class LinkRemover {
                                                const proto::RemovalTarget& target);
 
  private:
+  struct Removal;
+
   Task<Status> AcquireUnlessReused(NameTransaction& transaction, const Location& location);
-  Task<Result<bool>> UnlinkEntry(const Handle& handle, Location& location);
+  Task<Result<bool>> UnlinkEntry(const Handle& handle, Location& location,
+                                 RecycleBin::Destination* destination = nullptr);
+  Task<Result<bool>> RecycleEntry(Removal& removal, Location& location);
+  Task<Status> RecycleHiddenLink(const Removal& removal, const std::string& hidden_path);
   Task<Result<Location>> FindEntry(const Handle& handle, std::vector<std::string> paths);
-  Task<Status> RemoveLink(const Handle& handle, std::vector<std::string> paths,
-                          std::optional<Directory>& parent);
-  Task<Status> RemoveLinkDurably(const Handle& handle, std::vector<std::string> paths,
-                                 bool& has_sync_failed);
-  Task<Status> CompleteDeletion(const Handle& handle, std::vector<std::string> paths);
+  Task<Status> RemoveLink(Removal& removal, std::optional<Directory>& parent);
+  Task<Status> RemoveLinkDurably(Removal& removal);
+  Task<Status> CompleteDeletion(Removal& removal);
 
   Services services_;
 };

@@ -24,6 +24,7 @@ Task<Result<AccessMask>> ResolveSourceAccess(PathResolver& resolver, const Tree&
   const Directory& parent = source.parent.path == directory.path ? directory : *other_directory;
   source.parent.permissions = parent.permissions;
   source.parent.limit = parent.limit;
+  source.parent.recycle_bin_path_size = 0;  // A restored file is writable again.
   co_return GetMaximalAccess(tree, source);
 }
 

@@ -35,6 +35,12 @@ proto::RemovalTarget DecodeRemovalTarget(const locking::LinkState& link) {
   return target;
 }
 
+std::optional<proto::RecycleTarget> FindRecycleTarget(const locking::LinkState* link) {
+  if (link == nullptr || !link->is_delete_pending) return std::nullopt;
+  const proto::RemovalTarget target = DecodeRemovalTarget(*link);
+  return target.has_recycle() ? std::optional(target.recycle()) : std::nullopt;
+}
+
 locking::LinkName GetRemovedName(const locking::LinkState& link) {
   if (!link.names.empty()) return link.names.front();
   const proto::RemovalTarget target = DecodeRemovalTarget(link);

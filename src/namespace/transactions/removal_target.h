@@ -12,6 +12,8 @@ proto::RemovalTarget DescribeRemovalTarget(const Tree& tree, const locking::Link
 proto::RemovalTarget DescribeRemovalTarget(const Handle& handle);
 void SetRemovedName(proto::RemovalTarget& target, const locking::LinkName& name);
 proto::RemovalTarget DecodeRemovalTarget(const locking::LinkState& link);
+// Returns the bin that is going to keep `link`, which can be null.
+std::optional<proto::RecycleTarget> FindRecycleTarget(const locking::LinkState* link);
 // Requires: the link has a name or is delete-pending. A deletion of release 0.3.0 has no parent.
 locking::LinkName GetRemovedName(const locking::LinkState& link);
 

@@ -1,0 +1,287 @@
+#include "namespace/recycling/recycle_bin.h"
+
+#include "file_store/access_rules.h"
+#include "file_store/entry_jobs.h"
+#include "file_store/quota_jobs.h"
+#include "file_store/recycle_bin_index.h"
+#include "files/file_service.h"
+#include "files/handles/link_locator.h"
+#include "namespace/resolution/path_pinner.h"
+#include "volumes/mount_session.h"
+
+namespace godwit::files {
+namespace {
+
+using CopyState = BinDirectories::CopyState;
+using Level = RecycleBinPath::Level;
+
+// Only a refused rename shows the quotas of an NFS server.
+bool HidesQuotas(const Tree& tree) { return IsNfs(tree.root->mount.info); }
+
+// The user must be able to find the files in a copy.
+CopyState SelectCopyState(const access::Token* token, const Location& original) {
+  if (token == nullptr) return CopyState::kAny;
+  const bool can_list = HasAll(GetOwnAccess(*token, original.permissions.value()),
+                               AccessMask::kReadData | AccessMask::kExecute);
+  return can_list ? CopyState::kPermissions : CopyState::kPrivate;
+}
+
+std::string GetClientPath(const RecycleBin::Destination& destination) {
+  return EscapeName(destination.location.path.substr(destination.tree->root->path.size() + 1));
+}
+
+}  // namespace
+
+std::optional<proto::RecycleTarget> DescribeRecycleTarget(const Handle& handle,
+                                                          const Tree& caller) {
+  // A file that ends with the handle that created it has never been a document.
+  if (caller.options.recycle_days == 0 || handle.stream ||
+      (handle.has_created_file && !handle.is_directory)) {
+    return std::nullopt;
+  }
+  const TreeOptions& options = handle.tree->options;
+  proto::RecycleTarget target;
+  target.set_uid(caller.token->GetOptions().uid);
+  target.set_user_name(caller.options.user_name);
+  target.set_is_inner_volume(!options.path_in_share.empty());
+  if (!target.is_inner_volume()) target.set_home_path(options.home_path);
+  return target;
+}
+
+struct RecycleBin::Request {
+  TreePointer tree;  // From MakeRecyclingTree.
+  const proto::RecycleTarget& target;
+  const Location& source;
+  const access::Token* token = nullptr;  // The deleter's. Null when the name is removed.
+  DestinationUser& use;
+};
+
+// Release 0.4.0 unlinks a deleted name, and any node can be the one that completes the deletion.
+bool RecycleBin::NeedsLink(const Handle& handle) const {
+  return services_.poll.GetView().cluster_version < cluster_log::kRelease05Version &&
+         !handle.is_directory && !handle.is_special_file;
+}
+
+Task<Result<bool>> RecycleBin::IsInBin(const Tree& tree, const std::string& path) {
+  for (std::string_view prefix = path; IsBelow(prefix, tree.root->path);
+       prefix = GetParentPath(prefix)) {
+    if (!IsRecycleBinName(GetLastName(prefix)) || !ParseRecycleBinPath(path.substr(prefix.size())))
+      continue;
+    const auto directory =
+        co_await services_.transactions.resolver.FindDirectory(tree, std::string(prefix));
+    if (!directory && directory.error() != Status::kObjectPathNotFound)
+      co_return Fail(directory.error());
+    if (directory && HasRecycleBinMarker(GetLastName(prefix), directory->metadata)) co_return true;
+  }
+  co_return false;
+}
+
+Task<Result<std::string>> RecycleBin::FindQuotaRoot(const Tree& tree, const std::string& top_path,
+                                                    const std::string& path) {
+  const MountInfo mount = tree.root->mount.info;
+  if (path == top_path || !CanHaveQuotas(mount)) co_return top_path;
+  const auto root = co_await services_.transactions.storage.Run(
+      MakePathJobKey(tree.options.file_system_id, path), [&](FileSystem& file_system) {
+        return files::FindQuotaRoot(file_system, tree.root->project_quotas, mount, top_path, path);
+      });
+  if (!root) co_return Fail(ToRetryOrStatus(Fail(root.error())));
+  co_return *root;
+}
+
+// Returns the path of today's directory in the bin of `directory_path`.
+Task<Result<std::string>> RecycleBin::PrepareDateDirectory(const Request& request,
+                                                           const std::string& directory_path,
+                                                           bool is_inner) {
+  const Tree& tree = *request.tree;
+  const std::uint32_t uid = request.target.uid();
+  const std::array names{
+      std::string(kRecycleBinName), FormatUserDirectoryName(request.target.user_name(), uid),
+      FormatDateDirectoryName((co_await services_.calendar.EstimateTime()).latest_time)};
+  std::string path = directory_path;
+  for (const Level level : {Level::kBin, Level::kUser, Level::kDate}) {
+    auto location = co_await directories_.LookUpPath(tree, JoinPath(path, names[ToInteger(level)]));
+    if (location && !location->metadata && level == Level::kDate && is_inner) {
+      const std::string bin_path(GetParentPath(path));
+      const auto added = co_await services_.transactions.storage.Run([&](FileSystem& file_system) {
+        return AddToBinIndex(file_system, services_.cluster_directory, bin_path);
+      });
+      // The bin only expires later: each day's first deletion adds it again.
+      if (!added) {
+        services_.environment.logger.warn("cannot add path={:?} to the index of recycle bins: {}",
+                                          bin_path, std::make_error_code(added.error()).message());
+      }
+    }
+    if (location) {
+      location = co_await directories_.PrepareDirectory(tree, *std::move(location),
+                                                        {level, level == Level::kBin ? 0 : uid});
+    }
+    if (!location) co_return Fail(location.error());
+    path = std::move(location->path);
+  }
+  co_return path;
+}
+
+// Copies the directories between `directory_path` and the source into `parent_path`, so that one
+// move restores a tree. Returns the path of the last copy.
+Task<Result<std::string>> RecycleBin::CopyAncestors(const Request& request, std::string parent_path,
+                                                    const std::string& directory_path) {
+  const std::string& path = request.source.path;
+  if (!IsBelow(path, directory_path)) co_return parent_path;
+  for (std::size_t end = path.find('/', directory_path.size() + 1); end != std::string::npos;
+       end = path.find('/', end + 1)) {
+    const auto original = co_await directories_.LookUpPath(*request.tree, path.substr(0, end));
+    if (!original) co_return Fail(original.error());
+    if (!original->metadata) co_return Fail(Status::kRetry);
+    // Such a copy would be taken for a bin.
+    const CopyState state = HasRecycleBinMarker(original->GetName(), *original->metadata)
+                                ? CopyState::kAny
+                                : SelectCopyState(request.token, *original);
+    auto copy = co_await directories_.PrepareCopy(*request.tree, parent_path, *original,
+                                                  request.target.uid(), state);
+    if (!copy) co_return Fail(copy.error());
+    parent_path = std::move(copy->path);
+  }
+  co_return parent_path;
+}
+
+// Returns a directory's copy, or the first name that is absent or already is the file's.
+Task<Result<Location>> RecycleBin::PrepareEntry(const Request& request,
+                                                const std::string& parent_path) {
+  const Location& source = request.source;
+  if (IsDirectory(*source.metadata)) {
+    co_return co_await directories_.PrepareCopy(
+        *request.tree, parent_path, source, request.target.uid(),
+        request.token != nullptr ? SelectCopyState(request.token, source) : CopyState::kComplete);
+  }
+  const FileIdentity file = GetIdentity(*source.metadata);
+  for (int collision_count = 0;; ++collision_count) {
+    const std::string name = MakeRecycledName(source.GetName(), GetFileId(file), collision_count);
+    auto entry = co_await directories_.LookUpPath(*request.tree, JoinPath(parent_path, name));
+    if (!entry || !entry->metadata || GetIdentity(*entry->metadata) == file) co_return entry;
+  }
+}
+
+Task<Status> RecycleBin::UseBin(const Request& request, const std::string& directory_path,
+                                bool is_inner) {
+  const auto date_path = co_await PrepareDateDirectory(request, directory_path, is_inner);
+  if (!date_path) co_return date_path.error();
+  // That has marked a bin of release 0.4.0.
+  const auto is_in_bin = co_await IsInBin(*request.tree, request.source.path);
+  if (is_in_bin != false) co_return is_in_bin ? Status::kRetry : is_in_bin.error();
+  const auto parent_path = co_await CopyAncestors(request, *date_path, directory_path);
+  Result<Location> entry = Fail(parent_path ? Status::kSuccess : parent_path.error());
+  if (parent_path) entry = co_await PrepareEntry(request, *parent_path);
+  // The path is too long, or the volume has no space for its directories.
+  if (entry == Fail(Status::kObjectNameInvalid) || entry == Fail(Status::kDiskFull))
+    entry = co_await PrepareEntry(request, *date_path);
+  if (!entry) co_return entry.error();
+  auto pin = co_await services_.pinner.PinDirectory(*request.tree, entry->parent);
+  if (!pin) co_return pin.error();
+  Destination destination{request.tree, *std::move(entry), *std::move(pin)};
+  co_return co_await request.use(destination);
+}
+
+// No rename leaves a volume or a quota, so each has a bin of its own.
+Task<Status> RecycleBin::SelectBin(const Request& request) {
+  const Tree& tree = *request.tree;
+  std::string top_path = tree.root->path;
+  if (!request.target.home_path().empty()) {
+    auto home = co_await services_.transactions.resolver.ResolvePath(
+        tree, request.target.home_path(), {.can_lock_names = true});
+    if (!home) co_return home.error();
+    top_path = std::move(home->path);
+  }
+  const std::string& path = request.source.path;
+  // Another share can have moved the file out of this one.
+  const bool is_reachable = IsBelow(path, top_path);
+  auto directory_path = co_await FindQuotaRoot(
+      tree, top_path, is_reachable ? std::string(GetParentPath(path)) : top_path);
+  if (!directory_path) co_return directory_path.error();
+  while (true) {
+    const Status status = co_await UseBin(
+        request, *directory_path, request.target.is_inner_volume() || *directory_path != top_path);
+    const std::size_t end = path.find('/', directory_path->size() + 1);
+    if (status != Status::kNotSameDevice || !HidesQuotas(tree) || !is_reachable ||
+        end == std::string::npos) {
+      co_return status;
+    }
+    *directory_path = path.substr(0, end);
+  }
+}
+
+// Succeeds without a destination if the source is in a bin.
+Task<Status> RecycleBin::RunRequest(Request request) {
+  for (AttemptSequence attempts(services_.retries);;) {
+    const auto is_in_bin = co_await IsInBin(*request.tree, request.source.path);
+    if (is_in_bin == true) co_return Status::kSuccess;
+    const Status status = is_in_bin ? co_await SelectBin(request) : is_in_bin.error();
+    if (status == Status::kSuccess || status == Status::kWithdrawn) co_return status;
+    if (attempts.ShouldRepeat(status)) {
+      if (!co_await attempts.WaitForNextAttempt()) co_return Status::kWithdrawn;
+      continue;
+    }
+    if (status != Status::kObjectNameNotFound) {
+      services_.environment.logger.warn("cannot put path={:?} into the recycle bin of uid={}: {}",
+                                        request.source.path, request.target.uid(),
+                                        GetStatusName(status));
+    }
+    co_return status == Status::kRetry ? Status::kUnexpectedIoError : status;
+  }
+}
+
+Task<Status> RecycleBin::UseDestination(const Tree& tree, const proto::RecycleTarget& target,
+                                        const Location& source, DestinationUser use) {
+  co_return co_await RunRequest({MakeRecyclingTree(tree), target, source, nullptr, use});
+}
+
+Task<Status> RecycleBin::PrepareDeletion(Handle& handle, const Tree& caller,
+                                         const Location& source) {
+  const auto target = DescribeRecycleTarget(handle, caller);
+  // A replaced file has lost its name already.
+  if (!target || IsInternalName(GetLastName(source.parent.path))) co_return Status::kSuccess;
+  DestinationUser add_link = [&](Destination& destination) -> Task<Status> {
+    if (!NeedsLink(handle) || destination.location.metadata) co_return Status::kSuccess;
+    const std::string path = GetClientPath(destination);
+    const Status status = co_await services_.files.CreateHardLink(
+        handle, path, /*can_replace=*/false, destination.tree.get());
+    co_return status == Status::kObjectNameCollision ? Status::kRetry : status;
+  };
+  co_return co_await RunRequest(
+      {MakeRecyclingTree(*handle.tree), *target, source, caller.token.get(), add_link});
+}
+
+Task<> RecycleBin::CancelDeletion(Handle& handle, const proto::RecycleTarget& target) {
+  if (!NeedsLink(handle)) co_return;
+  const auto source = co_await services_.transactions.locator.ReadLink(handle, /*uses_cache=*/true);
+  if (!source) co_return;
+  std::ignore = co_await UseDestination(
+      *handle.tree, target, *source, [&](Destination& destination) -> Task<Status> {
+        if (!destination.location.metadata) co_return Status::kSuccess;
+        const std::string path = GetClientPath(destination);
+        co_return co_await services_.files.DeletePath(*destination.tree, path);
+      });
+}
+
+Task<Status> RecycleBin::RepairDirectory(const Handle& bin, std::string_view path) {
+  const auto bin_path = ParseRecycleBinPath(path);
+  if (!bin_path) co_return Status::kAccessDenied;
+  const TreePointer tree = MakeRecyclingTree(*bin.tree);
+  auto location = co_await services_.transactions.resolver.ResolvePath(
+      *tree, bin.opened_path.get() + std::string(path),
+      {.follows_last_link = false, .can_lock_names = true});
+  if (location && !location->metadata) co_return Status::kObjectNameNotFound;
+  if (location)
+    location = co_await directories_.PrepareDirectory(*tree, *std::move(location), *bin_path);
+  co_return location ? Status::kSuccess : location.error();
+}
+
+Task<Result<bool>> RecycleBin::CanHaveInnerBin(const Handle& directory) {
+  const Tree& tree = *directory.tree;
+  const std::string path = tree.root->path + directory.opened_path.get();
+  if (path == tree.root->path) co_return !tree.options.path_in_share.empty();
+  if (HidesQuotas(tree)) co_return true;
+  const auto root = co_await FindQuotaRoot(tree, std::string(GetParentPath(path)), path);
+  co_return root.map([&](const std::string& root_path) { return root_path == path; });
+}
+
+}  // namespace godwit::files

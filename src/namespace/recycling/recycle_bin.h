@@ -1,0 +1,86 @@
+#pragma once
+
+#include <optional>
+
+#include "files/handles/handle.h"
+#include "godwit/proto/files.pb.h"
+#include "namespace/recycling/bin_directories.h"
+#include "namespace/recycling/calendar.h"
+#include "namespace/transactions/attempt_sequence.h"
+
+namespace godwit::files {
+
+class FileService;
+
+// Returns the bin that keeps the handle's file if the user of `caller` deletes it, if any.
+std::optional<proto::RecycleTarget> DescribeRecycleTarget(const Handle& handle, const Tree& caller);
+
+// Chooses where a deleted name goes. A deletion's removal target only says whose bin that is. The
+// node that removes the name renames it instead, so an entry exists exactly if its deletion has
+// completed. See journal/recycle-bin.md.
+class RecycleBin {
+ public:
+  struct Services {
+    Environment environment;
+    FileService& files;
+    const NameTransaction::Services& transactions;
+    const RetryConditions& retries;
+    PathPinner& pinner;
+    const MemberPoll& poll;
+    Calendar& calendar;
+    const std::string& cluster_directory;
+  };
+
+  // The entry that a file gets, or the copy of a directory. Nobody renames its parent meanwhile.
+  struct Destination {
+    TreePointer tree;
+    Location location;
+    records::ScopedLock pin;
+  };
+
+  // Fails with kNotSameDevice if the storage refuses that destination.
+  using DestinationUser = Function<Task<Status>(Destination&)>;
+
+  explicit RecycleBin(Services services) : services_(services) {}
+
+  // Precedes the acknowledgement of a deletion of the handle's link at `source`, which must not
+  // proceed if this fails. It creates the destination's directories.
+  Task<Status> PrepareDeletion(Handle& handle, const Tree& caller, const Location& source);
+  // Follows the cancellation of a deletion for `target`.
+  Task<> CancelDeletion(Handle& handle, const proto::RecycleTarget& target);
+
+  // Returns true if `path` is a bin or a part of one, so that its deletion is final.
+  Task<Result<bool>> IsInBin(const Tree& tree, const std::string& path);
+
+  // Returns the status of `use` for the destination of `source`, which it creates again if it has
+  // been purged. A directory's copy has its final state by then. `tree` is that of the deletion.
+  // Requires: the caller holds no entry lock.
+  Task<Status> UseDestination(const Tree& tree, const proto::RecycleTarget& target,
+                              const Location& source, DestinationUser use);
+
+  // `path` is relative to `bin`, and can be escaped. A handle of that directory would keep its user
+  // from restoring it. Fails with kAccessDenied if it is not the server's.
+  Task<Status> RepairDirectory(const Handle& bin, std::string_view path);
+  // Returns true if the storage can refuse renames out of `directory`, which then has its own bin.
+  Task<Result<bool>> CanHaveInnerBin(const Handle& directory);
+
+ private:
+  struct Request;
+
+  bool NeedsLink(const Handle& handle) const;
+  Task<Result<std::string>> FindQuotaRoot(const Tree& tree, const std::string& top_path,
+                                          const std::string& path);
+  Task<Result<std::string>> PrepareDateDirectory(const Request& request,
+                                                 const std::string& directory_path, bool is_inner);
+  Task<Result<std::string>> CopyAncestors(const Request& request, std::string parent_path,
+                                          const std::string& directory_path);
+  Task<Result<Location>> PrepareEntry(const Request& request, const std::string& parent_path);
+  Task<Status> UseBin(const Request& request, const std::string& directory_path, bool is_inner);
+  Task<Status> SelectBin(const Request& request);
+  Task<Status> RunRequest(Request request);
+
+  Services services_;
+  BinDirectories directories_{services_.transactions, services_.pinner};
+};
+
+}  // namespace godwit::files

@@ -1,0 +1,185 @@
+"""A recycle bin has an entry exactly for each completed deletion."""
+
+import errno
+import os
+import subprocess
+
+import pytest
+
+import godwit
+from local_cluster import wait_until
+from loop_volume import LoopVolume
+from permissions.share_site import GID, PASSWORD, UIDS
+from permissions.test_recycle_bin import (DELETE_ON_CLOSE, DISPOSITION_CLASS, enable_bin,
+                                          get_user_path, list_kept_files, read_file)
+from permissions.windows_client import DELETE
+from smb.raw_client import Status
+
+
+def mount_volume(site, exit_stack, path, options="mode=777"):
+    """Returns the mount point of a new tmpfs."""
+    volume = site.directory / path
+    volume.mkdir(exist_ok=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", options, "none", volume], check=True)
+    exit_stack.callback(subprocess.run, ["umount", "--lazy", volume], check=True)
+    return volume
+
+
+def remove_share_on_exit(site, exit_stack):
+    exit_stack.callback(site.cluster.run_cli, "share", "remove", site.share)
+
+
+def add_share(site, exit_stack, path, recycle_days):
+    """Returns the name of a new share of a directory in the site's."""
+    share = f"{site.share}-{len(path)}-{recycle_days}"
+    site.cluster.run_cli("share", "add", share, site.directory / path, "--write", "*")
+    exit_stack.callback(site.cluster.run_cli, "share", "remove", share)
+    site.cluster.run_cli("share", "set", share, "--recycle-days", recycle_days)
+    return share
+
+
+def use_all_inodes(directory):
+    with pytest.raises(OSError) as error:
+        for index in range(1000):
+            (directory / f"filler-{index}").touch()
+    assert error.value.errno == errno.ENOSPC
+
+
+def test_cancelled_deletion_leaves_no_entry(site, connect_user):
+    enable_bin(site).create_file("hanna", "plan")
+    client = connect_user(site, "hanna")
+    file_id = client.open_handle("plan", DELETE)
+    for value in (b"\1", b"\0"):
+        assert client.set_info(file_id, DISPOSITION_CLASS, value) == Status.SUCCESS
+    assert client.close_file(file_id) == Status.SUCCESS
+    assert list_kept_files(site, "hanna") == {}
+    assert (site.directory / "plan").stat().st_nlink == 1
+
+
+def test_close_creates_a_purged_destination_again(root_site, connect_user):
+    site = enable_bin(root_site)
+    site.sessions["hanna"].mkdir(site.share, "cad")
+    site.create_file("hanna", "cad/plan")
+    client = connect_user(site, "hanna")
+    file_id = client.open_handle("cad/plan", DELETE, DELETE_ON_CLOSE)
+    for path in sorted((site.directory / get_user_path("hanna")).rglob("*"), reverse=True):
+        site.sessions["hanna"].delete(site.share, str(path.relative_to(site.directory)))
+    assert client.close_file(file_id) == Status.SUCCESS
+    assert read_file(site, "hanna", list_kept_files(site, "hanna")["cad/plan"]) == b"content"
+
+
+def test_last_close_through_another_share_uses_the_bin_of_the_deleter(root_site, exit_stack):
+    site = enable_bin(root_site)
+    site.set_acl("", "allow:Everyone:full")
+    site.sessions["hanna"].mkdir(site.share, "cad")
+    site.create_file("hanna", "cad/plan")
+    inner_share = add_share(site, exit_stack, "cad", 0)
+    with site.cluster.connect(0, user="erik", password=PASSWORD) as session:
+        with session.open(inner_share, "plan", share_mode="rwd"):
+            site.sessions["hanna"].delete(site.share, "cad/plan")
+    assert read_file(site, "hanna", list_kept_files(site, "hanna")["cad/plan"]) == b"content"
+
+
+def test_deleted_file_is_kept_if_it_is_replaced_before_its_close(root_site):
+    site = enable_bin(root_site)
+    session = site.sessions["hanna"]
+    site.create_file("hanna", "plan", b"old")
+    site.create_file("hanna", "draft", b"new")
+    with session.open(site.share, "plan", share_mode="rwd"):
+        session.delete(site.share, "plan")
+        session.rename(site.share, "draft", "plan", replace=True)
+    kept_path = wait_until(lambda: list_kept_files(site, "hanna").get("plan"))
+    assert [read_file(site, "hanna", path) for path in (kept_path, "plan")] == [b"old", b"new"]
+
+
+@pytest.mark.parametrize("directory", ["#recycle/bridge", "nas/#recycle/budget-2020"])
+def test_directory_of_that_name_is_no_bin(root_site, directory):
+    site = root_site
+    (site.directory / directory).mkdir(parents=True)
+    (site.directory / directory / "deck").write_text("drawing")
+    site.cluster.run_cli("share", "refresh", site.share)
+    site.set_acl("", "allow:Everyone:full", "--recursive")
+    enable_bin(site).sessions["hanna"].delete(site.share, f"{directory}/deck")
+    assert list(list_kept_files(site, "hanna")) == [f"{directory}/deck"]
+
+
+def test_entry_with_a_live_name_cannot_be_written(root_site):
+    site = enable_bin(root_site)
+    session = site.sessions["hanna"]
+    site.create_file("hanna", "plan")
+    session.link(site.share, "plan", "alias")
+    session.delete(site.share, "alias")
+    with pytest.raises(godwit.AccessDenied):
+        session.open(site.share, list_kept_files(site, "hanna")["alias"], "w")
+    session.rename(site.share, list_kept_files(site, "hanna")["alias"], "alias")
+
+
+def test_deletion_on_a_full_volume_fails_until_its_user_has_a_bin(root_site, exit_stack):
+    site = root_site
+    volume = mount_volume(site, exit_stack, "volume", "mode=777,nr_inodes=32")
+    remove_share_on_exit(site, exit_stack)
+    enable_bin(site)
+    site.sessions["erik"].mkdir(site.share, "volume/cad")
+    for user, name in [("hanna", "plan"), ("erik", "old"), ("erik", "cad/budget")]:
+        site.create_file(user, f"volume/{name}")
+    site.sessions["erik"].delete(site.share, "volume/old")
+    use_all_inodes(volume)
+    with pytest.raises(godwit.Error, match="DISK_FULL"):
+        site.sessions["hanna"].delete(site.share, "volume/plan")
+    assert "NT_STATUS_DISK_FULL" in site.run_smbclient("hanna", "del volume/plan")
+    assert (volume / "plan").exists()
+    site.sessions["erik"].delete(site.share, "volume/cad/budget")
+    [kept_path] = volume.glob("#recycle/*/*/budget")
+    site.sessions["erik"].delete(site.share, str(kept_path.relative_to(site.directory)))
+    assert not list(volume.rglob("budget"))
+
+
+def test_full_outer_volume_does_not_affect_an_inner_bin(root_site, exit_stack):
+    site = root_site
+    outer_volume = mount_volume(site, exit_stack, "outer", "mode=777,nr_inodes=32")
+    inner_volume = mount_volume(site, exit_stack, "outer/inner")
+    remove_share_on_exit(site, exit_stack)
+    share = add_share(site, exit_stack, "outer", 7)
+    site.create_file("hanna", "outer/inner/plan")
+    use_all_inodes(outer_volume)
+    site.sessions["hanna"].delete(share, "inner/plan")
+    assert len(list(inner_volume.glob("#recycle/*/*/plan"))) == 1
+
+
+def test_repeated_recursive_deletion_spares_an_inner_bin(root_site, exit_stack):
+    site = root_site
+    volume = mount_volume(site, exit_stack, "volume")
+    remove_share_on_exit(site, exit_stack)
+    enable_bin(site).create_file("hanna", "volume/plan")
+    for _ in range(2):
+        site.run_smbclient("hanna", "deltree volume")
+    [kept_path] = volume.glob("#recycle/*/*/plan")
+    assert site.sessions["hanna"].listdir(site.share, "volume/#recycle") == ["hanna-20001"]
+    site.sessions["hanna"].rename(site.share, str(kept_path.relative_to(site.directory)),
+                                  "volume/plan")
+
+
+def test_file_below_a_large_posix_acl_is_kept(root_site, exit_stack, tmp_path):
+    site = root_site
+    volume = exit_stack.enter_context(LoopVolume(tmp_path / "image", site.directory / "volume"))
+    remove_share_on_exit(site, exit_stack)
+    directory = volume.mount_point / "project"
+    directory.mkdir()
+    os.chown(directory, UIDS["hanna"], GID)
+    entries = [f"u:{30000 + index}:rwx,d:u:{30000 + index}:rwx" for index in range(90)]
+    subprocess.run(["setfacl", "-m", ",".join(entries), directory], check=True)
+    enable_bin(site).create_file("hanna", "volume/project/plan")
+    site.sessions["hanna"].delete(site.share, "volume/project/plan")
+    assert len(list(volume.mount_point.glob("#recycle/*/*/project/plan"))) == 1
+
+
+def test_second_directory_of_a_path_gets_another_copy(root_site):
+    site = enable_bin(root_site)
+    session = site.sessions["hanna"]
+    for name, entry in [("private", "allow:hanna:full"), ("public", "allow:Everyone:full")]:
+        session.mkdir(site.share, "hr")
+        site.set_acl("hr", entry)
+        site.create_file("hanna", f"hr/{name}")
+        assert "NT_STATUS" not in site.run_smbclient("hanna", "deltree hr")
+    paths = sorted(list_kept_files(site, "hanna"))
+    assert paths[0] == "hr/private" and paths[1].startswith("hr~")

@@ -67,6 +67,7 @@ void RemovedEntries::HandleMessage(NodeId sender, const proto::FilesMessage& mes
   }
   proto::FilesMessage::Response response;
   response.set_has_fetched_entries(is_fetched_);
+  response.set_max_removed_entry_version(max_known_version_);
   poll_.SendResponse(sender, message.request_id(), std::move(response));
 }
 
@@ -76,15 +77,18 @@ Task<Status> RemovedEntries::RecordRemoval(Name name, records::RecordKey file,
   const proto::RemovedEntry* previous = FindLatestEntry(name);
   if (permissions == nullptr && (previous == nullptr || previous->permissions().empty()))
     co_return Status::kSuccess;
+  if (!has_member_versions_ && !co_await AwaitInterruptibly(WaitForFlag(has_member_versions_)))
+    co_return Status::kWithdrawn;
   const auto [directory, name_hash, uid] = name.key;
   proto::RemovedEntry entry;
   records::Encode(directory, *entry.mutable_directory());
   entry.set_name_hash(name_hash);
   entry.set_path_hash(name.path_hash);
   entry.set_uid(uid);
-  // The wall time orders it after an entry that has expired here, but not yet on every node.
-  entry.set_version(std::max(environment_.scheduler.GetWallTime().time_since_epoch().count(),
-                             previous != nullptr ? previous->version() + 1 : 0));
+  // Release 0.4.0 relies on the wall time.
+  max_known_version_ = std::max(environment_.scheduler.GetWallTime().time_since_epoch().count(),
+                                max_known_version_ + 1);
+  entry.set_version(max_known_version_);
   if (permissions != nullptr) entry.set_permissions(EncodePermissions(*permissions));
   if (published != nullptr) *published = entry;
 
@@ -109,7 +113,7 @@ records::ScopedLock RemovedEntries::RetainEntries(records::RecordKey file) {
 }
 
 Task<Result<std::optional<FilePermissions>>> RemovedEntries::FindPermissions(Name name) {
-  if (!is_fetched_ && !co_await AwaitInterruptibly(WaitUntilFetched()))
+  if (!is_fetched_ && !co_await AwaitInterruptibly(WaitForFlag(is_fetched_)))
     co_return Fail(Status::kWithdrawn);
   const proto::RemovedEntry* entry = FindLatestEntry(name);
   const proto::RemovedEntry* wildcard =
@@ -143,6 +147,7 @@ void RemovedEntries::RemovePath(const proto::RemovedEntry& message) {
 }
 
 void RemovedEntries::ImportEntry(const proto::RemovedEntry& message) {
+  max_known_version_ = std::max(max_known_version_, message.version());
   const Key key = GetKey(message);
   const proto::RemovedEntry* known = FindEntry(key);
   if (known != nullptr && known->version() > message.version()) return;
@@ -228,7 +233,11 @@ Task<> RemovedEntries::FetchEntries() {
     request.mutable_fetch_removed_entries()->set_includes_other_nodes(includes_other_nodes);
     return poll_.AskMembers([&](NodeId) { return request; }, std::nullopt, /*needs_lease=*/true);
   };
-  co_await fetch_entries(/*includes_other_nodes=*/false);
+  const MemberPoll::Outcome members = co_await fetch_entries(/*includes_other_nodes=*/false);
+  for (const auto& [node, response] : members.responses)
+    max_known_version_ = std::max(max_known_version_, response.max_removed_entry_version());
+  has_member_versions_ = true;
+  progress_.NotifyAll();
   // An evicted node has not answered, and its log cannot be read before its death. It has lost its
   // lease by now, so a member that has joined has the entry of each name that it has removed.
   while (!poll_.GetView().evicted.empty()) {
@@ -244,8 +253,8 @@ Task<> RemovedEntries::FetchEntries() {
   progress_.NotifyAll();
 }
 
-Task<> RemovedEntries::WaitUntilFetched() {
-  while (!is_fetched_) co_await progress_.Wait();
+Task<> RemovedEntries::WaitForFlag(const bool& flag) {
+  while (!flag) co_await progress_.Wait();
 }
 
 void RemovedEntries::SendEntries(NodeId recipient, bool includes_other_nodes) {

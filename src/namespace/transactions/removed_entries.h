@@ -22,7 +22,8 @@ namespace godwit::files {
 // A node publishes an entry before it removes the name: it commits the entry to its intent log, and
 // sends it to every node that can answer a client. A node that joins gets the entries of live nodes
 // from them, and those of dead nodes from their logs. Of two entries with one key, that with the
-// higher version applies, so neither their order nor a repetition matters.
+// higher version applies, so neither their order nor a repetition matters. A version exceeds all
+// that its publisher has learned of, also expired ones, so the nodes' clocks need not agree.
 // tests/model/removed_entries.pml models this.
 //
 // No entry is evicted. A limit on the rate of publications bounds the memory instead.
@@ -104,7 +105,7 @@ class RemovedEntries {
   Task<Status> LogEntry(intent_log::Intent intent, proto::RemovedEntry message);
   Task<> RepeatPublication(Publication publication);
   Task<> FetchEntries();
-  Task<> WaitUntilFetched();
+  Task<> WaitForFlag(const bool& flag);
   void SendEntries(NodeId recipient, bool includes_other_nodes);
   void ScheduleTick();
   void HandleTick();
@@ -121,10 +122,12 @@ class RemovedEntries {
   std::int64_t logged_size_ = 0;  // An upper bound for the intents of `publications_`.
   std::uint64_t publication_count_ = 0;
   std::int64_t max_version_ = 0;  // Of this node's publications.
+  std::int64_t max_known_version_ = 0;
   std::multiset<records::RecordKey> retained_files_;
   std::int64_t budget_ = kBurstSize;
   Tick tick_ = 0;
   bool is_fetch_started_ = false;
+  bool has_member_versions_ = false;  // `max_known_version_` covers those of the members.
   bool is_fetched_ = false;
   Timer timer_{environment_.scheduler};
   WaitQueue progress_{environment_.scheduler};

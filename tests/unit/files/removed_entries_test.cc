@@ -244,6 +244,31 @@ TEST_F(RemovedEntriesTest, EntryFollowsARenamedDirectoryWithoutABirthTime) {
   EXPECT_EQ(volume.FindInode("/share/moved/plan")->metadata.mode, kPrivateMode);
 }
 
+// A joining node keeps an entry for longer than its publisher does.
+TEST_F(RemovedEntriesTest, EntryFromAClockAheadDoesNotOverrideALaterOne) {
+  const auto restart_node = [this](int node) {
+    CrashNode(node);
+    PublishView();
+    RunUntilIdle();
+    StartNode(node);
+    PublishView();
+    RunUntilIdle();
+  };
+  for (const bool has_seen_entry : {true, false}) {
+    simulation.GetHostClock(NodeId{0}).wall_offset += std::chrono::hours(1000);
+    ASSERT_EQ(ConnectUser(0).Delete("plan"), kSuccess);
+    ASSERT_EQ(CreatePlan(0), kPrivateMode);
+    simulation.RunFor(kWindow / 2);
+    restart_node(2);
+    simulation.RunFor(kWindow / 2 + 5s);
+    if (!has_seen_entry) restart_node(1);
+    ASSERT_EQ(ConnectUser(1).Delete("plan"), kSuccess);
+    simulation.RunFor(kWindow - 10s);
+    ASSERT_EQ(CreatePlan(2), kPrivateMode);
+    simulation.RunFor(2 * kWindow);
+  }
+}
+
 TEST_F(RemovedEntriesTest, JoiningNodeGetsTheEntriesOfAnEvictedNode) {
   ASSERT_EQ(ConnectUser(0).Delete("plan"), kSuccess);
   CrashNode(1);

@@ -237,7 +237,7 @@ class Compound final : public FrameGate::StartedFrame {
     while (index_ < frame_.requests.size() && connection_.IsOpen()) {
       const Request& request = frame_.requests[index_];
       Status status = AuthorizeRequest(request);
-      const bool has_expired = index_ != imported_index_ && HasSessionExpired(request);
+      const bool has_expired = HasSessionExpired(request);
       if (status == Status::kSuccess && (has_expired || !is_admitted) &&
           !IsAlwaysAdmitted(frame_, request)) {
         status = has_expired ? kSessionExpired : Status::kInsufficientResources;
@@ -313,11 +313,16 @@ class Compound final : public FrameGate::StartedFrame {
             IsSetInfo(frame_, request, FileClass::kLink));
   }
 
-  // The client then authenticates again, and keeps its handles (MS-SMB2 3.3.5.2.9).
-  bool HasSessionExpired(const Request& request) const {
-    return chain_.session && chain_.session->IsEstablished() &&
-           chain_.session->core->HasExpired() &&
-           request.header.GetCommand() != Command::kSessionSetup;
+  // The client then authenticates again, and keeps its handles (MS-SMB2 3.3.5.2.9). A frame that
+  // has started continues, because Linux never completes a call whose compound expires midway.
+  bool HasSessionExpired(const Request& request) {
+    if (!chain_.session || !chain_.session->IsEstablished() ||
+        request.header.GetCommand() == Command::kSessionSetup) {
+      return false;
+    }
+    if (index_ == imported_index_ || !chain_.session->core->HasExpired())
+      unexpired_session_id_ = chain_.session->id;
+    return chain_.session->id != unexpired_session_id_;
   }
 
   // Selects the request's session and tree, and checks that it has the protection that they need.
@@ -436,7 +441,8 @@ class Compound final : public FrameGate::StartedFrame {
   std::optional<std::size_t> imported_index_;  // Of the request that another node has admitted.
   bool is_interrupted_ = false;                // A move has waited for the request in progress.
   bool is_suspended_ = false;
-  std::vector<NewHandle> new_handles_;  // Those that no replay would return.
+  std::uint64_t unexpired_session_id_ = 0;  // At an earlier request.
+  std::vector<NewHandle> new_handles_;      // Those that no replay would return.
   Timer interim_timer_;
   std::optional<ClientConnection::UnsentGrant> unsent_grant_;
 };

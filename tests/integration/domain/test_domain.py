@@ -17,7 +17,8 @@ from godwit._kerberos import add_kerberos_token
 from domain.member_cluster import MemberCluster
 from local_cluster import get_program_path, wait_until
 from permissions.windows_client import BACKUP_INTENT, READ, WindowsClient
-from smb.raw_client import Command, RawClient, Status, encode_close, encode_create
+from smb.raw_client import (EXCLUSIVE, Command, RawClient, Status, encode_close, encode_create,
+                            encode_lock, encode_write)
 from smb.samba_programs import get_smb_address
 from test_lost_log import recreate_cluster_directory
 
@@ -317,6 +318,27 @@ def test_session_awaits_a_slow_ticket(member, controller, make_name, connect_raw
 
         monkeypatch.setattr("godwit._setup.add_kerberos_token", add_token_slowly)
         handle.write(0, b"saved")
+
+
+def test_compound_outlasts_the_expiry_of_its_ticket(member, controller, make_name, connect_raw):
+    name = make_name("anna")
+    controller.add_user(name)
+    share, _ = member.add_share("--write", "*")
+    holder, client = connect_raw(), connect_raw()
+    for each, options in ((holder, {}), (client, {"lifetime": 2 * CLOCK_SKEW})):
+        assert send_ticket(each, controller.log_on(name, **options)) == Status.SUCCESS
+        assert each.connect_tree(share) == Status.SUCCESS
+        if each is holder:
+            holder_id = holder.open_file("file")
+            assert holder.lock_range(holder_id) == Status.SUCCESS
+    client.send_compound((Command.CREATE, encode_create("file")),
+                         (Command.LOCK, encode_lock(b"\xff" * 16, 0, 1, EXCLUSIVE)),
+                         (Command.WRITE, encode_write(b"\xff" * 16, 0, b"x")))
+    assert [client.receive_response().status for _ in range(3)] == [
+        Status.SUCCESS, Status.PENDING, Status.PENDING]
+    wait_until(lambda: client.try_open("other") == Status.NETWORK_SESSION_EXPIRED)
+    assert holder.close_file(holder_id) == Status.SUCCESS
+    assert [client.receive_response().status for _ in range(2)] == [Status.SUCCESS] * 2
 
 
 def test_disabling_a_domain_user_ends_its_sessions(member, controller, make_name, monkeypatch):

@@ -15,6 +15,8 @@ import pytest
 
 from administration.helpers import make_set_arguments
 from local_cluster import LOCK_RELEASE_TIMEOUT, get_program_path, wait_until
+from loop_volume import LoopVolume
+from slow_storage import SlowStorage
 
 
 @pytest.fixture
@@ -197,3 +199,20 @@ def test_clone_of_the_last_member_does_not_prove_its_death(
         time.sleep(0.1)
         log = log_path.read_text() if log_path.exists() else ""
     assert "view: generation" not in log
+
+
+def test_stop_needs_no_fence_after_a_directorys_inode_is_reused(fuse_support, tmp_path, exit_stack,
+                                                                start_cluster, connect):
+    volume = exit_stack.enter_context(LoopVolume(tmp_path / "image", tmp_path / "volume"))
+    storage = exit_stack.enter_context(SlowStorage(volume.mount_point, tmp_path / "mount"))
+    directory = volume.mount_point / "plans"
+    (directory / "old").mkdir(parents=True)
+    cluster = start_cluster(2)
+    cluster.run_cli("share", "add", "plans", storage.mount_point / "plans", "--write=*")
+    connect(cluster, 1).listdir("plans", "old")
+    inode = (directory / "old").stat().st_ino
+    (directory / "old").rmdir()  # As another host does.
+    (directory / "new").mkdir()
+    assert (storage.mount_point / "plans/new").stat().st_ino == inode
+    cluster.terminate_node(1)
+    assert "cannot sync" not in next(cluster.directory.glob("nodes/1/*.log")).read_text()

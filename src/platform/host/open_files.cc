@@ -18,19 +18,21 @@ SystemResult<> SyncOpenFiles() {
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
     const int file = std::stoi(entry.path().filename());
+    const int flags = fcntl(file, F_GETFL);
+    // A job can have closed it since the listing, and a close sends the file's dirty pages.
+    if (flags < 0 || (flags & O_PATH) != 0) continue;
+    const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
     struct statx status{};
     if (statx(file, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &status) != 0) {
-      // A job has closed it since the listing, and a close sends the file's dirty pages.
-      if (errno == EBADF) continue;
+      // FUSE refuses each call on a removed file whose inode number another host has reused.
+      if (errno == EBADF || !is_writable) continue;
       return Fail(static_cast<std::errc>(errno));
     }
-    const int flags = fcntl(file, F_GETFL);
-    if ((flags & O_PATH) != 0 || !(S_ISREG(status.stx_mode) || S_ISDIR(status.stx_mode))) continue;
+    if (!S_ISREG(status.stx_mode) && !S_ISDIR(status.stx_mode)) continue;
     const auto [device, is_new] =
         is_device_local.try_emplace(makedev(status.stx_dev_major, status.stx_dev_minor));
     if (is_new)
       device->second = file_system->GetMountInfo(Descriptor{file}).value_or(MountInfo{}).is_local;
-    const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
     if (device->second) {
       // No write to a local file can land late, so an error is no reason to fence this host.
       if (is_writable) fsync(file);

@@ -11,7 +11,7 @@ from smb.raw_client import Command, Status, encode_close, encode_text
 from smb.test_connection_moves import (DELETE_PENDING_CLASS, LINK_CLASS, NAMES_CLASS, RENAME_CLASS,
                                        MovingAddress)
 from smb.test_notification import encode_notify
-from smb.test_persistent_handles import REPLAY, PersistentClient
+from smb.test_persistent_handles import PERSISTENT, REPLAY, PersistentClient
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="TCP_REPAIR needs CAP_NET_ADMIN")
 
@@ -38,6 +38,7 @@ def list_binned_names(cluster):
 
 def test_stream_of_replaced_file_is_not_reported_as_saved(fresh_cluster, moving, connect_leasing):
     client, other = connect_leasing(fresh_cluster, 1), connect_leasing(fresh_cluster, 2)
+    assert other.close_file(other.open_file("file")) == Status.SUCCESS
     file_id = client.open_file("file:notes")
     assert client.write_data(file_id, 0, b"text") == Status.SUCCESS
     moving.move()
@@ -159,12 +160,15 @@ class TestReconnection:
         assert client.write_data(file_id, 0, b"x") == Status.SUCCESS
 
 
-def test_unanswered_persistent_creation_is_replayed(fresh_cluster, connect_smb):
-    fresh_cluster.run_cli("share", "set", "data", "--continuously-available", "yes")
-    for index in range(20):
-        client, guid = connect_smb(fresh_cluster, 1, PersistentClient), os.urandom(16)
-        client.send_open(f"file-{index}", oplock_level=0, disposition=2,
-                         DH2Q=struct.pack("<II8x16s", 0, 2, guid))
-        client.close()
-        connect_smb(fresh_cluster, 1, PersistentClient, previous_session_id=client.session_id
-                    ).open_persistent(f"file-{index}", guid=guid, disposition=2, flags=REPLAY)
+def test_unanswered_persistent_creation_is_replayed(start_slow_cluster, connect_smb):
+    cluster, storage = start_slow_cluster(2)
+    cluster.run_cli("share", "set", "data", "--continuously-available", "yes")
+    cluster.run_cli("mkdir", "data/plans")
+    old_client, guid = connect_smb(cluster, 0, PersistentClient), os.urandom(16)
+    with storage.add_rule("create", path="data/plans/file", block=True) as rule:
+        old_client.send_open("plans/file", oplock_level=0, disposition=2,
+                             DH2Q=struct.pack("<II8x16s", 0, PERSISTENT, guid))
+        rule.wait_until_blocked()
+        client = connect_smb(cluster, 1, PersistentClient,
+                             previous_session_id=old_client.session_id)
+    client.open_persistent("plans/file", guid=guid, disposition=2, flags=REPLAY)

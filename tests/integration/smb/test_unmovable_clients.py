@@ -7,13 +7,16 @@ import signal
 import socket
 import struct
 import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from local_cluster import get_program_path, run_cluster, wait_until
 from namespace_cluster import NamespaceCluster, run_ip
 from slow_storage import SlowStorage
-from smb.raw_client import Command, Status, answer_challenge, encode_read, encode_text
+from smb.raw_client import Command, RawClient, Status, encode_read, encode_text
 from smb.test_connection_moves import SUBNETS, MovingAddress, find_holder
 from smb.test_previous_versions import LABELS, open_version, read_data
 
@@ -66,21 +69,25 @@ def test_blocked_tree_connect_moves(fresh_cluster, connect_smb, exit_stack, tmp_
     assert client.receive_response().status == Status.SUCCESS
 
 
-def test_throttled_logons_do_not_keep_their_address(fresh_cluster, connect_smb, connect_socket):
-    moving = MovingAddress(fresh_cluster)
-    with keep_document_open(connect_smb(fresh_cluster, 1)):
-        # Each connection has enough wrong passwords queued to outlast the drain.
-        for _ in range(8):
-            client, challenges = connect_socket(fresh_cluster, 1), {}
-            client.negotiate_dialect()
-            for _ in range(4):
-                client.session_id = 0
-                challenges[client.session_id] = client.request_challenge()
-            for client.session_id, challenge in challenges.items():
-                token, _ = answer_challenge(challenge, "service", "its previous password")
-                client.send_request(Command.SESSION_SETUP,
-                                    struct.pack("<H10xHH8x", 25, 88, len(token)) + token)
-        moving.move()
+def test_throttled_logons_do_not_keep_their_address(fresh_cluster, connect_smb):
+    address, is_finished = MovingAddress(fresh_cluster).address, threading.Event()
+    durations = []
+
+    def repeat_logons():
+        while not is_finished.is_set():
+            start_time = time.monotonic()
+            with contextlib.suppress(OSError), contextlib.closing(RawClient(address)) as client:
+                client.log_on("service", "its previous password")
+            durations.append(time.monotonic() - start_time)
+
+    with keep_document_open(connect_smb(fresh_cluster, 1)), ThreadPoolExecutor(8) as executor:
+        try:
+            for _ in range(8):
+                executor.submit(repeat_logons)
+            wait_until(lambda: max(durations, default=0) > 2, description="the throttle")
+            fresh_cluster.terminate_node(1)
+        finally:
+            is_finished.set()
 
 
 def test_full_destination_refuses_the_connections(start_cluster, connect_smb):

@@ -30,6 +30,13 @@ Result<ScopedDescriptor> OpenAndCompare(FileSystem& file_system, const Directory
   return descriptor;
 }
 
+// Network storage can give a removed directory's inode number to a new one while this host has the
+// old one open. Without birth times, only a later change time hints at that.
+bool MayHaveBeenRecreated(const Tree& tree, const Directory& directory, WallTime checked_time) {
+  return !tree.root->mount.info.is_local && directory.metadata.birth_time == WallTime() &&
+         directory.metadata.change_time > checked_time;
+}
+
 // A handle's directory can have left its share, through another share that contains that one.
 OwnedDescriptor BorrowRoot(const Tree& tree, const Directory& directory) {
   return IsBelow(directory.path, tree.root->path) ? tree.root->descriptor.Borrow()
@@ -75,15 +82,36 @@ Task<Result<OwnedDescriptor>> DirectoryDescriptors::AcquireDescriptor(const Tree
   // A burst of requests for one directory shares one open.
   while (true) {
     Entry* entry = FindEntry(tree, directory.path);
-    if (entry != nullptr && entry->identity == GetIdentity(directory.metadata))
+    const bool is_cached = entry != nullptr && entry->identity == GetIdentity(directory.metadata);
+    if (is_cached && !MayHaveBeenRecreated(tree, directory, entry->change_time))
       co_return MarkUsed(*entry);
-    if (opening_paths_.insert(directory.path).second) break;
-    co_await open_completion_.Wait();
+    if (!opening_paths_.insert(directory.path).second) {
+      co_await open_completion_.Wait();
+    } else if (is_cached) {
+      co_await CheckDescriptor(tree, directory, *entry);
+      opening_paths_.erase(directory.path);
+      open_completion_.NotifyAll();
+    } else {
+      break;
+    }
   }
   auto descriptor = co_await OpenBelowAncestor(tree, directory);
   opening_paths_.erase(directory.path);
   open_completion_.NotifyAll();
   co_return descriptor;
+}
+
+// Discards `entry` if its directory has been removed. The storage can report that with any error.
+Task<> DirectoryDescriptors::CheckDescriptor(const Tree& tree, const Directory& directory,
+                                             Entry& entry) {
+  const OwnedDescriptor descriptor = MarkUsed(entry);
+  const auto metadata = co_await storage_.Run(
+      MakePathJobKey(directory.file_system_id, directory.path), JobLength::kShort,
+      [&](FileSystem& file_system) { return file_system.GetMetadata(*descriptor); });
+  Entry* const current = FindEntry(tree, directory.path);
+  if (current == nullptr || **current->descriptor != *descriptor) co_return;
+  if (!metadata || metadata->link_count == 0) co_return DiscardDescriptor(directory.path);
+  current->change_time = std::max(metadata->change_time, directory.metadata.change_time);
 }
 
 Task<Result<OwnedDescriptor>> DirectoryDescriptors::OpenBelowAncestor(const Tree& tree,
@@ -95,7 +123,10 @@ Task<Result<OwnedDescriptor>> DirectoryDescriptors::OpenBelowAncestor(const Tree
     Entry* ancestor = FindEntry(tree, path);
     if (ancestor == nullptr) continue;
     auto descriptor = co_await OpenAndCache(tree, directory, MarkUsed(*ancestor), path.size());
-    if (descriptor || descriptor.error() != Status::kRetry) co_return descriptor;
+    // FUSE fails each call on a removed directory with EIO once another has its inode number.
+    if (descriptor ||
+        (descriptor.error() != Status::kRetry && descriptor.error() != Status::kUnexpectedIoError))
+      co_return descriptor;
     DiscardDescriptor(path);
     break;
   }
@@ -191,7 +222,11 @@ Task<Result<OwnedDescriptor>> DirectoryDescriptors::OpenAndCache(const Tree& tre
             .map([](ScopedDescriptor descriptor) { return descriptor.Release(); });
       });
   if (!opened) co_return Fail(opened.error());
-  co_return AddEntry(tree, directory.path, *opened, GetIdentity(directory.metadata), device);
+  OwnedDescriptor descriptor =
+      AddEntry(tree, directory.path, *opened, GetIdentity(directory.metadata), device);
+  if (Entry* entry = FindEntry(tree, directory.path))
+    entry->change_time = directory.metadata.change_time;
+  co_return descriptor;
 }
 
 OwnedDescriptor DirectoryDescriptors::AddEntry(const Tree& tree, const std::string& path,

@@ -46,12 +46,14 @@ class DirectoryDescriptors {
     const std::string* path = nullptr;
     std::shared_ptr<const OwnedDescriptor> descriptor;
     FileIdentity identity;
+    WallTime change_time;  // The directory's latest one for which `descriptor` has been checked.
     std::uint64_t device = 0;  // Differs from the root's once the volume is mounted again.
     std::weak_ptr<const ShareRoot> root;
   };
 
   struct PathSegment;
 
+  Task<> CheckDescriptor(const Tree& tree, const Directory& directory, Entry& entry);
   Task<Status> VerifyAllNames(const Tree& tree, const Directory& directory);
   std::vector<PathSegment> SplitPath(const Tree& tree, const std::string& path);
   Task<Status> WalkPath(const Tree& tree, const Directory& directory);

@@ -10,6 +10,20 @@ using access::DescriptorParts;
 using access::SecurityDescriptor;
 using enum files::AccessMask;
 
+namespace {
+
+// Returns true if somebody may list the directory, but nobody may enter it.
+bool HasIncompleteMode(const SecurityDescriptor& descriptor) {
+  if (!descriptor.dacl) return false;
+  files::AccessMask rights = kNone;
+  for (const Ace& entry : *descriptor.dacl) {
+    if ((entry.flags & Ace::kInheritOnly) == 0) rights |= entry.access;
+  }
+  return HasAny(rights, kReadData) && !HasAny(rights, kExecute);
+}
+
+}  // namespace
+
 files::TreePointer MakePrivilegedTree(const files::Tree& tree) {
   access::TokenOptions user = tree.token->GetOptions();
   user.has_backup_intent = true;
@@ -61,14 +75,17 @@ Task<Status> PrepareDirectory(files::FileService& files, const files::Tree& priv
     current = co_await files.QueryPathDescriptor(privileged_tree, path);
   }
   if (!current) co_return current.error();
-  if (is_acceptable(**current)) co_return Status::kSuccess;
-
-  // A node that has failed during the creation leaves an empty directory of root.
-  if ((*current)->owner != access::MakeUnixSid({access::UnixIdType::kUser, 0}))
-    co_return Status::kAccessDenied;
+  // A node that has failed during the creation leaves an empty directory with mode 0600, which
+  // belongs to the user or to root.
+  const bool is_accepted = is_acceptable(**current);
+  const Status unrepaired_status = is_accepted ? Status::kSuccess : Status::kAccessDenied;
+  if (is_accepted ? !HasIncompleteMode(**current)
+                  : (*current)->owner != access::MakeUnixSid({access::UnixIdType::kUser, 0})) {
+    co_return unrepaired_status;
+  }
   const auto page = co_await files.ListPath(privileged_tree, path, {.max_entry_count = 1});
   if (!page) co_return page.error();
-  if (!page->entries.empty()) co_return Status::kAccessDenied;
+  if (!page->entries.empty()) co_return unrepaired_status;
   co_return co_await files.SetPathDescriptor(privileged_tree, path, descriptor, /*inherits=*/false);
 }
 

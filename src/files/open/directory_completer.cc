@@ -21,15 +21,16 @@ Task<Result<std::optional<FilePermissions>>> PlanCompletion(RemovedEntries& remo
     co_return planned ? std::optional(*std::move(planned)) : std::nullopt;
   }
   const FilePermissions& parent = attempt.location.parent.permissions.value();
-  const bool repeats_creation =
-      CanCreate(attempt.options.disposition) && attempt.options.kind == FileKind::kDirectory;
-  // A directory that the daemon has created as itself does not show its creator.
+  const bool is_directory = IsDirectory(*attempt.location.metadata);
+  const bool repeats_creation = CanCreate(attempt.options.disposition) &&
+                                (attempt.options.kind == FileKind::kDirectory) == is_directory;
+  // An entry that the daemon has created as itself does not show its creator.
   const bool is_creator = !current.enforces_posix || current.posix.uid == 0
                               ? repeats_creation
                               : current.posix.uid == GetNewOwner(tree, parent).uid;
   if (!is_creator) co_return std::nullopt;
-  auto planned = co_await PlanCreation(removed_entries, tree, attempt.location,
-                                       /*is_directory=*/true, nullptr);
+  auto planned = co_await PlanCreation(removed_entries, tree, attempt.location, is_directory,
+                                       is_directory ? nullptr : attempt.options.descriptor);
   if (!planned && planned.error() != Status::kWithdrawn) co_return std::nullopt;
   co_return planned;
 }
@@ -52,14 +53,23 @@ SystemResult<std::pair<FileMetadata, FilePermissions>> StorePermissions(
   const auto opened =
       file_system.OpenFile(*location.parent.descriptor, location.GetName(), OpenMode::kRead);
   if (!opened) return Fail(opened.error());
-  const ScopedDescriptor directory(file_system, *opened);
-  auto attributes = ExtendedAttributes::List(file_system, *directory);
+  const ScopedDescriptor entry(file_system, *opened);
+  auto attributes = ExtendedAttributes::List(file_system, *entry);
   if (!attributes) return Fail(attributes.error());
   if (!IsSameFile(attributes->GetMetadata(), *location.metadata)) return Fail(kStaleFileError);
-  if (NeedsCompletion(*attributes, location.permissions.value(), permissions) &&
-      file_system.IsDirectoryEmpty(*directory) == true) {
+  const FileMetadata metadata = attributes->GetMetadata();
+  if (IsDirectory(metadata)
+          ? NeedsCompletion(*attributes, location.permissions.value(), permissions) &&
+                file_system.IsDirectoryEmpty(*entry) == true
+          : HasCreationMarker(metadata) && metadata.size == 0) {
     attributes = WritePermissions(*attributes, permissions)
-                     .and_then([&] { return file_system.SyncFile(*directory); })
+                     .and_then([&] { return file_system.GetMetadata(*entry); })
+                     .and_then([&](const FileMetadata& current) {
+                       return HasCreationMarker(current)
+                                  ? file_system.SetMode(*entry, current.mode & ~kCreationMarker)
+                                  : SystemResult<>();
+                     })
+                     .and_then([&] { return file_system.SyncFile(*entry); })
                      .and_then([&] { return attributes->ListAgain(); });
   }
   return attributes.and_then(ReadPermissions).map([&](FilePermissions stored) {
@@ -69,10 +79,16 @@ SystemResult<std::pair<FileMetadata, FilePermissions>> StorePermissions(
 
 }  // namespace
 
-Task<Status> DirectoryCompleter::CompleteInterruptedDirectory(OpenAttempt& attempt) {
+bool IsIncompleteFileOfRoot(const Location& location) {
+  const FileMetadata& file = location.metadata.value();
+  return HasCreationMarker(file) && file.mode == (kIncompleteMode | kCreationMarker) &&
+         file.size == 0 && file.uid == 0 && !location.permissions.value().is_stored;
+}
+
+Task<Status> DirectoryCompleter::CompleteInterruptedEntry(OpenAttempt& attempt) {
   Location& location = attempt.location;
-  if (!CanAddEntry(attempt.tree, location.parent, /*is_directory=*/true))
-    co_return Status::kSuccess;
+  const bool is_directory = IsDirectory(*location.metadata);
+  if (!CanAddEntry(attempt.tree, location.parent, is_directory)) co_return Status::kSuccess;
   const auto permissions =
       co_await PlanCompletion(removed_entries_, attempt, location.permissions.value());
   if (!permissions) co_return permissions.error();
@@ -80,8 +96,9 @@ Task<Status> DirectoryCompleter::CompleteInterruptedDirectory(OpenAttempt& attem
   const auto attribute_lock =
       co_await AwaitInterruptibly(locks_.LockName(GetAttributeLockKey(location.GetFileKey())));
   if (!attribute_lock) co_return attribute_lock.error();
-  const EntryClaim claim = co_await claims_.ClaimEntry(location.parent.GetKey(), location.GetName(),
-                                                       ClaimKind::kDirectory);
+  const EntryClaim claim =
+      co_await claims_.ClaimEntry(location.parent.GetKey(), location.GetName(),
+                                  is_directory ? ClaimKind::kDirectory : ClaimKind::kEntry);
   if (const Status status = co_await attempt.OpenParent(); status != Status::kSuccess)
     co_return status;
   auto stored = co_await storage_.Run(attempt.GetJobKey(), [&](FileSystem& file_system) {

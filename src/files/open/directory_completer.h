@@ -2,6 +2,7 @@
 
 #include "base/task.h"
 #include "effects/storage.h"
+#include "file_store/location.h"
 #include "files/handles/handle.h"
 
 namespace godwit::files {
@@ -10,16 +11,19 @@ class EntryClaims;
 class RemovedEntries;
 struct OpenAttempt;
 
-// Completes a directory whose creator has failed before it stored the permissions.
+// Returns true if the daemon has created this file as root for a user, and has not completed it.
+bool IsIncompleteFileOfRoot(const Location& location);
+
+// Completes a directory, or such a file, whose creator has failed before it stored the permissions.
 class DirectoryCompleter {
  public:
   DirectoryCompleter(Storage& storage, records::LockService& locks, EntryClaims& claims,
                      RemovedEntries& removed_entries)
       : storage_(storage), locks_(locks), claims_(claims), removed_entries_(removed_entries) {}
 
-  // Stores the permissions of a new directory if this user is that creator, and updates the
-  // attempt's location. Requires: the directory is incomplete, and the attempt has its entry lock.
-  Task<Status> CompleteInterruptedDirectory(OpenAttempt& attempt);
+  // Stores the permissions of a new entry if this user is that creator, and updates the attempt's
+  // location. Requires: the entry is incomplete, and the attempt has its lock.
+  Task<Status> CompleteInterruptedEntry(OpenAttempt& attempt);
 
  private:
   Storage& storage_;

@@ -160,9 +160,10 @@ Task<Result<OpenResult>> FileOpener::RunAttempt(OpenAttempt& attempt, const std:
     if (recovery_status != Status::kSuccess) co_return Fail(recovery_status);
   }
   if (!attempt.location.metadata) co_return co_await creator_.CreateFile(attempt);
-  if (attempt.name_lock.IsHeld() && IsIncompleteDirectory(attempt.location)) {
+  if (attempt.name_lock.IsHeld() &&
+      (IsIncompleteDirectory(attempt.location) || IsIncompleteFileOfRoot(attempt.location))) {
     const Status completion_status =
-        co_await directory_completer_.CompleteInterruptedDirectory(attempt);
+        co_await directory_completer_.CompleteInterruptedEntry(attempt);
     if (completion_status != Status::kSuccess) co_return Fail(completion_status);
   }
   const OpenTracker::Open open(retries_.opens, attempt.location.GetFileKey());

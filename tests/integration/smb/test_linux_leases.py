@@ -78,7 +78,6 @@ def test_break_awaits_a_client_that_disconnects(fresh_cluster, connect_smb, conn
     handle = old_client.open_persistent("file")
     other.send_open("file")
     old_client.receive_break()
-    old_client.close()
     client = connect_smb(fresh_cluster, 0, CachingLinuxClient,
                          previous_session_id=old_client.session_id)
     handle = client.reconnect_handle("file", handle)

@@ -53,6 +53,13 @@ void ConnectionLists::ApplyUpdate(const proto::AddressConnections& update) {
   for (const auto& message : update.removed()) connections.erase(DecodeConnection(message));
 }
 
+proto::AddressConnections ConnectionLists::BuildReceivedList(const std::string& address) {
+  proto::AddressConnections update;
+  update.set_address(address);
+  EncodeDifference(received_lists_[address], {}, *update.mutable_added());
+  return update;
+}
+
 void ConnectionLists::RetainSentList(const std::string& address) {
   received_lists_[address].merge(sent_lists_[address]);
   sent_lists_.erase(address);

@@ -24,6 +24,9 @@ class ConnectionLists {
 
   void ApplyUpdate(const proto::AddressConnections& update);
 
+  // Returns the message that adds what peers have sent for `address`.
+  proto::AddressConnections BuildReceivedList(const std::string& address);
+
   // Adds the sent list of a released `address` to the received one: this node can retake it.
   void RetainSentList(const std::string& address);
 

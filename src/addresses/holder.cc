@@ -31,6 +31,11 @@ Holder::Holder(Environment environment, const Options& options, const membership
 void Holder::HandleView(const cluster_log::View& view) {
   if (!std::ranges::includes(view_.members, view.members)) lists_.ForgetSentLists();
   view_ = view;
+  const bool has_destination = std::ranges::any_of(view.members, [&](Member member) {
+    return member != environment_.self && !view.unlinked_ids.contains(member.id);
+  });
+  if (!has_destination) destination_time_.reset();
+  if (has_destination && !destination_time_) destination_time_ = environment_.scheduler.GetTime();
   std::erase_if(successors_, [&](const auto& entry) { return !view.HasMember(entry.second); });
 }
 
@@ -40,10 +45,18 @@ void Holder::HandleAssignment(const proto::AddressAssignment& message) {
   has_release_request_ = false;
   requested_addresses_.clear();
   released_addresses_.clear();
-  assignment_.clear();
+  const cluster_log::AddressAssignment previous_assignment = std::exchange(assignment_, {});
   for (const auto& entry : message.holders()) {
     const Member holder{static_cast<NodeId>(entry.node_id()), Incarnation{entry.incarnation()}};
     assignment_[entry.address()] = holder;
+    // A holder that has just joined can lack the list of a failed one.
+    if (const auto previous = previous_assignment.find(entry.address());
+        previous != previous_assignment.end() && !view_.HasMember(previous->second) &&
+        view_.HasMember(holder) && holder != environment_.self) {
+      proto::AddressesMessage update;
+      *update.mutable_connections() = lists_.BuildReceivedList(entry.address());
+      if (!update.connections().added().empty()) send_(holder.id, std::move(update));
+    }
     if (holder == environment_.self && !options_.home_nodes.contains(entry.address())) {
       RecordFailure(fmt::format("{} is not in this node's configuration", entry.address()));
     }
@@ -140,7 +153,7 @@ Task<> Holder::ReleaseRequestedAddresses() {
     const auto [address, destination] = *requested_addresses_.begin();
     requested_addresses_.erase(address);
     if (held_addresses_.contains(address) && !successors_.contains(address) &&
-        !clients_.DrainAddress(address, destination) && !HasLinkBeenDownFor(kForcedReleaseDelay)) {
+        !clients_.DrainAddress(address, destination) && !IsReleaseForced()) {
       environment_.counters.Increment("addresses.release_refused");
       continue;
     }
@@ -210,6 +223,12 @@ bool Holder::HasLinkBeenDownFor(Duration duration) const {
   return link_loss_time_ && environment_.scheduler.GetTime() >= *link_loss_time_ + duration;
 }
 
+// The time for the handover begins when another node can take the clients.
+bool Holder::IsReleaseForced() const {
+  return HasLinkBeenDownFor(kForcedReleaseDelay) && destination_time_ &&
+         environment_.scheduler.GetTime() >= *destination_time_ + kForcedReleaseDelay;
+}
+
 void Holder::RecordFailure(std::string_view message) {
   const Time now = environment_.scheduler.GetTime();
   if (now < eligibility_time_) return;
@@ -240,7 +259,7 @@ void Holder::SendReportIfChanged() {
     proto::AddressReport::Load& load = *report.add_loads();
     load.set_address(address);
     load.set_client_count(client_counts[address]);
-    if (clients_.IsPinned(address) && !HasLinkBeenDownFor(kForcedReleaseDelay)) {
+    if (clients_.IsPinned(address) && !IsReleaseForced()) {
       report.add_used_addresses(address);
     }
   }

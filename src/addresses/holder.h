@@ -73,6 +73,7 @@ class Holder {
   bool ShouldHold(const std::string& address) const;
   void UpdateLinkState();
   bool HasLinkBeenDownFor(Duration duration) const;
+  bool IsReleaseForced() const;
   void RecordFailure(std::string_view message);
   void SendReportIfChanged();
   void SendConnectionLists();
@@ -104,6 +105,7 @@ class Holder {
   Time eligibility_time_ = Time::min();
   Time retention_deadline_ = Time::min();
   std::optional<Time> link_loss_time_;
+  std::optional<Time> destination_time_;  // Since when another member has had a link.
   Time next_list_time_ = Time::min();
   PollTimer poll_timer_;
   TaskScope tasks_;

@@ -57,8 +57,13 @@ bool FailureDetector::HandleHeartbeat(Member sender, const proto::MembershipMess
   if (peer.was_heard && node_.IsMember() && IsHeartbeatOverdue(peer)) {
     peer.late_count = now < peer.late_until ? peer.late_count + 1 : 1;
     peer.late_until = now + kLatenessHoldTime;
+    const Duration silence = GetSilence(peer);
+    const bool has_own_pause = node_.GetTime() - peer.heard_time > silence + kTickInterval;
+    if (!has_own_pause && silence > (message.heartbeat().silence_ms() * 1ms) + kHeartbeatTolerance)
+      peer.delayed_until = peer.late_until;
   }
   peer.heard_at = now;
+  peer.heard_time = node_.GetTime();
   peer.was_heard = true;
   peer.message = message;
   peer.has_missed_heartbeats = false;
@@ -153,13 +158,11 @@ MemberHealth FailureDetector::GetOwnHealth() const {
       .id = node_.self.id, .has_report = true, .is_degraded = !node_.degradation_cause.empty()};
   for (const auto& [member, peer] : peers_) {
     const Duration silence = GetSilence(peer);
-    if (IsHeartbeatOverdue(peer) || node_.running_clock.GetElapsed() < peer.late_until) {
+    const Duration now = node_.running_clock.GetElapsed();
+    const bool is_lossy = peer.late_count >= kMinLossyLateCount && now < peer.late_until;
+    if (is_lossy) health.lossy_ids.push_back(member.id);
+    if (is_lossy || IsHeartbeatOverdue(peer) || now < peer.delayed_until)
       health.late_ids.push_back(member.id);
-    }
-    if (peer.late_count >= kMinLossyLateCount &&
-        node_.running_clock.GetElapsed() < peer.late_until) {
-      health.lossy_ids.push_back(member.id);
-    }
     if (silence >= kSilenceTimeout) health.silent_ids.push_back(member.id);
     if (silence >= kEvictionTimeout) health.evictable_ids.push_back(member.id);
   }

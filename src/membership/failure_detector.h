@@ -17,10 +17,12 @@ class FailureDetector {
   struct Peer {
     Generation first_generation{};  // The first view in which this node saw it.
     Duration heard_at{};            // The time of that view until its first heartbeat.
+    Time heard_time;                // The same on the ordinary clock.
     bool was_heard = false;
     std::optional<Duration> suspended_since;
     Duration late_until{};
-    int late_count = 0;                  // Since `late_until` last passed.
+    Duration delayed_until{};  // The same without the lateness that a pause of either end explains.
+    int late_count = 0;        // Since `late_until` last passed.
     proto::MembershipMessage message;    // Its latest heartbeat.
     bool has_missed_heartbeats = false;  // Another peer has received later ones than `message`.
   };

@@ -432,6 +432,7 @@ proto::MembershipMessage Membership::BuildHeartbeat() const {
   heartbeat.set_is_vacant(move_progress_.is_vacant);
   heartbeat.set_degradation_cause(node_.degradation_cause);
   heartbeat.set_sequence_number(heartbeat_sequence_number_);
+  heartbeat.set_silence_ms((node_.GetTime() - broadcast_time_) / 1ms);
   detector_.AddReport(heartbeat);
   fencer_.ReportResults(heartbeat);
   return message;
@@ -444,6 +445,7 @@ void Membership::BroadcastHeartbeat() {
       node_.GetTime() + kTickInterval / 2 + GetHeartbeatInterval(node_.GetView().members.size());
   ++heartbeat_sequence_number_;
   BroadcastMessage(BuildHeartbeat());
+  broadcast_time_ = node_.GetTime();
 }
 
 void Membership::BroadcastMessage(proto::MembershipMessage message) {

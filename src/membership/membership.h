@@ -159,6 +159,7 @@ class Membership {
   Timer tick_timer_;
   Timer restart_timer_;
   Time next_heartbeat_time_;
+  Time broadcast_time_{};  // Of the latest heartbeat.
   std::uint64_t heartbeat_sequence_number_ = 0;
   MoveProgress move_progress_;
   // This node's latest announcements, by the generation that precedes each.

@@ -245,3 +245,14 @@ def test_public_address_leaves_the_lifetime_of_the_hosts_route(address_cluster):
     time.sleep(3)  # The node renews its public address meanwhile.
     routes = json.loads(run_ip(f"{prefix} -json route show 2001:db8::/64"))
     assert max(route.get("expires", 0) for route in routes) > 80000
+
+
+@pytest.mark.parametrize("address_cluster", ["ipv4"], indirect=True)
+def test_new_process_removes_the_addresses_of_its_predecessor(address_cluster):
+    cluster = address_cluster
+    host, _ = get_public_endpoint(cluster, home=1)
+    cluster.kill_node(2)
+    cluster.set_link_state(2, "down")
+    run_ip(f"-n {cluster._namespace}-2 address replace {host}/24 dev eth0")
+    cluster.start_node(2)
+    wait_until(lambda: host not in cluster.list_interface_addresses(2))

@@ -159,6 +159,7 @@ class Daemon {
     ExitOnError(datagram_transport_.Start());
     ExitOnError(reliable_transport_.Start());
     ExitOnError(monitoring_.Start());
+    address_backend_->RemoveAllAddresses();
     address_backend_->SetObserver(
         std::bind_front(&Hooks::HandleAddressChange, &monitoring_.GetHooks()));
     StartServer(native_server_, client_endpoint_.GetPort());
@@ -322,6 +323,7 @@ class Daemon {
               smb_ports_.contains(local.GetPort())) &&
              !connection_registry_.GetUsage(local.GetAddress()).connections.empty();
     });
+    address_backend_->RemoveAllAddresses();
     if (!host_.CompleteWrites([this] { node_.PublishOwnDeath([this] { ExitNormally(); }); })) {
       host_.ExitProcess("exiting without proof of death");
     }

@@ -17,6 +17,10 @@ constexpr Duration kRejectionLogInterval = 10s;
 // TCP doubles its retransmission delay throughout a partition. Replacing the connection this often
 // bounds the delay after the partition heals to about a second.
 constexpr std::chrono::seconds kUserTimeout = 2s;
+// The kernel repeats a lost SYN only after 1 s, and a peer is evicted after 3 s. So the first
+// attempts after a connection's loss are replaced sooner.
+constexpr Duration kQuickConnectTimeout = 100ms;
+constexpr int kQuickAttemptCount = 8;
 
 Result<void, std::string> CheckCompatibility(const proto::PeerHello& own,
                                              const proto::PeerHello& peer) {
@@ -50,6 +54,13 @@ class PeerMesh::Link final : private Connection::Handler {
     destination_ = destination;
     connection_ = Connection::Connect(mesh.loop_, mesh.options_.endpoints.at(destination),
                                       mesh.connection_options_, *this);
+    if (int& count = mesh.quick_attempt_counts_[destination]; count > 0) {
+      --count;
+      connect_timer_.Start(kQuickConnectTimeout, [this] {
+        mesh_.environment_.counters.Increment("transport.connect_replaced");
+        Destroy();
+      });
+    }
   }
 
   Connection* GetConnection() const { return connection_.get(); }
@@ -62,9 +73,12 @@ class PeerMesh::Link final : private Connection::Handler {
   }
 
  private:
-  explicit Link(PeerMesh& mesh) : mesh_(mesh), hello_timer_(mesh.loop_) {
+  explicit Link(PeerMesh& mesh)
+      : mesh_(mesh), hello_timer_(mesh.loop_), connect_timer_(mesh.loop_) {
     hello_timer_.Start(kHelloTimeout, [this] { Destroy(); });
   }
+
+  void HandleTcpConnected() override { connect_timer_.Cancel(); }
 
   void HandleConnected() override { connection_->SendFrame(mesh_.hello_.SerializeAsString()); }
 
@@ -133,6 +147,7 @@ class PeerMesh::Link final : private Connection::Handler {
     }
     if (peer_) {
       mesh_.established_links_.erase(peer_->id);
+      mesh_.quick_attempt_counts_[peer_->id] = kQuickAttemptCount;
       mesh_.environment_.counters.Increment("transport.connection_lost");
       mesh_.handler_.HandleDisconnected(peer_->id);
     }
@@ -141,6 +156,7 @@ class PeerMesh::Link final : private Connection::Handler {
 
   PeerMesh& mesh_;
   Timer hello_timer_;
+  Timer connect_timer_;
   std::optional<NodeId> destination_;  // Set if this node connected.
   std::optional<Member> peer_;         // Set once the link is established.
   std::unique_ptr<Connection> connection_;

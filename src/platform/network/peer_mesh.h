@@ -77,6 +77,7 @@ class PeerMesh {
   std::list<Link> links_;
   boost::unordered_flat_map<NodeId, Link*> established_links_;
   std::map<NodeId, Timer> reconnect_timers_;
+  std::map<NodeId, int> quick_attempt_counts_;  // Those that remain.
   std::set<NodeId> revoked_peers_;
   Time next_rejection_log_time_;
 };

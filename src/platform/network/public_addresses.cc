@@ -111,6 +111,12 @@ Task<Result<void, std::string>> InterfaceBackend::HoldAddress(const std::string&
   co_return co_await ListeningBackend::HoldAddress(address, expiry);
 }
 
+// After a failure, which HoldAddress would report too, the address's lifetime removes it.
+void InterfaceBackend::RemoveAllAddresses() {
+  for (const auto& [address, configured] : addresses_)
+    std::ignore = RemoveInterfaceAddress(configured);
+}
+
 // HoldAddress reports a lasting failure.
 Task<> InterfaceBackend::RetainAddress(const std::string& address, Time deadline) {
   std::ignore = co_await AddAddressUntil(address, deadline);

@@ -29,6 +29,10 @@ class ListeningBackend : public addresses::Backend {
   // Makes the public addresses of added nodes known. Listening needs no such preparation.
   virtual void AddAddresses(const std::map<std::string, InterfaceAddress>& /*addresses*/) {}
 
+  // Blocks, and requires that the record loop is not running. Removes the addresses that a process
+  // has left on this host, which would otherwise reset the clients of their next holder.
+  virtual void RemoveAllAddresses() {}
+
   // `observer` runs when this node starts or stops accepting clients at an address.
   using Observer = Function<void(const std::string& address, bool is_held)>;
   void SetObserver(Observer observer) { observer_ = std::move(observer); }
@@ -66,6 +70,7 @@ class InterfaceBackend final : public ListeningBackend {
   void AddAddresses(const std::map<std::string, InterfaceAddress>& addresses) override {
     addresses_.insert(addresses.begin(), addresses.end());
   }
+  void RemoveAllAddresses() override;
   Task<Result<void, std::string>> HoldAddress(const std::string& address, Time expiry) override;
   Task<Result<std::unique_ptr<Route>, std::string>> AddRoute(std::string address) override;
   Task<> RetainAddress(const std::string& address, Time deadline) override;

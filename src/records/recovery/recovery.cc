@@ -286,13 +286,18 @@ void Recovery::FinishRecovery() {
   handlers_.on_thawed(view_.generation);
 }
 
+std::set<NodeId> Recovery::FindMembersWithoutMarker() const {
+  std::set<NodeId> ids = awaited_masters_;
+  for (const Member member : view_.members) {
+    if (!records_.GetBuckets().IsPresent(member.id)) ids.insert(member.id);
+  }
+  return ids;
+}
+
 // A master whose marker this node has, but that does not recover, lacks another one's. That is no
 // master's fault while a node is absent, because its bounds may be incomplete.
 std::set<NodeId> Recovery::FindStalledMembers() const {
-  std::set<NodeId> stalled = awaited_masters_;
-  for (const Member member : view_.members) {
-    if (!records_.GetBuckets().IsPresent(member.id)) stalled.insert(member.id);
-  }
+  std::set<NodeId> stalled = FindMembersWithoutMarker();
   if (stalled.empty() && view_.AreEvictedNodesFenced()) stalled = unrecovered_masters_;
   // If most members seem stalled, the fault is more likely this node's.
   if (stalled.size() * 2 > view_.members.size()) return {environment_.self.id};
@@ -304,6 +309,10 @@ void Recovery::RestartProgressTimer(int expiry_number) {
     if (is_overloaded_ && expiry_number < kOverloadTimeoutFactor) {
       return RestartProgressTimer(expiry_number + 1);
     }
+    // Several masters that lack only each other's markers have a failed link, whose detection takes
+    // longer than one timeout, and evicts only one end.
+    if (expiry_number == 1 && unrecovered_masters_.size() > 1 && FindMembersWithoutMarker().empty())
+      return RestartProgressTimer(expiry_number + 1);
     RestartProgressTimer();
     for (const NodeId node : FindStalledMembers()) {
       environment_.logger.warn("recovery makes no progress: generation={} stalled_node={}",

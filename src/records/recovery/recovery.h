@@ -128,6 +128,7 @@ class Recovery {
   bool UpdateOmittedNodes(Takeover& takeover) const;
   void FinishRecovery();
   // Returns the members to evict when the recovery makes no progress.
+  std::set<NodeId> FindMembersWithoutMarker() const;
   std::set<NodeId> FindStalledMembers() const;
   void RestartProgressTimer(int expiry_number = 1);
 

@@ -63,6 +63,7 @@ struct TestNode final : Backend, Clients {
     return connections.contains(address) ||
            (move != move_end_times.end() && process.GetEventLoop().GetTime() < move->second);
   }
+  bool IsLinkUp(const std::string& /*address*/) const override { return is_link_up; }
   bool IsMoving(const std::string& /*address*/) const override { return false; }
   std::map<std::string, std::int64_t> CountClients() const override { return client_counts; }
   bool DrainAddress(const std::string& address, NodeId /*destination*/) override {
@@ -84,6 +85,7 @@ struct TestNode final : Backend, Clients {
   Duration release_time = 20ms;
   Duration move_time{};  // For so long, the first request for an address pins it.
   std::map<std::string, Time> move_end_times;
+  bool is_link_up = true;
   bool is_suspended = false;
   bool is_releasing = false;
   bool has_failed_interface = false;
@@ -127,6 +129,7 @@ class AddressServiceTest : public testing::Test {
   // The oldest member is the master.
   void PublishView(std::vector<Member> evicted = {}, bool have_evicted_leases_ended = false) {
     View view{.evicted = std::move(evicted),
+              .unlinked_ids = unlinked_ids_,
               .have_evicted_leases_ended = have_evicted_leases_ended};
     for (const auto& [index, node] : live_) view.members.push_back(node->process.GetMember());
     const auto is_member = [&](const TestNode& node) {
@@ -153,6 +156,7 @@ class AddressServiceTest : public testing::Test {
   Options options_{.cluster_directory = kDirectory};
   std::deque<TestNode> nodes_;
   std::map<int, TestNode*> live_;
+  std::set<NodeId> unlinked_ids_;
 };
 
 class RunningAddressServiceTest : public AddressServiceTest {
@@ -180,6 +184,32 @@ TEST_F(RunningAddressServiceTest, SpreadsDeadMastersAddressesAndTicklesItsClient
   CrashNode(0);
   EXPECT_EQ(GetHoldersAfter(50ms), "|acd|bef");
   EXPECT_EQ(live_[2]->tickled["b"], expected);
+}
+
+TEST_F(RunningAddressServiceTest, NodeThatHasJustJoinedTicklesTheClientsOfADeadHolder) {
+  CrashNode(2);
+  const TcpConnections expected{{445, "client:1"}};
+  for (const char* address : {"c", "d"}) live_[1]->connections[address] = expected;
+  simulation_.RunFor(3s);
+  JoinNode(2);
+  CrashNode(1);
+  simulation_.RunFor(5s);
+  const char* address = live_[2]->held.contains("c") ? "c" : "d";
+  EXPECT_EQ(live_[2]->tickled[address], expected);
+}
+
+TEST_F(RunningAddressServiceTest, FirstLinkThatReturnsForcesNoOtherNodeToReleaseAtOnce) {
+  live_[1]->connections["c"] = {{445, "client:1"}};
+  for (const auto& [index, node] : live_) node->is_link_up = false;
+  simulation_.RunFor(3s);
+  unlinked_ids_ = {NodeId{0}, NodeId{1}, NodeId{2}};
+  PublishView();
+  simulation_.RunFor(10s);
+  live_[0]->is_link_up = true;
+  unlinked_ids_.erase(NodeId{0});
+  PublishView();
+  simulation_.RunFor(3s);
+  EXPECT_TRUE(live_[1]->held.contains("c"));
 }
 
 TEST_F(RunningAddressServiceTest, AddressesThatAreMovingMakeNoOtherMove) {

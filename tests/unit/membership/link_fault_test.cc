@@ -41,6 +41,26 @@ TEST(LinkFaultTest, PacketLossOnOneNodeEvictsNoOther) {
   EXPECT_GT(eviction_count, 100);
 }
 
+TEST(LinkFaultTest, LossyMasterEvictsNoNodeThatHasPausedBefore) {
+  for (const int pause_offset : {1, 2}) {
+    TestCluster cluster(3);
+    cluster.StartAllNodes();
+    const int master = ToInteger(cluster.latest_view.recovery_master);
+    std::vector<Member> healthy = cluster.latest_view.members;
+    healthy.erase(healthy.begin() + master);
+    cluster.GetDaemon((master + pause_offset) % 3).process.Pause();
+    cluster.RunFor(600ms);
+    cluster.GetDaemon((master + pause_offset) % 3).process.Resume();
+    cluster.RunFor(2s);
+    cluster.CutLinks({(master + 1) % 3, (master + 2) % 3}, {master});
+    cluster.RunFor(700ms);
+    cluster.GetNetwork().RestoreLink(static_cast<NodeId>((master + 2) % 3),
+                                     static_cast<NodeId>(master));
+    cluster.RunFor(10s);
+    EXPECT_EQ(cluster.latest_view.members, healthy) << "pause_offset=" << pause_offset;
+  }
+}
+
 TEST(LinkFaultTest, TieBetweenTheEndsOfAFailedLinkFavorsTheMaster) {
   TestCluster cluster(5);
   cluster.StartAllNodes();

@@ -101,6 +101,22 @@ class TransportTest : public testing::Test {
   std::map<NodeId, Endpoint> endpoints;
 };
 
+TEST_F(TransportTest, DoesNotAwaitTheRetransmissionOfALostSyn) {
+  DatagramPeer second(loop, kSecond, GetOptions(kSecond), IgnoreConnectionLoss);
+  {
+    const DatagramPeer first(loop, kFirst, GetOptions(kFirst), IgnoreConnectionLoss);
+    ASSERT_TRUE(RunUntil(
+        loop, [&] { return second.counters.GetCount("transport.connection_established") > 0; }));
+  }
+  // A listener whose queue is full drops further SYNs.
+  const Endpoint& endpoint = endpoints.at(kFirst);
+  const UniqueDescriptor filler = CreateTcpSocket(endpoint);
+  ASSERT_EQ(listen(*reservations.front(), 0), 0);
+  std::ignore = connect(*filler, endpoint.GetSocketAddress(), endpoint.GetSocketAddressSize());
+  EXPECT_TRUE(
+      RunUntil(loop, [&] { return second.counters.GetCount("transport.connect_replaced") >= 3; }));
+}
+
 TEST_F(TransportTest, DeliversExactlyOnceAndInOrderAcrossLostConnections) {
   ReliablePeer first(loop, kFirst, GetOptions(kFirst));
   ReliablePeer second(loop, kSecond, GetOptions(kSecond));

@@ -156,6 +156,16 @@ TEST_F(RecoveryTest, RecoveryMasterEvictsOnlyTheStalledMember) {
   EXPECT_THAT(eviction_requests, testing::ElementsAre(NodeId{3}));
 }
 
+TEST_F(RecoveryTest, FailedLinkBetweenOtherMembersIsLeftToItsDetection) {
+  HoldLink(2, 3);
+  HoldLink(3, 2);
+  StartRecovery();
+  simulation.RunFor(11s);
+  EXPECT_THAT(eviction_requests, testing::IsEmpty());
+  simulation.RunFor(2s);
+  EXPECT_THAT(eviction_requests, testing::ElementsAre(NodeId{2}, NodeId{3}));
+}
+
 TEST_F(RecoveryTest, OverloadPostponesTheEvictionOfAStalledMember) {
   HoldLink(2, 3);
   GetRecovery(0).SetOverloaded(true);

@@ -39,7 +39,7 @@ class WitnessHarness final : public sessions::SessionFixture {
       if (input_.ConsumeBool()) view_.members.resize(view_.members.size() / 2);
       simulation.RunFor(input_.PickValueInArray<Duration>({1ms, 2000ms}));
     }
-    service_.HandleDisconnection(0);
+    service_.HandleDisconnection(0, std::nullopt);
     simulation.RunFor(1000ms);
     GODWIT_CHECK(!is_waiting_, "a call outlived its connection");
   }
@@ -138,7 +138,8 @@ class WitnessHarness final : public sessions::SessionFixture {
   const cluster_log::AddressAssignment public_addresses_{{"192.0.2.2", peer_}};
   const std::map<NodeId, std::string> fixed_addresses_{{environment.self.id, "192.0.2.1"},
                                                        {peer_.id, "2001:db8::1"}};
-  WitnessService service_{environment, {view_, public_addresses_, fixed_addresses_}};
+  WitnessService service_{
+      environment, {view_, public_addresses_, fixed_addresses_}, /*can_move_connections=*/true};
   Association association_{manager, "192.0.2.9:1"};
   std::optional<NtlmSigner> signer_;  // Set by the logon.
   std::string output_;

@@ -250,9 +250,10 @@ SystemResult<> CacheOwners::ChangeTime(FileSystem& file_system, Descriptor file,
 }
 
 Task<> CacheOwners::RecordFlush(Handle& handle) {
-  const records::Guid key = FindLeaseKey(handle)->key;
-  std::ignore =
-      co_await UpdateOwners(handle, [key](CacheOwnerList& owners) { owners.MarkFlushed(key); });
+  const auto key = FindLeaseKey(handle);
+  if (!key) co_return;  // The lease of a stream's handle is not its file's.
+  std::ignore = co_await UpdateOwners(
+      handle, [key = key->key](CacheOwnerList& owners) { owners.MarkFlushed(key); });
 }
 
 Task<> CacheOwners::RecordClose(Handle& handle) {

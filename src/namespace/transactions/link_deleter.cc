@@ -339,6 +339,8 @@ Task<Status> LinkDeleter::UpdateDeletion(Handle& handle, locking::LinkUpdate upd
 Task<> LinkDeleter::RequestEarlyDeletion(Handle& handle, OperationTracker& deletions) {
   const OperationTracker::Scope deletion(deletions);
   const HandleTable::Call call(services_.handles, handle);
+  // A rename replaces a stream's claim.
+  while (handle.stream && handle.is_unlocking) co_await services_.handles.WaitForProgress();
   const locking::LinkState* link = services_.locks.FindLinkState(GetDataClaim(handle));
   if (link != nullptr && link->is_delete_pending) co_return;
   using enum DeletionAcknowledgement;

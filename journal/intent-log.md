@@ -53,7 +53,7 @@ The model's searches are exhaustive: 2.3 million states with two deaths, 2.0 mil
   existed. That open is now closing from the start.
 - **A refusal preceded the log.** A refused open waits for the request that has made the link delete-pending, but a migrated record returned without that
   request's ID, and the close of a link's only handle did not keep it pending. The master's adoption had hidden both. The sweep of interleavings found the
-  first. Now the return waits for the request, and such a close stores its deletion if it takes over 0.1 s. A record that a takeover rebuilds still lacks the ID.
+  first. Now the return waits for the request, and such a close stores its deletion if it takes over 0.1 s. A node's report carries the ID into a record that a takeover rebuilds.
 - The second listing after an exchange first seemed needless in the model, which sent every tombstone every time. The code sends each once.
 
 ## Costs and limits
@@ -62,7 +62,6 @@ The model's searches are exhaustive: 2.3 million states with two deaths, 2.0 mil
   deleted or half-renamed files, and renames of their directories.
 - Tombstones accumulate, at about 50 bytes per deletion, for as long as an evicted node is not fenced.
 - A deletion costs each node that has the link open a sync, in parallel, and its last close there another.
-- If a handle moves to a node that fails to log its deletion, and that node then dies, the file remains.
 - If a node's sync of an end fails and it dies before the next, a reader on the same host sees the end in the page cache. A power loss
   before that log's deletion, about 2 s later, restores the intent.
 - An incarnation that starts on a full volume has no log until 128 KiB are free, and cannot end a replayed intent until then.

@@ -257,7 +257,7 @@ void Membership::HandleTick() {
     }
   } else {
     lease_renewer_.ArmJoinerKillTimer();
-    joiner_.RequestAdmission(node_.is_ready_to_join);
+    joiner_.RequestAdmission(node_.is_ready_to_join && !node_.GetView().IsExcluded(node_.self.id));
   }
   fencer_.HandleTick();
   election_.ProposeIfDue();
@@ -295,6 +295,9 @@ void Membership::HandleState(ClusterState state) {
   const bool was_member = previous_view.HasMember(node_.self);
   if (!node_.IsMember()) {
     if (was_member) RestartProcess(fmt::format("generation {} evicted it", view.generation));
+    // Reloads and restarts reach only members, so its certificates and secret can be outdated.
+    if (previous_view.IsExcluded(node_.self.id) && !view.IsExcluded(node_.self.id))
+      RestartProcess("an administrator has enabled it, so it reads its files again");
     return;
   }
   environment_.logger.info("view: generation={} recovery_master={} members={} evicted={}",

@@ -6,7 +6,7 @@ import tomllib
 
 import pytest
 
-from local_cluster import run_program
+from local_cluster import run_program, wait_until
 
 
 def replace_secret(cluster, node_id):
@@ -26,6 +26,18 @@ def test_adding_a_node_needs_one_secret_and_replaces_none(start_cluster):
     result = add_node(cluster, check=False)
     assert result.returncode == 1 and "expected the current secret" in result.stderr
     assert not (cluster.directory / "nodes/3").exists()
+
+
+def test_enabled_node_has_the_files_that_were_installed_during_its_ban(start_cluster):
+    cluster = start_cluster(2)
+    cluster.run_cli("--node", 0, "node", "ban", 1)
+    [log_path] = cluster.directory.glob("nodes/1/*.log")
+    wait_until(lambda: log_path.read_text().count(" started: ") == 2)
+    for options in ([], ["--finish"]):
+        cluster.run_cli("certificate", "replace-authority", "--dir", cluster.directory, *options)
+    cluster.run_cli("--node", 0, "node", "enable", 1)
+    wait_until(lambda: cluster.get_active_node_ids() == {0, 1})
+    cluster.run_cli("--node", 1, "--timeout", 10, "db", "list")
 
 
 def test_doctor_reports_a_secret_that_decrypts_no_password(start_cluster):

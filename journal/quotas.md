@@ -13,6 +13,13 @@ A project must be assigned to every existing file. Directories come before their
 and the limit comes last, so that a repeated command completes an interrupted one. ext4 can count a project without
 enforcing it, so the command asks for the enforcement flag, and not whether a limit can be stored.
 
+A directory's attribute records that it owns a project. An ID that merely differs from the parent's can be that of a moved or
+half-assigned tree. For the quotas of 0.4.0 and of an administrator's own tools, the ID or the index has to show it.
+
+Both file systems refuse a rename into another project, and keep the project in a rename into none. So a file changes its project
+before its rename, and a quota's directory takes the target's for the duration of the call. Any other directory is refused, as on CephFS:
+a visit of its files would hold the rename's locks without a bound.
+
 ## Listing
 
 No storage lists quotas by path.

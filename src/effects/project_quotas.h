@@ -21,7 +21,7 @@ class ProjectQuotas {
   virtual bool IsEnforced(Descriptor file) = 0;
   // Returns zero for a file in no project.
   virtual SystemResult<std::uint32_t> GetProjectId(Descriptor file) = 0;
-  // A directory passes the project on to its new entries.
+  // A directory passes the project on to its new entries. One in no project takes any entry.
   virtual SystemResult<> SetProjectId(Descriptor file, std::uint32_t id, bool is_directory) = 0;
   // Returns nullopt for a project that has neither a file nor a limit on the volume of `file`.
   virtual SystemResult<std::optional<Quota>> GetQuota(Descriptor file, std::uint32_t id) = 0;

@@ -18,6 +18,7 @@ godwit_add_library(file_store
     names.cc
     open_jobs.cc
     owned_descriptor.cc
+    project_trees.cc
     quota_jobs.cc
     recycle_bin_format.cc
     recycle_bin_index.cc

@@ -47,6 +47,9 @@ inline Coherence GetIdentityCoherence(FileIdentity file) {
   return file.birth_time == WallTime() ? Coherence::kSkipped : Coherence::kEnforced;
 }
 
+SystemResult<ScopedDescriptor> OpenForReading(FileSystem& file_system, Descriptor directory,
+                                              const std::string& path);
+
 // Returns false if `entry` is absent or refers to another file.
 SystemResult<bool> RefersToFile(FileSystem& file_system, const EntryName& entry, FileIdentity file);
 

@@ -70,9 +70,18 @@ SystemResult<ScopedDescriptor> CreateHiddenLink(FileSystem& file_system, const T
   for (int attempt_count = 1;; ++attempt_count) {
     const auto created = file_system.CreateDirectory(root, kDirectoryName, 0700);
     auto directory = OpenHiddenDirectory(file_system, root);
-    SystemResult<> linked = directory.and_then([&](const ScopedDescriptor& opened) {
-      return LinkEntry(file_system, source, {*opened, std::string(GetLastName(path))}, file);
-    });
+    const auto add_link = [&] {
+      return LinkEntry(file_system, source, {**directory, std::string(GetLastName(path))}, file);
+    };
+    SystemResult<> linked = directory.and_then([&](const ScopedDescriptor&) { return add_link(); });
+    // The directory has inherited the project of the share's root, and the file is in another.
+    ProjectQuotas* const projects = tree.root->project_quotas;
+    if (linked == Fail(errc::cross_device_link) && projects != nullptr && directory &&
+        OpenForReading(file_system, **directory, "").and_then([&](const ScopedDescriptor& opened) {
+          return projects->SetProjectId(*opened, 0, /*is_directory=*/true);
+        })) {
+      linked = add_link();
+    }
     if (linked) return directory;
     if (!directory && !created && created.error() != errc::file_exists) linked = created;
     if (!IsRemovalError(linked.error()) || attempt_count == kMaxCreationAttemptCount) {

@@ -5,8 +5,7 @@
 #include <fmt/format.h>
 
 #include "base/parse_integer.h"
-#include "file_store/location.h"
-#include "file_store/names.h"
+#include "file_store/project_trees.h"
 #include "volumes/mount_session.h"
 
 namespace godwit::files {
@@ -21,15 +20,6 @@ constexpr char kCephUsageKey[] = "ceph.dir.rbytes";
 // named after the directory's path. See IsInternalName.
 constexpr char kIndexName[] = ".godwit:quotas";
 constexpr std::size_t kPageSize = 256;
-// Far above the IDs that administrators assign by hand.
-constexpr std::uint32_t kFirstProjectId = 1 << 30;
-
-SystemResult<ScopedDescriptor> OpenForReading(FileSystem& file_system, Descriptor directory,
-                                              const std::string& path) {
-  return file_system.OpenFile(directory, path, OpenMode::kRead).map([&](Descriptor opened) {
-    return ScopedDescriptor(file_system, opened);
-  });
-}
 
 SystemResult<std::uint64_t> ReadCephNumber(FileSystem& file_system, Descriptor directory,
                                            const char* key) {
@@ -39,108 +29,101 @@ SystemResult<std::uint64_t> ReadCephNumber(FileSystem& file_system, Descriptor d
       [](const std::string& digits) { return ParseInteger<std::uint64_t>(digits).value_or(0); });
 }
 
-// The project quota of one directory.
-class Project {
- public:
-  Project(FileSystem& file_system, ProjectQuotas& projects, Descriptor directory)
-      : file_system_(file_system), projects_(projects), directory_(directory) {}
+SystemResult<ScopedDescriptor> OpenAbsolute(FileSystem& file_system, std::string_view path) {
+  return file_system.OpenRoot(ToSystemPath(path)).map([&](Descriptor opened) {
+    return ScopedDescriptor(file_system, opened);
+  });
+}
 
-  // Finds no project if the directory only inherits that of `parent`, which can be null.
-  SystemResult<Quota> ReadQuota(const ScopedDescriptor* parent) {
-    const auto id = projects_.GetProjectId(directory_);
-    if (!id) return Fail(id.error());
-    // The parent of a volume's root is on another volume, where the call can fail.
-    if (*id == 0 || (parent != nullptr && projects_.GetProjectId(**parent) == *id)) return Quota();
-    id_ = *id;
-    return projects_.GetQuota(directory_, id_).map([](auto quota) {
+// The project quota of one directory.
+struct Project {
+  SystemResult<Quota> ReadQuota() const {
+    if (own_id == 0) return Quota();
+    return projects.GetQuota(directory, own_id).map([](auto quota) {
       return quota.value_or(Quota());
     });
   }
 
-  // The limit is set last, so a repetition completes an assignment that was interrupted.
-  SystemResult<> SetLimit(const ScopedDescriptor* parent, std::uint64_t limit_bytes) {
-    const auto quota = ReadQuota(parent);
+  // The limit changes last, so a repetition completes an assignment that was interrupted.
+  SystemResult<> SetLimit(std::uint64_t limit_bytes) {
+    const auto quota = ReadQuota();
     if (!quota) return Fail(quota.error());
-    if (quota->limit_bytes == 0) {
-      if (limit_bytes == 0) return {};
-      const SystemResult<> allocated = id_ == 0 ? AllocateId() : SystemResult<>();
-      const auto assigned = allocated.and_then([&] { return AssignTree(directory_); });
-      if (!assigned) return assigned;
+    SystemResult<> assigned;
+    if (quota->limit_bytes == 0 || projects.GetProjectId(directory) != own_id)
+      assigned = AssignProject(file_system, projects, directory, own_id, parent_id);
+    return assigned.and_then([&] { return projects.SetLimit(directory, own_id, limit_bytes); });
+  }
+
+  // Its files count for the enclosing quota again.
+  SystemResult<> RemoveLimit() {
+    if (own_id == 0) {
+      if (projects.GetProjectId(directory) == parent_id) return {};
+      return AssignProject(file_system, projects, directory, parent_id, parent_id);
     }
-    return projects_.SetLimit(directory_, id_, limit_bytes);
+    return RecordOwner()
+        .and_then(
+            [&] { return AssignProject(file_system, projects, directory, parent_id, own_id); })
+        .and_then([&] { return projects.SetLimit(directory, own_id, 0); })
+        .and_then([&] { return ClearOwnProject(file_system, directory); });
   }
 
- private:
-  // Starting at the inode number keeps simultaneous commands apart.
-  SystemResult<> AllocateId() {
-    const auto metadata = file_system_.GetMetadata(directory_);
-    if (!metadata) return Fail(metadata.error());
-    for (id_ = kFirstProjectId + metadata->inode % kFirstProjectId;; ++id_) {
-      const auto quota = projects_.GetQuota(directory_, id_);
-      if (!quota) return Fail(quota.error());
-      if (!*quota) return {};
-    }
+  SystemResult<> RecordOwner() {
+    return RecordOwnProject(file_system, projects, directory, own_id).map([this](std::uint32_t id) {
+      own_id = id;
+    });
   }
 
-  // A directory precedes its entries, so the files that are created meanwhile inherit the project.
-  SystemResult<> AssignTree(Descriptor directory) {
-    const auto outer_id = projects_.GetProjectId(directory);
-    const auto entries =
-        outer_id
-            .and_then([&](std::uint32_t) { return projects_.SetProjectId(directory, id_, true); })
-            .and_then([&] { return file_system_.ListDirectory(directory); });
-    if (!entries) return Fail(entries.error());
-    for (const DirectoryEntry& entry : *entries) {
-      const SystemResult<> assigned = AssignEntry(directory, entry.name, *outer_id);
-      if (!assigned && !IsRemovalError(assigned.error())) return assigned;
-    }
-    return {};
-  }
-
-  // Skips what has a quota of its own, and other volumes.
-  SystemResult<> AssignEntry(Descriptor directory, const std::string& name,
-                             std::uint32_t outer_id) {
-    const auto metadata = file_system_.GetMetadataAt(directory, name);
-    if (!metadata) return Fail(metadata.error());
-    if (metadata->is_mount_point ||
-        (metadata->type != FileType::kRegular && !IsDirectory(*metadata)))
-      return {};
-    return OpenForReading(file_system_, directory, name)
-        .and_then([&](const ScopedDescriptor& file) {
-          if (!IsDirectory(*metadata)) return projects_.SetProjectId(*file, id_, false);
-          return projects_.GetProjectId(*file).and_then([&](std::uint32_t id) {
-            return projects_.GetQuota(*file, id).and_then([&](const std::optional<Quota>& quota) {
-              const bool has_own_quota = id != outer_id && quota && quota->limit_bytes > 0;
-              return has_own_quota ? SystemResult<>() : AssignTree(*file);
-            });
-          });
-        });
-  }
-
-  FileSystem& file_system_;
-  ProjectQuotas& projects_;
-  Descriptor directory_;
-  std::uint32_t id_ = 0;
+  FileSystem& file_system;
+  ProjectQuotas& projects;
+  Descriptor directory;
+  std::uint32_t parent_id = 0;
+  std::uint32_t own_id = 0;  // See FindOwnProject.
 };
 
-// Calls `use_ceph(directory)` or `use_project(project, parent)`.
+// Returns zero for the root of a volume. That of a share can be below another quota.
+SystemResult<std::uint32_t> ReadParentProject(FileSystem& file_system, ProjectQuotas& projects,
+                                              Descriptor directory,
+                                              const std::string& absolute_path) {
+  const auto parent = OpenAbsolute(file_system, GetParentPath(absolute_path));
+  if (!parent) return Fail(parent.error());
+  const auto metadata = file_system.GetMetadata(directory);
+  const auto parent_metadata = file_system.GetMetadata(**parent);
+  if (!metadata || !parent_metadata)
+    return Fail(metadata ? parent_metadata.error() : metadata.error());
+  if (absolute_path.empty() || metadata->device != parent_metadata->device) return 0;
+  return projects.GetProjectId(**parent);
+}
+
+std::string FormatIndexName(const std::string& path) {
+  return fmt::format("{:016x}", HashStoredPath(path));
+}
+
+// Calls `use_ceph(directory)` or `use_project(project)`.
 template <typename Value>
-SystemResult<Value> AccessQuota(FileSystem& file_system, ProjectQuotas* projects, Descriptor root,
+SystemResult<Value> AccessQuota(FileSystem& file_system, const ShareRoot& root,
                                 const std::string& path, auto use_ceph, auto use_project) {
-  const auto directory = OpenForReading(file_system, root, "." + path);
+  const auto directory = OpenForReading(file_system, *root.descriptor, "." + path);
   const auto mount =
       directory.and_then([&](const auto& opened) { return file_system.GetMountInfo(*opened); });
   if (!mount) return Fail(mount.error());
   if (IsCephfs(*mount)) return use_ceph(**directory);
+  ProjectQuotas* const projects = root.project_quotas;
   if (projects == nullptr || !projects->IsEnforced(**directory))
     return Fail(errc::operation_not_supported);
-  Project project(file_system, *projects, **directory);
-  if (path.empty()) return use_project(project, nullptr);
-  return OpenForReading(file_system, root, "." + std::string(GetParentPath(path)))
-      .and_then([&](const ScopedDescriptor& parent) { return use_project(project, &parent); });
+  const bool is_listed = OpenForReading(file_system, *root.descriptor, kIndexName)
+                             .and_then([&](const ScopedDescriptor& index) {
+                               return file_system.GetMetadataAt(*index, FormatIndexName(path));
+                             })
+                             .has_value();
+  const auto parent_id = ReadParentProject(file_system, *projects, **directory, root.path + path);
+  const auto own_id = parent_id.and_then([&](std::uint32_t id) {
+    return FindOwnProject(file_system, *projects, **directory, id, is_listed);
+  });
+  if (!own_id) return Fail(own_id.error());
+  return use_project(Project{file_system, *projects, **directory, *parent_id, *own_id});
 }
 
-SystemResult<Quota> ReadQuota(FileSystem& file_system, ProjectQuotas* projects, Descriptor root,
+SystemResult<Quota> ReadQuota(FileSystem& file_system, const ShareRoot& root,
                               const std::string& path) {
   const auto read_ceph_quota = [&](Descriptor directory) {
     return ReadCephNumber(file_system, directory, kCephLimitKey).and_then([&](std::uint64_t limit) {
@@ -149,7 +132,7 @@ SystemResult<Quota> ReadQuota(FileSystem& file_system, ProjectQuotas* projects, 
       });
     });
   };
-  return AccessQuota<Quota>(file_system, projects, root, path, read_ceph_quota,
+  return AccessQuota<Quota>(file_system, root, path, read_ceph_quota,
                             std::mem_fn(&Project::ReadQuota));
 }
 
@@ -157,7 +140,7 @@ SystemResult<> AddToIndex(FileSystem& file_system, Descriptor root, const std::s
   const auto ignore_existing = [](const SystemResult<>& created) {
     return created == Fail(errc::file_exists) ? SystemResult<>() : created;
   };
-  const std::string name = fmt::format("{:016x}", HashStoredPath(path));
+  const std::string name = FormatIndexName(path);
   return ignore_existing(file_system.CreateDirectory(root, kIndexName, 0700))
       .and_then([&] { return OpenForReading(file_system, root, kIndexName); })
       .and_then([&](const ScopedDescriptor& index) {
@@ -165,12 +148,6 @@ SystemResult<> AddToIndex(FileSystem& file_system, Descriptor root, const std::s
             .and_then([&] { return file_system.SyncFile(*index); });
       })
       .and_then([&] { return file_system.SyncFile(root); });
-}
-
-SystemResult<ScopedDescriptor> OpenAbsolute(FileSystem& file_system, std::string_view path) {
-  return file_system.OpenRoot(ToSystemPath(path)).map([&](Descriptor opened) {
-    return ScopedDescriptor(file_system, opened);
-  });
 }
 
 SystemResult<bool> HasCephQuota(FileSystem& file_system, Descriptor directory) {
@@ -215,11 +192,11 @@ SystemResult<std::string> FindQuotaRoot(FileSystem& file_system, ProjectQuotas* 
   return path;
 }
 
-SystemResult<> SetQuota(FileSystem& file_system, ProjectQuotas* projects, Descriptor root,
-                        const std::string& path, std::uint64_t limit_bytes) {
+SystemResult<> SetQuota(FileSystem& file_system, const ShareRoot& root, const std::string& path,
+                        std::uint64_t limit_bytes) {
   // The index comes first, since the new quota can leave no space for it.
   const auto add_to_index = [&] {
-    return limit_bytes == 0 ? SystemResult<>() : AddToIndex(file_system, root, path);
+    return limit_bytes == 0 ? SystemResult<>() : AddToIndex(file_system, *root.descriptor, path);
   };
   const auto set_ceph_limit = [&](Descriptor directory) {
     return add_to_index()
@@ -229,16 +206,34 @@ SystemResult<> SetQuota(FileSystem& file_system, ProjectQuotas* projects, Descri
         })
         .and_then([&] { return file_system.SyncFile(directory); });
   };
-  const auto set_project_limit = [&](Project& project, const ScopedDescriptor* parent) {
-    return add_to_index().and_then([&] { return project.SetLimit(parent, limit_bytes); });
+  const auto set_project_limit = [&](Project project) {
+    if (limit_bytes == 0) return project.RemoveLimit();
+    return project.RecordOwner().and_then(add_to_index).and_then([&] {
+      return project.SetLimit(limit_bytes);
+    });
   };
-  return AccessQuota<void>(file_system, projects, root, path, set_ceph_limit, set_project_limit);
+  return AccessQuota<void>(file_system, root, path, set_ceph_limit, set_project_limit);
 }
 
-SystemResult<QuotaPage> ListQuotas(FileSystem& file_system, ProjectQuotas* projects,
-                                   Descriptor root, const std::string& start_after) {
+SystemResult<bool> RemoveUnusedQuotaIndex(FileSystem& file_system, Descriptor directory) {
+  const auto index = OpenForReading(file_system, directory, kIndexName);
+  if (index == Fail(errc::no_such_file_or_directory) || index == Fail(errc::permission_denied))
+    return false;
+  auto entries = index.and_then([&](const auto&) { return file_system.ListDirectory(directory); });
+  if (entries && entries->size() > 1) return false;
+  if (entries) entries = file_system.ListDirectory(**index);
+  if (!entries) return Fail(entries.error());
+  for (const DirectoryEntry& entry : *entries) {
+    if (const auto removed = file_system.UnlinkFile(**index, entry.name); !removed)
+      return Fail(removed.error());
+  }
+  return file_system.RemoveDirectory(directory, kIndexName).map([] { return true; });
+}
+
+SystemResult<QuotaPage> ListQuotas(FileSystem& file_system, const ShareRoot& root,
+                                   const std::string& start_after) {
   QuotaPage page;
-  const auto index = OpenForReading(file_system, root, kIndexName);
+  const auto index = OpenForReading(file_system, *root.descriptor, kIndexName);
   auto entries =
       index.and_then([&](const auto& opened) { return file_system.ListDirectory(*opened); });
   if (entries == Fail(errc::no_such_file_or_directory)) return page;
@@ -254,7 +249,7 @@ SystemResult<QuotaPage> ListQuotas(FileSystem& file_system, ProjectQuotas* proje
     if (!target) return Fail(target.error());
     if (!target->starts_with("..")) continue;
     const std::string path = target->substr(2);
-    const auto quota = ReadQuota(file_system, projects, root, path);
+    const auto quota = ReadQuota(file_system, root, path);
     if (!quota && !IsRemovalError(quota.error()) && quota.error() != errc::not_a_directory)
       return Fail(quota.error());
     if (quota && quota->limit_bytes > 0) page.quotas.emplace_back(path, *quota);

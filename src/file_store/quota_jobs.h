@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "effects/project_quotas.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 
@@ -25,12 +25,16 @@ SystemResult<std::string> FindQuotaRoot(FileSystem& file_system, ProjectQuotas* 
                                         const MountInfo& mount, const std::string& top_path,
                                         std::string path);
 
-// Fails with operation_not_supported if the volume has no such quotas. `projects` can be null.
-SystemResult<> SetQuota(FileSystem& file_system, ProjectQuotas* projects, Descriptor root,
-                        const std::string& path, std::uint64_t limit_bytes);
+// Fails with operation_not_supported if the volume has no such quotas.
+SystemResult<> SetQuota(FileSystem& file_system, const ShareRoot& root, const std::string& path,
+                        std::uint64_t limit_bytes);
 
 // Lists the quotas that SetQuota has set, if their directories still have those paths.
-SystemResult<QuotaPage> ListQuotas(FileSystem& file_system, ProjectQuotas* projects,
-                                   Descriptor root, const std::string& start_after);
+SystemResult<QuotaPage> ListQuotas(FileSystem& file_system, const ShareRoot& root,
+                                   const std::string& start_after);
+
+// Precedes the deletion of a directory that is no share's root any more. Returns true if it is
+// empty now, because it had nothing but the list of its quotas.
+SystemResult<bool> RemoveUnusedQuotaIndex(FileSystem& file_system, Descriptor directory);
 
 }  // namespace godwit::files

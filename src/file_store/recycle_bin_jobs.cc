@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "file_store/directory_syncer.h"
+#include "file_store/project_trees.h"
 
 namespace godwit::files {
 namespace {
@@ -203,7 +204,8 @@ SystemResult<> CopyDirectoryState(FileSystem& file_system, Descriptor original, 
 }
 
 SystemResult<bool> MoveIntoBin(FileSystem& file_system, const EntryName& source,
-                               const EntryName& target, FileIdentity file) {
+                               const EntryName& target, FileIdentity file,
+                               ProjectQuotas* projects) {
   const auto exists = RefersToFile(file_system, source, file);
   if (exists != true) return exists;
   const auto existing = file_system.GetMetadataAt(target.directory, target.name);
@@ -216,7 +218,11 @@ SystemResult<bool> MoveIntoBin(FileSystem& file_system, const EntryName& source,
   }
   if (existing.error() != errc::no_such_file_or_directory) return Fail(existing.error());
   // Unlike kNoReplace, this mode is one call on any storage.
-  SystemResult<> moved = RenameEntry(file_system, source, target, file, RenameMode::kReplace);
+  const auto rename_source = [&] {
+    return RenameEntry(file_system, source, target, file, RenameMode::kReplace);
+  };
+  SystemResult<> moved =
+      RenameAmongProjects(file_system, projects, source, target.directory, rename_source);
   if (moved == Fail(errc::cross_device_link))
     moved = MoveSymbolicLink(file_system, source, target, file);
   return moved.map([] { return true; });

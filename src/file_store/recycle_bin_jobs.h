@@ -35,6 +35,6 @@ SystemResult<> CopyDirectoryState(FileSystem& file_system, Descriptor original, 
 // Moves a file that is no directory. `target` is absent, or is another link of `file`. Does
 // nothing, and returns false, unless `source` refers to `file`.
 SystemResult<bool> MoveIntoBin(FileSystem& file_system, const EntryName& source,
-                               const EntryName& target, FileIdentity file);
+                               const EntryName& target, FileIdentity file, ProjectQuotas* projects);
 
 }  // namespace godwit::files

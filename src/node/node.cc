@@ -122,7 +122,7 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
       audit_log_(environment_, record_loop.storage, options.membership.cluster_directory,
                  options.audit),
       share_maintenance_(environment_, record_loop.storage, identities_, files_,
-                         record_loop.project_quotas, options.membership.cluster_directory,
+                         options.membership.cluster_directory,
                          options.membership.node_ids.size() == 1),
       access_control_(identities_, audit_log_, database_administration_, administration_, settings_,
                       files_, share_maintenance_, &inspector_),

@@ -198,8 +198,7 @@ Task<AdminResult> ShareMaintenance::SetQuota(const proto::QuotaSetRequest& reque
   const std::string type = volume.root->mount.info.type;
   const SystemResult<> set =
       co_await storage_.Run(GetJobKey(*opened->handle), [&](FileSystem& file_system) {
-        return files::SetQuota(file_system, project_quotas_, *(*tree)->root->descriptor, path,
-                               request.limit_bytes());
+        return files::SetQuota(file_system, *(*tree)->root, path, request.limit_bytes());
       });
   std::ignore = co_await files_.Close(*opened->handle);
   if (set) co_return proto::AdminResponse();
@@ -220,8 +219,7 @@ Task<AdminResult> ShareMaintenance::ListQuotas(const proto::QuotaListRequest& re
   if (!tree) co_return Fail(tree.error());
   const auto page = co_await storage_.Run(
       MakeVolumeJobKey((*tree)->options.file_system_id), [&](FileSystem& file_system) {
-        return files::ListQuotas(file_system, project_quotas_, *(*tree)->root->descriptor,
-                                 request.start_after());
+        return files::ListQuotas(file_system, *(*tree)->root, request.start_after());
       });
   if (!page) {
     co_return FailRequest(files::ToStatus(page), "cannot read the quotas of share={:?}: {}",

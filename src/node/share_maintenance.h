@@ -4,7 +4,6 @@
 #include <string>
 
 #include "effects/poll_timer.h"
-#include "effects/project_quotas.h"
 #include "files/file_service.h"
 #include "identity/identity_service.h"
 #include "node/cache_age_watcher.h"
@@ -19,15 +18,12 @@ namespace godwit::node {
 // storage, so a new master repeats them.
 class ShareMaintenance {
  public:
-  // `project_quotas` can be null.
   ShareMaintenance(Environment environment, Storage& storage, identity::IdentityService& identities,
-                   files::FileService& files, ProjectQuotas* project_quotas,
-                   std::string cluster_directory, bool is_only_node)
+                   files::FileService& files, std::string cluster_directory, bool is_only_node)
       : environment_(environment),
         storage_(storage),
         identities_(identities),
         files_(files),
-        project_quotas_(project_quotas),
         cluster_directory_(std::move(cluster_directory)),
         is_only_node_(is_only_node) {}
 
@@ -66,7 +62,6 @@ class ShareMaintenance {
   Storage& storage_;
   identity::IdentityService& identities_;
   files::FileService& files_;
-  ProjectQuotas* project_quotas_;
   const std::string cluster_directory_;
   const bool is_only_node_;  // Of those that are configured.
   bool is_master_ = false;

@@ -13,13 +13,6 @@ JobKey GetParentJobKey(const Location& location) {
   return MakeDirectoryJobKey(location.parent.file_system_id, location.parent.metadata.inode);
 }
 
-SystemResult<ScopedDescriptor> OpenDirectory(FileSystem& file_system, Descriptor parent,
-                                             const std::string& path) {
-  return file_system.OpenFile(parent, path, OpenMode::kRead).map([&](Descriptor opened) {
-    return ScopedDescriptor(file_system, opened);
-  });
-}
-
 bool HaveEqualPermissions(const Location& left, const Location& right) {
   const FilePermissions& first = left.permissions.value();
   const FilePermissions& second = right.permissions.value();
@@ -88,7 +81,7 @@ Task<Status> BinDirectories::ApplyUpdate(const Tree& tree, Location& location, U
       if (!created) return created;
       is_created = true;
     }
-    const auto directory = OpenDirectory(file_system, entry.directory, entry.name);
+    const auto directory = OpenForReading(file_system, entry.directory, entry.name);
     if (!directory) return Fail(directory.error());
     return update(file_system, **directory)
         .and_then([&] { return file_system.SyncFile(**directory); })

@@ -6,6 +6,7 @@
 #include "file_store/descriptor_budget.h"
 #include "file_store/directory_syncer.h"
 #include "file_store/entry_jobs.h"
+#include "file_store/quota_jobs.h"
 #include "files/attributes/file_attributes.h"
 #include "files/descriptors/descriptor_cache.h"
 #include "files/directories/change_reporter.h"
@@ -29,7 +30,9 @@ Task<Status> ReturnSuccess() { co_return Status::kSuccess; }
 
 // Fails with device_or_resource_busy if the directory has only names that are about to disappear.
 SystemResult<bool> IsEmpty(FileSystem& file_system, const MountInfo& mount, Descriptor directory) {
-  const auto is_empty = file_system.IsDirectoryEmpty(directory);
+  auto is_empty = file_system.IsDirectoryEmpty(directory);
+  if (is_empty == false && CanHaveQuotas(mount))
+    is_empty = RemoveUnusedQuotaIndex(file_system, directory);
   if (is_empty != false || !IsNfs(mount)) return is_empty;
   return file_system.ListDirectory(directory).and_then(
       [&](const auto& entries) -> SystemResult<bool> {

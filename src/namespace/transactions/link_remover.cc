@@ -38,7 +38,8 @@ void SetRemovedFile(Handle& handle, TreePointer tree, std::uint64_t inode,
 SystemResult<bool> RemoveOrMoveEntry(FileSystem& file_system, const Handle& handle,
                                      const EntryName& source, const Location* destination) {
   if (destination != nullptr && !handle.is_directory)
-    return MoveIntoBin(file_system, source, GetEntryName(*destination), handle.identity);
+    return MoveIntoBin(file_system, source, GetEntryName(*destination), handle.identity,
+                       handle.tree->root->project_quotas);
   const auto removed = RemoveEntry(file_system, source, handle.identity, handle.is_directory);
   // After a failure, only a later directory with the same file ID would share the copy.
   if (destination != nullptr && removed == true)
@@ -159,7 +160,8 @@ Task<Status> LinkRemover::RecycleHiddenLink(const Removal& removal,
           .and_then([&](Descriptor opened) {
             const ScopedDescriptor directory(file_system, opened);
             return MoveIntoBin(file_system, {opened, std::string(GetLastName(hidden_path))},
-                               GetEntryName(target), handle.identity);
+                               GetEntryName(target), handle.identity,
+                               handle.tree->root->project_quotas);
           })
           .map([](bool) {});
     };

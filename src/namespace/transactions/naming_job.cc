@@ -6,6 +6,7 @@
 #include "effects/concurrent_calls.h"
 #include "file_store/hidden_links.h"
 #include "file_store/open_jobs.h"
+#include "file_store/project_trees.h"
 
 namespace godwit::files {
 namespace {
@@ -252,7 +253,15 @@ SystemResult<> NamingJob::Run(FileSystem& file_system, std::optional<EntryValue>
   const bool keeps_source = tree.root->is_on_fuse && !has_intent && (value || creation_time);
   const auto change_time = VerifyEntries(file_system, *this, keeps_source ? &file : nullptr);
   if (!change_time) return Fail(change_time.error());
-  if (const auto changed = ChangeEntries(file_system, *this); !changed) return changed;
+  const auto change_entries = [&] { return ChangeEntries(file_system, *this); };
+  // RenameAmongProjects recognizes a rename within a directory by one descriptor of that.
+  const EntryName old_entry{
+      *(source.parent.GetKey() == target.parent.GetKey() ? target : source).parent.descriptor,
+      source.GetName()};
+  const SystemResult<> changed = RenameAmongProjects(
+      file_system, is_hard_link || tree.root->is_on_fuse ? nullptr : tree.root->project_quotas,
+      old_entry, *target.parent.descriptor, change_entries);
+  if (!changed) return changed;
   // The new change time would hide a direct change that the value lacks.
   if (value && value->metadata.change_time != *change_time) value.reset();
   // It also hides one that has overlapped the rename.

@@ -42,7 +42,8 @@ class LinuxProjectQuotas final : public ProjectQuotas {
   SystemResult<> SetProjectId(Descriptor file, std::uint32_t id, bool is_directory) override {
     return ReadAttributes(file).and_then([&](fsxattr attributes) {
       attributes.fsx_projid = id;
-      if (is_directory) attributes.fsx_xflags |= FS_XFLAG_PROJINHERIT;
+      attributes.fsx_xflags &= ~FS_XFLAG_PROJINHERIT;
+      if (is_directory && id != 0) attributes.fsx_xflags |= FS_XFLAG_PROJINHERIT;
       return CheckCall(ioctl(ToInteger(file), FS_IOC_FSSETXATTR, &attributes));
     });
   }

@@ -1,5 +1,6 @@
 #include "audit/audit_log.h"
 
+#include "audit/log_format.h"
 #include "audit/log_reader.h"
 
 namespace godwit::audit {
@@ -16,10 +17,13 @@ constexpr std::size_t kMaxDeferredSize = 256 << 10;
 // Anybody can fail to log on, or log on as a guest, and could so displace all other events.
 constexpr Duration kAnonymousWindow = 60s;
 constexpr int kMaxAnonymousCount = 1000;
+// These do not depend on the logons of other hosts.
+constexpr int kMinAnonymousCountPerHost = 20;
+constexpr std::size_t kMaxAnonymousHostCount = 500;
 
 std::size_t EstimateSize(const Event& event) {
-  return sizeof(event) + event.user.size() + event.path.size() + event.new_path.size() +
-         event.detail.size();
+  return sizeof(event) + event.user.size() + event.share_directory.size() + event.path.size() +
+         event.new_path.size() + event.detail.size();
 }
 
 bool IsFrequent(const Event& event) {
@@ -46,6 +50,30 @@ void AuditLog::HandleView(const cluster_log::View& view) {
   members_ = view.members;
   // A reader recognizes a crash by a segment without an end, so one precedes the first client.
   if (!was_member && view.HasMember(environment_.self)) RecordEvent({.type = "node_start"});
+  std::set<NodeId> retired_ids;
+  for (const auto& [node, mode] : view.modes) {
+    if (mode != cluster_log::NodeMode::kRemoved || view.HasNode(node) ||
+        std::ranges::count(view.evicted, node, &Member::id) > 0) {
+      continue;
+    }
+    retired_ids.insert(node);
+    if (was_member && view.recovery_master == environment_.self.id && !retired_ids_.contains(node))
+      tasks_.Spawn(EndLogOfRemovedNode(node));
+  }
+  retired_ids_ = std::move(retired_ids);
+}
+
+// The gap after a segment without an end lasts until its node's next one, so this adds one.
+Task<> AuditLog::EndLogOfRemovedNode(NodeId node) {
+  const Event end{.type = kEndType, .time = environment_.scheduler.GetWallTime()};
+  const SystemResult<> written = co_await storage_.Run([&](FileSystem& file_system) {
+    return SegmentWriter({node, Incarnation{}}, cluster_directory_, options_.max_node_size)
+        .WriteEvents(file_system, {&end, 1}, Durability::kEnded, end.time);
+  });
+  if (!written) {
+    environment_.logger.warn("cannot end the audit log of the removed node={}: {}", ToInteger(node),
+                             std::make_error_code(written.error()).message());
+  }
 }
 
 void AuditLog::RecordEvent(Event event) {
@@ -79,17 +107,24 @@ void AuditLog::QueueEvent(Event event) {
   }
 }
 
+bool AuditLog::AdmitAnonymousLogon(const Event& event) {
+  const Time now = environment_.scheduler.GetTime();
+  if (now >= anonymous_window_end_) {
+    anonymous_window_end_ = now + kAnonymousWindow;
+    anonymous_count_ = 0;
+    anonymous_host_counts_.clear();
+  }
+  const std::string host = event.client_address.substr(0, event.client_address.rfind(':'));
+  const bool is_reserved = (anonymous_host_counts_.size() < kMaxAnonymousHostCount ||
+                            anonymous_host_counts_.contains(host)) &&
+                           ++anonymous_host_counts_[host] <= kMinAnonymousCountPerHost;
+  return ++anonymous_count_ <= kMaxAnonymousCount || is_reserved;
+}
+
 bool AuditLog::AdmitEvent(const Event& event) {
-  if (event.sid.empty() && event.type == "logon") {
-    const Time now = environment_.scheduler.GetTime();
-    if (now >= anonymous_window_end_) {
-      anonymous_window_end_ = now + kAnonymousWindow;
-      anonymous_count_ = 0;
-    }
-    if (++anonymous_count_ > kMaxAnonymousCount) {
-      ++suppressed_count_;
-      return false;
-    }
+  if (event.sid.empty() && event.type == "logon" && !AdmitAnonymousLogon(event)) {
+    ++suppressed_count_;
+    return false;
   }
   if (queued_size_ + unsynced_size_ < options_.max_buffered_size) return true;
   if (++dropped_count_ == 1) environment_.logger.error("the audit log is dropping events");

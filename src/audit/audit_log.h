@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -52,6 +54,8 @@ class AuditLog {
   void QueueEvent(Event event);
   // Returns false if the event is beyond a limit. It is then counted in a gap event.
   bool AdmitEvent(const Event& event);
+  bool AdmitAnonymousLogon(const Event& event);
+  Task<> EndLogOfRemovedNode(NodeId node);
   Task<> WriteEvents();
   void ScheduleSync();
   void QueueGapEvent();
@@ -65,7 +69,8 @@ class AuditLog {
   ChangeMonitor change_monitor_{options_.max_changes_per_minute};
   Function<void(const Event&)> handle_alert_;
   std::vector<Member> members_;
-  SegmentWriter writer_;  // Belongs to the job of WriteEvents while that runs.
+  std::set<NodeId> retired_ids_;  // Of the removed nodes that are dead.
+  SegmentWriter writer_;          // Belongs to the job of WriteEvents while that runs.
   std::vector<Event> events_;
   std::size_t queued_size_ = 0;    // Of `events_`.
   std::size_t unsynced_size_ = 0;  // Of the earlier events.
@@ -73,7 +78,8 @@ class AuditLog {
   std::uint64_t suppressed_count_ = 0;
   std::optional<WallTime> first_loss_time_;  // Of the events in these two counts.
   Time anonymous_window_end_;
-  int anonymous_count_ = 0;  // In the current window.
+  int anonymous_count_ = 0;                           // In the current window.
+  std::map<std::string, int> anonymous_host_counts_;  // Likewise.
   WaitQueue work_;
   bool is_write_due_ = false;
   bool is_sync_due_ = false;

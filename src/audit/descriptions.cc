@@ -82,6 +82,12 @@ std::optional<Event> DescribeRequest(const proto::AdminRequest& request, Status 
   Event event{.type = body->name(), .status = status};
   // Any user can send a request of 2 MiB, whose text would take long to build.
   if (status == Status::kAccessDenied) return event;
+  // The commands show and take a session's ID in this form.
+  if (const proto::ForceCloseRequest& close = request.force_close(); request.has_force_close()) {
+    event.detail = fmt::format("session_id: {:016x}", close.session_id());
+    if (close.has_handle_id()) event.detail += fmt::format(" handle_id: {}", close.handle_id());
+    return event;
+  }
   proto::AdminRequest copy = request;
   RemoveSecrets(copy);
   google::protobuf::TextFormat::Printer printer;

@@ -28,7 +28,8 @@ struct Event {
   std::string new_path;
   std::string detail;
   Status status = Status::kSuccess;
-  WallTime time;  // AuditLog sets it.
+  std::string share_directory;  // The share's name can be removed or reused.
+  WallTime time;                // AuditLog sets it.
   // A gap lasts from then until `time`. Without it, any earlier event can be missing.
   std::optional<WallTime> since;
   // Held while its change is in progress; see AuditLog::GetChangeToken.

@@ -58,6 +58,7 @@ std::string EncodeEvent(NodeId node, const Event& event) {
   add_field("sid", event.sid);
   add_field("client", event.client_address);
   add_field("share", event.share);
+  add_field("share_directory", event.share_directory);
   add_field("path", absl::StrReplaceAll(event.path, {{"\\", "/"}}));
   add_field("new_path", absl::StrReplaceAll(event.new_path, {{"\\", "/"}}));
   add_field("detail", event.detail);

@@ -39,6 +39,12 @@ std::string FoldPath(const std::string& path) {
   return absl::StrJoin(names, "");
 }
 
+// The same for a path in the share of `directory`, whatever its name.
+std::string FoldAbsolutePath(const std::string& directory, const std::string& path) {
+  // The first name of the argument is the share's.
+  return files::FoldName(directory) + FoldPath("-/" + path).substr(1);
+}
+
 // The name of a failed logon can be invalid, and then has no folded form.
 std::string FoldUser(std::string_view name, const std::optional<identity::JoinedDomain>& domain) {
   std::string folded = identity::FoldName(identity::RemoveLocalDomain(name).value_or(name));
@@ -59,6 +65,7 @@ class Filter {
       : query_(query),
         aliases_(aliases),
         path_(FoldPath(query.path())),
+        absolute_path_(FoldAbsolutePath(query.share_directory(), query.path_in_share())),
         user_(FoldUser(query.user(), aliases.domain)),
         since_(FormatTime(WallTime(Duration(query.since())))),
         until_(
@@ -90,18 +97,32 @@ class Filter {
   // A file includes its streams, and also disappears when a directory above it is renamed.
   bool MatchesPath(const boost::json::object& line, const char* key) const {
     if (!line.contains("share") || (!line.contains(key) && line.contains("path"))) return false;
-    const std::string text = GetField(line, "share") + '/' + GetField(line, key);
-    const std::string path = FoldPath(text);
+    const std::string directory = GetField(line, "share_directory");
+    const std::string& queried_directory = query_.share_directory();
+    const bool is_absolute = !directory.empty() && !queried_directory.empty();
+    // Case matters above a share's directory.
+    if (is_absolute && !files::IsAtOrBelow(directory, queried_directory) &&
+        !files::IsBelow(queried_directory, directory)) {
+      return false;
+    }
+    const auto fold_path = [&](const std::string& text) {
+      return is_absolute ? FoldAbsolutePath(directory, text)
+                         : FoldPath(GetField(line, "share") + '/' + text);
+    };
+    const std::string& queried_path = is_absolute ? absolute_path_ : path_;
+    const std::string text = GetField(line, key);
+    const std::string path = fold_path(text);
     const std::size_t colon_index = text.find(':');
     const bool is_stream =
-        colon_index != std::string::npos && FoldPath(text.substr(0, colon_index)) == path_;
-    return path.starts_with(path_) || is_stream ||
-           (line.contains("new_path") && path_.starts_with(path));
+        colon_index != std::string::npos && fold_path(text.substr(0, colon_index)) == queried_path;
+    return path.starts_with(queried_path) || is_stream ||
+           (line.contains("new_path") && queried_path.starts_with(path));
   }
 
   const proto::AuditQueryRequest& query_;
   const UserAliases& aliases_;
   std::string path_;
+  std::string absolute_path_;
   std::string user_;
   std::string since_;
   std::string until_;
@@ -229,7 +250,7 @@ SystemResult<proto::AuditQueryResponse> ReadPage(FileSystem& file_system, Descri
 
 Task<UserAliases> FindUserAliases(identity::PrincipalLookup& principals, std::string user) {
   UserAliases aliases{.domain = principals.FindJoinedDomain()};
-  if (aliases.domain && user.find('@') != std::string::npos) {
+  if (aliases.domain && user.find_first_of("@\\") != std::string::npos) {
     const std::vector<std::string> names{user};
     const identity::PrincipalList found = co_await principals.FindPrincipals(names);
     if (found.front()) aliases.sid = FormatSid(found.front()->sid);

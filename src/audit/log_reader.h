@@ -14,7 +14,7 @@ namespace godwit::audit {
 // What identifies the other spellings of a query's user.
 struct UserAliases {
   std::optional<identity::JoinedDomain> domain;
-  std::string sid;  // Empty unless the query has a user principal name that a controller knows.
+  std::string sid;  // Empty unless the query names a known account with its domain.
 };
 
 Task<UserAliases> FindUserAliases(identity::PrincipalLookup& principals, std::string user);

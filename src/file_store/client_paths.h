@@ -3,6 +3,7 @@
 // Converts between the paths of a tree's clients and those below its root. They differ by
 // TreeOptions::home_path.
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -34,6 +35,13 @@ inline std::string ToClientPath(const Tree& tree, std::string path) {
   }
   return EscapeName(path.erase(0, 1));
 }
+
+// What a change has applied to after following symbolic links, in the form of ToClientPath. A path
+// is absent if the change has not got that far.
+struct ResolvedPaths {
+  std::optional<std::string> path;
+  std::optional<std::string> new_path;
+};
 
 // How an administrator names a file: the same for every user.
 struct SharePath {

@@ -4,6 +4,7 @@
 
 #include "base/progress.h"
 #include "file_store/access_rules.h"
+#include "file_store/client_paths.h"
 #include "files/context.h"
 #include "namespace/intents/cancelled_deletions.h"
 
@@ -30,11 +31,13 @@ access::TokenPointer SelectToken(const TreeOptions& options) {
 
 // Opens `path`, awaits `apply`, if any, and closes the handle. Returns the first failure.
 Task<Status> ApplyToPath(FileService& service, const Tree& tree, std::string_view path,
-                         OpenOptions options, Function<Task<Status>(Handle&)> apply) {
+                         OpenOptions options, ResolvedPaths* resolved,
+                         Function<Task<Status>(Handle&)> apply) {
   while (true) {
     const auto opened = co_await service.Open(tree, path, options);
     if (!opened) co_return opened.error();
     opened->handle->is_bound_to_name = true;
+    if (resolved != nullptr) resolved->path = service.GetHandleInfo(*opened->handle).path;
     Status status = Status::kSuccess;
     if (apply) status = co_await apply(*opened->handle);
     const Status close_status = co_await service.Close(*opened->handle);
@@ -288,8 +291,10 @@ Task<Result<access::DescriptorPointer>> FileService::QueryPathDescriptor(const T
 
 Task<Status> FileService::SetPathDescriptor(const Tree& tree, std::string_view path,
                                             access::DescriptorUpdate update, bool inherits,
-                                            std::optional<SessionId> session) {
-  return context_->permissions.SetPathDescriptor(tree, path, std::move(update), inherits, session);
+                                            std::optional<SessionId> session,
+                                            ResolvedPaths* resolved) {
+  return context_->permissions.SetPathDescriptor(tree, path, std::move(update), inherits, session,
+                                                 resolved);
 }
 
 Task<Result<MoveCounts>> FileService::CountMoves(const Tree& tree, std::string_view path) {
@@ -318,21 +323,22 @@ Task<Result<PathSnapshot>> FileService::TakeSnapshot(const Tree& tree, std::stri
 }
 
 Task<Status> FileService::Rename(Handle& handle, std::string_view new_path, bool can_replace,
-                                 const Tree* caller) {
+                                 const Tree* caller, ResolvedPaths* resolved) {
   if (handle.stream)
     return context_->stream_renamer.RenameStream(caller != nullptr ? *caller : *handle.tree, handle,
                                                  new_path, can_replace);
-  return context_->renamer.Rename(handle, new_path, can_replace, caller);
+  return context_->renamer.Rename(handle, new_path, can_replace, caller, resolved);
 }
 
 Task<Status> FileService::PublishFile(Handle& handle, std::string_view new_path, bool can_replace,
-                                      const Tree* caller) {
-  return context_->renamer.PublishFile(handle, new_path, can_replace, caller);
+                                      const Tree* caller, ResolvedPaths* resolved) {
+  return context_->renamer.PublishFile(handle, new_path, can_replace, caller, resolved);
 }
 
 Task<Status> FileService::CreateHardLink(Handle& handle, std::string_view new_path,
-                                         bool can_replace, const Tree* caller) {
-  return context_->renamer.CreateHardLink(handle, new_path, can_replace, caller);
+                                         bool can_replace, const Tree* caller,
+                                         ResolvedPaths* resolved) {
+  return context_->renamer.CreateHardLink(handle, new_path, can_replace, caller, resolved);
 }
 
 Task<Status> FileService::CreateDfsLink(const Tree& tree, DfsLink link) {
@@ -343,15 +349,17 @@ Task<Result<DfsLink>> FileService::FindDfsLink(const Tree& tree, std::string_vie
   return context_->dfs_links.FindDfsLink(tree, path);
 }
 
-Task<Status> FileService::CreateDirectory(const Tree& tree, std::string_view path) {
+Task<Status> FileService::CreateDirectory(const Tree& tree, std::string_view path,
+                                          ResolvedPaths* resolved) {
   return ApplyToPath(*this, tree, path,
-                     {.disposition = Disposition::kCreate, .kind = FileKind::kDirectory}, nullptr);
+                     {.disposition = Disposition::kCreate, .kind = FileKind::kDirectory}, resolved,
+                     nullptr);
 }
 
 Task<Status> FileService::DeletePath(const Tree& tree, std::string_view path,
-                                     std::optional<SessionId> session) {
+                                     std::optional<SessionId> session, ResolvedPaths* resolved) {
   return ApplyToPath(*this, tree, path, {.access = AccessMask::kDelete, .session = session},
-                     [this](Handle& handle) {
+                     resolved, [this](Handle& handle) {
                        return context_->deleter.DeleteLink(handle,
                                                            DeletionAcknowledgement::kAfterClose);
                      });
@@ -359,18 +367,20 @@ Task<Status> FileService::DeletePath(const Tree& tree, std::string_view path,
 
 Task<Status> FileService::RenamePath(const Tree& tree, std::string_view path,
                                      std::string_view new_path, bool can_replace,
-                                     std::optional<SessionId> session) {
-  return ApplyToPath(
-      *this, tree, path, {.access = AccessMask::kDelete, .session = session},
-      [=, this, &tree](Handle& handle) { return Rename(handle, new_path, can_replace, &tree); });
+                                     std::optional<SessionId> session, ResolvedPaths* resolved) {
+  return ApplyToPath(*this, tree, path, {.access = AccessMask::kDelete, .session = session},
+                     resolved, [=, this, &tree](Handle& handle) {
+                       return Rename(handle, new_path, can_replace, &tree, resolved);
+                     });
 }
 
 Task<Status> FileService::LinkPath(const Tree& tree, std::string_view path,
                                    std::string_view new_path, bool can_replace,
-                                   std::optional<SessionId> session) {
-  return ApplyToPath(*this, tree, path, {.session = session}, [=, this, &tree](Handle& handle) {
-    return CreateHardLink(handle, new_path, can_replace, &tree);
-  });
+                                   std::optional<SessionId> session, ResolvedPaths* resolved) {
+  return ApplyToPath(*this, tree, path, {.session = session}, resolved,
+                     [=, this, &tree](Handle& handle) {
+                       return CreateHardLink(handle, new_path, can_replace, &tree, resolved);
+                     });
 }
 
 Task<Result<std::uint64_t, std::string>> FileService::DiagnoseShare(TreeOptions options,

@@ -43,6 +43,7 @@ class DirectoryLeases;
 class DirectoryWatch;
 class HandleTransfer;
 class RecycleBin;
+struct ResolvedPaths;
 struct WatchOptions;
 
 struct MoveCounts;
@@ -182,13 +183,13 @@ class FileService {
   // `caller` is a newer connection to that tree, whose permissions then apply to the new name. It
   // is required for a handle on a volume that is mounted inside its share.
   Task<Status> Rename(Handle& handle, std::string_view new_path, bool can_replace,
-                      const Tree* caller = nullptr);
+                      const Tree* caller = nullptr, ResolvedPaths* resolved = nullptr);
   Task<Status> CreateHardLink(Handle& handle, std::string_view new_path, bool can_replace,
-                              const Tree* caller = nullptr);
+                              const Tree* caller = nullptr, ResolvedPaths* resolved = nullptr);
   // Clears delete-pending and renames, but fails with kSharingViolation if the target is open.
   // A failure leaves delete-pending as it was, unless the rename may have taken effect.
   Task<Status> PublishFile(Handle& handle, std::string_view new_path, bool can_replace,
-                           const Tree* caller);
+                           const Tree* caller, ResolvedPaths* resolved = nullptr);
 
   Task<Result<ListPage>> List(Handle& handle, ListOptions options);  // Needs kReadData.
 
@@ -223,18 +224,23 @@ class FileService {
 
   // Each of these opens `path`, sharing everything, applies one operation and closes it. Its waits
   // for lease breaks belong to `session`.
-  Task<Status> CreateDirectory(const Tree& tree, std::string_view path);
+  Task<Status> CreateDirectory(const Tree& tree, std::string_view path,
+                               ResolvedPaths* resolved = nullptr);
   Task<Status> DeletePath(const Tree& tree, std::string_view path,
-                          std::optional<SessionId> session = std::nullopt);
+                          std::optional<SessionId> session = std::nullopt,
+                          ResolvedPaths* resolved = nullptr);
   Task<Status> RenamePath(const Tree& tree, std::string_view path, std::string_view new_path,
-                          bool can_replace, std::optional<SessionId> session = std::nullopt);
+                          bool can_replace, std::optional<SessionId> session = std::nullopt,
+                          ResolvedPaths* resolved = nullptr);
   Task<Status> LinkPath(const Tree& tree, std::string_view path, std::string_view new_path,
-                        bool can_replace, std::optional<SessionId> session = std::nullopt);
+                        bool can_replace, std::optional<SessionId> session = std::nullopt,
+                        ResolvedPaths* resolved = nullptr);
   // If `inherits`, the DACL's inherited entries are replaced with those that the parent passes on.
   // Fails with kInvalidDeviceRequest for a symbolic link or a special file.
   Task<Status> SetPathDescriptor(const Tree& tree, std::string_view path,
                                  access::DescriptorUpdate update, bool inherits,
-                                 std::optional<SessionId> session = std::nullopt);
+                                 std::optional<SessionId> session = std::nullopt,
+                                 ResolvedPaths* resolved = nullptr);
 
   std::size_t GetHandleCount() const;
   DelayedDeletions& GetDelayedDeletions();

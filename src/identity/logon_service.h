@@ -31,8 +31,9 @@ class LogonService {
   virtual std::optional<ComputerAccount> FindComputerAccount() const = 0;
 
   // `token` is that of the GSSAPI's Kerberos mechanism. The error names the cause.
-  virtual Task<Result<TicketLogon, std::string>> AuthenticateWithTicket(std::string token,
-                                                                        LogonProtocol protocol) = 0;
+  // It sets `user_name` for a valid ticket, also if its user is refused.
+  virtual Task<Result<TicketLogon, std::string>> AuthenticateWithTicket(
+      std::string token, LogonProtocol protocol, std::string* user_name = nullptr) = 0;
 
   // A failure is delayed. A local user's password must have been set under a known cluster secret.
   virtual Task<Result<User>> AuthenticateWithNtlm(LogonAttempt attempt, NtlmProof proof) = 0;

@@ -79,12 +79,13 @@ Task<Result<User>> UserAuthenticator::AuthenticateWithNtlm(LogonAttempt attempt,
 }
 
 Task<Result<TicketLogon, std::string>> UserAuthenticator::AuthenticateWithTicket(
-    std::string token, LogonProtocol protocol) {
+    std::string token, LogonProtocol protocol, std::string* user_name) {
   const auto credentials = membership_.GetCredentials(co_await registry_.ReadRecords());
   if (!credentials) co_return Fail(credentials.error());
   auto logon =
       co_await membership_.GetBackend().AcceptTicket(*credentials, std::move(token), protocol);
   if (!logon) co_return Fail(logon.error());
+  if (user_name != nullptr) *user_name = logon->user.name;
   co_return (co_await AdmitDomainUser(*logon)).map([&](User user) {
     return TicketLogon{std::move(user), logon->session_key, logon->response_token};
   });

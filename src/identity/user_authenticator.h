@@ -24,7 +24,8 @@ class UserAuthenticator final : public LogonService {
   bool MayAcceptTickets() const override;
   std::optional<ComputerAccount> FindComputerAccount() const override;
   Task<Result<TicketLogon, std::string>> AuthenticateWithTicket(std::string token,
-                                                                LogonProtocol protocol) override;
+                                                                LogonProtocol protocol,
+                                                                std::string* user_name) override;
   Task<Result<User>> AuthenticateWithNtlm(LogonAttempt attempt, NtlmProof proof) override;
 
  private:

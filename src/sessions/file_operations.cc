@@ -1,10 +1,19 @@
 #include "sessions/file_operations.h"
 
 #include "audit/descriptions.h"
+#include "file_store/access_rules.h"
 #include "files/handles/handle.h"
 #include "sessions/continuity/durable_table.h"
 
 namespace godwit::sessions {
+
+namespace {
+
+bool IsDeleteOnClose(const files::Handle& handle) {
+  return handle.stream ? handle.stream->is_delete_on_close : handle.is_delete_on_close;
+}
+
+}  // namespace
 
 using files::FileService;
 
@@ -19,6 +28,9 @@ Task<Status> FileOperations::SetDeletePending(HandleId handle_id, bool is_delete
   }
   audit::Event event =
       auditor_.MakeEvent(is_delete_pending ? "delete" : "cancel_delete", handle_id);
+  // Nothing revokes a deletion on close.
+  const files::Handle* const caller = handles_.Find(handle_id);
+  if (!is_delete_pending && caller != nullptr && IsDeleteOnClose(*caller)) event.type = {};
   const Status status = auditor_.RecordChange(
       std::move(event), co_await CallOnHandle(handle_id, &FileService::SetDeletePending,
                                               is_delete_pending, tree.get()));
@@ -34,7 +46,10 @@ Task<Status> FileOperations::CreateDirectory(TreeId tree_id, std::string_view pa
   if (!tree) co_return tree.error();
   audit::Event event = auditor_.MakeEvent(audit::kCreateType, tree_id, **tree, path);
   event.detail = "directory";
-  const Status status = co_await CallOnTree(tree_id, &FileService::CreateDirectory, path);
+  files::ResolvedPaths resolved;
+  const Status status =
+      co_await CallOnTree(tree_id, &FileService::CreateDirectory, path, &resolved);
+  SessionAuditor::ApplyResolvedPaths(**tree, resolved, event);
   auditor_.RecordRefusal(tree_id, **tree, path, status);
   co_return auditor_.RecordChange(std::move(event), status);
 }
@@ -43,8 +58,11 @@ Task<Status> FileOperations::DeletePath(TreeId tree_id, std::string_view path) {
   const auto tree = co_await trees_.Find(tree_id);
   if (!tree) co_return tree.error();
   audit::Event event = auditor_.MakeEvent("delete", tree_id, **tree, path);
-  co_return auditor_.RecordChange(
-      std::move(event), co_await CallOnTree(tree_id, &FileService::DeletePath, path, session_.id));
+  files::ResolvedPaths resolved;
+  const Status status =
+      co_await CallOnTree(tree_id, &FileService::DeletePath, path, session_.id, &resolved);
+  SessionAuditor::ApplyResolvedPaths(**tree, resolved, event);
+  co_return auditor_.RecordChange(std::move(event), status);
 }
 
 Task<Result<files::ListPage>> FileOperations::ListDirectory(HandleId handle_id,
@@ -79,11 +97,32 @@ Task<Status> FileOperations::AddName(HandleId handle_id, NewName name) {
     method = &FileService::PublishFile;
     cancellation = auditor_.MakeEvent("cancel_delete", handle_id);
   }
+  const files::Handle* const source = handles_.Find(handle_id);
+  if (source == nullptr) co_return Status::kFileClosed;
+  // Its open has had no event if it accesses only attributes, or has preceded the user's role.
+  const bool has_backup_intent =
+      files::SelectTree(**tree, source->access).token->GetOptions().has_backup_intent;
+  const bool is_deleted_on_close = IsDeleteOnClose(*source);
+  files::ResolvedPaths resolved;
   const Status status =
-      co_await CallOnHandle(handle_id, method, name.path, name.can_replace, tree->get());
+      co_await CallOnHandle(handle_id, method, name.path, name.can_replace, tree->get(), &resolved);
+  SessionAuditor::ApplyResolvedPaths(**tree, resolved, event);
   auditor_.RecordRefusal(*tree_id, **tree, name.path, status);
-  if (cancellation) std::ignore = auditor_.RecordChange(*std::move(cancellation), status);
+  if (cancellation && !is_deleted_on_close)
+    std::ignore = auditor_.RecordChange(*std::move(cancellation), status);
+  const auto describe_new_name = [&](std::string_view type, std::string_view detail) {
+    audit::Event description = event;
+    description.type = type;
+    description.path = std::exchange(description.new_path, {});
+    description.detail = detail;
+    return description;
+  };
+  if (has_backup_intent)
+    std::ignore = auditor_.RecordChange(describe_new_name("backup_open", event.type), status);
+  std::optional<audit::Event> deletion;
+  if (is_deleted_on_close && !name.is_link) deletion = describe_new_name("delete", "on close");
   const Status reported_status = auditor_.RecordChange(std::move(event), status);
+  if (deletion) std::ignore = auditor_.RecordChange(*std::move(deletion), status);
   // Other handles of its lease can be durable, although this one is not.
   if (const files::Handle* handle = handles_.Find(handle_id);
       handle != nullptr && !IsWithdrawn(status))
@@ -97,8 +136,10 @@ Task<Status> FileOperations::AddName(TreeId tree_id, std::string_view path, NewN
   audit::Event event =
       auditor_.MakeEvent(name.is_link ? "link" : "rename", tree_id, **tree, path, name.path);
   const auto method = name.is_link ? &FileService::LinkPath : &FileService::RenamePath;
-  const Status status =
-      co_await CallOnTree(tree_id, method, path, name.path, name.can_replace, session_.id);
+  files::ResolvedPaths resolved;
+  const Status status = co_await CallOnTree(tree_id, method, path, name.path, name.can_replace,
+                                            session_.id, &resolved);
+  SessionAuditor::ApplyResolvedPaths(**tree, resolved, event);
   auditor_.RecordRefusal(tree_id, **tree, name.path, status);
   co_return auditor_.RecordChange(std::move(event), status);
 }
@@ -117,9 +158,11 @@ Task<Status> FileOperations::SetPathDescriptor(TreeId tree_id, std::string_view 
   if (!tree) co_return tree.error();
   audit::Event event = auditor_.MakeEvent("set_acl", tree_id, **tree, path);
   event.detail = audit::DescribeUpdate(update);
-  co_return auditor_.RecordChange(
-      std::move(event), co_await CallOnTree(tree_id, &FileService::SetPathDescriptor, path,
-                                            std::move(update), inherits, session_.id));
+  files::ResolvedPaths resolved;
+  const Status status = co_await CallOnTree(tree_id, &FileService::SetPathDescriptor, path,
+                                            std::move(update), inherits, session_.id, &resolved);
+  SessionAuditor::ApplyResolvedPaths(**tree, resolved, event);
+  co_return auditor_.RecordChange(std::move(event), status);
 }
 
 Task<Status> FileOperations::RunAuditedChange(HandleId handle_id, Change kind,

@@ -66,9 +66,7 @@ Task<Result<OpenedFile>> HandleOpener::Open(TreeId tree_id, std::string_view pat
   const OperationTracker::Scope change(session_.path_changes);
   options.session = session_.id;
   const auto make_event = [&](std::string_view type) {
-    audit::Event event = auditor_.MakeEvent(type, tree_id, **tree, path);
-    if (!options.stream_name.empty()) event.path.append(":").append(options.stream_name);
-    return event;
+    return auditor_.MakeEvent(type, tree_id, **tree, path);
   };
   std::optional<audit::Event> backup_open;
   if (IsAuditedBackupOpen(**tree, options)) backup_open = make_event("backup_open");
@@ -94,6 +92,15 @@ Task<Result<OpenedFile>> HandleOpener::Open(TreeId tree_id, std::string_view pat
       directory_period =
           co_await PrepareDirectoryLease(files_, *opened).WithInterruption(&interruption);
     operation.Complete();
+  }
+  files::ResolvedPaths resolved;
+  if (opened && (backup_open || creation || deletion))
+    resolved.path = files_.GetHandleInfo(*opened->handle).path;
+  for (std::optional<audit::Event>* event : {&backup_open, &creation, &deletion}) {
+    if (!*event) continue;
+    // The path of a stream's handle has its name.
+    if (!options.stream_name.empty()) (*event)->path.append(":").append(options.stream_name);
+    SessionAuditor::ApplyResolvedPaths(**tree, resolved, **event);
   }
   if (opened && backup_open) {
     backup_open->detail = DescribeBackupOpen(options.access, opened->action);

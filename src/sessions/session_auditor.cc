@@ -22,6 +22,9 @@ audit::Event SessionAuditor::MakeEvent(std::string_view type, TreeId tree_id,
   audit::Event event = MakeEvent(type);
   files::SharePath share_path = ToSharePath(tree.options, trees_.GetShareName(tree_id), path);
   event.share = std::move(share_path.share);
+  const files::TreeOptions& options = tree.options;
+  event.share_directory =
+      options.root_path.substr(0, options.root_path.size() - options.path_in_share.size());
   event.path = std::move(share_path.path);
   if (!new_path.empty()) event.new_path = ToSharePath(tree.options, "", new_path).path;
   return event;
@@ -35,6 +38,21 @@ audit::Event SessionAuditor::MakeEvent(std::string_view type, HandleId handle_id
                    info->path, new_path);
 }
 
+void SessionAuditor::ApplyResolvedPaths(const files::Tree& tree,
+                                        const files::ResolvedPaths& resolved, audit::Event& event) {
+  const auto apply_path = [&](const std::optional<std::string>& client_path, std::string& field) {
+    if (!client_path) return;
+    std::string path = ToSharePath(tree.options, "", *client_path).path;
+    if (path == field) return;
+    // Another spelling of the same path stays the client's.
+    const auto requested = files::NormalizePath(field);
+    if (!requested || files::FoldName(*requested) != files::FoldName("/" + path))
+      field = std::move(path);
+  };
+  apply_path(resolved.path, event.path);
+  apply_path(resolved.new_path, event.new_path);
+}
+
 void SessionAuditor::RecordRefusal(TreeId tree_id, const files::Tree& tree, std::string_view path,
                                    Status status) {
   if (status == Status::kAccessDenied &&
@@ -45,7 +63,7 @@ void SessionAuditor::RecordRefusal(TreeId tree_id, const files::Tree& tree, std:
 
 // After an I/O error, the change may have taken effect.
 Status SessionAuditor::RecordChange(audit::Event&& event, Status status) {
-  if (status == Status::kSuccess || status == Status::kUnexpectedIoError) {
+  if (!event.type.empty() && (status == Status::kSuccess || status == Status::kUnexpectedIoError)) {
     event.status = status;
     policy_.RecordEvent(std::move(event));
   }

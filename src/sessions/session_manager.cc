@@ -124,10 +124,11 @@ Task<Result<User>> SessionManager::Authenticate(LogonAttempt attempt, std::strin
   co_return co_await context_.policy.Authenticate(std::move(attempt), std::move(password));
 }
 
-Task<Result<User, AdminError>> SessionManager::AuthenticateWithTicket(std::string token) {
+Task<Result<User, AdminError>> SessionManager::AuthenticateWithTicket(std::string token,
+                                                                      std::string& user_name) {
   if (!IsServing()) co_return Fail(AdminError{Status::kRetry});
   auto logon = co_await context_.policy.GetLogonService().AuthenticateWithTicket(
-      std::move(token), identity::LogonProtocol::kNative);
+      std::move(token), identity::LogonProtocol::kNative, &user_name);
   if (logon) co_return std::move(logon->user);
   co_return Fail(AdminError{Status::kLogonFailure, std::move(logon.error())});
 }

@@ -72,7 +72,7 @@ class SessionManager {
   // Checks a password. Fails with kLogonFailure, or with kRetry while the node is not serving.
   Task<Result<User>> Authenticate(LogonAttempt attempt, std::string password);
   // The same for the native protocol's Kerberos token. The error names the cause.
-  Task<Result<User, AdminError>> AuthenticateWithTicket(std::string token);
+  Task<Result<User, AdminError>> AuthenticateWithTicket(std::string token, std::string& user_name);
   // For a logon that a front end refuses. `cause` can be empty.
   void ReportLogonFailure(std::string_view protocol, const LogonAttempt& attempt,
                           std::string_view cause, Status status = Status::kLogonFailure);

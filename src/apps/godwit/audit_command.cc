@@ -92,9 +92,12 @@ std::vector<std::string> SplitPath(const std::string& path) {
   return absl::StrSplit(path, absl::ByAnyChar("/\\"), absl::SkipEmpty());
 }
 
-// Returns `path`, and each SHARE/PATH by which another share reaches that file or one below it.
-std::vector<std::string> ListPathAliases(const proto::ShareListResponse& listing,
-                                         const std::string& path) {
+// Returns the query's path, and each SHARE/PATH by which another share reaches that file or one
+// below it. Only the events of release 0.4.0 need those. It sets the query's share directory, by
+// which the others match.
+std::vector<std::string> ResolveQueryPath(const proto::ShareListResponse& listing,
+                                          proto::AuditQueryRequest& query) {
+  const std::string& path = query.path();
   std::vector<std::string> aliases = {path};
   const std::vector<std::string> names = SplitPath(path);
   if (names.empty()) return aliases;
@@ -103,6 +106,8 @@ std::vector<std::string> ListPathAliases(const proto::ShareListResponse& listing
   });
   const auto inner_path = files::NormalizePath(absl::StrJoin(names.begin() + 1, names.end(), "/"));
   if (share == listing.shares().end() || !inner_path) return aliases;
+  query.set_share_directory(share->path());
+  query.set_path_in_share(*inner_path);
   const std::ptrdiff_t root_depth = std::ssize(SplitPath(share->path()));
   const std::vector<std::string> target = SplitPath(share->path() + *inner_path);
   for (const proto::ShareEntry& other : listing.shares()) {
@@ -124,20 +129,23 @@ std::vector<std::string> ListPathAliases(const proto::ShareListResponse& listing
 
 struct Matches {
   void AddLine(const std::string& line) {
+    if (earlier_lines.contains(line)) return;
     boost::json::object event = boost::json::parse(line).as_object();
     absl::Time time;
     absl::ParseTime(absl::RFC3339_full, GetField(event, "time"), &time, nullptr);
-    if (GetField(event, "type") != "gap") {
-      events.emplace(time, std::move(event));
-    } else if (gap_lines.insert(line).second) {
-      gaps.emplace(time, std::move(event));
-    }
+    const bool is_gap = GetField(event, "type") == "gap";
+    if (is_gap) earlier_lines.insert(line);
+    (is_gap ? gaps : events).emplace(time, std::move(event));
+  }
+
+  void EndQuery() {
+    for (const auto& [time, event] : events) earlier_lines.insert(serialize(event));
   }
 
   EventMap events;
   // No limit applies to these: one that starts before the oldest event shown can extend beyond it.
   EventMap gaps;
-  std::set<std::string> gap_lines;  // The query for each alias returns them.
+  std::set<std::string> earlier_lines;  // The query for each alias can return them.
   bool is_truncated = false;
 };
 
@@ -164,10 +172,11 @@ CommandTask QueryLog(Context& context, const AuditArguments& arguments) {
   const auto listing = co_await FetchShares(context);
   if (!listing) co_return Fail(listing.error());
   Matches matches;
-  for (const std::string& path : ListPathAliases(listing->share_list(), arguments.path)) {
+  for (const std::string& path : ResolveQueryPath(listing->share_list(), *query)) {
     query->set_path(path);
     const auto read = co_await ReadMatches(context, *query, arguments.max_count, matches);
     if (!read) co_return read;
+    matches.EndQuery();
   }
   matches.events.merge(matches.gaps);
   PrintEvents(matches.events, context.is_json);

@@ -34,7 +34,8 @@ int ReportError(const std::string& message, int exit_status) {
 }
 
 // The audit log is in the cluster directory, and shares its losses.
-int RecordAuditGap(FileSystem& file_system, const Configuration& configuration, std::string cause) {
+Result<void, std::string> RecordAuditGap(FileSystem& file_system,
+                                         const Configuration& configuration, std::string cause) {
   const WallTime now = std::chrono::system_clock::now();
   const audit::Event gap{.type = audit::kGapType, .detail = std::move(cause), .time = now};
   const auto written =
@@ -42,10 +43,9 @@ int RecordAuditGap(FileSystem& file_system, const Configuration& configuration, 
                            configuration.node.membership.cluster_directory,
                            configuration.node.audit.max_node_size)
           .WriteEvents(file_system, {&gap, 1}, audit::SegmentWriter::Durability::kEnded, now);
-  if (written) return EXIT_SUCCESS;
-  return ReportError(
-      "cannot record the gap in the audit log: " + std::make_error_code(written.error()).message(),
-      EXIT_FAILURE);
+  return written.map_error([](std::errc error) {
+    return "cannot record the gap in the audit log: " + std::make_error_code(error).message();
+  });
 }
 
 persistent::LastView ReadLastView(const std::filesystem::path& state_directory) {
@@ -68,7 +68,9 @@ int CreateCluster(const Configuration& configuration) {
   fmt::print("The cluster directory {:?} is initialized.{}\n", directory,
              persistent::DescribeRetainedModes(state->view.modes));
   if (state->cluster_id != id || !last_view.cluster_id) return EXIT_SUCCESS;
-  return RecordAuditGap(*file_system, configuration, "the cluster directory was created anew");
+  const auto recorded =
+      RecordAuditGap(*file_system, configuration, "the cluster directory was created anew");
+  return recorded ? EXIT_SUCCESS : ReportError(recorded.error(), EXIT_FAILURE);
 }
 
 // A client may have cancelled such a deletion since. The intent of a rename removes no content.
@@ -86,12 +88,17 @@ int RecoverFromRollback(const Configuration& configuration) {
   const auto file_system = platform::CreateLinuxFileSystem(nullptr);
   const std::string& directory = configuration.node.membership.cluster_directory;
   platform::SqliteReplica replica(configuration.state_directory);
-  const auto report = persistent::RecoverFromRollback(
-      *file_system, directory, replica, configuration.node_id,
-      [&] { return RemoveDeletionIntents(*file_system, directory); });
+  const auto report =
+      persistent::RecoverFromRollback(*file_system, directory, replica, configuration.node_id, [&] {
+        // This precedes the last step, after which the command cannot be repeated.
+        return RemoveDeletionIntents(*file_system, directory).and_then([&] {
+          return RecordAuditGap(*file_system, configuration,
+                                "the cluster directory was rolled back");
+        });
+      });
   if (!report) return ReportError(report.error(), EXIT_FAILURE);
   fmt::print("{}\n", *report);
-  return RecordAuditGap(*file_system, configuration, "the cluster directory was rolled back");
+  return EXIT_SUCCESS;
 }
 
 int RemountStorage(const platform::HostOptions& options) {

@@ -164,7 +164,8 @@ Task<Result<MoveCounts>> SecurityDescriptors::CountMoves(const Tree& tree, std::
 
 Task<Status> SecurityDescriptors::SetPathDescriptor(const Tree& tree, std::string_view path,
                                                     access::DescriptorUpdate update, bool inherits,
-                                                    std::optional<SessionId> session) {
+                                                    std::optional<SessionId> session,
+                                                    ResolvedPaths* resolved) {
   const auto location = co_await ReadPathPermissions(tree, path, {.follows_last_link = false});
   if (!location && location.error() == Status::kNotSameDevice) {
     const auto nested = co_await volumes_.EnterVolume(tree, path);
@@ -174,7 +175,7 @@ Task<Status> SecurityDescriptors::SetPathDescriptor(const Tree& tree, std::strin
       if (status != Status::kSuccess) co_return status;
     }
     co_return co_await SetPathDescriptor(*nested->tree, nested->path, std::move(update), inherits,
-                                         session);
+                                         session, resolved);
   }
   if (!location) co_return location.error();
   if (tree.root->IsInSnapshots(location->path) ||
@@ -196,6 +197,7 @@ Task<Status> SecurityDescriptors::SetPathDescriptor(const Tree& tree, std::strin
     const auto opened = co_await opener_.Open(
         tree, path, {.access = GetRightsToUpdate(update.parts), .session = session});
     if (!opened) co_return opened.error();
+    if (resolved != nullptr) resolved->path = ToClientPath(tree, opened->handle->opened_path.get());
     const Status status = co_await SetDescriptor(*opened->handle, update);
     const Status close_status = co_await handle_closer_.Close(*opened->handle);
     // Otherwise a save has given the path another file.

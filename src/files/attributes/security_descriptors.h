@@ -7,6 +7,7 @@
 
 namespace godwit::files {
 
+struct ResolvedPaths;
 class ChangeReporter;
 class DescriptorCache;
 class EntryLock;
@@ -53,7 +54,7 @@ class SecurityDescriptors {
                                                               std::string_view path);
   Task<Status> SetPathDescriptor(const Tree& tree, std::string_view path,
                                  access::DescriptorUpdate update, bool inherits,
-                                 std::optional<SessionId> session);
+                                 std::optional<SessionId> session, ResolvedPaths* resolved);
   Task<Result<MoveCounts>> CountMoves(const Tree& tree, std::string_view path);
 
  private:

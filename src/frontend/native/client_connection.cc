@@ -279,21 +279,23 @@ Status ClientConnection::NegotiateVersion(Exchange& exchange) {
 Task<Result<sessions::User>> ClientConnection::Authenticate(Exchange& exchange,
                                                             std::string client_address) {
   const proto::SessionSetupRequest& request = exchange.GetRequest().session_setup();
-  auto user = co_await (
-      request.kerberos_token().empty()
-          ? server_.sessions.Authenticate({request.user(), client_address}, request.password())
-          : AuthenticateWithTicket(exchange, request.kerberos_token()));
+  if (!request.kerberos_token().empty())
+    co_return co_await AuthenticateWithTicket(exchange, request.kerberos_token());
+  auto user =
+      co_await server_.sessions.Authenticate({request.user(), client_address}, request.password());
   if (!user && user.error() == Status::kLogonFailure) {
-    server_.sessions.ReportLogonFailure("native", {request.user(), client_address},
-                                        exchange.GetResponse().error_message());
+    server_.sessions.ReportLogonFailure("native", {request.user(), client_address}, "");
   }
   co_return user;
 }
 
 Task<Result<sessions::User>> ClientConnection::AuthenticateWithTicket(Exchange& exchange,
                                                                       std::string token) {
-  auto user = co_await server_.sessions.AuthenticateWithTicket(std::move(token));
+  sessions::LogonAttempt attempt{.client_address = client_address_};
+  auto user = co_await server_.sessions.AuthenticateWithTicket(std::move(token), attempt.name);
   if (user) co_return *std::move(user);
+  if (user.error().status == Status::kLogonFailure)
+    server_.sessions.ReportLogonFailure("native", attempt, user.error().message);
   exchange.GetResponse().set_error_message(user.error().message);
   co_return Fail(user.error().status);
 }

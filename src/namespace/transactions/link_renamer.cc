@@ -35,6 +35,7 @@ struct LinkRenamer::Request {
   bool can_replace = false;
   bool is_hard_link = false;
   bool can_replace_open_file = true;
+  ResolvedPaths* resolved = nullptr;
   int recall_count = 0;  // See DirectoryRenameLocks::WaitUntilUnused.
 };
 
@@ -367,6 +368,9 @@ class LinkRenamer::Attempt {
                   .is_replacing = IsReplacing(),
                   .can_replace = request_.can_replace && !handle_.is_directory,
                   .source_permissions = source_permissions_};
+    if (request_.resolved != nullptr)
+      request_.resolved->new_path =
+          ToClientPath(tree_, GetNewPath().substr(tree_.root->path.size()));
     if (hidden_name_) job.hidden_path = hidden_name_->path;
     const Status status = co_await services_.jobs.ApplyJob(*transaction_, handle_, job);
     has_intent_ = job.has_intent;
@@ -446,8 +450,9 @@ Task<Status> LinkRenamer::AddName(Handle& handle, Request request) {
     call.reset();  // An attempt counts the handle's calls, so AddName's own must be the only one.
     if (!nested) co_return nested.error();
     if (nested->path.empty()) co_return Status::kAccessDenied;
-    co_return co_await AddName(handle, {*nested->tree, nested->path, request.can_replace,
-                                        request.is_hard_link, request.can_replace_open_file});
+    co_return co_await AddName(
+        handle, {*nested->tree, nested->path, request.can_replace, request.is_hard_link,
+                 request.can_replace_open_file, request.resolved});
   }
   auto path = NormalizeClientPath(request.tree, request.path);
   if (!path) co_return path.error();
@@ -482,15 +487,16 @@ Task<Status> LinkRenamer::AddName(Handle& handle, Request request) {
 }
 
 Task<Status> LinkRenamer::Rename(Handle& handle, std::string_view new_path, bool can_replace,
-                                 const Tree* caller) {
+                                 const Tree* caller, ResolvedPaths* resolved) {
   return AddName(handle,
                  {.tree = SelectTree(caller != nullptr ? *caller : *handle.tree, handle.access),
                   .path = std::string(new_path),
-                  .can_replace = can_replace});
+                  .can_replace = can_replace,
+                  .resolved = resolved});
 }
 
 Task<Status> LinkRenamer::PublishFile(Handle& handle, std::string_view new_path, bool can_replace,
-                                      const Tree* caller) {
+                                      const Tree* caller, ResolvedPaths* resolved) {
   const HandleTable::Call call(services_.handles, handle);
   // After the success of this one, the failure of the other would delete the file.
   if (handle.is_publishing) co_return Status::kInvalidParameter;
@@ -502,7 +508,8 @@ Task<Status> LinkRenamer::PublishFile(Handle& handle, std::string_view new_path,
     status = co_await AddName(handle, {.tree = *caller,
                                        .path = std::string(new_path),
                                        .can_replace = can_replace,
-                                       .can_replace_open_file = false});
+                                       .can_replace_open_file = false,
+                                       .resolved = resolved});
     if (status == Status::kSuccess || status == Status::kUnexpectedIoError) needs_deletion = false;
   }
   const bool is_file = !handle.is_directory && !handle.stream;
@@ -526,12 +533,14 @@ Task<Status> LinkRenamer::PublishFile(Handle& handle, std::string_view new_path,
 }
 
 Task<Status> LinkRenamer::CreateHardLink(Handle& handle, std::string_view new_path,
-                                         bool can_replace, const Tree* caller) {
+                                         bool can_replace, const Tree* caller,
+                                         ResolvedPaths* resolved) {
   return AddName(handle,
                  {.tree = SelectTree(caller != nullptr ? *caller : *handle.tree, handle.access),
                   .path = std::string(new_path),
                   .can_replace = can_replace,
-                  .is_hard_link = true});
+                  .is_hard_link = true,
+                  .resolved = resolved});
 }
 
 }  // namespace godwit::files

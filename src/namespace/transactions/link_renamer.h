@@ -21,6 +21,7 @@ class NameRecovery;
 class NamingJobRunner;
 class NestedVolumes;
 class PathPinner;
+struct ResolvedPaths;
 class StreamDeleter;
 class TunnelCache;
 
@@ -56,11 +57,11 @@ class LinkRenamer {
   explicit LinkRenamer(Services services) : services_(services) {}
 
   Task<Status> Rename(Handle& handle, std::string_view new_path, bool can_replace,
-                      const Tree* caller);
+                      const Tree* caller, ResolvedPaths* resolved);
   Task<Status> PublishFile(Handle& handle, std::string_view new_path, bool can_replace,
-                           const Tree* caller);
+                           const Tree* caller, ResolvedPaths* resolved);
   Task<Status> CreateHardLink(Handle& handle, std::string_view new_path, bool can_replace,
-                              const Tree* caller);
+                              const Tree* caller, ResolvedPaths* resolved);
 
  private:
   struct Request;

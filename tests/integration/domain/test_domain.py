@@ -353,6 +353,10 @@ def test_disabling_a_domain_user_ends_its_sessions(member, controller, make_name
         with pytest.raises(godwit.UserRevoked):
             handle.write(0, b"late")
     assert "NT_STATUS_LOGON_FAILURE" in member.run_smbclient(cache, share, "ls")
+    with pytest.raises(godwit.Error, match="LOGON_FAILURE"):
+        member.connect_with_ticket()
+    query = ("audit", "--type=logon", "--user", f"CORP\\{user}")
+    wait_until(lambda: member.run_cli(*query).stdout.count("LOGON_FAILURE") >= 2)
 
 
 def test_user_that_the_domain_has_deleted_is_found_by_sid(member, controller, make_name):
@@ -513,6 +517,9 @@ def test_audit_takes_every_spelling_of_a_domain_user(member, controller, make_na
     for user in [f"corp.test\\{name}", f"{name}@corp.test", f"{name}.berg@mail.test"]:
         assert len(list_events(user)) == 1
     assert not list_events(f"{name}@other.test")
+    new_name = make_name("anne")
+    controller.set_attribute(name, "sAMAccountName", new_name)
+    assert len(list_events(f"CORP\\{new_name}")) == 1
 
 
 def test_sent_change_has_an_unknown_outcome_without_a_new_ticket(

@@ -105,6 +105,18 @@ def test_open_with_the_backup_privilege_is_audited(private_site, connect_user, g
     assert list_events() == expected_events
 
 
+def test_hard_link_with_backup_intent_is_audited(private_site, connect_user, grant_role):
+    site = private_site
+    grant_role(site.cluster, "lena", "backup-operator")
+    lena = connect_user(site, "lena")
+    file_id = lena.open_handle("home/mail", READ_ATTRIBUTES, BACKUP_INTENT)
+    name = "home\\alias".encode("utf-16-le")
+    link_class, request = 11, struct.pack("<16xI", len(name)) + name
+    assert lena.set_info(file_id, link_class, request) == Status.SUCCESS
+    query = ("audit", "--type=backup_open", f"{site.share}/home/alias")
+    wait_until(lambda: "lena" in site.cluster.run_cli(*query).stdout)
+
+
 def test_lists_of_the_share_limit_a_backup_operator(private_site, connect_user, grant_role):
     site = private_site
     grant_role(site.cluster, "lena", "backup-operator")

@@ -149,6 +149,16 @@ TEST_F(AuditLogTest, FloodOfFailedLogonsIsCountedAndDisplacesNothing) {
   EXPECT_THAT(QueryField("detail"), ElementsAre("4000 failed or anonymous logons were omitted"));
 }
 
+TEST_F(AuditLogTest, FloodOfFailedLogonsHidesNoOtherHost) {
+  StartWriter();
+  for (int index = 0; index < 2000; ++index)
+    writer_->RecordEvent(
+        {.type = "logon", .user = "guess", .client_address = fmt::format("192.0.2.1:{}", index)});
+  writer_->RecordEvent({.type = "logon", .user = "ada", .client_address = "192.0.2.2:1"});
+  simulation_.RunFor(3s);
+  EXPECT_THAT(QueryField("client", "user: 'ada'"), ElementsAre("192.0.2.2:1"));
+}
+
 TEST_F(AuditLogTest, OnlyAnExitWithoutAnEndLineIsAGap) {
   StartWriter();
   RecordDeletion("plan");

@@ -19,7 +19,8 @@ TEST_F(FileClusterTest, RenameOrLinkByPathThatOverlapsASaveSucceeds) {
       ASSERT_EQ(second.Create(path), kSuccess);
       ASSERT_EQ(second.Create(draft_path), kSuccess);
       RunUntilIdle();
-      Future request((first.service.*method)(*first.tree, path, backup_path, false, std::nullopt));
+      Future request(
+          (first.service.*method)(*first.tree, path, backup_path, false, std::nullopt, nullptr));
       int remaining_count = event_count;
       ASSERT_TRUE(simulation.RunUntil([&] { return request.IsReady() || remaining_count-- == 0; }));
       is_complete = request.IsReady();

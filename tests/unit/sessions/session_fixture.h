@@ -28,7 +28,8 @@ class FakeDirectory final : public identity::LogonService, public identity::Prin
   bool MayAcceptTickets() const override { return false; }
   std::optional<identity::ComputerAccount> FindComputerAccount() const override { return {}; }
   Task<Result<identity::TicketLogon, std::string>> AuthenticateWithTicket(
-      std::string /*token*/, identity::LogonProtocol /*protocol*/) override {
+      std::string /*token*/, identity::LogonProtocol /*protocol*/,
+      std::string* /*user_name*/) override {
     co_return Fail(std::string("no domain"));
   }
   Task<Result<User>> AuthenticateWithNtlm(LogonAttempt attempt,

@@ -67,8 +67,8 @@ void Authenticator::ImportState(const proto::smb::Authenticator& state) {
 }
 
 Task<Result<AuthenticationStep>> Authenticator::VerifyTicket(std::string token) {
-  auto logon =
-      co_await logons_.AuthenticateWithTicket(std::move(token), identity::LogonProtocol::kSmb);
+  auto logon = co_await logons_.AuthenticateWithTicket(
+      std::move(token), identity::LogonProtocol::kSmb, &claimed_name_);
   if (!logon) {
     failure_cause_ = logon.error();
     co_return Fail(Status::kLogonFailure);

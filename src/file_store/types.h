@@ -121,6 +121,9 @@ struct OpenOptions {
   // For a file that the open creates or truncates. The caller keeps them alive.
   std::span<const ClientAttribute> client_attributes;
   bool needs_maximal_access = false;
+  // It only finds the file of an orphan, so it gets no access and needs none. No client receives
+  // it.
+  bool is_for_restoration = false;
   // The handle serves at most one request before its close, and both have arrived with the open.
   // If that request deletes, it is answered only after the close.
   bool is_for_one_request = false;

@@ -16,6 +16,7 @@ godwit_add_library(records
     master/data_master.cc
     master/delegation_policy.cc
     master/delegator.cc
+    master/guard_validator.cc
     master/guard_withdrawals.cc
     master/location_master.cc
     master/migration_policy.cc

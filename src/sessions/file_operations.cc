@@ -75,10 +75,13 @@ Task<Result<files::ListPage>> FileOperations::ListDirectory(HandleId handle_id,
   co_return co_await CallOnHandle(handle_id, &FileService::List, options);
 }
 
-Task<Result<files::TreePointer>> FileOperations::FindTreeOfHandle(HandleId handle_id) {
+Task<Result<files::TreePointer>> FileOperations::FindTreeOfHandle(HandleId handle_id,
+                                                                  std::string_view next_path) {
   HandleTable::Entry* entry = &handles_.GetEntry(handle_id);
   ++entry->tree_lookup_count;
-  auto tree = co_await trees_.Find(entry->tree_id);
+  const TreeId tree_id = entry->tree_id;
+  if (!next_path.empty()) co_await durable_table_.StorePaths(*entry->handle->claim, next_path);
+  auto tree = co_await trees_.Find(tree_id);
   entry = handles_.FindEntry(handle_id);
   if (entry != nullptr) --entry->tree_lookup_count;
   session_.tree_lookup_end.NotifyAll();
@@ -88,7 +91,8 @@ Task<Result<files::TreePointer>> FileOperations::FindTreeOfHandle(HandleId handl
 Task<Status> FileOperations::AddName(HandleId handle_id, NewName name) {
   const auto tree_id = handles_.FindTreeId(handle_id);
   if (!tree_id) co_return Status::kFileClosed;
-  const auto tree = co_await FindTreeOfHandle(handle_id);
+  const auto tree =
+      co_await FindTreeOfHandle(handle_id, name.is_link ? std::string_view() : name.path);
   if (!tree) co_return tree.error();
   audit::Event event = auditor_.MakeEvent(name.is_link ? "link" : "rename", handle_id, name.path);
   auto method = name.is_link ? &FileService::CreateHardLink : &FileService::Rename;
@@ -123,10 +127,10 @@ Task<Status> FileOperations::AddName(HandleId handle_id, NewName name) {
   if (is_deleted_on_close && !name.is_link) deletion = describe_new_name("delete", "on close");
   const Status reported_status = auditor_.RecordChange(std::move(event), status);
   if (deletion) std::ignore = auditor_.RecordChange(*std::move(deletion), status);
-  // Other handles of its lease can be durable, although this one is not.
+  // Other handles of the file can be durable, although this one is not.
   if (const files::Handle* handle = handles_.Find(handle_id);
       handle != nullptr && !IsWithdrawn(status))
-    co_await durable_table_.UpdateBackups(*handle->claim, handles_.FindDurable(handle_id));
+    co_await durable_table_.StorePaths(*handle->claim, /*next_path=*/{});
   co_return reported_status;
 }
 
@@ -189,12 +193,30 @@ Task<Status> FileOperations::RunAuditedChange(HandleId handle_id, Change kind,
 
 Task<Status> FileOperations::RunDurableChange(DurableHandlePointer handle, Task<Status> change) {
   BackupSender& backups = durable_table_.GetBackups();
-  if (CanLoseWrites(*handle->handle)) handle->has_volatile_writes = true;
+  const bool can_lose_writes = CanLoseWrites(*handle->handle);
+  const auto record_event = [&] {
+    handle->has_volatile_writes |= can_lose_writes;
+    ++handle->change_event_count;
+  };
+  record_event();
   // The backup may exist until the change is acknowledged, since the client would repeat that.
   const Status status = co_await std::move(change);
+  record_event();
   if (handle->claim != nullptr && handle->HasBackup() && !handle->IsRestorable())
     co_await backups.Withdraw(handle);
   if (handle->claim != nullptr) co_await durable_table_.UpdateBackups(*handle->claim, handle);
+  co_return status;
+}
+
+Task<Status> FileOperations::RunDurableFlush(DurableHandlePointer handle, Task<Status> flush) {
+  const std::uint32_t event_count = handle->change_event_count;
+  const Status status = co_await std::move(flush);
+  if (handle->claim == nullptr) co_return status;
+  const bool is_synced = status == Status::kSuccess && handle->change_event_count == event_count;
+  if ((is_synced && std::exchange(handle->has_volatile_writes, false)) ||
+      (handle->HasBackup() && !handle->IsRestorable())) {
+    co_await durable_table_.GetBackups().Synchronize(handle);
+  }
   co_return status;
 }
 

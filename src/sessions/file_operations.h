@@ -64,6 +64,8 @@ class FileOperations {
                                                      entry->tree_id, handle_id);
       if constexpr (kIsChange<Value>) {
         change.emplace(session_.handle_changes);
+        if (entry->durable && IsMethod(method, &files::FileService::Flush))
+          return RunDurableFlush(entry->durable, std::move(call));
         if (entry->durable) return RunDurableChange(entry->durable, std::move(call));
       }
       return call;
@@ -136,12 +138,15 @@ class FileOperations {
                : Change::kNone;
   }
 
-  // Requires: the handle is open.
-  Task<Result<files::TreePointer>> FindTreeOfHandle(HandleId handle_id);
+  // Requires: the handle is open. Unless `next_path` is empty, it also gives that to the backups.
+  Task<Result<files::TreePointer>> FindTreeOfHandle(HandleId handle_id,
+                                                    std::string_view next_path = {});
   Task<Status> RunAuditedChange(HandleId handle_id, Change kind, bool may_change_nothing,
                                 Task<Status> change);
   // Updates the handle's backup before it returns.
   Task<Status> RunDurableChange(std::shared_ptr<DurableHandle> handle, Task<Status> change);
+  // Stores the backup again that unsynced writes have prevented.
+  Task<Status> RunDurableFlush(std::shared_ptr<DurableHandle> handle, Task<Status> flush);
 
   SessionState& session_;
   membership::NodeLease& lease_;

@@ -27,24 +27,16 @@ std::vector<files::LockElement> MakeUnlocks(std::span<const files::LockElement> 
 }
 
 // Returns true if a backup can show the request as successful from its start, so that the two share
-// a round trip. A client that has had no answer cannot tell when its request took effect.
+// a round trip. A client that has had no answer cannot tell when its unlock took effect. A lock can
+// be refused, and would then conflict with its real holder after a crash.
 bool CanAnnounce(const DurableHandle& handle, const LockChange& change) {
-  if (handle.backup_nodes.empty() || !handle.answered_locks) return false;
-  if (change.IsUnlock()) return true;
-  // A refused request would end a persistent handle in a crash.
-  if (handle.durability.is_persistent() || handle.unsequenced_request_count > 1 ||
-      change.elements.size() != 1) {
-    return false;
-  }
-  using files::LockElement;
-  const auto& [range, flags, prefers_shared] = change.elements.front();
-  const bool is_shared = flags == (LockElement::kShared | LockElement::kFailImmediately);
-  const locking::RangeLock lock{
-      range, is_shared ? locking::RangeMode::kShared : locking::RangeMode::kExclusive};
-  const records::HandleClaim& claim = *handle.claim;
-  return (is_shared || flags == (LockElement::kExclusive | LockElement::kFailImmediately)) &&
-         range.IsValid() && HasAny(claim.open.mode.access, locking::kDataAccess) &&
-         !(claim.ranges && claim.ranges->HasLockConflict(claim.open.id, lock));
+  return change.IsUnlock() && !handle.backup_nodes.empty() && handle.answered_locks;
+}
+
+// Returns true if `handle.answered_locks` has each instance of `lock` that its claim has.
+bool IsLockRecorded(const DurableHandle& handle, locking::RangeLock lock) {
+  return std::ranges::count(*handle.answered_locks, lock) >=
+         std::ranges::count(handle.ListLocks(), lock);
 }
 
 Task<Result<Version>> RunWithBackup(Scheduler& scheduler, BackupSender& backups,
@@ -78,7 +70,7 @@ Task<Result<Version>> LockRequests::ChangeLocks(HandleId handle_id,
   auto* const entry = handles_.FindEntry(handle_id);
   if (entry == nullptr || !entry->durable) return change;
   if (entry->durable->durability.timeout() == 0) sequence = {};
-  return ChangeDurableLocks(entry->durable, std::move(change), elements, sequence);
+  return ChangeDurableLocks(entry->durable, std::move(change), elements, sequence, is_imported);
 }
 
 Task<Result<Version>> LockRequests::Lock(HandleId handle_id,
@@ -185,7 +177,7 @@ Task<Result<Version>> LockRequests::Unlock(HandleId handle_id,
 Task<Result<Version>> LockRequests::ChangeDurableLocks(DurableHandlePointer handle,
                                                        Task<Result<Version>> change,
                                                        std::span<const files::LockElement> elements,
-                                                       LockSequence sequence) {
+                                                       LockSequence sequence, bool is_imported) {
   auto& sequences = *handle->durability.mutable_lock_sequences();
   const bool has_sequence = sequence.index != 0;
   if (const auto latest = sequences.find(sequence.index);
@@ -200,7 +192,7 @@ Task<Result<Version>> LockRequests::ChangeDurableLocks(DurableHandlePointer hand
   BackupSender& backups = durable_table_.GetBackups();
   const LockChange request{elements, sequence};
   ++handle->running_lock_request_count;
-  if (handle->unsequenced_request_count == 0 && handle->IsRestorable())
+  if (handle->unsequenced_request_count == 0 && !handle->HasTooManyLocks())
     handle->answered_locks = handle->ListLocks();
   ++handle->unsequenced_request_count;
   const bool is_announced = CanAnnounce(*handle, request);
@@ -213,7 +205,9 @@ Task<Result<Version>> LockRequests::ChangeDurableLocks(DurableHandlePointer hand
   if (--handle->unsequenced_request_count == 0 || handle->claim == nullptr) {
     handle->answered_locks.reset();
   } else if (handle->answered_locks && version) {
-    request.ApplyTo(*handle->answered_locks);
+    // The grant of an imported request can precede the copy of the claim's locks.
+    if (!is_imported || !IsLockRecorded(*handle, GetRangeLock(elements.front())))
+      request.ApplyTo(*handle->answered_locks);
   } else if (handle->answered_locks && request.IsUnlock()) {
     // It can have released some of its ranges.
     const std::vector<locking::RangeLock> locks = handle->ListLocks();

@@ -84,7 +84,7 @@ class LockRequests {
   Task<Result<Version>> ChangeDurableLocks(std::shared_ptr<DurableHandle> handle,
                                            Task<Result<Version>> change,
                                            std::span<const files::LockElement> elements,
-                                           LockSequence sequence);
+                                           LockSequence sequence, bool is_imported = false);
 
   SessionState& session_;
   membership::NodeLease& lease_;

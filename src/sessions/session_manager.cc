@@ -33,7 +33,7 @@ SessionManager::SessionManager(const Context& context, Dependencies dependencies
            .await_client_input = std::bind_front(&SessionManager::AwaitClientInput, this),
            .abandon_session = std::bind_front(&SessionManager::AbandonSession, this)}) {
   durable_service_ = std::make_unique<DurableService>(
-      context_.environment, context_.files, context_.policy.GetIdentityMap(),
+      context_.environment, context_.lease, context_.files, context_.policy.GetIdentityMap(),
       [this](NodeId recipient, DurableService::Message content) {
         SessionMessenger::Message message;
         *message.mutable_durable() = std::move(content);

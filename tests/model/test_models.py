@@ -36,6 +36,9 @@ MUTATIONS = {
         "OUTDATED_MASTER_ANSWERED",
         "OUTDATED_COPY_ACCEPTED", "RELEASE_BEFORE_ACTIVATION", "REPORTER_NOT_RECORDED",
         "COPY_SURVIVES_ABSENCE", "COPY_NOT_REPORTED", "COPY_NOT_PROMOTED"],
+    "guard_validation": [
+        "RESTORED_WITHOUT_VALIDATION", "ACTIVITY_IGNORED", "RETAINED_GUARD_IGNORED",
+        "JOINER_SERVES_AT_ONCE", "REPEATED_VIEW_IS_ABSENCE"],
     "records": [
         "NO_GENERATION_CHECK", "EVICTED_NODE_NOT_AWAITED", "RELEASE_AT_EVICTION",
         "NO_RELEASE_AT_DEATH", "SHARED_RECORD_MIGRATES", "RETAINED_RECORD_NOT_REPORTED",
@@ -148,6 +151,7 @@ def run_verifier(directory, model, definitions):
     ("live_lease", []),
     ("restoration", []),
     ("guard_copies", []),
+    ("guard_validation", []),
     ("moved_deletion", []),
     ("records", ["LOCK_COUNT=3"]),
     ("records", ["LOCK_COUNT=2", "REBUILD_COUNT=1"]),

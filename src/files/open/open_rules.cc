@@ -61,6 +61,7 @@ Result<AccessMask> CheckExistingFile(const Tree& tree, const Location& location,
       (options.kind == FileKind::kRegular || IsTruncating(options.disposition))) {
     return Fail(Status::kFileIsADirectory);
   }
+  if (options.is_for_restoration) return options.access & AccessMask::kBackupIntent;
   // Only its client vouches for a lost handle's access, but this user could clear the attribute.
   const bool is_reconnection =
       options.lease != nullptr && options.lease->lost_grant_id &&

@@ -10,6 +10,7 @@ namespace godwit::records {
 
 // The copies that this node *holds* of other masters' guards. A copy is valid for as long as it
 // exists: each master of its record knows this holder, and withdraws the copy before a conflict.
+// The only exception is the node that its PendingValidation names.
 class GuardCopies {
  public:
   using Visitor = absl::FunctionRef<void(const RecordKey&, OrphanGuard&)>;
@@ -17,8 +18,9 @@ class GuardCopies {
   void Add(const RecordKey& key, OrphanGuard guard) { copies_[{key, guard.id}] = std::move(guard); }
   void Remove(const RecordKey& key, std::uint64_t id) { copies_.erase({key, id}); }
   void Clear() { copies_.clear(); }
-  bool Contains(const RecordKey& key, std::uint64_t id) const {
-    return copies_.contains({key, id});
+  const OrphanGuard* Find(const RecordKey& key, std::uint64_t id) const {
+    const auto entry = copies_.find({key, id});
+    return entry == copies_.end() ? nullptr : &entry->second;
   }
 
   void Visit(Visitor visitor) {

@@ -14,6 +14,11 @@ void Encode(const RecordKey& key, const OrphanGuard& guard, Time now, wire::Orph
   message.set_remaining_enforcement((std::max(guard.enforcement_end, now) - now).count());
   message.set_remaining_lifetime((guard.expiry_time - now).count());
   message.set_backup(guard.backup);
+  if (!guard.validation) return;
+  wire::OrphanGuard::Validation& validation = *message.mutable_validation();
+  validation.set_node(ToInteger(guard.validation->validator.id));
+  validation.set_incarnation(ToInteger(guard.validation->validator.incarnation));
+  validation.set_death_generation(ToInteger(guard.validation->death_generation));
 }
 
 OrphanGuard Decode(const wire::OrphanGuard& message, Time now) {
@@ -24,6 +29,12 @@ OrphanGuard Decode(const wire::OrphanGuard& message, Time now) {
                     .expiry_time = now + Duration(message.remaining_lifetime()),
                     .backup = message.backup()};
   for (const auto& lock : message.locks()) guard.locks.push_back(Decode(lock).lock);
+  if (message.has_validation()) {
+    const wire::OrphanGuard::Validation& validation = message.validation();
+    guard.validation = {
+        {static_cast<NodeId>(validation.node()), Incarnation{validation.incarnation()}},
+        Generation{validation.death_generation()}};
+  }
   return guard;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -9,6 +10,12 @@
 #include "records/master/record.h"
 
 namespace godwit::records {
+
+// Names the node that may have served a record without its guard; see GuardValidator.
+struct PendingValidation {
+  Member validator;
+  Generation death_generation{};  // Of the view that has declared the orphan's node dead.
+};
 
 // What an *orphan*, a durable handle of a dead node, held in its file's record.
 struct OrphanGuard {
@@ -25,6 +32,7 @@ struct OrphanGuard {
   Time enforcement_end;
   Time expiry_time;
   std::string backup;  // Opaque. A guard without one is not replicated.
+  std::optional<PendingValidation> validation;
 };
 
 void Encode(const RecordKey& key, const OrphanGuard& guard, Time now, wire::OrphanGuard& message);

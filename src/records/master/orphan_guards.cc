@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/progress.h"
 #include "records/master/location_master.h"
 #include "records/protocol/entry_origin.h"
 #include "records/protocol/operation_scope.h"
@@ -46,7 +47,9 @@ std::vector<NodeId> OrphanGuards::ListBackupNodes(const RecordKey& key, NodeId n
 }
 
 bool OrphanGuards::AddGuard(const RecordKey& key, OrphanGuard guard, const BackupLinks& links) {
-  const bool can_start = CanStartGuard(key, guard, links.anchors);
+  // This node serves nothing before the reports, so the other copies stay valid.
+  if (change_->awaits_backups) return false;
+  const bool can_start = validator_.PrepareGuard(key, guard, links.anchors, change_->dead_nodes);
   if (buckets_.GetMaster(key) != environment_.self.id) {
     if (!buckets_.HasJustMoved(key)) guard.RemoveReadCaching();
     if (can_start) copies_.Add(key, std::move(guard));
@@ -54,44 +57,9 @@ bool OrphanGuards::AddGuard(const RecordKey& key, OrphanGuard guard, const Backu
   }
   Entry entry{std::move(guard)};
   for (const NodeId node : links.holders) AddHolder(entry, node);
+  if (!can_start) environment_.counters.Increment("durable.lost.unguarded");
   can_start ? InsertGuard(key, std::move(entry)) : WithdrawCopies(key, entry);
   return can_start;
-}
-
-bool OrphanGuards::CanStartGuard(const RecordKey& key, const OrphanGuard& guard,
-                                 std::span<const Incarnation> anchors) const {
-  const NodeId self = environment_.self.id;
-  // Until this node is active, another master can have served the record after the death.
-  if (!buckets_.IsActive(self) || location_master_.FindUser(key)) return false;
-  const NodeId master = buckets_.GetMaster(key);
-  const bool has_moved = buckets_.HasJustMoved(key);
-  // A new master awaits this node's report, which will have the copy.
-  const bool is_reported =
-      has_moved && (buckets_.GetPreviousMaster(key) == self ||
-                    std::ranges::count(dead_nodes_, buckets_.GetPreviousMaster(key)) != 0);
-  const bool is_anchored = std::ranges::count(anchors, buckets_.GetIncarnation(master)) != 0;
-  if (master != self && !is_reported && !(is_anchored && KnowsOwnBuckets(master))) return false;
-  if (!buckets_.HasAbsentNode()) return true;
-  // An absent member can take itself for the master, and use all of its bound after the death.
-  return std::ranges::none_of(buckets_.GetMembers(), [&](Member member) {
-    if (buckets_.IsPresent(member.id)) return false;
-    if (!bounds_.IsComplete(member.id) && (has_moved || !location_master_.IsServing(key)))
-      return true;
-    const locking::Scope* bound = bounds_.FindScope(member.id, key);
-    return bound != nullptr &&
-           (bound->has_link_state || OrphanExclusion{guard.mode, guard.locks}.HasConflict(*bound) ||
-            OrphanExclusion::ForCaching(guard.caching).HasConflict(*bound));
-  });
-}
-
-bool OrphanGuards::KnowsOwnBuckets(NodeId master) const {
-  const Presence& presence = buckets_.GetPresence();
-  const auto has_lost_buckets = [&](NodeId node) {
-    return buckets_.IsMember(node) && (!presence.IsPresent(node) || presence.IsDegraded(node));
-  };
-  return buckets_.IsActive(master) &&
-         std::ranges::none_of(presence.ListAdvancedNodes(buckets_.GetAnnouncedPresence(master)),
-                              has_lost_buckets);
 }
 
 void OrphanGuards::EnforceGuard(const RecordKey& key, std::uint64_t id, Time enforcement_end) {
@@ -115,9 +83,8 @@ void OrphanGuards::RemoveGuards(const RecordKey& key) {
 }
 
 bool OrphanGuards::MayHaveGuard(const RecordKey& key, std::uint64_t id) {
-  if (FindEntry(key, id) == nullptr) return copies_.Contains(key, id);
-  Record* const record = data_master_.GetStore().Find(key);
-  if (record != nullptr && record->table.IsComplete()) ExamineRecord(key, *record);
+  if (FindEntry(key, id) == nullptr) return copies_.Find(key, id) != nullptr;
+  ExamineGuard(key, id);
   return FindEntry(key, id) != nullptr;
 }
 
@@ -136,6 +103,11 @@ bool OrphanGuards::MustWait(const RecordKey& key, Record& record,
   if (Entries* entries = ExamineRecord(key, record)) {
     // InterceptOperation refuses an open.
     if (HasEnforcedConflict(*entries, operation)) return !operation.has_open();
+    if (IsRestoration(operation) && std::ranges::any_of(*entries, [](const auto& item) {
+          return item.second.validation.has_value();
+        })) {
+      return true;
+    }
     for (auto& [id, entry] : *entries) {
       if (!entry.holders.empty() && OutdatesCopies(entry, operation)) WithdrawCopies(key, entry);
     }
@@ -161,6 +133,10 @@ std::optional<wire::OperationResult> OrphanGuards::InterceptOperation(
     // The caching entry of the lease's new node shows each further conflict.
     if (result.caching() == operation.acquire_caching().caching()) {
       for (const std::uint64_t id : ids) entries->at(id).caching = Caching::kNone;
+      // Only one lease has write caching. Its other orphans can only join it on that node.
+      if (HasAny(static_cast<Caching>(result.caching()), Caching::kWrite)) {
+        for (auto& [id, entry] : *entries) entry.caching = Caching::kNone;
+      }
     }
     return result;
   }
@@ -198,6 +174,11 @@ wire::OperationResult OrphanGuards::RestoreHandle(const RecordKey& key, Record& 
   if (entries == nullptr || !entries->contains(adopt.orphan_id()) ||
       !std::ranges::equal(entries->at(adopt.orphan_id()).locks, ranges, {}, {},
                           &locking::RangeEntry::lock)) {
+    return MakeResult(Status::kFileClosed);
+  }
+  if (ConflictsWithEnforcedGuard(*entries, entries->at(adopt.orphan_id()))) {
+    environment_.counters.Increment("durable.lost.conflict");
+    RemoveGuard(key, adopt.orphan_id());
     return MakeResult(Status::kFileClosed);
   }
   wire::Operation operation;
@@ -266,33 +247,32 @@ void OrphanGuards::ExamineRecords() {
 }
 
 void OrphanGuards::HandleChange(const BucketMap::Change& change) {
-  if (!change.nodes.empty()) MoveGuards(change);
-  dead_nodes_ = change.dead_nodes;
+  if (!change.nodes.empty() || !change.dead_nodes.empty()) MoveGuards(change);
+  validator_.HandleProgress();
+  change_ = &change;
   if (handle_change_) handle_change_(change.dead_nodes);
-  dead_nodes_ = {};
+  change_ = nullptr;
 }
 
 void OrphanGuards::MoveGuards(const BucketMap::Change& change) {
   const NodeId self = environment_.self.id;
-  const auto has_changed = [&](NodeId node) { return std::ranges::count(change.nodes, node) != 0; };
+  // A node that raises its own counter can skip the value with which others hold it absent.
+  std::span<const NodeId> absent_nodes;
+  if (!change.is_rebuild) absent_nodes = change.nodes;
   withdrawals_.DiscardMovedBuckets();
   // While this node was absent, other masters can have served without its report.
-  if (has_changed(self)) {
-    files_.clear();
+  if (std::ranges::count(absent_nodes, self) != 0) {
+    for (auto& [key, entries] : std::exchange(files_, {})) {
+      for (auto& [id, entry] : entries) {
+        if (!entry.is_provisional) validator_.RetainGuard(key, static_cast<OrphanGuard&&>(entry));
+      }
+    }
     copies_.Clear();
   }
   for (auto file = files_.begin(); file != files_.end();) {
     auto& [key, entries] = *file;
-    const bool has_moved = buckets_.HasJustMoved(key);
-    for (auto next = entries.begin(); next != entries.end();) {
-      Entry& entry = next->second;
-      std::erase_if(entry.copied_nodes, has_changed);
-      // The same holds for the nodes that have reported a provisional guard.
-      const bool is_unfounded = entry.is_provisional && entry.copied_nodes.empty();
-      if (is_unfounded && !has_moved) EndGuard(key, entry);
-      if (has_moved && !entry.is_provisional) copies_.Add(key, static_cast<OrphanGuard&&>(entry));
-      next = has_moved || is_unfounded ? entries.erase(next) : std::next(next);
-    }
+    for (auto next = entries.begin(); next != entries.end();)
+      next = UpdateEntry(key, next->second, absent_nodes) ? std::next(next) : entries.erase(next);
     file = entries.empty() ? files_.erase(file) : std::next(file);
   }
   const Time now = environment_.scheduler.GetTime();
@@ -302,11 +282,31 @@ void OrphanGuards::MoveGuards(const BucketMap::Change& change) {
     if (buckets_.GetMaster(key) == self) own_guards.emplace_back(key, guard);
     return buckets_.GetMaster(key) == self;
   });
-  for (auto& [key, guard] : own_guards) InsertGuard(key, {std::move(guard)});
+  for (auto& [key, guard] : own_guards) {
+    if (validator_.ValidateGuard(key, guard)) InsertGuard(key, {std::move(guard)});
+  }
+}
+
+bool OrphanGuards::UpdateEntry(const RecordKey& key, Entry& entry,
+                               std::span<const NodeId> absent_nodes) {
+  CountBulkStep();
+  if (buckets_.HasJustMoved(key)) {
+    if (!entry.is_provisional) copies_.Add(key, static_cast<OrphanGuard&&>(entry));
+    return false;
+  }
+  std::erase_if(entry.copied_nodes,
+                [&](NodeId node) { return std::ranges::count(absent_nodes, node) != 0; });
+  // A provisional guard is valid only if one of its reporters has not been absent.
+  const bool is_unfounded = entry.is_provisional && entry.copied_nodes.empty();
+  if (!is_unfounded && validator_.ValidateGuard(key, entry)) return true;
+  environment_.counters.Increment("durable.lost.unguarded");
+  EndGuard(key, entry);
+  return false;
 }
 
 void OrphanGuards::ReportCopies(Epoch epoch, GuardCopies::Visitor visitor) {
   copies_.Visit([&](const RecordKey& key, OrphanGuard& guard) {
+    CountBulkStep();
     if (buckets_.IsCurrent(key, epoch)) return;
     visitor(key, guard);
     guard.RemoveReadCaching();
@@ -322,16 +322,23 @@ void OrphanGuards::MergeGuard(NodeId sender, const RecordKey& key, OrphanGuard g
   // An implied record lacks the write that this node's client has completed during the takeover.
   if (location_master_.HasDeferredRelease(key)) guard.RemoveReadCaching();
   Entry reported{std::move(guard)};
+  reported.has_unvalidated_copies = reported.validation.has_value();
+  if (!validator_.ValidateGuard(key, reported)) return;
   Entry* const existing = FindEntry(key, reported.id);
-  Entry& entry = existing != nullptr ? *existing : reported;
+  const bool replaces_existing =
+      existing != nullptr && existing->validation && !reported.validation;
+  if (replaces_existing) reported.holders = std::exchange(existing->holders, {});
+  Entry& entry = existing != nullptr && !replaces_existing ? *existing : reported;
   AddHolder(entry, sender);
+  // A copy that awaits its validation proves nothing for a guard that does not.
+  if (reported.validation && !entry.validation) return;
   entry.copied_nodes.push_back(sender);
-  if (existing != nullptr) {
+  entry.has_unvalidated_copies |= reported.has_unvalidated_copies;
+  if (&entry == existing) {
     // Only the previous master reports read caching.
     if (entry.caching == Caching::kNone && !HasAny(reported.caching, Caching::kWrite))
       entry.caching = reported.caching;
-    if (Record* record = data_master_.GetStore().Find(key)) ExamineRecord(key, *record);
-    return;
+    return ExamineGuard(key, entry.id);
   }
   if (location_master_.FindUser(key)) return WithdrawCopies(key, reported);
   reported.is_provisional = true;
@@ -341,12 +348,16 @@ void OrphanGuards::MergeGuard(NodeId sender, const RecordKey& key, OrphanGuard g
 }
 
 void OrphanGuards::HandleProgress() {
+  validator_.HandleProgress();
   withdrawals_.ReleaseEvictedHolders();
   std::vector<RecordKey> keys;
   for (auto& [key, entries] : files_) {
     if (!location_master_.IsServing(key)) continue;
     keys.push_back(key);
-    for (auto& [id, entry] : entries) entry.is_provisional = false;
+    for (auto& [id, entry] : entries) {
+      entry.is_provisional = false;
+      if (std::exchange(entry.has_unvalidated_copies, false)) entry.copied_nodes.clear();
+    }
   }
   copy_sweep_.Cancel();
   copy_sweep_.Start(std::move(keys));
@@ -360,14 +371,16 @@ OrphanGuards::Entry* OrphanGuards::FindEntry(const RecordKey& key, std::uint64_t
 }
 
 void OrphanGuards::InsertGuard(const RecordKey& key, Entry entry) {
-  if (FindEntry(key, entry.id) != nullptr) RemoveGuard(key, entry.id);
+  CountBulkStep();
+  const std::uint64_t id = entry.id;
+  if (FindEntry(key, id) != nullptr) RemoveGuard(key, id);
   entry.is_enforced = environment_.scheduler.GetTime() < entry.enforcement_end;
   ScheduleExpiry(entry.is_enforced ? entry.enforcement_end : entry.expiry_time);
   AddBarriers(key, entry);
   if (!entry.holders.empty() && HasConflictingWaiter(key, entry)) WithdrawCopies(key, entry);
-  files_[key].emplace(std::uint64_t{entry.id}, std::move(entry));
+  files_[key].emplace(id, std::move(entry));
   // An implied record loses an entry with its claim, before the operation that removes it.
-  if (Record* record = data_master_.GetStore().Find(key)) ExamineRecord(key, *record);
+  ExamineGuard(key, id);
 }
 
 void OrphanGuards::EndGuard(const RecordKey& key, Entry& entry) {
@@ -392,6 +405,7 @@ void OrphanGuards::SendCopies(const RecordKey& key) {
   const std::vector<NodeId> nodes =
       buckets_.ListSuccessors(key, environment_.self.id, kHolderCount);
   for (auto& [id, entry] : *entries) {
+    CountBulkStep();
     if (entry.backup.empty() || HasConflictingWaiter(key, entry)) continue;
     for (const NodeId node : nodes) {
       if (std::ranges::count(entry.copied_nodes, node) != 0) continue;
@@ -430,6 +444,9 @@ bool OrphanGuards::OutdatesCopies(const Entry& entry, const wire::Operation& ope
     return !entry.is_enforced && OrphanExclusion{.locks = entry.locks}.HasConflict(
                                      GetRequestScope(Decode(operation.acquire())));
   }
+  // See InterceptOperation for the other orphans of a lease with write caching.
+  if (!operation.acquire_caching().orphan_ids().empty() && HasAny(entry.caching, Caching::kWrite))
+    return true;
   return operation.has_update_link() || operation.adopt().orphan_id() == entry.id ||
          std::ranges::count(operation.acquire_caching().orphan_ids(), entry.id) != 0;
 }
@@ -477,29 +494,53 @@ void OrphanGuards::EndEnforcement(const RecordKey& key, Entry& entry) {
 OrphanGuards::Entries* OrphanGuards::ExamineRecord(const RecordKey& key, Record& record) {
   const auto file = files_.find(key);
   if (file == files_.end()) return nullptr;
-  const bool is_deleted = std::ranges::any_of(record.table.GetOpens().GetLinkStates(),
-                                              &locking::LinkState::NeedsUnlink);
+  CountBulkStep();
   Entries& entries = file->second;
   for (auto next = entries.begin(); next != entries.end();) {
     Entry& entry = next++->second;
-    const bool has_caching_conflict =
-        OrphanExclusion::ForCaching(entry.caching).HasConflict(record);
-    // An incomplete table can still have the orphan's own locks, and grants or releases none.
-    OrphanExclusion exclusion{entry.mode};
-    if (record.table.IsComplete()) exclusion.locks = entry.locks;
-    // The client's cached writes cannot be sent after another client has opened the file.
-    if (is_deleted || (has_caching_conflict && HasAny(entry.caching, Caching::kWrite)) ||
-        exclusion.HasConflict(record)) {
-      environment_.counters.Increment("durable.lost.conflict");
-      EndGuard(key, entry);
-      entries.erase(std::uint64_t{entry.id});
-    } else if (has_caching_conflict) {
-      entry.caching = Caching::kNone;
-    }
+    if (!ApplyConflicts(record, entry)) continue;
+    environment_.counters.Increment("durable.lost.conflict");
+    EndGuard(key, entry);
+    entries.erase(std::uint64_t{entry.id});
   }
   if (!entries.empty()) return &entries;
   files_.erase(file);
   return nullptr;
+}
+
+void OrphanGuards::ExamineGuard(const RecordKey& key, std::uint64_t id) {
+  Record* const record = data_master_.GetStore().Find(key);
+  if (record == nullptr || !ApplyConflicts(*record, files_.at(key).at(id))) return;
+  environment_.counters.Increment("durable.lost.conflict");
+  RemoveGuard(key, id);
+}
+
+bool OrphanGuards::ApplyConflicts(Record& record, Entry& entry) {
+  if (std::ranges::any_of(record.table.GetOpens().GetLinkStates(),
+                          &locking::LinkState::NeedsUnlink)) {
+    return true;
+  }
+  if (OrphanExclusion::ForCaching(entry.caching).HasConflict(record)) {
+    // The client's cached writes cannot be sent after another client has opened the file.
+    if (HasAny(entry.caching, Caching::kWrite)) return true;
+    entry.caching = Caching::kNone;
+  }
+  // An incomplete table can still have the orphan's own locks, and grants or releases none.
+  OrphanExclusion exclusion{entry.mode};
+  if (record.table.IsComplete()) exclusion.locks = entry.locks;
+  return exclusion.HasConflict(record);
+}
+
+// The backup of a durable handle can have a lock whose release was not answered.
+bool OrphanGuards::ConflictsWithEnforcedGuard(const Entries& entries, const Entry& entry) {
+  return !entry.is_enforced && std::ranges::any_of(entry.locks, [&](locking::RangeLock lock) {
+    locking::Scope scope;
+    scope.AddRange(lock);
+    return std::ranges::any_of(entries, [&](const auto& item) {
+      return item.second.is_enforced &&
+             OrphanExclusion{.locks = item.second.locks}.HasConflict(scope);
+    });
+  });
 }
 
 bool OrphanGuards::HasEnforcedConflict(const Entries& entries, const wire::Operation& operation) {
@@ -528,7 +569,9 @@ void OrphanGuards::ExpireGuards() {
     auto& [key, entries] = *file;
     for (auto next = entries.begin(); next != entries.end();) {
       Entry& entry = next->second;
+      CountBulkStep();
       if (now >= entry.expiry_time) {
+        environment_.counters.Increment("durable.lost.timeout");
         EndGuard(key, entry);
         next = entries.erase(next);
         continue;

@@ -7,6 +7,7 @@
 
 #include "records/master/bound_table.h"
 #include "records/master/guard_copies.h"
+#include "records/master/guard_validator.h"
 #include "records/master/guard_withdrawals.h"
 #include "records/master/key_sweep.h"
 
@@ -47,9 +48,9 @@ class OrphanGuards {
         claims_(claims),
         buckets_(buckets),
         outbox_(outbox),
-        bounds_(bounds),
         data_master_(data_master),
-        location_master_(location_master) {}
+        location_master_(location_master),
+        validator_(environment.self, buckets, bounds, location_master) {}
 
   // The methods for the owner of the backups.
 
@@ -106,23 +107,22 @@ class OrphanGuards {
     bool is_enforced = false;
     // It is known only from reports, in a takeover that is not served yet.
     bool is_provisional = false;
-    locking::EntryId barrier_id{};  // Zero unless the record has its locks as barriers.
-    std::vector<Member> holders;    // The nodes that may have a copy.
+    bool has_unvalidated_copies = false;  // Among `copied_nodes`.
+    locking::EntryId barrier_id{};        // Zero unless the record has its locks as barriers.
+    std::vector<Member> holders;          // The nodes that may have a copy.
     // Those that have been sent or have reported one, and have not been absent since.
     std::vector<NodeId> copied_nodes;
   };
   using Entries = std::map<std::uint64_t, Entry>;
 
-  bool CanStartGuard(const RecordKey& key, const OrphanGuard& guard,
-                     std::span<const Incarnation> anchors) const;
-  // Returns true if `master` has learned of its buckets, or does so from the views.
-  bool KnowsOwnBuckets(NodeId master) const;
   Entry* FindEntry(const RecordKey& key, std::uint64_t id);
   // The guard can end inside this call.
   void InsertGuard(const RecordKey& key, Entry entry);
   // Precedes the erasure of `entry`.
   void EndGuard(const RecordKey& key, Entry& entry);
   void MoveGuards(const BucketMap::Change& change);
+  // Returns false if the guard has ended or become a copy.
+  bool UpdateEntry(const RecordKey& key, Entry& entry, std::span<const NodeId> absent_nodes);
   void AddHolder(Entry& entry, NodeId node) const;
   void SendCopies(const RecordKey& key);
   void WithdrawCopies(const RecordKey& key, Entry& entry);
@@ -138,6 +138,12 @@ class OrphanGuards {
   // Ends the guards, or their caching, with which an entry of the record conflicts. Returns the
   // others, or null.
   Entries* ExamineRecord(const RecordKey& key, Record& record);
+  // Does the same for the guard `id` only, if the record exists.
+  void ExamineGuard(const RecordKey& key, std::uint64_t id);
+  // Returns true if the guard must end. Otherwise, it can lose its read caching.
+  static bool ApplyConflicts(Record& record, Entry& entry);
+  // Returns true if the orphan of `entry` conflicts with another one that is enforced.
+  static bool ConflictsWithEnforcedGuard(const Entries& entries, const Entry& entry);
   static bool HasEnforcedConflict(const Entries& entries, const wire::Operation& operation);
   wire::OperationResult RestoreHandle(const RecordKey& key, Record& record, Entries* entries,
                                       const wire::Operation::Adopt& adopt);
@@ -148,13 +154,13 @@ class OrphanGuards {
   ClaimTable& claims_;
   const BucketMap& buckets_;
   Outbox& outbox_;
-  const BoundTable& bounds_;
   DataMaster& data_master_;
   const LocationMaster& location_master_;
+  GuardValidator validator_;
   ChangeHandler handle_change_;
   ArrivalHandler handle_arrival_;
-  std::span<const NodeId> dead_nodes_;  // During `handle_change_`.
-  std::map<RecordKey, Entries> files_;  // Of this node's buckets.
+  const BucketMap::Change* change_ = nullptr;  // During `handle_change_`.
+  std::map<RecordKey, Entries> files_;         // Of this node's buckets.
   GuardCopies copies_;
   GuardWithdrawals withdrawals_{claims_, buckets_, outbox_, data_master_};
   KeySweep copy_sweep_{environment_.scheduler, [this](const RecordKey& key) { SendCopies(key); }};

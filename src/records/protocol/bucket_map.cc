@@ -42,16 +42,19 @@ bool IsRebuildRequest(const cluster_log::View& previous_view, const cluster_log:
 }  // namespace
 
 BucketMap::Change BucketMap::ApplyView(const cluster_log::View& view) {
-  Change change;
-  const bool is_rebuild = IsRebuildRequest(view_, view);
+  Change change{.is_rebuild = IsRebuildRequest(view_, view)};
   Presence presence = presence_;
   for (const auto& [node, participant] : participants_) {
     const Member member{node, participant.incarnation};
-    if (is_rebuild) presence.RaiseCounter(node, presence.GetCounter(node) + Presence::kCycleLength);
+    if (change.is_rebuild)
+      presence.RaiseCounter(node, presence.GetCounter(node) + Presence::kCycleLength);
     if (view.HasMember(member) || std::ranges::count(view.evicted, member) != 0) continue;
     change.dead_nodes.push_back(node);
+    change.awaits_backups |= CanValidateGuards() && LacksBackupsOf(participant);
     presence.SetAbsent(node);
   }
+  if (change.awaits_backups)
+    presence.RaiseCounter(self_, presence.GetCounter(self_) + Presence::kCycleLength);
   for (const NodeId node : change.dead_nodes) participants_.erase(node);
 
   const Generation first_generation = IsInitialized() ? view.generation : Generation{};
@@ -128,6 +131,12 @@ bool BucketMap::IsCurrent(const RecordKey& key, NodeId sender, Epoch epoch) cons
   return epoch == GetEpoch() || !IsMovedBy(GetBucketIndex(key), ListChangedNodes(sender, epoch));
 }
 
+bool BucketMap::MayActAsMaster(const RecordKey& key, NodeId node) const {
+  const NodeId master = GetMaster(key);
+  return IsMovedBy(GetBucketIndex(key), {&node, 1}) ||
+         GetAnnouncedPresence(node).GetCounter(master) != presence_.GetCounter(master);
+}
+
 bool BucketMap::HasSamePresence(NodeId sender, Epoch epoch) const {
   return epoch == GetEpoch() || ListChangedNodes(sender, epoch).empty();
 }
@@ -173,6 +182,12 @@ std::vector<NodeId> BucketMap::ListChangedNodes(NodeId sender, Epoch epoch) cons
     if (peer.change_epochs[index] > epoch) nodes.push_back(static_cast<NodeId>(index));
   }
   return nodes;
+}
+
+bool BucketMap::LacksBackupsOf(const Participant& peer) const {
+  // A peer that has joined later has no handle before its first announcement.
+  if (peer.presence.GetCounters().empty()) return peer.first_generation == Generation{};
+  return !is_degraded_ && (!peer.presence.IsPresent(self_) || peer.presence.IsDegraded(self_));
 }
 
 bool BucketMap::IsMovedBy(std::size_t index, std::span<const NodeId> changed_nodes) const {

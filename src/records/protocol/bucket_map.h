@@ -26,6 +26,9 @@ enum class Epoch : std::uint64_t {};
 // *moved* if the counter has changed of its master, or of a node that ranks higher for it. A view
 // that repeats its predecessor raises all counters, and so rebuilds every bucket where it is.
 //
+// A silent node cannot send its backups to a master that joins or returns. At its death, that
+// master therefore raises its own counter, and obtains the guards from the reports.
+//
 // A member can make itself degraded, and then has buckets only if all present members are degraded.
 class BucketMap {
  public:
@@ -33,6 +36,9 @@ class BucketMap {
   struct Change {
     std::vector<NodeId> nodes;  // Those whose counters have changed.
     std::vector<NodeId> dead_nodes;
+    bool is_rebuild = false;  // A repeated view has changed the counters, so no node was absent.
+    // This node has raised its own counter, because a dead node's backups are on other nodes.
+    bool awaits_backups = false;
   };
 
   explicit BucketMap(NodeId self) : self_(self) {}
@@ -64,6 +70,10 @@ class BucketMap {
   bool HasJustMoved(const RecordKey& key) const { return GetMoveEpoch(key) == GetEpoch(); }
   // Requires: HasJustMoved.
   NodeId GetPreviousMaster(const RecordKey& key) const { return GetBucket(key).previous_master; }
+
+  // Returns true if `node`, which is absent, can still take itself for the key's master.
+  bool MayActAsMaster(const RecordKey& key, NodeId node) const;
+  bool CanValidateGuards() const { return view_.cluster_version >= cluster_log::kRelease05Version; }
 
   // Returns false if the key's bucket has moved since this node was in `epoch`.
   bool IsCurrent(const RecordKey& key, Epoch epoch) const {
@@ -139,6 +149,8 @@ class BucketMap {
   const Bucket& GetBucket(const RecordKey& key) const { return buckets_[GetBucketIndex(key)]; }
   // Returns the nodes whose counters have changed since `sender`, a peer, was in `epoch`.
   std::vector<NodeId> ListChangedNodes(NodeId sender, Epoch epoch) const;
+  // Returns true if this node has buckets for which `peer` has chosen other backup nodes.
+  bool LacksBackupsOf(const Participant& peer) const;
   bool IsMovedBy(std::size_t index, std::span<const NodeId> changed_nodes) const;
   // Makes this node present and the non-members absent, then returns the nodes that have changed.
   std::vector<NodeId> ApplyPresence(Presence presence);

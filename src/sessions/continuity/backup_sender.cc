@@ -27,6 +27,9 @@ constexpr std::size_t kExportsPerPause = 16;
 constexpr Duration kExportPause = 500us;
 constexpr Duration kMaxBatchDelay = 20ms;
 constexpr Duration kHeartbeatInterval = 500ms;
+// A node that cannot renew its lease sends heartbeats until its eviction. They count only for this
+// long after its last renewal, so that their enforcement ends within 15 s of that failure.
+constexpr Duration kMaxRenewalInterval = 2s;
 constexpr Duration kAnswerPollInterval = 1ms;
 constexpr std::size_t kArenaBlockSize = 4096;
 
@@ -127,11 +130,15 @@ void BackupSender::Relocate(DurableHandle& handle) {
   if (handle.claim == nullptr) return;
   const std::vector<NodeId> nodes = ListBackupNodes(handle, kCopyCount);
   const auto [wrong_node, missing_node] = std::ranges::mismatch(handle.backup_nodes, nodes);
+  const bool has_further_copies = !handle.anchors.empty();
   if (handle.backup_nodes.empty() || wrong_node != handle.backup_nodes.end()) {
     Store(handle);
-  } else if (missing_node != nodes.end()) {
+  } else if (missing_node == nodes.end()) {
+    return;
+  } else if (!has_further_copies) {
     ScheduleReplication(handle);  // The cluster can have had too few nodes.
   }
+  if (has_further_copies) ScheduleImmediateReplication(handle);
 }
 
 Task<> BackupSender::Synchronize(DurableHandlePointer handle) {
@@ -264,6 +271,13 @@ void BackupSender::ScheduleReplication(DurableHandle& handle) {
     replication_timer_.Start(kReplicationDelay, [this] { ReplicateHandles(); });
 }
 
+// The later entry of SendFirstCopy is void once this one has changed the backup version.
+void BackupSender::ScheduleImmediateReplication(DurableHandle& handle) {
+  if (replications_.empty() || replications_.front().time != Time::min())
+    replication_timer_.Start(kFullBatchInterval, [this] { ReplicateHandles(); });
+  replications_.push_front({Time::min(), handle.weak_from_this(), handle.backup_version});
+}
+
 void BackupSender::ReplicateHandles() {
   const Time now = environment_.scheduler.GetTime();
   std::vector<DurableHandlePointer> handles;
@@ -281,7 +295,7 @@ void BackupSender::ReplicateHandles() {
       handles.size() == kReplicationBatchSize ? kFullBatchInterval : kReplicationInterval;
   tasks_.Spawn(SendFurtherCopies(std::move(handles)));
   if (replications_.empty()) return;
-  replication_timer_.Start(std::max(replications_.front().time - now, interval),
+  replication_timer_.Start(std::max(replications_.front().time, now + interval) - now,
                            [this] { ReplicateHandles(); });
 }
 
@@ -331,8 +345,10 @@ Task<> BackupSender::SendFurtherCopies(std::vector<DurableHandlePointer> handles
 BackupSender::Change& BackupSender::AddChange(NodeId node, HandleId id) {
   if (!batch_timer_.IsPending()) {
     batch_timer_.Start(kMaxBatchDelay, [this] {
-      for (auto& [recipient, batch] : std::exchange(batches_, {}))
-        poll_.SendMessage(recipient, std::move(batch));
+      while (!batches_.empty()) {
+        const NodeId recipient = batches_.begin()->first;
+        poll_.SendMessage(recipient, TakeBatch(recipient));
+      }
     });
   }
   Change& change = *batches_[node].mutable_backups()->add_changes();
@@ -353,7 +369,10 @@ void BackupSender::ScheduleBatch(NodeId node) {
 proto::durable::Message BackupSender::TakeBatch(NodeId node) {
   proto::durable::Message batch;
   if (auto queued = batches_.extract(node)) batch = std::move(queued.mapped());
-  batch.mutable_backups();
+  const Time now = environment_.scheduler.GetTime();
+  if (std::exchange(lease_expiry_, lease_.GetExpiry()) != lease_.GetExpiry()) renewal_time_ = now;
+  batch.mutable_backups()->set_overdue_duration(
+      std::max(now - renewal_time_ - kMaxRenewalInterval, Duration{}).count());
   return batch;
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "membership/member_poll.h"
+#include "membership/node_lease.h"
 #include "sessions/continuity/durable_handle.h"
 
 namespace godwit::sessions {
@@ -20,8 +21,9 @@ using DurablePoll = membership::MemberPoll<proto::durable::Message>;
 // restore too much, so whatever outdates it waits until it is replaced or withdrawn.
 class BackupSender {
  public:
-  BackupSender(Environment environment, files::FileService& files, DurablePoll& poll)
-      : environment_(environment), files_(files), poll_(poll) {}
+  BackupSender(Environment environment, const membership::NodeLease& lease,
+               files::FileService& files, DurablePoll& poll)
+      : environment_(environment), lease_(lease), files_(files), poll_(poll) {}
 
   // Does nothing unless the handle can have a backup.
   void Store(DurableHandle& handle);
@@ -77,6 +79,7 @@ class BackupSender {
   Task<> RemoveAnchors(std::vector<DurableHandlePointer> handles);
   Task<> ConfirmChanges(DurableHandle& handle);
   void ScheduleReplication(DurableHandle& handle);
+  void ScheduleImmediateReplication(DurableHandle& handle);
   void ReplicateHandles();
   Task<> SendFurtherCopies(std::vector<DurableHandlePointer> handles);
   void SendHeartbeats();
@@ -89,12 +92,15 @@ class BackupSender {
   Task<> WaitForNodes(std::set<NodeId> nodes);
 
   Environment environment_;
+  const membership::NodeLease& lease_;
   files::FileService& files_;
   DurablePoll& poll_;
   std::map<NodeId, proto::durable::Message> batches_;
   std::vector<NodeId> scheduled_nodes_;
   std::deque<Replication> replications_;  // In time order.
   int persistent_handle_count_ = 0;
+  Time lease_expiry_;  // As TakeBatch has last seen it.
+  Time renewal_time_;  // When it first saw that value.
   Timer batch_timer_{environment_.scheduler};
   Timer replication_timer_{environment_.scheduler};
   Timer heartbeat_timer_{environment_.scheduler};

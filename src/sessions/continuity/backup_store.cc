@@ -1,6 +1,7 @@
 #include "sessions/continuity/backup_store.h"
 
 #include "base/check.h"
+#include "base/progress.h"
 #include "base/wire_structure.h"
 #include "sessions/continuity/durable_request.h"
 
@@ -28,7 +29,7 @@ BackupStore::BackupStore(Environment environment, records::OrphanGuards& guards)
 
 void BackupStore::ApplyChanges(NodeId origin, const proto::durable::Message::Backups& batch) {
   auto& [backups, message_time, moves] = origins_[origin];
-  message_time = environment_.scheduler.GetTime();
+  message_time = environment_.scheduler.GetTime() - Duration(batch.overdue_duration());
   for (const auto& change : batch.changes()) {
     const HandleId id{change.id()};
     if (change.backup().empty() && !change.holders().empty()) {
@@ -68,6 +69,7 @@ bool BackupStore::HasBackup(const Locate& query) const {
 void BackupStore::DiscardBackups(HandleFilter filter) {
   for (auto& [node, origin] : origins_) {
     boost::unordered::erase_if(origin.backups, [&](auto& entry) {
+      CountBulkStep();
       if (!filter(entry.second.Decode().handles(0).durability())) return false;
       EndReplay(entry.second);
       return true;
@@ -101,6 +103,7 @@ void BackupStore::HandleDeadNodes(std::span<const NodeId> dead_nodes) {
 }
 
 void BackupStore::AddOrphan(const Backup& backup, Time message_time, std::optional<NodeId> source) {
+  CountBulkStep();
   HandleSet set = backup.Decode();
   const HandleState& state = set.handles(0);
   const Durability& durability = state.durability();
@@ -177,6 +180,7 @@ void BackupStore::RemoveOrphan(HandleId id) {
 
 void BackupStore::RemoveOrphans(absl::FunctionRef<bool(const HandleState&)> is_selected) {
   for (auto next = orphans_.begin(); next != orphans_.end();) {
+    CountBulkStep();
     const auto& [id, orphan] = *next++;
     if (is_selected(orphan.set.handles(0))) RemoveOrphan(id);
   }

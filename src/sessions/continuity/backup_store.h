@@ -63,7 +63,7 @@ class BackupStore {
 
   struct Origin {
     boost::unordered_flat_map<HandleId, Backup> backups;
-    Time message_time;  // Of its latest batch.
+    Time message_time;  // Of its latest batch, or of the earlier failure of its lease renewal.
     // The backups that also count for the node to which their handles move.
     std::map<HandleId, Move> moves;
   };

@@ -59,15 +59,15 @@ bool DurableHandle::IsRestorable() const {
       (!durability.is_persistent() || claim->lease->is_arriving)) {
     return false;
   }
-  if (unsequenced_request_count > 0
-          ? !answered_locks
-          : claim->ranges && claim->ranges->GetSize() > GetMaxLockCount() &&
-                !durability.is_persistent()) {
-    return false;
-  }
+  if (unsequenced_request_count > 0 ? !answered_locks : HasTooManyLocks()) return false;
   const records::LinkClaim* link = claim->file->FindLink(claim->open.link);
   return !DeletesFile() && handle->sync_status == Status::kSuccess &&
          !handle->has_unconfirmed_rename && (link == nullptr || !link->state.NeedsUnlink());
+}
+
+bool DurableHandle::HasTooManyLocks() const {
+  return !durability.is_persistent() && claim->ranges &&
+         claim->ranges->GetSize() > kMaxDurableLockCount;
 }
 
 bool DurableHandle::IsAwaited(Time now) const {

@@ -73,16 +73,16 @@ struct DurableHandle : std::enable_shared_from_this<DurableHandle> {
            running_lock_request_count > 0;
   }
   bool HasBackup() const { return !backup_nodes.empty() || !outdated_nodes.empty(); }
-  std::size_t GetMaxLockCount() const {
-    return durability.is_persistent() ? kMaxPersistentLockCount : kMaxDurableLockCount;
-  }
+  // Returns true if no backup can have its locks.
+  bool HasTooManyLocks() const;
   // Returns the locks of its claim, or those that an adoption is going to give that.
   std::vector<locking::RangeLock> ListLocks() const;
 
   // Copies the present paths of `handle` to `durability`.
   void UpdatePaths(const files::FileService& files);
   void ExportState(files::FileService& files, Time now, HandleState& state);
-  // Has the answered and the announced lock requests, and the caching that no break can have ended.
+  // Has the answered lock requests and the announced unlocks, and the caching that no break can
+  // have ended.
   void ExportBackup(files::FileService& files, Time now, HandleSet& backup);
   // Returns true if the path or the fixed time has changed since ExportState.
   bool IsExportOutdated(const files::FileService& files) const;
@@ -98,6 +98,8 @@ struct DurableHandle : std::enable_shared_from_this<DurableHandle> {
   bool is_opening = false;    // No break may precede the answer to its create.
   // This host's cache may have acknowledged writes, so no backup may restore the handle.
   bool has_volatile_writes = false;
+  std::uint32_t change_event_count = 0;  // The starts and ends of such changes.
+  bool has_restored_lease = false;       // It has been an orphan, so others of its lease can join.
   // The handle cannot reconnect until these have stored their sequence numbers, or are undone.
   int running_lock_request_count = 0;
   // Those of them whose effect on the claim may be ahead of `durability.lock_sequences`.

@@ -18,15 +18,16 @@ constexpr Duration kExitTimeout = 500ms;  // A third of the time in which SIGINT
 
 }  // namespace
 
-DurableService::DurableService(Environment environment, files::FileService& files,
-                               const access::IdentityMap& identities, PeerSender<Message> send,
+DurableService::DurableService(Environment environment, const membership::NodeLease& lease,
+                               files::FileService& files, const access::IdentityMap& identities,
+                               PeerSender<Message> send,
                                DurableTable::SessionFilter is_session_open,
                                HandleCloser close_handle)
     : environment_(environment),
       files_(files),
       close_handle_(std::move(close_handle)),
       poll_(environment.scheduler, std::move(send)),
-      table_(environment, files, poll_, std::move(is_session_open)),
+      table_(environment, lease, files, poll_, std::move(is_session_open)),
       mover_(environment, files, identities, table_, store_, poll_) {
   files.GetLockService().GetOrphanGuards().SetChangeHandler(
       [this](std::span<const NodeId> dead_nodes) {

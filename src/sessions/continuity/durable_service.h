@@ -17,9 +17,10 @@ class DurableService {
   // Does nothing if the session has ended.
   using HandleCloser = Function<Task<>(SessionId, HandleId)>;
 
-  DurableService(Environment environment, files::FileService& files,
-                 const access::IdentityMap& identities, PeerSender<Message> send,
-                 DurableTable::SessionFilter is_session_open, HandleCloser close_handle);
+  DurableService(Environment environment, const membership::NodeLease& lease,
+                 files::FileService& files, const access::IdentityMap& identities,
+                 PeerSender<Message> send, DurableTable::SessionFilter is_session_open,
+                 HandleCloser close_handle);
 
   DurableTable& GetTable() { return table_; }
   HandleMover& GetMover() { return mover_; }

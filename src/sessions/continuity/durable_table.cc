@@ -129,6 +129,20 @@ Task<> DurableTable::UpdateBackups(const records::HandleClaim& claim, DurableHan
   }
 }
 
+Task<> DurableTable::StorePaths(const records::HandleClaim& claim, std::string_view next_path) {
+  std::vector<DurableHandlePointer> handles;
+  for (const records::HandleClaim& other : claim.file->handles) {
+    const auto id = ids_by_claim_.find(&other);
+    if (id == ids_by_claim_.end()) continue;
+    const DurableHandlePointer handle = Find(id->second);
+    handle->durability.set_next_path(std::string(next_path));
+    if (!handle->HasBackup() || (next_path.empty() && !handle->IsExportOutdated(files_))) continue;
+    backups_.Store(*handle);
+    handles.push_back(handle);
+  }
+  if (!handles.empty()) co_await backups_.ConfirmChanges(handles);
+}
+
 Task<> DurableTable::PrepareAcknowledgement(const records::HandleClaim& claim) {
   std::vector<DurableHandlePointer> handles = ListRelatedHandles(claim, nullptr);
   std::erase_if(handles, [](const DurableHandlePointer& handle) {
@@ -162,7 +176,7 @@ bool DurableTable::Disconnect(const DurableHandlePointer& handle, bool is_draine
 void DurableTable::Remove(DurableHandle& handle) {
   backups_.Abandon(handle);
   EndReplay(handle);
-  handle.claim = nullptr;
+  ids_by_claim_.erase(std::exchange(handle.claim, nullptr));
   handle.timeout.reset();
   handle.extension.reset();  // It refers to the open, and other tasks can keep `handle` alive.
   handles_.erase(handle.id);
@@ -213,25 +227,9 @@ Result<std::vector<DurableHandlePointer>> DurableTable::ImportHandles(
     return !handles_.contains(HandleId{state.id()});
   };
   if (!std::ranges::all_of(set.handles(), can_import)) return Fail(Status::kPending);
-  const records::RecordKey key = GetFileKey(set);
-  std::optional<records::LeaseState> lease;
-  if (set.has_lease()) lease = DecodeLease(set.lease());
-  // Only the previous node was told of the directory's changes.
-  if (lease && set.handles(0).is_directory()) lease = records::RemoveCaching(*lease);
-  // The record names no conflict with a lease of this node.
-  if (set.is_orphaned() &&
-      records::HasLeaseConflict(GetLeases(), key,
-                                {.revoked = Caching::kWrite,
-                                 .cause = Caching::kWrite,
-                                 .own_key = lease ? lease->key : std::nullopt})) {
-    return Fail(Status::kObjectNameNotFound);
-  }
-  if (lease && !records::CanImportLease(GetLeases(), key, *lease)) {
-    if (const Status status = CheckCachingCanEnd(set); status != Status::kSuccess)
-      return Fail(status);
-    lease = records::RemoveCaching(*lease);
-    if (!records::CanImportLease(GetLeases(), key, *lease)) lease.reset();
-  }
+  const auto selected_lease = SelectImportedLease(set);
+  if (!selected_lease) return Fail(selected_lease.error());
+  const std::optional<records::LeaseState>& lease = *selected_lease;
 
   std::vector<DurableHandlePointer> handles;
   for (const HandleState& state : set.handles()) {
@@ -252,6 +250,52 @@ Result<std::vector<DurableHandlePointer>> DurableTable::ImportHandles(
         environment_.scheduler.GetTime() - Duration(state.disconnected_duration());
   }
   return handles;
+}
+
+Result<std::optional<records::LeaseState>> DurableTable::SelectImportedLease(
+    const HandleSet& set) const {
+  const records::RecordKey key = GetFileKey(set);
+  std::optional<records::LeaseState> lease;
+  if (set.has_lease()) lease = DecodeLease(set.lease());
+  // Only the previous node was told of the directory's changes.
+  if (lease && set.handles(0).is_directory()) lease = records::RemoveCaching(*lease);
+  const auto has_access = [](const HandleState& state) {
+    return GetShareMode(state).access != locking::Access::kNone;
+  };
+  // The record names no conflict with a lease of this node.
+  if (set.is_orphaned() && std::ranges::any_of(set.handles(), has_access) &&
+      records::HasLeaseConflict(GetLeases(), key,
+                                {.revoked = Caching::kWrite,
+                                 .cause = Caching::kWrite,
+                                 .own_key = lease ? lease->key : std::nullopt})) {
+    return Fail(Status::kObjectNameNotFound);
+  }
+  if (!lease) return lease;
+
+  // A part of the lease that has arrived earlier has shown its client each conflict since. Beside
+  // a live holder's write caching, no other handle can have access to the data.
+  const records::HandleClaim* sibling = lease->key ? GetLeases().FindHandle(*lease->key) : nullptr;
+  const bool has_lease =
+      sibling != nullptr && sibling->file->key == key && !sibling->lease->is_provisional;
+  const auto is_earlier_part = [&](const records::LeaseHandle& member) {
+    if (!set.is_orphaned()) return HasAny(member.claim->open.mode.access, locking::kDataAccess);
+    const DurableHandlePointer handle = Find(HandleId{member.id});
+    return handle && handle->has_restored_lease;
+  };
+  const bool joins_earlier_part =
+      has_lease && std::ranges::any_of(LeaseTable::GetHandles(*sibling), is_earlier_part);
+  if (set.is_orphaned() && has_lease && !joins_earlier_part &&
+      HasAny(lease->caching, Caching::kWrite)) {
+    return Fail(Status::kObjectNameNotFound);
+  }
+  if (records::CanImportLease(GetLeases(), key, *lease)) return lease;
+  if (const Status status = CheckCachingCanEnd(set);
+      status != Status::kSuccess && !joins_earlier_part) {
+    return Fail(status);
+  }
+  lease = records::RemoveCaching(*lease);
+  if (!records::CanImportLease(GetLeases(), key, *lease)) lease.reset();
+  return lease;
 }
 
 void DurableTable::CompleteImport(std::span<const DurableHandlePointer> handles) {
@@ -287,16 +331,25 @@ void DurableTable::Discard(HandleId id) {
   environment_.scheduler.Post([this, handle] { Settle(handle); });
 }
 
+void DurableTable::DiscardWithCause(HandleId id, std::string_view cause) {
+  const DurableHandlePointer handle = Find(id);
+  if (handle && handle->phase != Phase::kAttached && !handle->is_discarded)
+    environment_.counters.Increment(cause);
+  Discard(id);
+}
+
 void DurableTable::HandleBreak(HandleId id) {
   const DurableHandlePointer handle = Find(id);
-  if (!handle || !SurvivesBreak(*handle, environment_.scheduler.GetTime())) return Discard(id);
+  if (!handle || !SurvivesBreak(*handle, environment_.scheduler.GetTime()))
+    return DiscardWithCause(id, "durable.lost.break");
   tasks_.Spawn(WatchBreak(handle));
 }
 
 void DurableTable::DiscardHandles(HandleFilter filter) {
   for (const auto& [id, handle] : handles_) {
     if (!filter(handle->durability)) continue;
-    handle->is_discarded = true;
+    if (!std::exchange(handle->is_discarded, true))
+      environment_.counters.Increment("durable.lost.administrator");
     Discard(id);
   }
 }
@@ -339,7 +392,7 @@ void DurableTable::HandleChange(std::span<const NodeId> dead_nodes) {
   for (auto entry = handles_.begin(); !dead_nodes.empty() && entry != handles_.end(); ++entry) {
     DurableHandle& handle = *entry->second;
     std::erase_if(handle.outdated_nodes, is_dead);
-    if (std::erase_if(handle.backup_nodes, is_dead) > 0) backups_.Store(handle);
+    if (std::erase_if(handle.backup_nodes, is_dead) > 0) ++handle.backup_version;
   }
   tasks_.Spawn(
       VisitHandles([this](const DurableHandlePointer& handle) { backups_.Relocate(*handle); }));
@@ -352,6 +405,7 @@ DurableHandlePointer DurableTable::Insert(HandleId id, Durability durability,
   handle->durability = std::move(durability);
   handle->claim = &claim;
   handles_.emplace(id, handle);
+  ids_by_claim_[&claim] = id;
   if (handle->durability.is_persistent()) backups_.AdjustPersistentHandleCount(1);
   if (handle->durability.has_replay_action()) creates_[handle->durability.create_id()] = id;
   return handle;
@@ -361,7 +415,7 @@ bool DurableTable::EndBreak(DurableHandle& handle) {
   const std::optional<records::LeaseState> lease = handle.GetLease();
   if (!lease || !lease->is_breaking) return true;
   if (!SurvivesBreak(handle, environment_.scheduler.GetTime())) {
-    Discard(handle.id);
+    DiscardWithCause(handle.id, "durable.lost.break");
   } else if (HasAttachedSibling(handle)) {
     return false;
   } else if (HasAny(lease->caching, Caching::kWrite)) {
@@ -389,7 +443,7 @@ void DurableTable::StartExpiryTimer(DurableHandle& handle) {
   handle.timeout->Start(std::max(time - now, Duration{}), [this, &handle] {
     if (handle.phase != Phase::kDisconnected) return;
     if (environment_.scheduler.GetTime() < handle.GetExpiryTime()) return StartExpiryTimer(handle);
-    Discard(handle.id);
+    DiscardWithCause(handle.id, "durable.lost.timeout");
   });
 }
 

@@ -15,12 +15,12 @@ class DurableTable {
  public:
   using SessionFilter = Function<bool(SessionId) const>;
 
-  DurableTable(Environment environment, files::FileService& files, DurablePoll& poll,
-               SessionFilter is_session_open)
+  DurableTable(Environment environment, const membership::NodeLease& lease,
+               files::FileService& files, DurablePoll& poll, SessionFilter is_session_open)
       : environment_(environment),
         files_(files),
         is_session_open_(std::move(is_session_open)),
-        backups_(environment, files, poll) {}
+        backups_(environment, lease, files, poll) {}
 
   BackupSender& GetBackups() { return backups_; }
   DurableHandlePointer Find(HandleId id) const;
@@ -59,6 +59,9 @@ class DurableTable {
   Task<> SynchronizeBackups(const records::HandleClaim& claim, DurableHandlePointer handle);
   // Completes when their backups have their paths and fixed times.
   Task<> UpdateBackups(const records::HandleClaim& claim, DurableHandlePointer handle);
+  // Surrounds a rename through `claim`: first with its target, and then with an empty `next_path`.
+  // Completes when the backups of all this node's handles of the file have their possible paths.
+  Task<> StorePaths(const records::HandleClaim& claim, std::string_view next_path);
   // Directly precedes an acknowledgement that gives write caching up.
   Task<> PrepareAcknowledgement(const records::HandleClaim& claim);
   // Makes it busy, or returns false if it must be closed with its session.
@@ -106,6 +109,10 @@ class DurableTable {
  private:
   records::LeaseTable& GetLeases() const { return files_.GetLockService().GetLeases(); }
   DurableHandlePointer Insert(HandleId id, Durability durability, records::HandleClaim& claim);
+  // Returns the lease with which the handles of `set` continue here. Fails as ImportHandles does.
+  Result<std::optional<records::LeaseState>> SelectImportedLease(const HandleSet& set) const;
+  // Discards the handle, and increments the counter `cause` if that ends it.
+  void DiscardWithCause(HandleId id, std::string_view cause);
   // Ends a break that the handle's client cannot acknowledge. Returns false if the client can do so
   // through another handle.
   bool EndBreak(DurableHandle& handle);
@@ -124,6 +131,7 @@ class DurableTable {
   BackupSender backups_;
   absl::btree_map<HandleId, DurableHandlePointer> handles_;
   absl::flat_hash_map<std::string, HandleId> creates_;  // Never iterated: its hash is seeded.
+  absl::flat_hash_map<const records::HandleClaim*, HandleId> ids_by_claim_;  // Never iterated.
   std::uint64_t departure_count_ = 0;
   bool is_backup_check_scheduled_ = false;
   TaskScope tasks_;

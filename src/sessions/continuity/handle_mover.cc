@@ -56,8 +56,37 @@ void PrepareRestoration(const HandleState& current, HandleState& state) {
   claim.mutable_open()->clear_id();
   claim.clear_link();
   state.mutable_durability()->clear_is_drained();
+  state.mutable_durability()->clear_next_path();
   state.mutable_durability()->set_may_have_listing(true);  // No listing updates a backup.
   state.clear_disconnected_duration();                     // Its client has returned.
+}
+
+// Returns true if a failure of this status says nothing about the file's existence.
+bool IsTransient(Status status) {
+  return status == Status::kRetry || status == Status::kInsufficientResources ||
+         status == Status::kUnexpectedIoError;
+}
+
+// Opens the orphan's file without access, which keeps its directories in use meanwhile. Fails with
+// kPending, or with kObjectNameNotFound if no path of its backup has that file.
+Task<Result<files::Handle*>> OpenOrphanedFile(files::FileService& files, const files::Tree& tree,
+                                              const HandleState& state) {
+  const Durability& durability = state.durability();
+  std::vector<std::string_view> paths{durability.path()};
+  if (!durability.next_path().empty()) paths.emplace_back(durability.next_path());
+  const auto intent = files::AccessMask{state.access()} & files::AccessMask::kBackupIntent;
+  for (const std::string_view path : paths) {
+    const auto opened =
+        co_await files.Open(tree, path, {.access = intent, .is_for_restoration = true});
+    if (!opened && IsTransient(opened.error())) co_return Fail(Status::kPending);
+    if (!opened) continue;
+    if (GetFileKey(*opened->handle) == records::Decode(state.claim().key()) &&
+        opened->handle->identity.birth_time == WallTime(Duration(state.birth_time()))) {
+      co_return opened->handle;
+    }
+    std::ignore = co_await files.Close(*opened->handle);
+  }
+  co_return Fail(Status::kObjectNameNotFound);
 }
 
 }  // namespace
@@ -79,7 +108,7 @@ Task<Result<DurableHandlePointer>> HandleMover::AcquireHandle(Message::Locate qu
       co_return handle;
     }
   }
-  co_return Fail(Status::kObjectNameNotFound);
+  co_return Fail(Status::kRetry);  // The handle may still exist.
 }
 
 Task<> HandleMover::ReclaimClaims(std::span<const DurableHandlePointer> handles) {
@@ -193,28 +222,22 @@ Task<Status> HandleMover::RestoreOrphans(NodeId holder, HandleSet set, const Tar
       identity::FoldName(target.share) != identity::FoldName(set.handles(0).durability().share())) {
     co_return Status::kObjectNameNotFound;
   }
-  // An open without access finds each file, and keeps its directories in use meanwhile.
   std::vector<files::Handle*> opens;
   std::vector<files::TreePointer> trees;
   Status status = Status::kSuccess;
   for (HandleState& state : *set.mutable_handles()) {
-    const auto intent = files::AccessMask{state.access()} & files::AccessMask::kBackupIntent;
-    const auto opened =
-        co_await files_.Open(*target.tree, state.durability().path(), {.access = intent});
-    HandleState current;
-    if (opened) {
-      opens.push_back(opened->handle);
-      files::HandleTransfer(files_).ExportHandle(*opened->handle, current);
-    }
-    if (!opened || GetFileKey(*opened->handle) != GetFileKey(set) ||
-        current.birth_time() != state.birth_time()) {
-      environment_.counters.Increment("durable.lost.path");
-      status = opened == Fail(Status::kRetry) ? Status::kPending : Status::kObjectNameNotFound;
+    const auto open = co_await OpenOrphanedFile(files_, *target.tree, state);
+    if (!open) {
+      status = open.error();
+      if (status != Status::kPending) environment_.counters.Increment("durable.lost.path");
       break;
     }
+    opens.push_back(*open);
+    HandleState current;
+    files::HandleTransfer(files_).ExportHandle(**open, current);
     PrepareRestoration(current, state);
     state.set_options_index(static_cast<std::uint32_t>(trees.size()));
-    trees.push_back(opened->handle->tree);
+    trees.push_back((*open)->tree);
   }
   if (status == Status::kSuccess) status = co_await AdoptOrphans(holder, set, trees);
   for (files::Handle* open : opens) std::ignore = co_await files_.Close(*open);
@@ -245,7 +268,7 @@ Task<Status> HandleMover::AdoptOrphans(NodeId holder, const HandleSet& set,
     files::Handle& open = *handle->handle;
     if (!open.is_directory && HasAccess(open, locking::Access::kWrite))
       handle->is_discarded |= co_await files_.Flush(open) != Status::kSuccess;
-    handle->has_moved = true;
+    handle->has_moved = handle->has_restored_lease = true;
   }
   table_.CompleteImport(restored);
   co_return statuses.front() == Status::kSuccess ? Status::kSuccess : Status::kObjectNameNotFound;

@@ -151,6 +151,40 @@ def test_handles_survive_a_second_crash_before_their_reconnection(
     assert statuses == {Status.SUCCESS}
 
 
+def test_handle_that_locks_during_a_break_survives_a_crash(fresh_cluster, connect_persistent):
+    old_client = connect_persistent(fresh_cluster, 0)
+    holder = old_client.open_durable("database")
+    waiter = old_client.open_durable("database", key=holder.key)
+    assert old_client.lock_range(holder.file_id) == Status.SUCCESS
+    colleague = connect_persistent(fresh_cluster, 1)
+    colleague.send_open("database", oplock_level=0)
+    notification = old_client.receive_break()
+    old_client.send_request(Command.LOCK, encode_lock(waiter.file_id, 0, 10, EXCLUSIVE))
+    assert old_client.receive_response().status == Status.PENDING
+    old_client.acknowledge_break(notification)
+    assert colleague.receive_open().status == Status.SUCCESS
+    # This lock awaits the backups that the acknowledgement has sent to the same node.
+    for offset in (100, 200):
+        assert old_client.lock_range(holder.file_id, offset=offset) == Status.SUCCESS
+    fresh_cluster.kill_node(0)
+    client = connect_persistent(fresh_cluster, 2)
+    assert client.reconnect_handle("database", waiter).status == Status.SUCCESS
+
+
+def test_user_who_can_only_write_reconnects_after_a_crash(available_cluster, connect_socket):
+    available_cluster.run_cli("user", "add", "erik", input="password of erik")
+    available_cluster.run_cli("share", "access", "data", "erik", "write")
+    available_cluster.run_cli("mkdir", "data/inbox")
+    available_cluster.run_cli("acl", "set", "data/inbox", "allow:admin:full", "allow:erik:write")
+    old_client, client = (connect_socket(available_cluster, node_id, PersistentClient)
+                          for node_id in (0, 1))
+    for each in (old_client, client):
+        assert each.log_on("erik", "password of erik") == each.connect_tree() == Status.SUCCESS
+    handle, _ = old_client.open_persistent("inbox/report", access="w", disposition=2)
+    available_cluster.kill_node(0)
+    assert client.reconnect_persistent("inbox/report", handle).status == Status.SUCCESS
+
+
 def test_create_is_replayed_after_a_crash(available_cluster, connect_persistent):
     old_client = connect_persistent(available_cluster, 0)
     handles = {path: old_client.open_persistent(path, disposition=2, share="")[0] for path in PATHS}

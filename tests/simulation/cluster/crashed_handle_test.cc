@@ -279,6 +279,7 @@ class PersistentCluster : sessions::ClientLink {
     cluster_.DelayRestart(static_cast<NodeId>(node), 60s);
     daemons[node]->Kill();
   }
+  void FailFenceAgentFor(Duration duration) { cluster_.FailFenceAgentFor(duration); }
   void WaitForDeath(int node) {
     ASSERT_TRUE(
         simulation.RunUntil([&] { return daemons[node]->GetHistory().death_time != kNever; }, 9s));
@@ -392,6 +393,221 @@ TEST(CrashedHandleTest, ReconnectionBesideAConflictingOpenFailsAtOnce) {
     ASSERT_TRUE(cluster.simulation.RunUntil([&] { return file.IsReady(); }, 40s));
     EXPECT_EQ(file.GetResult().error(), Status::kObjectNameNotFound);
   }
+}
+
+constexpr AccessMask kDocumentAccess =
+    AccessMask::kReadData | AccessMask::kWriteData | AccessMask::kDelete;
+constexpr int kDocumentCount = 20;  // So that each node is the master of some.
+
+// Node 1 has the owner's handles, and crashes. The owner reconnects them through node 2.
+class RestorationTest : public testing::Test {
+ protected:
+  struct Document {
+    std::string path;
+    sessions::ReconnectRequest request;
+  };
+
+  void StartCluster(Scenario scenario = CreateCrashScenario(6)) {
+    cluster.emplace(std::move(scenario));
+    owner = cluster->Connect(1);
+  }
+
+  template <typename Value>
+  Value RunTask(Task<Value> task) {
+    return cluster->simulation.RunTask(std::move(task));
+  }
+
+  Document OpenDocument(int index, Parameters parameters,
+                        locking::Access share = locking::Access::kAll) {
+    const records::LeaseRequest lease{
+        .key = records::LeaseKey{.client = {static_cast<char>(index)}},
+        .caching = parameters.caching};
+    const bool has_lease = parameters.caching != Caching::kNone;
+    const std::string path = fmt::to_string(index);
+    const auto file =
+        RunTask(owner->GetDurableOpener().Open(kCrashedTreeId, path,
+                                               {.access = kDocumentAccess,
+                                                .share = share,
+                                                .disposition = files::Disposition::kOpenIf,
+                                                .lease = has_lease ? &lease : nullptr},
+                                               {.is_persistent = parameters.is_persistent}));
+    return {
+        path,
+        {.handle_id = file.value().handle_id, .lease_key = has_lease ? lease.key : std::nullopt}};
+  }
+
+  sessions::HandleId OpenPlainHandle(sessions::Session& session, const std::string& path) {
+    return RunTask(session.GetOpener().Open(
+                       kCrashedTreeId, path,
+                       {.access = kDocumentAccess, .disposition = files::Disposition::kOpenIf}))
+        .value()
+        .handle_id;
+  }
+
+  void CrashOwnersNode() {
+    cluster->Kill(1);
+    cluster->WaitForDeath(1);
+    owner = cluster->Connect(2);
+  }
+
+  Status Reconnect(const Document& document) {
+    const auto file = RunTask(
+        owner->GetDurableOpener().Reconnect(kCrashedTreeId, document.path, document.request));
+    return file ? Status::kSuccess : file.error();
+  }
+
+  std::optional<PersistentCluster> cluster;
+  sessions::SessionPointer owner;
+  std::vector<Document> documents;
+};
+
+TEST_F(RestorationTest, RefusedLockInProgressIsNotInTheBackup) {
+  StartCluster();
+  const sessions::SessionPointer colleague = cluster->Connect(0);
+  for (int index = 0; index < kDocumentCount; ++index) {
+    const sessions::HandleId id = OpenPlainHandle(*colleague, fmt::to_string(index));
+    documents.push_back(OpenDocument(index, {false, Caching::kRead | Caching::kHandle}));
+    ASSERT_EQ(cluster->ChangeLock(*colleague, id, kImmediateLock), Status::kSuccess);
+  }
+  const LockElement element{{0, 1}, kImmediateLock};
+  const auto poll_lock = [](sessions::Session& session, sessions::HandleId id,
+                            const LockElement& lock) -> Task<bool> {
+    while (!co_await session.GetLocks().ChangeLocks(id, {&lock, 1}, {}, {})) {
+    }
+    co_return true;
+  };
+  const sessions::SessionPointer poller = owner;
+  std::deque<Future<bool>> polls;
+  for (const Document& document : documents)
+    polls.emplace_back(poll_lock(*poller, document.request.handle_id, element));
+  cluster->simulation.RunFor(50ms);
+  CrashOwnersNode();
+  for (const Document& document : documents) EXPECT_EQ(Reconnect(document), Status::kSuccess);
+}
+
+TEST_F(RestorationTest, FlushLetsAnExclusiveHandleSurviveOnNetworkStorage) {
+  Scenario scenario = CreateCrashScenario();
+  scenario.has_network_storage = true;
+  scenario.node_options.membership.fencing_method = membership::FencingMethod::kCommand;
+  StartCluster(scenario);
+  for (const bool is_flushed : {false, true}) {
+    documents.push_back(OpenDocument(is_flushed, {false, Caching::kAll}, locking::Access::kNone));
+    const sessions::HandleId id = documents.back().request.handle_id;
+    sessions::FileOperations& operations = owner->GetOperations();
+    ASSERT_EQ(RunTask(operations.CallOnHandle(id, &files::FileService::SetSize, 10)),
+              Status::kSuccess);
+    if (is_flushed) {
+      ASSERT_EQ(RunTask(operations.CallOnHandle(id, &files::FileService::Flush)), Status::kSuccess);
+    }
+  }
+  CrashOwnersNode();
+  EXPECT_EQ(Reconnect(documents[0]), Status::kObjectNameNotFound);
+  EXPECT_EQ(Reconnect(documents[1]), Status::kSuccess);
+}
+
+TEST_F(RestorationTest, HandleSurvivesACrashDuringARenameThroughAnotherHandle) {
+  for (Duration delay{}; delay < 40ms; delay += 2ms) {
+    SCOPED_TRACE(fmt::format("delay={}ms", delay / 1ms));
+    StartCluster(CreateCrashScenario());
+    const Document document = OpenDocument(0, {.is_persistent = true});
+    {
+      const sessions::SessionPointer renamer = owner;
+      const Future rename(renamer->GetOperations().AddName(OpenPlainHandle(*renamer, document.path),
+                                                           {.path = "renamed"}));
+      cluster->simulation.RunFor(delay);
+      CrashOwnersNode();
+      EXPECT_EQ(Reconnect(document), Status::kSuccess);
+    }
+    owner = nullptr;
+  }
+}
+
+TEST_F(RestorationTest, IdleHandlesKeepThreeBackupsAfterAnotherNodesCrash) {
+  StartCluster();
+  for (int index = 0; index < 3 * kDocumentCount; ++index)
+    documents.push_back(OpenDocument(index, {.is_persistent = true}));
+  cluster->simulation.RunFor(4s);
+  cluster->Kill(5);
+  cluster->WaitForDeath(5);
+  cluster->simulation.RunFor(500ms);
+  for (const int node : {3, 4}) cluster->Kill(node);
+  CrashOwnersNode();
+  for (const Document& document : documents) EXPECT_EQ(Reconnect(document), Status::kSuccess);
+}
+
+TEST_F(RestorationTest, LockThatWasGrantedInAMoveIsInTheBackupOnce) {
+  StartCluster();
+  const Document document = OpenDocument(0, {.is_persistent = true});
+  const sessions::HandleId id = document.request.handle_id;
+  const sessions::SessionPointer session = owner;
+  sessions::LockRequests& locks = session->GetLocks();
+  ASSERT_EQ(cluster->ChangeLock(*session, id, kImmediateLock), Status::kSuccess);
+  // The move has left that grant without an answer, and the client first repeats another request.
+  const sessions::RequestId granted_id{1};
+  locks.ImportOutcome(granted_id, {.handle_id = id, .has_request = false, .outcome = Version()});
+  const sessions::SessionPointer colleague = cluster->Connect(0);
+  const sessions::HandleId colleague_id = OpenPlainHandle(*colleague, document.path);
+  const LockElement held{{100, 1}, LockElement::kExclusive};
+  ASSERT_TRUE(RunTask(colleague->GetLocks().ChangeLocks(colleague_id, {&held, 1})));
+  const Future waiter(locks.ChangeLocks(
+      id, {&held, 1}, sessions::WaitOptions{sessions::RequestId{2}, std::nullopt, [] {}}));
+  const LockElement granted{{0, 1}, LockElement::kExclusive};
+  ASSERT_TRUE(RunTask(locks.ChangeLocks(id, {&granted, 1}, sessions::WaitOptions{granted_id})));
+  ASSERT_EQ(cluster->ChangeLock(*session, id, kUnlock), Status::kSuccess);
+  CrashOwnersNode();
+  EXPECT_EQ(Reconnect(document), Status::kSuccess);
+  EXPECT_EQ(cluster->ChangeLock(*colleague, colleague_id, kImmediateLock), Status::kSuccess);
+}
+
+TEST_F(RestorationTest, SecondSharesHandleOfALeaseJoinsTheRestoredOne) {
+  constexpr sessions::TreeId kSecondTreeId{2};
+  Scenario scenario = CreateCrashScenario();
+  scenario.node_options.bootstrap = {
+      kUserName,
+      kPassword,
+      {{kShareName, std::string(kShareDirectory)}, {"second", std::string(kShareDirectory)}}};
+  StartCluster(scenario);
+  const Document first = OpenDocument(0, {false, Caching::kAll});
+  ASSERT_EQ(RunTask(owner->GetTrees().Connect(kSecondTreeId, "second")), Status::kSuccess);
+  const records::LeaseRequest lease{.key = first.request.lease_key, .caching = Caching::kAll};
+  const auto second = RunTask(owner->GetDurableOpener().Open(
+      kSecondTreeId, first.path, {.access = kDocumentAccess, .lease = &lease}, {}));
+  cluster->simulation.RunFor(4s);
+  CrashOwnersNode();
+  ASSERT_EQ(Reconnect(first), Status::kSuccess);
+  ASSERT_EQ(RunTask(owner->GetTrees().Connect(kSecondTreeId, "second")), Status::kSuccess);
+  const auto file = RunTask(owner->GetDurableOpener().Reconnect(
+      kSecondTreeId, first.path, {.handle_id = second.value().handle_id, .lease_key = lease.key}));
+  ASSERT_TRUE(file);
+  EXPECT_EQ(file->lease.value().caching, Caching::kAll);
+}
+
+TEST_F(RestorationTest, ReconnectionWithAnUnknownOutcomeCanBeRepeated) {
+  Scenario scenario = CreateCrashScenario();
+  scenario.node_options.membership.fencing_method = membership::FencingMethod::kCommand;
+  StartCluster(scenario);
+  const Document document = OpenDocument(0, {.is_persistent = true});
+  owner = cluster->Connect(2);
+  cluster->FailFenceAgentFor(40s);
+  cluster->Kill(1);
+  EXPECT_EQ(Reconnect(document), Status::kRetry);
+  EXPECT_EQ(Reconnect(document), Status::kSuccess);
+}
+
+TEST_F(RestorationTest, EnforcementCountsFromTheFailureOfTheLeaseRenewal) {
+  StartCluster();
+  const Document document = OpenDocument(0, {.is_persistent = true});
+  ASSERT_EQ(cluster->ChangeLock(*owner, document.request.handle_id, kImmediateLock),
+            Status::kSuccess);
+  const sessions::SessionPointer standby = cluster->Connect(0);
+  const sessions::HandleId id = OpenPlainHandle(*standby, document.path);
+  const auto stall = cluster->simulation.StallStorage(NodeId{1});
+  cluster->simulation.RunFor(10s);
+  cluster->simulation.EndStall(stall);
+  cluster->simulation.RunFor(2s);
+  EXPECT_EQ(cluster->ChangeLock(*standby, id, kImmediateLock), Status::kLockNotGranted);
+  cluster->simulation.RunFor(2900ms);
+  EXPECT_EQ(cluster->ChangeLock(*standby, id, kImmediateLock), Status::kSuccess);
 }
 
 // A client ignores a break that precedes the response to its create.

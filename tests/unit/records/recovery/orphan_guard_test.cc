@@ -1,3 +1,4 @@
+#include "base/progress.h"
 #include "godwit/proto/handover.pb.h"
 #include "records/leases/lease_grants.h"
 #include "records/origin/claim_mover.h"
@@ -456,6 +457,121 @@ TEST_F(OrphanGuardTest, WriteThatEndsDuringTheTakeoverEndsReadCaching) {
       Recover();
     }
   }
+}
+
+TEST_F(OrphanGuardTest, GuardSurvivesARepeatedView) {
+  OpenDurable(kDenyWrite, 10s);
+  KillNode(kOrigin);
+  Recover();
+  EXPECT_EQ(Probe(3, kShareAll), Status::kRetry);
+  EXPECT_TRUE(Restore(2));
+}
+
+TEST_F(OrphanGuardTest, SuspectedWaiterDoesNotPreventAGuard) {
+  OpenDurable(kShareAll, 10s);
+  Waiter& waiter = StartWaiter(Open(3));
+  SilenceNode(3);
+  CrashNode(kOrigin);
+  StartRecovery();
+  RunUntilIdle();
+  ResumeNode(3);
+  RunUntilIdle();
+  EXPECT_EQ(waiter.GetStatus(), Status::kPending);
+  EXPECT_TRUE(Restore(2));
+}
+
+// The master handles the death before it learns of its absence. Without a backup of its own, it
+// grants the lock to its waiter, which leaves no trace.
+TEST_F(OrphanGuardTest, SuspectedMasterValidatesTheGuardOfItsSuccessor) {
+  for (const bool has_own_backup : {false, true}) {
+    SCOPED_TRACE(fmt::format("has_own_backup={}", has_own_backup));
+    SelectKeyOf(kLocationMaster);
+    const std::vector<int> nodes = RankSurvivors();
+    OpenDurable(kShareAll, 10s, nodes[1]);
+    if (has_own_backup) StoreBackup(kLocationMaster, 10s);
+    Waiter& waiter = StartWaiter(Open(kLocationMaster));
+    for (int node = 1; node < kNodeCount; ++node) HoldLink(node, kLocationMaster);
+    SuspectNode(nodes[1], kLocationMaster);
+    RunUntilIdle();
+    CrashNode(kOrigin);
+    StartRecovery();
+    RunUntilIdle();
+    ASSERT_EQ(GetCounters(nodes[1]).GetCount("durable.lost.unguarded"), 0);
+    for (int node = 1; node < kNodeCount; ++node) ReleaseLink(node, kLocationMaster);
+    RunUntilIdle();
+    ASSERT_EQ(waiter.GetStatus(), has_own_backup ? Status::kPending : Status::kSuccess);
+    if (!has_own_backup) Unlock(waiter.handle);
+    EXPECT_EQ(Restore(nodes[2]).has_value(), has_own_backup);
+    GetRecords(nodes[1]).GetOrphanGuards().SetChangeHandler({});
+    StartNode(kOrigin);
+    Recover();
+  }
+}
+
+TEST_F(OrphanGuardTest, GuardReachesAMasterThatHasJoinedDuringTheFence) {
+  const int holder = RankSurvivors()[1];
+  KillNode(kLocationMaster);
+  OpenDurable(kDenyWrite, 10s, holder);
+  EvictNode(kOrigin);
+  StartRecovery();
+  RunUntilIdle();
+  StartNode(kLocationMaster);
+  StartRecovery();
+  RunUntilIdle();
+  ASSERT_EQ(GetLocationMaster(2), kLocationMaster);
+  KillNode(kOrigin);
+  EXPECT_EQ(Probe(3, kShareAll), Status::kRetry);
+  KillNode(kLocationMaster);  // The copies no longer need its validation.
+  EXPECT_TRUE(Restore(2));
+}
+
+// The master has no backup, so it grants a conflict that the holder of one cannot know.
+TEST_F(OrphanGuardTest, MasterRejectsAGuardWithoutWhichItHasServed) {
+  OpenDurable(kDenyWrite, {}, RankSurvivors()[1]);
+  KillNode(kOrigin);
+  Close(Open(3));
+  Recover();
+  EXPECT_FALSE(Restore(2));
+  KillNode(kLocationMaster);
+  EXPECT_FALSE(Restore(2));
+}
+
+TEST_F(OrphanGuardTest, OrphanIsNotRestoredWithTheLockOfAnEnforcedOne) {
+  OpenDurable(kShareAll);
+  records::OrphanGuards& guards = GetRecords(kLocationMaster).GetOrphanGuards();
+  guards.SetChangeHandler([&](std::span<const NodeId> dead_nodes) {
+    if (dead_nodes.empty()) return;
+    const Time now = GetScheduler(kLocationMaster).GetTime();
+    records::OrphanGuard guard{
+        .id = kOrphanId, .mode = kShareAll, .locks = locks, .expiry_time = now + 60s};
+    guards.AddGuard(key, guard);
+    ++guard.id;
+    guard.enforcement_end = now + 10s;
+    guards.AddGuard(key, guard);
+  });
+  KillNode(kOrigin);
+  EXPECT_FALSE(Restore(2));
+  EXPECT_TRUE(guards.MayHaveGuard(key, kOrphanId + 1));
+}
+
+// Each guard once examined all earlier ones, which would be 5 billion examinations here.
+TEST_F(OrphanGuardTest, ManyGuardsOfOneFileStartInLinearSteps) {
+  constexpr std::uint64_t kGuardCount = 100'000;
+  OpenDurable(kShareAll);
+  Open(3);
+  records::OrphanGuards& guards = GetRecords(kLocationMaster).GetOrphanGuards();
+  std::uint64_t step_count = 0;
+  guards.SetChangeHandler([&](std::span<const NodeId> dead_nodes) {
+    if (dead_nodes.empty()) return;
+    const Time expiry_time = GetScheduler(kLocationMaster).GetTime() + 60s;
+    const std::uint64_t start_count = bulk_step_count;
+    for (std::uint64_t id = 1; id <= kGuardCount; ++id)
+      guards.AddGuard(key, {.id = id, .mode = kShareAll, .expiry_time = expiry_time});
+    step_count = bulk_step_count - start_count;
+  });
+  KillNode(kOrigin);
+  EXPECT_EQ(step_count, kGuardCount);
+  EXPECT_TRUE(guards.MayHaveGuard(key, kGuardCount));
 }
 
 class ImpliedOrphanGuardTest : public OrphanGuardTest {

@@ -268,7 +268,7 @@ struct Context {
                        volumes,          lost_writes,   descriptors,    modifications,
                        directory_syncer, syncer,        attribute_jobs, attributes,
                        stream_deleter,   deleter,       handle_closer,  naming_jobs,
-                       sweeper,          name_recovery, tunnels}};
+                       sweeper,          name_recovery, tunnels,        intent_log}};
   DfsLinks dfs_links{{transactions, retries, pinner, directory_syncer}};
   TaskScope orphan_removals;
 };

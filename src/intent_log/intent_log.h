@@ -43,6 +43,9 @@ class IntentLog {
   // Extends the file, so that appends need no free space while the intents and tombstones have at
   // most `size` bytes.
   Task<SystemResult<>> ReserveSpace(std::size_t size) { return writer_.ReserveSpace(size); }
+  // Fails if this node's log still cannot store an intent after an earlier failure. Without such a
+  // failure it makes no storage call.
+  Task<SystemResult<>> CheckAvailability() { return writer_.CheckAvailability(); }
 
   // These three end the intent with the kind and key of `id`, unless it has a higher version. After
   // an error, the end takes effect once the storage works again.

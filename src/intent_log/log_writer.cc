@@ -59,6 +59,15 @@ Task<SystemResult<>> LogWriter::ReserveSpace(std::size_t size) {
   co_return (co_await commit_.Run()).reservation;
 }
 
+Task<SystemResult<>> LogWriter::CheckAvailability() {
+  constexpr std::size_t kIntentSize = 4096;
+  if (reserved_size_ > 0 && !has_commit_failed_) co_return SystemResult<>();
+  queued_reservation_size_ =
+      std::max(queued_reservation_size_, content_.EncodeSnapshot().ByteSizeLong() + kIntentSize);
+  const CommitResult result = co_await commit_.Run();
+  co_return result.reservation ? result.ends : result.reservation;
+}
+
 // Returns true if the file can have that intent.
 bool LogWriter::EraseIntent(const IntentId& id) {
   queued_intents_.RemoveThrough(id);
@@ -106,6 +115,7 @@ Task<LogWriter::CommitResult> LogWriter::RunCommit() {
   }
   reserved_size_ = file_->GetReservedSize();
   if (result.intents) result.intents = result.ends;
+  has_commit_failed_ = !result.intents || !result.reservation;
   for (const Intent& intent : std::exchange(committing_intents_, {})) {
     if (result.intents) content_.intents.Insert(intent);
   }

@@ -37,6 +37,7 @@ class LogWriter {
   Task<SystemResult<>> CommitEnds();
 
   Task<SystemResult<>> ReserveSpace(std::size_t size);
+  Task<SystemResult<>> CheckAvailability();
 
   // Has the committed intents that have not ended, and all tombstones.
   const LogContent& GetContent() const { return content_; }
@@ -68,6 +69,7 @@ class LogWriter {
   // The file can have an intent that `content_` lacks, or lack a tombstone, although no end is
   // queued: a commit of ends is in progress, or a write has failed.
   bool is_file_outdated_ = false;
+  bool has_commit_failed_ = false;  // The latest one.
   CoalescedCall<CommitResult> commit_;
   Timer commit_timer_;
   TaskScope tasks_;

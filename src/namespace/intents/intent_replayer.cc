@@ -218,6 +218,10 @@ Task<Status> IntentReplayer::EndCancelledDeletion(const UnfinishedIntent& intent
 Task<Status> IntentReplayer::RestoreDeletion(const UnfinishedIntent& intent) {
   const auto link = MakeOpenRequest(intent.content);
   const auto grant = co_await services_.locks.Open(link.first, link.second);
+  // An earlier restoration holds the link until its end is stored, which is no mere wait then.
+  if (!grant && grant.error() == Status::kRetry &&
+      !co_await services_.intent_log.CheckAvailability())
+    co_return Status::kUnexpectedIoError;
   if (!grant) co_return grant.error() == Status::kDeletePending ? Status::kSuccess : grant.error();
   Status status = co_await ConfirmIntent(services_.intent_log, intent);
   if (status == Status::kSuccess) status = co_await EndCancelledDeletion(intent);

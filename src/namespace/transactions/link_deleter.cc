@@ -252,8 +252,8 @@ Task<Status> LinkDeleter::DeleteLink(Handle& handle, DeletionAcknowledgement ack
   if (info->is_read_only) co_return Status::kCannotDelete;
   // Once the link is delete-pending, only a stored end could cancel that.
   if (acknowledgement == DeletionAcknowledgement::kImmediate) {
-    const SystemResult<> reserved = co_await services_.intent_log.ReserveSpace(1);
-    if (!reserved && !co_await IsVolumeFull(handle)) co_return ToStatus(reserved);
+    const SystemResult<> available = co_await services_.intent_log.CheckAvailability();
+    if (!available && !co_await IsVolumeFull(handle)) co_return ToStatus(available);
   }
   if (location) {
     const Status status =

@@ -299,6 +299,11 @@ class LinkRenamer::Attempt {
     const auto grant =
         co_await services_.transactions.locks.Open(GetFileKey(handle_), {.name = name});
     if (!grant && grant.error() == Status::kDeletePending) co_return Status::kRetry;
+    // A deleted link keeps its name until the end of its deletion is stored.
+    if (!grant && grant.error() == Status::kRetry) {
+      const SystemResult<> available = co_await services_.intent_log.CheckAvailability();
+      if (!available) co_return ToStatus(available);
+    }
     if (!grant) co_return attempts_.HandleRecordStatus(grant.error());
     new_link_handle_ = &services_.handles.AddHandle(tree_, source_, *grant->claim);
     new_link_handle_->is_opening = true;

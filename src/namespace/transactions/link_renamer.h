@@ -3,6 +3,10 @@
 #include "namespace/transactions/attempt_sequence.h"
 #include "namespace/transactions/name_transaction.h"
 
+namespace godwit::intent_log {
+class IntentLog;
+}  // namespace godwit::intent_log
+
 namespace godwit::files {
 
 class AttributeJobs;
@@ -52,6 +56,7 @@ class LinkRenamer {
     HiddenLinkSweeper& sweeper;
     NameRecovery& name_recovery;
     TunnelCache& tunnels;
+    intent_log::IntentLog& intent_log;
   };
 
   explicit LinkRenamer(Services services) : services_(services) {}

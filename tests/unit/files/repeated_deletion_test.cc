@@ -308,7 +308,6 @@ void RestartWithoutIntentLogs(FileCluster& cluster) {
   cluster.simulation.RunFor(30s);
 }
 
-// An expected failure; see docs/known-issues.md.
 TEST_F(FileClusterTest, LinkToADeletedNameIsAnsweredWithoutAnIntentLog) {
   ASSERT_EQ(first.Link("file", "archive"), kSuccess);
   ASSERT_EQ(first.Open("file", "d").SetDeletePending(), kSuccess);
@@ -317,11 +316,48 @@ TEST_F(FileClusterTest, LinkToADeletedNameIsAnsweredWithoutAnIntentLog) {
   Client client = Connect(1);
   Future link(client.service.LinkPath(*client.tree, "archive", "file", /*can_replace=*/false));
   simulation.RunFor(60s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(link.IsReady()), "IsReady");
+  ASSERT_TRUE(link.IsReady());
+  EXPECT_EQ(link.GetResult(), kUnexpectedIoError);
+  EXPECT_FALSE(volume.FindInode("/share/file"));
   volume.SetFaultInjector(nullptr);
   simulation.RunFor(30s);
-  ASSERT_TRUE(link.IsReady());
-  EXPECT_EQ(link.GetResult(), kSuccess);
+  EXPECT_EQ(client.Link("archive", "file"), kSuccess);
+}
+
+void FailIntentLogs(simulation::Volume& volume) {
+  volume.SetFaultInjector([](const FileCall& call) {
+    const bool should_fail =
+        call.operation == FileOperation::kWrite && call.path.starts_with("/cluster/intent-logs/");
+    return should_fail ? std::optional(simulation::FileFault{}) : std::nullopt;
+  });
+}
+
+TEST_F(FileClusterTest, LinkToANameWhoseDeletionCannotEndIsAnswered) {
+  ASSERT_EQ(first.Link("file", "archive"), kSuccess);
+  OpenFile file = first.Open("file", "d");
+  ASSERT_EQ(file.SetDeletePending(), kSuccess);
+  FailIntentLogs(volume);
+  ASSERT_EQ(file.Close(), kUnexpectedIoError);
+  Future link(first.service.LinkPath(*first.tree, "archive", "file", /*can_replace=*/false));
+  simulation.RunFor(60s);
+  EXPECT_TRUE(link.IsReady());
+  volume.SetFaultInjector(nullptr);
+  simulation.RunFor(5s);
+  EXPECT_EQ(first.Link("archive", "file"), kSuccess);
+}
+
+TEST_F(FileClusterTest, DeletionsAreRefusedWithoutAnEffectWhileTheIntentLogKeepsFailing) {
+  ASSERT_EQ(first.Create("other"), kSuccess);
+  FailIntentLogs(volume);
+  // The first failure leaves the outcome unknown.
+  ASSERT_EQ(first.Open("other", "d").SetDeletePending(), kUnexpectedIoError);
+  OpenFile file = first.Open("file", "d");
+  EXPECT_EQ(file.SetDeletePending(), kUnexpectedIoError);
+  EXPECT_EQ(file.Close(), kSuccess);
+  volume.SetFaultInjector(nullptr);
+  simulation.RunFor(5s);
+  ASSERT_TRUE(volume.FindInode("/share/file"));
+  EXPECT_EQ(first.Open("file", "d").SetDeletePending(), kSuccess);
 }
 
 // An expected failure; see docs/known-issues.md.

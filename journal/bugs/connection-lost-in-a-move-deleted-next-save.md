@@ -10,4 +10,8 @@ had saved anew.
 **Fix.** It counts as drained only if the address has not followed. A socket that cannot be restored is now a lost
 connection too, because the source cannot tell that from a reset that it has not read yet.
 
-**Test.** `LostConnectionKeepsNoHandleThatDeletesItsFile` in tests/simulation/cluster/moved_end_test.cc.
+A stop, a forced drain or a node's death during the move still keeps such a handle, with the same danger. So its file is now
+delete-pending until the reconnection. That also undoes a deletion that the same handle had requested in addition; the close still
+deletes the file.
+
+**Test.** `test_handle_that_deletes_on_close_refuses_a_save_until_its_reconnection`, and `LostConnectionKeepsNoHandleThatDeletesItsFile` in tests/simulation/cluster/moved_end_test.cc.

@@ -10,9 +10,7 @@ imported session's user, and moves of connections did not count as departures.
 
 **Fix.** A forced close waits for the move and is repeated by [OwnerPoll](../ends-across-moves.md). An import revokes a
 session whose user is inactive.
+So does the adoption of a disconnected handle.
 
-**Not fixed.** A disconnected handle that another node adopts in the milliseconds between the two nodes' applications of
-the change keeps its timeout.
-
-**Test.** `ForcedCloseEndsTheDurableHandle` and `DisabledUserLosesTheDurableHandle` in
+**Test.** `ForcedCloseEndsTheDurableHandle` and `DisabledUserLoses…` in
 tests/simulation/cluster/moved_end_test.cc.

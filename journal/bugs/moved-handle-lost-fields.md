@@ -9,8 +9,7 @@ the bin and restricted the next file of its name. The close of a stream of a rep
 stream look flushed.
 
 **Fix.** They carry these, and the stream's close checks the name. The codecs of `TreeOptions` and `OpenState` use
-structured bindings, so a new field does not compile until it is named. `Handle` has a base class with members, which
-rules that out for it.
+structured bindings, so a new field does not compile until it is named. `Handle` has a base class with members, so an assertion counts its fields.
 
 **Test.** `test_only_a_document_enters_the_recycle_bin` and `test_stream_of_replaced_file_is_not_reported_as_saved` in
 tests/integration/smb/test_moved_handles.py.

@@ -301,6 +301,9 @@ Task<Result<OpenedFile>> DurableOpener::ConnectHandle(TreeId tree_id, DurableHan
                                                  handle->durability.is_creator());
       handle->is_discarded |= status == Status::kAccessDenied;
     }
+    // See HandleCloser::CloseOrphanedHandles.
+    if (status == Status::kSuccess && file.is_delete_on_close && file.has_set_delete_pending)
+      std::ignore = co_await files_.SetDeletePending(*handle->handle, false);
     if (status == Status::kSuccess && !handle->is_discarded)
       info = co_await files_.QueryInfo(*handle->handle);
     if (!info) status = Status::kObjectNameNotFound;

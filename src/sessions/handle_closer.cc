@@ -233,6 +233,11 @@ Task<Status> HandleCloser::CloseOrphanedHandles(std::vector<HandleId> handle_ids
   std::vector<Task<Status>> syncs;
   for (const DurableHandlePointer& handle : kept_handles) {
     if (quota.Consume()) co_await quota.Yield();
+    // Its client may give it up and save that name again. The reconnection undoes this.
+    if (files::Handle& open = *handle->handle;
+        open.is_delete_on_close && !files_.GetHandleInfo(open).is_delete_pending) {
+      std::ignore = co_await files_.SetDeletePending(open, true).WithInterruption(&interruption);
+    }
     if (mode == CloseMode::kDurable) {
       syncs.push_back(durable_table_.SyncAndSettle(handle));
     } else {

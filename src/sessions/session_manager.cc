@@ -14,6 +14,20 @@ constexpr Duration kAnswerDeliveryTime = 1s;
 constexpr Duration kLogoffDeliveryTime = 100ms;
 constexpr std::size_t kSecretSize = 16;
 
+User GetUser(const Durability& state) {
+  User user{state.user_name(), state.user_sid()};
+  if (state.is_domain_user())
+    user.domain_groups = std::make_shared<identity::DomainGroups>(std::vector<access::Sid>());
+  return user;
+}
+
+// A node that has just joined can lack the user. The listing waits for the latest records.
+Task<bool> IsOwnerActive(AccessPolicy& policy, const Durability& state) {
+  const User user = GetUser(state);
+  if (!policy.IsUserActive(user)) std::ignore = co_await policy.ListShares(user);
+  co_return policy.IsUserActive(user);
+}
+
 Task<> CloseHandle(SessionPointer session, HandleId id) {
   if (session) std::ignore = co_await session->GetCloser().Close(id);
 }
@@ -41,6 +55,8 @@ SessionManager::SessionManager(const Context& context, Dependencies dependencies
       },
       [this](SessionId id) { return sessions_.contains(id); },
       [this](SessionId id, HandleId handle_id) { return CloseHandle(FindSession(id), handle_id); });
+  durable_service_->GetMover().SetOwnerCheck(
+      [this](const Durability& state) { return IsOwnerActive(context_.policy, state); });
   context_.durable_service = durable_service_.get();
   context_.files.GetLockService().GetLeases().SetHandlers(
       {.send_break = std::bind_front(&SessionManager::SendLeaseBreak, this),
@@ -89,12 +105,7 @@ void SessionManager::RevokeDurableHandles() {
   std::map<std::string, bool> is_active_by_sid;
   durable_service_->DiscardHandles([&](const Durability& state) {
     const auto [entry, is_new] = is_active_by_sid.try_emplace(state.user_sid());
-    if (is_new) {
-      User user{state.user_name(), state.user_sid()};
-      if (state.is_domain_user())
-        user.domain_groups = std::make_shared<identity::DomainGroups>(std::vector<access::Sid>());
-      entry->second = context_.policy.IsUserActive(user);
-    }
+    if (is_new) entry->second = context_.policy.IsUserActive(GetUser(state));
     return !entry->second;
   });
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "file_store/entry_jobs.h"
 #include "files/descriptors/descriptor_cache.h"
@@ -17,6 +18,27 @@
 namespace godwit::files {
 
 namespace wire = proto::handover;
+
+namespace {
+
+struct AnyField {
+  template <typename Field>
+  operator Field() const;  // NOLINT(google-explicit-constructor)
+};
+
+template <typename Aggregate, std::size_t... Indexes>
+constexpr bool HasFields(std::index_sequence<Indexes...> /*indexes*/) {
+  return requires { Aggregate{(static_cast<void>(Indexes), AnyField())...}; };
+}
+
+// Structured bindings cannot name the fields of Handle, whose base class counts as one here.
+template <typename Aggregate, std::size_t Count>
+constexpr bool kHasFieldCount = HasFields<Aggregate>(std::make_index_sequence<Count>()) &&
+                                !HasFields<Aggregate>(std::make_index_sequence<Count + 1>());
+static_assert(kHasFieldCount<Handle, 36> && kHasFieldCount<StreamState, 7>,
+              "a new field must move in ExportHandle and ImportHandle, or say why it need not");
+
+}  // namespace
 
 bool HandleTransfer::PrepareExport(Handle& handle) {
   if (handle.call_count == 0 && handle.cached_descriptor && handle.cached_descriptor->IsDirty()) {

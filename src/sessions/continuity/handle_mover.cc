@@ -312,6 +312,10 @@ Task<Status> HandleMover::AdoptHandles(NodeId holder, HandleSet set,
     co_return Status::kPending;
   }
   environment_.counters.Increment("durable.adopted");
+  // This node can have applied a user's removal before the import, and the holder after the yield.
+  for (const DurableHandlePointer& handle : handles) {
+    if (!co_await is_owner_active_(handle->durability)) handle->is_discarded = true;
+  }
   for (const DurableHandlePointer& handle : handles) handle->has_moved = true;
   table_.CompleteImport(handles);
   co_return Status::kSuccess;

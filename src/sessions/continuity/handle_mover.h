@@ -43,6 +43,10 @@ class HandleMover {
         backups_(backups),
         poll_(poll) {}
 
+  // `check` returns false if the handle's user is removed or disabled.
+  using OwnerCheck = Function<Task<bool>(const Durability&)>;
+  void SetOwnerCheck(OwnerCheck check) { is_owner_active_ = std::move(check); }
+
   // Returns the handle, busy and on this node. Fails with kObjectNameNotFound, with kAccessDenied
   // if it is another user's, with kHandleAttached, or as FileService::ConnectTree does.
   Task<Result<DurableHandlePointer>> AcquireHandle(Message::Locate query, Target target);
@@ -111,6 +115,7 @@ class HandleMover {
   DurableTable& table_;
   BackupStore& backups_;
   DurablePoll& poll_;
+  OwnerCheck is_owner_active_;
   std::map<HandleId, Yield> yields_;  // By the first handle.
   std::map<NodeId, Adopter> adopters_;
   int served_adoption_count_ = 0;  // In progress.

@@ -3,14 +3,19 @@
 import os
 import shutil
 import signal
+import socket
+import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import local_cluster
 from fault.runner.injector import create_control
-from local_cluster import get_program_path, wait_until
+from local_cluster import get_program_path, is_process_stopped, wait_until
+from smb.channel_client import ChannelClient
 from smb.raw_client import Status
-from smb.test_connection_moves import MovingAddress, find_holder
+from smb.samba_programs import get_credentials
+from smb.test_connection_moves import MovingAddress, find_holder, queue_lock
 from smb.test_durable_handles import PATHS, check_restored, open_and_lock
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="TCP_REPAIR needs CAP_NET_ADMIN")
@@ -80,3 +85,27 @@ def test_durable_handle_survives_a_crash_during_its_move(
         # Only one node has restored it.
         assert client.close_file(restored.file_id) == Status.SUCCESS
         assert client.reconnect_handle(path, handle).status == Status.OBJECT_NAME_NOT_FOUND
+
+
+@pytest.mark.parametrize("has_waiting_lock", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=ConnectionError, reason="the move has copied the channel's request"))])
+def test_session_outlives_a_frozen_channel(control, start_cluster, connect_smb, connect_socket,
+                                           has_waiting_lock):
+    cluster = start_cluster(2, arguments=["--set", "smb.multichannel=true"])
+    address, first = MovingAddress(cluster).address, connect_smb(cluster, 1, ChannelClient)
+    channel = connect_socket(cluster, 1, ChannelClient)
+    assert channel.bind_session(first, *get_credentials(cluster)) == Status.SUCCESS
+    file_id = first.open_file("file")
+    assert first.lock_range(file_id) == Status.SUCCESS
+    if has_waiting_lock:
+        queue_lock(channel, first.open_file("file"))
+    pid = cluster.get_node_status(1)["pid"]
+    control.signal_at_event(signal.SIGSTOP, "handover.connections_frozen")
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(cluster.run_cli, "--node", 0, "node", "drain", 1)
+        wait_until(lambda: is_process_stopped(pid))
+        channel.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        channel.close()
+        os.kill(pid, signal.SIGCONT)
+    assert find_holder(cluster, address) == 0
+    assert first.write_data(file_id, 0, b"x") == Status.SUCCESS

@@ -131,6 +131,18 @@ def test_handle_with_a_pending_deletion_keeps_its_lock(fresh_cluster, connect_le
     assert not (fresh_cluster.share_directory / "file").exists()
 
 
+def test_handle_that_deletes_on_close_refuses_a_save_until_its_reconnection(
+        fresh_cluster, connect_leasing, vacate_node):
+    handle = connect_leasing(fresh_cluster, 1).open_durable("file", "RH", "rwd", options=0x1000)
+    vacate_node(fresh_cluster)
+    client = connect_leasing(fresh_cluster, 2)
+    assert client.try_open("file") == Status.DELETE_PENDING
+    reconnected = client.reconnect_handle("file", handle)
+    assert reconnected.status == client.close_file(client.open_file("file", "r")) == Status.SUCCESS
+    assert client.close_file(reconnected.file_id) == Status.SUCCESS
+    assert not (fresh_cluster.share_directory / "file").exists()
+
+
 def test_durable_handle_survives_the_drains_unanswered_break(
         fresh_cluster, connect_leasing, vacate_node):
     old_client = connect_leasing(fresh_cluster, 1)

@@ -26,6 +26,15 @@ inline Scenario CreateHandoverScenario() {
   return scenario;
 }
 
+// It starts first, so it is the recovery master whatever the storage's latencies.
+inline void StartWithFourthNodeAsMaster(Simulation& simulation) {
+  const auto stall =
+      simulation.StallStorage([](const FileCall& call) { return call.caller.id != kFourthNode; });
+  simulation.RunFor(1s);
+  simulation.EndStall(stall);
+  simulation.RunFor(10s);
+}
+
 // The connection of a session at the source's public address.
 struct MovedConnection final : MovableSocket, sessions::ClientLink {
   sessions::Attachment MakeAttachment() {

@@ -25,12 +25,7 @@ class HandoverTest : public testing::Test {
 
   explicit HandoverTest(Scenario scenario = CreateHandoverScenario())
       : cluster_(simulation_, std::move(scenario)) {
-    // The fourth node starts first, so it is the recovery master whatever the storage's latencies.
-    const auto stall = simulation_.StallStorage(
-        [](const FileCall& call) { return call.caller.id != kFourthNode; });
-    simulation_.RunFor(1s);
-    simulation_.EndStall(stall);
-    simulation_.RunFor(10s);
+    StartWithFourthNodeAsMaster(simulation_);
     EXPECT_EQ(GetDaemon(kSource).GetNode().GetView().recovery_master, kFourthNode);
     for (const NodeId node : {kSource, kThirdNode, kSource, kThirdNode}) {
       tasks_.Spawn(

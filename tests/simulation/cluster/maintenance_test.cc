@@ -151,6 +151,16 @@ TEST_F(MaintenanceTest, AddressGoesToANodeWithFreeConnections) {
   EXPECT_EQ(CountMovedSessions(), 2);
 }
 
+TEST_F(MaintenanceTest, StopDisconnectsOnlyTheConnectionsThatNoNodeHasRoomFor) {
+  for (const NodeId node : {kDestination, kThirdNode, kFourthNode})
+    GetManager(node).SetFreeConnectionCounter([] { return 3; });
+  for (int index = 0; index < 5; ++index) AddWriter(fmt::to_string(index));
+  StopSource();
+  simulation_.RunFor(29s);
+  EXPECT_TRUE(has_stopped_);
+  EXPECT_EQ(CountMovedSessions(), 3);
+}
+
 TEST_F(MaintenanceTest, SessionsBeyondTheFreeConnectionsStay) {
   for (const NodeId node : {kDestination, kThirdNode, kFourthNode})
     GetManager(node).SetFreeConnectionCounter([] { return 2; });

@@ -23,7 +23,7 @@ constexpr char kOwnerName[] = "owner";
 class MovedEndTest : public testing::TestWithParam<std::string_view>, sessions::ClientLink {
  protected:
   MovedEndTest() {
-    simulation_.RunFor(10s);
+    StartWithFourthNodeAsMaster(simulation_);
     other_ = Connect(kThirdNode, kUserName, {.link = this, .is_transferable = false});
     proto::AdminRequest request;
     request.mutable_user_set()->set_name(kOwnerName);
@@ -203,6 +203,37 @@ TEST_P(MovedEndTest, LostConnectionKeepsNoLockThatWasNotAnswered) {
   ASSERT_TRUE(change_lock({element.range, LockElement::kUnlock}));
   simulation_.RunFor(2s);
   EXPECT_TRUE(change_lock(attempt));
+}
+
+// The destination applies the change before its import, and the source after its release.
+TEST_F(MovedEndTest, DisabledUserLosesADisconnectedHandleThatIsHandedOver) {
+  // These have no backup, whose node would be awaited, and their files have different masters.
+  for (const char* path : {"a", "b", "c", "d"}) {
+    ASSERT_TRUE(simulation_.RunTask(owner_->GetDurableOpener().Open(
+        kMovedTreeId, path, kOptions, {.is_always_reconnected = true})));
+  }
+  connection_.Close();
+  simulation_.RunFor(1s);
+  const auto is_active = [&](NodeId node) {
+    return GetManager(node).GetPolicy().IsUserActive(owner_->GetUser());
+  };
+  proto::AdminRequest request;
+  request.mutable_user_set()->set_name(kOwnerName);
+  request.mutable_user_set()->set_is_disabled(true);
+  TaskScope tasks;
+  tasks.Spawn([](Task<sessions::AdminResult> change) -> Task<> {
+    EXPECT_TRUE(co_await std::move(change));
+  }(other_->Administer(request)));
+  ASSERT_TRUE(simulation_.RunUntil([&] { return !is_active(kFourthNode); }));
+  simulation_.GetNetwork().HoldLink(kFourthNode, kSource);
+  ASSERT_TRUE(simulation_.RunUntil([&] { return !is_active(kDestination); }));
+  tasks.Spawn(GetManager(kSource).HandOverDurableHandles({kDestination}, /*is_stopping=*/false));
+  simulation_.RunFor(100ms);
+  ASSERT_TRUE(is_active(kSource));
+  ASSERT_GT(cluster_.SumCounters()["durable.adopted"], 0);
+  simulation_.GetNetwork().ReleaseLink(kFourthNode, kSource);
+  simulation_.RunFor(2s);
+  EXPECT_TRUE(GetManager(kDestination).GetDurableService().GetTable().IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(AllSteps, MovedEndTest,

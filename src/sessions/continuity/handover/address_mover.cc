@@ -1,6 +1,7 @@
 #include "sessions/continuity/handover/address_mover.h"
 
 #include <algorithm>
+#include <span>
 
 namespace godwit::handover {
 namespace {
@@ -16,6 +17,7 @@ constexpr Duration kSuspensionDuration = 15s;
 // After the disconnection of the blocking sessions. It leaves a stop the time for further ones.
 constexpr Duration kRepetitionTimeout = 3s;
 constexpr std::size_t kMaxRefusingNodeCount = 3;
+constexpr std::size_t kMaxLoggedSessionCount = 10;
 
 }  // namespace
 
@@ -113,7 +115,8 @@ Task<> AddressMover::MoveAddress(std::string address, bool is_serving, bool has_
   spdlog::logger& logger = sessions_.GetEnvironment().logger;
   logger.warn("cannot move the SMB connections of public address {}: destination={} {}", address,
               destination, is_refused ? "refuses them" : "has not taken them in time");
-  for (const SessionId id : attempts.result.blocking_session_ids) {
+  const std::span<const SessionId> ids = attempts.result.blocking_session_ids;
+  for (const SessionId id : ids.first(std::min(ids.size(), kMaxLoggedSessionCount))) {
     if (const sessions::SessionPointer session = sessions_.FindSession(id)) {
       logger.warn("session={:016x} of user={:?} client={} keeps public address {} from moving",
                   ToInteger(id), session->GetUser().name, session->GetAttachment().client_address,

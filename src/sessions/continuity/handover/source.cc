@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include <absl/functional/function_ref.h>
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "base/progress.h"
@@ -44,6 +45,19 @@ std::set<sessions::RootKey> ListRefusedRoots(const sessions::Session& session,
   std::set<sessions::RootKey> roots = ListRootKeys(session);
   std::erase_if(roots, [&](const sessions::RootKey& key) { return !unavailable.contains(key); });
   return roots;
+}
+
+// Offers the sessions to `try_add`, the smallest first, and returns those that it refuses.
+std::vector<SessionId> ListExcessSessions(
+    SessionList sessions, absl::FunctionRef<bool(const sessions::Session&)> try_add) {
+  std::ranges::sort(sessions, {}, [](const SessionPointer& session) {
+    return std::pair(session->GetHandleCount() + session->GetLockCount(), session->GetId());
+  });
+  std::vector<SessionId> ids;
+  for (const SessionPointer& session : sessions) {
+    if (!try_add(*session)) ids.push_back(session->GetId());
+  }
+  return ids;
 }
 
 bool HasCapacity(const Message::ProbeAnswer& answer, const proto::handover::Load& load) {
@@ -109,7 +123,16 @@ Task<std::optional<ConnectionResult>> Source::ProbeForConnections(ConnectionExpo
   if (!HasCapacity(probe.answer, load)) {
     environment_.logger.warn("destination={} lacks the capacity for {}; it has {}", destination,
                              load.ShortDebugString(), probe.answer.capacity().ShortDebugString());
-    co_return ConnectionResult{kRefused};
+    // Most sessions have one connection.
+    const std::size_t count = load.connection_count();
+    load.Clear();
+    load.set_connection_count(count - std::min(count, sessions.size()));
+    const auto try_add = [&](const sessions::Session& session) {
+      load.set_connection_count(load.connection_count() + 1);
+      SessionTransfer::AddLoad(session, load);
+      return HasCapacity(probe.answer, load);
+    };
+    co_return ConnectionResult{kRefused, ListExcessSessions(sessions, try_add)};
   }
   if (probe.unavailable_roots->empty()) co_return std::nullopt;
   ConnectionResult result{probe.answer.is_opening_roots() ? kFailed : kRefused};
@@ -139,14 +162,16 @@ Task<ConnectionResult> Source::MoveConnections(ConnectionExport& connections, No
     co_return {kBusy, connections.GetBusySessions()};
   }
   std::size_t size = 0;
-  for (const SessionPointer& session : *sessions)
-    size += session_transfer_.EstimateExportSize(*session);
-  const bool is_too_large = size > session_transfer_.GetMaxTransferSize();
+  const auto excess_ids = ListExcessSessions(*sessions, [&](const sessions::Session& session) {
+    size += session_transfer_.EstimateExportSize(session);
+    return size <= session_transfer_.GetMaxTransferSize();
+  });
+  const bool is_too_large = !excess_ids.empty();
   if (is_too_large || HasDelayedClaim() ||
       !messenger_.GetView().GetServingNodes().contains(destination)) {
     ContinueSessions(*sessions);
     connections.Resume();
-    co_return {is_too_large ? kRefused : kFailed};
+    co_return {is_too_large ? kRefused : kFailed, excess_ids};
   }
   CopySessions(destination, *std::move(sessions));
   transfers_.at(destination).has_connections = true;

@@ -52,26 +52,26 @@ void AuditLog::HandleView(const cluster_log::View& view) {
   if (!was_member && view.HasMember(environment_.self)) RecordEvent({.type = "node_start"});
   std::set<NodeId> retired_ids;
   for (const auto& [node, mode] : view.modes) {
-    if (mode != cluster_log::NodeMode::kRemoved || view.HasNode(node) ||
+    if (!view.IsExcluded(node) || view.HasNode(node) ||
         std::ranges::count(view.evicted, node, &Member::id) > 0) {
       continue;
     }
     retired_ids.insert(node);
     if (was_member && view.recovery_master == environment_.self.id && !retired_ids_.contains(node))
-      tasks_.Spawn(EndLogOfRemovedNode(node));
+      tasks_.Spawn(EndLogOfExcludedNode(node));
   }
   retired_ids_ = std::move(retired_ids);
 }
 
 // The gap after a segment without an end lasts until its node's next one, so this adds one.
-Task<> AuditLog::EndLogOfRemovedNode(NodeId node) {
+Task<> AuditLog::EndLogOfExcludedNode(NodeId node) {
   const Event end{.type = kEndType, .time = environment_.scheduler.GetWallTime()};
   const SystemResult<> written = co_await storage_.Run([&](FileSystem& file_system) {
     return SegmentWriter({node, Incarnation{}}, cluster_directory_, options_.max_node_size)
         .WriteEvents(file_system, {&end, 1}, Durability::kEnded, end.time);
   });
   if (!written) {
-    environment_.logger.warn("cannot end the audit log of the removed node={}: {}", ToInteger(node),
+    environment_.logger.warn("cannot end the audit log of node={}: {}", ToInteger(node),
                              std::make_error_code(written.error()).message());
   }
 }

@@ -55,7 +55,7 @@ class AuditLog {
   // Returns false if the event is beyond a limit. It is then counted in a gap event.
   bool AdmitEvent(const Event& event);
   bool AdmitAnonymousLogon(const Event& event);
-  Task<> EndLogOfRemovedNode(NodeId node);
+  Task<> EndLogOfExcludedNode(NodeId node);
   Task<> WriteEvents();
   void ScheduleSync();
   void QueueGapEvent();
@@ -69,7 +69,7 @@ class AuditLog {
   ChangeMonitor change_monitor_{options_.max_changes_per_minute};
   Function<void(const Event&)> handle_alert_;
   std::vector<Member> members_;
-  std::set<NodeId> retired_ids_;  // Of the removed nodes that are dead.
+  std::set<NodeId> retired_ids_;  // Of the banned or removed nodes that are dead.
   SegmentWriter writer_;          // Belongs to the job of WriteEvents while that runs.
   std::vector<Event> events_;
   std::size_t queued_size_ = 0;    // Of `events_`.

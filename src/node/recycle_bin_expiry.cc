@@ -52,6 +52,9 @@ std::uint32_t RecycleBinExpiry::GetRetentionDays(std::string_view directory_path
 }
 
 void RecycleBinExpiry::RecordStatus(std::string_view path, Status status) {
+  // A repeated search would be refused too.
+  if (is_searching_ && (status == Status::kAccessDenied || status == Status::kObjectNameInvalid))
+    return;
   // The expiry of another share can be deleting the same file.
   if (result_ && status != Status::kSuccess && status != Status::kDeletePending &&
       !IsAbsence(status))
@@ -78,6 +81,16 @@ Task<std::vector<std::string>> RecycleBinExpiry::ListDirectories(const std::stri
   for (const files::ListEntry& entry : co_await ListEntries(path)) {
     if (IsDirectory(entry)) paths.push_back(JoinPath(path, entry.name));
   }
+  co_return paths;
+}
+
+Task<std::vector<std::string>> RecycleBinExpiry::ListDateDirectories(const std::string& user_path) {
+  std::vector<std::string> paths;
+  if (files::ParseUserDirectoryName(GetLastName(user_path)))
+    paths = co_await ListDirectories(user_path);
+  std::erase_if(paths, [](const std::string& path) {
+    return !files::IsDateDirectoryName(GetLastName(path));
+  });
   co_return paths;
 }
 
@@ -151,10 +164,7 @@ Task<bool> RecycleBinExpiry::ExpireBin(std::string bin_path, bool is_inner) {
   const std::uint32_t days = GetRetentionDays(GetParentPath(bin_path), is_inner);
   const std::string oldest_date = files::FormatDateDirectoryName(now_ - std::chrono::days(days));
   for (const std::string& user_path : co_await ListDirectories(bin_path)) {
-    std::vector<std::string> date_paths = co_await ListDirectories(user_path);
-    std::erase_if(date_paths, [](const std::string& path) {
-      return !files::IsDateDirectoryName(GetLastName(path));
-    });
+    const std::vector<std::string> date_paths = co_await ListDateDirectories(user_path);
     if (date_paths.empty() || co_await RepairDirectory(bin_path, user_path) != Status::kSuccess)
       continue;
     for (const std::string& path : date_paths) {
@@ -197,6 +207,14 @@ Task<> RecycleBinExpiry::RepairCopies(const std::string& bin_path, const std::st
   }
 }
 
+// Returns false for a directory of that name that another server has left.
+Task<bool> RecycleBinExpiry::HasDateDirectory(const std::string& bin_path) {
+  for (const std::string& user_path : co_await ListDirectories(bin_path)) {
+    if (!(co_await ListDateDirectories(user_path)).empty()) co_return true;
+  }
+  co_return false;
+}
+
 // Finds the inner bins that release 0.4.0 has created, and those whose directories were renamed.
 Task<> RecycleBinExpiry::SearchBins(const std::string& path) {
   for (const std::string& child_path : co_await ListDirectories(path)) {
@@ -206,7 +224,8 @@ Task<> RecycleBinExpiry::SearchBins(const std::string& path) {
       continue;
     }
     Result<bool> is_inner = indexed_paths_.contains(child_path);
-    if (is_inner == false && !IsTopDirectory(share_, path)) {
+    if (is_inner == false && !IsTopDirectory(share_, path) &&
+        co_await HasDateDirectory(child_path)) {
       const auto check_directory = [&](const files::Handle& directory) -> Task<Status> {
         is_inner = co_await services_.files.GetRecycleBin().CanHaveInnerBin(directory);
         co_return is_inner ? Status::kSuccess : is_inner.error();
@@ -252,7 +271,9 @@ Task<Result<void, std::string>> RecycleBinExpiry::ExpireBins() {
   const std::string search_path = JoinPath(root_path, "");
   if (stale_paths.empty() && indexed_paths_.contains(search_path)) co_return result_;
   const auto expiry_result = std::exchange(result_, {});
+  is_searching_ = true;
   co_await SearchBins(root_path);
+  is_searching_ = false;
   if (result_) {
     co_await UpdateIndex(search_path, /*is_listed=*/true);
     for (const std::string& path : stale_paths) co_await UpdateIndex(path, /*is_listed=*/false);

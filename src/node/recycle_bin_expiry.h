@@ -34,6 +34,7 @@ class RecycleBinExpiry {
   void RecordStatus(std::string_view path, Status status);
   Task<std::vector<files::ListEntry>> ListEntries(const std::string& path);
   Task<std::vector<std::string>> ListDirectories(const std::string& path);
+  Task<std::vector<std::string>> ListDateDirectories(const std::string& user_path);
   Task<Status> ApplyToDirectory(const std::string& path,
                                 Function<Task<Status>(const files::Handle&)> apply);
   Task<Status> RepairDirectory(const std::string& bin_path, const std::string& path);
@@ -43,6 +44,7 @@ class RecycleBinExpiry {
   Task<bool> ExpireBin(std::string bin_path, bool is_inner);
   Task<> RemoveEmptyBin(const std::string& bin_path);
   Task<> RepairCopies(const std::string& bin_path, const std::string& path);
+  Task<bool> HasDateDirectory(const std::string& bin_path);
   Task<> SearchBins(const std::string& path);
 
   Services services_;
@@ -51,6 +53,7 @@ class RecycleBinExpiry {
   std::span<const proto::ShareEntry> shares_;
   const WallTime now_;
   std::set<std::string> indexed_paths_;
+  bool is_searching_ = false;
   Result<void, std::string> result_;
 };
 

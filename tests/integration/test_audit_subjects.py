@@ -6,6 +6,8 @@ import signal
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from local_cluster import get_program_path, wait_until
 from test_audit import query_log, wait_for_events
 from test_lost_log import run_daemon, take_snapshot
@@ -66,10 +68,11 @@ def test_forced_close_has_the_id_that_commands_show(start_cluster, connect):
     assert session_id in wait_for_events(cluster, 1, "--type", "force_close")[0]["detail"]
 
 
-def test_gap_of_a_removed_node_ends(start_cluster):
+@pytest.mark.parametrize("command", ["ban", "remove"])
+def test_gap_of_an_excluded_node_ends(start_cluster, command):
     cluster = start_cluster(3)
     wait_for_events(cluster, 3, "--type", "node_start")
-    cluster.run_cli("node", "remove", 2)
+    cluster.run_cli("node", command, 2)
     wait_until(lambda: cluster.get_active_node_ids() == {0, 1})
     wait_until(lambda: not query_log(cluster, "--type", "gap", "--since", "0s"))
 

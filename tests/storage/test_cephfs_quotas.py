@@ -35,6 +35,31 @@ def test_refused_write_keeps_what_another_node_has_appended(start_ceph_cluster, 
     assert second.read(0, MIB) == saved_data
 
 
+@pytest.mark.xfail(strict=True, reason="the list of quotas has their paths at the last `quota set`")
+def test_list_shows_the_quota_of_a_renamed_directory(start_ceph_cluster, connect):
+    cluster = start_ceph_cluster(1)
+    session = connect(cluster)
+    session.mkdir("data", "bridge")
+    cluster.run_cli("quota", "set", "data/bridge", "100M")
+    session.rename("data", "bridge", "tunnel")
+    assert "data/tunnel" in cluster.run_cli("quota", "list").stdout
+
+
+def test_tree_is_restored_from_the_bin_of_its_quota(start_ceph_cluster, connect):
+    cluster = start_ceph_cluster(1)
+    session = connect(cluster)
+    for path in ("bridge", "bridge/drawings"):
+        session.mkdir("data", path)
+    session.open("data", "bridge/drawings/deck", "w", disposition="create").close()
+    cluster.run_cli("quota", "set", "data/bridge", "100M")
+    cluster.run_cli("share", "set", "data", "--recycle-days", 1)
+    for path in ("bridge/drawings/deck", "bridge/drawings"):
+        session.delete("data", path)
+    [copy] = cluster.share_directory.glob("bridge/#recycle/*/*/drawings")
+    session.rename("data", str(copy.relative_to(cluster.share_directory)), "bridge/drawings")
+    assert session.listdir("data", "bridge/drawings") == ["deck"]
+
+
 def test_quota_of_a_home_directory_holds_after_its_node_has_died(start_ceph_cluster, connect):
     cluster = start_ceph_cluster(2)
     cluster.run_cli("share", "remove", "data")

@@ -26,10 +26,6 @@ CopyState SelectCopyState(const access::Token* token, const Location& original) 
   return can_list ? CopyState::kPermissions : CopyState::kPrivate;
 }
 
-std::string GetClientPath(const RecycleBin::Destination& destination) {
-  return EscapeName(destination.location.path.substr(destination.tree->root->path.size() + 1));
-}
-
 }  // namespace
 
 std::optional<proto::RecycleTarget> DescribeRecycleTarget(const Handle& handle,
@@ -241,7 +237,8 @@ Task<Status> RecycleBin::PrepareDeletion(Handle& handle, const Tree& caller,
   if (!target || IsInternalName(GetLastName(source.parent.path))) co_return Status::kSuccess;
   DestinationUser add_link = [&](Destination& destination) -> Task<Status> {
     if (!NeedsLink(handle) || destination.location.metadata) co_return Status::kSuccess;
-    const std::string path = GetClientPath(destination);
+    const std::string path =
+        EscapeName(destination.location.path.substr(destination.tree->root->path.size() + 1));
     const Status status = co_await services_.files.CreateHardLink(
         handle, path, /*can_replace=*/false, destination.tree.get());
     co_return status == Status::kObjectNameCollision ? Status::kRetry : status;
@@ -254,12 +251,26 @@ Task<> RecycleBin::CancelDeletion(Handle& handle, const proto::RecycleTarget& ta
   if (!NeedsLink(handle)) co_return;
   const auto source = co_await services_.transactions.locator.ReadLink(handle, /*uses_cache=*/true);
   if (!source) co_return;
-  std::ignore = co_await UseDestination(
-      *handle.tree, target, *source, [&](Destination& destination) -> Task<Status> {
-        if (!destination.location.metadata) co_return Status::kSuccess;
-        const std::string path = GetClientPath(destination);
-        co_return co_await services_.files.DeletePath(*destination.tree, path);
-      });
+  // An open of that link could conflict with the handle's share mode.
+  const auto remove_link = [&](Destination& destination) -> Task<Status> {
+    Location& link = destination.location;
+    if (!link.metadata) co_return Status::kSuccess;
+    NameTransaction transaction(services_.transactions, *destination.tree,
+                                {.source = &link, .handle = &handle});
+    Status status = co_await transaction.Acquire();
+    if (status == Status::kSuccess) status = co_await transaction.Prepare();
+    const locking::LinkState* state = services_.transactions.locks.FindLinkState(*handle.claim);
+    if (status != Status::kSuccess || (state != nullptr && state->is_delete_pending))
+      co_return status;
+    const auto run_job = [&](FileSystem& file_system) {
+      return RemoveEntry(file_system, GetEntryName(link), handle.identity, /*is_directory=*/false)
+          .map([](bool) {});
+    };
+    const NameChange change{.old_path = link.path};
+    co_return co_await transaction.Apply(
+        services_.transactions.storage.Run(GetJobKey(handle), run_job), {&change, 1});
+  };
+  std::ignore = co_await UseDestination(*handle.tree, target, *source, remove_link);
 }
 
 Task<Status> RecycleBin::RepairDirectory(const Handle& bin, std::string_view path) {

@@ -7,7 +7,7 @@ import pytest
 
 import godwit
 from local_cluster import get_program_path, wait_until
-from permissions.share_site import GID, PASSWORD, Site
+from permissions.share_site import GID, PASSWORD, UIDS, Site
 from permissions.test_recycle_bin import enable_bin, get_user_path, list_kept_files, move_to_date
 from permissions.test_recycle_bin_entries import add_share, mount_volume, remove_share_on_exit
 from permissions.windows_client import DELETE
@@ -116,6 +116,19 @@ def test_inner_bin_expires_without_the_outer_one(root_site, exit_stack):
     move_to_date(volume, "hanna", 9)
     start_expiry(site, 7)
     wait_until(lambda: os.listdir(volume) == [])
+
+
+def test_search_finds_the_inner_bin_of_an_earlier_release(root_site, exit_stack):
+    site = root_site
+    foreign_volume, volume = (mount_volume(site, exit_stack, name) for name in ("nas", "volume"))
+    remove_share_on_exit(site, exit_stack)
+    (foreign_volume / "#recycle/bridge").mkdir(parents=True)
+    user_directory = volume / get_user_path("hanna")
+    (user_directory / "2020-01-01").mkdir(parents=True)
+    os.chown(user_directory, UIDS["hanna"], GID)
+    start_expiry(site, 7)
+    wait_until(lambda: os.listdir(volume) == [])
+    assert site.sessions["hanna"].listdir(site.share, "nas") == ["#recycle"]
 
 
 @pytest.mark.parametrize("offset_days", [-40, 40])

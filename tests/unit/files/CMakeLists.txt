@@ -22,6 +22,7 @@ godwit_add_test(files
     open_test.cc
     path_snapshot_test.cc
     permissions_test.cc
+    recycle_bin_test.cc
     removed_entries_test.cc
     rename_test.cc
     repeated_deletion_test.cc

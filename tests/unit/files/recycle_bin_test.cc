@@ -1,0 +1,37 @@
+#include "unit/files/file_cluster.h"
+
+namespace godwit::files {
+namespace {
+
+// The cluster's version precedes kRelease05Version, so the last close can only unlink the name.
+class RecycleBinUpgradeTest : public FileClusterTest {
+ protected:
+  RecycleBinUpgradeTest() { volume.WriteFile("/share/plan", "content"); }
+
+  std::optional<std::string> ReadKeptFile() {
+    const std::string date = deleter.ListNames("#recycle/0").at(0);
+    return volume.ReadFile("/share/#recycle/0/" + date + "/plan");
+  }
+
+  Client deleter = Connect(0, {.root_path = "/share", .recycle_days = 1});
+};
+
+TEST_F(RecycleBinUpgradeTest, EntryPrecedesTheAcknowledgement) {
+  OpenFile reader = second.Open("plan", "r");
+  EXPECT_EQ(deleter.Delete("plan"), Status::kSuccess);
+  EXPECT_EQ(ReadKeptFile(), "content");
+  EXPECT_EQ(reader.Close(), Status::kSuccess);
+  EXPECT_EQ(volume.ReadFile("/share/plan"), std::nullopt);
+  EXPECT_EQ(ReadKeptFile(), "content");
+}
+
+TEST_F(RecycleBinUpgradeTest, CancellationRemovesTheEntry) {
+  OpenFile file = deleter.Open("plan", "d", /*share=*/"");
+  EXPECT_EQ(file.SetDeletePending(), Status::kSuccess);
+  EXPECT_EQ(file.SetDeletePending(false), Status::kSuccess);
+  EXPECT_EQ(ReadKeptFile(), std::nullopt);
+  EXPECT_EQ(volume.ReadFile("/share/plan"), "content");
+}
+
+}  // namespace
+}  // namespace godwit::files

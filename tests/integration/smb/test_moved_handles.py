@@ -8,10 +8,10 @@ import pytest
 from local_cluster import wait_until
 from smb.channel_client import ChannelClient
 from smb.drain_helpers import run_set_up
-from smb.raw_client import Command, Status, encode_close, encode_text
+from smb.raw_client import Command, Status, encode_close, encode_text, encode_write
 from smb.test_connection_moves import (DELETE_PENDING_CLASS, LINK_CLASS, NAMES_CLASS, RENAME_CLASS,
                                        MovingAddress)
-from smb.test_notification import encode_notify
+from smb.test_notification import ADDED, decode_events, encode_notify
 from smb.test_persistent_handles import PERSISTENT, REPLAY, PersistentClient
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="TCP_REPAIR needs CAP_NET_ADMIN")
@@ -146,19 +146,42 @@ class TestReconnection:
                 Status.UNEXPECTED_IO_ERROR if has_listed else Status.SUCCESS)
         assert self.list_entry(client, file_id, "*", RESTART_SCAN) == Status.SUCCESS
 
-    def test_watch_asks_for_a_listing(self, client, reconnect):
+    def test_watch_asks_for_a_listing(self, fresh_cluster, client, reconnect):
         handle, _ = client.open_persistent("directory", access="r", disposition=1)
         client.send_request(Command.CHANGE_NOTIFY, encode_notify(handle.file_id))
         assert client.receive_response().status == Status.PENDING
         client, file_id = reconnect("directory", handle)
         response = client.execute_request(Command.CHANGE_NOTIFY, encode_notify(file_id))
         assert response.status == Status.NOTIFY_ENUM_DIR
+        # The lost connection's request takes no later change.
+        client.send_request(Command.CHANGE_NOTIFY, encode_notify(file_id))
+        assert client.receive_response().status == Status.PENDING
+        fresh_cluster.run_cli("mkdir", "data/directory/first")
+        assert decode_events(client.receive_response()) == [(ADDED, "first")]
 
     def test_channel_sequence_is_that_of_the_new_session(self, client, reconnect):
         client.channel_sequence = 5
         handle, _ = client.open_persistent("file")
         client, file_id = reconnect("file", handle)
         assert client.write_data(file_id, 0, b"x") == Status.SUCCESS
+
+
+def test_replay_succeeds_after_its_original_has_outlasted_the_session(start_slow_cluster,
+                                                                      connect_smb):
+    cluster, storage = start_slow_cluster(2)
+    cluster.run_cli("share", "set", "data", "--continuously-available", "yes")
+    old_client = connect_smb(cluster, 0, PersistentClient)
+    handle, _ = old_client.open_persistent("file")
+    with storage.add_rule("write", path="data/file", block=True) as rule:
+        old_client.send_request(Command.WRITE, encode_write(handle.file_id, 0, b"old"))
+        rule.wait_until_blocked()
+        client = connect_smb(cluster, 0, PersistentClient,
+                             previous_session_id=old_client.session_id)
+    client.channel_sequence = 1
+    file_id = client.reconnect_persistent("file", handle).file_id
+    client.send_frame(
+        client.encode_request(Command.WRITE, encode_write(file_id, 0, b"old"), flags=REPLAY))
+    assert client.receive_final_response().status == Status.SUCCESS
 
 
 def test_unanswered_persistent_creation_is_replayed(start_slow_cluster, connect_smb):

@@ -773,6 +773,32 @@ TEST_F(UnfencedHandoverTest, SessionThatMovesAfterItsSourcesLeaseLosesOnlyAWithh
 constexpr std::array<std::string_view, 8> kSteps = {"quiesced", "copied",  "prepared", "committed",
                                                     "imported", "yielded", "adopted",  "completed"};
 
+class HandoverEndTest : public HandoverTest,
+                        public testing::WithParamInterface<std::string_view> {};
+
+TEST_P(HandoverEndTest, LogonEndsItsPreviousSession) {
+  sessions::SessionPointer previous;
+  for (const auto& session : GetDaemon(kSource).GetNode().GetSessionManager().ListSessions()) {
+    if (session->GetLocks().GetWaiters().empty()) previous = session;
+  }
+  const std::string counter = fmt::format("handover.{}", GetParam());
+  DrainSource();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return cluster_.SumCounters().contains(counter); }));
+  simulation_.RunTask(GetDaemon(kThirdNode)
+                          .GetNode()
+                          .GetSessionManager()
+                          .GetMessenger()
+                          .EndSessionOfUser(previous->GetId(), previous->GetUser()));
+  for (Daemon* daemon : cluster_.GetRunningDaemons()) {
+    const auto copy = daemon->GetNode().GetSessionManager().FindSession(previous->GetId());
+    EXPECT_TRUE(!copy || copy->IsAbandoned());
+  }
+  simulation_.RunFor(1s);
+  EXPECT_EQ(queue_[1].lock_status, Status::kSuccess);
+}
+
+INSTANTIATE_TEST_SUITE_P(AllSteps, HandoverEndTest, testing::ValuesIn(kSteps));
+
 // The parameters are the step, the node that fails at it, and whether it is paused or killed.
 // The blocked write keeps one session out of the first round.
 TEST_F(UnfencedHandoverTest, LaterRoundsDoNotWaitForTheDeathOfADestination) {

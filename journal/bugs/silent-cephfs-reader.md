@@ -12,4 +12,4 @@
 **Open.** P1 forbids a release without a log entry, so only that client's eviction shortens the wait. Godwit knows neither that it is the cause nor what else it
 is writing, and a fence would discard those writes. Replacing a node's mount when its daemon stops would cover the second row, but needs a change of the systemd unit that no test here can run.
 
-**Test.** `test_a_silent_reader_of_the_cluster_directory_only_delays_a_release`. It is now stated as [a limit](../limits-of-failover.md#a-silent-cephfs-client-that-is-no-member).
+**Test.** `test_a_silent_reader_of_the_cluster_directory_only_delays_a_release`, and the expected failure `test_release_is_in_time_beside_a_silent_cephfs_client`. It is now stated as [a limit](../limits-of-failover.md#a-silent-cephfs-client-that-is-no-member).

@@ -22,8 +22,9 @@ BOOT_TIMEOUT = 180
 COMMAND_TIMEOUT = 120
 
 
-def prepare_guest_files():
-    subprocess.run([Path(__file__).with_name("prepare-guest"), KERNEL_DIRECTORY], check=True)
+def prepare_guest_files(*arguments):
+    subprocess.run([Path(__file__).with_name("prepare-guest"), KERNEL_DIRECTORY, *arguments],
+                   check=True)
 
 
 @contextlib.contextmanager

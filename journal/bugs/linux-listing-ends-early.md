@@ -1,0 +1,12 @@
+# A Linux listing ends early after a disconnection
+
+**Found by** an independent test (a model) of Linux's clients.
+
+**Symptom.** A Linux listing that is in progress at a disconnection ends early without an error, also with Samba.
+
+**Cause.** Linux does not reopen a directory's handle, and reports the `FILE_CLOSED` of its next request as the end. A program got
+111 of 3,000 names.
+
+**Open.** Not fixed. Samba gives the same result.
+
+**Expected failure.** `test_listing_is_complete_or_fails_after_a_crash`.

@@ -1,0 +1,11 @@
+# A replayed creation collides with itself after a crash
+
+**Found by** an independent test (a model) of recorded histories.
+
+**Symptom.** A node crashes just after creating a persistent handle's file: the client's replay gets `OBJECT_NAME_COLLISION`.
+
+**Cause.** The file is created before its handle has a backup, so no survivor knows the create GUID.
+
+**Open.** The same after a connection's reset is fixed.
+
+**Expected failure.** `test_replayed_creation_succeeds_after_a_crash`.

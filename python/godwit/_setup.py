@@ -21,6 +21,8 @@ from godwit._threads import start_thread
 _ATTEMPT_TIMEOUT = 2.0
 _MAX_SLOW_ATTEMPT_TIMEOUT = 16.0
 _ATTEMPT_INTERVAL = 0.1
+# A node that was slow works off the abandoned attempts first, and can refuse or reset a new one.
+_RECOVERY_TIMEOUT = 5.0
 _OTHER_ADDRESS_DELAY = 0.25
 _LOGON_TIMEOUT = 15.0  # Password checks queue when many clients reconnect at once.
 
@@ -172,6 +174,7 @@ class Reconnection:
         self._is_host_answering: Callable[[], bool] = lambda: False
         self._session_failure: Exception | None = None  # The latest at the session's address.
         self._is_node_evicted = False
+        self._recovery_deadline = 0.0
 
     def start_new_session(self, addresses: list[Address], previous_session_id: int) -> None:
         self._start_thread(lambda: self._log_on(addresses, previous_session_id))
@@ -205,6 +208,8 @@ class Reconnection:
         """Returns True if the process that has the session evidently exists, and is a member."""
         if self._is_node_evicted:
             return False
+        if time.monotonic() < self._recovery_deadline:
+            return True
         if self._session_failure is None:
             return self._is_host_answering()
         return isinstance(self._session_failure, NoAnswer)
@@ -233,6 +238,9 @@ class Reconnection:
                 if not isinstance(error, ConnectionRefusedError):
                     self.last_contact_time = time.monotonic()
                 if delay == 0:
+                    was_slow = isinstance(self._session_failure, NoAnswer)
+                    if was_slow and not isinstance(error, (NoAnswer, ConnectionRefusedError)):
+                        self._recovery_deadline = time.monotonic() + _RECOVERY_TIMEOUT
                     self._session_failure = error
                 self._is_node_evicted |= isinstance(error, _NodeEvicted)
                 # Giving up would release the locks that a slow node still enforces.

@@ -26,8 +26,11 @@ class ScriptedServer:
         self._listener.settimeout(30)
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
 
+    def accept_socket(self):
+        return self._listener.accept()[0]
+
     def accept_connection(self):
-        connection = self._context.wrap_socket(self._listener.accept()[0], server_side=True)
+        connection = self._context.wrap_socket(self.accept_socket(), server_side=True)
         self._socket = self._exit_stack.enter_context(connection)
         self._input = self._exit_stack.enter_context(connection.makefile("rb"))
         self.probe_port = self.answer_request().negotiate.probe_port
@@ -150,3 +153,15 @@ def test_retry_timeout_starts_again_after_a_move(executor, server, connect_to_se
     while server.answer_request().HasField("echo"):
         pass
     future.result()
+
+
+def test_slow_node_may_refuse_an_attempt_after_the_timeout(server, connect_to_server):
+    client = connect_to_server(timeout=1)
+    server.send_response(session_moved={"address": server.address})
+    with server.accept_socket() as unanswered:
+        while unanswered.recv(4096):
+            pass
+    server.accept_socket().close()
+    server.accept_session(node_id=7)
+    assert server.answer_request().HasField("echo")
+    assert client.node_id == 7

@@ -16,7 +16,8 @@ Status RefuseLogon(const ClientConnection& connection, const sessions::User& use
 
 // An SMB client need not repeat a logon, so it waits for a node that is about to serve. After that
 // the connection is reset: its address can have moved, and Linux would repeat a refused logon on
-// it.
+// it. A reset would end the connection's other sessions, so with those the logon waits through an
+// outage, and then fails.
 Task<Result<sessions::SessionPointer>> CreateCoreSession(ClientConnection& connection,
                                                          SmbSession& session,
                                                          const sessions::User& user) {
@@ -25,13 +26,17 @@ Task<Result<sessions::SessionPointer>> CreateCoreSession(ClientConnection& conne
   ServerContext& server = connection.GetServer();
   Scheduler& scheduler = server.environment.scheduler;
   const Time deadline = scheduler.GetTime() + kTimeout;
+  const Time serving_deadline = server.environment.serving_clock.GetTime() + kTimeout;
   while (connection.IsOpen() && connection.FindSession(session.id)) {
     auto core = server.sessions.CreateSession(user, session.channels.MakeAttachment(),
                                               sessions::SessionId{session.id});
     if (core != Fail(Status::kRetry)) co_return core;
     if (scheduler.GetTime() >= deadline) {
-      connection.Reset();
-      break;
+      if (connection.ListEstablishedSessions().empty()) {
+        connection.Reset();
+        break;
+      }
+      if (server.environment.serving_clock.GetTime() >= serving_deadline) co_return core;
     }
     co_await SleepFor(scheduler, kPollInterval);
   }

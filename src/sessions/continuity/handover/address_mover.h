@@ -58,7 +58,7 @@ class AddressMover {
     bool is_repetition = false;
   };
 
-  Time GetTime() const { return sessions_.GetEnvironment().scheduler.GetTime(); }
+  Time GetTime() const { return sessions_.GetEnvironment().serving_clock.GetTime(); }
   Attempts& StartAttempts(const std::string& address);
   // Returns the recovery master's choice, or after its refusal in a drain another node, if any.
   std::optional<NodeId> SelectDestination(const std::string& address, bool is_serving);

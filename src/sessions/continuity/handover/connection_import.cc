@@ -93,7 +93,7 @@ Task<> ConnectionImport::StartSessions(SessionList sessions) {
 
 Task<bool> ConnectionImport::WaitForAddress() {
   const Environment& environment = manager_.GetEnvironment();
-  const Time deadline = environment.scheduler.GetTime() + kAddressTimeout;
+  const Time deadline = environment.serving_clock.GetTime() + kAddressTimeout;
   const auto find_holder = [this]() -> std::optional<Member> {
     const auto entry = holder_.GetAssignment().find(address_);
     return entry == holder_.GetAssignment().end() ? std::nullopt : std::optional(entry->second);
@@ -102,7 +102,7 @@ Task<bool> ConnectionImport::WaitForAddress() {
   while (!holder_.IsServed(address_)) {
     const std::optional<Member> holder = find_holder();
     const bool is_elsewhere = holder && holder != source && holder != environment.self;
-    if (is_elsewhere || environment.scheduler.GetTime() >= deadline) co_return false;
+    if (is_elsewhere || environment.serving_clock.GetTime() >= deadline) co_return false;
     co_await SleepFor(environment.scheduler, kImportPollInterval);
   }
   co_return true;

@@ -21,6 +21,8 @@ constexpr Duration kForcedCloseDelay = 15s;
 constexpr Duration kStopTimeout = 30s;
 // A stop continues for so long after a session has left or a sync has ended.
 constexpr Duration kStopProgressTimeout = 5s;
+// An outage, during which no session can move, extends a stop by at most this time.
+constexpr Duration kMaxStopExtension = 120s;
 constexpr Duration kOfferInterval = 1s;
 constexpr std::size_t kMinRefusalCount = 3;
 // From then on, a close in progress no longer delays the other sessions' durable handles.
@@ -245,19 +247,27 @@ std::size_t NodeDrainer::CountRemainingWork() const {
 }
 
 Task<> NodeDrainer::WaitForStopTimeout() {
-  const Time start_time = GetTime();
+  Scheduler& scheduler = environment_.scheduler;
   const Duration earlier_sync_duration = source_.GetSyncDuration();
-  const auto get_deadline = [&] {
-    return start_time + kStopTimeout + source_.GetSyncDuration() - earlier_sync_duration;
-  };
-  co_await SleepFor(environment_.scheduler, kStopTimeout - kStopProgressTimeout);
-  std::size_t min_count = CountRemainingWork();
-  for (Time progress_time = GetTime();
-       GetTime() < std::max(get_deadline(), progress_time + kStopProgressTimeout);) {
-    co_await SleepFor(environment_.scheduler, kLockPollInterval);
+  Duration elapsed_time{};  // It excludes `extension`.
+  Duration extension{};
+  Duration progress_time{};
+  std::size_t min_count = SIZE_MAX;
+  while (elapsed_time < std::max(kStopTimeout + source_.GetSyncDuration() - earlier_sync_duration,
+                                 progress_time + kStopProgressTimeout)) {
+    const Time start_time = scheduler.GetTime();
+    const Time serving_start_time = GetTime();
+    co_await SleepFor(scheduler, kLockPollInterval);
+    const Duration step = scheduler.GetTime() - start_time;
+    const bool has_clients = sessions_.GetSessionCount() > 0 || HasDisconnectedHandles();
+    const Duration outage = has_clients ? step - (GetTime() - serving_start_time) : Duration{};
+    const Duration excluded_time = std::min(outage, kMaxStopExtension - extension);
+    extension += excluded_time;
+    elapsed_time += step - excluded_time;
+    if (elapsed_time < kStopTimeout - kStopProgressTimeout) continue;
     if (const std::size_t count = CountRemainingWork(); count < min_count) {
       min_count = count;
-      progress_time = GetTime();
+      progress_time = elapsed_time;
     }
   }
 }
@@ -276,8 +286,8 @@ Task<> NodeDrainer::EnforceStopTimeout() {
     if (holder == sessions.end()) {
       environment_.logger.warn("the handover is incomplete, so the remaining sessions are lost");
       std::exchange(stop_completion_, nullptr)();
-    } else if (GetTime() >= warning_time) {
-      warning_time = GetTime() + kStopTimeout;
+    } else if (environment_.scheduler.GetTime() >= warning_time) {
+      warning_time = environment_.scheduler.GetTime() + kStopTimeout;
       environment_.logger.warn(
           "the stop waits for {} that cannot move, until `godwit node drain {} --force` or "
           "SIGINT: user={:?} client={} lock_count={}",
@@ -293,11 +303,11 @@ Task<> NodeDrainer::CompleteStop(Callback completion) {
   // The last enabled node keeps serving, so further sessions can end meanwhile.
   std::set<sessions::SessionId> awaited_ids;
   for (const auto& [id, session] : releasing_sessions) awaited_ids.insert(id);
-  const Time start_time = GetTime();
+  const Time start_time = environment_.scheduler.GetTime();
   while (!awaited_ids.empty()) {
     const bool is_fence_late = buckets_.IsFenceLate();
     const Duration timeout = is_fence_late ? kLateFenceCloseTimeout : kCloseTimeout;
-    if (GetTime() >= start_time + timeout) {
+    if (environment_.scheduler.GetTime() >= start_time + timeout) {
       environment_.logger.warn(
           "stopping while ended sessions close their handles, so files with delete-on-close can "
           "remain: session_count={} is_fence_late={}",

@@ -45,7 +45,7 @@ class NodeDrainer {
   void HandleRefusedSession(const sessions::SessionPointer& session);
 
  private:
-  Time GetTime() const { return environment_.scheduler.GetTime(); }
+  Time GetTime() const { return environment_.serving_clock.GetTime(); }
   cluster_log::NodeMode GetMode() const { return view_.GetMode(environment_.self.id); }
   bool CanReleaseLocks() const;
   // For a session that is not transferable.

@@ -19,12 +19,12 @@ void Placement::HandleView() {
 }
 
 void Placement::MarkLeaving(const std::string& address) {
-  leaving_deadlines_[address] = environment_.scheduler.GetTime() + kLeavingTimeout;
+  leaving_deadlines_[address] = environment_.serving_clock.GetTime() + kLeavingTimeout;
 }
 
 bool Placement::IsLeaving(const std::string& address) const {
   const auto entry = leaving_deadlines_.find(address);
-  return entry != leaving_deadlines_.end() && environment_.scheduler.GetTime() < entry->second;
+  return entry != leaving_deadlines_.end() && environment_.serving_clock.GetTime() < entry->second;
 }
 
 bool Placement::HasLeavingAddress(const std::set<std::string>& ignored_addresses) const {

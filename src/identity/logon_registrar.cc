@@ -9,16 +9,17 @@ namespace {
 constexpr std::size_t kMaxChangedKeyCount = 512;
 constexpr std::size_t kMaxCheckedSidCount = 8192;
 
-// Every node's transaction conflicts with all others. Without a pause before each, the master's
-// would always arrive first.
 constexpr Duration kBatchDelay = 5ms;
+// An administrator's changes do not yield, and an outage makes a commit's duration meaningless.
+constexpr Duration kMaxYieldDuration = 5s;
+constexpr Duration kMaxQuietPeriod = 1s;
 
 }  // namespace
 
 Task<RequestResult<>> LogonRegistrar::RegisterLogon(const DomainLogon& logon) {
   Request request{logon, WaitQueue(environment_.scheduler)};
   requests_.push_back(&request);
-  if (requests_.size() == 1) tasks_.Spawn(CommitRequests());
+  if (!std::exchange(is_committing_, true)) tasks_.Spawn(CommitRequests());
   co_await request.completion.Wait();
   co_return request.result;
 }
@@ -27,7 +28,9 @@ Task<> LogonRegistrar::CommitRequests() {
   while (!requests_.empty()) {
     co_await SleepFor(environment_.scheduler, kBatchDelay);
     std::size_t request_count = 0;
+    Time attempt_time;
     const RequestResult<> committed = co_await registry_.CommitChange([&](Records& records) {
+      attempt_time = environment_.scheduler.GetTime();
       request_count = ApplyRequests(records);
       return RequestResult<>();
     });
@@ -37,7 +40,20 @@ Task<> LogonRegistrar::CommitRequests() {
       requests_.front()->completion.NotifyAll();
       requests_.pop_front();
     }
+    co_await YieldToOtherNodes(environment_.scheduler.GetTime() - attempt_time);
   }
+  is_committing_ = false;
+}
+
+// Every node's transaction conflicts with all others, and the same nodes would always arrive first.
+// So a node that has committed waits until the others' repetitions have ended.
+Task<> LogonRegistrar::YieldToOtherNodes(Duration commit_duration) {
+  const Time deadline = environment_.scheduler.GetTime() + kMaxYieldDuration;
+  std::uint64_t version = 0;
+  do {
+    version = registry_.GetVersion();
+    co_await SleepFor(environment_.scheduler, std::min(commit_duration * 3 / 2, kMaxQuietPeriod));
+  } while (registry_.GetVersion() != version && environment_.scheduler.GetTime() < deadline);
 }
 
 std::size_t LogonRegistrar::ApplyRequests(Records& records) {

@@ -27,13 +27,15 @@ class LogonRegistrar {
   };
 
   Task<> CommitRequests();
+  Task<> YieldToOtherNodes(Duration commit_duration);
   // Returns how many of the oldest requests it has applied to `records`.
   std::size_t ApplyRequests(Records& records);
 
   Environment environment_;
   Registry& registry_;
   const access::IdentityMap& identities_;
-  std::deque<Request*> requests_;  // CommitRequests is running unless this is empty.
+  std::deque<Request*> requests_;
+  bool is_committing_ = false;
   TaskScope tasks_;
 };
 

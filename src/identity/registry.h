@@ -46,6 +46,9 @@ class Registry {
   // The result has every change that was committed before the call.
   Task<Records> ReadRecords();
 
+  // Changes with each node's commit.
+  std::uint64_t GetVersion() const { return dependencies_.databases.GetReservedVersion(); }
+
   // Commits what `change` does to the latest records. It runs again whenever another node's change
   // came first. If it fails, nothing is committed. DatabaseService explains `guard_id`.
   Task<RequestResult<>> CommitChange(Change change, std::uint64_t guard_id = 0);

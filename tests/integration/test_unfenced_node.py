@@ -57,3 +57,12 @@ def test_open_file_keeps_its_directory_from_being_renamed(cluster, connect):
         # The resumed node learns of its eviction and exits, which releases its handle.
         assert rename.result(timeout=30) == "SUCCESS"
         assert session.listdir("data") == ["moved", "renamed"]
+
+
+def test_nonblocking_lock_command_fails_instead_of_awaiting_the_fence(cluster, connect):
+    connect(cluster, 2).open("data", "nightly.lock", "rw", "rw", "create").lock(0, 1)
+    cluster.kill_node(2)
+    wait_until(lambda: cluster.get_node_status(2)["state"] == "fencing")
+    result = cluster.run_cli("--node", 0, "lock", "--nonblock", "data/nightly.lock", "--", "true",
+                             check=False, timeout=30)
+    assert result.returncode in (4, 7)

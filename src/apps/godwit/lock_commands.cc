@@ -19,17 +19,21 @@ struct LockArguments {
 };
 
 Result<client::LockOptions, Error> GetLockOptions(const LockArguments& arguments) {
+  // A request without a timeout would wait for the fence of a node that may hold the range.
+  constexpr Duration kMinTimeout = 1ms;
   Result<Duration, Error> timeout = client::kWaitForever;
   if (arguments.wait_seconds) timeout = ConvertSeconds("--wait", *arguments.wait_seconds);
   if (!timeout) return Fail(timeout.error());
   const auto report_wait = [&arguments] {
-    if (arguments.is_verbose) PrintDiagnostic("godwit: waiting for {:?}\n", arguments.path);
+    if (arguments.is_verbose && !arguments.is_nonblocking)
+      PrintDiagnostic("godwit: waiting for {:?}\n", arguments.path);
   };
-  return client::LockOptions{.offset = arguments.offset,
-                             .length = arguments.length.value_or(UINT64_MAX - arguments.offset),
-                             .is_exclusive = !arguments.is_shared,
-                             .timeout = arguments.is_nonblocking ? 0s : *timeout,
-                             .queued_handler = report_wait};
+  return client::LockOptions{
+      .offset = arguments.offset,
+      .length = arguments.length.value_or(UINT64_MAX - arguments.offset),
+      .is_exclusive = !arguments.is_shared,
+      .timeout = arguments.is_nonblocking ? kMinTimeout : std::max(*timeout, kMinTimeout),
+      .queued_handler = report_wait};
 }
 
 Task<Result<client::File, Error>> OpenLockFile(client::Session& session,

@@ -1,6 +1,6 @@
 #include "namespace/intents/recovery_gate.h"
 
-#include <algorithm>
+#include <vector>
 
 namespace godwit::files {
 
@@ -23,7 +23,15 @@ records::ScopedLock RecoveryGate::BlockKey(const Step& step, records::RecordKey 
 
 records::ScopedLock RecoveryGate::BlockTrees(const Step& step, std::uint32_t file_system_id,
                                              std::string path, Ancestors ancestors) {
-  return AddBlock(trees_, {&step, file_system_id, std::move(path), std::move(ancestors)});
+  std::vector<decltype(tree_ancestors_)::iterator> positions;
+  for (const std::uint64_t inode : ancestors)
+    positions.push_back(tree_ancestors_.emplace(std::pair(file_system_id, inode), &step));
+  return records::ScopedLock([this, positions = std::move(positions),
+                              path_position = tree_paths_.emplace(std::move(path), &step)] {
+    for (const auto position : positions) tree_ancestors_.erase(position);
+    tree_paths_.erase(path_position);
+    progress_.NotifyAll();
+  });
 }
 
 void RecoveryGate::RefuseWaiters(Step& step, Time time) {
@@ -53,12 +61,12 @@ const RecoveryGate::Step* RecoveryGate::FindStep(records::RecordKey key) const {
 const RecoveryGate::Step* RecoveryGate::FindStep(records::RecordKey directory,
                                                  std::string_view path) const {
   if (!global_steps_.empty()) return global_steps_.front();
-  const auto block = std::ranges::find_if(trees_, [&](const TreeBlock& tree) {
-    return IsAtOrBelow(tree.path, path) ||
-           (tree.file_system_id == directory.file_system_id &&
-            std::ranges::count(tree.ancestors, directory.inode) != 0);
-  });
-  return block == trees_.end() ? nullptr : block->step;
+  if (tree_paths_.empty()) return nullptr;
+  auto block = tree_paths_.find(path);
+  if (block == tree_paths_.end()) block = tree_paths_.lower_bound(std::string(path) + '/');
+  if (block != tree_paths_.end() && IsAtOrBelow(block->first, path)) return block->second;
+  const auto ancestor = tree_ancestors_.find({directory.file_system_id, directory.inode});
+  return ancestor == tree_ancestors_.end() ? nullptr : ancestor->second;
 }
 
 Task<Status> RecoveryGate::WaitForSteps(Function<const Step*()> find_step) {

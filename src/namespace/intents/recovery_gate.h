@@ -50,13 +50,6 @@ class RecoveryGate {
   Task<Status> WaitForTree(records::RecordKey directory, std::string path);
 
  private:
-  struct TreeBlock {
-    const Step* step = nullptr;
-    std::uint32_t file_system_id = 0;
-    std::string path;
-    Ancestors ancestors;
-  };
-
   template <typename Blocks>
   records::ScopedLock AddBlock(Blocks& blocks, Blocks::value_type block);
   // Both return one of the blocking steps, or null.
@@ -67,7 +60,9 @@ class RecoveryGate {
   Scheduler& scheduler_;
   std::list<const Step*> global_steps_;
   std::multimap<records::RecordKey, const Step*> keys_;
-  std::list<TreeBlock> trees_;
+  // Each BlockTrees has its path in the first, and each of its ancestors in the second.
+  std::multimap<std::string, const Step*, std::less<>> tree_paths_;
+  std::multimap<std::pair<std::uint32_t, std::uint64_t>, const Step*> tree_ancestors_;
   WaitQueue progress_;
 };
 

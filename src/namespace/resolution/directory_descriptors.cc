@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kMaxDescriptorIdleTime = 60s;
 constexpr Duration kSweepInterval = 2s;
+// VerifyAllNames holds a descriptor for each name, so a longer path is walked by one call.
+constexpr std::ptrdiff_t kMaxConcurrentNameCount = 16;
 
 // Opens the part of the directory's path that follows `base`, or all of it if `base` is closed.
 Result<ScopedDescriptor> OpenAndCompare(FileSystem& file_system, const Directory& directory,
@@ -142,6 +144,9 @@ Task<Status> DirectoryDescriptors::VerifyPath(const Tree& tree, const Directory&
 }
 
 Task<Status> DirectoryDescriptors::VerifyAllNames(const Tree& tree, const Directory& directory) {
+  if (std::ranges::count(std::string_view(directory.path).substr(tree.root->path.size()), '/') >
+      kMaxConcurrentNameCount)
+    co_return co_await WalkPath(tree, directory);
   while (closer_.IsCongested()) co_await closer_.WaitForBatch();
   const std::uint64_t device = tree.root->device;
   std::vector<PathSegment> segments = SplitPath(tree, directory.path);

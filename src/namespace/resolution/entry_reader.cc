@@ -211,6 +211,20 @@ Task<Result<std::vector<StoredEntry>>> EntryReader::ReadEntry(const Tree& tree,
 Task<Result<std::vector<std::vector<StoredEntry>>>> EntryReader::ReadEntries(
     const Tree& tree, const Directory& directory, std::span<const names::Entry* const> entries,
     bool needs_permissions) {
+  std::string spellings;
+  for (const names::Entry* entry : entries) {
+    for (const std::string& name : entry->spellings) spellings.append(name).push_back('/');
+    spellings.push_back('/');
+  }
+  co_return co_await page_reads_.Run(
+      {tree.root.get(), directory.path, directory.metadata.inode, needs_permissions,
+       std::move(spellings)},
+      [&] { return ReadPage(tree, directory, entries, needs_permissions); });
+}
+
+Task<EntryReader::Page> EntryReader::ReadPage(const Tree& tree, const Directory& directory,
+                                              std::span<const names::Entry* const> entries,
+                                              bool needs_permissions) {
   const auto descriptor = co_await descriptors_.AcquireDescriptor(tree, directory);
   if (!descriptor) co_return Fail(descriptor.error());
   const ReadJob job{*tree.root, **descriptor, needs_permissions, scheduler_.GetTime(),

@@ -3,8 +3,10 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <tuple>
 #include <vector>
 
+#include "effects/call_groups.h"
 #include "file_store/entry_value.h"
 #include "namespace/resolution/directory_descriptors.h"
 #include "volumes/volume_callbacks.h"
@@ -45,7 +47,8 @@ class EntryReader {
                                                    ReadOptions options = {});
 
   // Does the same for each of `entries`, concurrently. An entry lacks its permissions unless
-  // `needs_permissions`, and if the daemon may not read them.
+  // `needs_permissions`, and if the daemon may not read them. Concurrent equal requests share
+  // their calls.
   Task<Result<std::vector<std::vector<StoredEntry>>>> ReadEntries(
       const Tree& tree, const Directory& directory, std::span<const names::Entry* const> entries,
       bool needs_permissions);
@@ -63,6 +66,12 @@ class EntryReader {
   KeySet GetExpectedKeys() const { return latest_keys_ & previous_keys_; }
 
  private:
+  using Page = Result<std::vector<std::vector<StoredEntry>>>;
+  // The tree's root, the directory's path and inode number, `needs_permissions`, and all spellings.
+  using PageKey = std::tuple<const ShareRoot*, std::string, std::uint64_t, bool, std::string>;
+
+  Task<Page> ReadPage(const Tree& tree, const Directory& directory,
+                      std::span<const names::Entry* const> entries, bool needs_permissions);
   // Returns the expired value, if unchanged metadata would prove that all of it is unchanged.
   std::optional<EntryValue> DecodeConfirmableValue(const Tree& tree, const names::Entry& entry,
                                                    bool needs_permissions,
@@ -76,6 +85,7 @@ class EntryReader {
   EntryDecoder& decoder_;
   DirectoryDescriptors& descriptors_;
   const VolumeCallbacks& volumes_;
+  CallGroups<PageKey, Page> page_reads_{scheduler_};
   KeySet latest_keys_ = 0;
   KeySet previous_keys_ = 0;
 };

@@ -129,7 +129,7 @@ Task<Result<TreePointer>> FileService::ConnectTree(TreeOptions options) {
   // Connections to a blocked volume would otherwise take every permit.
   const std::uint64_t limit_key = MakePathJobKey(options.file_system_id, root_path).file;
   co_await context_->connection_limit.Acquire(limit_key);
-  DescriptorBudget::Permit permit(context_->budget, 1);
+  DescriptorBudget::Permit permit(context_->budget, 1, MakeVolumeJobKey(options.file_system_id));
   co_await permit.Acquire();
   ShareAddress address{root_path, options.file_system_id, options.volume};
   auto root = co_await context_->roots.OpenRoot(std::move(address));

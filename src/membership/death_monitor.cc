@@ -13,15 +13,18 @@ constexpr Duration kFastPollDuration = 250ms;
 
 struct Probe {
   bool has_lease_ended = false;
+  bool is_exiting = false;
   LogResult<DeathEvidence> evidence;
   bool has_client_lease = false;
   bool has_agent = false;
 };
 
-LogResult<DeathEvidence> RunProbe(const Directory& directory, Member target, bool has_lease_ended,
+LogResult<DeathEvidence> RunProbe(const Directory& directory, Member target, const Probe& probe,
                                   const Registration& registration) {
-  auto evidence = FindDeathEvidence(directory, target, registration);
-  if (evidence != DeathEvidence::kReboot || !has_lease_ended) return evidence;
+  // An exiting process still has its connections, so its clients rely on its lease.
+  auto evidence =
+      FindDeathEvidence(directory, target, registration, probe.is_exiting && probe.has_lease_ended);
+  if (evidence != DeathEvidence::kReboot || !probe.has_lease_ended) return evidence;
   return PublishDeath(directory, target).map([] { return DeathEvidence::kProof; });
 }
 
@@ -41,6 +44,7 @@ DeathMonitor::DeathMonitor(Environment environment, const LocalNode& node,
       poll_timer_(environment_.scheduler) {}
 
 void DeathMonitor::Start(Registration registration) {
+  host_.RegisterProcess(node_.self.incarnation);
   tasks_.Spawn(PollIncarnations(std::move(registration)));
 }
 
@@ -68,12 +72,13 @@ Task<> DeathMonitor::PollIncarnations(Registration registration) {
 Task<> DeathMonitor::FindProofs(const Registration& registration) {
   std::map<Member, Probe> probes;
   for (const auto& [member, observation] : observations_) {
-    if (IsTarget(member, observation)) probes[member] = {leases_.HasLeaseEnded(member)};
+    if (IsTarget(member, observation))
+      probes[member] = {leases_.HasLeaseEnded(member), host_.IsExiting(member.incarnation)};
   }
   if (probes.empty()) co_return;
   const auto opened = co_await incarnations_.RunJob([&](const Directory& directory) {
     for (auto& [target, probe] : probes) {
-      probe.evidence = RunProbe(directory, target, probe.has_lease_ended, registration);
+      probe.evidence = RunProbe(directory, target, probe, registration);
       // After the proof, because until then `target` can create this file.
       probe.has_client_lease = probe.evidence == DeathEvidence::kProof &&
                                HasClientLeaseUse(directory, target).value_or(true);

@@ -54,6 +54,11 @@ class Host {
 
   virtual ThreadActivity GetRecordThreadActivity() const = 0;
 
+  // IsExiting returns true if all threads of a registered process that uses the same mounts as this
+  // one have ended, although its descriptors, and so its OFD locks, remain.
+  virtual void RegisterProcess(Incarnation /*self*/) {}
+  virtual bool IsExiting(Incarnation /*other*/) const { return false; }
+
   // Returns false if the interface through which the peers reach this node has no carrier.
   virtual bool IsLinkUp() const = 0;
 

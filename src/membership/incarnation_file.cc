@@ -131,7 +131,7 @@ LogResult<> CreateMarkerFile(const Directory& directory, const std::string& name
 }
 
 LogResult<DeathEvidence> InspectLock(const Directory& directory, Member target,
-                                     const Registration& registration) {
+                                     const Registration& registration, bool is_exiting) {
   const auto file = ReadHostFile(directory, target);
   if (!file) return Fail(file.error());
   const bool is_same_kernel = file->boot_id() == registration.identity.boot_id;
@@ -151,7 +151,8 @@ LogResult<DeathEvidence> InspectLock(const Directory& directory, Member target,
                        !HasSamePhysicalMachine(*file, registration.identity))) {
     return DeathEvidence::kEarlierBoot;
   }
-  const auto is_free = IsLockFree(directory, target);
+  const auto is_free =
+      is_same_kernel && is_exiting ? LogResult<bool>(true) : IsLockFree(directory, target);
   if (!is_free) return Fail(is_free.error());
   if (!*is_free) return may_be_clone ? DeathEvidence::kEarlierBoot : DeathEvidence::kNone;
   if (!is_same_kernel || !is_exit_proof) {
@@ -263,11 +264,11 @@ LogResult<bool> IsAgentAnnounced(const Directory& directory, Member target) {
 }
 
 LogResult<DeathEvidence> FindDeathEvidence(const Directory& directory, Member target,
-                                           const Registration& registration) {
+                                           const Registration& registration, bool is_exiting) {
   const auto is_published = directory.HasFile(GetDeathFileName(target));
   if (!is_published) return Fail(is_published.error());
   if (*is_published) return DeathEvidence::kProof;
-  auto evidence = InspectLock(directory, target, registration);
+  auto evidence = InspectLock(directory, target, registration, is_exiting);
   // A full volume prevents the publication, which only other hosts need.
   if (evidence == DeathEvidence::kProof) std::ignore = PublishDeath(directory, target);
   return evidence;

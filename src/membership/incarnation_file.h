@@ -65,9 +65,11 @@ enum class DeathEvidence : std::uint8_t {
   kProof,
 };
 
-// Publishes a new proof.
+// Publishes a new proof. With `is_exiting`, the lock of `target` counts as free; see
+// Host::IsExiting.
 LogResult<DeathEvidence> FindDeathEvidence(const Directory& directory, Member target,
-                                           const Registration& registration);
+                                           const Registration& registration,
+                                           bool is_exiting = false);
 
 // States to every host that `member` can no longer write.
 LogResult<> PublishDeath(const Directory& directory, Member member);

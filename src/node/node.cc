@@ -49,6 +49,7 @@ files::FileServiceOptions MakeFileOptions(const Options& node_options,
       std::bind_front(ResolveNestedVolume, std::ref(identities)),
       std::bind_front(&identity::VolumeRegistry::GetRootPaths, &identities.GetVolumes()),
       std::bind_front(&identity::VolumeRegistry::FindRootAliases, &identities.GetVolumes())};
+  options.volumes.reserve_descriptor = node_options.files.volumes.reserve_descriptor;
   options.volumes.project_quotas = project_quotas;
   options.admit_mount = std::bind_front(&ClusterAdministration::AdmitMount, &administration);
   return options;

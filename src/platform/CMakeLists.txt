@@ -37,6 +37,7 @@ godwit_add_library(settings SOURCES host/setting.cc DEPENDS godwit::network toml
 godwit_add_library(platform
   SOURCES
     host/child_process.cc
+    host/exit_marker.cc
     host/kill_timer.cc
     host/linux_host.cc
     host/open_files.cc
@@ -60,6 +61,8 @@ godwit_add_library(platform
     storage/space_usage.cc
     storage/thread_credentials.cc
     storage/thread_pool_storage.cc
+    storage/transfer_window.cc
+    storage/unsynced_descriptors.cc
   DEPENDS godwit::membership godwit::network godwit::transport_proto Boost::json)
 
 godwit_add_library(public_addresses

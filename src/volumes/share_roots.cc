@@ -24,6 +24,12 @@ void SetMount(ShareRoot& root, Mount mount) {
 
 Task<Result<std::shared_ptr<const ShareRoot>>> ShareRoots::OpenRoot(ShareAddress address) {
   Entry& entry = entries_[{address.path, address.file_system_id}];
+  std::shared_ptr<const void> reservation = entry.reservation.lock();
+  if (!reservation) entry.reservation = reservation = callbacks_.reserve_descriptor();
+  if (!reservation) {
+    environment_.counters.Increment("files.share_root_overflows");
+    co_return Fail(Status::kInsufficientResources);
+  }
   // A root in use is monitored for a volume ID, even if another share of its path has none.
   if (address.volume.id != 0 || entry.root.expired()) entry.address = address;
   entry.was_recorded = IsRecorded(address.path);
@@ -39,6 +45,7 @@ Task<Result<std::shared_ptr<const ShareRoot>>> ShareRoots::OpenRoot(ShareAddress
     tasks_.Spawn(MonitorVolume(address.file_system_id));
   }
   if (!root) co_return Fail(root.error().status);
+  (*root)->reservation = std::move(reservation);
   co_return *root;
 }
 

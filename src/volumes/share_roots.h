@@ -50,6 +50,7 @@ struct ShareRoot {
   // descriptor. NFS would rename a file that has one before removing it.
   std::atomic<bool> is_on_fuse = false;
   std::uint64_t inode = 0;
+  std::shared_ptr<const void> reservation;  // See VolumeCallbacks::reserve_descriptor.
   Mount mount;
   bool has_moved = false;
   std::optional<Time> check_time;                   // At which `path` last named it.
@@ -114,6 +115,7 @@ class ShareRoots {
   struct Entry {
     ShareAddress address;
     std::weak_ptr<ShareRoot> root;
+    std::weak_ptr<const void> reservation;  // Of `root`, and of the attempts to open it.
     std::string error;
     Time request_time;
     Time verification_time;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "effects/project_quotas.h"
@@ -29,6 +30,11 @@ struct VolumeCallbacks {
   // Reads the storage, and so can block.
   std::function<Task<SystemResult<RootAliases>>(std::uint32_t file_system_id)> find_root_aliases =
       [](std::uint32_t) -> Task<SystemResult<RootAliases>> { co_return RootAliases(); };
+
+  // Counts a root's descriptor until the result is destroyed. Returns null at the node's limit.
+  std::function<std::shared_ptr<const void>()> reserve_descriptor = [] {
+    return std::make_shared<char>();
+  };
 
   ProjectQuotas* project_quotas = nullptr;
 };

@@ -13,6 +13,9 @@ constexpr std::size_t kMaxPartnerCount = 2;
 // A result expires because a later mount can have the same device number and options.
 constexpr Duration kResultLifetime = 600s;
 constexpr Duration kFailureLifetime = 5s;
+// After a probe that its partners were too busy to complete. All shares of the volume would
+// otherwise repeat it, one at a time.
+constexpr Duration kRetryDelay = 20s;
 
 bool HasEnded(const proto::FilesMessage::ProbeTurn& turn) {
   return turn.round() > CoherenceProbe::kLastRound || turn.outcome_case() != turn.OUTCOME_NOT_SET;
@@ -44,7 +47,10 @@ Task<ShareResult<Mount>> VolumeVerifier::VerifyMount(const ShareAddress& address
   ShareResult<Mount> result =
       is_known ? entry->second.result
                : Mount{*info, info->is_local ? IoMode::kBuffered : IoMode::kDirect};
-  if (!result || result->is_verified) co_return result;
+  if (!result || result->is_verified ||
+      (is_known && environment_.scheduler.GetTime() < entry->second.retry_time)) {
+    co_return result;
+  }
 
   running_verifications_[id] = purpose;
   const std::vector<NodeId> partners = co_await FindPartners(id, purpose);
@@ -55,9 +61,10 @@ Task<ShareResult<Mount>> VolumeVerifier::VerifyMount(const ShareAddress& address
       result = co_await RunProbe(address, *directory.descriptor, *result, partner);
   }
   if (purpose == Purpose::kService && (needs_mode || !partners.empty())) {
+    const Time now = environment_.scheduler.GetTime();
     verifications_[id] = {directory.metadata.device, *info, result,
-                          environment_.scheduler.GetTime() +
-                              (result && result->is_probed ? kResultLifetime : kFailureLifetime)};
+                          now + (result && result->is_probed ? kResultLifetime : kFailureLifetime),
+                          partners.empty() ? now : now + kRetryDelay};
   }
   running_verifications_.erase(id);
   completion_.NotifyAll();

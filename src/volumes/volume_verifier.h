@@ -54,6 +54,7 @@ class VolumeVerifier {
     MountInfo info;
     ShareResult<Mount> result;
     Time expiry;
+    Time retry_time;  // Until then, a `result` that is not verified is reused too.
   };
 
   // Receives the turns of one probe, on either side.

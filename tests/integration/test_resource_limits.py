@@ -100,3 +100,20 @@ def test_locks_are_served_while_1250_clients_reconnect(fresh_cluster, connect):
     assert resumed_count.result() == CLIENT_COUNT
     assert max(latencies) < 1.0
     assert fresh_cluster.get_status()["generation"] == generation
+
+
+def test_connected_shares_leave_descriptors_to_other_clients(start_cluster, connect):
+    cluster = start_cluster(1)
+    cluster.restart_with_descriptor_limit(512)  # About 220 are for connections and shares.
+    session = connect(cluster)
+    names = [f"project{index}" for index in range(150)]
+    for name in names:
+        directory = cluster.share_directory.parent / name
+        directory.mkdir()
+        session.administer("share_set", create=True, name=name, path=str(directory),
+                           write_list=["*"])
+    with connect(cluster) as service, pytest.raises(godwit.Error) as error:
+        for name in names:
+            service.stat(name, "")
+    assert error.value.status == godwit.Status.INSUFFICIENT_RESOURCES
+    connect(cluster).stat(names[-1], "")

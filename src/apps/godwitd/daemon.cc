@@ -48,11 +48,11 @@ std::string ResolveSymbolicLinks(const std::filesystem::path& path) {
 }
 
 node::Options GetNodeOptions(const Configuration& configuration, const NodeCredentials& credentials,
-                             DescriptorBudget budget,
-                             const platform::ConnectionRegistry& connections) {
+                             DescriptorBudget budget, platform::ConnectionRegistry& connections) {
   node::Options options = configuration.node;
-  options.files.get_spare_descriptor_count = [&connections, limit = budget.connection_count] {
-    return limit - std::min(limit, connections.GetConnectionCount());
+  options.files.get_spare_descriptor_count = [&connections] { return connections.GetFreeCount(); };
+  options.files.volumes.reserve_descriptor = [&connections] {
+    return connections.ReserveDescriptor(platform::ConnectionRegistry::Purpose::kShareRoot);
   };
   options.files.max_directory_descriptor_count = budget.idle_file_count / 4;
   options.files.max_idle_descriptor_count =
@@ -118,6 +118,7 @@ class Daemon {
             record_.environment, io_threads_.GetPeerLoop(),
             {configuration.cluster_name, credentials.peer_tls, configuration.peer_endpoints},
             [this](NodeId peer, bool is_stalled) { HandleLinkStall(peer, is_stalled); }),
+        connection_registry_(budget.connection_count),
         address_backend_(CreateAddressBackend(configuration)),
         replica_(configuration.state_directory),
         cryptography_(credentials.cluster_secrets),
@@ -145,7 +146,7 @@ class Daemon {
                        {.max_connection_count = budget.connection_count}),
         smb_server_(record_.events, io_threads_, node_.GetSessionManager(), connection_registry_,
                     GetSmbOptions(configuration, budget)),
-        witness_server_(record_.events, node_.GetSessionManager(),
+        witness_server_(record_.events, node_.GetSessionManager(), connection_registry_,
                         {node_.GetView(), node_.GetPublicAddresses(), node_.GetSmbAddresses()}),
         witness_port_(configuration.smb.witness_port),
         smb_ports_(configuration.smb_ports),

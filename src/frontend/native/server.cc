@@ -26,13 +26,14 @@ Server::Server(platform::EventLoop& loop, platform::IoThreadPool& io_threads,
                .sessions = sessions,
                .registry = registry,
                .limits = limits} {
-  sessions.GetResumeTimeouts().SetClientProbe(std::bind_front(ProbeClient, std::ref(loop)));
+  sessions.GetResumeTimeouts().SetClientProbe(
+      std::bind_front(ProbeClient, std::ref(loop), std::ref(registry)));
   sessions.SetInputBarrier(
       [&] { return AwaitInputBacklog(io_threads, sessions.GetBudget()->GetScheduler()); });
   // The rest is for administrators, and for the clients that connect while moved ones resume.
   sessions.SetFreeConnectionCounter([this] {
     const std::size_t max_count = context_.limits.max_connection_count / 16 * 15;
-    return max_count - std::min(max_count, context_.registry.GetConnectionCount());
+    return max_count - std::min(max_count, context_.registry.GetDescriptorCount());
   });
 }
 
@@ -46,7 +47,7 @@ Result<void, std::string> Server::Listen(const platform::Endpoint& endpoint) {
 }
 
 void Server::AcceptConnection(platform::UniqueDescriptor socket) {
-  if (context_.registry.GetConnectionCount() >= context_.limits.max_connection_count) {
+  if (context_.registry.GetDescriptorCount() >= context_.limits.max_connection_count) {
     context_.sessions.GetEnvironment().counters.Increment("native.connection_overflows");
     if (context_.unauthenticated_ids.empty()) return;
     context_.connections.at(*context_.unauthenticated_ids.begin())->Reset();

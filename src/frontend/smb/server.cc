@@ -28,7 +28,7 @@ Result<void, std::string> Server::Listen(const platform::Endpoint& endpoint) {
 void Server::AcceptConnection(platform::UniqueDescriptor socket) {
   // Unauthenticated connections get half of the limit, because a native client cannot replace them.
   const std::size_t max_count = context_.options.max_connection_count;
-  if (registry_.GetConnectionCount() >= max_count ||
+  if (registry_.GetDescriptorCount() >= max_count ||
       context_.unauthenticated_ids.size() >= max_count / 2) {
     context_.environment.counters.Increment("smb.connection_overflows");
     if (context_.unauthenticated_ids.empty()) return;

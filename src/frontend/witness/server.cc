@@ -12,7 +12,8 @@
 namespace godwit::frontend::witness {
 namespace {
 
-constexpr std::size_t kMaxConnectionCount = 1024;
+using Reservation = platform::ConnectionRegistry::Reservation;
+
 constexpr std::size_t kMaxInputSize = std::size_t{16} << 10;
 constexpr int kSendBufferSize = 256 << 10;  // It holds the longest response.
 constexpr int kKeepaliveSeconds = 60;
@@ -24,10 +25,12 @@ constexpr Duration kAuthenticationTimeout = 20s;
 class Server::Connection final : public platform::EventLoop::Watcher,
                                  public std::enable_shared_from_this<Connection> {
  public:
-  Connection(Server& server, std::uint64_t id, platform::UniqueDescriptor socket)
+  Connection(Server& server, std::uint64_t id, platform::UniqueDescriptor socket,
+             Reservation reservation)
       : server_(server),
         id_(id),
         socket_(std::move(socket)),
+        reservation_(std::move(reservation)),
         client_host_(platform::Endpoint::GetRemoteEndpoint(*socket_).GetAddress()),
         association_(server.sessions_, platform::Endpoint::GetRemoteEndpoint(*socket_).ToString()) {
     platform::SetSocketOption(*socket_, SOL_SOCKET, SO_SNDBUF, kSendBufferSize);
@@ -43,6 +46,8 @@ class Server::Connection final : public platform::EventLoop::Watcher,
   }
 
   bool IsAuthenticated() const { return association_.GetUser() != nullptr; }
+
+  Reservation TakeReservation() { return std::move(reservation_); }
 
   void Close() {
     if (!socket_.IsOpen()) return;
@@ -108,6 +113,7 @@ class Server::Connection final : public platform::EventLoop::Watcher,
   Server& server_;
   std::uint64_t id_;
   platform::UniqueDescriptor socket_;
+  Reservation reservation_;
   std::string client_host_;
   Association association_;
   std::string input_;
@@ -116,9 +122,10 @@ class Server::Connection final : public platform::EventLoop::Watcher,
 };
 
 Server::Server(platform::EventLoop& loop, sessions::SessionManager& sessions,
-               WitnessService::ClusterState cluster)
+               platform::ConnectionRegistry& registry, WitnessService::ClusterState cluster)
     : loop_(loop),
       sessions_(sessions),
+      registry_(registry),
       service_(sessions.GetEnvironment(), cluster, sessions.GetMovableConnections() != nullptr) {}
 
 Server::~Server() = default;
@@ -132,14 +139,18 @@ Result<void, std::string> Server::Listen(const platform::Endpoint& endpoint) {
 }
 
 void Server::AcceptConnection(platform::UniqueDescriptor socket) {
-  if (connections_.size() >= kMaxConnectionCount) {
+  Reservation reservation =
+      registry_.ReserveDescriptor(platform::ConnectionRegistry::Purpose::kWitness);
+  if (!reservation) {
     const auto oldest = std::ranges::find_if(
         connections_, [](const auto& entry) { return !entry.second->IsAuthenticated(); });
     if (oldest == connections_.end()) return;
+    reservation = oldest->second->TakeReservation();
     oldest->second->Close();
   }
   const std::uint64_t id = ++last_connection_id_;
-  connections_.emplace(id, std::make_shared<Connection>(*this, id, std::move(socket)));
+  connections_.emplace(
+      id, std::make_shared<Connection>(*this, id, std::move(socket), std::move(reservation)));
 }
 
 }  // namespace godwit::frontend::witness

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "frontend/witness/witness_service.h"
+#include "platform/network/connection_registry.h"
 #include "platform/network/listener.h"
 #include "sessions/session_manager.h"
 
@@ -14,7 +15,7 @@ namespace godwit::frontend::witness {
 class Server {
  public:
   Server(platform::EventLoop& loop, sessions::SessionManager& sessions,
-         WitnessService::ClusterState cluster);
+         platform::ConnectionRegistry& registry, WitnessService::ClusterState cluster);
   ~Server();
 
   // The error names the endpoint and the cause.
@@ -27,6 +28,7 @@ class Server {
 
   platform::EventLoop& loop_;
   sessions::SessionManager& sessions_;
+  platform::ConnectionRegistry& registry_;
   WitnessService service_;
   std::uint64_t last_connection_id_ = 0;
   std::map<std::uint64_t, std::shared_ptr<Connection>> connections_;

@@ -9,6 +9,7 @@
 #include "base/task.h"
 #include "membership/host.h"
 #include "platform/host/child_process.h"
+#include "platform/host/exit_marker.h"
 #include "platform/host/kill_timer.h"
 #include "platform/network/endpoint.h"
 #include "platform/runtime/async_log.h"
@@ -63,6 +64,8 @@ class LinuxHost final : public membership::Host {
   membership::ProcessIdentity GetIdentity() const override { return identity_; }
   void ArmKillTimer(Time deadline) override;
   membership::ThreadActivity GetRecordThreadActivity() const override;
+  void RegisterProcess(Incarnation self) override { exit_marker_.Register(self); }
+  bool IsExiting(Incarnation other) const override { return exit_marker_.IsExiting(other); }
   bool IsLinkUp() const override;
   Duration GetFenceAgentTimeout() const override { return options_.fence_agent_timeout; }
   // These two require that options.fence_agent is not empty.
@@ -87,6 +90,7 @@ class LinuxHost final : public membership::Host {
   membership::ProcessIdentity identity_;
   Callback stop_completion_;
   KillTimer kill_timer_;
+  ExitMarker exit_marker_;
   ProcessLauncher launcher_{loop_};
   TaskScope tasks_;
 };

@@ -1,7 +1,10 @@
 #include "platform/host/open_files.h"
 
+#include <atomic>
 #include <filesystem>
 #include <map>
+#include <thread>
+#include <vector>
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -9,10 +12,45 @@
 #include <unistd.h>
 
 #include "platform/storage/linux_file_system.h"
+#include "platform/storage/unsynced_descriptors.h"
 
 namespace godwit::platform {
 
+namespace {
+
+constexpr std::size_t kMaxThreadCount = 64;
+
+struct OpenFile {
+  int descriptor = 0;
+  bool is_local = false;
+};
+
+SystemResult<> SyncConcurrently(const std::vector<OpenFile>& files) {
+  std::atomic<std::size_t> next_index = 0;
+  std::atomic<int> error = 0;
+  const auto sync_files = [&] {
+    for (std::size_t index = next_index++; index < files.size(); index = next_index++) {
+      // No write to a local file can land late, so an error is no reason to fence this host.
+      if (fsync(files[index].descriptor) != 0 && errno != EBADF && !files[index].is_local)
+        error = errno;
+    }
+  };
+  std::vector<std::jthread> threads;
+  try {
+    while (threads.size() + 1 < std::min(files.size(), kMaxThreadCount))
+      threads.emplace_back(sync_files);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): fewer threads suffice.
+  }
+  sync_files();
+  threads.clear();
+  if (error != 0) return Fail(static_cast<std::errc>(error.load()));
+  return {};
+}
+
+}  // namespace
+
 SystemResult<> SyncOpenFiles() {
+  std::vector<OpenFile> files;
   const auto file_system = CreateLinuxFileSystem(nullptr);
   std::map<dev_t, bool> is_device_local;
   std::error_code error;
@@ -33,18 +71,16 @@ SystemResult<> SyncOpenFiles() {
         is_device_local.try_emplace(makedev(status.stx_dev_major, status.stx_dev_minor));
     if (is_new)
       device->second = file_system->GetMountInfo(Descriptor{file}).value_or(MountInfo{}).is_local;
-    if (device->second) {
-      // No write to a local file can land late, so an error is no reason to fence this host.
-      if (is_writable) fsync(file);
-      continue;
-    }
+    const bool is_local = device->second;
+    // SQLite writes its local files without a FileSystem.
+    if (is_writable && (is_local || MayHaveUnsyncedChanges(Descriptor{file})))
+      files.push_back({file, is_local});
     // syncfs waits for a close that is still in progress, but does not reach a FUSE server.
-    if ((is_new && syncfs(file) != 0) || (is_writable && fsync(file) != 0)) {
-      if (errno != EBADF) return Fail(static_cast<std::errc>(errno));
-    }
+    if (is_new && !is_local && syncfs(file) != 0 && errno != EBADF)
+      return Fail(static_cast<std::errc>(errno));
   }
   if (error) return Fail(static_cast<std::errc>(error.value()));
-  return {};
+  return SyncConcurrently(files);
 }
 
 }  // namespace godwit::platform

@@ -4,8 +4,8 @@
 
 namespace godwit::platform {
 
-// Syncs the regular files that this process has open for writing, and the network file systems of
-// its open files and directories. Requires: no thread starts a write.
+// Syncs the open files through which this process may have unsynced changes, and the network file
+// systems of its open files and directories. Requires: no thread starts a write.
 SystemResult<> SyncOpenFiles();
 
 }  // namespace godwit::platform

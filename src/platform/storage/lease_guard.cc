@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "membership/timing.h"
 #include "platform/runtime/clock.h"
 
 namespace godwit::platform {
 
 void LeaseGuard::ExtendTo(Time expiry) {
+  transfer_window_.HandleRenewal(ReadBootClock() - (expiry - membership::kLeaseDuration));
   const std::lock_guard lock(mutex_);
   expiry_ = std::max(expiry_.load(), expiry);
   renewal_.notify_all();

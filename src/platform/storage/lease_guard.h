@@ -5,12 +5,15 @@
 #include <mutex>
 
 #include "base/time.h"
+#include "platform/storage/transfer_window.h"
 
 namespace godwit::platform {
 
-// Keeps storage threads from modifying a share while the node has no lease. Thread-safe.
+// Keeps storage threads from modifying a share while the node has no lease, and from delaying its
+// renewal. Thread-safe.
 class LeaseGuard {
  public:
+  // Follows each renewal.
   void ExtendTo(Time expiry);
   // Ends the lease; ExtendTo no longer restores it.
   void Revoke() { is_revoked_ = true; }
@@ -26,6 +29,8 @@ class LeaseGuard {
   // If this returns false after the lease has expired, no write starts until it is extended.
   bool HasWriteInFlight() const { return write_count_ > 0; }
 
+  TransferWindow& GetTransferWindow() { return transfer_window_; }
+
  private:
   void BeginWrite();
   bool IsValid() const;
@@ -35,6 +40,7 @@ class LeaseGuard {
   std::atomic<int> write_count_ = 0;
   std::mutex mutex_;
   std::condition_variable renewal_;
+  TransferWindow transfer_window_;
 };
 
 }  // namespace godwit::platform

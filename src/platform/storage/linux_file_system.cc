@@ -24,6 +24,7 @@
 #include "platform/storage/mount_table.h"
 #include "platform/storage/space_usage.h"
 #include "platform/storage/thread_credentials.h"
+#include "platform/storage/unsynced_descriptors.h"
 
 namespace godwit::platform {
 namespace {
@@ -242,12 +243,18 @@ class LinuxFileSystem final : public FileSystem {
       return openat(ToInteger(directory), name.c_str(),
                     ToOpenFlags(OpenMode::kReadWrite, io_mode) | O_CREAT | O_EXCL, mode);
     }));
+    if (created) RecordChange(*created);
     if (created && io_mode != IoMode::kBuffered && IsOnNfs(directory))
       SelectDirectNfsMode(*created);
     return created;
   }
 
-  SystemResult<> CloseFile(Descriptor file) override { return CheckResult(close(ToInteger(file))); }
+  SystemResult<> CloseFile(Descriptor file) override {
+    const std::uint32_t change_count = GetChangeCount(file);
+    const SystemResult<> closed = CheckResult(close(ToInteger(file)));
+    RecordSync(file, change_count);
+    return closed;
+  }
 
   SystemResult<> ReopenFile(Descriptor file, OpenMode mode, IoMode io_mode) override {
     return OpenFile(file, "", mode, io_mode).and_then([&](Descriptor opened) {
@@ -296,7 +303,7 @@ class LinuxFileSystem final : public FileSystem {
 
   SystemResult<> SetMode(Descriptor file, std::uint32_t mode) override {
     const auto result =
-        CheckDescriptorCall(RunWrite([&] { return fchmod(ToInteger(file), mode); }));
+        CheckDescriptorCall(RunWrite(file, [&] { return fchmod(ToInteger(file), mode); }));
     if (result || result.error() != std::errc::bad_file_descriptor) return result;
     const std::string path = GetProcPath(file);
     return CheckDescriptorCall(RunWrite([&] { return chmod(path.c_str(), mode); }));
@@ -304,7 +311,7 @@ class LinuxFileSystem final : public FileSystem {
 
   SystemResult<> SetOwner(Descriptor file, std::optional<std::uint32_t> uid,
                           std::optional<std::uint32_t> gid) override {
-    return CheckDescriptorCall(RunWrite([&] {
+    return CheckDescriptorCall(RunWrite(file, [&] {
       return fchownat(ToInteger(file), "", uid.value_or(-1), gid.value_or(-1), AT_EMPTY_PATH);
     }));
   }
@@ -316,7 +323,7 @@ class LinuxFileSystem final : public FileSystem {
     if (GetMountType(file) == kCephFuseType)
       std::ranges::transform(times, times.begin(), ClampToCephRange);
     return CheckDescriptorCall(
-        RunWrite([&] { return utimensat(AT_FDCWD, path.c_str(), times.data(), 0); }));
+        RunWrite(file, [&] { return utimensat(AT_FDCWD, path.c_str(), times.data(), 0); }));
   }
 
   SystemResult<std::string> ReadExtendedAttribute(Descriptor directory, const std::string& name,
@@ -351,7 +358,7 @@ class LinuxFileSystem final : public FileSystem {
                                         const char* key, std::string_view value) override {
     const std::string path = GetProcPath(directory, name);
     const auto write_with_flags = [&](int flags) {
-      return RunWrite([&] {
+      return RunWrite(directory, [&] {
         return (name.empty() ? setxattr : lsetxattr)(path.c_str(), key, value.data(), value.size(),
                                                      flags);
       });
@@ -372,18 +379,20 @@ class LinuxFileSystem final : public FileSystem {
   SystemResult<> RemoveExtendedAttribute(Descriptor directory, const std::string& name,
                                          const char* key) override {
     const std::string path = GetProcPath(directory, name);
-    return CheckResult(
-        RunWrite([&] { return (name.empty() ? removexattr : lremovexattr)(path.c_str(), key); }));
+    return CheckResult(RunWrite(
+        directory, [&] { return (name.empty() ? removexattr : lremovexattr)(path.c_str(), key); }));
   }
 
   SystemResult<std::size_t> ReadFile(Descriptor file, std::uint64_t offset, std::span<char> buffer,
                                      Coherence coherence) override {
     const DirectReadLock lock(file);
     const auto read_from = [&](std::size_t position) -> SystemResult<std::size_t> {
-      const ssize_t size = pread(ToInteger(file), buffer.data() + position,
-                                 buffer.size() - position, offset + position);
-      if (size < 0) return Fail(CheckTransfer(file, size).error());
-      return size;
+      return RunTransfer(file, buffer.size() - position, [&]() -> SystemResult<std::size_t> {
+        const ssize_t size = pread(ToInteger(file), buffer.data() + position,
+                                   buffer.size() - position, offset + position);
+        if (size < 0) return Fail(CheckTransfer(file, size).error());
+        return size;
+      });
     };
     const SystemResult<std::size_t> first_size = read_from(0);
     const bool is_size_current = coherence == Coherence::kSkipped;
@@ -416,7 +425,9 @@ class LinuxFileSystem final : public FileSystem {
   SystemResult<> WriteFile(Descriptor file, std::uint64_t offset, std::string_view data,
                            Coherence coherence) override {
     const CachedStatus cached = GetCachedStatus(file);
-    const auto write = [&] { return WriteAll(file, offset, data); };
+    const auto write = [&] {
+      return RunTransfer(file, data.size(), [&] { return WriteAll(file, offset, data); });
+    };
     const bool can_truncate =
         cached.mount_type.starts_with("fuse") && offset + data.size() > cached.size;
     const SystemResult<> written = can_truncate ? RunWithoutDirectFlag(file, write) : write();
@@ -444,15 +455,15 @@ class LinuxFileSystem final : public FileSystem {
         return Fail(current_size.error());
     }
     const auto truncated =
-        CheckDescriptorCall(RunWrite([&] { return ftruncate(ToInteger(file), size); }));
+        CheckDescriptorCall(RunWrite(file, [&] { return ftruncate(ToInteger(file), size); }));
     if (truncated && type == kGlusterType) return SyncFile(file);
     if (!truncated || type != kCephFuseType) return truncated;
     // It sets the time of an enlarged file to 1970, and keeps that of one whose size is unchanged.
-    return CheckDescriptorCall(RunWrite([&] { return futimens(ToInteger(file), nullptr); }));
+    return CheckDescriptorCall(RunWrite(file, [&] { return futimens(ToInteger(file), nullptr); }));
   }
 
   SystemResult<> PunchHole(Descriptor file, std::uint64_t offset, std::uint64_t length) override {
-    const auto punched = CheckDescriptorCall(RunWrite([&] {
+    const auto punched = CheckDescriptorCall(RunWrite(file, [&] {
       return fallocate(ToInteger(file), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length);
     }));
     return punched && GetMountType(file) == kGlusterType ? SyncFile(file) : punched;
@@ -468,6 +479,7 @@ class LinuxFileSystem final : public FileSystem {
   }
 
   SystemResult<> SyncFile(Descriptor file) override {
+    const std::uint32_t change_count = GetChangeCount(file);
     // If its pool is full, ceph-fuse reports the lost writes to a close, and fsync succeeds.
     return CheckTransfer(file, fsync(ToInteger(file)))
         .and_then([&] { return PublishWrites(file); })
@@ -476,7 +488,8 @@ class LinuxFileSystem final : public FileSystem {
           return cached.is_directory && cached.mount_type == kGlusterType
                      ? CommitGlusterJournal(cached.mount_id)
                      : ConfirmCephSession(file, cached.mount_type);
-        });
+        })
+        .map([&] { RecordSync(file, change_count); });
   }
 
   SystemResult<bool> TryLockFile(Descriptor file) override {
@@ -552,10 +565,28 @@ class LinuxFileSystem final : public FileSystem {
     return lease_guard_ == nullptr ? write() : lease_guard_->RunWrite(write);
   }
 
+  // The same for a modification that a sync of `file` completes.
+  long RunWrite(Descriptor file, auto write) {
+    return RunWrite([&] {
+      const long result = write();
+      RecordChange(file);
+      return result;
+    });
+  }
+
+  template <typename Transfer>
+  std::invoke_result_t<Transfer> RunTransfer(Descriptor file, std::size_t size, Transfer transfer) {
+    if (lease_guard_ == nullptr || size < TransferWindow::kMinTransferSize ||
+        GetCachedStatus(file).is_local) {
+      return transfer();
+    }
+    return lease_guard_->GetTransferWindow().RunTransfer(size, transfer);
+  }
+
   SystemResult<> WriteAll(Descriptor file, std::uint64_t offset, std::string_view data) {
     while (!data.empty()) {
       const ssize_t size =
-          RunWrite([&] { return pwrite(ToInteger(file), data.data(), data.size(), offset); });
+          RunWrite(file, [&] { return pwrite(ToInteger(file), data.data(), data.size(), offset); });
       if (size < 0) return Fail(CheckTransfer(file, size).error());
       data.remove_prefix(size);
       offset += size;
@@ -582,6 +613,7 @@ class LinuxFileSystem final : public FileSystem {
     std::uint64_t mount_id = 0;
     std::uint64_t size = 0;
     bool is_directory = false;
+    bool is_local = false;
   };
 
   // Sends no request to the storage.
@@ -590,15 +622,17 @@ class LinuxFileSystem final : public FileSystem {
     if (statx(ToInteger(file), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
               STATX_MNT_ID | STATX_SIZE | STATX_TYPE, &status) != 0)
       return {};
-    return {GetMountType(status), status.stx_mnt_id, status.stx_size, S_ISDIR(status.stx_mode)};
+    const MountInfo& mount = GetMount(status);
+    return {mount.type, status.stx_mnt_id, status.stx_size, S_ISDIR(status.stx_mode),
+            mount.is_local};
   }
 
   std::string GetMountType(Descriptor file) { return GetCachedStatus(file).mount_type; }
 
-  const std::string& GetMountType(const struct statx& status) {
-    const auto [entry, is_new] = types_by_mount_.try_emplace(
+  const MountInfo& GetMount(const struct statx& status) {
+    const auto [entry, is_new] = mounts_.try_emplace(
         {status.stx_mnt_id, makedev(status.stx_dev_major, status.stx_dev_minor)});
-    if (is_new) entry->second = ReadMountInfo(status.stx_mnt_id).value_or(MountInfo()).type;
+    if (is_new) entry->second = ReadMountInfo(status.stx_mnt_id).value_or(MountInfo());
     return entry->second;
   }
 
@@ -629,13 +663,13 @@ class LinuxFileSystem final : public FileSystem {
         return FailWithErrno();
       }
       // The kernel's CephFS client keeps attributes coherent, and forcing would ask its server.
-      needs_forced_sync_ = GetMountType(status) != "ceph";
+      needs_forced_sync_ = GetMount(status).type != "ceph";
       if (is_forced || !needs_forced_sync_) return ToFileMetadata(status);
     }
   }
 
   LeaseGuard* const lease_guard_;
-  boost::container::flat_map<std::pair<std::uint64_t, std::uint64_t>, std::string> types_by_mount_;
+  boost::container::flat_map<std::pair<std::uint64_t, std::uint64_t>, MountInfo> mounts_;
   bool needs_forced_sync_ = true;
   ThreadCredentials credentials_;
 };

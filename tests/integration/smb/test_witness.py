@@ -2,6 +2,7 @@
 
 import os
 import re
+import resource
 import socket
 import struct
 import subprocess
@@ -137,3 +138,14 @@ def test_only_a_continuously_available_share_has_a_witness(witness_cluster, conn
     assert not get_share_capabilities(client) & CLUSTER_CAPABILITY
     witness_cluster.run_cli("share", "set", "data", "--continuously-available", "yes")
     assert get_share_capabilities(client) & CLUSTER_CAPABILITY
+
+
+def test_connections_beyond_1024_displace_no_other(witness_cluster, exit_stack):
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    address = get_fixed_address(witness_cluster, 0)
+    connections = [exit_stack.enter_context(socket.create_connection((address, 135)))
+                   for _ in range(1100)]
+    assert list_interfaces(witness_cluster, address).returncode == 0
+    with pytest.raises(BlockingIOError):
+        connections[0].recv(1, socket.MSG_DONTWAIT)

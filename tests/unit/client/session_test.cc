@@ -112,13 +112,16 @@ class SessionTest : public testing::Test {
   Session session{loop, configuration, {.node = NodeId{0}}};
   File file{session, session.GetEpoch(), {}};
   std::vector<SessionEvent> events;
+  platform::ConnectionRegistry registry;
 };
 
 TEST_F(SessionTest, ProbeLastsWhileTheClientsLoopDoesNotRun) {
   platform::EventLoop client_loop;
   auto listener = AcquireProbeListener(client_loop, "127.0.0.1");
   const std::uint16_t port = listener->GetLocalEndpoint().GetPort();
-  const auto probe_client = [&] { return frontend::native::ProbeClient(loop, "127.0.0.1", port); };
+  const auto probe_client = [&] {
+    return frontend::native::ProbeClient(loop, registry, "127.0.0.1", port);
+  };
   std::optional<bool> was_connected;
   const auto store_result = [&]() -> Task<> { was_connected = co_await probe_client(); };
   TaskScope tasks;
@@ -134,6 +137,20 @@ TEST_F(SessionTest, ProbeLastsWhileTheClientsLoopDoesNotRun) {
   EXPECT_FALSE(RunTask(loop, probe_client()));
 }
 
+TEST_F(SessionTest, ProbeWithoutADescriptorWaitsOrProvesNothing) {
+  const auto listener = AcquireProbeListener(loop, "127.0.0.1");
+  const std::uint16_t port = listener->GetLocalEndpoint().GetPort();
+  platform::ConnectionRegistry small_registry(2);
+  auto reservation =
+      small_registry.ReserveDescriptor(platform::ConnectionRegistry::Purpose::kClientProbe);
+  const auto probe_client = [&](bool awaits_end) {
+    return frontend::native::ProbeClient(loop, small_registry, "127.0.0.1", port, awaits_end);
+  };
+  EXPECT_FALSE(RunTask(loop, probe_client(false)));
+  loop.Post([&] { reservation.reset(); });
+  EXPECT_TRUE(RunTask(loop, probe_client(true)));
+}
+
 TEST_F(SessionTest, SessionsOfALoopShareAProbePortUntilTheLastIsDestroyed) {
   std::list<Session> sessions;
   std::set<std::uint16_t> ports;
@@ -145,8 +162,9 @@ TEST_F(SessionTest, SessionsOfALoopShareAProbePortUntilTheLastIsDestroyed) {
   EXPECT_EQ(ports.size(), 1);
   for (const bool is_listening : {true, false}) {
     sessions.pop_back();
-    EXPECT_EQ(RunTask(loop, frontend::native::ProbeClient(loop, "127.0.0.1", node.probe_port)),
-              is_listening);
+    EXPECT_EQ(
+        RunTask(loop, frontend::native::ProbeClient(loop, registry, "127.0.0.1", node.probe_port)),
+        is_listening);
   }
 }
 

@@ -1,5 +1,7 @@
 // File data and share roots on storage that offers only close-to-open consistency.
 
+#include <list>
+
 #include "unit/files/file_cluster.h"
 
 namespace godwit::files {
@@ -146,6 +148,54 @@ TEST_F(NetworkStorageTest, ListingReadsEntriesConcurrentlyAndKeepsTheirOrder) {
   for (const ListEntry& entry : page.GetResult().value().entries)
     EXPECT_EQ(entry.info.size, expected_size++);
   EXPECT_EQ(expected_size, 200);
+}
+
+TEST_F(NetworkStorageTest, ConcurrentListingsShareTheirReads) {
+  for (int index = 0; index < 10; ++index)
+    volume.WriteFile(fmt::format("/share/directory/{}", index), "");
+  Client client = Connect(0);
+  const auto stall = simulation.StallStorage(
+      [](const FileCall& call) { return call.path.starts_with("/share/directory/"); });
+  const int earlier_job_count = GetJobCount(0);
+  std::list<Future<Result<ListPage>>> pages;
+  while (pages.size() < 30)
+    pages.emplace_back(client.service.ListPath(*client.tree, "directory", {}));
+  RunUntilIdle();
+  simulation.EndStall(stall);
+  RunUntilIdle();
+  for (auto& page : pages) EXPECT_EQ(page.GetResult().value().entries.size(), 10);
+  EXPECT_LT(GetJobCount(0) - earlier_job_count, 30 * 10 / 2);
+}
+
+TEST_F(NetworkStorageTest, SharesOfAVolumeShareAProbeThatItsPartnerDoesNotComplete) {
+  Client first = Connect(0);
+  Client second = ConnectOtherVolume(1);
+  const std::uint64_t earlier_probe_count = second.GetCount("files.coherence_probes");
+  simulation.StallStorage([](const FileCall& call) { return call.caller.id == NodeId{0}; });
+  std::list<Future<Result<TreePointer>>> trees;
+  while (trees.size() < 5) {
+    const std::string path = fmt::format("/share/project{}", trees.size());
+    volume.CreateDirectories(path);
+    trees.emplace_back(second.service.ConnectTree({.root_path = path}));
+  }
+  simulation.RunFor(15s);
+  EXPECT_EQ(second.GetCount("files.coherence_probes") - earlier_probe_count, 1);
+}
+
+TEST_F(NetworkStorageTest, ConnectionsToABlockedVolumeLeaveDescriptorsToOthers) {
+  FileCluster cluster({.max_idle_descriptor_count = 4, .operation_descriptor_count = 32});
+  Client client = cluster.Connect(0);
+  cluster.simulation.StallStorage(
+      [](const FileCall& call) { return call.path.starts_with("/blocked"); });
+  std::list<Future<Result<TreePointer>>> trees;
+  while (trees.size() < 50) {
+    const std::string path = fmt::format("/blocked/project{}", trees.size());
+    cluster.volume.CreateDirectories(path);
+    trees.emplace_back(client.service.ConnectTree({.root_path = path, .file_system_id = 7}));
+  }
+  Future open(client.StartOpen("file", {}));
+  cluster.simulation.RunFor(1s);
+  EXPECT_TRUE(open.IsReady());
 }
 
 TEST_F(NetworkStorageTest, ProbeLeavesNoNameAndRunsOnce) {

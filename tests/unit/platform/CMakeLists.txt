@@ -15,7 +15,8 @@ endif()
 
 godwit_add_test(platform
   SOURCES call_limiter_test.cc file_system_test.cc inline_storage_test.cc input_backlog_test.cc
-          linux_host_test.cc thread_pool_storage_test.cc thread_semaphore_test.cc transport_test.cc
+          linux_host_test.cc thread_pool_storage_test.cc thread_semaphore_test.cc
+          transfer_window_test.cc transport_test.cc
   DEPENDS godwit::platform godwit::sessions godwit::simulation)
 
 godwit_add_test(sqlite_replica

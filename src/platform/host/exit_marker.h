@@ -1,0 +1,28 @@
+#pragma once
+
+#include "base/ids.h"
+#include "platform/runtime/unique_descriptor.h"
+
+namespace godwit::platform {
+
+// Shows the processes of one mount namespace that an incarnation's threads have all ended, while
+// the kernel is still closing its descriptors. On FUSE each of those closes waits for a request.
+//
+// It holds two locks on the namespace's file. An exit or execve releases the process's lock when it
+// closes this descriptor, and the open file's lock only after it has closed all of them.
+// Requires: the process has one instance, and does not otherwise open that file.
+class ExitMarker {
+ public:
+  // Precedes the opening of clients' files, because descriptors are closed in ascending order.
+  ExitMarker();
+
+  // After a failure, IsExiting never returns true for `self`.
+  void Register(Incarnation self);
+  // Requires: `incarnation` is that of another process.
+  bool IsExiting(Incarnation incarnation) const;
+
+ private:
+  UniqueDescriptor file_;
+};
+
+}  // namespace godwit::platform

@@ -444,8 +444,8 @@ class Channel:
     def _handle_transfer_error(self, error: BaseException) -> None:
         """Any exception, KeyboardInterrupt too, can have removed a part of the stream."""
         self._handle_connection_failure()
-        if not isinstance(error, OSError):
-            raise error
+        if not isinstance(error, OSError) or error.errno is None:
+            raise error  # Such as the TimeoutError of a signal handler.
 
     def _handle_connection_failure(self) -> None:
         if self._connection is not None:

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import errno
 import os
 import select
 import socket
@@ -190,7 +191,7 @@ class Connection:
         except BlockingIOError:
             return False
         if not data:
-            raise ConnectionResetError("the node closed the connection")
+            raise ConnectionResetError(errno.ECONNRESET, "the node closed the connection")
         self._tls_input.write(data)
         return True
 

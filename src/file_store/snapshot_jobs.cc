@@ -110,8 +110,10 @@ SystemResult<std::optional<std::string>> FindBasePath(FileSystem& file_system,
 }  // namespace
 
 std::optional<VersionTime> FindTimeInName(const std::string& name) {
+  // The digits of a lifetime, as in "auto-20260301.0900-90d", are not seconds.
   static const std::regex pattern(
-      R"((?:^|\D)(2\d{3})\D?(\d\d)\D?(\d\d)(?:\D?(\d\d)(?:\D?(\d\d)(?:\D?(\d\d))?)?)?(?!\d))");
+      R"((?:^|\D)(2\d{3})\D?(\d\d)\D?(\d\d))"
+      R"((?:\D?(\d\d)(?:\D?(\d\d)(?:(?!-\d+[hdwmy](?![a-z]))\D?(\d\d))?)?)?(?!\d))");
   std::smatch match;
   if (!std::regex_search(name, match, pattern)) return std::nullopt;
   const auto get_field = [&](int index) {

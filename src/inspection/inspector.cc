@@ -8,6 +8,7 @@
 #include "inspection/node_report.h"
 #include "inspection/report_merge.h"
 #include "inspection/session_report.h"
+#include "inspection/share_access.h"
 
 namespace godwit::inspection {
 namespace {
@@ -153,21 +154,23 @@ Task<RequestResult<Message::Query>> Inspector::PrepareQuery(InspectRequest reque
     if (!located) co_return Fail(sessions::AdminError{located.error()});
     query = std::move(*located);
   }
+  if (request.has_user()) {  // A session has the stored form of its user's name.
+    const auto principals = co_await identities_.GetPrincipalLookup().FindPrincipals(
+        std::vector<std::string>(1, request.user()));
+    const auto name = principals.front()
+                          ? identities_.GetIdentityMap().FindName(principals.front()->sid)
+                          : std::nullopt;
+    if (name) request.set_user(*name);
+  }
   *query.mutable_request() = std::move(request);
   co_return query;
 }
 
-// Uses the daemon's credentials: an administrator need not be on the share's access lists, or
-// in the file's.
 Task<Result<Message::Query>> Inspector::LocateFile(const InspectRequest::File& file) {
   const auto share = co_await identities_.FindShare(file.share());
   if (!share) co_return Fail(Status::kBadNetworkName);
-  files::TreeOptions options{.root_path = share->path(),
-                             .file_system_id = share->file_system_id(),
-                             .is_read_only = true,
-                             .volume = identity::GetVolumeIdentity(*share)};
-  options.token = std::make_shared<access::Token>(access::TokenOptions{
-      .user_sid = access::MakeUnixSid({access::UnixIdType::kUser, 0}), .has_backup_intent = true});
+  files::TreeOptions options = MakePrivilegedOptions(*share);
+  options.is_read_only = true;
   const auto tree = co_await files_.ConnectTree(std::move(options));
   if (!tree) co_return Fail(tree.error());
   const auto info = co_await files_.StatPath(**tree, file.path());

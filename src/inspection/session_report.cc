@@ -85,7 +85,7 @@ class SessionReporter::Search {
   }
 
   bool IsSelected(const Session& session, HandleId handle_id, const files::Handle& handle) {
-    if (request_.selects_waiters() && handle.claim->pending_request_count == 0) return false;
+    if (request_.selects_waiters() && GetDataClaim(handle).pending_request_count == 0) return false;
     if (tree_path_.empty()) return !key_ || GetFileKey(handle) == *key_;
     const auto [share, path] = GetSharePath(session, handle_id);
     return files::IsAtOrBelow(GetFoldedPath(share_paths_[identity::FoldName(share)], path),
@@ -108,7 +108,13 @@ class SessionReporter::Search {
 
   Task<> AddHandles(const Session& session, Report::Session& entry) {
     session_byte_count_ = 0;
-    for (const HandleId handle_id : session.GetHandles().ListIds()) {
+    std::vector<HandleId> handle_ids = session.GetHandles().ListIds();
+    if (request_.has_start_after_handle()) {
+      std::erase_if(handle_ids,
+                    [&](HandleId id) { return ToInteger(id) <= request_.start_after_handle(); });
+    }
+    std::ranges::sort(handle_ids);
+    for (const HandleId handle_id : handle_ids) {
       if (++examined_count_ % kSliceSize == 0) {
         co_await SleepFor(reporter_.environment_.scheduler, 1us);
         waiters_.reset();
@@ -120,14 +126,11 @@ class SessionReporter::Search {
         break;
       }
     }
-    auto& handles = *entry.mutable_handles();
-    std::sort(handles.pointer_begin(), handles.pointer_end(),
-              [](const auto* left, const auto* right) { return left->id() < right->id(); });
   }
 
   // Returns false if it omits locks.
   bool DescribeHandle(const Session& session, HandleId handle_id, Report::Handle& entry) {
-    const records::HandleClaim& claim = *session.GetHandles().Find(handle_id)->claim;
+    const records::HandleClaim& claim = GetDataClaim(*session.GetHandles().Find(handle_id));
     entry.set_id(ToInteger(handle_id));
     entry.set_path(GetHandlePath(session, handle_id));
     entry.set_access(ToInteger(claim.open.mode.access));
@@ -175,7 +178,7 @@ class SessionReporter::Search {
     if (waiters_) return *waiters_;
     waiters_.emplace();
     for (const records::WaiterClaim& waiter : reporter_.records_.GetRangeRequests().ListWaiters()) {
-      if (!key_ || waiter.key == *key_) waiters_->emplace(waiter.request.owner, waiter);
+      waiters_->emplace(waiter.request.owner, waiter);
     }
     return *waiters_;
   }

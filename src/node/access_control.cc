@@ -84,14 +84,7 @@ Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user
   if (request.has_quota_set()) co_return co_await maintenance_.SetQuota(request.quota_set());
   if (request.has_quota_list()) co_return co_await maintenance_.ListQuotas(request.quota_list());
   if (identity::IsIdentityRequest(request)) co_return co_await identities_.ExecuteRequest(request);
-  if (request.has_dfs()) {
-    auto options = co_await AuthorizeShare(user, request.dfs().share());
-    if (!options) {
-      co_return persistent::FailRequest(options.error(), "cannot connect to share={:?}: {}",
-                                        request.dfs().share(), GetStatusName(options.error()));
-    }
-    co_return co_await ExecuteDfsRequest(files_, identities_, *std::move(options), request.dfs());
-  }
+  if (request.has_dfs()) co_return co_await ExecuteDfsRequest(files_, identities_, request.dfs());
   if (request.has_node_action())
     co_return co_await inspector_->RunNodeAction(request.node_action());
   if (request.has_fence_test())

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "file_store/names.h"
+#include "inspection/share_access.h"
 
 namespace godwit::node {
 namespace {
@@ -19,9 +20,8 @@ tl::unexpected<persistent::Error> FailPath(Status status, const proto::DfsReques
                      GetStatusName(status));
 }
 
-Task<sessions::AdminResult> AddLink(files::FileService& files,
-                                    identity::IdentityService& identities,
-                                    files::TreeOptions options, const proto::DfsRequest& request) {
+Task<sessions::AdminResult> AddLink(files::FileService& files, const files::Tree& tree,
+                                    const proto::DfsRequest& request) {
   files::DfsLink link{request.link().path()};
   for (const std::string& target : request.link().targets()) {
     auto normalized = files::NormalizeDfsTarget(target);
@@ -38,16 +38,9 @@ Task<sessions::AdminResult> AddLink(files::FileService& files,
                           "the targets have size={}; expected at least one, and at most {} bytes",
                           size, kMaxTargetListSize);
   }
-  const bool was_root = std::exchange(options.is_dfs_root, true);
-  const auto tree = co_await files.ConnectTree(std::move(options));
-  if (!tree) co_return FailPath(tree.error(), request);
-  const Status status = co_await files.CreateDfsLink(**tree, std::move(link));
+  const Status status = co_await files.CreateDfsLink(tree, std::move(link));
   if (status != Status::kSuccess) co_return FailPath(status, request);
-  if (was_root) co_return proto::AdminResponse();
-  proto::AdminRequest change;
-  change.mutable_share_set()->set_name(request.share());
-  change.mutable_share_set()->set_is_dfs_root(true);
-  co_return co_await identities.ExecuteRequest(change);
+  co_return proto::AdminResponse();
 }
 
 Task<sessions::AdminResult> RemoveLink(files::FileService& files, const files::Tree& tree,
@@ -105,15 +98,23 @@ Task<sessions::AdminResult> ListLinks(files::FileService& files, const files::Tr
 
 Task<sessions::AdminResult> ExecuteDfsRequest(files::FileService& files,
                                               identity::IdentityService& identities,
-                                              files::TreeOptions options,
                                               const proto::DfsRequest& request) {
-  if (request.action() == proto::DfsRequest::ADD)
-    co_return co_await AddLink(files, identities, std::move(options), request);
-  options.recycle_days = 0;  // A link in a recycle bin would still refer clients.
+  const auto share = co_await identities.FindShare(request.share());
+  if (!share) co_return FailPath(Status::kBadNetworkName, request);
+  files::TreeOptions options = inspection::MakePrivilegedOptions(*share);
+  options.is_dfs_root = true;  // A link exists whether or not its share refers clients.
   const auto tree = co_await files.ConnectTree(std::move(options));
   if (!tree) co_return FailPath(tree.error(), request);
-  co_return co_await (request.action() == proto::DfsRequest::REMOVE ? RemoveLink : ListLinks)(
-      files, **tree, request);
+  if (request.action() == proto::DfsRequest::REMOVE)
+    co_return co_await RemoveLink(files, **tree, request);
+  if (request.action() != proto::DfsRequest::ADD)
+    co_return co_await ListLinks(files, **tree, request);
+  auto added = co_await AddLink(files, **tree, request);
+  if (!added || share->is_dfs_root()) co_return added;
+  proto::AdminRequest change;
+  change.mutable_share_set()->set_name(request.share());
+  change.mutable_share_set()->set_is_dfs_root(true);
+  co_return co_await identities.ExecuteRequest(change);
 }
 
 }  // namespace godwit::node

@@ -6,10 +6,9 @@
 
 namespace godwit::node {
 
-// Executes an administrator's request for DFS links, in the share to which `options` belong.
+// Executes an administrator's request for DFS links.
 Task<sessions::AdminResult> ExecuteDfsRequest(files::FileService& files,
                                               identity::IdentityService& identities,
-                                              files::TreeOptions options,
                                               const proto::DfsRequest& request);
 
 }  // namespace godwit::node

@@ -106,7 +106,10 @@ ShareStatistics::Operation TreeTable::StartOperation(TreeId tree_id,
   // A handle outlives its tree while a disconnect is closing it.
   if (entry == trees_.end()) return {statistics_[""], session_.environment.scheduler, break_wait};
   Entry& tree = entry->second;
-  if (tree.statistics == nullptr) tree.statistics = &statistics_[identity::FoldName(tree.share)];
+  if (tree.statistics == nullptr) {
+    const std::string& share = tree.home_share.empty() ? tree.share : tree.home_share;
+    tree.statistics = &statistics_[identity::FoldName(share)];
+  }
   return {*tree.statistics, session_.environment.scheduler, break_wait};
 }
 

@@ -83,7 +83,8 @@ CommandTask RestartNode(Context& context, NodeStatus node) {
     if (is_stopping) continue;
     // A drained node that serves, because no member is enabled, remains "draining".
     const std::string& state = successor->state();
-    if ((state == "active" || state == "drained" || state == "draining") &&
+    const bool is_still_unhealthy = state == "unhealthy" && node.state() == state;
+    if ((state == "active" || state == "drained" || state == "draining" || is_still_unhealthy) &&
         std::ranges::none_of(status->nodes(), &NodeStatus::has_pending_moves)) {
       co_return {};
     }

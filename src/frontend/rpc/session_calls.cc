@@ -111,6 +111,33 @@ Task<NetError> ForceClose(const AdminCall& administer, std::uint64_t session_id,
                                                             : ToNetError(response.error());
 }
 
+Task<Result<proto::InspectResponse, NetError>> FetchPage(const AdminCall& administer,
+                                                         const proto::AdminRequest& request) {
+  auto response = co_await administer(request);
+  if (!response) co_return Fail(ToNetError(response.error()));
+  if (!response->inspect().silent_node_ids().empty()) co_return Fail(NetError::kRetry);
+  co_return std::move(*response->mutable_inspect());
+}
+
+Task<NetError> FetchOmittedHandles(const AdminCall& administer, Session& session) {
+  proto::AdminRequest request;
+  request.mutable_inspect()->set_subject(InspectRequest::HANDLES);
+  request.mutable_inspect()->set_session_id(session.id());
+  while (session.is_truncated()) {
+    const std::uint64_t last_id = session.handles().rbegin()->id();
+    request.mutable_inspect()->set_start_after_handle(last_id);
+    const auto page = co_await FetchPage(administer, request);
+    if (!page) co_return page.error();
+    if (page->sessions().empty()) break;  // It has ended.
+    const Session& rest = page->sessions(0);
+    // A node of 0.4.0 starts over.
+    if (!rest.handles().empty() && rest.handles(0).id() <= last_id) co_return NetError::kRetry;
+    session.mutable_handles()->MergeFrom(rest.handles());
+    session.set_is_truncated(rest.is_truncated());
+  }
+  co_return NetError::kSuccess;
+}
+
 }  // namespace
 
 NetError ToNetError(Status status) {
@@ -124,12 +151,14 @@ Task<Result<SessionList, NetError>> FetchSessions(const AdminCall& administer,
   request.mutable_inspect()->set_subject(subject);
   SessionList sessions;
   while (true) {
-    auto response = co_await administer(request);
-    if (!response) co_return Fail(ToNetError(response.error()));
-    proto::InspectResponse& page = *response->mutable_inspect();
-    if (!page.silent_node_ids().empty()) co_return Fail(NetError::kRetry);
-    for (Session& session : *page.mutable_sessions()) sessions.push_back(std::move(session));
-    if (!page.has_more()) co_return sessions;
+    auto page = co_await FetchPage(administer, request);
+    if (!page) co_return Fail(page.error());
+    for (Session& session : *page->mutable_sessions()) {
+      const NetError error = co_await FetchOmittedHandles(administer, session);
+      if (error != NetError::kSuccess) co_return Fail(error);
+      sessions.push_back(std::move(session));
+    }
+    if (!page->has_more()) co_return sessions;
     request.mutable_inspect()->set_start_after(sessions.back().id());
   }
 }

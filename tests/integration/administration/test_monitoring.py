@@ -265,3 +265,15 @@ def test_unhealthy_node_hands_over_its_address_and_sessions(
     handle.unlock(0, 1)
     cluster.run_cli("node", "drain", 1)
     assert send_request(address, "/health") == (503, "drained\n")
+
+
+def test_metrics_of_a_home_share_include_connections_by_user_name(
+        start_cluster, connect, allocate_address):
+    address = allocate_address()
+    cluster = start_cluster(1, arguments=make_set_arguments(f"monitoring.address={address}"))
+    (cluster.directory / "storage/homes").mkdir()
+    cluster.run_cli("share", "add", "homes", cluster.directory / "storage/homes",
+                    "--home-directories")
+    connect(cluster).open("admin", "notes", access="rw", disposition="create").write(0, bytes(300))
+    lines = send_request(address, "/metrics")[1].splitlines()
+    assert 'godwit_share_written_bytes_total{share="homes"} 300' in lines

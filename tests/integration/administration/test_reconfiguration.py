@@ -270,3 +270,11 @@ def test_retired_node_is_reported_until_it_is_fenced(start_cluster):
     assert ("nodes", 0) in [(problem["check"], problem["node"]) for problem in problems]
     cluster.run_cli("node", "confirm-dead", 0)
     wait_until(lambda: list_states() == [(1, "active")])
+
+
+def test_restart_of_all_nodes_continues_after_one_that_was_unhealthy(start_cluster):
+    cluster = start_cluster(2, arguments=make_set_arguments(
+        '0:hooks.monitor=["/bin/false"]', "hooks.monitor_interval_ms=1000"))
+    wait_until(lambda: cluster.get_node_status(0)["state"] == "unhealthy")
+    cluster.run_cli("node", "restart", "--all")
+    assert [count_starts(cluster, node_id) for node_id in range(2)] == [2, 2]

@@ -4,6 +4,8 @@ import itertools
 import linecache
 import sys
 
+import pytest
+
 import godwit
 from godwit.proto.client_pb2 import Request
 from local_cluster import wait_until
@@ -70,3 +72,17 @@ def test_interrupted_open_leaves_no_handle(session, path):
             break
         wait_until(open_exclusively)
     assert line_count > 60 and len(handles) == 1
+
+
+def test_timeout_error_of_a_signal_handler_reaches_the_program(session, path, monkeypatch):
+    handle = session.open("data", path, "rw", disposition="create")
+    handle.write(0, b"saved")
+
+    def raise_timeout(*_):
+        monkeypatch.undo()
+        raise TimeoutError("the alarm has expired")
+
+    monkeypatch.setattr(session._channel._connection, "send_frame", raise_timeout)
+    with pytest.raises(TimeoutError, match="alarm"):
+        handle.read(0, 5)
+    assert handle.read(0, 5) == b"saved"

@@ -9,7 +9,7 @@ from samba import WERRORError, credentials, param
 from samba.dcerpc import lsa, security, srvsvc, wkssvc
 
 import godwit
-from administration.helpers import make_set_arguments
+from administration.helpers import make_set_arguments, query_cli, select_fields
 from local_cluster import wait_until
 from smb.raw_client import EMPTY_BODY, Command, RawClient, Status, encode_text
 from smb.samba_programs import get_credentials, get_smb_address
@@ -271,3 +271,23 @@ def test_well_known_principal_resolves_with_and_without_its_domain(cluster, sid,
 def test_well_known_name_in_another_domain_does_not_resolve(cluster):
     output = run_on_server("rpcclient", cluster, "-c", r"lookupnames BUILTIN\SYSTEM")
     assert "NONE_MAPPED" in output
+
+
+def test_every_file_of_a_large_session_is_listed(office, erik):
+    names = {f"{index:0200}" for index in range(2000)}  # Several pages.
+    for name in names:
+        erik.open_file(name)
+    entries = enumerate_entries(connect_pipe(srvsvc.srvsvc, office), "File", 3, None, None)
+    assert sorted(entry.path.removeprefix("data\\") for entry in entries) == sorted(names)
+
+
+def test_who_shows_the_mode_and_locks_of_a_stream(office, erik):
+    assert erik.lock_range(erik.open_file("plan:notes", access="rw", share="r")) == Status.SUCCESS
+    report = query_cli(office, "who", "data/plan")
+    assert select_fields(report["handles"], "access", "share_mode") == [("rw", "r")]
+    assert len(report["locks"]) == 1
+
+
+@pytest.mark.parametrize("name", ["ERIK", "GODWIT\\erik", "erik@godwit"])
+def test_sessions_are_selected_by_any_form_of_a_name(office, erik, name):
+    assert office.run_cli("session", "list", "--user", name).stdout.count("erik") == 1

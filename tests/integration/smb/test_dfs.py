@@ -159,3 +159,21 @@ def test_invalid_link_is_refused_and_changes_nothing(dfs_cluster):
     assert os.listdir(dfs_cluster.share_directory) == ["Projects"]
     shares = json.loads(dfs_cluster.run_cli("share", "list", "--json").stdout)
     assert not any(share["dfs_root"] for share in shares)
+
+
+def test_administrator_needs_no_access_to_the_share_or_its_directories(dfs_cluster):
+    directory = dfs_cluster.share_directory.with_name("personnel")
+    (directory / "private").mkdir(parents=True, mode=0o700)
+    dfs_cluster.run_cli("user", "add", "alice", input="secret password")
+    dfs_cluster.run_cli("share", "add", "personnel", directory, "--write", "alice")
+    dfs_cluster.run_cli("dfs", "add", "personnel/private/old", r"\\a\b")
+    assert list(list_links(dfs_cluster)) == ["personnel/private/old"]
+    dfs_cluster.run_cli("dfs", "remove", "personnel/private/old")
+    assert os.listdir(directory / "private") == []
+
+
+def test_link_can_be_removed_from_a_share_that_is_no_root(dfs_cluster):
+    dfs_cluster.run_cli("dfs", "add", "data/Projects/old", r"\\a\b")
+    dfs_cluster.run_cli("share", "set", "data", "--dfs-root", "no")
+    dfs_cluster.run_cli("dfs", "remove", "data/Projects/old")
+    assert os.listdir(dfs_cluster.share_directory / "Projects") == []

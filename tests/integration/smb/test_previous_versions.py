@@ -8,6 +8,7 @@ import godwit
 import pytest
 
 from smb.raw_client import Command, Control, Status, encode_read
+from smb.samba_programs import run_smbclient
 
 READ_ACCESS, WRITE_ACCESS, DELETE_ACCESS = 0x120089, 0x120116, 0x10000
 LABELS = ["@GMT-2026.02.01-08.30.00", "@GMT-2025.12.31-23.59.59"]
@@ -173,3 +174,14 @@ def test_client_of_an_outer_share_cannot_forge_a_snapshot(start_cluster, connect
     client = connect_smb(cluster, 0)
     assert client.connect_tree("bridge") == Status.SUCCESS
     assert list_versions(client, client.create_file("", READ_ACCESS, 7)[1]) == [LABELS[1]]
+
+
+def test_newest_versions_are_listed_if_not_all_fit(start_cluster):
+    cluster = start_cluster(1, arguments=["--set", "smb.snapshot_directory=.snapshots"])
+    labels = [f"@GMT-2026.01.01-00.{index // 60:02}.{index % 60:02}" for index in range(1500)]
+    (cluster.share_directory / "plan").touch()
+    for label in labels:
+        (cluster.share_directory / ".snapshots" / label).mkdir(parents=True)
+        (cluster.share_directory / ".snapshots" / label / "plan").touch()
+    output = run_smbclient(cluster, "allinfo plan")
+    assert output.count("@GMT-") > 1000 and labels[-1] in output

@@ -128,8 +128,14 @@ Task<Status> EnumerateSnapshots(FileControl& control) {
   const auto times = co_await control.exchange.GetCoreSession().GetOperations().CallOnTree(
       control.exchange.chain.tree_id, &FileService::ListVersions);
   if (!times) co_return times.error();
+  // A client that asks with its largest buffer would show nothing, so it gets the newest labels.
+  constexpr std::size_t kLargeOutputSize = 32 << 10;
+  constexpr std::size_t kLabelSize = 50;
+  std::size_t count = times->size();
+  if (control.max_output_size >= kLargeOutputSize)
+    count = std::min(count, (control.max_output_size - kMinOutputSize) / kLabelSize);
   std::string labels;
-  for (const files::VersionTime time : *times) {
+  for (const files::VersionTime time : std::span(*times).first(count)) {
     labels += absl::FormatTime(files::kVersionLabelFormat,
                                absl::FromUnixSeconds(time.time_since_epoch().count()),
                                absl::UTCTimeZone());
@@ -138,8 +144,7 @@ Task<Status> EnumerateSnapshots(FileControl& control) {
   const std::string encoded = EncodeUtf16(labels + '\0');
   const bool fits = sizeof(SnapshotArray) + encoded.size() <= control.max_output_size;
   AppendStructure(control.output,
-                  SnapshotArray{ToLe32(times->size()), ToLe32(fits ? times->size() : 0),
-                                ToLe32(encoded.size())});
+                  SnapshotArray{ToLe32(count), ToLe32(fits ? count : 0), ToLe32(encoded.size())});
   if (fits) control.output += encoded;
   control.output.resize(std::max(control.output.size(), kMinOutputSize));
   co_return Status::kSuccess;

@@ -183,7 +183,7 @@ Task<Result<OpenedFile>> HandleOpener::Open(TreeId tree_id, std::string_view pat
         opened->handle->claim->awaits_lease && lease.lost_cache != records::LostCache::kNone;
     lease.file_size = opened->info.size;
     if (lease.max_change_time && opened->info.change_time > *lease.max_change_time)
-      lease.caching = records::Caching::kNone;
+      lease.caching = lease.caching & records::Caching::kRead;
     if (opened->handle->is_directory && !opened->handle->stream) {
       const bool is_watched =
           files_.GetDirectoryLeases().ConfirmGrant(*opened->handle, directory_period);

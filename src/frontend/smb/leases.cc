@@ -22,6 +22,10 @@ LeaseContext ReadLeaseContext(std::string_view data) {
   return context;
 }
 
+std::uint32_t EncodeCaching(const records::LeaseState& state, Caching caching) {
+  return ToInteger(state.hides_write_caching ? caching - Caching::kWrite : caching);
+}
+
 std::string EncodeNotification(std::uint64_t session_id, std::string_view body) {
   const Header header{.command = ToInteger(Command::kOplockBreak),
                       .flags = Header::kResponse,
@@ -78,7 +82,7 @@ bool IsValidLeaseContext(std::string_view context) {
 
 std::string EncodeLeaseContext(const records::LeaseState& state, std::string_view request_context) {
   LeaseContext context{.key = state.key->key,
-                       .state = ToInteger(state.caching),
+                       .state = EncodeCaching(state, state.caching),
                        .flags = state.is_breaking ? LeaseContext::kBreakInProgress : 0};
   if (!state.epoch) return std::string(GetBytes(context).substr(0, kVersion1Size));
   context.epoch = *state.epoch;
@@ -97,8 +101,8 @@ std::string EncodeLeaseBreak(const records::LeaseBreak& notification) {
       .epoch = previous.epoch.value_or(0),
       .flags = previous.is_breaking ? LeaseBreakNotification::kNeedsAcknowledgement : 0,
       .key = previous.key->key,
-      .previous_state = ToInteger(previous.caching),
-      .state = ToInteger(notification.retained)};
+      .previous_state = EncodeCaching(previous, previous.caching),
+      .state = EncodeCaching(previous, notification.retained)};
   return EncodeNotification(/*session_id=*/0, GetBytes(body));
 }
 

@@ -19,7 +19,7 @@ Caching ReduceToValidState(Caching caching, bool is_oplock) {
 
 FileLease::FileLease(const LeaseRequest& request, Caching allowed)
     : state_{request.key, ReduceToValidState(request.caching & allowed, !request.key),
-             request.epoch} {
+             request.epoch, /*is_breaking=*/false, request.hides_write_caching} {
   if (state_.epoch && state_.caching != kNone) ++*state_.epoch;
 }
 
@@ -30,6 +30,10 @@ Caching FileLease::GetEnforcedCaching() const {
   const bool has_ended =
       state_.is_breaking && !HasAny(notified_, kRead) && !HasAny(state_.caching, kWrite);
   return has_ended ? state_.caching - kRead : state_.caching;
+}
+
+void FileLease::HideWriteCaching() {
+  if (!HasAny(state_.caching, kWrite)) state_.hides_write_caching = true;
 }
 
 void FileLease::Upgrade(Caching requested, Caching allowed) {

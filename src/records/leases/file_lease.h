@@ -30,6 +30,8 @@ class FileLease {
   // WatchChanges to the next change.
   Caching GetEnforcedCaching() const;
 
+  // Applies to later grants. It has no effect on a lease that has write caching.
+  void HideWriteCaching();
   // Changes the lease only if it can have all of `requested`, and loses nothing by that.
   void Upgrade(Caching requested, Caching allowed);
 

@@ -142,6 +142,7 @@ std::optional<LeaseState> GrantLease(LeaseTable& table, LeaseHandle handle,
   }
   LeaseEntry* entry = *own_entry;
   const Caching allowed = GetAllowedCaching(table, file, claim, request, entry);
+  if (entry != nullptr && request.hides_write_caching) entry->lease.HideWriteCaching();
   if (request.replaces_lost_lease || request.lost_cache != LostCache::kNone) {
     if (entry == nullptr) entry = &table.AddLease(file, FileLease(request, kNone));
     table.ChangeLease(*entry, [&](FileLease& lease) {
@@ -169,8 +170,10 @@ std::optional<LeaseState> GrantLease(LeaseTable& table, LeaseHandle handle,
 bool MustBreakOwnLease(const LeaseTable& table, const LeaseRequest& request) {
   const HandleClaim* sibling =
       request.is_key_of_inode && request.key ? table.FindHandle(*request.key) : nullptr;
-  return sibling != nullptr && (request.forbids_write_caching || sibling->lease->is_provisional ||
-                                sibling->lease->handles.size() >= kMaxHandleCountPerLease);
+  if (sibling == nullptr) return false;
+  const LeaseEntry& entry = *sibling->lease;
+  return (request.hides_write_caching && !entry.lease.GetState().hides_write_caching) ||
+         entry.is_provisional || entry.handles.size() >= kMaxHandleCountPerLease;
 }
 
 bool WouldCacheWrites(LeaseTable& table, const HandleClaim& handle, const LeaseRequest& request) {

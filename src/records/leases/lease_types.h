@@ -44,9 +44,9 @@ struct LeaseRequest {
   std::optional<std::uint16_t> epoch;  // Present if the client counts the lease's changes.
   // The key names one file even after that is replaced, so the open may truncate no other.
   bool is_key_of_inode = false;
-  // The lease may have no write caching beside this handle, for which `caching` has none.
-  bool forbids_write_caching = false;
-  // A file that has changed since then gets no new caching.
+  // Beside this handle, the client must not know of write caching; see LeaseState.
+  bool hides_write_caching = false;
+  // A file that has changed since then gets no new caching other than kRead.
   std::optional<WallTime> max_change_time;
   // The open is durable and can be replayed, so it completes even after its connection is lost.
   bool is_replayable = false;
@@ -74,6 +74,8 @@ struct LeaseState {
   Caching caching = Caching::kNone;
   std::optional<std::uint16_t> epoch;
   bool is_breaking = false;  // An acknowledgement is outstanding.
+  // No message to the client has kWrite, but a break collects the writes that it buffers anyway.
+  bool hides_write_caching = false;
 };
 
 // Tells a client to stop caching.

@@ -18,6 +18,18 @@ HandleSet ParseBackup(const std::string& encoding) {
   return backup;
 }
 
+Time GetEnforcementEnd(const HandleSet& set, Time message_time, Time now) {
+  const HandleState& state = set.handles(0);
+  if (state.durability().is_persistent()) return message_time + kEnforcementPeriod;
+  // Linux tells no program of a lost lock, and keeps its locks to itself under write caching. It
+  // reconnects at once, or 3 s later if its address had no node yet.
+  const bool may_have_locks = !state.claim().ranges().empty() ||
+                              HasAny(DecodeLease(set.lease()).caching, records::Caching::kWrite);
+  if (!state.durability().is_always_reconnected() || !may_have_locks) return now;
+  return std::min(now + kExpectedReconnectionTimeout - Duration(state.disconnected_duration()),
+                  message_time + kEnforcementPeriod);
+}
+
 }  // namespace
 
 BackupStore::BackupStore(Environment environment, records::OrphanGuards& guards)
@@ -114,7 +126,7 @@ void BackupStore::AddOrphan(const Backup& backup, Time message_time, std::option
       .id = state.id(),
       .mode = GetShareMode(state),
       .caching = DecodeLease(set.lease()).caching,
-      .enforcement_end = durability.is_persistent() ? message_time + kEnforcementPeriod : now,
+      .enforcement_end = GetEnforcementEnd(set, message_time, now),
       .expiry_time = now + Duration(durability.timeout() - state.disconnected_duration())};
   for (const auto& lock : state.claim().ranges())
     guard.locks.push_back(records::Decode(lock.range()).lock);

@@ -1,5 +1,6 @@
 """The node's answers to the defects of Linux's client; see journal/linux-client-defects.md."""
 
+import os
 import struct
 import time
 
@@ -9,7 +10,7 @@ from local_cluster import wait_until
 from smb.channel_client import ENCRYPTION, EncryptingTransport
 from smb.drain_helpers import run_set_up
 from smb.leasing_client import OPLOCK_BREAK, Break, DirectoryClient
-from smb.raw_client import Status
+from smb.raw_client import UNLOCK, Command, Status
 from smb.test_lost_leases import (OPEN, CachingLinuxClient, crash_cluster,
                                   encode_persistent_request, save_file)
 
@@ -88,6 +89,33 @@ def test_break_awaits_a_client_that_disconnects(fresh_cluster, connect_smb, conn
     assert other.lock_range(other.receive_open().file_id) == Status.LOCK_NOT_GRANTED
 
 
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_lock_awaits_its_client_after_a_crash(fresh_cluster, connect_smb, connect_leasing,
+                                              is_cached):
+    old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
+    client = connect_smb(fresh_cluster, 2, CachingLinuxClient)
+    other = connect_leasing(fresh_cluster, 1)
+    handle = old_client.open_persistent("file", "RHW" if is_cached else "RH")
+    if not is_cached:
+        assert old_client.lock_range(handle.file_id) == Status.SUCCESS
+        other_id = other.open_file("file")
+    fresh_cluster.kill_node(0)
+    if is_cached:
+        other.send_open("file")
+        wait_until(lambda: 0 not in fresh_cluster.get_active_node_ids())
+        time.sleep(0.5)  # Without the enforcement, the open completes meanwhile.
+    else:
+        assert other.lock_range(other_id) == Status.LOCK_NOT_GRANTED
+    handle = client.reconnect_handle("file", handle)
+    assert handle.status == Status.SUCCESS
+    if is_cached:
+        notification = client.receive_break()
+        assert client.lock_range(handle.file_id) == Status.SUCCESS
+        client.acknowledge_break(notification)
+        other_id = other.receive_open().file_id
+    assert other.lock_range(other_id) == Status.LOCK_NOT_GRANTED
+
+
 def test_break_is_repeated_after_an_acknowledgement_with_write_caching(
         cluster, connect_smb, connect_leasing, path):
     client, other = connect_smb(cluster, 0, EpochLinuxClient), connect_leasing(cluster, 1)
@@ -123,6 +151,63 @@ def test_encrypted_write_only_handle_excludes_write_caching(cluster, connect_smb
     assert notification == Break(key, "RHW", "RH", True)
     client.acknowledge_break(notification)
     assert client.receive_open().caching == "RH"
+
+
+@pytest.mark.parametrize("fault", [None, "crash"])
+def test_break_collects_the_writes_of_a_write_only_handle(
+        fresh_cluster, connect_smb, connect_leasing, fault):
+    """Linux 6.12 buffers them without write caching too, and names no version with Kerberos."""
+    client = connect_smb(fresh_cluster, 0, EncryptingLinuxClient)
+    send_persistent_open(client, "file", access="w")
+    handle = client.receive_open()
+    # This answer follows the handle's backup.
+    assert client.lock_range(handle.file_id, flags=UNLOCK) == Status.RANGE_NOT_LOCKED
+    if fault == "crash":
+        fresh_cluster.kill_node(0)
+        client = connect_smb(fresh_cluster, 2, EncryptingLinuxClient,
+                             previous_session_id=client.session_id)
+        handle = client.reconnect_handle("file", handle)
+    assert handle.caching == "RH"
+    for access in ("w", "rw"):
+        send_persistent_open(client, "file", key=handle.key, access=access)
+        assert client.receive_open().caching == "RH"
+    assert client.take_breaks() == []
+    other = connect_leasing(fresh_cluster, 1)
+    other.send_open("file")
+    notification = client.receive_break()
+    assert notification == Break(handle.key, "RH", "RH", True)
+    assert client.write_data(handle.file_id, 0, b"cached") == Status.SUCCESS
+    client.acknowledge_break(notification)
+    assert other.receive_final_response().body[48:56] == struct.pack("<Q", 6)
+
+
+def test_handle_break_gives_a_write_only_handle_no_write_caching(cluster, connect_smb, path):
+    client = connect_smb(cluster, 0, EncryptingLinuxClient)
+    send_persistent_open(client, path, access="w")
+    key = client.receive_open().key
+    other = connect_smb(cluster, 1, CachingLinuxClient)
+    other.send_open(path, access="r", share="r")
+    notification = client.receive_break()
+    assert notification == Break(key, "RH", "R", True)
+    client.acknowledge_break(notification)
+    assert other.receive_open().status == Status.SHARING_VIOLATION
+
+
+def test_second_open_without_caching_is_no_replay(cluster, connect_smb, path):
+    client = connect_smb(cluster, 0, NetfsLinuxClient, previous_session_id=1)
+    locker = connect_smb(cluster, 1)
+    file_id = locker.open_file(path)
+    assert locker.write_data(file_id, 0, b"x") == locker.lock_range(file_id) == Status.SUCCESS
+    reader = client.open_after_break(path, os.urandom(16), access="r")
+    assert reader.caching == ""
+    client.open_after_break(path, reader.key, disposition=OPEN)
+
+
+def test_writer_beside_a_reader_of_a_changed_file_has_write_caching(cluster, connect_smb, path):
+    client = connect_smb(cluster, 0, NetfsLinuxClient)
+    send_persistent_open(client, path, access="r")
+    send_persistent_open(client, path, key=client.receive_open().key)
+    assert client.receive_open().caching == "RHW"
 
 
 @pytest.mark.parametrize("origin", ["first_open", "further_open", "replay"])
@@ -194,6 +279,9 @@ def test_refusal_of_a_lost_lock_fails_its_descriptor(start_cluster, connect_smb,
     other, client = connect_smb(cluster), connect_smb(cluster, 0, CachingLinuxClient)
     assert other.lock_range(other.open_file("file", access="r"), 100) == Status.SUCCESS
     file_id = client.replace_lost_handle("file", handle)
+    # A program's thread queries the attributes before it sends the locks.
+    query = struct.pack("<HBBI16x16s", 41, 1, BASIC_CLASS, 40, file_id)
+    assert client.execute_request(Command.QUERY_INFO, query).status == Status.SUCCESS
     if not is_lost_lock:
         assert client.write_data(file_id, 0, b"x") == Status.SUCCESS
     assert client.lock_range(file_id, 100) == Status.LOCK_NOT_GRANTED

@@ -295,6 +295,26 @@ def test_path_that_changes_after_the_reconnection_refuses_each_matching_open(
     assert client.reconnect_handle("file", handle).status == Status.FILE_CLOSED
 
 
+def test_program_opens_the_path_again_after_its_descriptor_has_failed(
+        start_cluster, connect_smb, connect):
+    """It has closed the descriptor, so no further reconnection follows."""
+    cluster = start_cluster(1, arguments=["--set=smb.leases=false"])
+    options = {"DHnQ": bytes(16), "oplock_level": BATCH_OPLOCK}
+    handle = connect_smb(cluster, 0, CachingLinuxClient).open_leased("file", **options)
+    crash_cluster(cluster)
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    assert client.reconnect_handle("file", handle).status == Status.OBJECT_NAME_NOT_FOUND
+    connect(cluster, 0).rename("data", "file", "file.1")
+    save_file(connect_smb(cluster))
+
+    def try_open():
+        client.send_open("file", disposition=OPEN, **options)
+        return client.receive_open().status
+
+    assert try_open() == Status.FILE_CLOSED
+    wait_until(lambda: try_open() == Status.SUCCESS)
+
+
 def test_lost_handle_writes_to_no_new_file_with_its_inode_number(
         fuse_support, ext4_directory, tmp_path, exit_stack, start_mounted_cluster,  # noqa: F811
         connect_smb, connect):

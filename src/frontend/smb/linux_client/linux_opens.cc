@@ -104,7 +104,7 @@ Task<bool> BreakLostLease(const Exchange& exchange, records::LeaseKey key) {
 
 enum class OpenOrigin : std::uint8_t {
   kFirstOpen,    // The client has no handle of the file.
-  kFurtherOpen,  // It has tried to reconnect one.
+  kFurtherOpen,  // It has tried to reconnect one, or has one on this node.
   kReplay,       // It has one, which it does not reconnect, because this open is for that.
 };
 
@@ -116,9 +116,13 @@ Task<OpenOrigin> FindOpenOrigin(const Exchange& exchange, records::LeaseKey key)
   ReconnectionState::PendingBreak& probe = state.pending_probes[key];
   ++probe.open_count;
   const Time start_time = GetServingTime(exchange);
+  const records::LeaseTable& leases = exchange.GetCoreSession().GetClientCaches().GetLeases();
+  const auto has_known_handle = [&] {
+    return state.MayHaveReconnected(key) || leases.FindHandle(key) != nullptr;
+  };
   const bool is_own_open = co_await SendBreakUntil(
       exchange, {{key, Caching::kNone, /*epoch=*/0, /*is_breaking=*/true}, kUnbrokenState},
-      [&] { return probe.is_acknowledged || state.MayHaveReconnected(key); },
+      [&] { return probe.is_acknowledged || has_known_handle(); },
       [&] { return std::max(start_time, state.last_reconnection_time) + kReconnectionTimeout; });
   const bool is_first_open = probe.is_acknowledged;
   if (--probe.open_count == 0) state.pending_probes.erase(key);
@@ -142,6 +146,17 @@ bool CanResendCiphertext(const Exchange& exchange, const files::OpenOptions& opt
          !HasAny(options.access, files::AccessMask::kReadData) && !HasNetfs(exchange);
 }
 
+// The client must not know of the read caching that LeaseRequest::max_change_time leaves. The lease
+// has it nevertheless, because one without any caching could not be upgraded for a writer.
+Task<Result<sessions::OpenedFile>> OpenAndHideReadCaching(
+    files::OpenOptions options, const std::optional<records::LeaseRequest>& lease,
+    OpenFunction open) {
+  auto file = co_await open(options);
+  if (file && file->lease && lease->max_change_time && file->lease->caching == Caching::kRead)
+    file->lease->caching = Caching::kNone;
+  co_return file;
+}
+
 Task<Result<sessions::OpenedFile>> ReplaceLostHandle(Exchange& exchange, sessions::HandleId lost_id,
                                                      files::OpenOptions options,
                                                      std::optional<records::LeaseRequest>& lease,
@@ -156,9 +171,13 @@ Task<Result<sessions::OpenedFile>> ReplaceLostHandle(Exchange& exchange, session
     if (tags.can_write) lease->lost_grant_id = tags.grant_id;
   }
   auto file = co_await open(options);
+  // A program's own open looks the same, so after a failure the entry awaits the thread's open.
+  if (const auto entry = replacements.find(lost_id); entry != replacements.end()) {
+    entry->second.expiry_time =
+        std::min(entry->second.expiry_time, GetServingTime(exchange) + kReconnectionTimeout);
+  }
   if (file && HashFileIdentity(file->info) != tags.identity_tag) {
-    // The path has changed since the reconnection. A program's own open looks the same, so the
-    // entry stays, and refuses both, until the lost handle's next reconnection.
+    // The path has changed since the reconnection.
     std::ignore = co_await exchange.GetCoreSession().GetCloser().Close(file->handle_id);
     exchange.connection.GetServer().environment.counters.Increment("smb.refused_replacements");
     co_return Fail(Status::kFileClosed);
@@ -279,8 +298,8 @@ Task<Result<sessions::OpenedFile>> OpenLinuxHandle(Exchange& exchange, std::stri
     lease->may_have_lost_handles = state.has_predecessor;
     // Linux uses a lease until its handle's reconnection, which only such a handle makes at once.
     if (durable == nullptr || !durable->is_persistent) lease->caching = Caching::kNone;
-    lease->forbids_write_caching = CanResendCiphertext(exchange, options);
-    if (lease->forbids_write_caching) lease->caching = lease->caching - Caching::kWrite;
+    // A Kerberos logon names no version, and a newer one buffers writes without write caching too.
+    lease->hides_write_caching = CanResendCiphertext(exchange, options);
     // Under read caching, such a client takes all beyond the size that it had cached for zeros.
     // Without a lease it would still buffer writes, so a writer keeps its own.
     if (HasNetfs(exchange) && !RequestsWriteAccess(options)) {
@@ -288,20 +307,26 @@ Task<Result<sessions::OpenedFile>> OpenLinuxHandle(Exchange& exchange, std::stri
           exchange.connection.GetServer().environment.scheduler.GetWallTime() - kAttributeCacheAge;
     }
   }
+  const auto open_new = [&](files::OpenOptions open_options) {
+    return OpenAndHideReadCaching(open_options, lease, open);
+  };
   if (!state.has_predecessor || !CanCarryPages(options.disposition))
-    co_return co_await open(options);
+    co_return co_await open_new(options);
 
   const ReplacementKey key{exchange.header.process_id, exchange.chain.tree_id, std::string(path),
                            lease ? lease->key : std::nullopt, RequestsWriteAccess(options)};
+  std::erase_if(state.replacements, [now = GetServingTime(exchange)](const auto& entry) {
+    return entry.second.expiry_time <= now;
+  });
   const auto replacement = std::ranges::find_if(
       state.replacements, [&key](const auto& entry) { return entry.second.key == key; });
   if (replacement != state.replacements.end())
     co_return co_await ReplaceLostHandle(exchange, replacement->first, options, lease, open);
   if (!key.lease_key || !exchange.connection.GetNegotiation().OffersContinuousAvailability() ||
       exchange.GetCoreSession().GetClientCaches().KnowsCache(*key.lease_key)) {
-    co_return co_await open(options);
+    co_return co_await open_new(options);
   }
-  co_return co_await OpenAfterBreak(exchange, options, *lease, open);
+  co_return co_await OpenAfterBreak(exchange, options, *lease, open_new);
 }
 
 std::optional<HandleTags> MakeHandleTags(const Exchange& exchange,

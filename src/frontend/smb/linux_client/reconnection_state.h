@@ -30,6 +30,8 @@ struct ReconnectionState {
   struct Replacement {
     ReplacementKey key;
     HandleTags tags;
+    // On the serving clock. It is set when such an open fails, which can be a program's own.
+    Time expiry_time = Time::max();
   };
 
   struct PendingBreak {
@@ -46,10 +48,12 @@ struct ReconnectionState {
     return reconnected_keys.contains(key) || reconnected_keys.size() >= kMaxKeyCount;
   }
 
-  // A thread sends its locks again directly after the open, and only then any other request.
+  // A thread sends its locks again after the open and a query of the file's attributes, and only
+  // then any other request.
   void NoteRequest(const Header& header, sessions::HandleId handle_id) {
     const auto handle = relocking_handles.find(handle_id);
     if (handle != relocking_handles.end() && header.GetCommand() != Command::kLock &&
+        header.GetCommand() != Command::kQueryInfo &&
         (header.process_id == handle->second || header.GetCommand() == Command::kClose)) {
       relocking_handles.erase(handle);
     }

@@ -29,6 +29,9 @@ A rename needs no space once the user has the day's directory: without room for 
 that. Without room for that directory the deletion fails, since nobody can tell which file the user would give up.
 Truncation and deletions in the bin still free space.
 
+On uncached FUSE storage, a native deletion two directories deep makes 60 calls, of which 2.4 are syncs (means of 50). With the
+hard link it made 44 and 4, and without a bin it makes 8 and 1.
+
 ## Directories
 
 Each directory of the path has a *copy*, so one move restores a tree. An attribute has the file ID of its original, so a

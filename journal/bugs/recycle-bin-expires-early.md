@@ -10,4 +10,4 @@ days emptied every bin. An inner volume's bin never expired after its user had e
 
 **Cost.** One message to each new member, and one walk of each share that has a bin.
 
-**Test.** The last four tests of `tests/integration/permissions/test_recycle_bin_protection.py`.
+**Test.** The last five tests of `tests/integration/permissions/test_recycle_bin_protection.py`.

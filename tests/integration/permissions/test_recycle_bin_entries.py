@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import subprocess
 
 import pytest
@@ -23,6 +24,23 @@ def mount_volume(site, exit_stack, path, options="mode=777"):
     subprocess.run(["mount", "-t", "tmpfs", "-o", options, "none", volume], check=True)
     exit_stack.callback(subprocess.run, ["umount", "--lazy", volume], check=True)
     return volume
+
+
+def mount_project(site, exit_stack):
+    """Returns the path of a project's directory on a new XFS volume, as a quota would have."""
+    if not shutil.which("mkfs.xfs"):
+        pytest.skip("a project needs mkfs.xfs")
+    image, volume = site.directory.with_suffix(".image"), site.directory / "volume"
+    volume.mkdir()
+    subprocess.run(["mkfs.xfs", "-q", "-d", f"file,name={image},size=320m"], check=True)
+    exit_stack.callback(image.unlink)
+    if subprocess.run(["mount", "-o", "loop", image, volume]).returncode:
+        pytest.skip("a project needs loop devices and a kernel with XFS")
+    exit_stack.callback(subprocess.run, ["umount", "--lazy", volume], check=True)
+    volume.chmod(0o777)
+    site.sessions["hanna"].mkdir(site.share, "volume/project")
+    subprocess.run(["chattr", "+P", "-p", "7", volume / "project"], check=True)
+    return "volume/project"
 
 
 def remove_share_on_exit(site, exit_stack):

@@ -9,7 +9,8 @@ import godwit
 from local_cluster import get_program_path, wait_until
 from permissions.share_site import GID, PASSWORD, UIDS, Site
 from permissions.test_recycle_bin import enable_bin, get_user_path, list_kept_files, move_to_date
-from permissions.test_recycle_bin_entries import add_share, mount_volume, remove_share_on_exit
+from permissions.test_recycle_bin_entries import (add_share, mount_project, mount_volume,
+                                                  remove_share_on_exit)
 from permissions.windows_client import DELETE
 from smb.raw_client import Status
 
@@ -116,6 +117,21 @@ def test_inner_bin_expires_without_the_outer_one(root_site, exit_stack):
     move_to_date(volume, "hanna", 9)
     start_expiry(site, 7)
     wait_until(lambda: os.listdir(volume) == [])
+
+
+def test_inner_bin_expires_after_its_directory_is_renamed(root_site, exit_stack):
+    site = root_site
+    path = mount_project(site, exit_stack)
+    remove_share_on_exit(site, exit_stack)
+    site.cluster.run_cli("share", "set", site.share, "--recycle-days", 30)
+    delete_new_file(site, "hanna", f"{path}/plan")
+    # A rename is refused while the first expiry has the bin open.
+    wait_until(lambda: "NT_STATUS" not in site.run_smbclient("hanna", f"rename {path} {path}-2"))
+    directory = site.directory / f"{path}-2"
+    move_to_date(directory, "hanna", 9)
+    start_expiry(site, 7)
+    wait_until(lambda: os.listdir(directory) == [])
+    site.sessions["hanna"].delete(site.share, f"{path}-2")
 
 
 def test_search_finds_the_inner_bin_of_an_earlier_release(root_site, exit_stack):

@@ -10,7 +10,8 @@ import godwit
 from godwit import AclEntry, Rights
 from permissions.share_site import GID, PASSWORD, SOURCE, UIDS, Site
 from permissions.test_recycle_bin import enable_bin, get_user_path
-from permissions.test_recycle_bin_entries import add_share, mount_volume, remove_share_on_exit
+from permissions.test_recycle_bin_entries import (add_share, mount_project, mount_volume,
+                                                  remove_share_on_exit)
 
 OTHER_ENTRIES = [
     [], [AclEntry("erik", Rights.READ)], [AclEntry("lena", Rights.MODIFY)],
@@ -127,6 +128,8 @@ def check_restoration(site, exit_stack, layout, seed):
     share, prefix = site.share, "" if layout == "root" else "inner/"
     if layout == "volume":
         mount_volume(site, exit_stack, "inner")
+    elif layout == "project":
+        prefix = mount_project(site, exit_stack) + "/"
     elif layout == "share":
         site.sessions["hanna"].mkdir(site.share, "inner")
         share = add_share(site, exit_stack, "inner", 30)
@@ -147,7 +150,7 @@ def check_restoration(site, exit_stack, layout, seed):
         assert tree.describe_entry(path) == description, path
 
 
-@pytest.mark.parametrize("layout", ["root", "share", "volume"])
+@pytest.mark.parametrize("layout", ["root", "share", "volume", "project"])
 @pytest.mark.parametrize("seed", range(int(os.environ.get("RECYCLE_SEED_COUNT", 3))))
 def test_restored_tree_equals_the_deleted_one(root_site, exit_stack, layout, seed):
     check_restoration(root_site, exit_stack, layout, f"{layout}-{seed}")
